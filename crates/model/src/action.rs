@@ -1,0 +1,39 @@
+//! One-shot actions: a dose or a timed pulse, which must never run twice.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ActuatorId, Stamp};
+
+/// The name that a client gave to an action.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ActionId(pub String);
+
+/// An action, bound to one life of its actuator's gateway.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Action {
+    /// The client's name for it.
+    pub id: ActionId,
+    /// What it moves.
+    pub actuator: ActuatorId,
+    /// Where to, in percent of span.
+    pub value: f32,
+    /// For how long.
+    pub duration: Duration,
+    /// The gateway's stamp from before the id was looked up. The deadline counts from it.
+    pub stamp: Stamp,
+}
+
+/// How an action ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Outcome {
+    /// The gateway accepted it.
+    Done,
+    /// Its deadline passed first. It never ran and never will.
+    Expired,
+    /// The actuator was busy or interlocked. It never ran and never will.
+    Refused,
+    /// The gateway has restarted or forgotten. It may have run, and will not run now.
+    Unknown,
+}

@@ -1,0 +1,87 @@
+//! Epochs: the fencing tokens that order one holder after another.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::CopyId;
+
+const COPY_BITS: u32 = 3;
+const GENERATION_SHIFT: u32 = 36;
+
+/// From high bits to low: the arbiter's *generation*, a *round* and the copy that owns the epoch.
+///
+/// No two copies can draw the same epoch, whatever they forget. Round 0 of a generation belongs to
+/// the arbiter's token, and a majority uses the rounds after it.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Epoch(pub u64);
+
+impl Epoch {
+    /// Before any holder.
+    pub const NONE: Self = Self(0);
+
+    /// The last generation whose epochs stay below 2^53, so that JSON carries them exactly.
+    pub const LAST_GENERATION: u32 = (1 << (53 - GENERATION_SHIFT)) - 1;
+
+    /// The epoch of a token that opens `generation` for `survivor`.
+    pub fn of_token(generation: u32, survivor: CopyId) -> Self {
+        Self(u64::from(generation) << GENERATION_SHIFT | u64::from(survivor.0))
+    }
+
+    /// The epoch of `copy` in the round after this one.
+    pub fn next_for(self, copy: CopyId) -> Self {
+        Self(self.rounds_later(1).0 | u64::from(copy.0))
+    }
+
+    /// The lowest epoch that is `rounds` after this one.
+    pub fn rounds_later(self, rounds: u64) -> Self {
+        Self(((self.0 >> COPY_BITS) + rounds) << COPY_BITS)
+    }
+
+    /// The only copy that can hold this epoch.
+    pub fn owner(self) -> CopyId {
+        CopyId((self.0 % (1 << COPY_BITS)) as u8)
+    }
+
+    /// How many tokens the arbiter had counted when this epoch was drawn.
+    pub fn generation(self) -> u32 {
+        (self.0 >> GENERATION_SHIFT) as u32
+    }
+
+    /// Whether a token, and not a majority, stands behind this epoch.
+    pub fn is_token(self) -> bool {
+        self.generation() > 0 && self == Self::of_token(self.generation(), self.owner())
+    }
+}
+
+impl fmt::Display for Epoch {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rivals_draw_different_epochs_above_the_same_one() {
+        let old = Epoch::NONE.next_for(CopyId(4));
+        let (a, b) = (old.next_for(CopyId(0)), old.next_for(CopyId(1)));
+        assert!(old < a && a < b);
+        assert_eq!((a.owner(), b.owner()), (CopyId(0), CopyId(1)));
+    }
+
+    #[test]
+    fn a_token_outranks_its_past_and_a_majority_outranks_the_token() {
+        let token = Epoch::of_token(1, CopyId(2));
+        let after = token.next_for(CopyId(0));
+        assert!(Epoch::NONE.rounds_later(1 << 32) < token && token < after);
+        assert!(token.is_token() && !after.is_token() && !Epoch::NONE.is_token());
+        assert!(
+            Epoch::of_token(Epoch::LAST_GENERATION, CopyId(4)).rounds_later(1 << 32).0 < 1 << 53
+        );
+    }
+}

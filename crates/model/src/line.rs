@@ -1,0 +1,121 @@
+//! A line's configuration, checked and with every name resolved.
+
+use std::net::SocketAddr;
+use std::ops::Range;
+
+use crate::{ActuatorId, Catalog, GatewayId, NodeId, PointId, Roster, Timing};
+
+/// Everything that the nodes of one line agree on.
+#[derive(Clone, Debug)]
+pub struct Line {
+    /// Its name in the plant.
+    pub name: String,
+    /// Its timing.
+    pub timing: Timing,
+    /// How a successor ends the old lease.
+    pub takeover: Takeover,
+    /// Whether a bare majority may resume after a blackout.
+    pub restart: Restart,
+    /// The most points a second that a starting copy may fetch.
+    pub catch_up_rate: Option<u32>,
+    /// Its copies, by [`CopyId`](crate::CopyId).
+    pub copies: Vec<CopyConfig>,
+    /// Its gateways, by [`GatewayId`].
+    pub gateways: Vec<GatewayConfig>,
+    /// Its actuators, by [`ActuatorId`]. Each gateway's lie together.
+    pub actuators: Vec<Actuator>,
+    /// Its points.
+    pub catalog: Catalog,
+}
+
+/// How a successor ends the old lease.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Takeover {
+    /// By waiting until it has expired.
+    Wait,
+    /// By revoking it at every gateway, and waiting only if one does not answer.
+    Fence,
+}
+
+/// Whether a bare majority may resume after a blackout.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Restart {
+    /// Yes, marking its answers unconfirmed until the others return.
+    Provisional,
+    /// No: it waits for them, or for the arbiter.
+    Strict,
+}
+
+/// Where a copy listens.
+#[derive(Clone, Debug)]
+pub struct CopyConfig {
+    /// Its name on the line.
+    pub name: String,
+    /// The lease plane's address.
+    pub lease: SocketAddr,
+    /// The point plane's address.
+    pub points: SocketAddr,
+    /// The HTTP API's address.
+    pub http: SocketAddr,
+}
+
+/// Where a gateway listens, and what lies behind it.
+#[derive(Clone, Debug)]
+pub struct GatewayConfig {
+    /// Its name on the line.
+    pub name: String,
+    /// The lease plane's address.
+    pub lease: SocketAddr,
+    /// The point plane's address.
+    pub points: SocketAddr,
+    /// The ids of its sensors.
+    pub sensors: Range<u32>,
+    /// The sensors that control reads, in the order in which a scan carries them.
+    pub inputs: Vec<PointId>,
+    /// The ids of its actuators, in the order in which a command carries them.
+    pub actuators: Range<u16>,
+}
+
+/// A valve, pump or heater. Its output is in percent of span.
+#[derive(Clone, Debug)]
+pub struct Actuator {
+    /// Its tag.
+    pub name: String,
+    /// The one gateway that reaches it.
+    pub gateway: GatewayId,
+    /// Where it goes when commands stop, or `None` to stay where it is.
+    pub safe: Option<f32>,
+    /// Whether it takes one-shot actions.
+    pub actions: bool,
+}
+
+impl Line {
+    /// How many nodes the line has.
+    pub fn roster(&self) -> Roster {
+        Roster { copies: self.copies.len() as u8, gateways: self.gateways.len() as u8 }
+    }
+
+    /// A node's name on the line.
+    pub fn name_of(&self, node: impl Into<NodeId>) -> &str {
+        match node.into() {
+            NodeId::Copy(copy) => &self.copies[copy.index()].name,
+            NodeId::Gateway(gateway) => &self.gateways[gateway.index()].name,
+        }
+    }
+
+    /// The node of that name.
+    pub fn node_named(&self, name: &str) -> Option<NodeId> {
+        self.roster().node_ids().find(|&node| self.name_of(node) == name)
+    }
+
+    /// The actuator of that name.
+    pub fn actuator_named(&self, name: &str) -> Option<ActuatorId> {
+        self.actuators.iter().position(|a| a.name == name).map(|i| ActuatorId(i as u16))
+    }
+
+    /// The actuators behind one gateway.
+    pub fn actuators_of(&self, gateway: GatewayId) -> &[Actuator] {
+        let Range { start, end } = self.gateways[gateway.index()].actuators;
+        &self.actuators[start.into()..end.into()]
+    }
+}

@@ -1,0 +1,147 @@
+//! Time. No clock is ever compared with another process's, and the types keep it so.
+//!
+//! Linux has no clock that is right for a lease: `MONOTONIC_RAW` stops during suspend, and
+//! `BOOTTIME` is slewed by time daemons. So each process derives two from them. [`LocalTime`]
+//! advances with whichever moved more, and ends permissions. [`PatientTime`] advances with
+//! whichever moved less, and ends promises.
+
+use std::ops::{Add, Sub};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::BootId;
+
+macro_rules! instant {
+    ($(#[$doc:meta])* $name:ident) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub struct $name(Duration);
+
+        impl Add<Duration> for $name {
+            type Output = Self;
+            fn add(self, span: Duration) -> Self {
+                Self(self.0.saturating_add(span))
+            }
+        }
+
+        /// The span between two readings, or zero if they are the other way round.
+        impl Sub for $name {
+            type Output = Duration;
+            fn sub(self, earlier: Self) -> Duration {
+                self.0.saturating_sub(earlier.0)
+            }
+        }
+    };
+}
+
+instant! {
+    /// A reading of our own clock that errs late, for timers and for anything that expires.
+    /// It has no wire encoding, so it cannot leave this process except as a [`Stamp`].
+    LocalTime
+}
+instant! {
+    /// A reading of our own clock that errs early, for waits that others rely on.
+    PatientTime
+}
+
+/// The present, on both clocks. The default is the moment at which the [`Clock`] was made.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Now {
+    /// For timers and expiry.
+    pub local: LocalTime,
+    /// For promises.
+    pub patient: PatientTime,
+}
+
+/// Moves both clocks on together, as virtual time does.
+impl Add<Duration> for Now {
+    type Output = Self;
+    fn add(self, span: Duration) -> Self {
+        Self { local: self.local + span, patient: self.patient + span }
+    }
+}
+
+/// Derives [`Now`] from readings of the two system clocks. It never goes backward.
+#[derive(Clone, Debug)]
+pub struct Clock {
+    last: [Duration; 2],
+    now: Now,
+}
+
+impl Clock {
+    /// Starts at zero, given the two system clocks' present readings.
+    pub fn new(readings: [Duration; 2]) -> Self {
+        Self { last: readings, now: Now::default() }
+    }
+
+    /// Takes new readings of the same two clocks.
+    pub fn advance(&mut self, readings: [Duration; 2]) -> Now {
+        let [a, b] = [0, 1].map(|i| readings[i].saturating_sub(self.last[i]));
+        self.last = readings;
+        self.now = Now { local: self.now.local + a.max(b), patient: self.now.patient + a.min(b) };
+        self.now
+    }
+}
+
+/// A clock reading inside a message. Others can only echo it back to the process that issued it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Stamp {
+    boot: BootId,
+    micros: u64,
+}
+
+impl Stamp {
+    /// Stamps `time`, rounding toward the past.
+    pub fn new(boot: BootId, time: LocalTime) -> Self {
+        Self { boot, micros: time.0.as_micros() as u64 }
+    }
+
+    /// The life of the process that issued it.
+    pub fn boot(self) -> BootId {
+        self.boot
+    }
+
+    /// How long ago we issued this stamp, or `None` if this life of ours cannot have issued it.
+    pub fn age(self, our_boot: BootId, now: LocalTime) -> Option<Duration> {
+        now.0.checked_sub(Duration::from_micros(self.micros)).filter(|_| self.boot == our_boot)
+    }
+
+    /// Whether the same life of the same process issued this stamp before `other`.
+    pub fn precedes(self, other: Self) -> bool {
+        self.boot == other.boot && self.micros < other.micros
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn secs(readings: [u64; 2]) -> [Duration; 2] {
+        readings.map(Duration::from_secs)
+    }
+
+    #[test]
+    fn a_suspend_ends_permissions_but_not_promises() {
+        let now = Clock::new(secs([5, 70])).advance(secs([6, 100]));
+        assert_eq!(now.local - LocalTime::default(), Duration::from_secs(30));
+        assert_eq!(now.patient - PatientTime::default(), Duration::from_secs(1));
+    }
+
+    #[test]
+    fn a_step_back_is_no_time_at_all() {
+        let mut clock = Clock::new(secs([5, 5]));
+        assert_eq!(clock.advance(secs([1, 1])), Now::default());
+        assert_eq!(clock.advance(secs([2, 2])), Now::default() + Duration::from_secs(1));
+    }
+
+    #[test]
+    fn a_stamp_has_an_age_only_in_the_life_that_issued_it() {
+        let issued = LocalTime::default() + Duration::from_secs(2);
+        let stamp = Stamp::new(BootId(1), issued);
+        let later = issued + Duration::from_secs(3);
+        assert_eq!(stamp.age(BootId(1), later), Some(Duration::from_secs(3)));
+        assert_eq!(stamp.age(BootId(2), later), None);
+        assert_eq!(stamp.age(BootId(1), LocalTime::default()), None);
+    }
+}

@@ -1,0 +1,48 @@
+//! The spans of time that a line runs by.
+
+use std::time::Duration;
+
+/// A line's timing. Every node of the line must have the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Timing {
+    /// How often each gateway scans its inputs and expects a command.
+    pub cycle: Duration,
+    /// How long a voter's promise lasts, on the voter's clock.
+    pub lease: Duration,
+    /// How often the holder renews its lease.
+    pub renew: Duration,
+    /// How soon an unanswered renewal is asked again.
+    pub retry: Duration,
+    /// How far any clock's rate may be wrong, in percent.
+    pub drift_percent: u32,
+    /// The oldest scan from which a command may have been computed.
+    pub max_input_age: Duration,
+    /// How long outputs hold without a command, before the safe state.
+    pub hold: Duration,
+    /// How long a one-shot action may wait to be accepted.
+    pub action_deadline: Duration,
+}
+
+impl Timing {
+    /// How long a lease may be used. Even on the slowest clock this ends before the promises
+    /// behind it do on the fastest.
+    pub fn usable_lease(&self) -> Duration {
+        self.lease * (100 - self.drift_percent) / (100 + self.drift_percent)
+    }
+}
+
+impl Default for Timing {
+    fn default() -> Self {
+        let ms = Duration::from_millis;
+        Self {
+            cycle: ms(100),
+            lease: ms(1500),
+            renew: ms(300),
+            retry: ms(50),
+            drift_percent: 10,
+            max_input_age: ms(500),
+            hold: ms(3000),
+            action_deadline: ms(5000),
+        }
+    }
+}

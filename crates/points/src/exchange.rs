@@ -1,0 +1,67 @@
+//! All that passes between the two planes of one copy, in order, through two one-way queues.
+
+use baton_model::{Action, ActionId, Epoch, GatewayId, Outcome, PointId};
+
+/// How far a copy's points can be trusted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Standing {
+    /// It may lack saved writes, so it does not vote, answer, drive or acknowledge.
+    CatchingUp,
+    /// It has merged a bare majority of disks, none of them known to be old.
+    Provisional,
+    /// It holds every saved write.
+    Serving,
+}
+
+/// From the point plane to the side of the copy that drives.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Notice {
+    /// The copy's standing has changed. The settings that it rests on were sent first.
+    Standing(Standing),
+    /// Newer values of written points, to take effect together.
+    Settings(Vec<(PointId, f64)>),
+    /// Every write saved before the [`Request::Refresh`] of this epoch has been sent as settings.
+    /// The last values that earlier holders computed come with it.
+    Refreshed {
+        /// The epoch that asked.
+        epoch: Epoch,
+        /// Computed points that have a value.
+        computed: Vec<(PointId, f32)>,
+    },
+    /// An action is saved and has no outcome yet: pursue it.
+    Action(Action),
+    /// An action's outcome is known: pursue it no more.
+    Settled(ActionId),
+}
+
+/// From the side of the copy that drives to the point plane.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Request {
+    /// We have won this epoch: merge a majority's saved writes, without waiting for any disk.
+    /// Under a token's epoch there is no majority, and what this copy has must do.
+    Refresh(Epoch),
+    /// What one cycle computed for one gateway's actuators.
+    Computed {
+        /// The holder's epoch.
+        epoch: Epoch,
+        /// The gateway whose scan began the cycle. A computed point belongs to one gateway's cycles.
+        gateway: GatewayId,
+        /// The cycle's number, which rises within an epoch and a gateway.
+        cycle: u64,
+        /// The points that changed; all of them in an epoch's first cycle.
+        values: Vec<(PointId, f32)>,
+    },
+    /// Control wants these written points saved, as a client would: a latch, for example.
+    Save(Vec<(PointId, f64)>),
+    /// A gateway has said how an action ended.
+    Outcome(ActionId, Outcome),
+    /// A token has made this copy the survivor.
+    Survive {
+        /// The token's epoch.
+        epoch: Epoch,
+        /// Whether the token lets copies with lost disks start from this copy's points.
+        reseed: bool,
+    },
+    /// The token has ended.
+    StopSurviving,
+}

@@ -1,0 +1,5 @@
+//! The point plane: what is true.
+
+mod exchange;
+
+pub use exchange::{Notice, Request, Standing};
