@@ -1,0 +1,94 @@
+//! What was done to a line. G3 and G4 can be judged only against this.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Name, Time};
+
+/// A statement that every fault of the line between two times is on record.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Run {
+    /// When the watch began.
+    pub from: Time,
+    /// When it ended, before the plant was stopped.
+    pub until: Time,
+    /// Every copy of the line.
+    pub copies: Vec<Name>,
+    /// Every gateway of the line.
+    pub gateways: Vec<Name>,
+    /// How long a voter's promise lasts.
+    pub lease_ms: u64,
+    /// How long an action may wait to be accepted.
+    pub action_deadline_ms: u64,
+}
+
+/// One fault, from its start to its end. For an instant's work, `until` is when it was done.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fault {
+    /// No later than it began.
+    pub from: Time,
+    /// No earlier than it ended, or [`Time::NEVER`].
+    pub until: Time,
+    /// The longest that applying or lifting it may have taken. It was surely in force from
+    /// `from + slack` to `until - slack`.
+    pub slack_ms: u64,
+    /// What it was.
+    pub what: FaultKind,
+}
+
+/// What a fault did. Nodes are named as on their line.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FaultKind {
+    /// The node was not running: killed, without power, or ended by itself. It starts at `until`.
+    Down(Name),
+    /// The node was paused, or at least the thread that drives was.
+    Stalled(Name),
+    /// The node was asked to give up the line, by a handover or a signal.
+    Handover(Name),
+    /// Nothing that these nodes sent reached those. A partition is two cuts.
+    Cut {
+        /// The senders.
+        from: Vec<Name>,
+        /// The receivers.
+        to: Vec<Name>,
+    },
+    /// Links lost, delayed or repeated packets.
+    Network {
+        /// Whether it was bad enough that nodes cannot be said to reach each other, as G4 needs.
+        severe: bool,
+    },
+    /// The node's syncs hung.
+    DiskStalled(Name),
+    /// The node's writes failed.
+    DiskFull(Name),
+    /// The node's data was wiped or corrupted while it was down.
+    DiskLost(Name),
+    /// The node's data was replaced by an older copy while it was down.
+    DiskRolledBack(Name),
+    /// The node's monotonic clocks ran at the wrong rate.
+    ClockRate {
+        /// The node.
+        node: Name,
+        /// The error: positive is fast, and -100 is frozen.
+        percent: f64,
+    },
+    /// The node's monotonic clocks jumped.
+    ClockStep {
+        /// The node.
+        node: Name,
+        /// How far: positive is forward.
+        ms: i64,
+    },
+    /// The arbiter granted a token. It lasts from before its stamps were taken until its duration
+    /// has passed since they were.
+    Token {
+        /// The copy that it names.
+        survivor: Name,
+        /// Gateways that it declares isolated.
+        without: Vec<Name>,
+        /// Whether copies with lost disks may start from the survivor's points.
+        reseed: bool,
+    },
+    /// Something that excuses nothing, such as a step of the wall clock or a burst of load.
+    Other(Name),
+}
