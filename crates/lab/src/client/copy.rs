@@ -1,0 +1,168 @@
+//! One request to one copy, never repeated.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use reqwest::{Method, RequestBuilder};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use super::{ActionRequest, ActionState, Catalog, Readings, Status, Written};
+use crate::manifest::Process;
+
+/// Longer than any copy takes to give up on a majority.
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(4);
+/// Long enough for TCP to repeat a lost SYN once.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
+
+/// Why a request brought no answer to use.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// No connection was made, so the request had no effect.
+    #[error("cannot connect: {0}")]
+    NotSent(String),
+    /// The request may have arrived, and may take effect.
+    #[error("no answer: {0}")]
+    NoAnswer(String),
+    /// The copy said no. After a 4xx nothing has changed; after a 5xx a write may still take effect.
+    #[error("{detail}")]
+    Refused {
+        /// The HTTP status.
+        status: u16,
+        /// The copy's reason.
+        detail: String,
+    },
+    /// The copy claimed success in a body that makes no sense.
+    #[error("the answer makes no sense: {0}")]
+    Malformed(String),
+}
+
+impl Error {
+    /// Whether the request itself is at fault, so that no other copy would answer differently.
+    pub fn is_final(&self) -> bool {
+        matches!(self, Self::Refused { status: 400..=428 | 430..=499, .. })
+    }
+}
+
+/// A client of one copy. Clones share their connections, which are kept alive.
+#[derive(Clone, Debug)]
+pub struct CopyClient {
+    http: reqwest::Client,
+    id: String,
+    root: String,
+    token: String,
+    timeout: Duration,
+}
+
+impl CopyClient {
+    /// A client of the process `copy`, which must be a copy.
+    pub fn new(copy: &Process, token: &str) -> Self {
+        let http = reqwest::Client::builder()
+            .no_proxy()
+            .retry(reqwest::retry::never())
+            .connect_timeout(CONNECT_TIMEOUT)
+            .build()
+            .expect("a client without TLS has nothing that can fail to load");
+        let root = copy.http.clone().unwrap_or_default();
+        Self { http, id: copy.id.clone(), root, token: token.into(), timeout: DEFAULT_TIMEOUT }
+    }
+
+    /// The same client, giving up on each request after `timeout`.
+    #[must_use]
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
+    }
+
+    /// The copy's name on its line.
+    pub fn id(&self) -> &str {
+        &self.id
+    }
+
+    /// What the copy says of itself.
+    pub async fn status(&self) -> Result<Status, Error> {
+        self.get("/v1/status").await
+    }
+
+    /// All that the line has.
+    pub async fn catalog(&self) -> Result<Catalog, Error> {
+        self.get("/v1/catalog").await
+    }
+
+    /// Reads points by name.
+    pub async fn read(&self, names: &[impl AsRef<str>]) -> Result<Readings, Error> {
+        let names: Vec<_> = names.iter().map(AsRef::as_ref).collect();
+        self.call(Method::POST, "/v1/read", &json!({ "points": names })).await
+    }
+
+    /// Writes points as one batch.
+    pub async fn write(&self, values: &[(impl AsRef<str>, f64)]) -> Result<Written, Error> {
+        let values: BTreeMap<_, _> = values.iter().map(|(name, v)| (name.as_ref(), v)).collect();
+        self.call(Method::POST, "/v1/write", &json!({ "points": values })).await
+    }
+
+    /// Asks for a one-shot action, or how it went. This is safe to repeat, at any copy.
+    pub async fn act(&self, id: &str, action: &ActionRequest) -> Result<ActionState, Error> {
+        #[derive(Deserialize)]
+        struct Answer {
+            state: ActionState,
+        }
+        let answer: Answer = self.call(Method::PUT, &format!("/v1/actions/{id}"), action).await?;
+        Ok(answer.state)
+    }
+
+    /// Moves the line to the copy `to`.
+    pub async fn handover(&self, to: &str) -> Result<Status, Error> {
+        self.call(Method::POST, "/v1/handover", &json!({ "to": to })).await
+    }
+
+    /// The copy's metrics, as Prometheus text.
+    pub async fn metrics(&self) -> Result<String, Error> {
+        let body = send(self.request(Method::GET, "/metrics")).await?;
+        Ok(String::from_utf8_lossy(&body).into_owned())
+    }
+
+    /// Any `GET` that answers in JSON.
+    pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
+        parse(&send(self.request(Method::GET, path)).await?)
+    }
+
+    /// Any call that takes and answers JSON.
+    pub async fn call<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<T, Error> {
+        parse(&send(self.request(method, path).json(body)).await?)
+    }
+
+    fn request(&self, method: Method, path: &str) -> RequestBuilder {
+        let url = format!("{}{path}", self.root);
+        self.http.request(method, url).bearer_auth(&self.token).timeout(self.timeout)
+    }
+}
+
+async fn send(request: RequestBuilder) -> Result<Vec<u8>, Error> {
+    let response = request.send().await?;
+    let status = response.status();
+    let body = response.bytes().await?;
+    if status.is_success() {
+        return Ok(body.into());
+    }
+    let problem: serde_json::Value = serde_json::from_slice(&body).unwrap_or_default();
+    let detail = problem["detail"].as_str().map_or_else(|| status.to_string(), String::from);
+    Err(Error::Refused { status: status.as_u16(), detail })
+}
+
+fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Error> {
+    serde_json::from_slice(body).map_err(|error| Error::Malformed(error.to_string()))
+}
+
+impl From<reqwest::Error> for Error {
+    fn from(error: reqwest::Error) -> Self {
+        let was_sent = !error.is_connect() && !error.is_builder();
+        let cause = anyhow::Error::from(error).root_cause().to_string();
+        if was_sent { Self::NoAnswer(cause) } else { Self::NotSent(cause) }
+    }
+}

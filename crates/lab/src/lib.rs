@@ -1,0 +1,10 @@
+//! Whole plants of real processes: writes them, runs them and talks to them.
+//!
+//! Everything here stands outside the nodes. It knows them by their command lines, their HTTP API
+//! and their logs, as an operator does.
+
+pub mod client;
+pub mod init;
+pub mod manifest;
+pub mod ready;
+pub mod supervisor;
