@@ -1,0 +1,104 @@
+//! One node's end of one plane.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use baton_model::{BootId, LocalTime, NodeId};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::link::{Link, Local};
+use crate::session::claimed_sender;
+use crate::{Dropped, Keyring, LinkState, MAX_MESSAGE};
+
+/// The two planes have keys of their own, so that a datagram of one is nothing to the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub enum Plane {
+    /// Who may drive, and the commands.
+    Lease,
+    /// What is true.
+    Points,
+}
+
+/// Bytes for the socket.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Datagram {
+    /// Where they go.
+    pub to: NodeId,
+    /// At most [`MAX_DATAGRAM`](crate::MAX_DATAGRAM) of them.
+    pub bytes: Vec<u8>,
+}
+
+/// A message was not sent, because its encoding has this many bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a message of {0} bytes is over the limit of {MAX_MESSAGE}")]
+pub struct TooLarge(pub usize);
+
+/// One node's links with all the others of its line, on one plane.
+///
+/// After any call that takes the time, send all that [`poll_datagram`](Self::poll_datagram) gives.
+pub struct Endpoint {
+    links: BTreeMap<NodeId, Link>,
+    outbox: VecDeque<Datagram>,
+}
+
+impl Endpoint {
+    /// An endpoint that talks only to nodes whose configuration has the same `fingerprint`.
+    ///
+    /// `boot` must be freshly drawn: it is what keeps this process's keys from an earlier one's.
+    pub fn new(keys: &Keyring, plane: Plane, fingerprint: u64, boot: BootId) -> Self {
+        let us = Local { node: keys.owner(), boot, plane, fingerprint };
+        let links = keys.shared_secrets().map(|(peer, shared)| (peer, Link::new(us, peer, shared)));
+        Self { links: links.collect(), outbox: VecDeque::new() }
+    }
+
+    /// Seals a message for another node of the line.
+    pub fn send(
+        &mut self,
+        now: LocalTime,
+        to: NodeId,
+        message: &impl Serialize,
+    ) -> Result<(), TooLarge> {
+        let encoded = postcard::to_stdvec(message).expect("messages are plain data");
+        if encoded.len() > MAX_MESSAGE {
+            return Err(TooLarge(encoded.len()));
+        }
+        let link = self.links.get_mut(&to).expect("messages go to other nodes of the line");
+        link.send(now, &encoded, &mut self.outbox);
+        Ok(())
+    }
+
+    /// Takes any bytes from the socket, and returns the message that they complete and its sender.
+    pub fn receive<M: DeserializeOwned>(
+        &mut self,
+        now: LocalTime,
+        datagram: &mut [u8],
+    ) -> Result<Option<(NodeId, M)>, Dropped> {
+        let from = claimed_sender(datagram)?;
+        let link = self.links.get_mut(&from).ok_or(Dropped::UnknownSender)?;
+        let Some(encoded) = link.receive(now, datagram, &mut self.outbox)? else { return Ok(None) };
+        match postcard::take_from_bytes(&encoded) {
+            Ok((message, [])) => Ok(Some((from, message))),
+            _ => Err(Dropped::Undecodable),
+        }
+    }
+
+    /// Greets the nodes with which no session has been agreed.
+    pub fn handle_timeout(&mut self, now: LocalTime) {
+        self.links.values_mut().for_each(|link| link.handle_timeout(now, &mut self.outbox));
+    }
+
+    /// When to call [`handle_timeout`](Self::handle_timeout). Never, once every link is open.
+    pub fn deadline(&self) -> Option<LocalTime> {
+        self.links.values().filter_map(Link::deadline).min()
+    }
+
+    /// The next datagram to send.
+    pub fn poll_datagram(&mut self) -> Option<Datagram> {
+        self.outbox.pop_front()
+    }
+
+    /// The state of the link with each other node.
+    pub fn links(&self) -> impl Iterator<Item = (NodeId, LinkState)> {
+        self.links.iter().map(|(node, link)| (*node, link.state()))
+    }
+}

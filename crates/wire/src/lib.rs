@@ -1,0 +1,30 @@
+//! Keys, and the sealed datagrams that carry messages between the nodes of a line.
+//!
+//! An [`Endpoint`] is one node's end of one plane. It turns messages into datagrams of at most
+//! [`MAX_DATAGRAM`] bytes and back. It may lose a message, but it delivers none twice, none that
+//! was altered, and none from outside the line. It does no I/O and reads no clock.
+
+mod dropped;
+mod endpoint;
+mod fragments;
+mod greeting;
+mod keyring;
+mod keys;
+mod link;
+mod replay;
+mod session;
+
+pub use dropped::Dropped;
+pub use endpoint::{Datagram, Endpoint, Plane, TooLarge};
+pub use keyring::Keyring;
+pub use keys::{ArbiterKey, KeyError, NodeKey, NodePublic, PublicKey, PublicKeys, Signature};
+pub use link::LinkState;
+
+/// The first byte of every datagram. It changes whenever the encoding of any message does.
+pub const PROTOCOL_VERSION: u8 = 1;
+
+/// The largest datagram, which crosses tunnels and VLANs without IP fragmentation.
+pub const MAX_DATAGRAM: usize = 1200;
+
+/// The largest encoded message.
+pub const MAX_MESSAGE: usize = 64 * 1024;

@@ -1,0 +1,195 @@
+//! One node's side of its link with one other, on one plane.
+//!
+//! A session's keys come from the secret that the two nodes share and from a challenge of each.
+//! A node takes a session only on terms that echo its open challenge, and then opens a new one. So
+//! no key is used in two sessions, whatever is replayed and whoever restarts, and neither nonces
+//! nor replay windows need a disk.
+//!
+//! Sessions are agreed when a process starts and never expire, so nobody waits for one at a
+//! takeover.
+
+use std::borrow::Cow;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use baton_model::{BootId, LocalTime, NodeId};
+use ring::hmac;
+
+use crate::greeting::{Challenge, Greeting, Step, Terms};
+use crate::keys::derive;
+use crate::session::{Session, SessionKey};
+use crate::{Datagram, Dropped, Plane};
+
+/// How often we greet a peer that is not known to share our session.
+const HELLO_EVERY: Duration = Duration::from_millis(500);
+
+/// How often traffic may make us greet a peer. It bounds what a forger can make us send.
+const HELLO_AT_MOST_EVERY: Duration = Duration::from_millis(20);
+
+/// What a node knows of its link with another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LinkState {
+    /// No session has been agreed yet.
+    Greeting,
+    /// The peer answers, but its configuration is not ours, so the two do not talk.
+    OtherConfiguration,
+    /// A session was agreed. The peer may have died since.
+    Open,
+}
+
+/// What all the links of one endpoint have in common.
+#[derive(Clone, Copy)]
+pub(crate) struct Local {
+    pub node: NodeId,
+    pub boot: BootId,
+    pub plane: Plane,
+    pub fingerprint: u64,
+}
+
+pub(crate) struct Link {
+    us: Local,
+    peer: NodeId,
+    shared: hmac::Key,
+    challenge: Challenge,
+    session: Option<(Terms, Session)>,
+    state: LinkState,
+    last_hello: Option<LocalTime>,
+}
+
+type Outbox = VecDeque<Datagram>;
+
+impl Link {
+    pub fn new(us: Local, peer: NodeId, shared: hmac::Key) -> Self {
+        let challenge = Challenge { boot: us.boot, serial: 0 };
+        let state = LinkState::Greeting;
+        Self { us, peer, shared, challenge, session: None, state, last_hello: None }
+    }
+
+    pub fn state(&self) -> LinkState {
+        self.state
+    }
+
+    pub fn deadline(&self) -> Option<LocalTime> {
+        let due = self.last_hello.map_or_else(LocalTime::default, |last| last + HELLO_EVERY);
+        (self.state != LinkState::Open).then_some(due)
+    }
+
+    pub fn handle_timeout(&mut self, now: LocalTime, outbox: &mut Outbox) {
+        if self.deadline().is_some_and(|due| due <= now) {
+            self.hello(now, outbox);
+        }
+    }
+
+    /// Seals `message`. Without a session it is lost, as any message may be.
+    pub fn send(&mut self, now: LocalTime, message: &[u8], outbox: &mut Outbox) {
+        let Some((_, session)) = &mut self.session else { return self.hello(now, outbox) };
+        let to = self.peer;
+        outbox.extend(session.seal(self.us.node, message).map(|bytes| Datagram { to, bytes }));
+    }
+
+    /// Takes a datagram that claims to be from the peer, and returns the message that it completes.
+    pub fn receive<'a>(
+        &mut self,
+        now: LocalTime,
+        datagram: &'a mut [u8],
+        outbox: &mut Outbox,
+    ) -> Result<Option<Cow<'a, [u8]>>, Dropped> {
+        if Greeting::is_one(datagram) {
+            let greeting = Greeting::open(datagram, &self.greeting_key(self.peer))?;
+            return self.handle_greeting(greeting, outbox).map(|()| None);
+        }
+        let session = self.session.as_mut().ok_or(Dropped::OtherSession);
+        let opened = session.and_then(|(_, session)| session.open(datagram));
+        match opened {
+            Ok(_) => self.state = LinkState::Open,
+            // Two sessions can have the same short name, and then the cipher tells them apart.
+            Err(Dropped::OtherSession | Dropped::Unauthentic) => self.hello(now, outbox),
+            Err(_) => {}
+        }
+        opened
+    }
+
+    fn handle_greeting(&mut self, greeting: Greeting, outbox: &mut Outbox) -> Result<(), Dropped> {
+        if greeting.fingerprint != self.us.fingerprint {
+            self.refuse(greeting.step, outbox);
+            return Err(Dropped::OtherConfiguration);
+        }
+        match greeting.step {
+            Step::Hello { session: Some(terms), .. } if self.uses(terms.flipped()) => {
+                self.greet(Step::Agreed(terms.flipped()), outbox);
+            }
+            Step::Hello { challenge, .. } => self.offer(challenge, outbox),
+            Step::Offer(terms) if terms.theirs == self.challenge => {
+                self.begin(terms.flipped(), LinkState::Greeting, outbox);
+            }
+            Step::Agreed(terms) if terms.theirs == self.challenge => {
+                self.begin(terms.flipped(), LinkState::Open, outbox);
+            }
+            Step::Agreed(terms) if self.uses(terms.flipped()) => self.state = LinkState::Open,
+            // A duplicate, or the loser when both ends greeted at once.
+            Step::Offer(_) | Step::Agreed(_) => {}
+        }
+        Ok(())
+    }
+
+    /// Lets both ends learn that their configurations differ, from greetings that cannot be old.
+    fn refuse(&mut self, step: Step, outbox: &mut Outbox) {
+        match step {
+            Step::Hello { challenge, .. } => self.offer(challenge, outbox),
+            Step::Offer(terms) if terms.theirs == self.challenge => {
+                self.challenge.serial += 1;
+                self.session = None;
+                self.state = LinkState::OtherConfiguration;
+                self.greet(Step::Offer(terms.flipped()), outbox);
+            }
+            Step::Offer(_) | Step::Agreed(_) => {}
+        }
+    }
+
+    fn begin(&mut self, terms: Terms, state: LinkState, outbox: &mut Outbox) {
+        assert_eq!(terms.ours, self.challenge, "a spent challenge would bring back old keys");
+        self.challenge.serial += 1;
+        let sending = self.session_key(self.us.node, terms);
+        let receiving = self.session_key(self.peer, terms.flipped());
+        self.session = Some((terms, Session::new(sending, receiving)));
+        self.state = state;
+        self.greet(Step::Agreed(terms), outbox);
+    }
+
+    fn terms(&self) -> Option<Terms> {
+        self.session.as_ref().map(|(terms, _)| *terms)
+    }
+
+    fn uses(&self, terms: Terms) -> bool {
+        self.terms() == Some(terms)
+    }
+
+    fn hello(&mut self, now: LocalTime, outbox: &mut Outbox) {
+        if self.last_hello.is_none_or(|last| now - last >= HELLO_AT_MOST_EVERY) {
+            self.last_hello = Some(now);
+            self.greet(Step::Hello { challenge: self.challenge, session: self.terms() }, outbox);
+        }
+    }
+
+    fn offer(&self, theirs: Challenge, outbox: &mut Outbox) {
+        self.greet(Step::Offer(Terms { ours: self.challenge, theirs }), outbox);
+    }
+
+    fn greet(&self, step: Step, outbox: &mut Outbox) {
+        let greeting = Greeting { fingerprint: self.us.fingerprint, step };
+        let bytes = greeting.seal(self.us.node, &self.greeting_key(self.us.node));
+        outbox.push_back(Datagram { to: self.peer, bytes });
+    }
+
+    fn greeting_key(&self, sender: NodeId) -> hmac::Key {
+        let key = derive(&self.shared, &("greeting", self.us.plane, sender));
+        hmac::Key::new(hmac::HMAC_SHA256, &key)
+    }
+
+    /// The key of what `sender` seals, given the terms as `sender` sees them.
+    fn session_key(&self, sender: NodeId, terms: Terms) -> SessionKey {
+        let derive = |purpose| derive(&self.shared, &(purpose, self.us.plane, sender, terms));
+        let [high, low, ..] = derive("session name");
+        SessionKey::new([high, low], derive("session key"))
+    }
+}
