@@ -1,0 +1,253 @@
+//! The bodies of the HTTP API, for the server and its clients alike.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// How far a copy's answers can be trusted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    /// It answers nothing but its status.
+    CatchingUp,
+    /// It is as good as the disks of a bare majority.
+    Provisional,
+    /// It holds every saved write.
+    Serving,
+    /// It drives alone, under the arbiter's token.
+    Survivor,
+}
+
+/// What a copy says of itself and of its line.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    /// Its line.
+    pub line: String,
+    /// Its name.
+    pub copy: String,
+    /// How far its answers can be trusted.
+    pub state: State,
+    /// The newest epoch that it knows, or 0 before the first.
+    pub epoch: u64,
+    /// The copy that it believes is driving.
+    pub holder: Option<String>,
+    /// What it is waiting for. Empty when all is well.
+    pub waiting: Vec<Wait>,
+    /// The other copies, as it sees them.
+    pub peers: Vec<Neighbour>,
+    /// The gateways, as it sees them.
+    pub gateways: Vec<Neighbour>,
+}
+
+/// Something that a copy is waiting for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Wait {
+    /// What, in plain words.
+    pub reason: String,
+    /// What an operator can do about it.
+    pub remedy: String,
+}
+
+/// Another node of the line.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Neighbour {
+    /// Its name.
+    pub name: String,
+    /// Whether it is heard.
+    pub link: Link,
+    /// How long ago it was last heard, if ever.
+    pub silent_ms: Option<u64>,
+}
+
+/// Whether another node is heard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Link {
+    /// It has been heard within the last lease.
+    Up,
+    /// It has not.
+    Silent,
+    /// It runs another configuration, so the two do not talk.
+    OtherConfiguration,
+}
+
+/// All that a line has.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Catalog {
+    /// Its points.
+    pub points: Vec<CatalogPoint>,
+    /// Its control loops.
+    pub loops: Vec<CatalogLoop>,
+    /// Its actuators.
+    pub actuators: Vec<CatalogActuator>,
+}
+
+/// One point of a catalog.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct CatalogPoint {
+    /// Its tag.
+    pub name: String,
+    /// Who gives it values.
+    pub kind: Kind,
+    /// Its engineering unit.
+    pub unit: String,
+    /// The low end of its span.
+    pub min: f64,
+    /// The high end of its span.
+    pub max: f64,
+}
+
+/// Who gives a point its values.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    /// Clients.
+    Written,
+    /// A gateway.
+    Measured,
+    /// The holder.
+    Computed,
+}
+
+/// One control loop of a catalog.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct CatalogLoop {
+    /// Its tag.
+    pub name: String,
+    /// The point that it controls.
+    pub pv: String,
+    /// The point that holds its setpoint.
+    pub sp: String,
+    /// What it moves.
+    pub actuator: String,
+}
+
+/// One actuator of a catalog.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct CatalogActuator {
+    /// Its tag.
+    pub name: String,
+    /// The gateway that reaches it.
+    pub gateway: String,
+    /// Whether it takes one-shot actions.
+    pub actions: bool,
+}
+
+/// A read.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ReadRequest {
+    /// The names of the points.
+    pub points: Vec<String>,
+}
+
+/// The answer to a read.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Readings {
+    /// The state of the copy that answered.
+    pub state: State,
+    /// The points asked for, by name.
+    pub points: BTreeMap<String, Reading>,
+}
+
+/// One point's value.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Reading {
+    /// The value, if it has one yet.
+    pub value: Option<f64>,
+    /// Its place in the fixed order. A point's versions sort bytewise.
+    pub version: Option<String>,
+    /// How far the value can be trusted.
+    pub quality: Quality,
+    /// How old it is.
+    pub age_ms: Option<u64>,
+}
+
+/// How far a value can be trusted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Quality {
+    /// It is current.
+    Good,
+    /// There is no value yet, or the sensor has failed.
+    Bad,
+    /// This copy is cut off from its source, so there may be a newer one.
+    Stale,
+    /// This copy is provisional.
+    Unconfirmed,
+    /// It was written to a survivor, and no majority has it.
+    Unsaved,
+}
+
+/// A write, which becomes visible whole.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct WriteRequest {
+    /// The new values, by name.
+    pub points: BTreeMap<String, f64>,
+}
+
+/// The answer to a write.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Written {
+    /// Whether a majority has it on disk. Only a survivor says no.
+    pub saved: bool,
+    /// The version that each point got.
+    pub versions: BTreeMap<String, String>,
+}
+
+/// A one-shot action.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ActionRequest {
+    /// What it moves.
+    pub actuator: String,
+    /// Where to, in percent of span.
+    #[schema(minimum = 0, maximum = 100)]
+    pub value: f64,
+    /// For how long.
+    pub duration_ms: u64,
+}
+
+/// The answer to an action.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ActionAnswer {
+    /// Where it stands.
+    pub state: ActionState,
+}
+
+/// Where an action stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ActionState {
+    /// The gateway accepted it.
+    Done,
+    /// It is saved and may still run.
+    Pending,
+    /// Its deadline passed first. It never ran and never will.
+    Expired,
+    /// The actuator was busy or interlocked. It never ran and never will.
+    Refused,
+    /// It may have run, and will not run now.
+    Unknown,
+}
+
+/// A planned move of the line.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct HandoverRequest {
+    /// The copy that is to drive.
+    pub to: String,
+}
+
+/// Any error, as RFC 9457 describes them.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Problem {
+    /// The name of the HTTP status.
+    pub title: String,
+    /// The HTTP status.
+    pub status: u16,
+    /// What went wrong, and what to do.
+    pub detail: String,
+}

@@ -1,0 +1,49 @@
+//! One line of text in a file, with a checksum, replaced all at once.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
+
+/// The text, or `None` if the file is missing, unreadable or damaged.
+pub fn read(path: &Path) -> Option<String> {
+    let contents = fs::read_to_string(path).ok()?;
+    let (text, _) = contents.rsplit_once(' ')?;
+    (contents == with_checksum(text)).then(|| text.to_owned())
+}
+
+/// Whenever the power fails, the file holds the old text or the new. On `Ok` it holds the new.
+pub fn replace(path: &Path, text: &str) -> io::Result<()> {
+    let draft = path.with_extension("new");
+    let mut file = File::create(&draft)?;
+    file.write_all(with_checksum(text).as_bytes())?;
+    file.sync_all()?;
+    fs::rename(draft, path)?;
+    File::open(path.parent().expect("a file lies in a directory"))?.sync_all()
+}
+
+fn with_checksum(text: &str) -> String {
+    format!("{text} {:08x}\n", crc32fast::hash(text.as_bytes()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_flipped_bit_or_lost_tail_reads_as_no_file() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("ceiling");
+        replace(&path, "line-01 a").unwrap();
+        assert_eq!(read(&path).as_deref(), Some("line-01 a"));
+
+        let good = fs::read(&path).unwrap();
+        for bit in 0..good.len() * 8 {
+            let mut flipped = good.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            for damaged in [&flipped[..], &good[..bit / 8]] {
+                fs::write(&path, damaged).unwrap();
+                assert_eq!(read(&path), None);
+            }
+        }
+    }
+}

@@ -1,0 +1,13 @@
+//! Randomness from the operating system.
+
+use ring::rand::{SecureRandom, SystemRandom};
+
+pub fn bytes<const N: usize>() -> [u8; N] {
+    let mut bytes = [0; N];
+    SystemRandom::new().fill(&mut bytes).expect("the kernel gives random bytes");
+    bytes
+}
+
+pub fn number() -> u64 {
+    u64::from_ne_bytes(bytes())
+}

@@ -1,0 +1,101 @@
+//! Where a plant's files lie.
+//!
+//! ```text
+//! arbiter/arbiter.key           secret; belongs on no node's host
+//! lines/LINE/line.toml          these three are shared by the line's nodes, and hold no secret
+//! lines/LINE/public-keys.toml
+//! lines/LINE/api-tokens.toml
+//! lines/LINE/NODE/node.key      secret; only that node's host needs this directory
+//! lines/LINE/NODE/data/         state, and nothing else
+//! lines/LINE/NODE/log/          a gateway's record of what it did
+//! ```
+
+use std::path::{Path, PathBuf};
+
+/// The directory of a whole plant.
+#[derive(Clone, Debug)]
+pub struct PlantDir(PathBuf);
+
+impl PlantDir {
+    /// The plant at `path`.
+    pub fn new(path: impl Into<PathBuf>) -> Self {
+        Self(path.into())
+    }
+
+    /// The arbiter's own directory.
+    pub fn arbiter(&self) -> PathBuf {
+        self.0.join("arbiter")
+    }
+
+    /// The arbiter's secret key.
+    pub fn arbiter_key(&self) -> PathBuf {
+        self.arbiter().join("arbiter.key")
+    }
+
+    /// The directory of one line.
+    pub fn line(&self, name: &str) -> LineDir {
+        LineDir(self.0.join("lines").join(name))
+    }
+}
+
+/// The directory of one line.
+#[derive(Clone, Debug)]
+pub struct LineDir(PathBuf);
+
+impl LineDir {
+    /// The line at `path`.
+    pub fn new(path: impl Into<PathBuf>) -> Self {
+        Self(path.into())
+    }
+
+    /// The directory itself.
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    /// The line's configuration.
+    pub fn config(&self) -> PathBuf {
+        self.0.join("line.toml")
+    }
+
+    /// The public keys of its nodes and of the arbiter.
+    pub fn public_keys(&self) -> PathBuf {
+        self.0.join("public-keys.toml")
+    }
+
+    /// The digests of the bearer tokens that its copies accept.
+    pub fn api_tokens(&self) -> PathBuf {
+        self.0.join("api-tokens.toml")
+    }
+
+    /// The directory of one of its nodes.
+    pub fn node(&self, name: &str) -> NodeDir {
+        NodeDir(self.0.join(name))
+    }
+}
+
+/// The directory of one copy or gateway.
+#[derive(Clone, Debug)]
+pub struct NodeDir(PathBuf);
+
+impl NodeDir {
+    /// The directory itself.
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    /// The node's secret key.
+    pub fn key(&self) -> PathBuf {
+        self.0.join("node.key")
+    }
+
+    /// The node's state.
+    pub fn data(&self) -> PathBuf {
+        self.0.join("data")
+    }
+
+    /// A gateway's log.
+    pub fn log(&self) -> PathBuf {
+        self.0.join("log")
+    }
+}

@@ -1,0 +1,61 @@
+//! Makes the keys and data directories of a new plant.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use baton_model::Line;
+use baton_wire::{ArbiterKey, NodeKey, PublicKey, PublicKeys};
+
+use crate::access::ApiTokens;
+use crate::disk::DataDir;
+use crate::entropy;
+use crate::layout::{LineDir, PlantDir};
+
+const SECRET: u32 = 0o600;
+const PUBLIC: u32 = 0o644;
+
+/// The key of the plant's arbiter, which is made if there is none yet.
+pub fn arbiter(plant: &PlantDir) -> Result<ArbiterKey> {
+    let path = plant.arbiter_key();
+    if !path.exists() {
+        create(&path, &ArbiterKey::from_seed(entropy::bytes()).to_text(), SECRET)?;
+    }
+    crate::disk::read_text(&path, ArbiterKey::from_text)
+}
+
+/// A new bearer token for the HTTP API.
+pub fn new_api_token() -> String {
+    hex::encode(entropy::bytes::<24>())
+}
+
+/// Gives each node of a new line its key and its data directory, and the line its shared files.
+///
+/// This is the only moment at which a blank disk is known to have missed nothing. So it refuses to
+/// replace a key: a line that has run must never be made to look new.
+pub fn line(dir: &LineDir, line: &Line, arbiter: PublicKey, api_token: &str) -> Result<()> {
+    let mut nodes = BTreeMap::new();
+    for node in line.roster().node_ids() {
+        let (name, key) = (line.name_of(node), NodeKey::from_seed(entropy::bytes()));
+        create(&dir.node(name).key(), &key.to_text(), SECRET)?;
+        DataDir::mark_as_member(&dir.node(name).data(), line, node)?;
+        nodes.insert(name.to_owned(), key.public());
+    }
+    create(&dir.public_keys(), &PublicKeys { arbiter, nodes }.to_text(), PUBLIC)?;
+    create(&dir.api_tokens(), &ApiTokens::single("engineer", api_token).to_text(), PUBLIC)
+}
+
+fn create(path: &Path, text: &str, mode: u32) -> Result<()> {
+    let write = || {
+        let parent = path.parent().expect("the layout's files lie in directories");
+        fs::create_dir_all(parent)?;
+        let mut file = File::options().write(true).create_new(true).mode(mode).open(path)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        File::open(parent)?.sync_all()
+    };
+    write().with_context(|| format!("cannot create {}", path.display()))
+}
