@@ -4,6 +4,8 @@
 //! and their logs, as an operator does.
 
 pub mod client;
+pub mod clock;
+pub mod faults;
 pub mod init;
 pub mod manifest;
 pub mod ready;
