@@ -1,0 +1,4 @@
+# Journal
+
+One entry for each key decision.
+
