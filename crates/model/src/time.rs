@@ -107,6 +107,11 @@ impl Stamp {
         now.0.checked_sub(Duration::from_micros(self.micros)).filter(|_| self.boot == our_boot)
     }
 
+    /// The earliest stamp after this one.
+    pub fn next(self) -> Self {
+        Self { micros: self.micros + 1, ..self }
+    }
+
     /// Whether the same life of the same process issued this stamp before `other`.
     pub fn precedes(self, other: Self) -> bool {
         self.boot == other.boot && self.micros < other.micros

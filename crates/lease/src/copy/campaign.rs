@@ -1,0 +1,202 @@
+//! One attempt to take the line: canvass, claim, fence, and the first lease.
+
+use baton_model::{CopyId, Epoch, GatewayId, LocalTime, NodeId, Stamp, Takeover};
+
+use super::term::Term;
+use super::watch::{Grievance, Watch};
+use crate::message::Canvass;
+use crate::outbox::Outbox;
+use crate::{Certificate, Copies, Event, Gateways, Message, Signature};
+
+#[derive(Debug)]
+pub(super) struct Campaign {
+    me: CopyId,
+    grievance: Grievance,
+    /// The gateways for which some backer has a promise standing.
+    bound: Gateways,
+    phase: Phase,
+    phase_began: LocalTime,
+    next_retry: LocalTime,
+}
+
+#[derive(Debug)]
+enum Phase {
+    Canvassing { attempt: Stamp, backers: Copies, echoes: Gateways, newest: Epoch },
+    Claiming(Certificate<Epoch>),
+    Elected { claim: Certificate<Epoch>, is_fencing: bool, term: Box<Term> },
+}
+
+/// How a campaign stands after a step.
+pub(super) enum Progress {
+    Running(Campaign),
+    Won(Box<Term>),
+    Abandoned,
+}
+
+impl Campaign {
+    /// Begins a campaign for an epoch later than `newest`.
+    pub fn new(
+        now: LocalTime,
+        me: CopyId,
+        grievance: Grievance,
+        newest: Epoch,
+        out: &Outbox,
+    ) -> Self {
+        let phase = Phase::Canvassing {
+            attempt: out.stamp(now),
+            backers: Copies::default(),
+            echoes: Gateways::default(),
+            newest,
+        };
+        Self { me, grievance, bound: Gateways::default(), phase, phase_began: now, next_retry: now }
+    }
+
+    /// The epoch that we have claimed. Until there is one, we can withdraw without a trace.
+    pub fn epoch(&self) -> Option<Epoch> {
+        match &self.phase {
+            Phase::Canvassing { .. } => None,
+            Phase::Claiming(claim) | Phase::Elected { claim, .. } => Some(claim.body),
+        }
+    }
+
+    pub fn term_mut(&mut self) -> Option<&mut Term> {
+        match &mut self.phase {
+            Phase::Elected { term, .. } => Some(term),
+            _ => None,
+        }
+    }
+
+    pub fn update(&mut self, grievance: Grievance) {
+        self.grievance = grievance;
+    }
+
+    pub fn handle_backing(
+        &mut self,
+        from: CopyId,
+        answers: Stamp,
+        promised: Epoch,
+        bound: Gateways,
+    ) {
+        if let Phase::Canvassing { attempt, backers, newest, .. } = &mut self.phase
+            && *attempt == answers
+        {
+            backers.insert(from);
+            *newest = promised.max(*newest);
+            self.bound = self.bound.with(bound);
+        }
+    }
+
+    pub fn handle_echo(&mut self, from: GatewayId, answers: Stamp) {
+        if let Phase::Canvassing { attempt, echoes, .. } = &mut self.phase
+            && *attempt == answers
+        {
+            echoes.insert(from);
+        }
+    }
+
+    pub fn handle_promise(&mut self, from: NodeId, epoch: Epoch, signature: Signature) {
+        if let Phase::Claiming(claim) = &mut self.phase
+            && claim.body == epoch
+        {
+            claim.add(from, signature);
+        }
+    }
+
+    /// `overdue` says that the line has needed a new holder for a long time.
+    pub fn step(
+        mut self,
+        now: LocalTime,
+        overdue: bool,
+        watch: &Watch,
+        rng: &mut fastrand::Rng,
+        out: &mut Outbox,
+    ) -> Progress {
+        if let Some(next) = self.next_phase(now, watch, out) {
+            (self.phase, self.phase_began, self.next_retry) = (next, now, now);
+        }
+        // Only the first lease may have to wait for promises to run out.
+        let allowed = match self.phase {
+            Phase::Elected { .. } => out.timing.lease * 2,
+            _ => out.timing.cycle * 8,
+        };
+        match self.phase {
+            Phase::Elected { term, .. } if term.is_leased(now, out) => return Progress::Won(term),
+            _ if now - self.phase_began >= allowed => return Progress::Abandoned,
+            _ => {}
+        }
+        let may_fence = self.may_fence(now, watch, out);
+        if let Phase::Elected { is_fencing, term, .. } = &mut self.phase {
+            if may_fence && !*is_fencing {
+                (*is_fencing, self.next_retry) = (true, now);
+            }
+            term.step(now, watch, rng, out);
+        }
+        let retry = if overdue { out.timing.retry } else { watch.retry(now) };
+        if out.fires(now, &mut self.next_retry, retry) {
+            self.ask(now, overdue, watch, out);
+        }
+        Progress::Running(self)
+    }
+
+    fn next_phase(&self, now: LocalTime, watch: &Watch, out: &mut Outbox) -> Option<Phase> {
+        match &self.phase {
+            Phase::Canvassing { backers, echoes, newest, .. } => {
+                let reach = watch.reach(now);
+                let unanswered = reach.without(*echoes);
+                // Gateways that we hear but that do not hear us are no use. We give a copy that
+                // reaches them all the time to come forward, and then ask only to do better.
+                let is_enough = now - self.phase_began >= out.timing.cycle * 5
+                    && reach.len() - unanswered.len()
+                        > reach.without(self.grievance.forsaken).len();
+                let is_heard = !reach.is_empty() && (unanswered.is_empty() || is_enough);
+                let epoch = watch.newest_fence().max(*newest).next_for(self.me);
+                (is_heard && backers.len() >= out.roster.majority())
+                    .then(|| Phase::Claiming(Certificate::unsigned(epoch)))
+            }
+            Phase::Claiming(claim) if claim.signature_count() >= out.roster.majority() => {
+                out.tell(Event::Elected(claim.body, self.grievance.cause));
+                let term = Box::new(Term::of_majority(now, claim.body, out));
+                Some(Phase::Elected { claim: claim.clone(), is_fencing: false, term })
+            }
+            _ => None,
+        }
+    }
+
+    /// A fence stops the old holder, so while that one still drives we fence only if our own lease
+    /// will follow at once.
+    fn may_fence(&self, now: LocalTime, watch: &Watch, out: &Outbox) -> bool {
+        let accused = self.grievance.accused;
+        let fences_release =
+            out.takeover == Takeover::Fence || accused.owner() == self.me || accused.is_token();
+        let all_in_reach = self.bound.without(watch.reach(now)).is_empty();
+        fences_release && all_in_reach || watch.served(now, |_| true).is_empty()
+    }
+
+    fn ask(&self, now: LocalTime, overdue: bool, watch: &Watch, out: &mut Outbox) {
+        let copies = out.roster.copy_ids();
+        match &self.phase {
+            &Phase::Canvassing { attempt, backers, echoes, .. } => {
+                let Grievance { accused, forsaken, .. } = self.grievance;
+                let reach = watch.reach(now);
+                let canvass = Canvass { attempt, accused, reach, forsaken, overdue };
+                for copy in copies.filter(|&copy| !backers.contains(copy)) {
+                    out.send(copy, Message::Canvass(canvass));
+                }
+                for gateway in reach.without(echoes).iter() {
+                    out.send(gateway, Message::Probe { attempt });
+                }
+            }
+            Phase::Claiming(claim) => {
+                for copy in copies.filter(|&copy| !claim.has(copy.into())) {
+                    out.send(copy, Message::Claim(claim.body));
+                }
+            }
+            Phase::Elected { claim, is_fencing: true, .. } => {
+                for gateway in watch.unfenced(now, claim.body).iter() {
+                    out.send(gateway, Message::Fence(claim.clone()));
+                }
+            }
+            Phase::Elected { .. } => {}
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! How the line looks from one copy.
+
+use std::time::Duration;
+
+use baton_model::{CopyId, Epoch, Now};
+
+use super::{Elector, Role};
+use crate::{Copies, Report, TokenError};
+
+/// How the line looks from one copy.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Status {
+    /// Whether this copy can vote.
+    pub readiness: Readiness,
+    /// The holder's epoch, or the newest that a gateway has shown.
+    pub epoch: Epoch,
+    /// Who drives, as far as this copy can tell.
+    pub holder: Option<CopyId>,
+    /// Whether this copy drives under a token.
+    pub is_survivor: bool,
+    /// Why its last token was refused, or ended.
+    pub token_refusal: Option<TokenError>,
+    /// What is left of this copy's own lease.
+    pub lease_left: Option<Duration>,
+    /// The copies that vote for the holder.
+    pub present: Copies,
+    /// The last word from each gateway, by id.
+    pub gateways: Vec<Option<GatewayView>>,
+}
+
+/// Whether a copy can vote, or what it waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Readiness {
+    /// It keeps silent for this much longer, in case its last life made a promise.
+    Silent(Duration),
+    /// It waits for its points to catch up.
+    CatchingUp,
+    /// It waits for these copies to say what the newest epoch is.
+    Recalling(Copies),
+    /// It waits for its disk to sync a ceiling.
+    SavingCeiling,
+    /// It votes.
+    Voting,
+}
+
+/// The last word from a gateway.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct GatewayView {
+    /// What it said.
+    pub report: Report,
+    /// How long ago.
+    pub age: Duration,
+}
+
+impl Elector {
+    /// How the line looks from here.
+    pub fn status(&self, now: Now) -> Status {
+        let held = self.held_epoch(now);
+        let view = |gateway| {
+            let heard = self.watch.last_heard(gateway)?;
+            Some(GatewayView { report: heard.report, age: now.local - heard.at })
+        };
+        let leased_until = self.terms().filter_map(|term| term.leased_until(&self.out)).max();
+        Status {
+            readiness: self.readiness(now),
+            epoch: held.unwrap_or(self.watch.newest_fence()),
+            holder: held.map(Epoch::owner),
+            is_survivor: self.survival.as_ref().is_some_and(|survival| survival.has_begun),
+            token_refusal: self.token_refusal,
+            lease_left: leased_until.map(|until| until - now.local),
+            present: self.present(now.local),
+            gateways: self.out.roster.gateway_ids().map(view).collect(),
+        }
+    }
+
+    /// The newest epoch that we have cause to think is driving.
+    pub(super) fn held_epoch(&self, now: Now) -> Option<Epoch> {
+        let open = self.watch.audible(now.local).filter(|heard| heard.report.idle.is_some());
+        let renewed = match &self.role {
+            Role::Voting(voter) if self.watch.reach(now.local).is_empty() => {
+                voter.last_renewal(now.local, &self.out).filter(|last| !last.serving.is_empty())
+            }
+            _ => None,
+        };
+        let others = open.map(|heard| heard.report.quote.fence).chain(renewed.map(|r| r.epoch));
+        // Of our own epochs we know better than any report does.
+        others.filter(|epoch| epoch.owner() != self.me).chain(self.leased_epoch(now.local)).max()
+    }
+
+    fn readiness(&self, now: Now) -> Readiness {
+        match &self.role {
+            Role::Voting(voter) if self.ceiling.is_above(voter.promised()) => Readiness::Voting,
+            Role::Voting(_) => Readiness::SavingCeiling,
+            Role::Starting(recall) if recall.is_silent(now) => {
+                Readiness::Silent(recall.silence_left(now))
+            }
+            Role::Starting(_) if !self.is_caught_up => Readiness::CatchingUp,
+            Role::Starting(recall) => {
+                let others = self.out.roster.copy_ids().filter(|&copy| copy != self.me);
+                Readiness::Recalling(others.filter(|&copy| !recall.is_live(copy)).collect())
+            }
+        }
+    }
+}

@@ -1,0 +1,186 @@
+//! When this copy stands for the line, and how it gives the line away.
+
+use std::time::Duration;
+
+use baton_model::{CopyId, Epoch, LocalTime};
+
+use super::campaign::{Campaign, Progress};
+use super::watch::Grievance;
+use super::{Elector, Role};
+use crate::{Closure, Copies, Event, Message};
+
+/// Why a copy took the line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cause {
+    /// Nobody was driving.
+    Vacant,
+    /// Most gateways said that commands were late, or that the lease was running out.
+    HolderFailed,
+    /// Some gateways had long had no commands, and this copy reaches more of them.
+    GatewaysLost,
+    /// The holder asked it to.
+    Handover,
+    /// A survivor was driving under a token.
+    MajorityReturned,
+    /// It held the line already, and met a later epoch with no rival behind it.
+    Outranked,
+}
+
+/// Why a handover was not begun.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum HandoverError {
+    /// Only the holder can give the line away, and only a voter can ask for it.
+    #[error("this copy is still starting")]
+    Starting,
+    /// There is no line to hand over.
+    #[error("no majority holds the line")]
+    NoHolder,
+}
+
+/// An order to give the line to another copy.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Handover {
+    /// The epoch to be replaced.
+    pub epoch: Epoch,
+    /// The successor, or `None` for any.
+    pub to: Option<CopyId>,
+    pub ordered_at: LocalTime,
+    pub next_invite: LocalTime,
+}
+
+impl Elector {
+    /// Keeps the lease that we have, or notices that it is gone.
+    pub(super) fn step_term(&mut self, now: LocalTime) {
+        let Some(term) = &mut self.term else { return };
+        let epoch = term.epoch;
+        let is_replaced = self.watch.newest_obeyed() > epoch;
+        let was_never_obeyed =
+            self.watch.newest_obeyed() < epoch && now - self.leased_at >= self.out.timing.lease * 2;
+        if is_replaced || was_never_obeyed || !term.is_leased(now, &self.out) {
+            let is_fenced = self.watch.newest_fence() > epoch;
+            self.out.tell(Event::Lost(
+                epoch,
+                if is_fenced { Closure::Fenced } else { Closure::Expired },
+            ));
+            self.term = None;
+        } else {
+            term.step(now, &self.watch, &mut self.rng, &mut self.out);
+        }
+    }
+
+    pub(super) fn end_term(&mut self, why: Closure) {
+        if let Some(term) = self.term.take() {
+            self.out.tell(Event::Lost(term.epoch, why));
+        }
+    }
+
+    pub(super) fn step_campaign(&mut self, now: LocalTime) {
+        let Role::Voting(voter) = &self.role else { return };
+        let newest = voter.promised().max(self.watch.newest_fence()).max(self.outranked_by);
+        let is_taken = voter.shelters_claimant(now, self.me, &self.watch, &self.out);
+        let grievance = self.grievance(now, newest).filter(|_| !is_taken && !self.is_leaving);
+        self.aggrieved_since = grievance.and(self.aggrieved_since.or(Some(now)));
+        let since = self.aggrieved_since.unwrap_or(now);
+
+        let campaign = match (self.campaign.take(), grievance) {
+            (Some(campaign), _) if campaign.epoch().is_some() => {
+                Some(campaign).filter(|campaign| campaign.epoch() >= Some(newest))
+            }
+            (Some(mut campaign), Some(grievance)) => {
+                campaign.update(grievance);
+                Some(campaign)
+            }
+            (None, Some(grievance)) => {
+                let turn = since + self.wait_for_turn(now, grievance);
+                if now < turn {
+                    return self.out.wake_at(turn);
+                }
+                Some(Campaign::new(now, self.me, grievance, newest, &self.out))
+            }
+            (_, None) => None,
+        };
+        let Some(campaign) = campaign else { return };
+        let overdue = now - since >= self.out.timing.cycle * 8;
+        match campaign.step(now, overdue, &self.watch, &mut self.rng, &mut self.out) {
+            Progress::Running(campaign) => self.campaign = Some(campaign),
+            Progress::Abandoned => self.out.wake_at(now),
+            Progress::Won(term) => {
+                self.end_term(Closure::Fenced);
+                self.out.tell(Event::Leased(term.epoch));
+                (self.term, self.leased_at, self.aggrieved_since) = (Some(*term), now, None);
+            }
+        }
+    }
+
+    fn grievance(&self, now: LocalTime, newest: Epoch) -> Option<Grievance> {
+        let for_all =
+            |accused, cause| Grievance { accused, forsaken: self.watch.reach(now), cause };
+        if let Some(term) = &self.term {
+            return (newest > term.epoch).then(|| for_all(term.epoch, Cause::Outranked));
+        }
+        let is_open = |&(epoch, at): &(Epoch, LocalTime)| {
+            epoch >= self.watch.newest_obeyed() && now - at < self.out.timing.cycle * 3
+        };
+        let invitation = self.invitation.filter(is_open);
+        invitation.map(|(epoch, _)| for_all(epoch, Cause::Handover)).or(self.watch.grievance(now))
+    }
+
+    /// Candidates come forward one by one, beginning after the holder and passing over the absent.
+    fn wait_for_turn(&self, now: LocalTime, grievance: Grievance) -> Duration {
+        let Grievance { accused, cause, .. } = grievance;
+        if cause == Cause::Handover {
+            return Duration::ZERO;
+        }
+        // A rival may be behind the later epoch after all, and its claim still on its way to us.
+        if cause == Cause::Outranked {
+            return self.watch.pace(now) * 2;
+        }
+        // A survivor goes first, because only it knows what was written to it.
+        let holder_is_next = accused == Epoch::NONE || accused.is_token();
+        let present = self.present(now);
+        let ahead = (self.ring_from(accused.owner()).skip(usize::from(!holder_is_next)))
+            .take_while(|&copy| copy != self.me)
+            .filter(|&copy| present.len() < self.out.roster.majority() || present.contains(copy));
+        let turn =
+            if accused.is_token() { self.out.timing.renew } else { self.watch.pace(now) * 2 };
+        turn * ahead.count() as u32
+    }
+
+    /// The copies that vote for the holder, as far as we know.
+    pub(super) fn present(&self, now: LocalTime) -> Copies {
+        match (&self.term, &self.role) {
+            (Some(term), _) => term.present(now, &self.out),
+            (None, Role::Voting(voter)) => voter
+                .last_renewal(now, &self.out)
+                .map(|renewal| renewal.present)
+                .unwrap_or_default(),
+            (None, Role::Starting(_)) => Copies::default(),
+        }
+    }
+
+    /// Every copy once, beginning with `first`.
+    fn ring_from(&self, first: CopyId) -> impl Iterator<Item = CopyId> + Clone + use<> {
+        let copies = self.out.roster.copies;
+        (0..copies).map(move |step| CopyId((first.0 + step) % copies))
+    }
+
+    /// Invites the successor until the line has moved, or until it is clear that it will not.
+    pub(super) fn step_handover(&mut self, now: LocalTime) {
+        let timing = self.out.timing;
+        let stands = |handover: &Handover| {
+            self.watch.newest_fence() <= handover.epoch && now - handover.ordered_at < timing.lease
+        };
+        let Some(mut handover) = self.handover.take().filter(stands) else { return };
+        if self.out.fires(now, &mut handover.next_invite, timing.retry) {
+            // Any successor will do: each that votes is given a few cycles, and then the next.
+            let present = self.present(now);
+            let others = self.ring_from(handover.epoch.owner()).skip(1);
+            let turn = (now - handover.ordered_at).div_duration_f32(timing.cycle * 3) as usize;
+            let any = others.filter(|&copy| present.contains(copy)).cycle().nth(turn);
+            if let Some(successor) = handover.to.or(any) {
+                self.out.send(successor, Message::Invite(handover.epoch));
+            }
+        }
+        self.handover = Some(handover);
+    }
+}

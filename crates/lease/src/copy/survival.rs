@@ -1,0 +1,100 @@
+//! Driving alone, under the arbiter's token.
+
+use baton_model::{Epoch, LocalTime, Now};
+
+use super::Elector;
+use super::term::Term;
+use crate::{Closure, Event, Petition, Terms, Token, TokenError};
+
+/// A token in use. Unlike a majority's term, it outlasts a lapse of its lease.
+#[derive(Debug)]
+pub(super) struct Survival {
+    pub term: Term,
+    terms: Terms,
+    /// Whether the gateways have ever granted a lease under it.
+    pub has_begun: bool,
+}
+
+impl Elector {
+    /// What the arbiter needs in order to name this copy the survivor.
+    pub fn petition(&self, now: Now) -> Petition {
+        let quotes = self.watch.audible(now.local).map(|heard| heard.report.quote);
+        Petition {
+            line: self.out.line_name.clone(),
+            survivor: self.me,
+            asked: self.out.stamp(now.local),
+            newest: self.newest_epoch().max(self.ceiling.saved().unwrap_or_default()),
+            stamps: quotes.map(|quote| (quote.gateway, quote.stamp)).collect(),
+        }
+    }
+
+    /// Takes a token to the gateways, which have the last word on it.
+    pub fn handle_token(&mut self, now: Now, token: Token) -> Result<(), TokenError> {
+        token.authenticate(&self.out.line_name, &*self.out.notary)?;
+        let terms = token.terms.clone();
+        if terms.epoch.owner() != self.me {
+            return Err(TokenError::WrongSurvivor);
+        }
+        self.check_terms(now.local, &terms)?;
+        if !self.watch.served(now.local, |epoch| !epoch.is_token()).is_empty() {
+            return Err(TokenError::MajorityDrives);
+        }
+        match &self.survival {
+            Some(held) if held.terms == terms => return Ok(()),
+            Some(held) if held.terms.epoch >= terms.epoch => return Err(TokenError::Outranked),
+            _ => self.end_survival(Closure::Fenced),
+        }
+        let term = Term::of_token(now.local, token, &self.out);
+        self.survival = Some(Survival { term, terms, has_begun: false });
+        self.token_refusal = None;
+        self.out.wake_at(now.local);
+        Ok(())
+    }
+
+    fn check_terms(&self, now: LocalTime, terms: &Terms) -> Result<(), TokenError> {
+        let age = terms.asked.age(self.out.boot, now).ok_or(TokenError::Restarted)?;
+        if age >= terms.duration {
+            return Err(TokenError::Expired);
+        }
+        if self.watch.newest_fence() > terms.epoch {
+            return Err(TokenError::Outranked);
+        }
+        Ok(())
+    }
+
+    /// One refusal is final, since every gateway must sign and none changes its mind.
+    pub(super) fn handle_token_refused(&mut self, epoch: Epoch, why: TokenError) {
+        if self.survival.as_ref().is_some_and(|survival| survival.terms.epoch == epoch) {
+            self.token_refusal = Some(why);
+            self.out.tell(Event::TokenRefused(why));
+            self.end_survival(closure(why));
+        }
+    }
+
+    pub(super) fn step_survival(&mut self, now: LocalTime) {
+        let Some(Survival { terms, .. }) = &self.survival else { return };
+        if let Err(why) = self.check_terms(now, terms) {
+            self.token_refusal = Some(why);
+            return self.end_survival(closure(why));
+        }
+        let Some(Survival { term, terms, has_begun }) = &mut self.survival else { return };
+        // Our disk must remember the token, in case a gateway with no sibling loses its own.
+        if self.ceiling.covers(terms.epoch, &mut self.out) {
+            term.step(now, &self.watch, &mut self.rng, &mut self.out);
+        }
+        if !*has_begun && term.is_leased(now, &self.out) {
+            *has_begun = true;
+            self.out.tell(Event::Surviving { epoch: terms.epoch, reseed: terms.reseed });
+        }
+    }
+
+    fn end_survival(&mut self, why: Closure) {
+        if let Some(survival) = self.survival.take().filter(|survival| survival.has_begun) {
+            self.out.tell(Event::Lost(survival.terms.epoch, why));
+        }
+    }
+}
+
+fn closure(why: TokenError) -> Closure {
+    if why == TokenError::Outranked { Closure::Fenced } else { Closure::Expired }
+}

@@ -1,0 +1,194 @@
+//! One epoch as its holder sees it: asking for leases, and knowing when they have run out.
+
+use std::collections::VecDeque;
+
+use baton_model::{Epoch, GatewayId, LocalTime, NodeId, Stamp};
+
+use super::watch::Watch;
+use crate::certificate::Voters;
+use crate::outbox::Outbox;
+use crate::{Certificate, Copies, Lease, Message, Quote, Report, Signature, Token};
+
+/// How many requests may be gathering votes at once. On a slow network the old ones finish first.
+const MOST_REQUESTS: usize = 4;
+
+#[derive(Debug)]
+pub(super) struct Term {
+    pub epoch: Epoch,
+    voters: Voters,
+    token: Option<Token>,
+    /// Requests that lack votes, oldest first.
+    requests: VecDeque<Request>,
+    granted: Option<Request>,
+    /// The earliest time for the next renewal.
+    next_renewal: LocalTime,
+    renewal_is_due: bool,
+    next_retry: LocalTime,
+    /// When each copy last voted.
+    votes_at: Vec<Option<LocalTime>>,
+}
+
+#[derive(Debug)]
+struct Request {
+    certificate: Certificate<Lease>,
+    at: LocalTime,
+}
+
+impl Term {
+    pub fn of_majority(now: LocalTime, epoch: Epoch, out: &Outbox) -> Self {
+        Self {
+            epoch,
+            voters: Voters::majority_of(out.roster),
+            token: None,
+            requests: VecDeque::new(),
+            granted: None,
+            next_renewal: now,
+            renewal_is_due: false,
+            next_retry: now,
+            votes_at: vec![None; out.roster.copies.into()],
+        }
+    }
+
+    pub fn of_token(now: LocalTime, token: Token, out: &Outbox) -> Self {
+        let (epoch, voters) = (token.terms.epoch, token.terms.voters());
+        Self { voters, token: Some(token), ..Self::of_majority(now, epoch, out) }
+    }
+
+    /// When our newest lease ends, counted from when we asked for it.
+    pub fn leased_until(&self, out: &Outbox) -> Option<LocalTime> {
+        self.granted.as_ref().map(|granted| granted.at + out.timing.usable_lease())
+    }
+
+    pub fn is_leased(&self, now: LocalTime, out: &Outbox) -> bool {
+        self.leased_until(out).is_some_and(|until| now < until)
+    }
+
+    /// The certificate to send to a gateway that last said `quote`, if we may command it.
+    pub fn permit(
+        &self,
+        now: LocalTime,
+        quote: &Quote,
+        out: &Outbox,
+    ) -> Option<&Certificate<Lease>> {
+        let certificate = &self.granted.as_ref()?.certificate;
+        let may = self.is_leased(now, out) && quote.fence <= self.epoch;
+        (may && covers(&certificate.body, quote)).then_some(certificate)
+    }
+
+    /// The copies that have voted lately.
+    pub fn present(&self, now: LocalTime, out: &Outbox) -> Copies {
+        let lately = |at: LocalTime| now - at < out.timing.renew * 3;
+        out.roster
+            .copy_ids()
+            .filter(|copy| self.votes_at[copy.index()].is_some_and(lately))
+            .collect()
+    }
+
+    /// A renewal waits for a gateway to confirm a command. So a holder whose cycles do not complete,
+    /// or do not arrive, lets its lease run out; and the stamp that it quotes is a fresh one.
+    pub fn handle_report(&mut self, now: LocalTime, report: &Report, watch: &Watch) {
+        let confirms = report.quote.fence == self.epoch && watch.shows_service(report);
+        self.renewal_is_due |= confirms && now >= self.next_renewal;
+    }
+
+    pub fn handle_vote(
+        &mut self,
+        now: LocalTime,
+        from: NodeId,
+        asked: Stamp,
+        signature: Signature,
+    ) {
+        let is_asked = |request: &Request| request.certificate.body.asked == asked;
+        let position = self.requests.iter().position(is_asked);
+        if let NodeId::Copy(copy) = from
+            && (position.is_some() || self.granted.as_ref().is_some_and(is_asked))
+        {
+            self.votes_at[copy.index()] = Some(now);
+        }
+        let Some(position) = position.filter(|_| self.voters.nodes.contains(&from)) else { return };
+        let certificate = &mut self.requests[position].certificate;
+        certificate.add(from, signature);
+        if certificate.signature_count() >= self.voters.needed {
+            self.granted = self.requests.drain(..=position).next_back();
+        }
+    }
+
+    /// Asks for a new lease if one is due, or asks again for the last.
+    pub fn step(
+        &mut self,
+        now: LocalTime,
+        watch: &Watch,
+        rng: &mut fastrand::Rng,
+        out: &mut Outbox,
+    ) {
+        let timing = out.timing;
+        let quotes = self.quotes(now, watch);
+        let newest = self.requests.back().or(self.granted.as_ref());
+        let is_starting = watch.newest_obeyed() < self.epoch || !self.is_leased(now, out);
+        let is_due = newest.is_none_or(|newest| {
+            let lease = &newest.certificate.body;
+            let age = now - newest.at;
+            let meets_newcomer = quotes.iter().any(|quote| !covers(lease, quote));
+            is_starting && (age >= timing.cycle || has_just_fenced(lease, &quotes))
+                || meets_newcomer && age >= timing.retry
+        });
+        let retry = if is_starting { watch.retry(now) } else { timing.retry };
+        if (std::mem::take(&mut self.renewal_is_due) || is_due) && !quotes.is_empty() {
+            let lease = Lease { epoch: self.epoch, asked: self.unused_stamp(now, out), quotes };
+            if self.requests.len() == MOST_REQUESTS {
+                self.requests.pop_front();
+            }
+            self.requests.push_back(Request { certificate: Certificate::unsigned(lease), at: now });
+            // The next report after this time brings the renewal. The jitter keeps lines out of step.
+            let early = timing.cycle.min(timing.renew).mul_f64(rng.f64());
+            (self.next_renewal, self.next_retry) = (now + (timing.renew - early), now);
+        }
+        if !self.requests.is_empty() && out.fires(now, &mut self.next_retry, retry) {
+            self.ask(now, watch, out);
+        }
+    }
+
+    /// A stamp names its request, so two must differ even on a clock that stands still.
+    fn unused_stamp(&self, now: LocalTime, out: &Outbox) -> Stamp {
+        let last = self.requests.back().or(self.granted.as_ref());
+        match last.map(|request| request.certificate.body.asked) {
+            Some(last) if !last.precedes(out.stamp(now)) => last.next(),
+            _ => out.stamp(now),
+        }
+    }
+
+    fn quotes(&self, now: LocalTime, watch: &Watch) -> Vec<Quote> {
+        let is_ours = |gateway: GatewayId| match &self.token {
+            Some(token) => token.terms.stamp_of(gateway).is_some(),
+            None => watch.last_heard(gateway).is_some_and(|heard| heard.report.ready),
+        };
+        watch.quotes(now).into_iter().filter(|quote| is_ours(quote.gateway)).collect()
+    }
+
+    fn ask(&self, now: LocalTime, watch: &Watch, out: &mut Outbox) {
+        let Some(Request { certificate, .. }) = self.requests.back() else { return };
+        let lease = certificate.body.clone();
+        let message = match &self.token {
+            Some(token) => Message::Cosign { lease, token: Box::new(token.clone()) },
+            None => Message::Renew {
+                lease,
+                serving: watch.served(now, |epoch| epoch == self.epoch),
+                present: self.present(now, out),
+            },
+        };
+        for &voter in self.voters.nodes.iter().filter(|&&voter| !certificate.has(voter)) {
+            out.send(voter, message.clone());
+        }
+    }
+}
+
+/// Whether the lease quotes the same life of that gateway.
+fn covers(lease: &Lease, quote: &Quote) -> bool {
+    lease.quote_of(quote.gateway).is_some_and(|ours| ours.stamp.boot() == quote.stamp.boot())
+}
+
+/// Whether every gateway now shows the lease's epoch as its fence, which the lease does not say.
+fn has_just_fenced(lease: &Lease, quotes: &[Quote]) -> bool {
+    let all_fenced = |quotes: &[Quote]| quotes.iter().all(|quote| quote.fence >= lease.epoch);
+    all_fenced(quotes) && !all_fenced(&lease.quotes)
+}

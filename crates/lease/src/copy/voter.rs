@@ -1,0 +1,145 @@
+//! A copy as a voter: whom it backs, what it promises and what it signs.
+
+use baton_model::{CopyId, Epoch, LocalTime, Now, Takeover};
+
+use super::ceiling::Ceiling;
+use super::watch::Watch;
+use crate::message::Canvass;
+use crate::outbox::Outbox;
+use crate::promises::{Promises, Release};
+use crate::{Copies, Gateways, Lease, Message};
+
+#[derive(Debug)]
+pub(super) struct Voter {
+    /// Nothing older is signed.
+    promised: Epoch,
+    promised_at: LocalTime,
+    /// When the owner of that epoch last asked for anything in it.
+    claimant_heard_at: Option<LocalTime>,
+    last_renewal: Option<Renewal>,
+    promises: Promises,
+}
+
+/// What the holder said of itself when it last renewed.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Renewal {
+    pub epoch: Epoch,
+    pub at: LocalTime,
+    pub serving: Gateways,
+    pub present: Copies,
+}
+
+impl Voter {
+    pub fn new(now: LocalTime, promised: Epoch) -> Self {
+        Self {
+            promised,
+            promised_at: now,
+            claimant_heard_at: None,
+            last_renewal: None,
+            promises: Promises::default(),
+        }
+    }
+
+    pub fn promised(&self) -> Epoch {
+        self.promised
+    }
+
+    /// The holder's last renewal, if it came within a lease.
+    pub fn last_renewal(&self, now: LocalTime, out: &Outbox) -> Option<Renewal> {
+        self.last_renewal.filter(|renewal| now - renewal.at < out.timing.lease)
+    }
+
+    /// Whether a copy other than `rival` is in the middle of a takeover, and should be left to it.
+    pub fn shelters_claimant(
+        &self,
+        now: LocalTime,
+        rival: CopyId,
+        watch: &Watch,
+        out: &Outbox,
+    ) -> bool {
+        let is_alive = self.claimant_heard_at.is_some_and(|at| now - at < out.timing.cycle * 3);
+        let has_time = now - self.promised_at < out.timing.lease * 2;
+        let has_begun = watch.newest_obeyed() >= self.promised;
+        is_alive && has_time && !has_begun && self.promised.owner() != rival
+    }
+
+    /// Backing commits to nothing, so this decides only how good a takeover is, not how safe.
+    pub fn handle_canvass(
+        &self,
+        now: Now,
+        from: CopyId,
+        canvass: Canvass,
+        watch: &Watch,
+        out: &mut Outbox,
+    ) {
+        let is_old_news = !watch.served(now.local, |epoch| epoch > canvass.accused).is_empty();
+        let we_reach_more = watch.reach(now.local).len() > canvass.reach.len() && !canvass.overdue;
+        let holder_does_as_well = self.last_renewal(now.local, out).is_some_and(|renewal| {
+            now.local - renewal.at < out.timing.lease / 2
+                && renewal.serving.without(canvass.forsaken).len() >= canvass.reach.len()
+        });
+        let is_taken = self.shelters_claimant(now.local, from, watch, out);
+        if !(is_old_news || we_reach_more || holder_does_as_well || is_taken) {
+            let (promised, bound) = (self.promised, self.promises.bound(now.patient));
+            out.send(from, Message::Backing { attempt: canvass.attempt, promised, bound });
+        }
+    }
+
+    pub fn handle_claim(
+        &mut self,
+        now: Now,
+        epoch: Epoch,
+        ceiling: &mut Ceiling,
+        out: &mut Outbox,
+    ) {
+        if self.promise(now.local, epoch, ceiling, out) {
+            out.send(epoch.owner(), Message::Promise { epoch, signature: out.sign(&epoch) });
+        }
+    }
+
+    /// A lease that must still wait for older promises gets no answer: the claimant asks again.
+    pub fn handle_renew(
+        &mut self,
+        now: Now,
+        lease: &Lease,
+        renewal: Renewal,
+        ceiling: &mut Ceiling,
+        out: &mut Outbox,
+    ) {
+        if !self.promise(now.local, lease.epoch, ceiling, out) {
+            return;
+        }
+        self.last_renewal = Some(renewal);
+        let holder = lease.epoch.owner();
+        let release = match out.takeover {
+            Takeover::Wait if holder != self.promises.epoch().owner() => Release::ExpiryOnly,
+            _ => Release::Fence,
+        };
+        if !self.promises.forbid(now.patient, lease, release) {
+            self.promises.make(now.patient, lease, out.timing.lease);
+            out.send(holder, Message::Vote { asked: lease.asked, signature: out.sign(lease) });
+        }
+    }
+
+    /// Promises `epoch` if that is allowed.
+    fn promise(
+        &mut self,
+        now: LocalTime,
+        epoch: Epoch,
+        ceiling: &mut Ceiling,
+        out: &mut Outbox,
+    ) -> bool {
+        if epoch < self.promised {
+            out.send(epoch.owner(), Message::Outranked(self.promised));
+            return false;
+        }
+        if epoch.is_token() || !ceiling.covers(epoch, out) {
+            return false;
+        }
+        if epoch > self.promised {
+            (self.promised, self.promised_at) = (epoch, now);
+        }
+        self.claimant_heard_at = Some(now);
+        true
+    }
+}

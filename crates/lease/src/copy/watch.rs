@@ -1,0 +1,174 @@
+//! What a copy hears from the gateways, and when that is reason to take the line.
+//!
+//! Only complaints that were *received* count. Silence says as much about the listener as about
+//! the holder, so a deaf copy accuses nobody, and neither does anyone after a blackout of the whole
+//! network: the holder hears the first complaint when the others do, and answers it.
+
+use std::time::Duration;
+
+use baton_model::{Epoch, GatewayId, Line, LocalTime, Takeover, Timing};
+
+use super::Cause;
+use crate::gateway::shortest_pace;
+use crate::{Gateways, Quote, Report};
+
+/// Complaints in a row after which a gateway counts as forsaken.
+const COMPLAINTS: u32 = 4;
+/// The same, where only one or two gateways bear witness over a network that is not quiet.
+const COMPLAINTS_UNCORROBORATED: u32 = 7;
+
+#[derive(Debug)]
+pub(super) struct Watch {
+    timing: Timing,
+    takeover: Takeover,
+    gateways: Vec<Option<Heard>>,
+    newest_fence: Epoch,
+    /// The newest epoch that any gateway has been seen to obey.
+    newest_obeyed: Epoch,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Heard {
+    pub report: Report,
+    pub at: LocalTime,
+    complaints: u32,
+    first_complaint_at: LocalTime,
+}
+
+/// A reason to replace an epoch.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Grievance {
+    pub accused: Epoch,
+    pub forsaken: Gateways,
+    pub cause: Cause,
+}
+
+impl Watch {
+    pub fn new(line: &Line) -> Self {
+        Self {
+            timing: line.timing,
+            takeover: line.takeover,
+            gateways: vec![None; line.gateways.len()],
+            newest_fence: Epoch::NONE,
+            newest_obeyed: Epoch::NONE,
+        }
+    }
+
+    /// Returns whether the report is news, rather than a repeat or a straggler.
+    pub fn hear(&mut self, now: LocalTime, report: Report) -> bool {
+        let slot = &mut self.gateways[report.quote.gateway.index()];
+        let stamp = report.quote.stamp;
+        let last = slot.filter(|last| last.report.quote.stamp.boot() == stamp.boot());
+        if last.is_some_and(|last| last.report == report || stamp.precedes(last.report.quote.stamp))
+        {
+            return false;
+        }
+        let (complaints, first_complaint_at) = match last {
+            _ if report.complaint.is_none() => (0, now),
+            Some(last) if last.report.complaint == report.complaint => {
+                (last.complaints.saturating_add(1), last.first_complaint_at)
+            }
+            _ => (1, now),
+        };
+        *slot = Some(Heard { report, at: now, complaints, first_complaint_at });
+        self.newest_fence = self.newest_fence.max(report.quote.fence);
+        if report.idle.is_some() {
+            self.newest_obeyed = self.newest_obeyed.max(report.quote.fence);
+        }
+        true
+    }
+
+    pub fn newest_fence(&self) -> Epoch {
+        self.newest_fence
+    }
+
+    pub fn newest_obeyed(&self) -> Epoch {
+        self.newest_obeyed
+    }
+
+    pub fn last_heard(&self, gateway: GatewayId) -> Option<&Heard> {
+        self.gateways.get(gateway.index())?.as_ref()
+    }
+
+    /// The gateways heard lately, those that are still starting included.
+    pub fn audible(&self, now: LocalTime) -> impl Iterator<Item = &Heard> + Clone {
+        let lately = self.timing.cycle * 5;
+        self.gateways.iter().flatten().filter(move |heard| now - heard.at < lately)
+    }
+
+    /// The gateways heard lately that are ready for commands.
+    fn ready(&self, now: LocalTime) -> impl Iterator<Item = &Heard> + Clone {
+        self.audible(now).filter(|heard| heard.report.ready)
+    }
+
+    pub fn reach(&self, now: LocalTime) -> Gateways {
+        self.those(now, |_| true)
+    }
+
+    /// The gateways in reach whose fence is below `epoch`.
+    pub fn unfenced(&self, now: LocalTime, epoch: Epoch) -> Gateways {
+        self.those(now, |heard| heard.report.quote.fence < epoch)
+    }
+
+    /// The gateways in reach that said they had just obeyed an epoch that passes the test.
+    pub fn served(&self, now: LocalTime, by: impl Fn(Epoch) -> bool) -> Gateways {
+        self.those(now, |heard| self.shows_service(&heard.report) && by(heard.report.quote.fence))
+    }
+
+    pub fn shows_service(&self, report: &Report) -> bool {
+        report.idle.is_some_and(|idle| idle < self.timing.cycle * 2)
+    }
+
+    /// The newest quote of each gateway whose stamp could still be worth a lease.
+    pub fn quotes(&self, now: LocalTime) -> Vec<Quote> {
+        let usable = |heard: &&Heard| now - heard.at < self.timing.usable_lease();
+        self.gateways.iter().flatten().filter(usable).map(|heard| heard.report.quote).collect()
+    }
+
+    /// How long an answer takes on this network, at the slowest gateway.
+    pub fn pace(&self, now: LocalTime) -> Duration {
+        let slowest = self.ready(now).map(|heard| heard.report.pace).max().unwrap_or_default();
+        slowest.clamp(shortest_pace(self.timing.cycle), self.timing.cycle)
+    }
+
+    /// How soon to repeat a question on which a takeover waits.
+    pub fn retry(&self, now: LocalTime) -> Duration {
+        self.pace(now).min(self.timing.retry)
+    }
+
+    /// Why the line should change hands, if it should.
+    pub fn grievance(&self, now: LocalTime) -> Option<Grievance> {
+        let accused = self.ready(now).map(|heard| heard.report.quote.fence).max()?;
+        let reach = self.reach(now);
+        if accused.is_token() {
+            return Some(Grievance { accused, forsaken: reach, cause: Cause::MajorityReturned });
+        }
+        let is_quiet = self.pace(now) <= shortest_pace(self.timing.cycle) * 3 / 2;
+        let enough =
+            if is_quiet || reach.len() > 3 { COMPLAINTS } else { COMPLAINTS_UNCORROBORATED };
+        let forsaken_for = |span| {
+            self.those(now, |heard| {
+                heard.complaints >= enough && heard.at - heard.first_complaint_at >= span
+            })
+        };
+        // Where a takeover waits out the lease, a mistaken one costs cycles and haste gains nothing.
+        let forsaken = forsaken_for(match self.takeover {
+            Takeover::Fence => Duration::ZERO,
+            Takeover::Wait => self.timing.lease / 5,
+        });
+        let cause = if forsaken.len() * 2 <= reach.len() {
+            // One link alone fails far more often than several together, so it must fail for longer.
+            let long_forsaken = forsaken_for(self.timing.cycle * 8);
+            (!long_forsaken.is_empty()).then_some(Cause::GatewaysLost)?
+        } else if self.ready(now).all(|heard| heard.report.idle.is_none()) {
+            Cause::Vacant
+        } else {
+            Cause::HolderFailed
+        };
+        Some(Grievance { accused, forsaken, cause })
+    }
+
+    fn those(&self, now: LocalTime, test: impl Fn(&Heard) -> bool) -> Gateways {
+        self.ready(now).filter(|heard| test(heard)).map(|h| h.report.quote.gateway).collect()
+    }
+}

@@ -1,0 +1,176 @@
+//! The one place where a command is accepted or rejected.
+
+use baton_model::{CopyId, Epoch, LocalTime, Now, Stamp};
+use serde::{Deserialize, Serialize};
+
+use super::{Gate, LastCommand, Window};
+use crate::certificate::Voters;
+use crate::promises::Release;
+use crate::{Certificate, Lease};
+
+/// What a command carries to show that it may be obeyed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Warrant {
+    /// The holder's newest lease.
+    pub certificate: Certificate<Lease>,
+    /// The command's number, which rises within an epoch.
+    pub cycle: u64,
+    /// The stamp of the scan from which it was computed.
+    pub scan: Stamp,
+}
+
+/// What to do with a command that was not rejected.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Admission {
+    /// Obey it. Its inputs are this old.
+    Obey(std::time::Duration),
+    /// It was obeyed before. Only its lease may be news.
+    Repeat,
+}
+
+/// Why a command was rejected.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Rejection {
+    /// The gateway has not yet learned the newest epoch.
+    Starting,
+    /// Its epoch is older than the fence.
+    StaleEpoch,
+    /// The epoch belongs to another copy, or to another life of this one.
+    WrongHolder,
+    /// Its lease quotes no stamp from this life of this gateway.
+    NotCovered,
+    /// Its lease, or the token behind it, has run out on this gateway's clock.
+    LeaseExpired,
+    /// Too few voters signed its lease.
+    BadCertificate,
+    /// A survivor's lease, which this gateway co-signed, may still be in use elsewhere.
+    TokenStands,
+    /// A later command has been obeyed.
+    StaleCycle,
+    /// It was computed from a scan that is too old.
+    StaleInputs,
+}
+
+impl Rejection {
+    /// The word for it in the gateway's log.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Starting => "starting",
+            Self::StaleEpoch => "stale_epoch",
+            Self::WrongHolder => "wrong_holder",
+            Self::NotCovered => "not_covered",
+            Self::LeaseExpired => "lease_expired",
+            Self::BadCertificate => "bad_certificate",
+            Self::TokenStands => "token_stands",
+            Self::StaleCycle => "stale_cycle",
+            Self::StaleInputs => "stale_inputs",
+        }
+    }
+}
+
+impl Gate {
+    /// Decides on a command. Effects that it causes, such as the closing of the last window, come
+    /// before the command.
+    pub fn admit(
+        &mut self,
+        now: Now,
+        from: CopyId,
+        warrant: &Warrant,
+    ) -> Result<Admission, Rejection> {
+        self.expire(now.local);
+        let lease = &warrant.certificate.body;
+        let until = self.check_lease(now, from, &warrant.certificate)?;
+        let admission = self.check_cycle(now.local, warrant)?;
+
+        self.raise_fence(lease.epoch);
+        if let Admission::Obey(input_age) = admission {
+            if self.window.is_some() {
+                self.pulse.measure(input_age);
+            }
+            self.window.get_or_insert(Window { until });
+            self.obeyed(now.local, warrant);
+        }
+        if let Some(window) = &mut self.window {
+            window.until = window.until.max(until);
+            if !self.lease_is_failing(now.local) {
+                self.owes_news |= self.pulse.relieve(self.unanswered.is_some());
+            }
+        }
+        self.schedule(now);
+        Ok(admission)
+    }
+
+    /// Whether `from` has the open window, in `epoch`: all that a one-shot action needs.
+    pub fn is_open_to(&mut self, now: LocalTime, from: CopyId, epoch: Epoch) -> bool {
+        self.expire(now);
+        self.window.is_some() && epoch == self.fence && from == epoch.owner()
+    }
+
+    /// Returns when the lease ends here.
+    fn check_lease(
+        &mut self,
+        now: Now,
+        from: CopyId,
+        certificate: &Certificate<Lease>,
+    ) -> Result<LocalTime, Rejection> {
+        let lease = &certificate.body;
+        if self.recall.is_some() {
+            return Err(Rejection::Starting);
+        }
+        if lease.epoch < self.fence {
+            return Err(Rejection::StaleEpoch);
+        }
+        let other_life =
+            |last: LastCommand| last.epoch == lease.epoch && last.boot != lease.asked.boot();
+        if from != lease.epoch.owner() || self.last_command.is_some_and(other_life) {
+            return Err(Rejection::WrongHolder);
+        }
+        let age = lease.quote_of(self.me).and_then(|q| q.stamp.age(self.out.boot, now.local));
+        let age = age.ok_or(Rejection::NotCovered)?;
+        let mut until = now.local + self.out.timing.usable_lease().saturating_sub(age);
+        let voters = if lease.epoch.is_token() {
+            let held = self.token.as_ref().filter(|held| held.token.terms.epoch == lease.epoch);
+            let held = held.ok_or(Rejection::BadCertificate)?;
+            until = until.min(held.until);
+            held.token.terms.voters()
+        } else {
+            Voters::majority_of(self.out.roster)
+        };
+        if now.local >= until {
+            return Err(Rejection::LeaseExpired);
+        }
+        if self.cosigned.forbid(now.patient, lease, Release::Fence) {
+            return Err(Rejection::TokenStands);
+        }
+        if self.verified.as_ref() != Some(certificate) {
+            if !certificate.is_signed_by(&voters, &*self.out.notary) {
+                return Err(Rejection::BadCertificate);
+            }
+            self.verified = Some(certificate.clone());
+        }
+        Ok(until)
+    }
+
+    fn check_cycle(&self, now: LocalTime, warrant: &Warrant) -> Result<Admission, Rejection> {
+        let last = self.last_command.filter(|last| last.epoch == warrant.certificate.body.epoch);
+        match last {
+            Some(last) if warrant.cycle < last.cycle => Err(Rejection::StaleCycle),
+            Some(last) if warrant.cycle == last.cycle => Ok(Admission::Repeat),
+            _ => (warrant.scan.age(self.out.boot, now))
+                .filter(|&age| age <= self.out.timing.max_input_age)
+                .map(Admission::Obey)
+                .ok_or(Rejection::StaleInputs),
+        }
+    }
+
+    fn obeyed(&mut self, now: LocalTime, warrant: &Warrant) {
+        let Lease { epoch, asked, .. } = warrant.certificate.body;
+        assert_eq!(epoch, self.fence, "obeyed an epoch other than the fence's");
+        self.last_command =
+            Some(LastCommand { epoch, boot: asked.boot(), cycle: warrant.cycle, at: now });
+        self.unanswered = self.unanswered.filter(|&scan| scan != warrant.scan);
+        if !epoch.is_token() {
+            self.obeyed_majority_at = Some(now);
+        }
+    }
+}

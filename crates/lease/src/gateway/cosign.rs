@@ -1,0 +1,66 @@
+//! Under a token the gateways are the voters, all of them, so two survivors cannot both drive, nor
+//! a survivor and a majority.
+
+use baton_model::{CopyId, LocalTime, Now};
+
+use super::Gate;
+use crate::promises::Release;
+use crate::{Lease, Message, Token, TokenError};
+
+/// A token that this gateway has accepted.
+#[derive(Debug)]
+pub(super) struct HeldToken {
+    pub token: Token,
+    pub until: LocalTime,
+}
+
+impl Gate {
+    pub(super) fn cosign(&mut self, now: Now, from: CopyId, lease: &Lease, token: Token) {
+        let epoch = token.terms.epoch;
+        if lease.epoch != epoch || from != epoch.owner() {
+            return;
+        }
+        let until = match self.check_token(now.local, lease, &token) {
+            Ok(until) => until,
+            Err(why) => return self.out.send(from, Message::TokenRefused { epoch, why }),
+        };
+        self.token = Some(HeldToken { token, until });
+        // A new token outranks every epoch before it, so there is nothing left to recall.
+        self.recall = None;
+        self.raise_fence(epoch);
+        // A majority may never hear of this epoch, so only gateways' disks will remember it.
+        let is_saved = self.saved_fence.is_some_and(|saved| saved >= epoch);
+        if is_saved && !self.cosigned.forbid(now.patient, lease, Release::Fence) {
+            self.cosigned.make(now.patient, lease, self.out.timing.lease);
+            let signature = self.out.sign(lease);
+            self.out.send(from, Message::Vote { asked: lease.asked, signature });
+        }
+    }
+
+    /// Returns when the token ends here.
+    fn check_token(
+        &self,
+        now: LocalTime,
+        lease: &Lease,
+        token: &Token,
+    ) -> Result<LocalTime, TokenError> {
+        if self.token.as_ref().is_none_or(|held| held.token != *token) {
+            token.authenticate(&self.out.line_name, &*self.out.notary)?;
+        }
+        let terms = &token.terms;
+        let age = terms.stamp_of(self.me).and_then(|stamp| stamp.age(self.out.boot, now));
+        let age = age.filter(|_| lease.asked.boot() == terms.asked.boot());
+        let age = age.ok_or(TokenError::Restarted)?;
+        if age >= terms.duration {
+            return Err(TokenError::Expired);
+        }
+        if terms.epoch < self.fence {
+            return Err(TokenError::Outranked);
+        }
+        let obeyed_since = self.obeyed_majority_at.is_some_and(|at| now - at <= age);
+        if obeyed_since || (self.window.is_some() && !self.fence.is_token()) {
+            return Err(TokenError::MajorityDrives);
+        }
+        Ok(now + (terms.duration - age))
+    }
+}

@@ -1,0 +1,245 @@
+//! A gateway's side of the lease plane.
+
+mod admit;
+mod cosign;
+mod pulse;
+
+use baton_model::{BootId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, Stamp, Takeover};
+
+pub use self::admit::{Admission, Rejection, Warrant};
+use self::cosign::HeldToken;
+use self::pulse::Pulse;
+pub(crate) use self::pulse::shortest_pace;
+use crate::certificate::Voters;
+use crate::message::Memory;
+use crate::outbox::Outbox;
+use crate::promises::Promises;
+use crate::recall::Recall;
+use crate::{Certificate, Closure, Effect, Event, Lease, Message, Notary, Quote, Report};
+
+/// Decides, on the gateway's own clock, whose commands may move the actuators.
+pub struct Gate {
+    me: GatewayId,
+    out: Outbox,
+    /// Present until the newest epoch is known. Nothing is obeyed meanwhile.
+    recall: Option<Recall>,
+    /// The newest epoch seen. Nothing older is obeyed.
+    fence: Epoch,
+    saved_fence: Option<Epoch>,
+    /// The open window, which is always the fence's epoch's.
+    window: Option<Window>,
+    last_command: Option<LastCommand>,
+    obeyed_majority_at: Option<LocalTime>,
+    /// The last certificate whose signatures were checked. It comes again with every command.
+    verified: Option<Certificate<Lease>>,
+    token: Option<HeldToken>,
+    cosigned: Promises,
+    pulse: Pulse,
+    /// The latest scan, until its command comes.
+    unanswered: Option<Stamp>,
+    /// Whether the copies should have a report before the next scan.
+    owes_news: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Window {
+    until: LocalTime,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct LastCommand {
+    epoch: Epoch,
+    boot: BootId,
+    cycle: u64,
+    at: LocalTime,
+}
+
+impl Gate {
+    /// Starts a gateway, with the fence on its disk if it has one.
+    pub fn new(
+        line: &Line,
+        me: GatewayId,
+        boot: BootId,
+        saved_fence: Option<Epoch>,
+        notary: Box<dyn Notary>,
+        now: Now,
+    ) -> Self {
+        Self {
+            me,
+            out: Outbox::new(line, me.into(), boot, notary),
+            recall: Some(Recall::new(now, line.timing.lease)),
+            fence: saved_fence.unwrap_or_default(),
+            saved_fence,
+            window: None,
+            last_command: None,
+            obeyed_majority_at: None,
+            verified: None,
+            token: None,
+            cosigned: Promises::default(),
+            pulse: Pulse::new(line.timing.cycle),
+            unanswered: None,
+            owes_news: false,
+        }
+    }
+
+    /// Takes a message from a node of this line.
+    pub fn handle_message(&mut self, now: Now, from: NodeId, message: Message) {
+        if self.is_silent(now) {
+            return;
+        }
+        self.expire(now.local);
+        match (from, message) {
+            (NodeId::Gateway(_), Message::Recall { asker }) => {
+                let memory = match self.recall {
+                    Some(_) => Memory::Disk { saved: self.saved_fence, caught_up: false },
+                    None => Memory::Live(self.fence),
+                };
+                self.out.send(from, Message::Memory { asker, memory });
+            }
+            (_, Message::Memory { asker, memory }) if asker == self.out.boot => {
+                if let Some(recall) = &mut self.recall {
+                    recall.hear(from, memory);
+                }
+            }
+            (NodeId::Copy(_), Message::Probe { attempt }) => {
+                self.out.send(from, Message::Echo { attempt, report: self.report(now.local) });
+            }
+            (NodeId::Copy(_), Message::Fence(claim)) => self.handle_fence(&claim),
+            (NodeId::Copy(copy), Message::Cosign { lease, token }) => {
+                self.cosign(now, copy, &lease, *token);
+            }
+            _ => {}
+        }
+        self.schedule(now);
+    }
+
+    /// The fence of a [`Effect::Save`] is on disk.
+    pub fn handle_saved(&mut self, fence: Epoch) {
+        self.saved_fence = self.saved_fence.max(Some(fence));
+    }
+
+    /// The gateway has scanned its inputs. Returns the scan's stamp.
+    pub fn handle_scan(&mut self, now: Now) -> Stamp {
+        self.expire(now.local);
+        let stamp = self.out.stamp(now.local);
+        if self.recall.is_none() {
+            self.unanswered = Some(stamp);
+            self.pulse.scanned(now.local, self.lease_is_failing(now.local));
+        }
+        self.schedule(now);
+        stamp
+    }
+
+    /// Does what is due. Returns whether the copies should be sent a report now.
+    pub fn handle_timeout(&mut self, now: Now) -> bool {
+        self.expire(now.local);
+        let repeats = self.pulse.repeats(now.local);
+        let news = std::mem::take(&mut self.owes_news);
+        self.schedule(now);
+        repeats || news
+    }
+
+    /// The next thing to do.
+    pub fn poll_effect(&mut self) -> Option<Effect> {
+        self.out.pop_effect()
+    }
+
+    /// When to call [`Self::handle_timeout`].
+    pub fn deadline(&self) -> LocalTime {
+        self.out.deadline
+    }
+
+    /// Whether the gateway is still keeping the silence with which it starts.
+    pub fn is_silent(&self, now: Now) -> bool {
+        self.recall.as_ref().is_some_and(|recall| recall.is_silent(now))
+    }
+
+    /// Whether the latest scan still waits for its command.
+    pub fn awaits_command(&self) -> bool {
+        self.unanswered.is_some()
+    }
+
+    /// How the gateway stands now.
+    pub fn report(&self, now: LocalTime) -> Report {
+        let is_open = self.window.is_some_and(|window| now < window.until);
+        Report {
+            quote: Quote { gateway: self.me, stamp: self.out.stamp(now), fence: self.fence },
+            ready: self.recall.is_none(),
+            idle: self.last_command.filter(|_| is_open).map(|last| now - last.at),
+            complaint: self.pulse.complaint(),
+            pace: self.pulse.pace(),
+        }
+    }
+
+    fn handle_fence(&mut self, claim: &Certificate<Epoch>) {
+        let majority = Voters::majority_of(self.out.roster);
+        let is_news = self.recall.is_none() && claim.body > self.fence;
+        if is_news && claim.is_signed_by(&majority, &*self.out.notary) {
+            self.raise_fence(claim.body);
+        }
+    }
+
+    fn raise_fence(&mut self, epoch: Epoch) {
+        if epoch > self.fence {
+            self.close_window(Closure::Fenced);
+            self.fence = epoch;
+            self.pulse.fenced();
+            self.out.save(epoch);
+        }
+    }
+
+    fn expire(&mut self, now: LocalTime) {
+        if self.window.is_some_and(|window| now >= window.until) {
+            self.close_window(Closure::Expired);
+        }
+    }
+
+    fn close_window(&mut self, why: Closure) {
+        if self.window.take().is_some() {
+            self.out.tell(Event::WindowClosed(self.fence, why));
+        }
+    }
+
+    /// Whether there is no lease, or so little left that renewals must have been failing. A holder
+    /// cut off from its voters still answers every scan, so this is the only warning there is.
+    fn lease_is_failing(&self, now: LocalTime) -> bool {
+        let timing = &self.out.timing;
+        let least_in_health =
+            timing.usable_lease().saturating_sub(timing.renew + timing.retry + timing.cycle * 2);
+        let warns = self.out.takeover == Takeover::Fence && !self.fence.is_token();
+        self.window.is_none_or(|window| warns && window.until - now < least_in_health / 2)
+    }
+
+    /// A majority's epochs need no recalling, since a fresh certificate proves its own. A token's
+    /// do: each gateway saved it before co-signing, and so did its survivor.
+    fn continue_recall(&mut self, now: Now) {
+        let Some(recall) = &mut self.recall else { return };
+        let (roster, timing) = (self.out.roster, self.out.timing);
+        recall.ask(now, roster.node_ids().filter(|&node| node != self.me.into()), &mut self.out);
+
+        let mut siblings = roster.gateway_ids().filter(|&gateway| gateway != self.me);
+        let knows = |gateway| recall.answer_of(gateway).and_then(Memory::epoch).is_some();
+        let waited = recall.asked_for(now);
+        let heard_out =
+            siblings.clone().all(|g| recall.answer_of(g).is_some()) || waited >= timing.retry * 4;
+        let all_copies = roster.copy_ids().all(|copy| recall.is_live(copy));
+        let only_our_disk = self.saved_fence.is_some() && waited >= timing.lease;
+        if (heard_out && (siblings.any(knows) || all_copies)) || only_our_disk {
+            let newest = recall.newest().max(self.fence);
+            self.recall = None;
+            self.fence = newest;
+            self.out.save(newest);
+            self.out.tell(Event::Recalled(newest));
+        }
+    }
+
+    fn schedule(&mut self, now: Now) {
+        self.out.deadline = now.local + self.out.timing.lease;
+        self.continue_recall(now);
+        let news = self.owes_news.then_some(now.local);
+        let expiry = self.window.map(|window| window.until);
+        for time in [news, expiry, self.pulse.next_repeat()].into_iter().flatten() {
+            self.out.wake_at(time);
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! The failure detector. A gateway knows exactly when its command is late, so it asks again, and
+//! each repeat is both a second chance for the holder and a complaint to the other copies.
+
+use std::time::Duration;
+
+use baton_model::LocalTime;
+
+/// After this many repeats the outage is no accident, and the scans alone carry the complaint.
+const MOST_REPEATS: u32 = 24;
+
+/// The shortest pace. A healthy holder answers in a millisecond, but its scheduler may not.
+pub(crate) fn shortest_pace(cycle: Duration) -> Duration {
+    cycle * 4 / 25
+}
+
+#[derive(Debug)]
+pub(crate) struct Pulse {
+    cycle: Duration,
+    /// The mean time from a scan to its command, and the mean deviation from that.
+    response: Duration,
+    deviation: Duration,
+    /// When to ask again, while a command is owed.
+    next_repeat: Option<LocalTime>,
+    repeats: u32,
+    outage: u16,
+    complaining: bool,
+}
+
+impl Pulse {
+    pub fn new(cycle: Duration) -> Self {
+        Self {
+            cycle,
+            response: Duration::ZERO,
+            deviation: Duration::ZERO,
+            next_repeat: None,
+            repeats: 0,
+            outage: 0,
+            complaining: false,
+        }
+    }
+
+    /// How long to wait for a command. It follows the network, so a slow one is not a failure.
+    pub fn pace(&self) -> Duration {
+        (self.response + self.deviation * 2).clamp(shortest_pace(self.cycle), self.cycle)
+    }
+
+    pub fn complaint(&self) -> Option<u16> {
+        self.complaining.then_some(self.outage)
+    }
+
+    pub fn next_repeat(&self) -> Option<LocalTime> {
+        self.next_repeat.filter(|_| self.repeats < MOST_REPEATS)
+    }
+
+    /// A scan goes out.
+    pub fn scanned(&mut self, now: LocalTime, lease_is_failing: bool) {
+        self.complaining |= lease_is_failing || self.next_repeat.is_some();
+        self.next_repeat = Some(now + self.pace());
+    }
+
+    /// Whether to send the scan again now.
+    pub fn repeats(&mut self, now: LocalTime) -> bool {
+        let due = self.next_repeat().is_some_and(|at| now >= at);
+        if due {
+            self.repeats += 1;
+            self.scanned(now, true);
+        }
+        due
+    }
+
+    /// Learns from a command that came `took` after its scan.
+    pub fn measure(&mut self, took: Duration) {
+        // One blackout must not slow detection for long, but a slow network is learned in a few cycles.
+        let took = took.min(self.pace() * 2);
+        self.deviation = (self.deviation * 7 + took.abs_diff(self.response)) / 8;
+        self.response = (self.response * 7 + took) / 8;
+    }
+
+    /// The holder has shown itself in good order. Returns whether the others have heard enough
+    /// complaints to need telling.
+    pub fn relieve(&mut self, command_is_owed: bool) -> bool {
+        let alarmed = self.repeats > 1;
+        if self.complaining {
+            self.outage = self.outage.wrapping_add(1);
+        }
+        (self.complaining, self.repeats) = (false, 0);
+        self.next_repeat = self.next_repeat.filter(|_| command_is_owed);
+        alarmed
+    }
+
+    /// A new fence begins a new outage: complaints about the last holder say nothing of the next.
+    pub fn fenced(&mut self) {
+        self.outage = self.outage.wrapping_add(1);
+        self.repeats = 0;
+    }
+}

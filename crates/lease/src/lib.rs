@@ -1,0 +1,36 @@
+//! The lease plane: who may drive.
+//!
+//! Each copy runs an [`Elector`] and each gateway a [`Gate`]. Neither does any I/O.
+//!
+//! A gateway sends out [`Report`]s, each with a stamp of its own clock. The holder quotes those
+//! stamps in a [`Lease`], and each voter that signs it promises, for a span on its own clock, to
+//! grant no later epoch. The gateway obeys a majority's [`Certificate`] for a somewhat shorter span
+//! from its stamp. The stamp came before the promise, so the gateway stops before any voter is
+//! free, and no two clocks are ever compared.
+//!
+//! When gateways complain that commands are late, another copy takes the line in four round trips:
+//!
+//! 1. **Canvass.** Would a majority back it, and do the gateways hear it? This changes no state.
+//! 2. **Claim.** A majority promises a new epoch, and renews older ones no more.
+//! 3. **Fence.** Shown that majority, each gateway closes the old window and says so.
+//! 4. **Lease.** A voter signs once each older promise has expired or been made void by a fence.
+//!
+//! Without a majority, the arbiter's [`Token`] makes all the gateways the voters instead.
+
+mod certificate;
+mod copy;
+mod gateway;
+mod message;
+mod outbox;
+mod promises;
+mod recall;
+mod set;
+mod token;
+
+pub use certificate::{Certificate, Lease, Notary, Quote, Signature, Signer};
+pub use copy::{Cause, Elector, GatewayView, HandoverError, Readiness, Status};
+pub use gateway::{Admission, Gate, Rejection, Warrant};
+pub use message::{Message, Report};
+pub use outbox::{Closure, Effect, Event};
+pub use set::{Copies, Gateways};
+pub use token::{Petition, Terms, Token, TokenError};

@@ -1,0 +1,101 @@
+//! What travels on the lease plane. Any message may be lost, late, repeated or out of order.
+
+use std::time::Duration;
+
+use baton_model::{BootId, Epoch, Stamp};
+use serde::{Deserialize, Serialize};
+
+use crate::{Certificate, Copies, Gateways, Lease, Quote, Signature, Token, TokenError};
+
+/// A message between two nodes of a line.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum Message {
+    /// A starting node, in its life `asker`, asks what the newest epoch is.
+    Recall { asker: BootId },
+    /// The answer to `Recall`.
+    Memory { asker: BootId, memory: Memory },
+
+    /// A candidate asks a copy whether it would be backed.
+    Canvass(Canvass),
+    /// Yes. The voter has `promised` an epoch, and its promises for the `bound` gateways stand.
+    Backing { attempt: Stamp, promised: Epoch, bound: Gateways },
+    /// A candidate asks a gateway whether it hears.
+    Probe { attempt: Stamp },
+    /// It does.
+    Echo { attempt: Stamp, report: Report },
+
+    /// A candidate asks for a promise to sign no older epoch.
+    Claim(Epoch),
+    /// The promise.
+    Promise { epoch: Epoch, signature: Signature },
+    /// A majority has promised: the gateway is to accept nothing older.
+    Fence(Certificate<Epoch>),
+
+    /// The holder asks a copy for a lease, and says which gateways and copies it has working.
+    Renew { lease: Lease, serving: Gateways, present: Copies },
+    /// A survivor asks a gateway for a lease.
+    Cosign { lease: Lease, token: Box<Token> },
+    /// A signature on the lease that was `asked` for at that stamp.
+    Vote { asked: Stamp, signature: Signature },
+    /// The voter has promised this later epoch.
+    Outranked(Epoch),
+    /// The gateway will not co-sign for the token of this epoch.
+    TokenRefused { epoch: Epoch, why: TokenError },
+
+    /// The holder of this epoch asks a copy to take the line.
+    Invite(Epoch),
+}
+
+/// What a node knows of past epochs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Memory {
+    /// It is at work, and has promised or fenced this epoch.
+    Live(Epoch),
+    /// It is starting too, and has only its disk.
+    Disk {
+        /// A copy's ceiling or a gateway's fence, if the disk still has it.
+        saved: Option<Epoch>,
+        /// Whether its points have caught up, which they do not from a disk known to be old.
+        caught_up: bool,
+    },
+}
+
+impl Memory {
+    pub(crate) fn epoch(self) -> Option<Epoch> {
+        match self {
+            Self::Live(epoch) => Some(epoch),
+            Self::Disk { saved, .. } => saved,
+        }
+    }
+}
+
+/// A candidate's case for taking the line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Canvass {
+    /// Names this attempt.
+    pub attempt: Stamp,
+    /// The epoch that it would replace.
+    pub accused: Epoch,
+    /// The gateways that it hears.
+    pub reach: Gateways,
+    /// The gateways that the accused has failed, or offers.
+    pub forsaken: Gateways,
+    /// Whether it has tried for so long that a better candidate would have come.
+    pub overdue: bool,
+}
+
+/// How a gateway is being served. It goes to every copy with every scan.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// Its stamp and fence.
+    pub quote: Quote,
+    /// Whether it has learned the newest epoch since it started. Until then only a token helps.
+    pub ready: bool,
+    /// The time since the last command, if the window of the fence's epoch is open.
+    pub idle: Option<Duration>,
+    /// Set while a command is overdue or the lease is nearly out. One outage keeps one number.
+    pub complaint: Option<u16>,
+    /// How long it waits for a command before it asks again.
+    pub pace: Duration,
+}

@@ -1,0 +1,131 @@
+//! What the machines ask of whoever runs them.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use baton_model::{BootId, Epoch, Line, LocalTime, NodeId, Roster, Stamp, Takeover, Timing};
+
+use crate::certificate::Statement;
+use crate::{Cause, Message, Notary, Signature, TokenError};
+
+/// Something to be done, in order.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Effect {
+    /// Send a message, or lose it.
+    Send(NodeId, Message),
+    /// Sync this epoch to disk, as a copy's ceiling or a gateway's fence, and say when it is done.
+    Save(Epoch),
+    /// Something has happened that the rest of the node acts on, or that is worth a log line.
+    Event(Event),
+}
+
+/// A turn in a node's life.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// The node has learned that no epoch before its start was later than this.
+    Recalled(Epoch),
+    /// A majority has promised us this epoch.
+    Elected(Epoch, Cause),
+    /// We have the first lease of this epoch.
+    Leased(Epoch),
+    /// We have the first lease under a token.
+    Surviving {
+        /// The token's epoch.
+        epoch: Epoch,
+        /// Whether the token allows reseeding.
+        reseed: bool,
+    },
+    /// A gateway has refused our token.
+    TokenRefused(TokenError),
+    /// We can no longer drive in this epoch.
+    Lost(Epoch, Closure),
+    /// The gateway has closed this epoch's window.
+    WindowClosed(Epoch, Closure),
+}
+
+/// How a permission to drive ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Closure {
+    /// Its time ran out.
+    Expired,
+    /// A later epoch revoked it.
+    Fenced,
+}
+
+/// What every part of a machine needs: who it is, the line's rules, and a way to act.
+pub(crate) struct Outbox {
+    pub line_name: String,
+    pub roster: Roster,
+    pub timing: Timing,
+    pub takeover: Takeover,
+    pub boot: BootId,
+    pub notary: Box<dyn Notary>,
+    /// When the machine next has something to do.
+    pub deadline: LocalTime,
+    me: NodeId,
+    effects: VecDeque<Effect>,
+    to_self: VecDeque<Message>,
+}
+
+impl Outbox {
+    pub fn new(line: &Line, me: NodeId, boot: BootId, notary: Box<dyn Notary>) -> Self {
+        Self {
+            line_name: line.name.clone(),
+            roster: line.roster(),
+            timing: line.timing,
+            takeover: line.takeover,
+            boot,
+            notary,
+            deadline: LocalTime::default(),
+            me,
+            effects: VecDeque::new(),
+            to_self: VecDeque::new(),
+        }
+    }
+
+    /// A copy is one of its own voters, and asks itself as it asks the others.
+    pub fn send(&mut self, to: impl Into<NodeId>, message: Message) {
+        match to.into() {
+            to if to == self.me => self.to_self.push_back(message),
+            to => self.effects.push_back(Effect::Send(to, message)),
+        }
+    }
+
+    pub fn save(&mut self, epoch: Epoch) {
+        self.effects.push_back(Effect::Save(epoch));
+    }
+
+    pub fn tell(&mut self, event: Event) {
+        self.effects.push_back(Effect::Event(event));
+    }
+
+    pub fn wake_at(&mut self, time: LocalTime) {
+        self.deadline = self.deadline.min(time);
+    }
+
+    /// Whether `timer` has run out, in which case it is set to run again. Either way we wake for it.
+    pub fn fires(&mut self, now: LocalTime, timer: &mut LocalTime, again: Duration) -> bool {
+        let due = now >= *timer;
+        if due {
+            *timer = now + again;
+        }
+        self.wake_at(*timer);
+        due
+    }
+
+    pub fn stamp(&self, now: LocalTime) -> Stamp {
+        Stamp::new(self.boot, now)
+    }
+
+    pub fn sign(&self, statement: &impl Statement) -> Signature {
+        self.notary.sign(&statement.text())
+    }
+
+    pub fn pop_effect(&mut self) -> Option<Effect> {
+        self.effects.pop_front()
+    }
+
+    pub fn pop_to_self(&mut self) -> Option<Message> {
+        self.to_self.pop_front()
+    }
+}

@@ -1,0 +1,75 @@
+//! How a starting node learns the newest epoch, given that its own disk may be empty or old.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_model::{Epoch, LocalTime, NodeId, Now, PatientTime};
+
+use crate::Message;
+use crate::message::Memory;
+use crate::outbox::Outbox;
+
+/// First one lease of silence, in which any promise of the last life runs out, and *then* the
+/// questions. In the other order, a vote of the last life could still complete a certificate after
+/// the others had answered.
+#[derive(Debug)]
+pub(crate) struct Recall {
+    silent_until: PatientTime,
+    next_ask: LocalTime,
+    answers: BTreeMap<NodeId, Memory>,
+}
+
+impl Recall {
+    pub fn new(now: Now, silence: Duration) -> Self {
+        Self { silent_until: now.patient + silence, next_ask: now.local, answers: BTreeMap::new() }
+    }
+
+    /// How much of the silence is left.
+    pub fn silence_left(&self, now: Now) -> Duration {
+        self.silent_until - now.patient
+    }
+
+    pub fn is_silent(&self, now: Now) -> bool {
+        now.patient < self.silent_until
+    }
+
+    /// How long we have been asking.
+    pub fn asked_for(&self, now: Now) -> Duration {
+        now.patient - self.silent_until
+    }
+
+    /// Asks every source that has not given a live answer, once the silence is over.
+    pub fn ask(&mut self, now: Now, sources: impl Iterator<Item = NodeId>, out: &mut Outbox) {
+        if self.is_silent(now) {
+            return out.wake_at(now.local + self.silence_left(now).max(Duration::from_millis(1)));
+        }
+        if out.fires(now.local, &mut self.next_ask, out.timing.retry) {
+            for source in sources.filter(|&source| !self.is_live(source)) {
+                out.send(source, Message::Recall { asker: out.boot });
+            }
+        }
+    }
+
+    pub fn hear(&mut self, source: NodeId, memory: Memory) {
+        if !self.is_live(source) {
+            self.answers.insert(source, memory);
+        }
+    }
+
+    pub fn answer_of(&self, source: impl Into<NodeId>) -> Option<Memory> {
+        self.answers.get(&source.into()).copied()
+    }
+
+    pub fn is_live(&self, source: impl Into<NodeId>) -> bool {
+        matches!(self.answer_of(source), Some(Memory::Live(_)))
+    }
+
+    pub fn answers(&self) -> impl Iterator<Item = Memory> + Clone {
+        self.answers.values().copied()
+    }
+
+    /// The newest epoch in any answer.
+    pub fn newest(&self) -> Epoch {
+        self.answers().filter_map(Memory::epoch).max().unwrap_or_default()
+    }
+}

@@ -1,0 +1,64 @@
+//! Small sets of a line's nodes, one bit each.
+
+use baton_model::{CopyId, GatewayId};
+use serde::{Deserialize, Serialize};
+
+macro_rules! set_of {
+    ($(#[$doc:meta])* $name:ident, $id:ident) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+        pub struct $name(u64);
+
+        impl $name {
+            /// Adds a member.
+            pub fn insert(&mut self, id: $id) {
+                self.0 |= 1 << id.0;
+            }
+
+            /// Whether `id` is a member.
+            pub fn contains(self, id: $id) -> bool {
+                self.0.checked_shr(id.0.into()).is_some_and(|bits| bits & 1 == 1)
+            }
+
+            /// How many members there are.
+            pub fn len(self) -> usize {
+                self.0.count_ones() as usize
+            }
+
+            /// Whether there are no members.
+            pub fn is_empty(self) -> bool {
+                self.0 == 0
+            }
+
+            /// The members of either set.
+            pub fn with(self, other: Self) -> Self {
+                Self(self.0 | other.0)
+            }
+
+            /// The members that `other` lacks.
+            pub fn without(self, other: Self) -> Self {
+                Self(self.0 & !other.0)
+            }
+
+            /// The members, in order.
+            pub fn iter(self) -> impl Iterator<Item = $id> {
+                (0..(64 - self.0.leading_zeros()) as u8).map($id).filter(move |&id| self.contains(id))
+            }
+        }
+
+        impl FromIterator<$id> for $name {
+            fn from_iter<I: IntoIterator<Item = $id>>(ids: I) -> Self {
+                Self(ids.into_iter().fold(0, |bits, id| bits | 1 << id.0))
+            }
+        }
+    };
+}
+
+set_of! {
+    /// Some of a line's copies.
+    Copies, CopyId
+}
+set_of! {
+    /// Some of a line's gateways.
+    Gateways, GatewayId
+}

@@ -1,0 +1,126 @@
+//! The arbiter's token, which lets one survivor drive when there is no majority.
+
+use std::time::Duration;
+
+use baton_model::{CopyId, Epoch, GatewayId, Stamp};
+use serde::{Deserialize, Serialize};
+
+use crate::certificate::{Statement, Voters};
+use crate::{Notary, Signature, Signer};
+
+/// What a copy hands the arbiter when it asks for a token.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Petition {
+    /// The line's name.
+    pub line: String,
+    /// The copy that asks.
+    pub survivor: CopyId,
+    /// When it asked, on its own clock.
+    pub asked: Stamp,
+    /// The newest epoch that it has heard of.
+    pub newest: Epoch,
+    /// A stamp from each gateway that it hears.
+    pub stamps: Vec<(GatewayId, Stamp)>,
+}
+
+impl Petition {
+    /// The terms of a token that answers this petition, for an arbiter whose last token for the
+    /// line opened generation `counted`. `None` if the generations are used up.
+    ///
+    /// The token leaves out every gateway that has no stamp here, which the arbiter must know to be
+    /// physically isolated.
+    pub fn terms(&self, counted: u32, duration: Duration, reseed: bool) -> Option<Terms> {
+        let generation = counted.max(self.newest.generation()).checked_add(1)?;
+        (generation <= Epoch::LAST_GENERATION).then(|| Terms {
+            line: self.line.clone(),
+            epoch: Epoch::of_token(generation, self.survivor),
+            asked: self.asked,
+            stamps: self.stamps.clone(),
+            duration,
+            reseed,
+        })
+    }
+}
+
+/// What the arbiter signs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms {
+    /// The line's name.
+    pub line: String,
+    /// The epoch that the token opens, which names the survivor.
+    pub epoch: Epoch,
+    /// The survivor's stamp, which names its life.
+    pub asked: Stamp,
+    /// The gateways, every one of which must co-sign each lease.
+    pub stamps: Vec<(GatewayId, Stamp)>,
+    /// How long the token lasts, from each stamp and on its issuer's clock.
+    pub duration: Duration,
+    /// Whether copies with lost disks may start from the survivor's points.
+    pub reseed: bool,
+}
+
+impl Statement for Terms {
+    const PURPOSE: &str = "baton token 1";
+}
+
+impl Terms {
+    /// Makes the token, given a function that signs with the arbiter's key.
+    pub fn sign(self, sign: impl FnOnce(&[u8]) -> Signature) -> Token {
+        Token { signature: sign(&self.text()), terms: self }
+    }
+
+    pub(crate) fn stamp_of(&self, gateway: GatewayId) -> Option<Stamp> {
+        self.stamps.iter().find(|(named, _)| *named == gateway).map(|&(_, stamp)| stamp)
+    }
+
+    pub(crate) fn voters(&self) -> Voters {
+        Voters::all_of(self.stamps.iter().map(|&(gateway, _)| gateway))
+    }
+}
+
+/// The arbiter's signed permission for one survivor to drive.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Token {
+    /// What it permits.
+    pub terms: Terms,
+    /// The arbiter's signature.
+    pub signature: Signature,
+}
+
+impl Token {
+    /// The checks that the survivor and each gateway both make.
+    pub(crate) fn authenticate(&self, line: &str, notary: &dyn Notary) -> Result<(), TokenError> {
+        if !notary.verify(Signer::Arbiter, &self.terms.text(), &self.signature) {
+            return Err(TokenError::Forged);
+        }
+        if self.terms.line != line {
+            return Err(TokenError::WrongLine);
+        }
+        if !self.terms.epoch.is_token() || self.terms.stamps.is_empty() {
+            return Err(TokenError::Malformed);
+        }
+        Ok(())
+    }
+}
+
+/// Why a token was refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says it")]
+pub enum TokenError {
+    #[error("the token was not signed by this plant's arbiter")]
+    Forged,
+    #[error("the token is for another line")]
+    WrongLine,
+    #[error("the token names no gateway, or an epoch that is not a token's")]
+    Malformed,
+    #[error("the token is for another copy")]
+    WrongSurvivor,
+    #[error("the survivor or a gateway has restarted since the token was asked for")]
+    Restarted,
+    #[error("the token has expired")]
+    Expired,
+    #[error("the line has moved on to a later epoch than the token's")]
+    Outranked,
+    #[error("a majority has driven the line since the token was asked for")]
+    MajorityDrives,
+}
