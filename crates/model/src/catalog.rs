@@ -1,11 +1,19 @@
 //! The points of a line, by id and by name.
+//!
+//! Most points come in numbered families, such as `TE0001` to `TE2000`, and hundreds of processes
+//! on one machine may each hold a catalog. So a family is kept as its first name and a count, and
+//! its other names are spelled out only when someone asks for one.
 
+use std::collections::HashMap;
+use std::fmt::Write;
 use std::ops::Range;
+use std::sync::OnceLock;
 
+use crate::fingerprint::fingerprint;
 use crate::{GatewayId, PointId};
 
 /// Who gives a point its values.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum PointKind {
     /// Clients: setpoints, modes and tuning. Saved on a majority's disks.
     Written,
@@ -35,13 +43,27 @@ pub struct Point<'a> {
 /// Every point of a line. Ids are dense: written points, computed ones, then each gateway's sensors.
 #[derive(Clone, Debug, Default)]
 pub struct Catalog {
-    entries: Vec<Entry>,
-    by_name: Vec<PointId>,
+    /// In the order of ids. A point on its own is a family of one.
+    families: Vec<Family>,
+    /// Positions in `families`, in the order of [`sort_key`].
+    by_name: Vec<u32>,
+    /// Each family's first name, end to end.
+    first_names: String,
+    traits: Vec<Traits>,
+    /// For each family of more than one, by its first id: all its names, end to end.
+    spellings: Vec<(u32, OnceLock<String>)>,
 }
 
 #[derive(Clone, Debug)]
-struct Entry {
-    name: Box<str>,
+struct Family {
+    ids: Range<u32>,
+    first_name: Range<u32>,
+    traits: u32,
+}
+
+/// All that is said of a point but its name. Thousands of points share a few of these.
+#[derive(Clone, Debug)]
+struct Traits {
     kind: PointKind,
     unit: Box<str>,
     span: (f64, f64),
@@ -51,40 +73,165 @@ struct Entry {
 impl Catalog {
     /// Numbers the points in the order given, which must be the order of ids.
     pub fn new<'a>(points: impl IntoIterator<Item = Point<'a>>) -> Self {
-        let entry = |p: Point<'_>| Entry {
-            name: p.name.into(),
-            kind: p.kind,
-            unit: p.unit.into(),
-            span: (p.min, p.max),
-            initial: p.initial,
-        };
-        let entries: Vec<_> = points.into_iter().map(entry).collect();
-        assert!(entries.is_sorted_by_key(|e| e.kind), "points must be grouped by kind");
-        let mut by_name: Vec<_> = (0..entries.len() as u32).map(PointId).collect();
-        by_name.sort_by_key(|id| &entries[id.index()].name);
-        Self { entries, by_name }
+        Self::of_families(points.into_iter().map(|point| (point, 1)))
+    }
+
+    /// Like [`Self::new`], given each family's first point and its size. The number that ends the
+    /// first name must have enough digits for the last.
+    pub(crate) fn of_families<'a>(families: impl Iterator<Item = (Point<'a>, u32)>) -> Self {
+        let mut catalog = Self::default();
+        let mut known = HashMap::new();
+        for (Point { name, kind, unit, min, max, initial }, count) in families {
+            let key = (kind, unit, [min, max, initial].map(f64::to_bits));
+            let traits = *known.entry(key).or_insert_with(|| {
+                catalog.traits.push(Traits { kind, unit: unit.into(), span: (min, max), initial });
+                catalog.traits.len() as u32 - 1
+            });
+            catalog.append(name, count, traits);
+        }
+        let sorted = catalog.families.is_sorted_by_key(|family| catalog.traits_of(family).kind);
+        assert!(sorted, "points must be grouped by kind");
+        let mut by_name: Vec<_> = (0..catalog.families.len() as u32).collect();
+        by_name.sort_by_key(|&at| sort_key(catalog.first_name(&catalog.families[at as usize])));
+        catalog.by_name = by_name;
+        catalog.families.shrink_to_fit();
+        catalog.first_names.shrink_to_fit();
+        catalog
+    }
+
+    /// How many points there are.
+    pub fn len(&self) -> usize {
+        self.families.last().map_or(0, |family| family.ids.end as usize)
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.families.is_empty()
     }
 
     /// Every id.
     pub fn ids(&self) -> impl ExactSizeIterator<Item = PointId> + use<> {
-        (0..self.entries.len() as u32).map(PointId)
+        (0..self.len() as u32).map(PointId)
     }
 
     /// The ids of one kind.
     pub fn range_of(&self, kind: PointKind) -> Range<u32> {
-        let start = self.entries.partition_point(|e| e.kind < kind);
-        start as u32..self.entries.partition_point(|e| e.kind <= kind) as u32
+        let first_id = |at: usize| self.families.get(at).map_or(self.len() as u32, |f| f.ids.start);
+        let start = self.families.partition_point(|family| self.traits_of(family).kind < kind);
+        let end = self.families.partition_point(|family| self.traits_of(family).kind <= kind);
+        first_id(start)..first_id(end)
     }
 
-    /// The point with this id.
+    /// The point with this id. It spells out the names of the point's family, which stay in memory:
+    /// when the name is not needed, use [`Self::kind`], [`Self::span`] or [`Self::initial`].
     pub fn point(&self, id: PointId) -> Point<'_> {
-        let Entry { name, kind, unit, span: (min, max), initial } = &self.entries[id.index()];
-        Point { name, kind: *kind, unit, min: *min, max: *max, initial: *initial }
+        let family = self.family_of(id);
+        let &Traits { kind, ref unit, span: (min, max), initial } = self.traits_of(family);
+        Point { name: self.name_in(family, id), kind, unit, min, max, initial }
+    }
+
+    /// Who gives this point its values.
+    pub fn kind(&self, id: PointId) -> PointKind {
+        self.traits_of(self.family_of(id)).kind
+    }
+
+    /// The low and high ends of this point's span.
+    pub fn span(&self, id: PointId) -> (f64, f64) {
+        self.traits_of(self.family_of(id)).span
+    }
+
+    /// This point's value until it is first written.
+    pub fn initial(&self, id: PointId) -> f64 {
+        self.traits_of(self.family_of(id)).initial
     }
 
     /// The id of the point with this name.
     pub fn find(&self, name: &str) -> Option<PointId> {
-        let found = self.by_name.binary_search_by_key(&name, |id| &self.entries[id.index()].name);
-        found.ok().map(|at| self.by_name[at])
+        let family = |at: u32| &self.families[at as usize];
+        let key = sort_key(name);
+        let after = self.by_name.partition_point(|&f| sort_key(self.first_name(family(f))) <= key);
+        self.find_in(family(self.by_name[after.checked_sub(1)?]), name)
     }
+
+    /// A digest of the written points' names, in order. Values that were saved by id mean the same
+    /// under any catalog with the same digest.
+    pub fn fingerprint(&self) -> u64 {
+        self.fingerprint_of(self.range_of(PointKind::Written))
+    }
+
+    pub(crate) fn fingerprint_of(&self, ids: Range<u32>) -> u64 {
+        let families = self.families.iter().filter(|family| ids.contains(&family.ids.start));
+        fingerprint(&families.map(|f| (self.first_name(f), f.ids.end)).collect::<Vec<_>>())
+    }
+
+    /// The later of two points that have the same name, if there are any.
+    pub(crate) fn duplicate(&self) -> Option<PointId> {
+        self.by_name.windows(2).find_map(|pair| {
+            let [a, b] = [pair[0], pair[1]].map(|at| &self.families[at as usize]);
+            Some(self.find_in(a, self.first_name(b))?.max(PointId(b.ids.start)))
+        })
+    }
+
+    fn append(&mut self, first_name: &str, count: u32, traits: u32) {
+        let (id, at) = (self.len() as u32, self.first_names.len() as u32);
+        self.first_names.push_str(first_name);
+        let first_name = at..self.first_names.len() as u32;
+        self.families.push(Family { ids: id..id + count, first_name, traits });
+        if count > 1 {
+            self.spellings.push((id, OnceLock::new()));
+        }
+    }
+
+    fn family_of(&self, id: PointId) -> &Family {
+        &self.families[self.families.partition_point(|family| family.ids.end <= id.0)]
+    }
+
+    fn traits_of(&self, family: &Family) -> &Traits {
+        &self.traits[family.traits as usize]
+    }
+
+    fn first_name(&self, family: &Family) -> &str {
+        &self.first_names[family.first_name.start as usize..family.first_name.end as usize]
+    }
+
+    fn name_in(&self, family: &Family, id: PointId) -> &str {
+        let first = self.first_name(family);
+        let Ok(at) = self.spellings.binary_search_by_key(&family.ids.start, |(id, _)| *id) else {
+            return first;
+        };
+        let names = self.spellings[at].1.get_or_init(|| spell(first, family.ids.len()));
+        &names[(id.0 - family.ids.start) as usize * first.len()..][..first.len()]
+    }
+
+    fn find_in(&self, family: &Family, name: &str) -> Option<PointId> {
+        let offset = position_in(self.first_name(family), name)?;
+        family.ids.clone().nth(offset as usize).map(PointId)
+    }
+}
+
+/// The most digits that can number a family.
+pub(crate) const MAX_DIGITS: usize = 9;
+
+/// How far `name` comes after `first_name`, if a family that starts with one can reach the other.
+pub(crate) fn position_in(first_name: &str, name: &str) -> Option<u32> {
+    let (stem, width, first) = sort_key(first_name);
+    let (its_stem, its_width, number) = sort_key(name);
+    number.checked_sub(first).filter(|_| (stem, width) == (its_stem, its_width))
+}
+
+/// A name's stem, and the width and value of the number that ends it. In this order no name of
+/// another family can come between two of one family.
+fn sort_key(name: &str) -> (&str, usize, u32) {
+    let width = name.bytes().rev().take(MAX_DIGITS).take_while(u8::is_ascii_digit).count();
+    let (stem, digits) = name.split_at(name.len() - width);
+    (stem, width, digits.bytes().fold(0, |number, digit| number * 10 + u32::from(digit - b'0')))
+}
+
+fn spell(first_name: &str, count: usize) -> String {
+    let (stem, width, first) = sort_key(first_name);
+    let mut names = String::with_capacity(first_name.len() * count);
+    for number in (first..).take(count) {
+        write!(names, "{stem}{number:0width$}").expect("a string takes any text");
+    }
+    names
 }

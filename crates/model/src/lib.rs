@@ -1,19 +1,26 @@
 //! The words that every part of Baton shares: ids, epochs, time and a line's configuration.
 
 mod action;
+mod blocks;
 mod catalog;
+mod config;
 mod epoch;
+mod fingerprint;
 mod ids;
 mod io;
 mod line;
+mod simulation;
 mod time;
 mod timing;
 
 pub use action::{Action, ActionId, Outcome};
+pub use blocks::{Command, Loop, LoopPoints, Mode, Motor, OnOff};
 pub use catalog::{Catalog, Point, PointKind};
+pub use config::{ConfigError, example};
 pub use epoch::Epoch;
 pub use ids::{ActuatorId, BootId, CopyId, GatewayId, NodeId, PointId, Roster};
 pub use io::Io;
 pub use line::{Actuator, CopyConfig, GatewayConfig, Line, Restart, Takeover};
+pub use simulation::{Influence, Reactor, Response, Simulation};
 pub use time::{Clock, LocalTime, Now, PatientTime, Stamp};
 pub use timing::Timing;

@@ -3,7 +3,12 @@
 use std::net::SocketAddr;
 use std::ops::Range;
 
-use crate::{ActuatorId, Catalog, GatewayId, NodeId, PointId, Roster, Timing};
+use serde::{Deserialize, Serialize};
+
+use crate::fingerprint::fingerprint;
+use crate::{
+    ActuatorId, Catalog, GatewayId, Loop, Motor, NodeId, PointId, Roster, Simulation, Timing,
+};
 
 /// Everything that the nodes of one line agree on.
 #[derive(Clone, Debug)]
@@ -26,21 +31,31 @@ pub struct Line {
     pub actuators: Vec<Actuator>,
     /// Its points.
     pub catalog: Catalog,
+    /// Its control loops.
+    pub loops: Vec<Loop>,
+    /// Its motors and on/off valves.
+    pub motors: Vec<Motor>,
+    /// The process behind its gateways, where no real one is.
+    pub simulation: Simulation,
 }
 
 /// How a successor ends the old lease.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
 pub enum Takeover {
     /// By waiting until it has expired.
+    #[default]
     Wait,
     /// By revoking it at every gateway, and waiting only if one does not answer.
     Fence,
 }
 
 /// Whether a bare majority may resume after a blackout.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
 pub enum Restart {
     /// Yes, marking its answers unconfirmed until the others return.
+    #[default]
     Provisional,
     /// No: it waits for them, or for the arbiter.
     Strict,
@@ -87,12 +102,27 @@ pub struct Actuator {
     pub safe: Option<f32>,
     /// Whether it takes one-shot actions.
     pub actions: bool,
+    /// Where it stands between actions. A simulated actuator starts here.
+    pub rest: f32,
+    /// The written point that positions it, across that point's span: a hand station.
+    pub follows: Option<PointId>,
 }
 
 impl Line {
     /// How many nodes the line has.
     pub fn roster(&self) -> Roster {
         Roster { copies: self.copies.len() as u8, gateways: self.gateways.len() as u8 }
+    }
+
+    /// A digest of all that two nodes must agree on before they can trust each other's messages:
+    /// what each id means, and the timing. Addresses, tuning and limits are no part of it.
+    pub fn fingerprint(&self) -> u64 {
+        let nodes: Vec<_> = self.roster().node_ids().map(|id| (id, self.name_of(id))).collect();
+        let scans: Vec<_> = self.gateways.iter().map(|g| (&g.sensors, &g.inputs)).collect();
+        let actuators: Vec<_> = self.actuators.iter().map(|a| (&a.name, a.gateway)).collect();
+        let points = self.catalog.fingerprint_of(0..self.catalog.len() as u32);
+        let written = self.catalog.fingerprint();
+        fingerprint(&(&self.name, self.timing, nodes, scans, actuators, points, written))
     }
 
     /// A node's name on the line.

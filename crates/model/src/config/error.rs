@@ -1,0 +1,79 @@
+//! Mistakes in a line's file, and where they are.
+
+use toml::Spanned;
+
+/// Why a line's file was refused.
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    /// It could not be read.
+    #[error("cannot read {file}: {error}; check the path and its permissions")]
+    Unreadable {
+        /// Its path.
+        file: String,
+        /// What the system said.
+        error: std::io::Error,
+    },
+    /// It has a mistake.
+    #[error("{file}:{line}: {problem}; {remedy}")]
+    Invalid {
+        /// Its name.
+        file: String,
+        /// The line of the mistake, counted from 1.
+        line: usize,
+        /// What is wrong.
+        problem: String,
+        /// What to do about it.
+        remedy: String,
+    },
+}
+
+pub(super) type Checked<T> = Result<T, Mistake>;
+
+/// A mistake at a byte of the file.
+pub(super) struct Mistake {
+    offset: usize,
+    problem: String,
+    remedy: String,
+}
+
+impl Mistake {
+    pub fn new(offset: usize, problem: impl Into<String>, remedy: impl Into<String>) -> Self {
+        Self { offset, problem: problem.into(), remedy: remedy.into() }
+    }
+
+    pub fn at<T>(
+        value: &Spanned<T>,
+        problem: impl Into<String>,
+        remedy: impl Into<String>,
+    ) -> Self {
+        Self::new(value.span().start, problem, remedy)
+    }
+
+    pub fn locate(self, file: &str, text: &str) -> ConfigError {
+        let line = 1 + text.bytes().take(self.offset).filter(|&byte| byte == b'\n').count();
+        ConfigError::Invalid { file: file.into(), line, problem: self.problem, remedy: self.remedy }
+    }
+}
+
+impl From<toml::de::Error> for Mistake {
+    fn from(error: toml::de::Error) -> Self {
+        let offset = error.span().map_or(0, |span| span.start);
+        let message = error.message().replace(" field `", " key `");
+        match message.split_once(", expected ") {
+            Some((problem, expected)) => Self::new(offset, problem, format!("write {expected}")),
+            None if message.starts_with("missing") => Self::new(offset, message, "add it here"),
+            None => Self::new(offset, message, "see docs/configuration.md for the format"),
+        }
+    }
+}
+
+/// Returns a [`Mistake`] at a spanned value unless the condition holds. Both texts are format strings.
+macro_rules! require {
+    ($condition:expr, $at:expr, $problem:literal, $remedy:literal) => {
+        let holds: bool = $condition;
+        if !holds {
+            return Err($crate::config::Mistake::at($at, format!($problem), format!($remedy)));
+        }
+    };
+}
+pub(super) use require;

@@ -1,0 +1,75 @@
+//! From a line's TOML file to a checked [`Line`].
+//!
+//! The file is read in two passes. The first declares every point and actuator, which fixes their
+//! ids. The second resolves the names by which blocks and the simulation refer to them.
+
+mod blocks;
+mod declare;
+mod error;
+mod file;
+mod names;
+mod nodes;
+mod scope;
+mod simulation;
+mod timing;
+
+use std::fmt::Write;
+use std::path::Path;
+
+pub use error::ConfigError;
+use error::{Checked, Mistake};
+
+use crate::{Line, Simulation};
+
+impl Line {
+    /// Reads and checks the file at `path`.
+    pub fn load(path: impl AsRef<Path>) -> Result<Self, ConfigError> {
+        let file = path.as_ref().display().to_string();
+        match std::fs::read_to_string(path) {
+            Ok(text) => Self::parse(&file, &text),
+            Err(error) => Err(ConfigError::Unreadable { file, error }),
+        }
+    }
+
+    /// Checks the text of a line's file. Errors speak of it as `file_name`.
+    pub fn parse(file_name: &str, text: &str) -> Result<Self, ConfigError> {
+        let file = toml::from_str(text).map_err(Mistake::from);
+        file.and_then(|file| resolve(&file)).map_err(|mistake| mistake.locate(file_name, text))
+    }
+}
+
+fn resolve(file: &file::File) -> Checked<Line> {
+    let (copies, gateways) = nodes::resolve(file)?;
+    let mut line = Line {
+        name: names::plain(&file.name)?.to_owned(),
+        timing: timing::resolve(&file.timing)?,
+        takeover: file.takeover,
+        restart: file.restart,
+        catch_up_rate: file.catch_up_rate.map(u32::from),
+        copies,
+        gateways,
+        actuators: Vec::new(),
+        catalog: Default::default(),
+        loops: Vec::new(),
+        motors: Vec::new(),
+        simulation: Simulation { sensor_rate: file.simulation.sensor_rate, ..Default::default() },
+    };
+    let units = scope::units(file, &line)?;
+    declare::declare(&units, &mut line)?;
+    blocks::resolve(&units, &mut line)?;
+    simulation::resolve(&units, &mut line)?;
+    Ok(line)
+}
+
+/// A small line on loopback addresses, for tests and experiments: two tanks behind two gateways.
+///
+/// # Panics
+/// If `copies` is not 3, 4 or 5.
+pub fn example(copies: u8) -> Line {
+    let mut text = include_str!("example.toml").to_owned();
+    for (name, host) in ('a'..).zip(1..=copies) {
+        writeln!(text, "[[copy]]\nname = '{name}'\naddress = '127.20.0.{host}'")
+            .expect("a string takes any text");
+    }
+    Line::parse("example.toml", &text).expect("the example is valid")
+}

@@ -1,0 +1,99 @@
+//! The copies and gateways, and their addresses.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::num::NonZeroU16;
+
+use super::error::{Checked, require};
+use super::file::{File, Node};
+use super::names;
+use crate::{CopyConfig, GatewayConfig};
+
+const HTTP_PORT: u16 = 7400;
+const LEASE_PORT: u16 = 7401;
+const POINTS_PORT: u16 = 7402;
+const MAX_GATEWAYS: usize = 16;
+
+pub fn resolve(file: &File) -> Checked<(Vec<CopyConfig>, Vec<GatewayConfig>)> {
+    let (copies, gateways) = (file.copy.len(), file.gateway.len());
+    require!(
+        (3..=5).contains(&copies),
+        file.copy.last().map_or(&file.name, |node| &node.name),
+        "the line has {copies} copies",
+        "give it 3, 4 or 5 [[copy]] tables"
+    );
+    require!(
+        (1..=MAX_GATEWAYS).contains(&gateways),
+        file.gateway.last().map_or(&file.name, |node| &node.name),
+        "the line has {gateways} gateways",
+        "give it 1 to {MAX_GATEWAYS} [[gateway]] tables"
+    );
+    let mut taken = Taken::default();
+    let copies = file.copy.iter().map(|node| taken.copy(node)).collect::<Checked<_>>()?;
+    let gateways = file.gateway.iter().map(|node| taken.gateway(node)).collect::<Checked<_>>()?;
+    Ok((copies, gateways))
+}
+
+/// The names and sockets of the nodes so far.
+#[derive(Default)]
+struct Taken {
+    names: BTreeSet<String>,
+    sockets: BTreeSet<SocketAddr>,
+}
+
+impl Taken {
+    fn copy(&mut self, node: &Node) -> Checked<CopyConfig> {
+        Ok(CopyConfig {
+            name: self.name(node)?,
+            lease: self.socket(node, node.lease_port, LEASE_PORT)?,
+            points: self.socket(node, node.points_port, POINTS_PORT)?,
+            http: self.socket(node, node.http_port, HTTP_PORT)?,
+        })
+    }
+
+    fn gateway(&mut self, node: &Node) -> Checked<GatewayConfig> {
+        require!(
+            node.http_port.is_none(),
+            &node.name,
+            "a gateway has no API",
+            "remove `http_port`"
+        );
+        Ok(GatewayConfig {
+            name: self.name(node)?,
+            lease: self.socket(node, node.lease_port, LEASE_PORT)?,
+            points: self.socket(node, node.points_port, POINTS_PORT)?,
+            sensors: 0..0,
+            inputs: Vec::new(),
+            actuators: 0..0,
+        })
+    }
+
+    fn name(&mut self, node: &Node) -> Checked<String> {
+        let name = names::plain(&node.name)?;
+        require!(
+            self.names.insert(name.into()),
+            &node.name,
+            "two nodes are `{name}`",
+            "rename one"
+        );
+        Ok(name.into())
+    }
+
+    fn socket(&mut self, node: &Node, port: Option<NonZeroU16>, usual: u16) -> Checked<SocketAddr> {
+        let address = *node.address.get_ref();
+        require!(
+            !address.is_unspecified() && !address.is_multicast(),
+            &node.address,
+            "other nodes cannot reach this one at {address}",
+            "write the address of its own host"
+        );
+        let socket = SocketAddr::new(address, port.map_or(usual, u16::from));
+        require!(
+            self.sockets.insert(socket),
+            &node.address,
+            "{socket} is used twice",
+            "give each node an address of its own, or other ports"
+        );
+        Ok(socket)
+    }
+}

@@ -1,0 +1,150 @@
+//! What a line's file may say, and what its author is told about a mistake.
+
+use baton_model::{ConfigError, Line, PointKind, example};
+
+const VALID: &str = r#"name = "test"
+copy = [
+  { name = "a", address = "127.0.0.1" },
+  { name = "b", address = "127.0.0.2" },
+  { name = "c", address = "127.0.0.3" },
+]
+gateway = [{ name = "g1", address = "127.0.0.4" }, { name = "g2", address = "127.0.0.5" }]
+[timing]
+lease_ms = 1500
+[[unit]]
+name = "T{1..3}"
+gateways = ["g1", "g2"]
+points = [{ name = "P{08..12}", span = [0, 100] }]
+sensors = [{ name = "FT1", unit = "L/min", span = [0, 200] }, { name = "TE{1..9}", span = [0, 1] }]
+actuators = [{ name = "FV1", safe = 0 }, { name = "FV2", safe = "hold" }]
+loops = [
+  { name = "FIC1", pv = "FT1", actuator = "FV1", setpoint = 10, gain = 1 },
+  { name = "FIC2", pv = "T2-TE4", actuator = "FV2", setpoint = 1, gain = 2 },
+]
+"#;
+
+fn edited(from: &str, to: &str) -> Result<Line, ConfigError> {
+    assert!(VALID.contains(from), "the file has no `{from}`");
+    Line::parse("line.toml", &VALID.replacen(from, to, 1))
+}
+
+fn valid() -> Line {
+    edited("", "").unwrap()
+}
+
+#[track_caller]
+fn check_refused(from: &str, to: &str, line: usize, words: &str) {
+    let message = edited(from, to).expect_err("the mistake was accepted").to_string();
+    assert!(message.starts_with(&format!("line.toml:{line}: ")), "{message}");
+    assert!(message.contains(words), "{message}");
+}
+
+#[test]
+fn every_point_is_found_by_its_name_and_no_near_miss_is() {
+    let catalog = valid().catalog;
+    assert!(catalog.ids().all(|id| catalog.find(catalog.point(id).name) == Some(id)));
+    assert_eq!(catalog.point(catalog.find("T3-P10").unwrap()).name, "T3-P10");
+    for name in ["T1-P07", "T1-P13", "T1-P8", "T1-P008", "T1-P", "T4-P10", "", "é1", "T1-TE0"] {
+        assert_eq!(catalog.find(name), None, "{name}");
+    }
+}
+
+#[test]
+fn units_are_dealt_to_their_gateways_in_turn() {
+    let line = valid();
+    let names: Vec<_> = line.actuators.iter().map(|a| (a.name.as_str(), a.gateway.0)).collect();
+    assert_eq!(names[1..5], [("T1-FV2", 0), ("T3-FV1", 0), ("T3-FV2", 0), ("T2-FV1", 1)]);
+    assert_eq!((line.gateways[0].sensors.len(), line.gateways[1].sensors.len()), (20, 10));
+}
+
+#[test]
+fn a_gateway_sends_the_sensors_that_any_loop_reads() {
+    let line = valid();
+    let inputs = line.gateways[1].inputs.iter().map(|&id| line.catalog.point(id).name);
+    assert_eq!(inputs.collect::<Vec<_>>(), ["T2-FT1", "T2-TE4"]);
+}
+
+#[test]
+fn a_setpoint_is_a_written_point_on_its_sensors_scale() {
+    let line = valid();
+    let point = line.catalog.point(line.loops[0].setpoint());
+    assert_eq!((point.name, point.kind), ("T1-FIC1.SP", PointKind::Written));
+    assert_eq!((point.unit, point.max, point.initial), ("L/min", 200.0, 10.0));
+}
+
+#[test]
+fn slips_of_the_pen_are_refused_where_they_are() {
+    check_refused("gain = 2", "gian = 2", 18, "unknown key `gian`; write one of");
+    check_refused(", gain = 2", "", 18, "missing key `gain`");
+    check_refused("gain = 2", "gain = nan", 18, "a number above 0");
+    check_refused("\"hold\"", "101", 15, "or \"hold\"");
+    check_refused("[timing]", "[timing", 8, "");
+    check_refused("P{08..12}", "P{8..12}", 13, "equal width");
+    check_refused("P{08..12}", "P{000000000..999999999}", 13, "too many points");
+    check_refused("\"FV1\", safe", "\"FV 1\", safe", 15, "letters, digits");
+    check_refused("[0, 200]", "[200, 0]", 14, "low end first");
+    check_refused("setpoint = 10", "setpoint = 201", 17, "from 0 to 200");
+}
+
+#[test]
+fn dangling_and_repeated_names_are_refused() {
+    check_refused("pv = \"FT1\"", "pv = \"FT9\"", 17, "unit T1 has no sensor `FT9`");
+    check_refused("pv = \"FT1\"", "pv = \"P08\"", 17, "no sensor `P08`");
+    check_refused("actuator = \"FV2\"", "actuator = \"FV3\"", 18, "no actuator `FV3`");
+    check_refused("[\"g1\", \"g2\"]", "[\"a\"]", 12, "write one of g1, g2");
+    check_refused(
+        "TE{1..9}\", span = [0, 1] }",
+        "TE{1..9}\", span = [0, 1] }, { name = \"P12\", span = [0, 1] }",
+        14,
+        "two points are `T1-P12`",
+    );
+    check_refused("name = \"FV2\"", "name = \"FV1\"", 15, "two actuators");
+    check_refused("name = \"b\"", "name = \"a\"", 4, "two nodes");
+    check_refused("127.0.0.2", "127.0.0.1", 4, "used twice");
+    check_refused("  { name = \"c\", address = \"127.0.0.3\" },\n", "", 4, "2 copies");
+}
+
+#[test]
+fn an_actuator_has_one_driver() {
+    check_refused("actuator = \"FV2\"", "actuator = \"FV1\"", 18, "T1-FIC1 and T1-FIC2 both drive");
+    check_refused("actuator = \"FV2\"", "actuator = \"T1-FV2\"", 18, "both drive T1-FV2");
+    check_refused("safe = 0", "safe = 0, actions = true", 17, "takes actions");
+}
+
+#[test]
+fn unsafe_timing_is_refused() {
+    check_refused("lease_ms = 1500", "lease_ms = 400", 9, "raise lease_ms");
+    check_refused("lease_ms = 1500", "lease_ms = 2000", 9, "lower lease_ms to 1710");
+    check_refused("lease_ms = 1500", "lease_ms = 0", 9, "nonzero");
+    check_refused("lease_ms = 1500", "drift_percent = 1", 9, "from 10 to 50");
+    check_refused("lease_ms = 1500", "drift_percent = 200", 9, "from 10 to 50");
+    check_refused("lease_ms = 1500", "hold_ms = 1000", 9, "raise hold_ms");
+    check_refused("lease_ms = 1500", "max_input_age_ms = 50", 9, "shorter than a cycle");
+}
+
+#[test]
+fn a_short_lease_is_unwise_but_safe() {
+    let line = edited("lease_ms = 1500", "lease_ms = 150\nrenew_ms = 30\nretry_ms = 30").unwrap();
+    assert_eq!(line.timing.usable_lease().as_millis(), 122);
+}
+
+#[test]
+fn the_fingerprint_follows_the_meaning_of_ids_and_the_timing_alone() {
+    let same = |from, to| edited(from, to).unwrap().fingerprint() == valid().fingerprint();
+    assert!(same("gain = 2", "gain = 3") && same("127.0.0.2", "10.0.0.2"));
+    assert!(!same("P{08..12}", "P{09..13}") && !same("TE{1..9}", "TE{1..8}"));
+    assert!(!same("T2-TE4", "T2-TE5") && !same("1500", "1400"));
+    assert!(!same("[\"g1\", \"g2\"]", "[\"g2\", \"g1\"]"));
+}
+
+#[test]
+fn saved_values_keep_their_meaning_when_only_sensors_change() {
+    let digest = |from, to| edited(from, to).unwrap().catalog.fingerprint();
+    assert_eq!(digest("TE{1..9}", "TE{1..8}"), digest("", ""));
+    assert_ne!(digest("P{08..12}", "P{08..13}"), digest("", ""));
+}
+
+#[test]
+fn the_example_has_as_many_copies_as_asked() {
+    assert_eq!([3, 4, 5].map(|copies| example(copies).roster().copies), [3, 4, 5]);
+}
