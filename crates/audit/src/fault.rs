@@ -1,5 +1,7 @@
 //! What was done to a line. G3 and G4 can be judged only against this.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Name, Time};
@@ -91,4 +93,47 @@ pub enum FaultKind {
     },
     /// Something that excuses nothing, such as a step of the wall clock or a burst of load.
     Other(Name),
+}
+
+impl Fault {
+    /// When it was surely in force.
+    pub(crate) fn surely(&self) -> (Time, Time) {
+        let slack = Duration::from_millis(self.slack_ms);
+        (self.from + slack, self.until - slack)
+    }
+
+    /// Whether it may have been in force at some time in this span.
+    pub(crate) fn overlaps(&self, from: Time, until: Time) -> bool {
+        self.from < until && from < self.until
+    }
+}
+
+impl FaultKind {
+    /// Whether it keeps the node from taking any step.
+    pub(crate) fn halts(&self, node: &str) -> bool {
+        matches!(self, Self::Down(victim) | Self::Stalled(victim) if victim == node)
+    }
+
+    /// Whether it keeps what one node sends from being acted on by another.
+    pub(crate) fn blocks(&self, sender: &Name, receiver: &Name) -> bool {
+        match self {
+            Self::Cut { from, to } => {
+                sender != receiver && from.contains(sender) && to.contains(receiver)
+            }
+            _ => self.halts(sender) || self.halts(receiver),
+        }
+    }
+
+    /// Whether it stops this copy, or cuts it off with fewer than a majority of `copies`.
+    pub(crate) fn is_aimed_at(&self, copy: &Name, copies: &[Name]) -> bool {
+        let isolates = |side: &[Name]| {
+            side.contains(copy)
+                && side.iter().filter(|node| copies.contains(node)).count() <= copies.len() / 2
+        };
+        match self {
+            Self::Cut { from, to } => isolates(from) || isolates(to),
+            Self::Handover(victim) => victim == copy,
+            _ => self.halts(copy),
+        }
+    }
 }

@@ -1,15 +1,32 @@
 //! Judges records against Baton's promises. It shares no code with the protocols that it judges.
+//!
+//! There are three kinds of record: gateways' logs, what clients were told, and what was done to
+//! the plant. [`Records`] collects those of one line, and [`audit_paths`] reads them from files.
+//!
+//! A promise is called broken only when the records prove it, whatever happened inside the nodes.
+//! Where they cannot show that its conditions held, it is "not exercised", never "held".
 
+mod checks;
+mod conditions;
 mod fault;
+mod files;
 mod history;
 mod log;
+mod output;
+mod records;
+mod report;
+mod spans;
 mod time;
 
 pub use fault::{Fault, FaultKind, Run};
+pub use files::{FileError, Options, audit_paths, audit_paths_with};
 pub use history::{
     Action, ActionAnswer, Call, Origin, Read, Reading, Record, State, Write, WriteAnswer, Written,
 };
 pub use log::{Closure, LogEvent, LogRecord};
+pub use output::{FaultGap, Gap, LineReport, Tenure};
+pub use records::{GatewayLog, Records};
+pub use report::{Promise, Report, Status, Verdict};
 pub use time::Time;
 
 /// The name of a line, node, point, action or version. Cloning one is cheap.

@@ -1,0 +1,129 @@
+//! G8: a one-shot action runs at most once, in time, and as its client was told.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::Court;
+use crate::conditions::on_slowest_clock;
+use crate::{Action, ActionAnswer, LogEvent, Name, Promise, Records, Time};
+
+/// Values go to a gateway and into its log in single precision.
+const VALUE_TOLERANCE: f32 = 0.01;
+
+/// An action as a gateway accepted it.
+struct Acceptance<'a> {
+    gateway: &'a Name,
+    t: Time,
+    clock_error: Duration,
+    actuator: &'a Name,
+    value: f32,
+    duration_ms: u64,
+}
+
+#[derive(Default)]
+struct Story<'a> {
+    attempts: Vec<&'a Action>,
+    acceptances: Vec<Acceptance<'a>>,
+}
+
+pub(super) fn check(records: &Records, court: &mut Court<'_>) {
+    for (id, story) in stories(records) {
+        for (index, again) in story.acceptances.iter().enumerate() {
+            court.test(Promise::G8, again.t, index == 0, || {
+                let first = &story.acceptances[0];
+                format!("{} ran {id}, as {} did at {}", again.gateway, first.gateway, first.t)
+            });
+        }
+        // Only a run's history is known to hold every request, and its logs every gateway.
+        let run = records.run.as_ref();
+        if let Some(acceptance) = story.acceptances.first() {
+            if run.is_some_and(|run| (run.from..run.until).contains(&acceptance.t))
+                && !records.actions.is_empty()
+            {
+                was_asked_for(id, &story, acceptance, court);
+            }
+            if let Some(run) = run {
+                let deadline = Duration::from_millis(run.action_deadline_ms);
+                was_in_time(id, &story, acceptance, deadline, court);
+            }
+        }
+        if !records.logs.is_empty() {
+            answers_were_true(id, &story, court);
+        }
+    }
+}
+
+fn stories(records: &Records) -> BTreeMap<&Name, Story<'_>> {
+    let mut stories: BTreeMap<_, Story<'_>> = BTreeMap::new();
+    for action in &records.actions {
+        stories.entry(&action.id).or_default().attempts.push(action);
+    }
+    for (gateway, log) in &records.logs {
+        for record in &log.records {
+            if let LogEvent::Action { id, actuator, value, duration_ms, .. } = &record.event {
+                stories.entry(id).or_default().acceptances.push(Acceptance {
+                    gateway,
+                    t: record.t,
+                    clock_error: log.clock_error,
+                    actuator,
+                    value: *value,
+                    duration_ms: *duration_ms,
+                });
+            }
+        }
+    }
+    stories.values_mut().for_each(|story| story.acceptances.sort_by_key(|ran| ran.t));
+    stories
+}
+
+fn was_asked_for(id: &Name, story: &Story<'_>, ran: &Acceptance<'_>, court: &mut Court<'_>) {
+    let is_cause = |asked: &&Action| {
+        asked.call.begun <= ran.t + ran.clock_error
+            && (&asked.actuator, asked.duration_ms) == (ran.actuator, ran.duration_ms)
+            && (asked.value - ran.value).abs() <= VALUE_TOLERANCE
+    };
+    court.test(Promise::G8, ran.t, story.attempts.iter().any(is_cause), || {
+        format!("{} ran {id} on {}, as no client had asked", ran.gateway, ran.actuator)
+    });
+}
+
+/// The deadline counts from a stamp, which was taken before any client got an answer. An attempt
+/// without an answer gives no bound: a stalled copy may begin on it at any time.
+fn was_in_time(
+    id: &Name,
+    story: &Story<'_>,
+    ran: &Acceptance<'_>,
+    deadline: Duration,
+    court: &mut Court<'_>,
+) {
+    let answered = story.attempts.iter().filter(|attempt| attempt.answer.is_some());
+    let Some(saved) = answered.map(|attempt| attempt.call.ended).min() else { return };
+    let is_in_time = ran.t - ran.clock_error <= saved + on_slowest_clock(deadline);
+    if !is_in_time && court.conditions.wrong_clocks.overlaps(saved, ran.t) {
+        return court.excuse(Promise::G8);
+    }
+    court.test(Promise::G8, ran.t, is_in_time, || {
+        format!("{} ran {id} after its deadline: it was saved by {saved}", ran.gateway)
+    });
+}
+
+fn answers_were_true(id: &Name, story: &Story<'_>, court: &mut Court<'_>) {
+    let ran = story.acceptances.first();
+    for Action { call, answer, .. } in &story.attempts {
+        let (copy, t) = (&call.copy, call.ended);
+        match answer {
+            Some(ActionAnswer::Done) => {
+                let had_run = ran.is_some_and(|ran| ran.t - ran.clock_error <= t);
+                court.test(Promise::G8, t, had_run, || {
+                    format!("{copy} said that {id} was done, but no gateway had run it")
+                });
+            }
+            Some(never @ (ActionAnswer::Expired | ActionAnswer::Refused)) => {
+                court.test(Promise::G8, t.max(ran.map_or(t, |ran| ran.t)), ran.is_none(), || {
+                    format!("{copy} answered {never:?} for {id}, but a gateway ran it")
+                });
+            }
+            Some(ActionAnswer::Pending | ActionAnswer::Unknown) | None => {}
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! Every attempt to write each point, indexed for the checks of G5 and G7.
+
+use std::collections::HashMap;
+
+use crate::{Name, Origin, Records, Time, Write, WriteAnswer};
+
+/// The maps are only ever looked up, so their order cannot reach the report.
+pub(super) struct Ledger<'a> {
+    pages: HashMap<&'a str, Page<'a>>,
+}
+
+/// All attempts to write one point.
+#[derive(Default)]
+pub(super) struct Page<'a> {
+    pub attempts: Vec<Attempt<'a>>,
+    by_value: HashMap<u64, Vec<usize>>,
+    by_version: HashMap<&'a str, usize>,
+    /// The saved attempts that raised the highest saved version, in the order of their answers.
+    highs: Vec<usize>,
+    pub lowest_saved: Option<&'a Name>,
+}
+
+/// One point's part in one attempt.
+#[derive(Clone, Copy)]
+pub(super) struct Attempt<'a> {
+    /// The attempt's position among the line's writes.
+    pub number: usize,
+    pub write: &'a Write,
+    pub value: f64,
+    /// From the answer, or for an attempt in doubt from the first read that showed its value.
+    pub version: Option<&'a Name>,
+}
+
+impl<'a> Ledger<'a> {
+    pub fn of(records: &'a Records) -> Self {
+        let mut pages: HashMap<_, Page<'a>> = HashMap::new();
+        for (number, write) in records.writes.iter().enumerate() {
+            for written in &write.points {
+                let version = written.version.as_ref().filter(|_| write.is_saved());
+                let attempt = Attempt { number, write, value: written.value, version };
+                pages.entry(written.point.as_str()).or_default().add(attempt);
+            }
+        }
+        let readings = records.reads.iter().flat_map(|read| &read.points);
+        for reading in readings.filter(|reading| reading.origin == Origin::Written) {
+            if let (Some(page), Some(value), Some(version)) =
+                (pages.get_mut(reading.point.as_str()), reading.value, &reading.version)
+            {
+                page.resolve_doubt(value, version);
+            }
+        }
+        pages.values_mut().for_each(Page::rank);
+        Self { pages }
+    }
+
+    pub fn page(&self, point: &str) -> Option<&Page<'a>> {
+        self.pages.get(point)
+    }
+}
+
+impl<'a> Page<'a> {
+    /// The attempt that has this version.
+    pub fn with_version(&self, version: &str) -> Option<&Attempt<'a>> {
+        self.by_version.get(version).map(|&index| &self.attempts[index])
+    }
+
+    /// The attempts that sent this value.
+    pub fn with_value(&self, value: f64) -> impl Iterator<Item = &Attempt<'a>> {
+        self.by_value.get(&value.to_bits()).into_iter().flatten().map(|&i| &self.attempts[i])
+    }
+
+    /// This point's part in a write.
+    pub fn part_of(&self, number: usize) -> &Attempt<'a> {
+        &self.attempts[self.attempts.partition_point(|attempt| attempt.number < number)]
+    }
+
+    /// The highest of the attempts that were answered as saved before `t`.
+    pub fn saved_before(&self, t: Time) -> Option<&Attempt<'a>> {
+        let count = self.highs.partition_point(|&i| self.attempts[i].write.call.ended < t);
+        self.highs[..count].last().map(|&index| &self.attempts[index])
+    }
+
+    fn add(&mut self, attempt: Attempt<'a>) {
+        let index = self.attempts.len();
+        self.by_value.entry(attempt.value.to_bits()).or_default().push(index);
+        if let Some(version) = attempt.version {
+            self.by_version.entry(version).or_insert(index);
+            self.lowest_saved = Some(self.lowest_saved.map_or(version, |low| low.min(version)));
+        }
+        self.attempts.push(attempt);
+    }
+
+    fn resolve_doubt(&mut self, value: f64, version: &'a Name) {
+        if let Some(&[index]) = self.by_value.get(&value.to_bits()).map(Vec::as_slice)
+            && self.attempts[index].write.answer == WriteAnswer::InDoubt
+            && self.attempts[index].version.is_none()
+            && !self.by_version.contains_key(version.as_str())
+        {
+            self.attempts[index].version = Some(version);
+            self.by_version.insert(version, index);
+        }
+    }
+
+    fn rank(&mut self) {
+        let attempts = &self.attempts;
+        self.highs = (0..attempts.len()).filter(|&i| attempts[i].write.is_saved()).collect();
+        self.highs.sort_by_key(|&i| attempts[i].write.call.ended);
+        self.highs.dedup_by(|next, kept| attempts[*next].version <= attempts[*kept].version);
+    }
+}
+
+/// A version, for evidence.
+pub(super) fn describe(version: Option<&Name>) -> &str {
+    version.map_or("none", Name::as_str)
+}

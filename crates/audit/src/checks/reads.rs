@@ -1,0 +1,128 @@
+//! G5 and G6: what a read may show.
+
+use std::collections::HashMap;
+
+use super::Court;
+use super::ledger::{Ledger, Page, describe};
+use crate::{Call, Name, Origin, Promise, Read, Reading, Records, State, Time, WriteAnswer};
+
+pub(super) fn check(records: &Records, ledger: &Ledger<'_>, court: &mut Court<'_>) {
+    for read in &records.reads {
+        if read.state == State::CatchingUp {
+            let copy = &read.call.copy;
+            court.fail(Promise::G5, read.call.ended, || format!("{copy} read while catching up"));
+        }
+        let owed_from = saved_writes_owed_from(read, court);
+        for reading in &read.points {
+            let Some(page) = ledger.page(&reading.point) else { continue };
+            was_written(&read.call, reading, page, court);
+            if let Some(t) = owed_from.filter(|_| reading.origin == Origin::Written) {
+                shows_saved_writes(&read.call, reading, page, t, court);
+            }
+        }
+    }
+    never_go_backward(records, court);
+}
+
+/// Replication is asynchronous, so a read owes only the writes saved before its copy started,
+/// or once things have settled, all of them. A survivor owes none.
+fn saved_writes_owed_from(read: &Read, court: &Court<'_>) -> Option<Time> {
+    match read.state {
+        State::Survivor => None,
+        _ if read.settled => Some(read.call.begun),
+        _ => court.conditions.last_start(&read.call.copy, read.call.begun),
+    }
+}
+
+fn shows_saved_writes(
+    call: &Call,
+    shown: &Reading,
+    page: &Page<'_>,
+    t: Time,
+    court: &mut Court<'_>,
+) {
+    let Some(saved) = page.saved_before(t) else { return };
+    court.test(Promise::G5, call.ended, shown.version.as_ref() >= saved.version, || {
+        format!(
+            "{} showed version {} of {}, but {} was saved at {}",
+            call.copy,
+            describe(shown.version.as_ref()),
+            shown.point,
+            describe(saved.version),
+            saved.write.call.ended
+        )
+    });
+}
+
+/// A value is one that a client had sent and that was not refused, or is older than the history.
+fn was_written(call: &Call, reading: &Reading, page: &Page<'_>, court: &mut Court<'_>) {
+    let Reading { point, version: Some(version), value, .. } = reading else { return };
+    let was_sent = |begun: Time| begun <= call.ended;
+    let is_explained = match (page.with_version(version), *value) {
+        (_, None) => false,
+        (Some(source), Some(value)) => source.value == value && was_sent(source.write.call.begun),
+        (None, Some(value)) if page.with_value(value).next().is_some() => {
+            page.with_value(value).any(|source| {
+                was_sent(source.write.call.begun)
+                    && match source.write.answer {
+                        WriteAnswer::InDoubt | WriteAnswer::Unsaved => true,
+                        // A copy may have stamped it twice, but answers with the last version.
+                        WriteAnswer::Saved => Some(version) < source.version,
+                        WriteAnswer::Refused => false,
+                    }
+            })
+        }
+        (None, Some(_)) => page.lowest_saved.is_none_or(|lowest| version < lowest),
+    };
+    court.test(Promise::G5, call.ended, is_explained, || {
+        let copy = &call.copy;
+        format!("{copy} showed {point} = {value:?} at version {version}, which nobody wrote")
+    });
+}
+
+/// Sweeps through the reads in the order in which they began. Each is held against the highest
+/// versions in the reads of its copy that had ended by then.
+fn never_go_backward(records: &Records, court: &mut Court<'_>) {
+    let mut by_beginning: Vec<_> = records.reads.iter().collect();
+    let mut by_end = by_beginning.clone();
+    by_beginning.sort_by_key(|read| read.call.begun);
+    by_end.sort_by_key(|read| read.call.ended);
+    let mut ended = by_end.into_iter().peekable();
+    let mut highest: HashMap<(&Name, &Name), (&Name, &Call)> = HashMap::new();
+    for read in by_beginning {
+        while let Some(Read { call, points, .. }) =
+            ended.next_if(|r| r.call.ended < read.call.begun)
+        {
+            for reading in points.iter().filter(|reading| reading.origin != Origin::Unsaved) {
+                let Some(version) = &reading.version else { continue };
+                let high = highest.entry((&call.copy, &reading.point)).or_insert((version, call));
+                if version >= high.0 {
+                    *high = (version, call);
+                }
+            }
+        }
+        for reading in &read.points {
+            if let Some(&(version, earlier)) = highest.get(&(&read.call.copy, &reading.point)) {
+                is_no_older(read, reading, version, earlier, court);
+            }
+        }
+    }
+}
+
+fn is_no_older(read: &Read, shown: &Reading, floor: &Name, earlier: &Call, court: &mut Court<'_>) {
+    let Call { copy, ended, .. } = &read.call;
+    let is_exempt = match shown.origin {
+        Origin::Unsaved => true,
+        Origin::Live => shown.version.is_none(),
+        // A survivor need not have caught up since it started.
+        Origin::Written => {
+            read.state == State::Survivor && court.conditions.was_down(copy, earlier.begun, *ended)
+        }
+    };
+    if !is_exempt {
+        court.test(Promise::G6, *ended, shown.version.as_ref() >= Some(floor), || {
+            let (point, version) = (&shown.point, describe(shown.version.as_ref()));
+            format!("{copy} showed version {version} of {point} after {floor} at {}", earlier.ended)
+        });
+    }
+}

@@ -1,0 +1,159 @@
+//! G4: output resumes within 2 s.
+//!
+//! It is broken if a gateway accepted nothing during 2 s in which nothing new went wrong, and one
+//! majority of caught-up copies reached each other and the gateways throughout.
+
+use std::time::Duration;
+
+use super::Court;
+use crate::conditions::Conditions;
+use crate::output::Output;
+use crate::{Fault, FaultKind, GatewayLog, Name, Promise, Records, Run, Time};
+
+const LIMIT: Duration = Duration::from_secs(2);
+
+pub(super) fn check(records: &Records, run: &Run, output: &Output<'_>, court: &mut Court<'_>) {
+    let conditions = court.conditions;
+    let no_log = GatewayLog::default();
+    for gateway in &run.gateways {
+        let log = records.logs.get(gateway).unwrap_or(&no_log);
+        for (from, until) in silences(log, run, conditions) {
+            if let Some(start) = first_fair_chance(conditions, run, gateway, from, until) {
+                court.fail(Promise::G4, start + LIMIT, || {
+                    let ms = (until - from).as_millis();
+                    format!(
+                        "{gateway} accepted nothing for {ms} ms from {from}, \
+                         though a caught-up majority could drive it from {start}"
+                    )
+                });
+            }
+        }
+    }
+    for fault in records.faults.iter().filter(|fault| output.strikes_holder(fault)) {
+        let chance = Chance::new(conditions, run, fault.surely().0);
+        if chance.until <= run.until && run.gateways.iter().any(|g| chance.is_fair(g)) {
+            court.pass(Promise::G4);
+        }
+    }
+}
+
+/// The spans of over 2 s in which a gateway that was fit to accept cycles accepted none.
+fn silences(log: &GatewayLog, run: &Run, conditions: &Conditions<'_>) -> Vec<(Time, Time)> {
+    // A starting gateway is silent for a lease and then asks around. With a bad disk among the
+    // gateways, it may have to wait for nodes that G4 does not require.
+    let may_wait = conditions.faults.iter().any(|fault| match &fault.what {
+        FaultKind::DiskLost(node) | FaultKind::DiskRolledBack(node) => run.gateways.contains(node),
+        _ => false,
+    });
+    let lives = log.lives();
+    let mut silences = Vec::new();
+    if lives.is_empty() {
+        silences.push((run.from + run.lease() * 2, run.until));
+    }
+    for (index, life) in lives.iter().enumerate() {
+        let end = lives.get(index + 1).map_or(run.until, |next| next[0].t);
+        let mut last = (!may_wait).then_some(life[0].t + run.lease() * 2);
+        for t in life.iter().filter(|record| record.is_cycle()).map(|r| r.t).chain([end]) {
+            silences.extend(last.replace(t).map(|last| (last, t)));
+        }
+    }
+    let error = log.clock_error;
+    let clip =
+        |(from, until): (Time, Time)| (run.from.max(from + error), run.until.min(until - error));
+    silences.into_iter().map(clip).filter(|(from, until)| *until - *from > LIMIT).collect()
+}
+
+/// The earliest time in a silence from which output was owed before the silence ended.
+fn first_fair_chance(
+    conditions: &Conditions<'_>,
+    run: &Run,
+    gateway: &Name,
+    from: Time,
+    until: Time,
+) -> Option<Time> {
+    let latest = until - LIMIT;
+    let edges = conditions.faults.iter().flat_map(|fault| [fault.surely().0, fault.until]);
+    let mut starts: Vec<_> = edges.filter(|t| (from..latest).contains(t)).collect();
+    starts.extend(conditions.sighted_within(from, latest).chain([from]));
+    // Conditions that end some time after their fault have no edge above.
+    starts.push(latest - Duration::from_nanos(1));
+    starts.sort_unstable();
+    starts.into_iter().find(|&start| Chance::new(conditions, run, start).is_fair(gateway))
+}
+
+/// Two seconds, and the faults that bear on them.
+struct Chance<'a> {
+    conditions: &'a Conditions<'a>,
+    run: &'a Run,
+    from: Time,
+    until: Time,
+    faults: Vec<&'a Fault>,
+}
+
+impl<'a> Chance<'a> {
+    fn new(conditions: &'a Conditions<'a>, run: &'a Run, from: Time) -> Self {
+        let until = from + LIMIT;
+        let bears = |fault: &&Fault| match fault.what {
+            FaultKind::Token { .. } => fault.from < until && from < conditions.end_of_token(fault),
+            _ => fault.overlaps(from, until),
+        };
+        let faults = conditions.faults.iter().filter(bears).collect();
+        Self { conditions, run, from, until, faults }
+    }
+
+    /// Whether G4's conditions held throughout, for this gateway.
+    fn is_fair(&self, gateway: &Name) -> bool {
+        self.until < self.conditions.disks_failed
+            && !self.conditions.wrong_clocks.overlaps(self.from, self.until)
+            && !self.faults.iter().any(|fault| self.is_upset_by(fault))
+            && self.is_fit(gateway)
+            && self.has_majority_for(gateway)
+    }
+
+    /// A second failure restarts the count, and so does a node's return in mid-takeover.
+    /// A copy's restart does not: it comes back silent.
+    fn is_upset_by(&self, fault: &Fault) -> bool {
+        let begins = fault.surely().0 > self.from;
+        match &fault.what {
+            FaultKind::Token { .. } | FaultKind::Network { severe: true } => true,
+            FaultKind::Down(node) if self.run.copies.contains(node) => begins,
+            FaultKind::Down(_) | FaultKind::Stalled(_) | FaultKind::Cut { .. } => {
+                begins || fault.surely().1 < self.until
+            }
+            FaultKind::Handover(_) => begins,
+            _ => false,
+        }
+    }
+
+    fn is_fit(&self, node: &Name) -> bool {
+        !self.faults.iter().any(|fault| {
+            fault.what.halts(node) || matches!(&fault.what, FaultKind::DiskFull(n) if n == node)
+        })
+    }
+
+    fn are_linked(&self, a: &Name, b: &Name) -> bool {
+        !self.faults.iter().any(|fault| fault.what.blocks(a, b) || fault.what.blocks(b, a))
+    }
+
+    fn has_majority_for(&self, gateway: &Name) -> bool {
+        let Run { copies, gateways, .. } = self.run;
+        // A gateway that no copy reaches is as good as dead, and the others must carry on.
+        let is_needed = |g: &&Name| *g == gateway || copies.iter().any(|c| self.are_linked(c, g));
+        let is_able = |copy: &&Name| {
+            self.is_fit(copy)
+                && self.conditions.was_caught_up(copy, self.from, self.until)
+                && gateways.iter().filter(is_needed).all(|g| self.are_linked(copy, g))
+        };
+        let able: Vec<_> = copies.iter().filter(is_able).collect();
+        self.has_clique(&able, self.run.majority())
+    }
+
+    /// Whether `size` of these copies are all linked with one another.
+    fn has_clique(&self, copies: &[&Name], size: usize) -> bool {
+        size == 0
+            || copies.iter().enumerate().any(|(index, first)| {
+                let linked = copies[index + 1..].iter().filter(|c| self.are_linked(first, c));
+                self.has_clique(&linked.copied().collect::<Vec<_>>(), size - 1)
+            })
+    }
+}

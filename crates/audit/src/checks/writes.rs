@@ -1,0 +1,106 @@
+//! G7: the order of writes respects real time, batches appear whole, and copies converge.
+
+use std::collections::{BTreeSet, HashMap};
+
+use super::Court;
+use super::ledger::{Attempt, Ledger, Page, describe};
+use crate::{Name, Origin, Promise, Read, Reading, Records, State};
+
+pub(super) fn check(records: &Records, ledger: &Ledger<'_>, court: &mut Court<'_>) {
+    for (number, write) in records.writes.iter().enumerate() {
+        for written in &write.points {
+            let page = ledger.page(&written.point).expect("every written point has a page");
+            has_its_place(&written.point, page.part_of(number), page, court);
+        }
+    }
+    for read in records.reads.iter().filter(|read| read.state != State::Survivor) {
+        batches_are_whole(records, read, ledger, court);
+    }
+    settled_reads_agree(records, ledger, court);
+}
+
+fn has_its_place(point: &Name, attempt: &Attempt<'_>, page: &Page<'_>, court: &mut Court<'_>) {
+    let call = &attempt.write.call;
+    let Some(version) = attempt.version else {
+        if attempt.write.is_saved() {
+            court.fail(Promise::G7, call.ended, || format!("{point} was saved with no version"));
+        }
+        return;
+    };
+    if page.with_version(version).is_some_and(|first| first.number != attempt.number) {
+        court.fail(Promise::G7, call.ended, || format!("two writes of {point} got {version}"));
+    } else if let Some(earlier) = page.saved_before(call.begun) {
+        court.test(Promise::G7, call.ended, Some(version) > earlier.version, || {
+            format!(
+                "a write of {point} at {} got version {version}, but began after {} was saved",
+                call.copy,
+                describe(earlier.version)
+            )
+        });
+    }
+}
+
+/// A read that shows part of a batch shows the rest of it, or something later.
+fn batches_are_whole(records: &Records, read: &Read, ledger: &Ledger<'_>, court: &mut Court<'_>) {
+    let written = || read.points.iter().filter(|reading| reading.origin == Origin::Written);
+    let source = |r: &Reading| ledger.page(&r.point)?.with_version(r.version.as_ref()?);
+    let is_batch = |attempt: &&Attempt<'_>| attempt.write.points.len() > 1;
+    let batches: BTreeSet<_> =
+        written().filter_map(source).filter(is_batch).map(|a| a.number).collect();
+    if batches.is_empty() {
+        return;
+    }
+    let shown: HashMap<_, _> = written().map(|reading| (&reading.point, reading)).collect();
+    for number in batches {
+        let batch = &records.writes[number];
+        let is_missing = |reading: &&&Reading| {
+            let page = ledger.page(&reading.point).expect("every written point has a page");
+            match page.part_of(number).version {
+                Some(version) => reading.version.as_ref() < Some(version),
+                // Its version was never seen, but lies above all that was saved before it began.
+                None => {
+                    let floor = page.saved_before(batch.call.begun).and_then(|a| a.version);
+                    reading.version.as_ref() <= floor
+                }
+            }
+        };
+        let missing = batch.points.iter().filter_map(|w| shown.get(&w.point)).find(is_missing);
+        court.test(Promise::G7, read.call.ended, missing.is_none(), || {
+            let point = missing.map_or("", |reading| &reading.point);
+            format!("{} showed the batch of {} without {point}", read.call.copy, batch.call.begun)
+        });
+    }
+}
+
+fn settled_reads_agree(records: &Records, ledger: &Ledger<'_>, court: &mut Court<'_>) {
+    let is_settled = |read: &&Read| read.settled && read.state != State::Survivor;
+    let mut reads: Vec<_> = records.reads.iter().filter(is_settled).collect();
+    reads.sort_by_key(|read| read.call.begun);
+    let mut last_shown = HashMap::new();
+    for Read { call, points, .. } in reads {
+        for reading in points.iter().filter(|reading| reading.origin != Origin::Live) {
+            let Some((other_call, other)) = last_shown.insert(&reading.point, (call, reading))
+            else {
+                continue;
+            };
+            let between = other_call.begun..=call.ended.max(other_call.ended);
+            let was_written = || {
+                let attempts = ledger.page(&reading.point).into_iter().flat_map(|p| &p.attempts);
+                attempts.into_iter().any(|attempt| between.contains(&attempt.write.call.begun))
+            };
+            let agree = (&reading.version, reading.value) == (&other.version, other.value);
+            if agree || !was_written() {
+                court.test(Promise::G7, call.ended, agree, || {
+                    format!(
+                        "{} settled on version {} at {}, but on {} at {}",
+                        reading.point,
+                        describe(reading.version.as_ref()),
+                        call.copy,
+                        describe(other.version.as_ref()),
+                        other_call.copy
+                    )
+                });
+            }
+        }
+    }
+}

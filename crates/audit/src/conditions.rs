@@ -1,0 +1,187 @@
+//! When the conditions of each guarantee held, as far as the records tell.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::spans::Spans;
+use crate::{Call, Fault, FaultKind, Name, Promise, Records, Run, State, Time};
+
+/// How far a clock's rate may be wrong before the lease's timing fails.
+const DRIFT_PERCENT: f64 = 10.0;
+
+/// The longest real time that a span can last on a clock that is within bounds.
+pub(crate) fn on_slowest_clock(span: Duration) -> Duration {
+    span.div_f64(1.0 - DRIFT_PERCENT / 100.0)
+}
+
+pub(crate) struct Conditions<'a> {
+    pub run: Option<&'a Run>,
+    pub faults: &'a [Fault],
+    /// What each copy said of itself, in the order of asking.
+    sightings: BTreeMap<&'a str, Vec<(&'a Call, State)>>,
+    /// While a voter's clock was too fast or a gateway's too slow, and until its effects ended.
+    unsafe_clocks: Spans,
+    /// The same for any clock that was out of bounds, either way.
+    pub wrong_clocks: Spans,
+    /// From this time on, more disks had failed than the guarantees allow for.
+    pub disks_failed: Time,
+}
+
+impl<'a> Conditions<'a> {
+    pub fn of(records: &'a Records) -> Self {
+        let mut sightings: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        let statuses = records.statuses.iter().map(|(call, state)| (call, *state));
+        for (call, state) in statuses.chain(records.reads.iter().map(|r| (&r.call, r.state))) {
+            sightings.entry(call.copy.as_str()).or_default().push((call, state));
+        }
+        sightings.values_mut().for_each(|seen| seen.sort_by_key(|(call, _)| call.begun));
+        let mut conditions = Self {
+            run: records.run.as_ref(),
+            faults: &records.faults,
+            sightings,
+            unsafe_clocks: Spans::default(),
+            wrong_clocks: Spans::default(),
+            disks_failed: Time::NEVER,
+        };
+        if let Some(run) = conditions.run {
+            conditions.unsafe_clocks =
+                conditions.clock_faults(run, |node, fast| fast == run.copies.contains(node));
+            conditions.wrong_clocks = conditions.clock_faults(run, |_, _| true);
+            conditions.disks_failed = conditions.first_disk_failure(run);
+        }
+        conditions
+    }
+
+    /// Whether the conditions of a promise are known to have failed by time `t`.
+    pub fn excuse(&self, promise: Promise, t: Time) -> bool {
+        match promise {
+            Promise::Windows | Promise::G4 => false,
+            Promise::G3 => self.unsafe_clocks.contains(t),
+            Promise::G2 => self.unsafe_clocks.contains(t) || self.disks_failed <= t,
+            _ => self.disks_failed <= t,
+        }
+    }
+
+    /// Whether a token had declared this gateway isolated, which takes it out of G2.
+    pub fn is_left_out(&self, gateway: &Name, t: Time) -> bool {
+        self.faults.iter().any(|fault| {
+            matches!(&fault.what, FaultKind::Token { without, .. } if without.contains(gateway))
+                && (fault.from..=self.end_of_token(fault)).contains(&t)
+        })
+    }
+
+    /// When the last lease under a token must have ended.
+    pub fn end_of_token(&self, token: &Fault) -> Time {
+        let lease = self.run.map_or(Duration::ZERO, Run::lease);
+        token.from + on_slowest_clock((token.until - token.from) + lease)
+    }
+
+    /// The latest start of a node that surely came before `t`: no later than it really was.
+    pub fn last_start(&self, node: &str, t: Time) -> Option<Time> {
+        self.outages(node).filter(|outage| outage.until <= t).map(|outage| outage.surely().1).max()
+    }
+
+    /// Whether a node may have been down at some time in this span.
+    pub fn was_down(&self, node: &str, from: Time, until: Time) -> bool {
+        self.outages(node).any(|outage| outage.overlaps(from, until))
+    }
+
+    /// Whether a copy had said in its present life that it was caught up, and did not take it back.
+    pub fn was_caught_up(&self, copy: &str, from: Time, until: Time) -> bool {
+        let seen = self.seen(copy);
+        let before = seen.partition_point(|(call, _)| call.begun <= from);
+        let Some(last) = seen[..before].iter().rposition(|(call, _)| call.ended <= from) else {
+            return false;
+        };
+        let mut since = seen[last..].iter().take_while(|(call, _)| call.begun <= until);
+        !self.was_down(copy, seen[last].0.begun, until)
+            && since.all(|(_, state)| matches!(state, State::Serving | State::Provisional))
+    }
+
+    /// When copies answered, in this span.
+    pub fn sighted_within(&self, from: Time, until: Time) -> impl Iterator<Item = Time> {
+        let times = self.sightings.values().flatten().map(|(call, _)| call.ended);
+        times.filter(move |t| (from..until).contains(t))
+    }
+
+    fn seen(&self, copy: &str) -> &[(&'a Call, State)] {
+        self.sightings.get(copy).map_or(&[], Vec::as_slice)
+    }
+
+    fn outages(&self, node: &str) -> impl Iterator<Item = &'a Fault> {
+        self.faults.iter().filter(move |f| matches!(&f.what, FaultKind::Down(down) if down == node))
+    }
+
+    /// `matters` is given the node and whether its clock ran ahead.
+    fn clock_faults(&self, run: &Run, matters: impl Fn(&Name, bool) -> bool) -> Spans {
+        let aftermath = on_slowest_clock(run.lease());
+        let counts = |fault: &&Fault| match &fault.what {
+            FaultKind::ClockRate { node, percent } => {
+                percent.abs() > DRIFT_PERCENT && matters(node, *percent > 0.0)
+            }
+            FaultKind::ClockStep { node, ms } => *ms != 0 && matters(node, *ms > 0),
+            _ => false,
+        };
+        let span = |fault: &Fault| {
+            // A clock that was set back may take as long again to pass its old reading.
+            let setback = match fault.what {
+                FaultKind::ClockStep { ms: ms @ ..0, .. } => ms.unsigned_abs(),
+                _ => 0,
+            };
+            (fault.from, fault.until + aftermath + Duration::from_millis(setback))
+        };
+        self.faults.iter().filter(counts).map(span).collect()
+    }
+
+    /// The first of: more than a minority of copies with bad disks at once, a Provisional copy
+    /// while an old disk may have gone unnoticed, and a reseeding.
+    fn first_disk_failure(&self, run: &Run) -> Time {
+        let bad: Vec<_> = self.faults.iter().filter_map(|f| self.bad_disk(run, f)).collect();
+        let too_many = bad.iter().map(|disk| disk.from).filter(|t| {
+            let is_bad = |copy: &&Name| {
+                bad.iter().any(|disk| disk.copy == *copy && (disk.from..disk.until).contains(t))
+            };
+            run.copies.iter().filter(is_bad).count() > run.copies.len() - run.majority()
+        });
+        let unnoticed = bad.iter().filter(|disk| {
+            disk.is_old
+                && self.sightings.values().flatten().any(|(call, state)| {
+                    *state == State::Provisional && (disk.from..disk.until).contains(&call.ended)
+                })
+        });
+        let reseeded =
+            self.faults.iter().filter(|f| matches!(f.what, FaultKind::Token { reseed: true, .. }));
+        let times = too_many.chain(unnoticed.map(|disk| disk.from));
+        times.chain(reseeded.map(|token| token.from)).min().unwrap_or(Time::NEVER)
+    }
+
+    /// A copy's disk counts as bad until the copy is next seen Serving.
+    fn bad_disk(&self, run: &Run, fault: &'a Fault) -> Option<BadDisk<'a>> {
+        let (copy, is_old) = match &fault.what {
+            FaultKind::DiskLost(copy) => (copy, false),
+            FaultKind::DiskRolledBack(copy) => (copy, true),
+            _ => return None,
+        };
+        let mut seen = self.seen(copy).iter();
+        let mended = seen.find(|(call, state)| call.begun > fault.from && *state == State::Serving);
+        let until = mended.map_or(Time::NEVER, |(call, _)| call.ended);
+        run.copies.contains(copy).then_some(BadDisk { copy, is_old, from: fault.from, until })
+    }
+}
+
+struct BadDisk<'a> {
+    copy: &'a Name,
+    is_old: bool,
+    from: Time,
+    until: Time,
+}
+
+impl Run {
+    pub(crate) fn lease(&self) -> Duration {
+        Duration::from_millis(self.lease_ms)
+    }
+
+    pub(crate) fn majority(&self) -> usize {
+        self.copies.len() / 2 + 1
+    }
+}

@@ -1,0 +1,138 @@
+//! Finds the files of records, and sorts them by line.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{fs, io};
+
+use serde::Deserialize;
+
+use super::read::Lines;
+use super::{FileError, Options};
+use crate::{LogEvent, LogRecord, Name, Record, Time};
+
+/// States the clock of every file in and under its directory.
+const CLOCK_FILE: &str = "clock.json";
+
+/// The line of a log that has no `start` record.
+const UNNAMED_LINE: &str = "unnamed";
+
+/// How a source's clock relates to the audit's.
+#[derive(Clone, Copy, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct Clock {
+    /// What to add to its times.
+    offset_ns: i64,
+    /// How wrong they may still be, either way.
+    error_ns: u64,
+}
+
+impl Clock {
+    pub fn correct(self, t: Time) -> Time {
+        if t == Time::NEVER { t } else { Time(t.0.saturating_add_signed(self.offset_ns)) }
+    }
+
+    pub fn error(self) -> Duration {
+        Duration::from_nanos(self.error_ns)
+    }
+}
+
+pub(super) struct Source {
+    pub path: PathBuf,
+    pub clock: Clock,
+    /// The gateway whose log it begins as, or `None` for a history.
+    pub gateway: Option<Name>,
+}
+
+#[derive(Default)]
+pub(super) struct Found {
+    pub lines: BTreeMap<Name, Vec<Source>>,
+    pub flaws: Vec<String>,
+}
+
+pub(super) fn sources(paths: &[impl AsRef<Path>], options: &Options) -> Result<Found, FileError> {
+    let mut files = BTreeSet::new();
+    for path in paths.iter().map(AsRef::as_ref) {
+        let path = path.canonicalize().map_err(FileError::at(path))?;
+        if path.is_dir() { collect(&path, &mut files)? } else { _ = files.insert(path) }
+    }
+    let mut found = Found::default();
+    let mut previous: Option<(&Path, Name, Name)> = None;
+    // A file that is being compressed exists twice for a moment, and the plain one is whole.
+    let is_half_compressed =
+        |path: &Path| is_compressed(path) && files.contains(&path.with_extension(""));
+    for path in files.iter().filter(|path| !is_half_compressed(path)) {
+        let directory = path.parent().unwrap_or(path);
+        let (line, gateway) = match heading(path).map_err(FileError::at(path))? {
+            Heading::Empty => continue,
+            Heading::Unknown => {
+                found.flaws.push(format!("{}: not a log or a history", path.display()));
+                continue;
+            }
+            Heading::History(line) => (line, None),
+            Heading::Log(line, gateway) => (line, Some(gateway)),
+            Heading::HeadlessLog => match previous.clone() {
+                Some((place, line, gateway)) if place == directory => (line, Some(gateway)),
+                _ => (UNNAMED_LINE.into(), Some(directory.to_string_lossy().into())),
+            },
+        };
+        previous = gateway.clone().map(|gateway| (directory, line.clone(), gateway)).or(previous);
+        let source = Source { path: path.clone(), clock: clock_of(path, options)?, gateway };
+        found.lines.entry(line).or_default().push(source);
+    }
+    if found.lines.is_empty() && found.flaws.is_empty() {
+        return Err(FileError::NothingFound);
+    }
+    Ok(found)
+}
+
+pub(super) fn is_compressed(path: &Path) -> bool {
+    path.extension().is_some_and(|extension| extension == "gz")
+}
+
+fn collect(directory: &Path, files: &mut BTreeSet<PathBuf>) -> Result<(), FileError> {
+    for entry in fs::read_dir(directory).map_err(FileError::at(directory))? {
+        let entry = entry.map_err(FileError::at(directory))?;
+        let name = entry.file_name().to_string_lossy().into_owned();
+        if entry.file_type().is_ok_and(|kind| kind.is_dir()) {
+            collect(&entry.path(), files)?;
+        } else if name.ends_with(".jsonl") || name.ends_with(".jsonl.gz") {
+            files.insert(entry.path());
+        }
+    }
+    Ok(())
+}
+
+/// What a file's first record says that it is.
+enum Heading {
+    Empty,
+    History(Name),
+    Log(Name, Name),
+    HeadlessLog,
+    Unknown,
+}
+
+fn heading(path: &Path) -> io::Result<Heading> {
+    let mut lines = Lines::open(path)?;
+    let Some(first) = lines.next()? else { return Ok(Heading::Empty) };
+    if let Ok(Record::Line(line)) = serde_json::from_slice(first.text) {
+        return Ok(Heading::History(line));
+    }
+    Ok(match serde_json::from_slice(first.text) {
+        Ok(LogRecord { event: LogEvent::Start { line, gateway, .. }, .. }) => {
+            Heading::Log(line, gateway)
+        }
+        Ok(_) => Heading::HeadlessLog,
+        Err(_) if first.is_unfinished && first.text.starts_with(b"{") => Heading::Empty,
+        Err(_) => Heading::Unknown,
+    })
+}
+
+fn clock_of(file: &Path, options: &Options) -> Result<Clock, FileError> {
+    let mut candidates = file.ancestors().skip(1).map(|directory| directory.join(CLOCK_FILE));
+    let Some(path) = candidates.find(|path| path.is_file()) else {
+        return Ok(Clock { offset_ns: 0, error_ns: Time::from(options.clock_error).0 });
+    };
+    let parse = |text: Vec<u8>| Ok(serde_json::from_slice(&text)?);
+    fs::read(&path).and_then(parse).map_err(FileError::at(&path))
+}

@@ -1,0 +1,144 @@
+//! Reads one line's files into memory, on the audit's clock.
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader};
+use std::path::Path;
+use std::time::UNIX_EPOCH;
+
+use flate2::read::MultiGzDecoder;
+use serde::Deserialize;
+
+use super::Options;
+use super::find::{Clock, Source, is_compressed};
+use crate::{Call, LogEvent, LogRecord, Name, Record, Records, Report, Time};
+
+/// The records of a line, and a report of what was wrong with its files.
+pub(super) fn line(name: &Name, sources: &[Source], options: &Options) -> (Records, Report) {
+    let mut records = Records::new(name.clone());
+    let mut report = Report::default();
+    for source in sources {
+        let mut gateway = source.gateway.clone();
+        let take = |text: &[u8]| match &mut gateway {
+            Some(gateway) => take_log(text, gateway, source.clock, options, &mut records),
+            None => take_history(text, source.clock, &mut records),
+        };
+        if let Err(error) = each_record(&source.path, &mut report, take) {
+            report.flaws.push(format!("{}: {error}", source.path.display()));
+        }
+    }
+    (records, report)
+}
+
+/// Reads on after a bad record, since what follows it may prove a breach.
+fn each_record(
+    path: &Path,
+    report: &mut Report,
+    mut take: impl FnMut(&[u8]) -> io::Result<()>,
+) -> io::Result<()> {
+    let mut lines = Lines::open(path)?;
+    let mut outcome = Ok(());
+    while let Some(line) = lines.next()? {
+        match take(line.text) {
+            Err(_) if line.is_unfinished => report.torn_files += 1,
+            Err(error) if outcome.is_ok() => {
+                outcome = Err(io::Error::other(format!("record {}: {error}", line.number)));
+            }
+            _ => {}
+        }
+    }
+    outcome
+}
+
+fn take_log(
+    text: &[u8],
+    present_gateway: &mut Name,
+    clock: Clock,
+    options: &Options,
+    records: &mut Records,
+) -> io::Result<()> {
+    let mut record: LogRecord = serde_json::from_slice(text)?;
+    record.t = clock.correct(if options.wall_clock { wall_time(text)? } else { record.t });
+    if let LogEvent::Start { line, gateway, .. } = &record.event {
+        if *line != records.line {
+            return Err(io::Error::other("one file holds the logs of two lines"));
+        }
+        present_gateway.clone_from(gateway);
+    }
+    let log = records.logs.entry(present_gateway.clone()).or_default();
+    log.clock_error = log.clock_error.max(clock.error());
+    log.records.push(record);
+    Ok(())
+}
+
+fn wall_time(text: &[u8]) -> io::Result<Time> {
+    #[derive(Deserialize)]
+    struct Dated<'a> {
+        wall: &'a str,
+    }
+    let dated: Dated<'_> = serde_json::from_slice(text)?;
+    let time = humantime::parse_rfc3339(dated.wall).map_err(io::Error::other)?;
+    Ok(time.duration_since(UNIX_EPOCH).unwrap_or_default().into())
+}
+
+/// Widens every span by the clock's error, so that the checks need not think of it.
+fn take_history(text: &[u8], clock: Clock, records: &mut Records) -> io::Result<()> {
+    let early = |t: Time| clock.correct(t) - clock.error();
+    let late = |t: Time| clock.correct(t) + clock.error();
+    let widen = |call: &mut Call| (call.begun, call.ended) = (early(call.begun), late(call.ended));
+    let mut record = serde_json::from_slice(text)?;
+    match &mut record {
+        Record::Line(line) if *line == records.line => {}
+        Record::Line(_) => return Err(io::Error::other("one file tells of two lines")),
+        Record::Run(run) => (run.from, run.until) = (late(run.from), early(run.until)),
+        Record::Fault(fault) => {
+            (fault.from, fault.until) = (early(fault.from), late(fault.until));
+            fault.slack_ms += (clock.error() * 2).as_nanos().div_ceil(1_000_000) as u64;
+        }
+        Record::Write(write) => widen(&mut write.call),
+        Record::Read(read) => widen(&mut read.call),
+        Record::Action(action) => widen(&mut action.call),
+        Record::Status(call, _) => widen(call),
+    }
+    records.push(record);
+    Ok(())
+}
+
+/// The lines of a file that are not blank.
+pub(super) struct Lines {
+    reader: Box<dyn BufRead>,
+    buffer: Vec<u8>,
+    number: u64,
+}
+
+pub(super) struct Line<'a> {
+    pub text: &'a [u8],
+    pub number: u64,
+    /// Whether the file ends without a newline after it.
+    pub is_unfinished: bool,
+}
+
+impl Lines {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let file = File::open(path)?;
+        let reader: Box<dyn BufRead> = if is_compressed(path) {
+            Box::new(BufReader::new(MultiGzDecoder::new(file)))
+        } else {
+            Box::new(BufReader::with_capacity(1 << 16, file))
+        };
+        Ok(Self { reader, buffer: Vec::new(), number: 0 })
+    }
+
+    pub fn next(&mut self) -> io::Result<Option<Line<'_>>> {
+        loop {
+            self.buffer.clear();
+            self.number += 1;
+            if self.reader.read_until(b'\n', &mut self.buffer)? == 0 {
+                return Ok(None);
+            }
+            if !self.buffer.trim_ascii().is_empty() {
+                let is_unfinished = !self.buffer.ends_with(b"\n");
+                return Ok(Some(Line { text: &self.buffer, number: self.number, is_unfinished }));
+            }
+        }
+    }
+}

@@ -1,0 +1,188 @@
+//! Who drove a line when, and where its output had gaps.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::Duration;
+
+use serde::Serialize;
+
+use crate::conditions::Conditions;
+use crate::{Fault, GatewayLog, LogEvent, Name, Records, Time};
+
+/// A gap this long has lost a cycle.
+const LOST_CYCLE: Duration = Duration::from_millis(200);
+
+/// How long after a fault a gap still counts toward it.
+const AFTERMATH: Duration = Duration::from_secs(5);
+
+/// What one line's gateways saw.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct LineReport {
+    /// The line.
+    pub line: Name,
+    /// Cycles and actions accepted.
+    pub commands: u64,
+    /// Commands turned away.
+    pub rejected: u64,
+    /// How often a gateway went to its safe state.
+    pub safe_states: u64,
+    /// Every epoch that had a command accepted, in order.
+    pub tenures: Vec<Tenure>,
+    /// Every gap of 200 ms or more, in order.
+    pub gaps: Vec<Gap>,
+    /// The longest time between cycles, however short.
+    pub longest_gap: Option<Gap>,
+    /// Every fault on record, in order.
+    pub faults: Vec<FaultGap>,
+}
+
+/// The time for which one epoch drove a line.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Tenure {
+    /// The epoch.
+    pub epoch: u64,
+    /// Its holder.
+    pub holder: Name,
+    /// Its first accepted command, at any gateway.
+    pub first: Time,
+    /// Its last.
+    pub last: Time,
+}
+
+/// The time between two accepted cycles at one gateway.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Gap {
+    /// The gateway.
+    pub gateway: Name,
+    /// The cycle before it.
+    pub from: Time,
+    /// The cycle after it, or else the end of the run.
+    pub until: Time,
+    /// Whether there was a cycle after it.
+    pub resumed: bool,
+}
+
+/// A fault, and what it cost.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct FaultGap {
+    /// The fault.
+    pub fault: Fault,
+    /// Its output gap, if it was aimed at the holder.
+    pub gap: Option<Gap>,
+}
+
+impl Gap {
+    /// How long it was.
+    pub fn length(&self) -> Duration {
+        self.until - self.from
+    }
+}
+
+impl fmt::Display for Gap {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let ms = self.length().as_secs_f64() * 1e3;
+        let ending = if self.resumed { "" } else { ", never resumed" };
+        write!(f, "{} {ms:.1} ms from {}{ending}", self.gateway, self.from)
+    }
+}
+
+impl LineReport {
+    /// Each change of holder: the tenures before and after it.
+    pub fn takeovers(&self) -> impl Iterator<Item = (&Tenure, &Tenure)> {
+        let pairs = self.tenures.iter().zip(self.tenures.iter().skip(1));
+        pairs.filter(|(old, new)| old.holder != new.holder)
+    }
+}
+
+/// A line's output, as all its gateways together saw it.
+pub(crate) struct Output<'a> {
+    records: &'a Records,
+    tenures: Vec<Tenure>,
+}
+
+impl<'a> Output<'a> {
+    pub fn of(records: &'a Records) -> Self {
+        let mut tenures = BTreeMap::new();
+        for command in records.logs.values().flat_map(GatewayLog::commands) {
+            let tenure = tenures.entry(command.epoch).or_insert_with(|| Tenure {
+                epoch: command.epoch,
+                holder: command.holder.clone(),
+                first: command.t,
+                last: command.t,
+            });
+            tenure.first = tenure.first.min(command.t);
+            tenure.last = tenure.last.max(command.t);
+        }
+        Self { records, tenures: tenures.into_values().collect() }
+    }
+
+    /// The copy that had last driven the line by time `t`.
+    pub fn holder_at(&self, t: Time) -> Option<&Name> {
+        self.tenures.iter().rfind(|tenure| tenure.first <= t).map(|tenure| &tenure.holder)
+    }
+
+    /// Whether a fault was aimed at the holder of its time.
+    pub fn strikes_holder(&self, fault: &Fault) -> bool {
+        let copies = self.records.run.as_ref().map_or(&[][..], |run| &run.copies);
+        self.holder_at(fault.from).is_some_and(|holder| fault.what.is_aimed_at(holder, copies))
+    }
+
+    pub fn report(self, conditions: &Conditions<'_>) -> LineReport {
+        let records = self.records;
+        let all_gaps = || records.logs.iter().flat_map(|(name, log)| gaps(records, name, log, 0));
+        let mut long_gaps: Vec<_> = all_gaps().filter(|gap| gap.length() >= LOST_CYCLE).collect();
+        long_gaps.sort_by_key(|gap| gap.from);
+        let cost = |fault: &Fault| FaultGap {
+            fault: fault.clone(),
+            gap: self.strikes_holder(fault).then(|| gap_around(records, fault.from)).flatten(),
+        };
+        let mut faults: Vec<_> = conditions.faults.iter().map(cost).collect();
+        faults.sort_by_key(|cost| cost.fault.from);
+        let events = || records.logs.values().flat_map(|log| &log.records).map(|r| &r.event);
+        let rejected = |event: &LogEvent| match event {
+            LogEvent::Rejected { count } => *count,
+            _ => 0,
+        };
+        LineReport {
+            line: records.line.clone(),
+            commands: records.logs.values().flat_map(GatewayLog::commands).count() as u64,
+            rejected: events().map(rejected).fold(0, u64::saturating_add),
+            safe_states: events().filter(|event| **event == LogEvent::SafeState).count() as u64,
+            tenures: self.tenures,
+            gaps: long_gaps,
+            longest_gap: all_gaps().max_by_key(Gap::length),
+            faults,
+        }
+    }
+}
+
+pub(crate) fn gap_around(records: &Records, at: Time) -> Option<Gap> {
+    let end = at + AFTERMATH;
+    let is_halted = |gateway: &str| {
+        records.faults.iter().any(|fault| fault.what.halts(gateway) && fault.overlaps(at, end))
+    };
+    let running = records.logs.iter().filter(|(gateway, _)| !is_halted(gateway));
+    let around = running.flat_map(|(gateway, log)| {
+        let before = log.records.partition_point(|record| record.t <= at);
+        let last_cycle = log.records[..before].iter().rposition(|record| record.is_cycle());
+        gaps(records, gateway, log, last_cycle.unwrap_or(before)).take_while(|gap| gap.from < end)
+    });
+    around.max_by_key(|gap| (!gap.resumed && gap.length() >= LOST_CYCLE, gap.length()))
+}
+
+/// Every time between cycles, from the log's record number `first` on.
+fn gaps<'a>(
+    records: &Records,
+    gateway: &'a Name,
+    log: &'a GatewayLog,
+    first: usize,
+) -> impl Iterator<Item = Gap> + use<'a> {
+    let end = records.run.as_ref().map(|run| run.until);
+    let mut cycles = log.records[first..].iter().filter(|r| r.is_cycle()).map(|r| r.t).peekable();
+    std::iter::from_fn(move || {
+        // What follows the end of a run is the plant being stopped.
+        let from = cycles.next().filter(|&t| end.is_none_or(|end| t < end))?;
+        let next = cycles.peek().copied();
+        Some(Gap { gateway: gateway.clone(), from, until: next.or(end)?, resumed: next.is_some() })
+    })
+}

@@ -1,0 +1,166 @@
+//! All that is on record for one line.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::checks::{self, Court};
+use crate::conditions::Conditions;
+use crate::output::Output;
+use crate::{
+    Action, Call, Fault, Gap, LogEvent, LogRecord, Name, Read, Record, Report, Run, State, Time,
+    Write,
+};
+
+/// The records of one line. They may be added in any order, except within one gateway's log.
+#[derive(Clone, Debug, Default)]
+pub struct Records {
+    /// The line.
+    pub line: Name,
+    /// Each gateway's log.
+    pub logs: BTreeMap<Name, GatewayLog>,
+    /// The span in which all faults are known.
+    pub run: Option<Run>,
+    /// What was done to the line.
+    pub faults: Vec<Fault>,
+    /// Attempts to write.
+    pub writes: Vec<Write>,
+    /// Answered reads.
+    pub reads: Vec<Read>,
+    /// Attempts at actions.
+    pub actions: Vec<Action>,
+    /// What copies said of themselves, besides in reads.
+    pub statuses: Vec<(Call, State)>,
+}
+
+/// One gateway's log, across its restarts.
+#[derive(Clone, Debug, Default)]
+pub struct GatewayLog {
+    /// Its records, in the order in which they were written.
+    pub records: Vec<LogRecord>,
+    /// How far its times may be from true time.
+    pub clock_error: Duration,
+}
+
+/// An accepted cycle or action.
+#[derive(Clone, Copy)]
+pub(crate) struct Command<'a> {
+    pub t: Time,
+    pub epoch: u64,
+    pub holder: &'a Name,
+}
+
+impl Records {
+    /// No records yet.
+    pub fn new(line: impl Into<Name>) -> Self {
+        Self { line: line.into(), ..Self::default() }
+    }
+
+    /// Appends to a gateway's log.
+    pub fn push_log(&mut self, gateway: &str, record: LogRecord) {
+        self.logs.entry(gateway.into()).or_default().records.push(record);
+    }
+
+    /// Adds a record of a client or of a fault.
+    pub fn push(&mut self, record: Record) {
+        match record {
+            Record::Line(line) => self.line = line,
+            Record::Run(run) => self.run = Some(run),
+            Record::Fault(fault) => self.faults.push(fault),
+            Record::Write(write) => self.writes.push(write),
+            Record::Read(read) => self.reads.push(read),
+            Record::Action(action) => self.actions.push(action),
+            Record::Status(call, state) => self.statuses.push((call, state)),
+        }
+    }
+
+    /// Checks every promise.
+    pub fn judge(&self) -> Report {
+        let conditions = Conditions::of(self);
+        let output = Output::of(self);
+        let mut court = Court::new(&self.line, &conditions);
+        checks::all(self, &output, &mut court);
+        Report {
+            verdicts: court.into_verdicts(),
+            lines: vec![output.report(&conditions)],
+            flaws: self.flaws(),
+            torn_files: 0,
+        }
+    }
+
+    /// The output gap of a fault at time `at`: the longest time between accepted cycles, from the
+    /// last one before it until 5 s after it, or until output is back. Gateways that were
+    /// themselves down or stalled are left out.
+    pub fn output_gap(&self, at: Time) -> Option<Gap> {
+        crate::output::gap_around(self, at)
+    }
+
+    /// Reasons why these records cannot support a clean verdict.
+    fn flaws(&self) -> Vec<String> {
+        let line = &self.line;
+        let mut flaws = Vec::new();
+        let driven = self.logs.values().any(|log| log.commands().next().is_some());
+        let served = !self.reads.is_empty() || self.writes.iter().any(Write::is_saved);
+        if !driven && (!served || !self.logs.is_empty() || self.run.is_some()) {
+            flaws.push(format!("{line}: nothing happened: no gateway accepted a command"));
+        }
+        for (gateway, log) in &self.logs {
+            if let Some(pair) = log.records.windows(2).find(|pair| pair[1].t < pair[0].t) {
+                let (before, after) = (pair[0].t, pair[1].t);
+                flaws.push(format!(
+                    "{line}: {gateway}'s log goes back from {before} to {after}; \
+                     if its host was rebooted, audit by the wall clock"
+                ));
+            }
+        }
+        flaws
+    }
+}
+
+impl GatewayLog {
+    /// When each cycle was accepted.
+    pub fn cycle_times(&self) -> impl Iterator<Item = Time> {
+        self.records.iter().filter(|record| record.is_cycle()).map(|record| record.t)
+    }
+
+    pub(crate) fn commands(&self) -> impl Iterator<Item = Command<'_>> {
+        self.records.iter().filter_map(LogRecord::command)
+    }
+
+    /// The log in pieces, one for each life of the process.
+    pub(crate) fn lives(&self) -> Vec<&[LogRecord]> {
+        let (mut lives, mut first, mut present_boot) = (Vec::new(), 0, None);
+        for (index, record) in self.records.iter().enumerate() {
+            if let LogEvent::Start { boot, .. } = &record.event
+                && present_boot.replace(boot) != Some(boot)
+            {
+                lives.push(&self.records[first..index]);
+                first = index;
+            }
+        }
+        lives.push(&self.records[first..]);
+        lives.retain(|life| !life.is_empty());
+        lives
+    }
+}
+
+impl LogRecord {
+    pub(crate) fn is_cycle(&self) -> bool {
+        matches!(self.event, LogEvent::Cycle { .. })
+    }
+
+    pub(crate) fn command(&self) -> Option<Command<'_>> {
+        match &self.event {
+            LogEvent::Cycle { epoch, holder, .. } | LogEvent::Action { epoch, holder, .. } => {
+                Some(Command { t: self.t, epoch: *epoch, holder })
+            }
+            _ => None,
+        }
+    }
+}
+
+impl Write {
+    /// Whether the client was told that it is saved.
+    pub fn is_saved(&self) -> bool {
+        self.answer == crate::WriteAnswer::Saved
+    }
+}

@@ -1,0 +1,68 @@
+//! G8.
+
+use baton_audit::ActionAnswer::*;
+use baton_audit::Promise::G8;
+use baton_audit::{Action, ActionAnswer, LogEvent, Record};
+
+use crate::story::{Story, call};
+
+fn line() -> Story {
+    let mut story = Story::watched(20_000);
+    story.drive("a", 1, 0..20_000);
+    story
+}
+
+impl Story {
+    fn ask(&mut self, ms: u64, answer: Option<ActionAnswer>) -> &mut Self {
+        let (call, id, actuator) = (call("b", ms..ms + 100), "dose".into(), "pump".into());
+        self.0.push(Record::Action(Action {
+            call,
+            id,
+            actuator,
+            value: 50.0,
+            duration_ms: 9,
+            answer,
+        }));
+        self
+    }
+
+    fn run(&mut self, ms: u64, value: f32) -> &mut Self {
+        let (holder, id, actuator) = ("a".into(), "dose".into(), "pump".into());
+        self.log(
+            "g1",
+            ms,
+            LogEvent::Action { epoch: 1, holder, id, actuator, value, duration_ms: 9 },
+        )
+    }
+}
+
+#[test]
+fn an_action_may_not_run_again_after_the_gateway_restarts() {
+    let mut story = Story::new();
+    story.run(100, 50.0).keeps(G8);
+    story.start("g1", "second", 200).run(300, 50.0).breaks(&[G8]);
+}
+
+#[test]
+fn an_action_runs_only_as_it_was_asked_for() {
+    line().ask(100, Some(Done)).run(150, 50.0).keeps(G8);
+    line().ask(100, Some(Done)).run(150, 60.0).breaks(&[G8]);
+    line().ask(100, Some(Done)).run(50, 50.0).breaks(&[G8]);
+}
+
+#[test]
+fn a_client_is_told_the_truth() {
+    line().ask(100, Some(Done)).breaks(&[G8]);
+    line().ask(100, Some(Done)).run(300, 50.0).breaks(&[G8]);
+    line().ask(100, Some(Expired)).keeps(G8);
+    line().ask(100, Some(Expired)).run(300, 50.0).breaks(&[G8]);
+    line().ask(100, Some(Refused)).run(150, 50.0).breaks(&[G8]);
+    line().ask(100, Some(Unknown)).run(150, 50.0).keeps(G8);
+}
+
+#[test]
+fn the_deadline_counts_from_no_later_than_the_first_answer() {
+    line().ask(100, Some(Pending)).run(5700, 50.0).keeps(G8);
+    line().ask(100, Some(Pending)).ask(5000, Some(Pending)).run(5800, 50.0).breaks(&[G8]);
+    line().ask(100, None).run(15_000, 50.0).keeps(G8);
+}

@@ -1,0 +1,194 @@
+//! G1 to G4, windows and gaps.
+
+use std::time::Duration;
+
+use baton_audit::Promise::*;
+use baton_audit::{Closure, FaultKind, State, Status};
+
+use crate::story::{Story, at, names};
+
+#[test]
+fn a_run_in_which_nothing_happened_fails() {
+    Story::new().breaks(&[]);
+}
+
+#[test]
+fn logs_alone_say_nothing_of_leases_or_of_resumption() {
+    let mut story = Story::new();
+    story.drive("a", 1, 0..1000).drive("b", 2, 9000..10_000);
+    story.keeps(G1);
+    story.keeps(G2);
+    story.has(G3, Status::NotExercised);
+    story.has(G4, Status::NotExercised);
+}
+
+#[test]
+fn an_epoch_may_not_fall_even_across_a_restart_of_the_gateway() {
+    let mut story = Story::new();
+    story.drive_at("g1", "b", 2, 0..500).start("g1", "second", 600);
+    story.drive_at("g1", "a", 1, 700..800).breaks(&[G1, G2]);
+}
+
+#[test]
+fn an_epoch_may_not_have_another_holder_at_another_gateway() {
+    Story::new().drive_at("g1", "a", 1, 0..500).drive_at("g2", "b", 1, 0..500).breaks(&[G1]);
+}
+
+#[test]
+fn a_cycle_may_not_be_accepted_twice() {
+    Story::new().drive("a", 1, 0..500).drive_at("g1", "a", 1, 400..500).breaks(&[G1]);
+}
+
+fn lingering_holder(mut story: Story) -> Story {
+    story.drive_at("g1", "a", 1, 0..1000).drive_at("g1", "b", 2, 1000..2000);
+    story.drive_at("g2", "a", 1, 50..1100).drive_at("g2", "b", 2, 1150..2000);
+    story
+}
+
+#[test]
+fn an_old_epoch_may_not_linger_at_a_gateway_that_has_not_heard_of_the_new() {
+    lingering_holder(Story::new()).breaks(&[G2]);
+}
+
+#[test]
+fn times_from_different_hosts_prove_an_order_only_beyond_their_error() {
+    for (error_ms, is_proved) in [(24, true), (25, false)] {
+        let mut story = lingering_holder(Story::new());
+        story.0.logs.values_mut().for_each(|log| log.clock_error = Duration::from_millis(error_ms));
+        assert_eq!(story.verdict(G2).broken > 0, is_proved);
+    }
+}
+
+#[test]
+fn only_a_fast_voter_or_a_slow_gateway_excuses_an_overlap() {
+    let with_clock = |node: &str, percent| {
+        let mut story = lingering_holder(Story::watched(2000));
+        story.fault(0..2000, FaultKind::ClockRate { node: node.into(), percent });
+        story
+    };
+    with_clock("c", 11.0).is_excused(G2);
+    with_clock("g2", -11.0).is_excused(G2);
+    with_clock("c", 10.0).breaks(&[G2]);
+    with_clock("a", -100.0).breaks(&[G2]);
+    with_clock("g2", 50.0).breaks(&[G2]);
+}
+
+#[test]
+fn a_window_must_close_before_another_holder_opens_one() {
+    let closing_at = |ms| {
+        let mut story = Story::new();
+        story.drive_at("g1", "a", 1, 0..1000).drive_at("g1", "b", 2, 1000..2000);
+        story.close("g1", "a", 1, ms, Closure::Expired);
+        story
+    };
+    closing_at(990).keeps(Windows);
+    closing_at(1010).breaks(&[Windows]);
+}
+
+#[test]
+fn an_expired_window_may_open_again_but_a_fenced_one_may_not() {
+    let reopened = |why| {
+        let mut story = Story::new();
+        story.drive("a", 1, 0..1000).close("g1", "a", 1, 1500, why).drive("a", 1, 2000..3000);
+        story
+    };
+    reopened(Closure::Expired).keeps(G1);
+    reopened(Closure::Fenced).breaks(&[Windows]);
+}
+
+/// From 1 s on, no copy's votes reach another.
+fn drives_without_a_majority_until(ms: u64) -> Story {
+    let mut story = Story::watched(9000);
+    story.drive("a", 1, 0..ms).fault(1000..9000, FaultKind::Down("c".into()));
+    story.cut(1000..9000, &["b"], &["a"]);
+    story
+}
+
+#[test]
+fn a_holder_without_a_majority_must_stop_within_a_lease() {
+    drives_without_a_majority_until(2500).keeps(G3);
+    drives_without_a_majority_until(2600).breaks(&[G3]);
+}
+
+#[test]
+fn a_token_covers_its_survivor_only_and_only_for_its_duration() {
+    let with_token = |survivor: &str, span| {
+        let mut story = drives_without_a_majority_until(8000);
+        let survivor = survivor.into();
+        story.fault(span, FaultKind::Token { survivor, without: vec![], reseed: false });
+        story
+    };
+    with_token("a", 2000..8000).keeps(G3);
+    with_token("b", 2000..8000).breaks(&[G3]);
+    with_token("a", 2000..4000).breaks(&[G3]);
+}
+
+#[test]
+fn a_gateway_that_a_token_leaves_out_is_outside_g2() {
+    let mut story = lingering_holder(Story::watched(2000));
+    let (survivor, without) = ("b".into(), names(&["g2"]));
+    story.fault(900..2000, FaultKind::Token { survivor, without, reseed: false }).keeps(G2);
+}
+
+#[test]
+fn a_holder_that_keeps_one_peer_of_two_may_drive_on() {
+    Story::watched(9000).drive("a", 1, 0..9000).cut(0..9000, &["b"], &["a"]).keeps(G1);
+}
+
+/// The holder dies at 1 s, and a successor drives from `ms` on.
+fn resumes_at(ms: u64) -> Story {
+    let mut story = Story::watched(9000);
+    story.drive("a", 1, 0..1000).fault(1000..9000, FaultKind::Down("a".into()));
+    story.drive("b", 2, ms..9000);
+    story
+}
+
+#[test]
+fn output_must_resume_within_two_seconds_of_the_fault() {
+    resumes_at(3000).keeps(G4);
+    resumes_at(3001).breaks(&[G4]);
+    resumes_at(9000).breaks(&[G4]);
+}
+
+#[test]
+fn output_is_not_owed_while_its_conditions_fail() {
+    let unmet = |story: &mut Story| story.has(G4, Status::NotExercised);
+    unmet(resumes_at(6000).cut(0..5000, &["b"], &["c"]));
+    unmet(resumes_at(6000).cut(0..5000, &["c"], &["g1"]));
+    unmet(resumes_at(6000).status("c", 500, State::CatchingUp));
+    unmet(resumes_at(6000).fault(100..200, FaultKind::Down("c".into())));
+    unmet(resumes_at(6000).fault(0..5000, FaultKind::Network { severe: true }));
+    unmet(
+        resumes_at(6000).fault(0..5000, FaultKind::ClockRate { node: "b".into(), percent: -20.0 }),
+    );
+}
+
+#[test]
+fn output_is_owed_again_once_a_majority_is_back() {
+    resumes_at(7100).cut(0..5000, &["b"], &["c"]).breaks(&[G4]);
+    let mut story = resumes_at(7100);
+    story.fault(100..200, FaultKind::Down("c".into())).status("c", 5000, State::Serving);
+    story.breaks(&[G4]);
+}
+
+#[test]
+fn a_stalled_disk_a_lossy_network_or_a_dead_gateway_excuses_no_gap() {
+    resumes_at(4000).fault(0..9000, FaultKind::DiskStalled("b".into())).breaks(&[G4]);
+    resumes_at(4000).fault(0..9000, FaultKind::Network { severe: false }).breaks(&[G4]);
+    resumes_at(4000).fault(0..9000, FaultKind::Down("g2".into())).breaks(&[G4]);
+}
+
+#[test]
+fn a_faults_gap_is_that_of_the_worst_gateway() {
+    let mut story = Story::watched(9000);
+    story.drive("a", 1, 0..1000).fault(950..9000, FaultKind::Down("a".into()));
+    story.drive_at("g1", "b", 2, 1100..9000).drive_at("g2", "b", 2, 1300..9000);
+    let gap = story.0.judge().lines[0].faults[0].gap.clone().unwrap();
+    assert_eq!((gap.gateway.as_str(), gap.from, gap.until), ("g2", at(900), at(1300)));
+}
+
+#[test]
+fn a_line_that_never_recovers_has_a_gap_to_the_end_of_the_run() {
+    let gap = resumes_at(9000).0.output_gap(at(1000)).unwrap();
+    assert_eq!((gap.length(), gap.resumed), (Duration::from_millis(8100), false));
+}

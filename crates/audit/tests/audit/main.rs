@@ -1,0 +1,7 @@
+//! Each check is shown a record that breaks its promise, and a near miss that does not.
+
+mod actions;
+mod files;
+mod leases;
+mod points;
+mod story;
