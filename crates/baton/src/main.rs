@@ -1,14 +1,18 @@
 //! Baton's command line.
 
 mod commands;
+mod points;
+mod print;
+mod target;
 
+use std::io;
 use std::process::ExitCode;
 
 use clap::Parser;
 
 /// A replicated edge controller: never two copies on one valve.
 #[derive(Parser)]
-#[command(name = "baton", version)]
+#[command(name = "baton", version, after_help = "To see a line run: baton up")]
 struct Cli {
     #[command(subcommand)]
     command: commands::Command,
@@ -17,7 +21,16 @@ struct Cli {
 // No thread may start before the command runs: only a lone thread can enter a user namespace.
 fn main() -> ExitCode {
     Cli::parse().command.run().unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+        // Whoever read our output, `head` for example, has seen enough.
+        if error.downcast_ref().is_some_and(|e: &io::Error| e.kind() == io::ErrorKind::BrokenPipe) {
+            return ExitCode::SUCCESS;
+        }
+        print::error(format_args!("{error:#}"));
         ExitCode::FAILURE
     })
+}
+
+/// Runs a command that talks to a plant.
+fn block_on<T>(command: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
 }

@@ -6,7 +6,9 @@
 pub mod client;
 pub mod clock;
 pub mod faults;
+pub mod files;
 pub mod init;
 pub mod manifest;
 pub mod ready;
 pub mod supervisor;
+pub mod survey;

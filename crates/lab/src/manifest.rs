@@ -1,11 +1,15 @@
 //! `processes.json`: all that a supervisor needs to run a plant, and a client to reach it.
 
+use std::fmt;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
-use std::{fmt, fs, io};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, ensure};
+use baton_daemon::layout::PlantDir;
+use baton_model::Line;
 use serde::{Deserialize, Serialize};
+
+use crate::files;
 
 /// The manifest's name in a plant's directory.
 pub const FILE_NAME: &str = "processes.json";
@@ -71,16 +75,37 @@ impl Manifest {
 
     /// Reads the manifest of the plant in `dir`.
     pub fn load(dir: &Path) -> Result<Self> {
-        let path = dir.join(FILE_NAME);
-        let text = match fs::read_to_string(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => bail!(
-                "there is no plant in {0}: name the plant's directory, or make one with `baton up {0}`",
-                dir.display()
-            ),
-            read => read.with_context(|| format!("cannot read {}", path.display()))?,
-        };
-        serde_json::from_str(&text)
-            .with_context(|| format!("{} is damaged: restore it from a backup", path.display()))
+        ensure!(
+            Self::exists_in(dir),
+            "there is no plant in {0}: name the plant's directory, or make one with `baton up {0}`",
+            dir.display()
+        );
+        files::read_json(&dir.join(FILE_NAME), "a plant's manifest")
+    }
+
+    /// Writes the manifest of the plant in `dir`.
+    pub fn save(&self, dir: &Path) -> Result<()> {
+        files::write_json(&dir.join(FILE_NAME), self)
+    }
+
+    /// Reads the manifest in order to run the plant with `binary`. Its paths are absolute, so it is
+    /// first brought up to date if the directory or the program has been moved or copied.
+    pub fn load_to_run(dir: &Path, binary: &Path) -> Result<Self> {
+        let written = Self::load(dir)?;
+        let plant = PlantDir::new(dir.canonicalize()?);
+        let mut manifest = written.clone();
+        // A command line that someone has added to is theirs to keep right.
+        let plain = manifest.processes.iter_mut().filter(|process| process.argv.len() == 3);
+        plain.for_each(|process| process.locate(&plant, binary));
+        if manifest != written {
+            manifest.save(dir)?;
+        }
+        Ok(manifest)
+    }
+
+    /// Whether this is one host's share of a plant. A share has no token.
+    pub fn is_share(&self) -> bool {
+        self.token.is_empty()
     }
 
     /// The names of the lines, in order.
@@ -107,6 +132,39 @@ impl Manifest {
 }
 
 impl Process {
+    /// The processes of a line of `plant`, which run the program `binary`.
+    pub fn all_of(line: &Line, plant: &PlantDir, binary: &Path) -> Vec<Self> {
+        let copies = line.copies.iter().map(|c| (Kind::Copy, &c.name, c.lease, Some(c.http)));
+        let gateways = line.gateways.iter().map(|g| (Kind::Gateway, &g.name, g.lease, None));
+        let processes = copies.chain(gateways).map(|(kind, id, socket, http)| {
+            let mut process = Self {
+                line: line.name.clone(),
+                kind,
+                id: id.clone(),
+                address: socket.ip(),
+                argv: Vec::new(),
+                data: PathBuf::new(),
+                http: http.map(|socket| format!("http://{socket}")),
+                log: None,
+            };
+            process.locate(plant, binary);
+            process
+        });
+        processes.collect()
+    }
+
+    /// Points its command line and its paths into `plant`.
+    pub(crate) fn locate(&mut self, plant: &PlantDir, binary: &Path) {
+        let node = plant.line(&self.line).node(&self.id);
+        let (command, log) = match self.kind {
+            Kind::Copy => ("copy", None),
+            Kind::Gateway => ("gateway", Some(node.log())),
+        };
+        let text = |path: &Path| path.display().to_string();
+        self.argv = vec![text(binary), command.into(), text(node.path())];
+        (self.data, self.log) = (node.data(), log);
+    }
+
     /// Its name in the whole plant.
     pub fn process_id(&self) -> ProcessId {
         ProcessId::new(&self.line, &self.id)

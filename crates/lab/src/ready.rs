@@ -3,40 +3,50 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use futures_util::future::try_join_all;
-use tokio::time::{Instant, sleep, timeout_at};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tokio::time::{Instant, sleep};
 
-use crate::client::{Error, LineClient, State, Status};
+use crate::client::{Error, LINES_AT_ONCE, LineClient, State, Status};
 use crate::manifest::Manifest;
 
 const POLL: Duration = Duration::from_millis(100);
 
 /// Waits until, on every line, all copies are serving and name the same holder.
 pub async fn wait_until_driven(manifest: &Manifest, patience: Duration) -> Result<()> {
-    let lines: Vec<_> = manifest.lines().iter().map(|l| LineClient::new(manifest, l)).collect();
-    try_join_all(lines.iter().map(|line| wait_for_line(line, patience))).await.map(drop)
+    let started = Instant::now();
+    let wait = async |line| {
+        let left = patience.saturating_sub(started.elapsed());
+        wait_for_line(&LineClient::new(manifest, line), left).await.map(drop)
+    };
+    stream::iter(manifest.lines()).map(wait).buffer_unordered(LINES_AT_ONCE).try_collect().await
 }
 
 /// Waits until all of a line's copies are serving and name the same holder, and returns its name.
 pub async fn wait_for_line(line: &LineClient, patience: Duration) -> Result<String> {
     let deadline = Instant::now() + patience;
-    let mut statuses = Vec::new();
-    while let Ok(fresh) = timeout_at(deadline, sleep_then_ask(line)).await {
-        statuses = fresh;
+    loop {
+        let statuses = line.statuses().await;
         if let Some(holder) = agreed_holder(&statuses) {
             return Ok(holder.into());
         }
+        if Instant::now() >= deadline {
+            let said = line.copies().iter().zip(&statuses);
+            let said =
+                said.map(|(copy, status)| format!("\n  {}: {}", copy.id(), describe(status)));
+            bail!("{} is not yet under control:{}", line.name(), said.collect::<String>());
+        }
+        sleep(POLL).await;
     }
-    let said = line.copies().iter().zip(statuses).map(|(copy, status)| match status {
-        Ok(status) => format!("\n  {}: {}", copy.id(), serde_json::json!(status)),
-        Err(error) => format!("\n  {}: {error}", copy.id()),
-    });
-    bail!("{} is not under control after {patience:?}{}", line.name(), said.collect::<String>())
 }
 
-async fn sleep_then_ask(line: &LineClient) -> Vec<Result<Status, Error>> {
-    sleep(POLL).await;
-    line.statuses().await
+fn describe(status: &Result<Status, Error>) -> String {
+    match status {
+        Ok(Status { state, holder, waiting, .. }) => {
+            let waits: String = waiting.iter().map(|wait| format!("; {}", wait.reason)).collect();
+            format!("{state:?}, holder {}{waits}", holder.as_deref().unwrap_or("unknown"))
+        }
+        Err(error) => error.to_string(),
+    }
 }
 
 fn agreed_holder(statuses: &[Result<Status, Error>]) -> Option<&str> {

@@ -1,6 +1,12 @@
 //! One module for each command, with its `Args` and its `run`.
 
+mod act;
 mod completions;
+mod get;
+mod handover;
+mod set;
+mod status;
+mod watch;
 
 use std::process::ExitCode;
 
@@ -9,6 +15,18 @@ use clap::Subcommand;
 
 #[derive(Subcommand)]
 pub enum Command {
+    /// Show who drives each line, and what anything is waiting for
+    Status(status::Args),
+    /// Read points
+    Get(get::Args),
+    /// Write setpoints, modes and tuning, and wait until a majority has saved them
+    Set(set::Args),
+    /// Print points as they change
+    Watch(watch::Args),
+    /// Run a one-shot action, such as a dose, at most once
+    Act(act::Args),
+    /// Move a line to another copy without a gap
+    Handover(handover::Args),
     /// Print a shell's completions for this program
     Completions(completions::Args),
 }
@@ -16,6 +34,12 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> Result<ExitCode> {
         match self {
+            Self::Status(args) => status::run(args),
+            Self::Get(args) => get::run(args),
+            Self::Set(args) => set::run(args),
+            Self::Watch(args) => watch::run(args),
+            Self::Act(args) => act::run(args),
+            Self::Handover(args) => handover::run(args),
             Self::Completions(args) => completions::run(args),
         }
     }

@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use reqwest::{Method, RequestBuilder};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use super::{ActionRequest, ActionState, Catalog, Readings, Status, Written};
+use super::{
+    ActionAnswer, ActionRequest, ActionState, Catalog, Problem, Readings, Status, Written,
+};
 use crate::manifest::Process;
 
 /// Longer than any copy takes to give up on a majority.
@@ -103,11 +105,8 @@ impl CopyClient {
 
     /// Asks for a one-shot action, or how it went. This is safe to repeat, at any copy.
     pub async fn act(&self, id: &str, action: &ActionRequest) -> Result<ActionState, Error> {
-        #[derive(Deserialize)]
-        struct Answer {
-            state: ActionState,
-        }
-        let answer: Answer = self.call(Method::PUT, &format!("/v1/actions/{id}"), action).await?;
+        let answer: ActionAnswer =
+            self.call(Method::PUT, &format!("/v1/actions/{id}"), action).await?;
         Ok(answer.state)
     }
 
@@ -150,8 +149,8 @@ async fn send(request: RequestBuilder) -> Result<Vec<u8>, Error> {
     if status.is_success() {
         return Ok(body.into());
     }
-    let problem: serde_json::Value = serde_json::from_slice(&body).unwrap_or_default();
-    let detail = problem["detail"].as_str().map_or_else(|| status.to_string(), String::from);
+    let detail =
+        parse(&body).map_or_else(|_| status.to_string(), |problem: Problem| problem.detail);
     Err(Error::Refused { status: status.as_u16(), detail })
 }
 

@@ -1,12 +1,18 @@
 //! Requests to a line, through whichever of its copies answers.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
+use futures_util::StreamExt;
 use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
 
-use super::{CopyClient, Error, Status};
+use super::{CopyClient, Error, State, Status};
 use crate::manifest::Manifest;
+
+/// A copy answers for its status from memory, so one that takes this long is frozen or cut off.
+const STATUS_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// A client of one line. It stays with a copy for as long as that copy answers.
 #[derive(Debug)]
@@ -23,6 +29,13 @@ impl LineClient {
         Self { name: line.into(), copies: copies.collect(), current: AtomicUsize::new(0) }
     }
 
+    /// The same client, giving up on each copy after `timeout`.
+    #[must_use]
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        let copies = self.copies.into_iter().map(|copy| copy.with_timeout(timeout)).collect();
+        Self { copies, ..self }
+    }
+
     /// The line's name.
     pub fn name(&self) -> &str {
         &self.name
@@ -33,9 +46,34 @@ impl LineClient {
         &self.copies
     }
 
+    /// The copy of this name.
+    pub fn copy(&self, id: &str) -> Result<&CopyClient> {
+        self.copies.iter().find(|copy| copy.id() == id).with_context(|| {
+            let ids: Vec<_> = self.copies.iter().map(CopyClient::id).collect();
+            format!("{} has no copy {id}: its copies are {}", self.name, ids.join(", "))
+        })
+    }
+
     /// Asks every copy for its status, all at once.
     pub async fn statuses(&self) -> Vec<Result<Status, Error>> {
-        join_all(self.copies.iter().map(CopyClient::status)).await
+        join_all(self.copies.iter().map(prompt_status)).await
+    }
+
+    /// Picks the copy to try first: the quickest that knows of a holder, or else any that answers.
+    ///
+    /// A request sent blindly to a frozen copy would wait in its socket, and take effect when it woke.
+    pub async fn choose_copy(&self) {
+        let ask = async |(at, copy)| (at, prompt_status(copy).await);
+        let mut answers: FuturesUnordered<_> = self.copies.iter().enumerate().map(ask).collect();
+        while let Some((at, answer)) = answers.next().await {
+            let Some(status) = answer.ok().filter(|s| s.state != State::CatchingUp) else {
+                continue;
+            };
+            self.current.store(at, Ordering::Relaxed);
+            if status.holder.is_some() {
+                return;
+            }
+        }
     }
 
     /// Puts a request to one copy after another, until one answers or finds fault with it.
@@ -57,4 +95,8 @@ impl LineClient {
         }
         bail!("no copy of {} could answer; `baton status` says more{failures}", self.name)
     }
+}
+
+async fn prompt_status(copy: &CopyClient) -> Result<Status, Error> {
+    copy.clone().with_timeout(STATUS_TIMEOUT).status().await
 }

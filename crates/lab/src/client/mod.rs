@@ -1,10 +1,12 @@
 //! The HTTP client: [`CopyClient`] asks one copy once, and [`LineClient`] finds a copy that answers.
 
-mod api;
 mod copy;
 mod line;
 
-pub use api::*;
+pub use baton_daemon::api::*;
 pub use copy::{CopyClient, Error};
 pub use line::LineClient;
 pub use reqwest::Method;
+
+/// How many lines to ask at once, so that their connections fit the usual limit of 1,024 open files.
+pub const LINES_AT_ONCE: usize = 128;

@@ -120,6 +120,24 @@ impl Copies {
     }
 }
 
+impl From<Takeover> for baton_model::Takeover {
+    fn from(flag: Takeover) -> Self {
+        match flag {
+            Takeover::Wait => Self::Wait,
+            Takeover::Fence => Self::Fence,
+        }
+    }
+}
+
+impl From<Restart> for baton_model::Restart {
+    fn from(flag: Restart) -> Self {
+        match flag {
+            Restart::Provisional => Self::Provisional,
+            Restart::Strict => Self::Strict,
+        }
+    }
+}
+
 fn millis(span: Duration) -> u64 {
     span.as_millis() as u64
 }

@@ -1,0 +1,72 @@
+//! `baton get`.
+
+use std::collections::BTreeMap;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use baton_lab::client::{Catalog, LineClient, Quality, Readings};
+
+use crate::print::{self, Format};
+use crate::target::Target;
+use crate::{block_on, points};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Names, or quoted patterns with * and ? [default: every loop's measurement and setpoint]
+    #[arg(value_name = "POINT")]
+    points: Vec<String>,
+    #[command(flatten)]
+    target: Target,
+    #[command(flatten)]
+    format: Format,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    block_on(async {
+        let line = args.target.connect().await?;
+        let catalog = line.any(async |copy| copy.catalog().await).await?;
+        let (readings, table) = match args.points.as_slice() {
+            [] => read_loops(&line, &catalog).await?,
+            patterns => read_points(&line, &catalog, patterns).await?,
+        };
+        args.format.report(&readings, table)?;
+        points::warn_unless_serving(readings.state);
+        Ok(ExitCode::SUCCESS)
+    })
+}
+
+async fn read_points(
+    line: &LineClient,
+    catalog: &Catalog,
+    patterns: &[String],
+) -> Result<(Readings, String)> {
+    let selected = points::select(catalog, patterns)?;
+    let names: Vec<_> = selected.iter().map(|point| point.name.as_str()).collect();
+    let readings = points::read(line, &names).await?;
+    let rows = selected.iter().filter_map(|point| {
+        let reading = readings.points.get(&point.name)?;
+        let value = points::value(reading, &point.unit);
+        let (quality, age) = (points::quality(reading), points::age(reading));
+        let kind = format!("{:?}", point.kind).to_lowercase();
+        Some(format!("{}\t{value}\t{kind}\t{quality}\t{age}", point.name))
+    });
+    let table = print::table("POINT\tVALUE\tKIND\tQUALITY\tAGE", rows);
+    Ok((readings, table))
+}
+
+async fn read_loops(line: &LineClient, catalog: &Catalog) -> Result<(Readings, String)> {
+    let names: Vec<_> = catalog.loops.iter().flat_map(|l| [l.pv.as_str(), l.sp.as_str()]).collect();
+    let readings = points::read(line, &names).await?;
+    let units: BTreeMap<_, _> = catalog.points.iter().map(|p| (&p.name, &p.unit)).collect();
+    let cells = |name: &String| {
+        let reading = readings.points.get(name)?;
+        let doubt =
+            if reading.quality == Quality::Good { String::new() } else { points::quality(reading) };
+        Some(format!("{name}\t{} {doubt}", points::value(reading, units.get(name)?)))
+    };
+    let rows = catalog.loops.iter().filter_map(|l| {
+        Some(format!("{}\t{}\t{}\t{}", l.name, cells(&l.pv)?, cells(&l.sp)?, l.actuator))
+    });
+    let table = print::table("LOOP\tMEASUREMENT\t\tSETPOINT\t\tACTUATOR", rows);
+    Ok((readings, table))
+}

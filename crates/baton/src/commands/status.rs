@@ -1,0 +1,145 @@
+//! `baton status`.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Result, bail};
+use baton_lab::client::State;
+use baton_lab::manifest::Manifest;
+use baton_lab::survey::{CopySurvey, Health, LineSurvey, survey};
+use serde_json::json;
+
+use crate::block_on;
+use crate::print::{self, BAD, BOLD, DOUBTFUL, Format, GOOD, styled};
+use crate::target::{Target, find_line, plant_dir};
+
+/// When a whole plant is in trouble, more advice than this would bury the table.
+const LINES_ADVISED: usize = 3;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The same as --plant
+    dir: Option<PathBuf>,
+    #[command(flatten)]
+    target: Target,
+    #[command(flatten)]
+    format: Format,
+}
+
+pub fn run(Args { dir, mut target, format }: Args) -> Result<ExitCode> {
+    target.plant = dir.or(target.plant);
+    let manifest = target.manifest()?;
+    let names = match target.line.as_deref() {
+        None => manifest.lines(),
+        line => vec![find_line(&manifest, line)?],
+    };
+    let lines = block_on(async { Ok(survey(&manifest, &names).await) })?;
+
+    let text = match lines.as_slice() {
+        [line] => one_line(&manifest, line),
+        lines => many_lines(lines),
+    };
+    let silent = lines.iter().all(|line| line.health == Health::Unreachable);
+    if format.json || !silent {
+        format.report(&json!({ "lines": lines }), text + &advice(&lines))?;
+    }
+    if silent {
+        let why = lines.first().and_then(|line| line.copies.first()?.error.as_deref());
+        let (why, dir) = (why.unwrap_or_default(), plant_dir(target.plant.as_deref()).display());
+        bail!("no copy answers ({why}): if the plant is down, start it with `baton up {dir}`");
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn one_line(manifest: &Manifest, line: &LineSurvey) -> String {
+    let pid = |pid: Option<u32>| pid.map_or("-".into(), |pid| pid.to_string());
+    let copies = line.copies.iter().zip(manifest.copies(&line.line)).map(|(copy, process)| {
+        let role = if line.holder.as_ref() == Some(&copy.id) { "holder" } else { "copy" };
+        let http = process.http.as_deref().unwrap_or_default();
+        format!("{}\t{role}\t{}\t{}\t{http}", copy.id, state(copy), pid(copy.pid))
+    });
+    let gateways =
+        line.gateways.iter().zip(manifest.gateways(&line.line)).map(|(gateway, process)| {
+            let state = if gateway.heard { styled(GOOD, "heard") } else { styled(BAD, "silent") };
+            format!("{}\tgateway\t{state}\t{}\t{}", gateway.id, pid(gateway.pid), process.address)
+        });
+    let driven = line.holder.as_ref().map(|id| format!(", driven by {id} in epoch {}", line.epoch));
+    format!(
+        "{}: {}{}\n\n{}",
+        styled(BOLD, &line.line),
+        health(line.health),
+        driven.unwrap_or_default(),
+        print::table("NODE\tROLE\tSTATE\tPID\tADDRESS", copies.chain(gateways))
+    )
+}
+
+fn many_lines(lines: &[LineSurvey]) -> String {
+    let rows = lines.iter().map(|line| {
+        let serving =
+            |copy: &&CopySurvey| copy.status.as_ref().is_some_and(|s| s.state == State::Serving);
+        let (well, ill): (Vec<_>, Vec<_>) = line.copies.iter().partition(serving);
+        let (heard, silent): (Vec<_>, Vec<_>) = line.gateways.iter().partition(|g| g.heard);
+        let ill = ill.iter().map(|copy| format!("{} {}", copy.id, state(copy)));
+        let silent =
+            silent.iter().map(|gateway| format!("{} {}", gateway.id, styled(BAD, "silent")));
+        let notes: Vec<_> =
+            ill.chain(silent).filter(|_| line.health != Health::Unreachable).collect();
+        format!(
+            "{}\t{}\t{}\t{}\t{}/{}\t{}/{}\t{}",
+            line.line,
+            health(line.health),
+            line.holder.as_deref().unwrap_or("-"),
+            line.epoch,
+            well.len(),
+            line.copies.len(),
+            heard.len(),
+            line.gateways.len(),
+            notes.join(", ")
+        )
+    });
+    let mut tally = BTreeMap::<Health, usize>::new();
+    for line in lines {
+        *tally.entry(line.health).or_default() += 1;
+    }
+    let tally: Vec<_> = tally.iter().map(|(&kind, n)| format!("{n} {}", health(kind))).collect();
+    let table = print::table("LINE\tHEALTH\tHOLDER\tEPOCH\tSERVING\tGATEWAYS\t", rows);
+    format!("{table}\n\n{} lines: {}", lines.len(), tally.join(", "))
+}
+
+/// What the worst lines are waiting for, and what the operator can do.
+fn advice(lines: &[LineSurvey]) -> String {
+    let mut waiting: Vec<_> = lines.iter().filter(|line| !line.waits().is_empty()).collect();
+    waiting.sort_by_key(|line| std::cmp::Reverse(line.health));
+    let mut text = String::new();
+    for line in waiting.iter().take(LINES_ADVISED) {
+        for (wait, copies) in line.waits() {
+            let who = styled(DOUBTFUL, format!("{}/{}", line.line, copies.join(",")));
+            text += &format!("\n\n{who}: {}\n  {}", wait.reason, wait.remedy);
+        }
+    }
+    if let more @ 1.. = waiting.len().saturating_sub(LINES_ADVISED) {
+        text += &format!("\n\nAnd {more} more: `baton status --line LINE` shows one.");
+    }
+    text
+}
+
+fn health(health: Health) -> String {
+    match health {
+        Health::Healthy => styled(GOOD, "healthy"),
+        Health::Degraded => styled(DOUBTFUL, "degraded"),
+        Health::Survivor => styled(DOUBTFUL, "on a survivor"),
+        Health::NoOutput => styled(BAD, "NO OUTPUT"),
+        Health::Unreachable => styled(BAD, "UNREACHABLE"),
+    }
+}
+
+fn state(copy: &CopySurvey) -> String {
+    match copy.status.as_ref().map(|status| status.state) {
+        Some(State::Serving) => styled(GOOD, "serving"),
+        Some(State::Provisional) => styled(DOUBTFUL, "provisional"),
+        Some(State::CatchingUp) => styled(DOUBTFUL, "catching up"),
+        Some(State::Survivor) => styled(DOUBTFUL, "survivor"),
+        None => styled(BAD, "no answer"),
+    }
+}

@@ -1,0 +1,91 @@
+//! Choosing points by name or pattern, reading them and showing them.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, anyhow};
+use baton_lab::client::{Catalog, CatalogPoint, LineClient, Quality, Reading, Readings, State};
+use wildmatch::WildMatch;
+
+use crate::print::{self, DOUBTFUL, styled};
+
+/// Keeps each request small, so that a look at every point does not hold up other clients.
+const POINTS_PER_READ: usize = 2_000;
+
+/// The points that match any of `patterns`, each once. Every pattern must match something.
+pub fn select<'a>(catalog: &'a Catalog, patterns: &[String]) -> Result<Vec<&'a CatalogPoint>> {
+    let mut seen = BTreeSet::new();
+    let mut selected = Vec::new();
+    for pattern in patterns {
+        let matcher = WildMatch::new(pattern);
+        let mut matches: Vec<_> =
+            catalog.points.iter().filter(|p| matcher.matches(&p.name)).collect();
+        if matches.is_empty() {
+            return Err(no_such_point(catalog, pattern));
+        }
+        matches.sort_by_key(|point| &point.name);
+        selected.extend(matches.into_iter().filter(|point| seen.insert(&point.name)));
+    }
+    Ok(selected)
+}
+
+fn no_such_point(catalog: &Catalog, wanted: &str) -> anyhow::Error {
+    let upper = wanted.to_uppercase();
+    let distances = catalog
+        .points
+        .iter()
+        .map(|p| (strsim::levenshtein(&upper, &p.name.to_uppercase()), &p.name));
+    match distances.min() {
+        Some((..=3, nearest)) => anyhow!("there is no point {wanted}: did you mean {nearest}?"),
+        _ => anyhow!(
+            "no point matches {wanted}: `baton get` lists the loops, and `baton get '*'` all"
+        ),
+    }
+}
+
+pub async fn read(line: &LineClient, names: &[&str]) -> Result<Readings> {
+    let mut all = Readings { state: State::Serving, points: Default::default() };
+    for names in names.chunks(POINTS_PER_READ) {
+        let Readings { state, points } = line.any(async |copy| copy.read(names).await).await?;
+        all.points.extend(points);
+        if state != State::Serving {
+            all.state = state;
+        }
+    }
+    Ok(all)
+}
+
+/// Says so if a copy in this state may lack saved writes.
+pub fn warn_unless_serving(state: State) {
+    match state {
+        State::Serving | State::CatchingUp => {}
+        State::Provisional => {
+            print::warning("these values are unconfirmed until all copies return")
+        }
+        State::Survivor => {
+            print::warning("these values are a survivor's, and may lack saved writes")
+        }
+    }
+}
+
+/// A value with its unit, to the precision that a person can use.
+pub fn value(reading: &Reading, unit: &str) -> String {
+    let Some(value) = reading.value else { return "-".into() };
+    let decimals = if value.abs() < 1.0 { 5 } else { 3 };
+    let digits = format!("{value:.decimals$}");
+    format!("{} {unit}", digits.trim_end_matches('0').trim_end_matches('.')).trim_end().into()
+}
+
+pub fn quality(reading: &Reading) -> String {
+    let word = format!("{:?}", reading.quality).to_lowercase();
+    if reading.quality == Quality::Good { word } else { styled(DOUBTFUL, word) }
+}
+
+pub fn age(reading: &Reading) -> String {
+    match reading.age_ms {
+        None => "-".into(),
+        Some(ms @ ..1_000) => format!("{ms} ms"),
+        Some(ms @ ..120_000) => format!("{} s", ms / 1_000),
+        Some(ms @ ..7_200_000) => format!("{} min", ms / 60_000),
+        Some(ms) => format!("{} h", ms / 3_600_000),
+    }
+}

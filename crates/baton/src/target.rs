@@ -1,0 +1,61 @@
+//! Which plant, and which of its lines, a command is meant for.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use baton_lab::client::LineClient;
+use baton_lab::manifest::Manifest;
+
+/// Where `up` puts a plant unless told otherwise.
+pub const DEFAULT_PLANT: &str = "plant";
+
+#[derive(clap::Args)]
+pub struct Target {
+    /// The plant's directory [default: ./plant, or this directory if it is a plant]
+    #[arg(short, long, value_name = "DIR", env = "BATON_PLANT")]
+    pub plant: Option<PathBuf>,
+    /// A line's name or number; needless if the plant has one line
+    #[arg(short, long, env = "BATON_LINE")]
+    pub line: Option<String>,
+}
+
+impl Target {
+    pub fn manifest(&self) -> Result<Manifest> {
+        let manifest = Manifest::load(plant_dir(self.plant.as_deref()))?;
+        anyhow::ensure!(
+            !manifest.is_share(),
+            "a host's share holds no token: run this where `baton init` ran, \
+             or copy that directory's processes.json to a directory here"
+        );
+        Ok(manifest)
+    }
+
+    /// A client of the line, which tries a live copy first.
+    pub async fn connect(&self) -> Result<LineClient> {
+        let manifest = self.manifest()?;
+        let line = LineClient::new(&manifest, find_line(&manifest, self.line.as_deref())?);
+        line.choose_copy().await;
+        Ok(line)
+    }
+}
+
+pub fn plant_dir(given: Option<&Path>) -> &Path {
+    let here = Path::new(".");
+    given.unwrap_or(if Manifest::exists_in(here) { here } else { Path::new(DEFAULT_PLANT) })
+}
+
+/// The line that `wanted` names or numbers, or the only one.
+pub fn find_line<'a>(manifest: &'a Manifest, wanted: Option<&str>) -> Result<&'a str> {
+    let lines = manifest.lines();
+    let choices = match lines.as_slice() {
+        [first, _, _, _, .., last] => format!("{first} to {last}"),
+        few => few.join(", "),
+    };
+    let Some(wanted) = wanted else {
+        let only = lines.first().copied().filter(|_| lines.len() == 1);
+        return only.with_context(|| format!("choose a line with --line: the plant has {choices}"));
+    };
+    let numbered = wanted.parse::<u16>().map(|number| format!("line-{number:02}"));
+    let found = lines.iter().find(|&&line| line == wanted || numbered.as_deref() == Ok(line));
+    found.copied().with_context(|| format!("there is no line {wanted}: the plant has {choices}"))
+}

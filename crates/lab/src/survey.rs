@@ -1,0 +1,146 @@
+//! How a line is doing, put together from what each of its copies says.
+
+use std::collections::BTreeMap;
+use std::fs;
+
+use futures_util::{StreamExt, stream};
+use serde::Serialize;
+
+use crate::client::{LINES_AT_ONCE, LineClient, Link, State, Status, Wait};
+use crate::manifest::{Manifest, Process};
+
+/// One line.
+#[derive(Debug, Serialize)]
+pub struct LineSurvey {
+    /// Its name.
+    pub line: String,
+    /// Whether it is under control.
+    pub health: Health,
+    /// The copy that drives it.
+    pub holder: Option<String>,
+    /// The newest epoch that any copy knows.
+    pub epoch: u64,
+    /// Its copies.
+    pub copies: Vec<CopySurvey>,
+    /// Its gateways.
+    pub gateways: Vec<GatewaySurvey>,
+}
+
+/// Whether a line is under control.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Health {
+    /// It is driven, every copy is serving and every gateway is heard.
+    Healthy,
+    /// It is driven, but something is missing.
+    Degraded,
+    /// One copy drives it under the arbiter's token.
+    Survivor,
+    /// No copy that answers knows of a holder.
+    NoOutput,
+    /// No copy answers, so nothing is known.
+    Unreachable,
+}
+
+/// One copy.
+#[derive(Debug, Serialize)]
+pub struct CopySurvey {
+    /// Its name.
+    pub id: String,
+    /// Its process, if that is on this machine.
+    pub pid: Option<u32>,
+    /// What it says.
+    pub status: Option<Status>,
+    /// Why it says nothing.
+    pub error: Option<String>,
+}
+
+/// One gateway.
+#[derive(Debug, Serialize)]
+pub struct GatewaySurvey {
+    /// Its name.
+    pub id: String,
+    /// Its process, if that is on this machine.
+    pub pid: Option<u32>,
+    /// Whether the holder hears it, or any copy if the holder does not answer.
+    pub heard: bool,
+}
+
+/// Asks every copy of these lines.
+pub async fn survey(manifest: &Manifest, lines: &[&str]) -> Vec<LineSurvey> {
+    let pids = local_processes();
+    let pid = |process: &Process| pids.get(&(process.argv.join("\0") + "\0")).copied();
+    let survey_line = async |&line| {
+        let answers = LineClient::new(manifest, line).statuses().await;
+        let copies = manifest.copies(line).zip(answers).map(|(copy, answer)| CopySurvey {
+            id: copy.id.clone(),
+            pid: pid(copy),
+            error: answer.as_ref().err().map(ToString::to_string),
+            status: answer.ok(),
+        });
+        let gateways = manifest.gateways(line).map(|gateway| (gateway.id.clone(), pid(gateway)));
+        LineSurvey::new(line, copies.collect(), gateways)
+    };
+    stream::iter(lines).map(survey_line).buffered(LINES_AT_ONCE).collect().await
+}
+
+impl LineSurvey {
+    fn new(
+        line: &str,
+        copies: Vec<CopySurvey>,
+        gateways: impl Iterator<Item = (String, Option<u32>)>,
+    ) -> Self {
+        let statuses = || copies.iter().filter_map(|copy| copy.status.as_ref());
+        let epoch = statuses().map(|status| status.epoch).max().unwrap_or_default();
+        let informed = statuses().filter(|s| s.holder.is_some()).max_by_key(|s| s.epoch);
+        let holder = informed.and_then(|status| status.holder.clone());
+        let holders_own = statuses().find(|status| Some(&status.copy) == holder.as_ref());
+        // A copy knows best whether it drives.
+        let holder =
+            holder.filter(|_| holders_own.is_none_or(|s| s.holder.as_ref() == Some(&s.copy)));
+
+        let gateways = gateways.map(|(id, pid)| {
+            let hears = |s: &Status| s.gateways.iter().any(|g| g.name == id && g.link == Link::Up);
+            GatewaySurvey {
+                heard: holders_own.map_or_else(|| statuses().any(hears), hears),
+                id,
+                pid,
+            }
+        });
+        let gateways: Vec<_> = gateways.collect();
+
+        let content = statuses().filter(|s| s.state == State::Serving && s.holder == holder);
+        let whole = content.count() == copies.len() && gateways.iter().all(|gateway| gateway.heard);
+        let health = match (&holder, holders_own.map(|status| status.state)) {
+            _ if statuses().next().is_none() => Health::Unreachable,
+            (None, _) => Health::NoOutput,
+            (_, Some(State::Survivor)) => Health::Survivor,
+            _ if whole => Health::Healthy,
+            _ => Health::Degraded,
+        };
+        Self { line: line.into(), health, holder, epoch, copies, gateways }
+    }
+
+    /// What the copies are waiting for, each thing once, with the copies that say it.
+    pub fn waits(&self) -> Vec<(&Wait, Vec<&str>)> {
+        let mut waits: Vec<(&Wait, Vec<&str>)> = Vec::new();
+        for status in self.copies.iter().filter_map(|copy| copy.status.as_ref()) {
+            for wait in &status.waiting {
+                match waits.iter_mut().find(|(known, _)| *known == wait) {
+                    Some((_, copies)) => copies.push(&status.copy),
+                    None => waits.push((wait, vec![&status.copy])),
+                }
+            }
+        }
+        waits
+    }
+}
+
+/// This machine's processes, by their command lines as the kernel gives them.
+fn local_processes() -> BTreeMap<String, u32> {
+    let process = |entry: fs::DirEntry| {
+        let pid = entry.file_name().to_str()?.parse().ok()?;
+        Some((fs::read_to_string(entry.path().join("cmdline")).ok()?, pid))
+    };
+    fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(process).collect()
+}
