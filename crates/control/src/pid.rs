@@ -1,0 +1,123 @@
+//! The PID algorithm, in the standard form, with the derivative on the measurement.
+
+/// The derivative's filter has a time constant of the derivative time divided by this, which also
+/// bounds how much it amplifies noise.
+const DERIVATIVE_FILTER: f64 = 8.0;
+
+/// A controller's tuning.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Tuning {
+    /// Output for each unit of error. It is negative if the output rises with the measurement.
+    pub gain: f64,
+    /// The integral time, or `None` for no integral action.
+    pub integral_s: Option<f64>,
+    /// The derivative time, or `None` for no derivative action.
+    pub derivative_s: Option<f64>,
+}
+
+/// A controller in automatic. For a bumpless transfer, start a new one from the present output.
+#[derive(Clone, Debug)]
+pub struct Pid {
+    tuning: Tuning,
+    /// In units of output. It also holds whatever offset made the start bumpless.
+    integral: f64,
+    /// The measurement's filtered rate of change, per second.
+    slope: f64,
+    setpoint: f64,
+    measurement: f64,
+}
+
+impl Pid {
+    /// A controller that would have given `output` for this setpoint and measurement.
+    pub fn start(tuning: Tuning, setpoint: f64, measurement: f64, output: f64) -> Self {
+        let mut pid = Self { tuning, integral: 0.0, slope: 0.0, setpoint, measurement };
+        pid.integral = output - pid.fast_terms();
+        pid
+    }
+
+    /// Changes the tuning without moving the output.
+    pub fn retune(&mut self, tuning: Tuning) {
+        let before = self.fast_terms();
+        self.tuning = tuning;
+        self.integral += before - self.fast_terms();
+    }
+
+    /// The output, `elapsed_s` after the last one, between the low and the high limit.
+    pub fn step(
+        &mut self,
+        setpoint: f64,
+        measurement: f64,
+        elapsed_s: f64,
+        limits: (f64, f64),
+    ) -> f64 {
+        if let Some(derivative_s) = self.tuning.derivative_s {
+            let filter_s = derivative_s / DERIVATIVE_FILTER;
+            let rise = measurement - self.measurement;
+            self.slope = (filter_s * self.slope + rise) / (filter_s + elapsed_s);
+        }
+        (self.setpoint, self.measurement) = (setpoint, measurement);
+        let (low, high) = limits;
+        let output = self.fast_terms() + self.integral;
+        let Tuning { gain, integral_s, .. } = self.tuning;
+        let wanted =
+            integral_s.map_or(0.0, |time| gain * (setpoint - measurement) * elapsed_s / time);
+        // Anti-windup: the integral may carry the output up to a limit, but never beyond it.
+        let growth = wanted.clamp((low - output).min(0.0), (high - output).max(0.0));
+        self.integral += growth;
+        (output + growth).clamp(low, high)
+    }
+
+    /// The proportional and derivative terms.
+    fn fast_terms(&self) -> f64 {
+        let anticipated = self.measurement + self.tuning.derivative_s.unwrap_or(0.0) * self.slope;
+        self.tuning.gain * (self.setpoint - anticipated)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LIMITS: (f64, f64) = (0.0, 100.0);
+    const TUNING: Tuning = Tuning { gain: 2.0, integral_s: Some(10.0), derivative_s: Some(4.0) };
+
+    #[test]
+    fn it_starts_from_the_given_output_whatever_the_error() {
+        let mut pid = Pid::start(TUNING, 80.0, 20.0, 33.0);
+        assert_eq!(pid.step(80.0, 20.0, 0.0, LIMITS), 33.0);
+    }
+
+    #[test]
+    fn after_an_hour_at_a_limit_it_leaves_as_soon_as_the_error_falls() {
+        let mut pid = Pid::start(Tuning { derivative_s: None, ..TUNING }, 50.0, 50.0, 50.0);
+        let outputs: Vec<_> = (0..36_000).map(|_| pid.step(60.0, 50.0, 0.1, LIMITS)).collect();
+        assert_eq!(outputs.last(), Some(&100.0));
+        assert!(pid.step(60.0, 55.0, 0.1, LIMITS) < 91.0);
+    }
+
+    #[test]
+    fn a_setpoint_step_does_not_kick_the_derivative() {
+        let mut pid = Pid::start(Tuning { integral_s: None, ..TUNING }, 50.0, 50.0, 50.0);
+        assert_eq!(pid.step(55.0, 50.0, 0.1, LIMITS), 60.0);
+    }
+
+    #[test]
+    fn the_derivative_follows_a_ramp_but_bounds_a_spike() {
+        let tuning = Tuning { integral_s: None, ..TUNING };
+        let spike = Pid::start(tuning, 0.0, 0.0, 50.0).step(0.0, 1.0, 0.001, LIMITS) - 50.0;
+        assert!((-2.0 * (1.0 + DERIVATIVE_FILTER)..-2.0 * DERIVATIVE_FILTER).contains(&spike));
+
+        let mut pid = Pid::start(tuning, 0.0, 0.0, 50.0);
+        let ramp = (1..=100).map(|i| f64::from(i) * 0.1);
+        let outputs: Vec<_> = ramp.map(|both| pid.step(both, both, 0.1, LIMITS)).collect();
+        assert!((outputs[99] - (50.0 - 2.0 * 4.0)).abs() < 1e-3);
+    }
+
+    #[test]
+    fn new_tuning_does_not_move_the_output() {
+        let mut pid = Pid::start(TUNING, 60.0, 50.0, 40.0);
+        let before = pid.step(60.0, 51.0, 0.1, LIMITS);
+        pid.retune(Tuning { gain: 7.0, integral_s: Some(3.0), derivative_s: Some(1.0) });
+        assert!((pid.step(60.0, 51.0, 0.0, LIMITS) - before).abs() < 1e-9);
+    }
+}

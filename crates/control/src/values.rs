@@ -1,0 +1,80 @@
+//! The values of the points that control reads and writes.
+
+use std::ops::Range;
+
+use baton_model::{GatewayId, Line, PointId, PointKind};
+
+/// Written points, computed points and the gateways' inputs. NaN stands for no good value.
+#[derive(Debug)]
+pub struct Values {
+    written: Vec<f64>,
+    /// Which written points have been written since their block last asked.
+    fresh: Vec<bool>,
+    /// As last published, by us or by an earlier holder. Their ids follow the written points'.
+    computed: Vec<f32>,
+    /// Every gateway's inputs, one gateway after another, which is also the order of their ids.
+    input_ids: Vec<PointId>,
+    inputs: Vec<f32>,
+    inputs_of: Vec<Range<usize>>,
+}
+
+impl Values {
+    pub fn new(line: &Line) -> Self {
+        let catalog = &line.catalog;
+        let written = catalog.range_of(PointKind::Written);
+        let mut input_ids = Vec::new();
+        let inputs_of = line.gateways.iter().map(|gateway| {
+            let start = input_ids.len();
+            input_ids.extend(&gateway.inputs);
+            start..input_ids.len()
+        });
+        Self {
+            inputs_of: inputs_of.collect(),
+            fresh: vec![false; written.len()],
+            written: written.map(|id| catalog.initial(PointId(id))).collect(),
+            computed: vec![f32::NAN; catalog.range_of(PointKind::Computed).len()],
+            inputs: vec![f32::NAN; input_ids.len()],
+            input_ids,
+        }
+    }
+
+    /// The value of any point that control knows, if it has a good one.
+    pub fn get(&self, id: PointId) -> Option<f64> {
+        let value = match id.index().checked_sub(self.written.len()) {
+            None => self.written[id.index()],
+            Some(at) if at < self.computed.len() => self.computed[at].into(),
+            Some(_) => self.inputs[self.input_ids.binary_search(&id).ok()?].into(),
+        };
+        value.is_finite().then_some(value)
+    }
+
+    /// A written point's value: it always has one.
+    pub fn setting(&self, id: PointId) -> f64 {
+        self.written[id.index()]
+    }
+
+    pub fn set(&mut self, id: PointId, value: f64) {
+        self.written[id.index()] = value;
+        self.fresh[id.index()] = true;
+    }
+
+    /// Whether the point was written since the last call, even if with the same value.
+    pub fn take_fresh(&mut self, id: PointId) -> bool {
+        std::mem::take(&mut self.fresh[id.index()])
+    }
+
+    pub fn inputs_mut(&mut self, gateway: GatewayId) -> &mut [f32] {
+        &mut self.inputs[self.inputs_of[gateway.index()].clone()]
+    }
+
+    pub fn computed_mut(&mut self, id: PointId) -> &mut f32 {
+        &mut self.computed[id.index() - self.written.len()]
+    }
+
+    pub fn restore(&mut self, computed: &[(PointId, f32)]) {
+        self.computed.fill(f32::NAN);
+        for &(id, value) in computed {
+            *self.computed_mut(id) = value;
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! Writes the file of a full-size line: 20 reactor trains, with 300 loops and 400 actuators.
+
+use std::net::SocketAddr;
+
+use baton_model::{Line, Restart, Takeover, Timing};
+
+/// The written point of a generated line that multiplies its sensor rate, by 1 to 10.
+pub const BURST: &str = "LINE-BURST";
+
+/// The least number of points that can be generated exactly. Control needs most of these.
+pub const FEWEST_POINTS: u32 = 12_000;
+
+/// The first port of a node that has an address to itself.
+pub const FIRST_PORT: u16 = 7400;
+
+const TRAINS: u32 = 20;
+/// The families of monitoring sensors that `resin.toml` has in each train, in equal numbers.
+const FAMILIES: u32 = 4;
+
+/// What may differ from one generated line to another.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The line's name.
+    pub name: String,
+    /// The address and first port of each copy: HTTP's, and then the lease and point planes'.
+    /// They are named `a`, `b` and so on.
+    pub copies: Vec<SocketAddr>,
+    /// The same for each gateway, which leaves its first port unused. They are `g1`, `g2` and so on.
+    pub gateways: Vec<SocketAddr>,
+    /// How many sensor readings change each second. The loops' own come to about 1,000 regardless.
+    pub sensor_rate: u32,
+    /// The most points a second that a starting copy may fetch.
+    pub catch_up_rate: Option<u32>,
+    /// How a successor ends the old lease.
+    pub takeover: Takeover,
+    /// Whether a bare majority may resume after a blackout.
+    pub restart: Restart,
+    /// How many points the line has. Below [`FEWEST_POINTS`] it may have more.
+    pub points: u32,
+    /// The line's timing.
+    pub timing: Timing,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        let address = |host| SocketAddr::from(([127, 20, 0, host], FIRST_PORT));
+        Self {
+            name: "line-01".into(),
+            copies: (1..=3).map(address).collect(),
+            gateways: (4..=7).map(address).collect(),
+            sensor_rate: 5_000,
+            catch_up_rate: None,
+            takeover: Takeover::default(),
+            restart: Restart::default(),
+            points: 50_000,
+            timing: Timing::default(),
+        }
+    }
+}
+
+/// The text of a line's file. The options are not checked here: [`Line::parse`] does that.
+pub fn generate(options: &Options) -> String {
+    let smallest = Line::parse("resin.toml", &render(&Options::default(), 0));
+    let least = smallest.expect("the template is valid").catalog.len() as u32;
+    render(options, options.points.saturating_sub(least))
+}
+
+/// Spreads `extra` sensors over the trains. Those left over are the line's power meters.
+fn render(options: &Options, extra: u32) -> String {
+    let numbers = |last: u32| format!("{{{:01$}..{last:01$}}}", 1, last.to_string().len().max(3));
+    let gateways: Vec<_> = gateway_names().take(options.gateways.len()).collect();
+    let units = include_str!("resin.toml")
+        .replace("$GATEWAYS", &format!("{gateways:?}"))
+        .replace("$MONITORS", &numbers(1 + extra / (TRAINS * FAMILIES)))
+        .replace("$METERS", &numbers(1 + extra % (TRAINS * FAMILIES)));
+    let copies = nodes("copy", ('a'..='z').map(String::from), &options.copies);
+    let gateways = nodes("gateway", gateway_names(), &options.gateways);
+    [heading(options), timing(&options.timing), copies, gateways, units].concat()
+}
+
+fn gateway_names() -> impl Iterator<Item = String> {
+    (1..).map(|number| format!("g{number}"))
+}
+
+fn nodes(table: &str, names: impl Iterator<Item = String>, addresses: &[SocketAddr]) -> String {
+    let node = |(name, address): (String, &SocketAddr)| {
+        let ports = ["http", "lease", "points"].into_iter().zip(u32::from(address.port())..);
+        let ports = ports.skip(usize::from(table == "gateway"));
+        let ports: String = ports.map(|(plane, port)| format!("{plane}_port = {port}\n")).collect();
+        format!("[[{table}]]\nname = \"{name}\"\naddress = \"{}\"\n{ports}\n", address.ip())
+    };
+    names.zip(addresses).map(node).collect()
+}
+
+fn heading(options: &Options) -> String {
+    let Options { name, sensor_rate, .. } = options;
+    let [takeover, restart] = [format!("{:?}", options.takeover), format!("{:?}", options.restart)]
+        .map(|variant| variant.to_lowercase());
+    let limit = options.catch_up_rate.map(|rate| format!("catch_up_rate = {rate}\n"));
+    let limit = limit.unwrap_or_default();
+    format!(
+        "# A resin line. docs/configuration.md explains each key; `baton check` finds mistakes.\n\
+         name = {name:?}\ntakeover = \"{takeover}\"\nrestart = \"{restart}\"\n{limit}\n\
+         [simulation]\nsensor_rate = {sensor_rate}\n\n"
+    )
+}
+
+fn timing(timing: &Timing) -> String {
+    let spans = [
+        ("cycle", timing.cycle),
+        ("lease", timing.lease),
+        ("renew", timing.renew),
+        ("retry", timing.retry),
+        ("max_input_age", timing.max_input_age),
+        ("hold", timing.hold),
+        ("action_deadline", timing.action_deadline),
+    ];
+    let spans = spans.map(|(key, span)| format!("{key}_ms = {}\n", span.as_millis())).concat();
+    format!("[timing]\n{spans}drift_percent = {}\n\n", timing.drift_percent)
+}

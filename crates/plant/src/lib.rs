@@ -1,0 +1,10 @@
+//! A simulated resin line that stands in for real devices, and the configuration that goes with it.
+
+mod chatter;
+mod generate;
+mod process;
+mod reactor;
+mod simulator;
+
+pub use generate::{BURST, FEWEST_POINTS, FIRST_PORT, Options, generate};
+pub use simulator::Simulator;
