@@ -188,7 +188,8 @@ impl Gate {
         }
     }
 
-    fn expire(&mut self, now: LocalTime) {
+    /// Closes the window if its lease has run out.
+    pub fn expire(&mut self, now: LocalTime) {
         if self.window.is_some_and(|window| now >= window.until) {
             self.close_window(Closure::Expired);
         }

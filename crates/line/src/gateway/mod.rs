@@ -1,0 +1,273 @@
+//! A gateway: it scans, and lets only the holder move its actuators.
+
+mod actuators;
+mod metronome;
+mod record;
+mod verdicts;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_lease::{self as lease, Admission, Gate, Notary};
+use baton_model::{
+    Action, BootId, CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, Outcome, PointId, Stamp,
+};
+
+use self::actuators::Actuators;
+use self::metronome::Metronome;
+pub use self::record::Record;
+use self::record::Rejections;
+use self::verdicts::Verdicts;
+use crate::{Command, Message, Scan};
+
+/// Something that a gateway needs done. The order matters: a record is logged before its move.
+#[derive(Clone, Debug, PartialEq)]
+pub enum GatewayEffect {
+    /// Send a message, or lose it.
+    Send(NodeId, Message),
+    /// Sync the fence to disk, then call [`Gateway::handle_fence_saved`]. Nothing need wait for it.
+    SaveFence(Epoch),
+    /// Hand a line of the log to the operating system.
+    Log(Record),
+    /// Give the actuators these outputs.
+    Move(Vec<f32>),
+    /// The gateway has learned the newest epoch, and takes commands from now on.
+    Ready(Epoch),
+}
+
+/// A gateway, apart from its sockets, clock, disk and devices.
+pub struct Gateway {
+    line: Arc<Line>,
+    me: GatewayId,
+    gate: Gate,
+    metronome: Metronome,
+    /// The sensors that control reads, by id, each with its position in a scan.
+    positions: Vec<(PointId, usize)>,
+    inputs: Vec<f32>,
+    scanned: Option<Stamp>,
+    actuators: Actuators,
+    verdicts: Verdicts,
+    rejections: Rejections,
+    effects: VecDeque<GatewayEffect>,
+}
+
+impl Gateway {
+    /// Starts a gateway, with the fence on its disk if it has one, and its outputs as it found them.
+    pub fn new(
+        line: Arc<Line>,
+        me: GatewayId,
+        boot: BootId,
+        fence: Option<Epoch>,
+        outputs: &[f32],
+        notary: Box<dyn Notary>,
+        now: Now,
+    ) -> Self {
+        let inputs = &line.gateways[me.index()].inputs;
+        let mut positions: Vec<_> = inputs.iter().copied().zip(0..).collect();
+        positions.sort_unstable();
+        let actuators = Actuators::new(&line, me, outputs, now.local);
+        let moved = Some(actuators.outputs()).filter(|start| start != outputs);
+        Self {
+            me,
+            gate: Gate::new(&line, me, boot, fence, notary, now),
+            metronome: Metronome::new(&line, now.local),
+            positions,
+            inputs: vec![f32::NAN; inputs.len()],
+            scanned: None,
+            actuators,
+            verdicts: Verdicts::new(boot, line.timing.action_deadline),
+            rejections: Rejections::default(),
+            effects: moved.map(GatewayEffect::Move).into_iter().collect(),
+            line,
+        }
+    }
+
+    /// Whether it is time to scan the I/O and call [`Self::handle_scan`].
+    pub fn scan_is_due(&self, now: Now) -> bool {
+        now.local >= self.metronome.due
+    }
+
+    /// Takes the readings that have changed. `wall` is the time since 1970, and only sets the phase.
+    pub fn handle_scan(&mut self, now: Now, wall: Duration, changed: &[(PointId, f32)]) {
+        for &(point, value) in changed {
+            if let Ok(found) = self.positions.binary_search_by_key(&point, |&(point, _)| point) {
+                self.inputs[self.positions[found].1] = value;
+            }
+        }
+        self.metronome.tick(now.local, wall, !self.gate.is_silent(now));
+        self.scanned = Some(self.gate.handle_scan(now));
+        self.catch_up(now.local);
+        self.tell_copies(now);
+    }
+
+    /// Takes a message from a node of this line.
+    pub fn handle_message(&mut self, now: Now, from: NodeId, message: Message) {
+        if self.gate.is_silent(now) {
+            return;
+        }
+        self.catch_up(now.local);
+        match (from, message) {
+            (_, Message::Lease(message)) => {
+                let is_fence = matches!(message, lease::Message::Fence(_));
+                self.gate.handle_message(now, from, message);
+                self.drain_gate();
+                if is_fence && let Some(scan) = self.scan(now.local) {
+                    self.send(from, Message::Scan(scan));
+                }
+            }
+            (NodeId::Copy(copy), Message::Command(command)) => {
+                self.handle_command(now, copy, command)
+            }
+            (NodeId::Copy(copy), Message::Pursue(action, epoch)) => {
+                self.handle_action(now.local, copy, action, epoch);
+            }
+            _ => {}
+        }
+    }
+
+    /// The fence of a [`GatewayEffect::SaveFence`] is on disk.
+    pub fn handle_fence_saved(&mut self, fence: Epoch) {
+        self.gate.handle_saved(fence);
+    }
+
+    /// Does what is due, apart from scanning.
+    pub fn handle_timeout(&mut self, now: Now) {
+        let has_news = self.gate.handle_timeout(now);
+        self.catch_up(now.local);
+        if has_news {
+            self.tell_copies(now);
+        }
+    }
+
+    /// The next thing to do.
+    pub fn poll_effect(&mut self) -> Option<GatewayEffect> {
+        self.effects.pop_front()
+    }
+
+    /// When next to scan, or to call [`Self::handle_timeout`].
+    pub fn deadline(&self) -> LocalTime {
+        let others = [self.actuators.deadline(), self.rejections.deadline].into_iter().flatten();
+        others.fold(self.metronome.due.min(self.gate.deadline()), LocalTime::min)
+    }
+
+    fn handle_command(&mut self, now: Now, from: CopyId, command: Command) {
+        let Command { warrant, outputs, interlocked } = command;
+        if !self.actuators.fit(&outputs) {
+            return;
+        }
+        let epoch = warrant.certificate.body.epoch;
+        let admission = self.gate.admit(now, from, &warrant);
+        self.drain_gate();
+        match admission {
+            Ok(Admission::Obey(input_age)) => {
+                self.actuators.command(now.local, outputs, interlocked);
+                let values = self.actuators.outputs();
+                self.log_and_move(Record::Cycle { epoch, cycle: warrant.cycle, input_age, values });
+            }
+            Ok(Admission::Repeat) => {}
+            Err(why) => {
+                let record = self.rejections.count(now.local, epoch, from, why);
+                self.effects.extend(record.map(GatewayEffect::Log));
+            }
+        }
+    }
+
+    fn handle_action(
+        &mut self,
+        now: LocalTime,
+        from: CopyId,
+        action: Action,
+        epoch: Option<Epoch>,
+    ) {
+        let ours = self.line.gateways[self.me.index()].actuators.clone();
+        let Some(position) = ours.into_iter().position(|id| id == action.actuator.0) else {
+            return;
+        };
+        if let Some(outcome) = self.verdicts.outcome(now, &action) {
+            return self.send(from, Message::Outcome(action.id, outcome));
+        }
+        let epoch = epoch.filter(|&epoch| self.gate.is_open_to(now, from, epoch));
+        self.drain_gate();
+        let (Some(epoch), Some(is_free)) = (epoch, self.actuators.is_free(position)) else {
+            return;
+        };
+        let is_fit = self.line.actuators[action.actuator.index()].actions
+            && (0.0..=100.0).contains(&action.value);
+        let outcome = if is_free && is_fit { Outcome::Done } else { Outcome::Refused };
+        self.verdicts.decide(now, &action, outcome);
+        if outcome == Outcome::Done {
+            self.actuators.start_action(position, action.value, now + action.duration);
+            self.log_and_move(Record::Action { epoch, action: action.clone() });
+        }
+        for copy in self.line.roster().copy_ids() {
+            self.send(copy, Message::Outcome(action.id.clone(), outcome));
+        }
+    }
+
+    /// Does what the passing of time calls for, so that it comes before whatever happens now.
+    fn catch_up(&mut self, now: LocalTime) {
+        self.gate.expire(now);
+        self.drain_gate();
+        if self.actuators.fall_safe(now) {
+            self.log_and_move(Record::SafeState);
+        } else if self.actuators.end_actions(now) {
+            self.effects.push_back(GatewayEffect::Move(self.actuators.outputs()));
+        }
+        self.effects.extend(self.rejections.sums(now).map(GatewayEffect::Log));
+    }
+
+    /// Sends the scan to whoever could answer it, and a beacon to the rest.
+    fn tell_copies(&mut self, now: Now) {
+        let Some(scan) = self.scan(now.local).filter(|_| !self.gate.is_silent(now)) else { return };
+        let report = scan.report;
+        let holder = report.idle.map(|_| report.quote.fence.owner());
+        let wants_answer = report.ready && (scan.awaits_command || report.complaint.is_some());
+        let mut copies: Vec<_> = self.line.roster().copy_ids().collect();
+        copies.sort_by_key(|&copy| Some(copy) != holder);
+        for copy in copies {
+            if wants_answer && holder.is_none_or(|holder| holder == copy) {
+                self.send(copy, Message::Scan(scan.clone()));
+            } else {
+                self.send(copy, Message::Beacon(report));
+            }
+        }
+    }
+
+    fn scan(&self, now: LocalTime) -> Option<Scan> {
+        let report = self.gate.report(now);
+        Some(Scan {
+            report,
+            taken: self.scanned?,
+            number: self.metronome.number,
+            inputs: self.inputs.clone(),
+            awaits_command: self.gate.awaits_command(),
+            readback: report.idle.is_none().then(|| self.actuators.readback()),
+        })
+    }
+
+    fn drain_gate(&mut self) {
+        while let Some(effect) = self.gate.poll_effect() {
+            self.effects.push_back(match effect {
+                lease::Effect::Send(to, message) => {
+                    GatewayEffect::Send(to, Message::Lease(message))
+                }
+                lease::Effect::Save(fence) => GatewayEffect::SaveFence(fence),
+                lease::Effect::Event(lease::Event::WindowClosed(epoch, why)) => {
+                    GatewayEffect::Log(Record::WindowClosed { epoch, why })
+                }
+                lease::Effect::Event(lease::Event::Recalled(fence)) => GatewayEffect::Ready(fence),
+                lease::Effect::Event(event) => unreachable!("{event:?} happens only to a copy"),
+            });
+        }
+    }
+
+    fn log_and_move(&mut self, record: Record) {
+        self.effects.push_back(GatewayEffect::Log(record));
+        self.effects.push_back(GatewayEffect::Move(self.actuators.outputs()));
+    }
+
+    fn send(&mut self, to: impl Into<NodeId>, message: Message) {
+        self.effects.push_back(GatewayEffect::Send(to.into(), message));
+    }
+}

@@ -1,0 +1,58 @@
+//! What a gateway writes in its log.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_lease::{Closure, Rejection};
+use baton_model::{Action, CopyId, Epoch, LocalTime};
+
+/// One line of the log. The holder is always the epoch's owner, except in a rejection.
+#[derive(Clone, Debug, PartialEq)]
+#[allow(missing_docs, reason = "the fields are those of the log's format")]
+pub enum Record {
+    /// An accepted command, with the outputs that it led to.
+    Cycle { epoch: Epoch, cycle: u64, input_age: Duration, values: Vec<f32> },
+    /// An accepted one-shot action.
+    Action { epoch: Epoch, action: Action },
+    /// The end of a window.
+    WindowClosed { epoch: Epoch, why: Closure },
+    /// Commands that were not obeyed.
+    Rejected { epoch: Epoch, holder: CopyId, why: Rejection, count: u64 },
+    /// Commands have stopped for so long that the outputs go to their safe state.
+    SafeState,
+}
+
+const SUMMED_OVER: Duration = Duration::from_secs(1);
+
+/// Logs the first rejection of a kind at once, and sums the flood that may follow.
+#[derive(Debug, Default)]
+pub(super) struct Rejections {
+    unlogged: BTreeMap<(Epoch, CopyId, Rejection), u64>,
+    pub deadline: Option<LocalTime>,
+}
+
+impl Rejections {
+    pub fn count(
+        &mut self,
+        now: LocalTime,
+        epoch: Epoch,
+        holder: CopyId,
+        why: Rejection,
+    ) -> Option<Record> {
+        self.deadline.get_or_insert(now + SUMMED_OVER);
+        let unlogged =
+            self.unlogged.entry((epoch, holder, why)).and_modify(|n| *n += 1).or_default();
+        (*unlogged == 0).then_some(Record::Rejected { epoch, holder, why, count: 1 })
+    }
+
+    pub fn sums(&mut self, now: LocalTime) -> impl Iterator<Item = Record> + use<> {
+        let due = self.deadline.take_if(|deadline| now >= *deadline);
+        let sums = due.map(|_| std::mem::take(&mut self.unlogged)).into_iter().flatten();
+        sums.filter(|&(_, count)| count > 0).map(|((epoch, holder, why), count)| Record::Rejected {
+            epoch,
+            holder,
+            why,
+            count,
+        })
+    }
+}

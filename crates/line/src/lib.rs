@@ -1,0 +1,16 @@
+//! From a scan to the actuators: the lease plane and the control blocks, joined. No I/O.
+//!
+//! A [`Gateway`] scans its inputs every cycle and sends them to the holder. The holder's [`Driver`]
+//! runs the blocks whose actuators lie behind that gateway and answers at once, with its lease.
+//! The gateway checks the lease, logs the command and moves the actuators.
+//!
+//! So the gateways clock the cycle, not the holder. The rhythm at an actuator does not depend on
+//! who drives, and a gateway knows to the millisecond when its command is late.
+
+mod driver;
+mod gateway;
+mod message;
+
+pub use driver::{Driver, DriverEffect};
+pub use gateway::{Gateway, GatewayEffect, Record};
+pub use message::{Command, Message, Readback, Scan};

@@ -1,0 +1,61 @@
+//! Everything that travels on the lease plane's socket.
+
+use baton_lease::{Report, Warrant};
+use baton_model::{Action, ActionId, Epoch, Outcome, Stamp};
+use serde::{Deserialize, Serialize};
+
+/// A message between a line's drivers and gateways.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Message {
+    /// About who may drive.
+    Lease(baton_lease::Message),
+    /// From a gateway to its holder, or to every copy while it has none.
+    Scan(Scan),
+    /// From a gateway to the copies that need no inputs.
+    Beacon(Report),
+    /// From the holder to a gateway.
+    Command(Command),
+    /// From any copy to a gateway: how did this action end? The holder adds its epoch, which makes
+    /// it an order to run the action if it has not.
+    Pursue(Action, Option<Epoch>),
+    /// From a gateway to a copy.
+    Outcome(ActionId, Outcome),
+}
+
+/// One reading of a gateway's inputs. It is sent again until its command comes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Scan {
+    /// How the gateway stands at this sending.
+    pub report: Report,
+    /// When the inputs were read.
+    pub taken: Stamp,
+    /// How many cycles this life of the gateway had begun by then.
+    pub number: u64,
+    /// The inputs, in the configuration's order. A bad one is NaN.
+    pub inputs: Vec<f32>,
+    /// Whether the command for it is still owed.
+    pub awaits_command: bool,
+    /// Where the next holder starts from. Present while no window is open.
+    pub readback: Option<Readback>,
+}
+
+/// Where a gateway's actuators were left.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Readback {
+    /// Their outputs, apart from any action that is running.
+    pub outputs: Vec<f32>,
+    /// Whether they have gone to the safe state since control last computed them.
+    pub after_safe_state: bool,
+}
+
+/// Outputs for all of one gateway's actuators.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Command {
+    /// Why it may be obeyed.
+    pub warrant: Warrant,
+    /// The outputs, in percent of span.
+    pub outputs: Vec<f32>,
+    /// The positions at which an interlock overrules any action. `None` if control did not run,
+    /// because a new holder is only holding the outputs that it found.
+    pub interlocked: Option<Vec<u16>>,
+}
