@@ -1,6 +1,7 @@
 //! Baton's command line.
 
 mod commands;
+mod plant_flags;
 mod points;
 mod print;
 mod target;

@@ -52,3 +52,7 @@ pub fn table(heading: &str, rows: impl IntoIterator<Item = String>) -> String {
     let aligned = table.into_inner().expect("memory takes any write");
     String::from_utf8_lossy(&aligned).lines().map(str::trim_end).collect::<Vec<_>>().join("\n")
 }
+/// "1 line", "60 lines".
+pub fn count(number: usize, one: &str, many: &str) -> String {
+    format!("{number} {}", if number == 1 { one } else { many })
+}

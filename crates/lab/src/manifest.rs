@@ -133,7 +133,7 @@ impl Manifest {
 
 impl Process {
     /// The processes of a line of `plant`, which run the program `binary`.
-    pub fn all_of(line: &Line, plant: &PlantDir, binary: &Path) -> Vec<Self> {
+    pub(crate) fn all_of(line: &Line, plant: &PlantDir, binary: &Path) -> Vec<Self> {
         let copies = line.copies.iter().map(|c| (Kind::Copy, &c.name, c.lease, Some(c.http)));
         let gateways = line.gateways.iter().map(|g| (Kind::Gateway, &g.name, g.lease, None));
         let processes = copies.chain(gateways).map(|(kind, id, socket, http)| {

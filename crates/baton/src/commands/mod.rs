@@ -1,11 +1,14 @@
 //! One module for each command, with its `Args` and its `run`.
 
 mod act;
+mod check;
+mod init;
+mod status;
+mod up;
 mod completions;
 mod get;
 mod handover;
 mod set;
-mod status;
 mod watch;
 
 use std::process::ExitCode;
@@ -15,6 +18,12 @@ use clap::Subcommand;
 
 #[derive(Subcommand)]
 pub enum Command {
+    /// Run a whole plant on this machine, making it first if need be
+    Up(up::Args),
+    /// Write a plant's configuration, keys and data directories
+    Init(init::Args),
+    /// Check configuration, without running it
+    Check(check::Args),
     /// Show who drives each line, and what anything is waiting for
     Status(status::Args),
     /// Read points
@@ -34,6 +43,9 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> Result<ExitCode> {
         match self {
+            Self::Up(args) => up::run(args),
+            Self::Init(args) => init::run(args),
+            Self::Check(args) => check::run(args),
             Self::Status(args) => status::run(args),
             Self::Get(args) => get::run(args),
             Self::Set(args) => set::run(args),

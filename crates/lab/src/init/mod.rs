@@ -1,5 +1,155 @@
 //! Writes a new plant: its configuration, keys, data directories and manifest.
 
 mod options;
+mod placement;
+mod shares;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, SocketAddr};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use baton_daemon::layout::PlantDir;
+use baton_daemon::provision;
+use baton_model::{ConfigError, Line};
+use rayon::prelude::*;
 
 pub use options::{Copies, PlantOptions, Restart, Takeover};
+pub use shares::{first_start_dir, install_first_disks, is_split, share_dir, split_by_host};
+
+use crate::files;
+use crate::manifest::{Manifest, Process};
+
+/// The flags that a plant was generated from, so that `up` can tell when it is given others.
+const OPTIONS_FILE: &str = "options.json";
+
+/// A line's configuration, as written and as checked.
+pub struct LineFile {
+    /// What the file says.
+    pub text: String,
+    /// What it means.
+    pub line: Line,
+}
+
+/// Generates a plant on this machine, whose processes run the program `binary`.
+pub fn init(dir: &Path, options: &PlantOptions, binary: &Path) -> Result<Manifest> {
+    init_on_hosts(dir, options, &[], binary)
+}
+
+/// Generates a plant spread over `hosts`, or on this machine if there are none.
+pub fn init_on_hosts(
+    dir: &Path,
+    options: &PlantOptions,
+    hosts: &[IpAddr],
+    binary: &Path,
+) -> Result<Manifest> {
+    let places = placement::place(options, hosts)?;
+    let lines = places.into_par_iter().map(|place| generate(options, place));
+    let manifest = init_lines(dir, &lines.collect::<Result<Vec<_>>>()?, binary)?;
+    files::write_json(&dir.join(OPTIONS_FILE), options)?;
+    Ok(manifest)
+}
+
+/// The flags that generated the plant in `dir`, or `None` if its lines were written by hand.
+pub fn options_of(dir: &Path) -> Result<Option<PlantOptions>> {
+    let path = dir.join(OPTIONS_FILE);
+    path.exists().then(|| files::read_json(&path, "a record of a plant's flags")).transpose()
+}
+
+/// Makes a plant of these lines.
+pub fn init_lines(dir: &Path, lines: &[LineFile], binary: &Path) -> Result<Manifest> {
+    check_apart(lines)?;
+    let lines_dir = claim(dir)?;
+    // The manifest is written last, so none of these disks has been used.
+    write_plant(dir, lines, binary).inspect_err(|_| drop(fs::remove_dir_all(lines_dir)))
+}
+
+/// Checks that lines can run side by side.
+pub fn check_apart(lines: &[LineFile]) -> Result<()> {
+    let mut names = BTreeSet::new();
+    let mut sockets = BTreeMap::<SocketAddr, &str>::new();
+    for LineFile { line, .. } in lines {
+        let name = line.name.as_str();
+        ensure!(names.insert(name), "two lines are called {name}: rename one");
+        let of_copies = line.copies.iter().flat_map(|c| [c.http, c.lease, c.points]);
+        for socket in of_copies.chain(line.gateways.iter().flat_map(|g| [g.lease, g.points])) {
+            if let Some(other) = sockets.insert(socket, name) {
+                bail!("{other} and {name} both use {socket}: give one another address or port");
+            }
+        }
+    }
+    Ok(())
+}
+
+impl LineFile {
+    /// Reads and checks the file at `path`.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let file = path.display().to_string();
+        match fs::read_to_string(path) {
+            Ok(text) => Ok(Self { line: Line::parse(&file, &text)?, text }),
+            Err(error) => Err(ConfigError::Unreadable { file, error }),
+        }
+    }
+}
+
+fn generate(options: &PlantOptions, place: placement::Place) -> Result<LineFile> {
+    let text = baton_plant::generate(&baton_plant::Options {
+        name: place.name,
+        copies: place.copies,
+        gateways: place.gateways,
+        points: options.points,
+        sensor_rate: options.sensor_rate,
+        catch_up_rate: options.catch_up_rate,
+        takeover: options.takeover.into(),
+        restart: options.restart.into(),
+        timing: options.timing(),
+    })?;
+    match Line::parse("", &text) {
+        Ok(line) => Ok(LineFile { text, line }),
+        // Its user gave flags and has seen no file, so a place in the file would only confuse.
+        Err(ConfigError::Invalid { problem, remedy, .. }) => Err(anyhow!("{problem}; {remedy}")),
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// Creates the directory of the lines. Finding one there stops us from marking used disks as new.
+fn claim(dir: &Path) -> Result<PathBuf> {
+    let shown = dir.display();
+    ensure!(
+        !Manifest::exists_in(dir),
+        "{shown} already holds a plant: start it with `baton up {shown}`, or name a new directory"
+    );
+    fs::create_dir_all(dir).with_context(|| format!("cannot create {shown}"))?;
+    let lines_dir = PlantDir::new(dir).lines();
+    match fs::create_dir(&lines_dir) {
+        Ok(()) => Ok(lines_dir),
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => bail!(
+            "{shown} holds lines but no processes.json: restore that file, \
+             or delete the directory if no plant ever ran in it"
+        ),
+        Err(error) => Err(error).with_context(|| format!("cannot write in {shown}")),
+    }
+}
+
+fn write_plant(dir: &Path, lines: &[LineFile], binary: &Path) -> Result<Manifest> {
+    let plant = PlantDir::new(dir.canonicalize()?);
+    let binary = std::path::absolute(binary)?;
+    let arbiter = provision::arbiter(&plant)?.public();
+    let token = provision::new_api_token();
+    lines.par_iter().try_for_each(|LineFile { text, line }| {
+        let line_dir = plant.line(&line.name);
+        files::write(&line_dir.config(), text.as_bytes())?;
+        fs::set_permissions(line_dir.config(), fs::Permissions::from_mode(0o644))?;
+        provision::line(&line_dir, line, arbiter, &token)
+    })?;
+
+    let processes = lines.iter().flat_map(|file| Process::all_of(&file.line, &plant, &binary));
+    let first = lines.first().context("a plant needs a line")?;
+    // A browser sends no fragment to the server, so the token stays out of every access log.
+    let console = format!("http://{}/#token={token}", first.line.copies[0].http);
+    let manifest = Manifest { token, console, processes: processes.collect() };
+    manifest.save(dir)?;
+    Ok(manifest)
+}

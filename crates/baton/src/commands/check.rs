@@ -1,0 +1,95 @@
+//! `baton check`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use baton_daemon::layout::PlantDir;
+use baton_lab::init::{self, LineFile};
+use baton_lab::manifest::Manifest;
+use baton_model::Line;
+use serde::Serialize;
+
+use crate::print::{self, Format};
+use crate::target::plant_dir;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Line files, or plants' directories [default: ./plant]
+    #[arg(value_name = "PATH", env = "BATON_PLANT")]
+    paths: Vec<PathBuf>,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(Default, Serialize)]
+struct Report {
+    lines: Vec<Summary>,
+    errors: Vec<String>,
+}
+
+#[derive(Serialize)]
+struct Summary {
+    line: String,
+    copies: usize,
+    gateways: usize,
+    loops: usize,
+    actuators: usize,
+    points: usize,
+}
+
+pub fn run(Args { mut paths, format }: Args) -> Result<ExitCode> {
+    if paths.is_empty() {
+        Manifest::load(plant_dir(None))?;
+        paths.push(plant_dir(None).into());
+    }
+    let (plants, files): (Vec<_>, Vec<_>) = paths.into_iter().partition(|path| path.is_dir());
+    let mut report = Report::default();
+    report.check_together(&files);
+    for dir in plants {
+        let (manifest, plant) = (Manifest::load(&dir)?, PlantDir::new(dir));
+        let files: Vec<_> = manifest.lines().iter().map(|name| plant.line(name).config()).collect();
+        report.check_together(&files);
+    }
+
+    if format.json || !report.lines.is_empty() {
+        let rows = report.lines.iter().map(|s| {
+            let Summary { line, copies, gateways, loops, actuators, points } = s;
+            format!("{line}\t{copies}\t{gateways}\t{loops}\t{actuators}\t{points}\tok")
+        });
+        let table = print::table("LINE\tCOPIES\tGATEWAYS\tLOOPS\tACTUATORS\tPOINTS\tCHECK", rows);
+        format.report(&report, table)?;
+    }
+    report.errors.iter().for_each(print::error);
+    Ok(if report.errors.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+impl Report {
+    /// Checks each file, and that their lines can run side by side.
+    fn check_together(&mut self, files: &[PathBuf]) {
+        let mut lines = Vec::new();
+        for path in files {
+            match LineFile::load(path) {
+                Ok(file) => lines.push(file),
+                Err(error) => self.errors.push(error.to_string()),
+            }
+        }
+        match init::check_apart(&lines) {
+            Ok(()) => self.lines.extend(lines.iter().map(|file| Summary::of(&file.line))),
+            Err(error) => self.errors.push(error.to_string()),
+        }
+    }
+}
+
+impl Summary {
+    fn of(line: &Line) -> Self {
+        Self {
+            line: line.name.clone(),
+            copies: line.copies.len(),
+            gateways: line.gateways.len(),
+            loops: line.loops.len(),
+            actuators: line.actuators.len(),
+            points: line.catalog.len(),
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! `baton init`.
+
+use std::collections::BTreeSet;
+use std::env;
+use std::net::{IpAddr, ToSocketAddrs};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use baton_lab::init::{self, LineFile, PlantOptions};
+use baton_lab::manifest::{Kind, Manifest};
+use serde_json::json;
+
+use crate::print::{self, Format, count};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where to write the plant
+    dir: PathBuf,
+    /// Use line files of your own, and generate none
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["PlantOptions", "hosts"])]
+    from: Vec<PathBuf>,
+    /// Spread the lines over these machines, by name or address; implies --shares
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',', value_parser = resolve)]
+    #[arg(conflicts_with = "base_address")]
+    hosts: Vec<IpAddr>,
+    /// Give each address a directory with only its own keys and files
+    #[arg(long)]
+    shares: bool,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    options: PlantOptions,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let Args { dir, from, hosts, shares, format, options } = args;
+    let binary = env::current_exe()?;
+    let mut manifest = if from.is_empty() {
+        init::init_on_hosts(&dir, &options, &hosts, &binary)?
+    } else {
+        let lines: Result<Vec<_>, _> = from.iter().map(|path| LineFile::load(path)).collect();
+        init::init_lines(&dir, &lines?, &binary)?
+    };
+
+    let mut hosts_with_shares = BTreeSet::new();
+    if shares || !hosts.is_empty() {
+        manifest = init::split_by_host(&dir, manifest, &binary)?;
+        hosts_with_shares.extend(manifest.processes.iter().map(|process| process.address));
+    }
+    let report = json!({
+        "dir": dir.canonicalize()?,
+        "lines": manifest.lines(),
+        "processes": manifest.processes.len(),
+        "hosts": hosts_with_shares,
+    });
+    let next = next_steps(&dir, &hosts_with_shares);
+    format.report(&report, format!("Wrote {} to {}.\n{next}", summary(&manifest), dir.display()))?;
+    Ok(ExitCode::SUCCESS)
+}
+
+/// "1 line (3 copies, 4 gateways)".
+pub fn summary(manifest: &Manifest) -> String {
+    let of_kind = |kind| manifest.processes.iter().filter(|process| process.kind == kind).count();
+    format!(
+        "{} ({}, {})",
+        count(manifest.lines().len(), "line", "lines"),
+        count(of_kind(Kind::Copy), "copy", "copies"),
+        count(of_kind(Kind::Gateway), "gateway", "gateways"),
+    )
+}
+
+fn next_steps(dir: &Path, hosts: &BTreeSet<IpAddr>) -> String {
+    if hosts.is_empty() {
+        return format!("Start it with `baton up {}`.", dir.display());
+    }
+    let rows = hosts.iter().map(|&host| {
+        let (share, disks) = (init::share_dir(dir, host), init::first_start_dir(dir, host));
+        format!("{host}\t{}\t{}", share.display(), disks.display())
+    });
+    format!(
+        "\n{}\n\nCopy each SHARE to its host, MOVE its DISKS there, and run \
+         `baton up SHARE --first-start DISKS`.\n\
+         Ever after, and on a replaced host, run `baton up SHARE`. Keep no copy of DISKS.",
+        print::table("HOST\tSHARE\tDISKS", rows)
+    )
+}
+
+fn resolve(host: &str) -> Result<IpAddr> {
+    let found = (host, 0).to_socket_addrs().into_iter().flatten().map(|socket| socket.ip());
+    found.min().context("no such host is known here: give its IP address")
+}

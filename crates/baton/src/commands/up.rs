@@ -1,0 +1,180 @@
+//! `baton up`.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File, TryLockError};
+use std::os::unix::process::ExitStatusExt;
+use std::path::{Path, PathBuf};
+use std::pin::pin;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+use std::{env, future};
+
+use anyhow::{Context, Result, bail, ensure};
+use baton_lab::manifest::{Manifest, ProcessId};
+use baton_lab::supervisor::{Exit, Supervisor};
+use baton_lab::{init, ready};
+use futures_util::FutureExt;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::sleep_until;
+
+use super::init::summary;
+use crate::block_on;
+use crate::plant_flags::PlantFlags;
+use crate::print::{self, GOOD, styled};
+use crate::target::DEFAULT_PLANT;
+
+/// How long a start may take before we say what it is waiting for.
+const SLOW_START: Duration = Duration::from_secs(20);
+/// A process that fails this soon after `up` never started: its port is taken, for example.
+const FAILED_START: Duration = Duration::from_secs(10);
+/// How long the nodes have to end by themselves.
+const GRACE: Duration = Duration::from_secs(3);
+/// Keeps a process that cannot start from spinning.
+const RESPAWN_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The plant's directory, which is made if need be, or one host's share
+    #[arg(default_value = DEFAULT_PLANT, env = "BATON_PLANT")]
+    dir: PathBuf,
+    /// Start a process again a second after it ends [default: leave it down, and say so]
+    #[arg(long)]
+    respawn: bool,
+    /// For a share's very first start: the new disks that `init` made for it, which this uses up
+    #[arg(long, value_name = "DISKS")]
+    first_start: Option<PathBuf>,
+    #[command(flatten)]
+    flags: PlantFlags,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let (dir, binary) = (&args.dir, env::current_exe()?);
+    if Manifest::exists_in(dir) || args.first_start.is_some() {
+        Manifest::load(dir)?;
+        args.flags.check_against(dir)?;
+    } else {
+        init::init(dir, &args.flags.options, &binary)?;
+        say(format!("Wrote a new plant to {}.", dir.display()));
+    }
+    ensure!(
+        !init::is_split(dir),
+        "this plant runs on several hosts: on each, run `baton up` on its share from {}",
+        dir.join("hosts").display()
+    );
+    let _lock = lock(dir)?;
+    let manifest = Manifest::load_to_run(dir, &binary)?;
+    if let Some(disks) = &args.first_start {
+        init::install_first_disks(&manifest, disks)?;
+    }
+
+    let supervisor = Supervisor::new(manifest, &dir.join("output"));
+    let outcome = block_on(run_until_stopped(&supervisor, &args));
+    supervisor.stop_all(GRACE);
+    outcome?;
+    say("Stopped every process.");
+    Ok(ExitCode::SUCCESS)
+}
+
+fn lock(dir: &Path) -> Result<File> {
+    let shown = dir.display();
+    let file = File::open(dir).with_context(|| format!("cannot open {shown}"))?;
+    match file.try_lock() {
+        Err(TryLockError::WouldBlock) => {
+            bail!("the plant in {shown} is already up: see `baton status {shown}`, or stop it first")
+        }
+        locked => locked.map(|()| file).with_context(|| format!("cannot lock {shown}")),
+    }
+}
+
+async fn run_until_stopped(supervisor: &Supervisor, args: &Args) -> Result<()> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut child_ended = signal(SignalKind::child())?;
+
+    let manifest = supervisor.manifest();
+    say(format!("Starting {}.", summary(manifest)));
+    supervisor.start_all()?;
+    let started = Instant::now();
+    let mut starting = true;
+    let mut announcement = pin!(announce(manifest, &args.dir).fuse());
+    let mut respawns = BTreeMap::<ProcessId, Instant>::new();
+    loop {
+        let next = respawns.iter().min_by_key(|&(_, at)| at).map(|(id, &at)| (id.clone(), at));
+        tokio::select! {
+            _ = interrupt.recv() => return Ok(()),
+            _ = terminate.recv() => return Ok(()),
+            () = &mut announcement => starting = manifest.is_share(),
+            _ = child_ended.recv() => for exit in supervisor.reap() {
+                let never_started = starting && started.elapsed() < FAILED_START;
+                if never_started && exit.status.code().is_some_and(|code| code != 0) {
+                    bail!("{} could not start: {}", exit.id, last_words(supervisor, &exit.id));
+                }
+                print::warning(obituary(supervisor, &exit, args.respawn));
+                respawns.extend(args.respawn.then(|| (exit.id, Instant::now() + RESPAWN_DELAY)));
+            },
+            id = when_due(next) => {
+                respawns.remove(&id);
+                match supervisor.start(&id) {
+                    Ok(()) => say(format!("Started {id} again.")),
+                    Err(error) => print::warning(format!("{error:#}")),
+                }
+            }
+        }
+    }
+}
+
+async fn when_due(next: Option<(ProcessId, Instant)>) -> ProcessId {
+    let Some((id, at)) = next else { return future::pending().await };
+    sleep_until(at.into()).await;
+    id
+}
+
+/// Says when the plant is under control, and how to look at it.
+async fn announce(manifest: &Manifest, dir: &Path) {
+    if manifest.is_share() {
+        return say("This host's share is running. Ctrl-C stops it.");
+    }
+    let started = Instant::now();
+    say(format!("Console: {}", manifest.console));
+    while let Err(slow) = ready::wait_until_driven(manifest, SLOW_START.max(started.elapsed())).await {
+        print::warning(slow);
+    }
+    let plant = match dir.to_str() {
+        Some(DEFAULT_PLANT) => String::new(),
+        _ => format!(" --plant {}", dir.display()),
+    };
+    let line = if manifest.lines().len() > 1 { " --line 1" } else { "" };
+    say(format!(
+        "{} after {:.1} s. Ctrl-C stops everything. In another terminal, try:\n  \
+         baton status{plant}\n  baton get{plant}{line}",
+        styled(GOOD, "Under control"),
+        started.elapsed().as_secs_f64()
+    ));
+}
+
+fn obituary(supervisor: &Supervisor, Exit { id, status }: &Exit, respawn: bool) -> String {
+    let what = match (status.code(), status.signal()) {
+        (Some(0), _) => "was stopped".into(),
+        (_, Some(9)) => "was killed".into(),
+        _ => format!("failed ({status}): {}", last_words(supervisor, id)),
+    };
+    let Some(process) = supervisor.manifest().process(id).filter(|_| !respawn) else {
+        return format!("{id} {what}");
+    };
+    format!("{id} {what}\n  It stays down. To start it again: {}", process.argv.join(" "))
+}
+
+/// The error with which a process ended, or where to look for it.
+fn last_words(supervisor: &Supervisor, id: &ProcessId) -> String {
+    let path = supervisor.output_path(id);
+    let output = fs::read_to_string(&path).unwrap_or_default();
+    match output.lines().last().and_then(|line| line.strip_prefix("error: ")) {
+        Some(error) => error.into(),
+        None => format!("see {}", path.display()),
+    }
+}
+
+/// A plant must not stop because nobody reads our output any more.
+fn say(text: impl std::fmt::Display) {
+    drop(print::line(text));
+}

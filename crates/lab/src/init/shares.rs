@@ -1,0 +1,93 @@
+//! Splits a plant into one share for each host.
+//!
+//! A share is configuration and keys, and can be installed any number of times. The marks that say
+//! "this disk is new and has missed nothing" are true only once, so they travel apart from it and
+//! are used up by the first start. A replaced host gets the share alone, and its nodes know that
+//! they have lost their disks.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::net::IpAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use baton_daemon::layout::PlantDir;
+
+use crate::manifest::{Manifest, Process};
+
+const SHARES: &str = "hosts";
+const FIRST_DISKS: &str = "first-start";
+
+/// Where [`split_by_host`] puts a host's share.
+pub fn share_dir(dir: &Path, host: IpAddr) -> PathBuf {
+    dir.join(SHARES).join(host.to_string())
+}
+
+/// Where [`split_by_host`] puts the new disks of a host's nodes.
+pub fn first_start_dir(dir: &Path, host: IpAddr) -> PathBuf {
+    dir.join(FIRST_DISKS).join(host.to_string())
+}
+
+/// Whether the plant in `dir` runs from its hosts' shares.
+pub fn is_split(dir: &Path) -> bool {
+    dir.join(SHARES).is_dir()
+}
+
+/// Moves the keys and disks of a plant that has never run into a share for each address. What stays
+/// is the operator's: the arbiter, the lines' public files and the manifest with its token.
+pub fn split_by_host(dir: &Path, mut manifest: Manifest, binary: &Path) -> Result<Manifest> {
+    let dir = dir.canonicalize()?;
+    let mut shares = BTreeMap::<IpAddr, Vec<Process>>::new();
+    for process in &mut manifest.processes {
+        let share = PlantDir::new(share_dir(&dir, process.address));
+        let (from, to) = (PlantDir::new(&dir).line(&process.line), share.line(&process.line));
+        rename(&process.data, &first_disk(&first_start_dir(&dir, process.address), process))?;
+        rename(from.node(&process.id).path(), to.node(&process.id).path())?;
+        fs::copy(from.config(), to.config())?;
+        fs::copy(from.public_keys(), to.public_keys())?;
+        fs::copy(from.api_tokens(), to.api_tokens())?;
+        process.locate(&share, binary);
+        shares.entry(process.address).or_default().push(process.clone());
+    }
+    for (host, processes) in shares {
+        let share = Manifest { token: String::new(), console: String::new(), processes };
+        share.save(&share_dir(&dir, host))?;
+    }
+    manifest.save(&dir)?;
+    Ok(manifest)
+}
+
+/// Moves new disks from `source` to the nodes of a share, and removes `source`.
+pub fn install_first_disks(share: &Manifest, source: &Path) -> Result<()> {
+    let otherwise = "after its first start, and on a replaced host, start without --first-start";
+    for process in &share.processes {
+        let id = process.process_id();
+        ensure!(!process.data.exists(), "{id} has a disk already: {otherwise}");
+        let there = first_disk(source, process).is_dir();
+        ensure!(there, "{} holds no new disk for {id}: {otherwise}", source.display());
+    }
+    for process in &share.processes {
+        rename(&first_disk(source, process), &process.data)
+            .context("put the new disks on the same file system as the share")?;
+    }
+    // A copy that lives only in the page cache would come back from a power cut as a corrupt disk.
+    for process in &share.processes {
+        for file in fs::read_dir(&process.data)? {
+            fs::File::open(file?.path())?.sync_all()?;
+        }
+        fs::File::open(&process.data)?.sync_all()?;
+    }
+    // It is empty unless its owner has put something else there.
+    drop(fs::remove_dir(source));
+    Ok(())
+}
+
+fn first_disk(source: &Path, process: &Process) -> PathBuf {
+    source.join(format!("{}.{}", process.line, process.id))
+}
+
+fn rename(from: &Path, to: &Path) -> Result<()> {
+    let parent = to.parent().map_or(Ok(()), fs::create_dir_all);
+    let moved = parent.and_then(|()| fs::rename(from, to));
+    moved.with_context(|| format!("cannot move {} to {}", from.display(), to.display()))
+}
