@@ -17,7 +17,7 @@ pub const BOLD: Style = Style::new().bold();
 #[derive(clap::Args, Clone, Copy)]
 pub struct Format {
     /// Report in JSON
-    #[arg(long)]
+    #[arg(long, global = true)]
     pub json: bool,
 }
 

@@ -21,13 +21,7 @@ pub struct Target {
 
 impl Target {
     pub fn manifest(&self) -> Result<Manifest> {
-        let manifest = Manifest::load(plant_dir(self.plant.as_deref()))?;
-        anyhow::ensure!(
-            !manifest.is_share(),
-            "a host's share holds no token: run this where `baton init` ran, \
-             or copy that directory's processes.json to a directory here"
-        );
-        Ok(manifest)
+        manifest_in(plant_dir(self.plant.as_deref()))
     }
 
     /// A client of the line, which tries a live copy first.
@@ -37,6 +31,17 @@ impl Target {
         line.choose_copy().await;
         Ok(line)
     }
+}
+
+/// The manifest in `dir`, for a client.
+pub fn manifest_in(dir: &Path) -> Result<Manifest> {
+        let manifest = Manifest::load(dir)?;
+        anyhow::ensure!(
+            !manifest.is_share(),
+            "a host's share holds no token: run this where `baton init` ran, \
+             or copy that directory's processes.json to a directory here"
+        );
+        Ok(manifest)
 }
 
 pub fn plant_dir(given: Option<&Path>) -> &Path {

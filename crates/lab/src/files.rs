@@ -14,7 +14,7 @@ pub fn write(path: &Path, bytes: &[u8]) -> Result<()> {
     let write = || -> Result<()> {
         let path = std::path::absolute(path)?;
         let dir = path.parent().context("it is not a file")?;
-        fs::create_dir_all(dir)?;
+        create_dir(dir)?;
         let mut file = NamedTempFile::new_in(dir)?;
         file.write_all(bytes)?;
         file.as_file().sync_all()?;
@@ -24,7 +24,16 @@ pub fn write(path: &Path, bytes: &[u8]) -> Result<()> {
     write().with_context(|| format!("cannot write {}", path.display()))
 }
 
-/// Like [`write`], in JSON that a person can read.
+/// Creates a directory, and any that are missing above it.
+pub fn create_dir(path: &Path) -> Result<()> {
+    let path = std::path::absolute(path)?;
+    let missing: Vec<_> = path.ancestors().take_while(|dir| !dir.exists()).collect();
+    fs::create_dir_all(&path).with_context(|| format!("cannot create {}", path.display()))?;
+    let mut parents = missing.iter().filter_map(|dir| dir.parent());
+    Ok(parents.try_for_each(|parent| File::open(parent)?.sync_all())?)
+}
+
+/// Like [`write()`], in JSON that a person can read.
 pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
     write(path, (serde_json::to_string_pretty(value)? + "\n").as_bytes())
 }

@@ -3,6 +3,7 @@
 //! Everything here stands outside the nodes. It knows them by their command lines, their HTTP API
 //! and their logs, as an operator does.
 
+pub mod arbiter;
 pub mod client;
 pub mod clock;
 pub mod faults;

@@ -1,6 +1,7 @@
 //! One module for each command, with its `Args` and its `run`.
 
 mod act;
+mod arbiter;
 mod check;
 mod init;
 mod status;
@@ -36,6 +37,8 @@ pub enum Command {
     Act(act::Args),
     /// Move a line to another copy without a gap
     Handover(handover::Args),
+    /// Let one survivor drive a line that has lost its majority
+    Arbiter(arbiter::Args),
     /// Print a shell's completions for this program
     Completions(completions::Args),
 }
@@ -52,6 +55,7 @@ impl Command {
             Self::Watch(args) => watch::run(args),
             Self::Act(args) => act::run(args),
             Self::Handover(args) => handover::run(args),
+            Self::Arbiter(args) => arbiter::run(args),
             Self::Completions(args) => completions::run(args),
         }
     }

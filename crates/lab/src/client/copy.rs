@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use baton_lease::{Petition, Token};
 use reqwest::{Method, RequestBuilder};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -113,6 +114,16 @@ impl CopyClient {
     /// Moves the line to the copy `to`.
     pub async fn handover(&self, to: &str) -> Result<Status, Error> {
         self.call(Method::POST, "/v1/handover", &json!({ "to": to })).await
+    }
+
+    /// What the arbiter must sign to let this copy drive alone.
+    pub async fn petition(&self) -> Result<Petition, Error> {
+        self.get("/v1/arbiter/request").await
+    }
+
+    /// Hands the copy a token.
+    pub async fn offer_token(&self, token: &Token) -> Result<Status, Error> {
+        self.call(Method::POST, "/v1/arbiter/token", token).await
     }
 
     /// The copy's metrics, as Prometheus text.

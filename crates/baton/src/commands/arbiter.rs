@@ -1,0 +1,179 @@
+//! `baton arbiter`.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use baton_lab::arbiter::{self, Arbiter, Petition, Proposal, Token};
+use baton_lab::client::LineClient;
+use baton_lab::files;
+use humantime::format_duration;
+use serde_json::json;
+
+use crate::block_on;
+use crate::print::{self, Format};
+use crate::target::{self, find_line};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    step: Step,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(clap::Subcommand)]
+enum Step {
+    /// Sign a token for one survivor, deliver it, and see that it drives
+    Grant {
+        /// The plant's directory, with the arbiter's key in it
+        dir: PathBuf,
+        #[command(flatten)]
+        survivor: Survivor,
+        #[command(flatten)]
+        terms: Terms,
+    },
+    /// By files, step 1: fetch the survivor's request
+    Request {
+        /// The plant's directory; it needs no key
+        dir: PathBuf,
+        #[command(flatten)]
+        survivor: Survivor,
+        /// Where to write the request
+        #[arg(short, long, value_name = "FILE", default_value = "request.json")]
+        out: PathBuf,
+    },
+    /// By files, step 2: sign a request, with no network
+    Sign {
+        /// A directory with the plant's `arbiter` and `lines`
+        dir: PathBuf,
+        /// The file that `request` wrote
+        request: PathBuf,
+        #[command(flatten)]
+        terms: Terms,
+        /// Where to write the token
+        #[arg(short, long, value_name = "FILE", default_value = "token.json")]
+        out: PathBuf,
+    },
+    /// By files, step 3: deliver a token, and see that its survivor drives
+    Deliver {
+        /// The plant's directory; it needs no key
+        dir: PathBuf,
+        /// The file that `sign` wrote
+        token: PathBuf,
+    },
+}
+
+#[derive(clap::Args)]
+struct Survivor {
+    /// A line's name or number; needless if the plant has one line
+    #[arg(short, long)]
+    line: Option<String>,
+    /// The copy that shall drive alone
+    #[arg(long = "survivor", value_name = "COPY")]
+    copy: String,
+}
+
+#[derive(clap::Args)]
+struct Terms {
+    /// How long the token lasts, counted from the request: 90s, 30m, 8h
+    #[arg(long, default_value = "1h", value_parser = parse_duration)]
+    duration: Duration,
+    /// Leave these gateways out. You state that they are physically isolated
+    #[arg(long, value_name = "GATEWAY,...", value_delimiter = ',')]
+    isolated: Vec<String>,
+    /// Let copies with lost disks start from the survivor. Saved writes that it lacks are given up
+    #[arg(long)]
+    reseed: bool,
+    /// Sign without asking
+    #[arg(short, long)]
+    yes: bool,
+}
+
+pub fn run(Args { step, format }: Args) -> Result<ExitCode> {
+    match step {
+        Step::Grant { dir, survivor, terms } => {
+            let arbiter = Arbiter::open(&dir)?;
+            let token = sign(&arbiter, request(&dir, &survivor, &terms.isolated)?, &terms)?;
+            deliver(&dir, &token, format)?;
+        }
+        Step::Request { dir, survivor, out } => {
+            files::write_json(&out, &request(&dir, &survivor, &[])?)?;
+            let next = format!("Carry {0} to the arbiter: baton arbiter sign DIR {0}", out.display());
+            format.report(&json!({ "request": out }), next)?;
+        }
+        Step::Sign { dir, request, terms, out } => {
+            let petition = files::read_json(&request, "a survivor's request")?;
+            let token = sign(&Arbiter::open(&dir)?, petition, &terms)?;
+            files::write_json(&out, &token)?;
+            let next = format!("Carry {0} back: baton arbiter deliver DIR {0}", out.display());
+            format.report(&json!({ "token": out, "epoch": token.terms.epoch }), next)?;
+        }
+        Step::Deliver { dir, token } => deliver(&dir, &files::read_json(&token, "a token")?, format)?,
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn request(dir: &Path, survivor: &Survivor, isolated: &[String]) -> Result<Petition> {
+    let line = client(dir, survivor.line.as_deref())?;
+    block_on(arbiter::request(&line, &survivor.copy, isolated))
+}
+
+fn sign(arbiter: &Arbiter, petition: Petition, terms: &Terms) -> Result<Token> {
+    let proposal = arbiter.consider(petition, &terms.isolated)?;
+    warn(&proposal, terms);
+    if !terms.yes {
+        anstream::eprint!("Sign the token? Type yes: ");
+        let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
+        let agreed = matches!(answer.trim().to_lowercase().as_str(), "yes" | "y");
+        ensure!(agreed, "nothing was signed: answer yes, or give --yes");
+    }
+    arbiter.sign(&proposal, terms.duration, terms.reseed)
+}
+
+fn warn(proposal: &Proposal, terms: &Terms) {
+    let (survivor, line) = (&proposal.survivor, proposal.line());
+    print::warning(format!(
+        "{survivor} will drive {line} alone, for up to {}. It may lack saved writes, \
+         so check its setpoints. New writes are not saved until a majority returns.",
+        format_duration(terms.duration)
+    ));
+    if !proposal.left_out.is_empty() {
+        let gateways = proposal.left_out.join(", ");
+        print::warning(format!(
+            "the token leaves out {gateways}. Nothing but physical isolation keeps another copy \
+             from driving there."
+        ));
+    }
+    if terms.reseed {
+        print::warning(format!(
+            "copies with lost disks will start from {survivor}. Saved writes that it lacks are \
+             given up for good."
+        ));
+    }
+}
+
+fn deliver(dir: &Path, token: &Token, format: Format) -> Result<()> {
+    let line = client(dir, Some(&token.terms.line))?;
+    let status = block_on(arbiter::deliver(&line, token))?;
+    let holder = status.holder.as_deref().unwrap_or_default();
+    let text = format!(
+        "{holder} is driving {}, in epoch {}. The line returns to its majority unaided.",
+        status.line, status.epoch
+    );
+    Ok(format.report(&status, text)?)
+}
+
+fn client(dir: &Path, line: Option<&str>) -> Result<LineClient> {
+    let manifest = target::manifest_in(dir)?;
+    Ok(LineClient::new(&manifest, find_line(&manifest, line)?))
+}
+
+fn parse_duration(text: &str) -> Result<Duration, &'static str> {
+    let seconds = text.parse().map(Duration::from_secs);
+    let duration = seconds.or_else(|_| humantime::parse_duration(text)).ok();
+    let sensible = Duration::from_secs(1)..=Duration::from_secs(30 * 24 * 3600);
+    duration.filter(|d| sensible.contains(d)).ok_or("give a span from 1s to 30d, such as 45m")
+}

@@ -1,0 +1,72 @@
+//! The steps that need the network: fetching a petition, and delivering its token.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use baton_lease::{Petition, Token};
+use tokio::time::{Instant, sleep};
+
+use crate::client::{CopyClient, Error, Link, LineClient, State, Status};
+
+/// Covers a last lease running out, or a node's silent start, with time to spare.
+const SETTLING: Duration = Duration::from_secs(5);
+/// Covers the wait for old promises and the syncs that come before a survivor's first command.
+const TAKING_OVER: Duration = Duration::from_secs(10);
+const POLL: Duration = Duration::from_millis(100);
+
+/// Asks `survivor` for a petition, once the line's majority has stopped driving.
+///
+/// A gateway refuses a token if it has obeyed a majority since its stamp. A petition fetched in the
+/// last second of a dying majority's lease would therefore be signed in vain.
+pub async fn request(line: &LineClient, survivor: &str, isolated: &[String]) -> Result<Petition> {
+    let copy = line.copy(survivor)?;
+    let deadline = Instant::now() + SETTLING;
+    loop {
+        let status = copy.status().await;
+        let settled = status.as_ref().is_ok_and(|status| {
+            let mut needed = status.gateways.iter().filter(|g| !isolated.contains(&g.name));
+            majority_holder(status).is_none() && needed.all(|gateway| gateway.link == Link::Up)
+        });
+        if settled || Instant::now() >= deadline {
+            let status = status.map_err(|error| unreachable(copy, &error))?;
+            if let Some(holder) = majority_holder(&status) {
+                bail!(
+                    "{holder} is driving {}, so it needs no token; to move it, use `baton handover`",
+                    line.name()
+                );
+            }
+            return copy.petition().await.map_err(|error| unreachable(copy, &error));
+        }
+        sleep(POLL).await;
+    }
+}
+
+/// Hands a token to its survivor, and returns that copy's status once it is really driving.
+pub async fn deliver(line: &LineClient, token: &Token) -> Result<Status> {
+    let epoch = token.terms.epoch;
+    let copy = line.copies().get(epoch.owner().index());
+    let copy = copy.context("the token is for no copy of this line")?;
+    let deadline = Instant::now() + TAKING_OVER;
+    loop {
+        // Offering a token again changes nothing, and tells us if a gateway has refused it since.
+        let why_not = match copy.offer_token(token).await {
+            Ok(status) if status.holder.is_some() && status.epoch >= epoch.0 => return Ok(status),
+            Ok(status) => status.waiting.iter().map(|wait| format!("\n  {}", wait.reason)).collect(),
+            Err(error) if error.is_final() => bail!("{} refused the token: {error}", copy.id()),
+            Err(error) => format!("\n  {error}"),
+        };
+        if Instant::now() >= deadline {
+            bail!("{} is NOT driving, though it may yet: watch `baton status`{why_not}", copy.id());
+        }
+        sleep(POLL).await;
+    }
+}
+
+fn majority_holder(status: &Status) -> Option<&str> {
+    let under_token = status.state == State::Survivor || baton_model::Epoch(status.epoch).is_token();
+    status.holder.as_deref().filter(|_| !under_token)
+}
+
+fn unreachable(copy: &CopyClient, error: &Error) -> anyhow::Error {
+    anyhow::anyhow!("{} cannot be the survivor ({error}): start it, or choose another", copy.id())
+}

@@ -1,0 +1,171 @@
+//! The steps that need the arbiter's key.
+
+use std::fs::{self, File};
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, bail, ensure};
+use baton_daemon::layout::PlantDir;
+use baton_daemon::provision;
+use baton_lease::{Petition, Token};
+use baton_model::{GatewayId, Line, NodeId};
+use baton_wire::ArbiterKey;
+use serde_json::json;
+
+use crate::files;
+
+/// The arbiter of one plant. It needs its own directory and the lines' configuration, and no more.
+pub struct Arbiter {
+    plant: PlantDir,
+    key: ArbiterKey,
+}
+
+/// A petition that has been checked against the arbiter's own copy of the line's configuration.
+#[derive(Debug)]
+pub struct Proposal {
+    petition: Petition,
+    /// The copy that would drive alone.
+    pub survivor: String,
+    /// The gateways that the token would not cover.
+    pub left_out: Vec<String>,
+}
+
+impl Arbiter {
+    /// The arbiter whose key lies under `dir`.
+    pub fn open(dir: &Path) -> Result<Self> {
+        let plant = PlantDir::new(dir);
+        ensure!(
+            plant.arbiter_key().exists(),
+            "there is no arbiter's key at {}: sign where the key is kept, and carry the files \
+             with `baton arbiter request` and `baton arbiter deliver`",
+            plant.arbiter_key().display()
+        );
+        Ok(Self { key: provision::arbiter(&plant)?, plant })
+    }
+
+    /// Checks a petition. A token is safe because *every* gateway co-signs its leases, so a gateway
+    /// may be missing only if the operator has named it as `isolated`.
+    pub fn consider(&self, mut petition: Petition, isolated: &[String]) -> Result<Proposal> {
+        let line = Line::load(self.plant.line(&petition.line).config())?;
+        ensure!(line.name == petition.line, "the request is for another plant's line");
+        let survivor = line.copies.get(petition.survivor.index());
+        let survivor = survivor.context("the request is from no copy of this line")?.name.clone();
+
+        let isolated: Vec<_> = isolated.iter().map(|g| gateway(&line, g)).collect::<Result<_>>()?;
+        let (left_out, covered): (Vec<_>, Vec<_>) =
+            line.roster().gateway_ids().partition(|gateway| isolated.contains(gateway));
+        ensure!(!covered.is_empty(), "a token must cover a gateway: leave fewer out");
+        petition.stamps.retain(|(gateway, _)| covered.contains(gateway));
+
+        let names = |ids: Vec<GatewayId>| ids.into_iter().map(|id| line.name_of(id).to_owned());
+        let is_unheard = |id: &GatewayId| petition.stamps.iter().all(|(heard, _)| heard != id);
+        let unheard: Vec<_> = names(covered.into_iter().filter(is_unheard).collect()).collect();
+        ensure!(
+            unheard.is_empty(),
+            "{survivor} does not hear {0}, where another copy could be driving. Restore the link; \
+             or isolate {0} physically, and state that you have with --isolated {0}",
+            unheard.join(",")
+        );
+        Ok(Proposal { petition, survivor, left_out: names(left_out).collect() })
+    }
+
+    /// Signs a token in a generation that no earlier token of this line has had.
+    pub fn sign(&self, proposal: &Proposal, duration: Duration, reseed: bool) -> Result<Token> {
+        let turn = File::open(self.plant.arbiter())?;
+        turn.lock().context("cannot lock the arbiter's directory")?;
+
+        let ledger = self.plant.arbiter().join("grants").join(proposal.line());
+        let terms = proposal.petition.terms(last_generation(&ledger)?, duration, reseed);
+        let terms = terms.context("the line has used its last generation: make it anew with init")?;
+        // Counted before it is signed: a crash can skip a generation, but never repeat one.
+        let record = json!({
+            "time": humantime::format_rfc3339_seconds(SystemTime::now()).to_string(),
+            "survivor": proposal.survivor,
+            "left_out": proposal.left_out,
+            "terms": terms,
+        });
+        files::write_json(&ledger.join(format!("{:06}.json", terms.epoch.generation())), &record)?;
+        Ok(terms.sign(|text| self.key.sign(text).into()))
+    }
+}
+
+impl Proposal {
+    /// The line that it is about.
+    pub fn line(&self) -> &str {
+        &self.petition.line
+    }
+}
+
+fn gateway(line: &Line, name: &str) -> Result<GatewayId> {
+    let Some(NodeId::Gateway(gateway)) = line.node_named(name) else {
+        let names: Vec<_> = line.gateways.iter().map(|gateway| gateway.name.as_str()).collect();
+        bail!("{} has no gateway {name}: its gateways are {}", line.name, names.join(", "));
+    };
+    Ok(gateway)
+}
+
+fn last_generation(ledger: &Path) -> Result<u32> {
+    files::create_dir(ledger)?;
+    let mut last = 0;
+    for entry in fs::read_dir(ledger)? {
+        let generation = entry?.path().file_stem().and_then(|stem| stem.to_str()?.parse().ok());
+        last = last.max(generation.unwrap_or(0));
+    }
+    Ok(last)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+    use std::thread;
+
+    use baton_model::{BootId, CopyId, Epoch, LocalTime, Stamp};
+    use tempfile::TempDir;
+
+    use super::*;
+    use crate::init::{PlantOptions, init};
+
+    fn plant() -> TempDir {
+        let dir = tempfile::tempdir().unwrap();
+        init(dir.path(), &PlantOptions::default(), Path::new("baton")).unwrap();
+        dir
+    }
+
+    fn petition(heard: &[u8], newest: Epoch) -> Petition {
+        let asked = Stamp::new(BootId(1), LocalTime::default());
+        let stamps = heard.iter().map(|&gateway| (GatewayId(gateway), asked)).collect();
+        Petition { line: "line-01".into(), survivor: CopyId(1), asked, newest, stamps }
+    }
+
+    fn grant(dir: &TempDir, petition: Petition, isolated: &[String]) -> Result<Token> {
+        let arbiter = Arbiter::open(dir.path())?;
+        arbiter.sign(&arbiter.consider(petition, isolated)?, Duration::from_secs(60), false)
+    }
+
+    #[test]
+    fn arbiters_that_sign_at_once_never_share_a_generation() {
+        let dir = plant();
+        let sign = || grant(&dir, petition(&[0, 1, 2, 3], Epoch::NONE), &[]).unwrap();
+        let tokens = thread::scope(|s| [(); 8].map(|()| s.spawn(sign)).map(|t| t.join().unwrap()));
+        let generations: BTreeSet<_> = tokens.iter().map(|t| t.terms.epoch.generation()).collect();
+        assert_eq!(generations, (1..=8).collect());
+    }
+
+    #[test]
+    fn a_count_that_is_behind_the_line_moves_above_it_for_good() {
+        let dir = plant();
+        let after = |newest| grant(&dir, petition(&[0, 1, 2, 3], newest), &[]).unwrap().terms.epoch;
+        assert_eq!(after(Epoch::of_token(7, CopyId(0))).generation(), 8);
+        assert_eq!(after(Epoch::NONE).generation(), 9);
+    }
+
+    #[test]
+    fn an_unheard_gateway_is_left_out_only_by_name() {
+        let dir = plant();
+        let without = |name: &str| grant(&dir, petition(&[0, 1, 3], Epoch::NONE), &[name.into()]);
+        assert!(without("g1").unwrap_err().to_string().contains("--isolated g3"));
+        assert!(without("a").unwrap_err().to_string().contains("no gateway a"));
+        let token = without("g3").unwrap();
+        assert_eq!((token.terms.stamps.len(), token.terms.epoch.generation()), (3, 1));
+    }
+}
