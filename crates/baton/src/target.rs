@@ -35,13 +35,13 @@ impl Target {
 
 /// The manifest in `dir`, for a client.
 pub fn manifest_in(dir: &Path) -> Result<Manifest> {
-        let manifest = Manifest::load(dir)?;
-        anyhow::ensure!(
-            !manifest.is_share(),
-            "a host's share holds no token: run this where `baton init` ran, \
+    let manifest = Manifest::load(dir)?;
+    anyhow::ensure!(
+        !manifest.is_share(),
+        "a host's share holds no token: run this where `baton init` ran, \
              or copy that directory's processes.json to a directory here"
-        );
-        Ok(manifest)
+    );
+    Ok(manifest)
 }
 
 pub fn plant_dir(given: Option<&Path>) -> &Path {

@@ -32,9 +32,14 @@ impl PlantDir {
         self.arbiter().join("arbiter.key")
     }
 
+    /// The directory that holds every line's.
+    pub fn lines(&self) -> PathBuf {
+        self.0.join("lines")
+    }
+
     /// The directory of one line.
     pub fn line(&self, name: &str) -> LineDir {
-        LineDir(self.0.join("lines").join(name))
+        LineDir(self.lines().join(name))
     }
 }
 

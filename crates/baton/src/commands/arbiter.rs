@@ -101,7 +101,8 @@ pub fn run(Args { step, format }: Args) -> Result<ExitCode> {
         }
         Step::Request { dir, survivor, out } => {
             files::write_json(&out, &request(&dir, &survivor, &[])?)?;
-            let next = format!("Carry {0} to the arbiter: baton arbiter sign DIR {0}", out.display());
+            let next =
+                format!("Carry {0} to the arbiter: baton arbiter sign DIR {0}", out.display());
             format.report(&json!({ "request": out }), next)?;
         }
         Step::Sign { dir, request, terms, out } => {
@@ -111,7 +112,9 @@ pub fn run(Args { step, format }: Args) -> Result<ExitCode> {
             let next = format!("Carry {0} back: baton arbiter deliver DIR {0}", out.display());
             format.report(&json!({ "token": out, "epoch": token.terms.epoch }), next)?;
         }
-        Step::Deliver { dir, token } => deliver(&dir, &files::read_json(&token, "a token")?, format)?,
+        Step::Deliver { dir, token } => {
+            deliver(&dir, &files::read_json(&token, "a token")?, format)?
+        }
     }
     Ok(ExitCode::SUCCESS)
 }

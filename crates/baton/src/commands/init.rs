@@ -55,7 +55,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
         "hosts": hosts_with_shares,
     });
     let next = next_steps(&dir, &hosts_with_shares);
-    format.report(&report, format!("Wrote {} to {}.\n{next}", summary(&manifest), dir.display()))?;
+    format
+        .report(&report, format!("Wrote {} to {}.\n{next}", summary(&manifest), dir.display()))?;
     Ok(ExitCode::SUCCESS)
 }
 

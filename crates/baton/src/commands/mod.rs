@@ -3,13 +3,13 @@
 mod act;
 mod arbiter;
 mod check;
-mod init;
-mod status;
-mod up;
 mod completions;
 mod get;
 mod handover;
+mod init;
 mod set;
+mod status;
+mod up;
 mod watch;
 
 use std::process::ExitCode;

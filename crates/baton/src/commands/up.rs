@@ -80,7 +80,9 @@ fn lock(dir: &Path) -> Result<File> {
     let file = File::open(dir).with_context(|| format!("cannot open {shown}"))?;
     match file.try_lock() {
         Err(TryLockError::WouldBlock) => {
-            bail!("the plant in {shown} is already up: see `baton status {shown}`, or stop it first")
+            bail!(
+                "the plant in {shown} is already up: see `baton status {shown}`, or stop it first"
+            )
         }
         locked => locked.map(|()| file).with_context(|| format!("cannot lock {shown}")),
     }
@@ -136,7 +138,9 @@ async fn announce(manifest: &Manifest, dir: &Path) {
     }
     let started = Instant::now();
     say(format!("Console: {}", manifest.console));
-    while let Err(slow) = ready::wait_until_driven(manifest, SLOW_START.max(started.elapsed())).await {
+    while let Err(slow) =
+        ready::wait_until_driven(manifest, SLOW_START.max(started.elapsed())).await
+    {
         print::warning(slow);
     }
     let plant = match dir.to_str() {

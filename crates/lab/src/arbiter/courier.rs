@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail};
 use baton_lease::{Petition, Token};
 use tokio::time::{Instant, sleep};
 
-use crate::client::{CopyClient, Error, Link, LineClient, State, Status};
+use crate::client::{CopyClient, Error, LineClient, Link, State, Status};
 
 /// Covers a last lease running out, or a node's silent start, with time to spare.
 const SETTLING: Duration = Duration::from_secs(5);
@@ -51,7 +51,9 @@ pub async fn deliver(line: &LineClient, token: &Token) -> Result<Status> {
         // Offering a token again changes nothing, and tells us if a gateway has refused it since.
         let why_not = match copy.offer_token(token).await {
             Ok(status) if status.holder.is_some() && status.epoch >= epoch.0 => return Ok(status),
-            Ok(status) => status.waiting.iter().map(|wait| format!("\n  {}", wait.reason)).collect(),
+            Ok(status) => {
+                status.waiting.iter().map(|wait| format!("\n  {}", wait.reason)).collect()
+            }
             Err(error) if error.is_final() => bail!("{} refused the token: {error}", copy.id()),
             Err(error) => format!("\n  {error}"),
         };
@@ -63,7 +65,8 @@ pub async fn deliver(line: &LineClient, token: &Token) -> Result<Status> {
 }
 
 fn majority_holder(status: &Status) -> Option<&str> {
-    let under_token = status.state == State::Survivor || baton_model::Epoch(status.epoch).is_token();
+    let under_token =
+        status.state == State::Survivor || baton_model::Epoch(status.epoch).is_token();
     status.holder.as_deref().filter(|_| !under_token)
 }
 

@@ -76,7 +76,8 @@ impl Arbiter {
 
         let ledger = self.plant.arbiter().join("grants").join(proposal.line());
         let terms = proposal.petition.terms(last_generation(&ledger)?, duration, reseed);
-        let terms = terms.context("the line has used its last generation: make it anew with init")?;
+        let terms =
+            terms.context("the line has used its last generation: make it anew with init")?;
         // Counted before it is signed: a crash can skip a generation, but never repeat one.
         let record = json!({
             "time": humantime::format_rfc3339_seconds(SystemTime::now()).to_string(),

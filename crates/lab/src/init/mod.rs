@@ -16,7 +16,8 @@ use baton_daemon::provision;
 use baton_model::{ConfigError, Line};
 use rayon::prelude::*;
 
-pub use options::{Copies, PlantOptions, Restart, Takeover};
+pub use baton_model::{Restart, Takeover};
+pub use options::{Copies, PlantOptions};
 pub use shares::{first_start_dir, install_first_disks, is_split, share_dir, split_by_host};
 
 use crate::files;
@@ -102,10 +103,10 @@ fn generate(options: &PlantOptions, place: placement::Place) -> Result<LineFile>
         points: options.points,
         sensor_rate: options.sensor_rate,
         catch_up_rate: options.catch_up_rate,
-        takeover: options.takeover.into(),
-        restart: options.restart.into(),
+        takeover: options.takeover,
+        restart: options.restart,
         timing: options.timing(),
-    })?;
+    });
     match Line::parse("", &text) {
         Ok(line) => Ok(LineFile { text, line }),
         // Its user gave flags and has seen no file, so a place in the file would only confuse.

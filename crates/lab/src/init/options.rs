@@ -3,8 +3,10 @@
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use baton_model::Timing;
+use baton_model::{Restart, Takeover, Timing};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, FromArgMatches, ValueEnum, value_parser};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 /// The flags that `init`, `up`, `bench` and `drill` share. The default is what no flags give.
@@ -22,6 +24,7 @@ pub struct PlantOptions {
     pub gateways: u8,
     /// Points on each line
     #[arg(long, value_name = "N", default_value_t = 50_000)]
+    #[arg(value_parser = value_parser!(u32).range(i64::from(baton_plant::FEWEST_POINTS)..))]
     pub points: u32,
     /// Sensor changes a second on each line
     #[arg(long, value_name = "N", default_value_t = 5_000)]
@@ -29,11 +32,13 @@ pub struct PlantOptions {
     /// Points a second that a starting copy may fetch [default: unlimited]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     pub catch_up_rate: Option<u32>,
-    /// How a successor ends the old holder's lease
-    #[arg(long, value_enum, default_value_t = Takeover::Fence)]
+    /// Whether a successor waits out the old lease, or revokes it at the gateways
+    #[arg(long, value_parser = one_of::<Takeover>(["wait", "fence"]))]
+    #[arg(default_value = word(Takeover::default()))]
     pub takeover: Takeover,
     /// Whether a bare majority may resume after a blackout
-    #[arg(long, value_enum, default_value_t = Restart::Provisional)]
+    #[arg(long, value_parser = one_of::<Restart>(["provisional", "strict"]))]
+    #[arg(default_value = word(Restart::default()))]
     pub restart: Restart,
     /// How long a voter's promise lasts
     #[arg(long, value_name = "MS", default_value_t = millis(Timing::default().lease))]
@@ -69,26 +74,6 @@ pub enum Copies {
     Mixed,
 }
 
-/// How a successor ends the old lease.
-#[derive(ValueEnum, Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Takeover {
-    /// By waiting until it has expired
-    Wait,
-    /// By revoking it at every gateway
-    Fence,
-}
-
-/// Whether a bare majority may resume after a blackout.
-#[derive(ValueEnum, Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Restart {
-    /// Yes, marking its answers unconfirmed until the others return
-    Provisional,
-    /// No: it waits for them, or for the arbiter
-    Strict,
-}
-
 impl PlantOptions {
     /// The timing of every line.
     pub fn timing(&self) -> Timing {
@@ -120,22 +105,16 @@ impl Copies {
     }
 }
 
-impl From<Takeover> for baton_model::Takeover {
-    fn from(flag: Takeover) -> Self {
-        match flag {
-            Takeover::Wait => Self::Wait,
-            Takeover::Fence => Self::Fence,
-        }
-    }
+/// Parses the words that a line's file uses for the same choice.
+fn one_of<T>(words: [&'static str; 2]) -> impl TypedValueParser<Value = T>
+where
+    T: DeserializeOwned + Clone + Send + Sync + 'static,
+{
+    PossibleValuesParser::new(words).try_map(|word| serde_json::from_value(word.into()))
 }
 
-impl From<Restart> for baton_model::Restart {
-    fn from(flag: Restart) -> Self {
-        match flag {
-            Restart::Provisional => Self::Provisional,
-            Restart::Strict => Self::Strict,
-        }
-    }
+fn word(choice: impl Serialize) -> String {
+    serde_json::json!(choice).as_str().expect("a choice is written as one word").into()
 }
 
 fn millis(span: Duration) -> u64 {

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use anyhow::{Context, Result, ensure};
+use baton_plant::FIRST_PORT;
 
 use super::PlantOptions;
 
-const FIRST_PORT: u16 = 7400;
 const PORTS_PER_PROCESS: u16 = 3;
 /// From here up, some systems lend ports to outgoing connections, and one could take a node's.
 const PORT_LIMIT: u16 = 16_384;
@@ -28,7 +28,8 @@ pub fn place(options: &PlantOptions, hosts: &[IpAddr]) -> Result<Vec<Place>> {
 fn count_up(options: &PlantOptions) -> Result<Vec<Place>> {
     let mut last = options.base_address.to_bits();
     assign(options, |_, _| {
-        last = last.checked_add(1).context("the addresses run out: choose a lower --base-address")?;
+        last =
+            last.checked_add(1).context("the addresses run out: choose a lower --base-address")?;
         Ok(SocketAddr::new(Ipv4Addr::from_bits(last).into(), FIRST_PORT))
     })
 }
@@ -83,7 +84,11 @@ mod tests {
     }
 
     fn sockets(places: &[Place]) -> Vec<SocketAddr> {
-        places.iter().flat_map(|place| place.copies.iter().chain(&place.gateways)).copied().collect()
+        places
+            .iter()
+            .flat_map(|place| place.copies.iter().chain(&place.gateways))
+            .copied()
+            .collect()
     }
 
     #[test]
@@ -98,7 +103,10 @@ mod tests {
     fn no_host_has_two_copies_of_a_line_and_first_copies_are_shared_evenly() {
         let places = place(&site(600), &hosts(5)).unwrap();
         for Place { copies, gateways, .. } in &places {
-            assert_eq!(copies.iter().map(SocketAddr::ip).collect::<BTreeSet<_>>().len(), copies.len());
+            assert_eq!(
+                copies.iter().map(SocketAddr::ip).collect::<BTreeSet<_>>().len(),
+                copies.len()
+            );
             assert!(gateways.iter().all(|gateway| gateway.ip() != copies[0].ip()));
         }
         for host in hosts(5) {
