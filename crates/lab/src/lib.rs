@@ -11,5 +11,6 @@ pub mod files;
 pub mod init;
 pub mod manifest;
 pub mod ready;
+pub mod rig;
 pub mod supervisor;
 pub mod survey;
