@@ -2,3 +2,6 @@
 
 One entry for each key decision.
 
+- [Fifty thousand points in one page](fifty-thousand-points-in-one-page.md): units and families in the file, and a catalog of 0.4 MB instead of 6.5.
+- [Taking over a loop without a bump](taking-over-a-loop-without-a-bump.md): solve for the integrator, and do not lose or repeat a setpoint step.
+- [A plant to control](a-plant-to-control.md): a cheap simulated process with an unstable reactor in it.

@@ -148,3 +148,10 @@ fn saved_values_keep_their_meaning_when_only_sensors_change() {
 fn the_example_has_as_many_copies_as_asked() {
     assert_eq!([3, 4, 5].map(|copies| example(copies).roster().copies), [3, 4, 5]);
 }
+
+#[test]
+fn the_file_in_the_documentation_is_valid() {
+    let page = include_str!("../../../docs/configuration.md");
+    let text = page.split("```toml").nth(1).unwrap().split("```").next().unwrap();
+    assert!(Line::parse("page", text).unwrap().catalog.find("T3-FIC1.SP").is_some());
+}

@@ -6,7 +6,7 @@ use crate::rig::Rig;
 fn a_pump_keeps_its_sump_between_the_thresholds_through_takeovers() {
     let mut rig = Rig::new();
     let mut switches = Vec::new();
-    for _ in 0..600 {
+    for _ in 0..3_000 {
         let before = rig.output("R01-P404");
         rig.restart();
         rig.run(1.0);
