@@ -36,8 +36,8 @@ pub enum Message {
     Renew { lease: Lease, serving: Gateways, present: Copies },
     /// A survivor asks a gateway for a lease.
     Cosign { lease: Lease, token: Box<Token> },
-    /// A signature on the lease that was `asked` for at that stamp.
-    Vote { asked: Stamp, signature: Signature },
+    /// A signature on the lease of this epoch that was `asked` for at that stamp.
+    Vote { epoch: Epoch, asked: Stamp, signature: Signature },
     /// The voter has promised this later epoch.
     Outranked(Epoch),
     /// The gateway will not co-sign for the token of this epoch.

@@ -50,8 +50,8 @@ impl Recall {
         }
     }
 
-    pub fn hear(&mut self, source: NodeId, memory: Memory) {
-        if !self.is_live(source) {
+    pub fn hear(&mut self, now: Now, source: NodeId, memory: Memory) {
+        if !self.is_silent(now) && !self.is_live(source) {
             self.answers.insert(source, memory);
         }
     }

@@ -23,7 +23,7 @@ pub(super) struct Campaign {
 enum Phase {
     Canvassing { attempt: Stamp, backers: Copies, echoes: Gateways, newest: Epoch },
     Claiming(Certificate<Epoch>),
-    Elected { claim: Certificate<Epoch>, is_fencing: bool, term: Box<Term> },
+    Elected { claim: Certificate<Epoch>, fencing_since: Option<LocalTime>, term: Box<Term> },
 }
 
 /// How a campaign stands after a step.
@@ -121,13 +121,19 @@ impl Campaign {
         };
         match self.phase {
             Phase::Elected { term, .. } if term.is_leased(now, out) => return Progress::Won(term),
+            // No gateway hears us after all, so we make way.
+            Phase::Elected { fencing_since: Some(since), ref claim, .. }
+                if now - since >= out.timing.cycle * 6 && watch.newest_fence() < claim.body =>
+            {
+                return Progress::Abandoned;
+            }
             _ if now - self.phase_began >= allowed => return Progress::Abandoned,
             _ => {}
         }
         let may_fence = self.may_fence(now, watch, out);
-        if let Phase::Elected { is_fencing, term, .. } = &mut self.phase {
-            if may_fence && !*is_fencing {
-                (*is_fencing, self.next_retry) = (true, now);
+        if let Phase::Elected { fencing_since, term, .. } = &mut self.phase {
+            if may_fence && fencing_since.is_none() {
+                (*fencing_since, self.next_retry) = (Some(now), now);
             }
             term.step(now, watch, rng, out);
         }
@@ -156,7 +162,7 @@ impl Campaign {
             Phase::Claiming(claim) if claim.signature_count() >= out.roster.majority() => {
                 out.tell(Event::Elected(claim.body, self.grievance.cause));
                 let term = Box::new(Term::of_majority(now, claim.body, out));
-                Some(Phase::Elected { claim: claim.clone(), is_fencing: false, term })
+                Some(Phase::Elected { claim: claim.clone(), fencing_since: None, term })
             }
             _ => None,
         }
@@ -191,7 +197,7 @@ impl Campaign {
                     out.send(copy, Message::Claim(claim.body));
                 }
             }
-            Phase::Elected { claim, is_fencing: true, .. } => {
+            Phase::Elected { claim, fencing_since: Some(_), .. } => {
                 for gateway in watch.unfenced(now, claim.body).iter() {
                     out.send(gateway, Message::Fence(claim.clone()));
                 }

@@ -21,10 +21,10 @@ use self::survival::Survival;
 use self::term::Term;
 use self::voter::{Renewal, Voter};
 use self::watch::Watch;
-use crate::message::Memory;
+
 use crate::outbox::Outbox;
 use crate::recall::Recall;
-use crate::{Certificate, Closure, Effect, Event, Lease, Message, Notary, Report, TokenError};
+use crate::{Certificate, Effect, Lease, Message, Notary, Report, TokenError};
 
 /// Votes, stands for the line, and holds it.
 ///
@@ -35,7 +35,11 @@ pub struct Elector {
     restart: Restart,
     out: Outbox,
     rng: fastrand::Rng,
-    role: Role,
+    /// Present until the newest epoch is known for certain.
+    recall: Option<Recall>,
+    /// Present once it is known well enough to vote.
+    voter: Option<Voter>,
+    disk_is_old: bool,
     is_caught_up: bool,
     ceiling: Ceiling,
     watch: Watch,
@@ -57,11 +61,6 @@ pub struct Elector {
     token_refusal: Option<TokenError>,
 }
 
-enum Role {
-    Starting(Recall),
-    Voting(Voter),
-}
-
 impl Elector {
     /// Starts a copy, with the ceiling on its disk if it has one.
     pub fn new(
@@ -77,7 +76,9 @@ impl Elector {
             restart: line.restart,
             out: Outbox::new(line, me.into(), boot, notary),
             rng: fastrand::Rng::with_seed(boot.0),
-            role: Role::Starting(Recall::new(now, line.timing.lease)),
+            recall: Some(Recall::new(now, line.timing.lease)),
+            voter: None,
+            disk_is_old: false,
             is_caught_up: false,
             ceiling: Ceiling::new(ceiling),
             watch: Watch::new(line),
@@ -103,8 +104,9 @@ impl Elector {
                     self.out.send(from, Message::Memory { asker, memory });
                 }
             }
-            (_, Message::Vote { asked, signature }) => {
+            (_, Message::Vote { epoch, asked, signature }) => {
                 self.terms_mut()
+                    .filter(|term| term.epoch == epoch)
                     .for_each(|term| term.handle_vote(now.local, from, asked, signature));
             }
             (NodeId::Gateway(gateway), Message::Echo { attempt, report }) => {
@@ -138,21 +140,9 @@ impl Elector {
         self.out.wake_at(now.local);
     }
 
-    /// Whether the copy's points have caught up, so that it may vote. If they no longer have, its
-    /// disk has turned out to be old, and it starts again as if from a crash.
-    pub fn handle_caught_up(&mut self, now: Now, is_caught_up: bool) {
-        if !is_caught_up && matches!(self.role, Role::Voting(_)) {
-            self.role = Role::Starting(Recall::new(now, self.out.timing.lease));
-            self.campaign = None;
-            self.end_term(Closure::Expired);
-        }
-        self.is_caught_up = is_caught_up;
-        self.out.wake_at(now.local);
-    }
-
     /// Moves the line to another copy, or to any but its holder. Any voter can order this.
     pub fn hand_over(&mut self, now: Now, to: Option<CopyId>) -> Result<(), HandoverError> {
-        if matches!(self.role, Role::Starting(_)) {
+        if self.voter.is_none() {
             return Err(HandoverError::Starting);
         }
         let epoch = self.held_epoch(now).filter(|epoch| !epoch.is_token());
@@ -224,17 +214,17 @@ impl Elector {
 
     fn handle_peer(&mut self, now: Now, from: CopyId, message: Message) {
         let (ceiling, out) = (&mut self.ceiling, &mut self.out);
-        match (&mut self.role, &mut self.campaign, message) {
-            (Role::Starting(recall), _, Message::Memory { asker, memory }) if asker == out.boot => {
-                recall.hear(from.into(), memory);
+        match (&mut self.voter, &mut self.campaign, message) {
+            (_, _, Message::Memory { asker, memory }) if asker == out.boot => {
+                self.recall.iter_mut().for_each(|recall| recall.hear(now, from.into(), memory));
             }
-            (Role::Voting(voter), _, Message::Canvass(canvass)) => {
+            (Some(voter), _, Message::Canvass(canvass)) => {
                 voter.handle_canvass(now, from, canvass, &self.watch, out);
             }
-            (Role::Voting(voter), _, Message::Claim(epoch)) if epoch.owner() == from => {
+            (Some(voter), _, Message::Claim(epoch)) if epoch.owner() == from => {
                 voter.handle_claim(now, epoch, ceiling, out);
             }
-            (Role::Voting(voter), _, Message::Renew { lease, serving, present })
+            (Some(voter), _, Message::Renew { lease, serving, present })
                 if lease.epoch.owner() == from =>
             {
                 let renewal = Renewal { epoch: lease.epoch, at: now.local, serving, present };
@@ -252,50 +242,8 @@ impl Elector {
         }
     }
 
-    fn step_start(&mut self, now: Now) {
-        let ours = Memory::Disk { saved: self.ceiling.saved(), caught_up: self.is_caught_up };
-        let Role::Starting(recall) = &mut self.role else { return };
-        let (roster, lease) = (self.out.roster, self.out.timing.lease);
-        let others = roster.copy_ids().filter(|&copy| copy != self.me);
-        recall.ask(now, others.map(NodeId::Copy), &mut self.out);
-        // Once it is clear that the rest are not answering. Our points have waited a lease for them.
-        let settle = self.restart == Restart::Provisional && recall.asked_for(now) >= lease / 3;
-        if self.is_caught_up
-            && let Some(promised) = start::recalled(recall, ours, roster, settle)
-        {
-            self.role = Role::Voting(Voter::new(now.local, promised));
-            self.ceiling.covers(promised, &mut self.out);
-            self.out.tell(Event::Recalled(promised));
-        }
-    }
-
-    fn memory_for(&self, now: Now, asker: NodeId) -> Option<Memory> {
-        let saved = self.ceiling.saved();
-        match (&self.role, asker) {
-            (Role::Voting(voter), NodeId::Copy(_)) => Some(Memory::Live(voter.promised())),
-            (Role::Starting(recall), NodeId::Copy(_)) if !recall.is_silent(now) => {
-                Some(Memory::Disk { saved, caught_up: self.is_caught_up })
-            }
-            // A gateway asks about tokens. A ceiling in a later generation is the trace of one.
-            (Role::Voting(_), NodeId::Gateway(_)) => {
-                let generation = saved.unwrap_or_default().generation();
-                let newest = self.newest_epoch();
-                let past_token = Epoch::of_token(generation, self.me).rounds_later(1);
-                Some(Memory::Live(if generation > newest.generation() {
-                    past_token
-                } else {
-                    newest
-                }))
-            }
-            (Role::Starting(_), _) => None,
-        }
-    }
-
     fn newest_epoch(&self) -> Epoch {
-        match &self.role {
-            Role::Voting(voter) => voter.promised().max(self.watch.newest_fence()),
-            Role::Starting(_) => self.watch.newest_fence(),
-        }
+        self.voter.as_ref().map(Voter::promised).unwrap_or_default().max(self.watch.newest_fence())
     }
 
     /// The terms in which we may have a lease.

@@ -1,30 +1,115 @@
 //! When a starting copy knows enough to vote.
 
-use baton_model::{Epoch, Roster};
+use baton_model::{Epoch, NodeId, Now, Restart, Roster};
 
+use super::Elector;
+use super::voter::Voter;
 use crate::message::Memory;
 use crate::recall::Recall;
+use crate::{Closure, Event};
 
-/// The epoch to take as promised, once the other copies' answers and our own disk allow.
-///
-/// `settle` allows a bare majority of disks to do, which is right unless one of them is old and
-/// nobody noticed.
-pub(super) fn recalled(
-    recall: &Recall,
-    ours: Memory,
-    roster: Roster,
-    settle: bool,
-) -> Option<Epoch> {
+impl Elector {
+    /// Whether the copy's points have caught up, so that it may vote. If they no longer have, it
+    /// starts again as if from a crash.
+    pub fn handle_caught_up(&mut self, now: Now, is_caught_up: bool) {
+        if !is_caught_up {
+            self.start_again(now);
+        }
+        self.is_caught_up = is_caught_up;
+        self.out.wake_at(now.local);
+    }
+
+    /// The copy's disk has turned out to be old, so the ceiling on it bounds nothing.
+    pub fn handle_old_disk(&mut self, now: Now) {
+        if self.recall.is_some() {
+            self.disk_is_old = true;
+            self.start_again(now);
+        }
+    }
+
+    fn start_again(&mut self, now: Now) {
+        if self.voter.take().is_some() {
+            self.recall = Some(Recall::new(now, self.out.timing.lease));
+            self.campaign = None;
+            self.end_term(Closure::Expired);
+        }
+    }
+
+    pub(super) fn step_start(&mut self, now: Now) {
+        let ours = self.disk_memory();
+        let Some(recall) = &mut self.recall else { return };
+        let roster = self.out.roster;
+        let others = roster.copy_ids().filter(|&copy| copy != self.me);
+        recall.ask(now, others.map(NodeId::Copy), &mut self.out);
+        if !self.is_caught_up {
+            return;
+        }
+        let may_settle = self.voter.is_none()
+            && self.restart == Restart::Provisional
+            && recall.asked_for(now) >= self.out.timing.lease / 3;
+        let promised = match certain(recall, ours, roster) {
+            Some(promised) => {
+                (self.recall, self.disk_is_old) = (None, false);
+                promised
+            }
+            None => match by_bare_majority(recall, ours, roster).filter(|_| may_settle) {
+                Some(promised) => promised,
+                None => return,
+            },
+        };
+        let voter = self.voter.get_or_insert_with(|| Voter::new(now.local));
+        voter.take_as_promised(now.local, promised);
+        self.ceiling.covers(voter.promised(), &mut self.out);
+        self.out.tell(Event::Recalled(promised));
+    }
+
+    /// Our answer to a starting node.
+    pub(super) fn memory_for(&self, now: Now, asker: NodeId) -> Option<Memory> {
+        match (&self.voter, asker) {
+            (Some(voter), NodeId::Copy(_)) => Some(Memory::Live(voter.promised())),
+            (None, NodeId::Copy(_)) => {
+                self.recall.as_ref().filter(|r| !r.is_silent(now)).map(|_| self.disk_memory())
+            }
+            // A gateway asks about tokens. A ceiling in a later generation is the trace of one.
+            (Some(_), NodeId::Gateway(_)) => {
+                let generation = self.ceiling.saved().unwrap_or_default().generation();
+                let newest = self.newest_epoch();
+                let past_token = Epoch::of_token(generation, self.me).rounds_later(1);
+                Some(Memory::Live(if generation > newest.generation() {
+                    past_token
+                } else {
+                    newest
+                }))
+            }
+            (None, NodeId::Gateway(_)) => None,
+        }
+    }
+
+    fn disk_memory(&self) -> Memory {
+        let saved = self.ceiling.saved().filter(|_| !self.disk_is_old);
+        Memory::Disk { saved, caught_up: self.is_caught_up }
+    }
+}
+
+/// The epoch to take as promised, whatever a minority of disks hold.
+fn certain(recall: &Recall, ours: Memory, roster: Roster) -> Option<Epoch> {
     let live = recall.answers().filter(|memory| matches!(memory, Memory::Live(_)));
     // One of these was in every majority that we were in, so no ceiling need be taken as promised.
     if live.clone().count() >= roster.witnesses() {
         return live.filter_map(Memory::epoch).max();
     }
     let all = recall.answers().chain([ours]);
-    let readable = all.clone().filter(|memory| memory.epoch().is_some());
-    let sound = readable.clone().filter(|m| !matches!(m, Memory::Disk { caught_up: false, .. }));
+    let readable = all.clone().filter_map(Memory::epoch);
     let is_cold_start =
         all.count() == roster.copies.into() && readable.clone().count() >= roster.majority();
-    let is_bare_majority = settle && ours.epoch().is_some() && sound.count() >= roster.majority();
-    readable.filter_map(Memory::epoch).max().filter(|_| is_cold_start || is_bare_majority)
+    readable.max().filter(|_| is_cold_start)
+}
+
+/// The epoch to take as promised, unless one of these disks is old and nobody has noticed.
+fn by_bare_majority(recall: &Recall, ours: Memory, roster: Roster) -> Option<Epoch> {
+    let all = recall.answers().chain([ours]);
+    let sound = all.filter(|memory| !matches!(memory, Memory::Disk { caught_up: false, .. }));
+    let sound = sound.filter_map(Memory::epoch);
+    let is_enough = ours.epoch().is_some() && sound.clone().count() >= roster.majority();
+    sound.max().filter(|_| is_enough).map(|newest| newest.max(recall.newest()))
 }

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use baton_model::{CopyId, Epoch, Now};
 
-use super::{Elector, Role};
+use super::Elector;
+use crate::recall::Recall;
 use crate::{Copies, Report, TokenError};
 
 /// How the line looks from one copy.
@@ -39,6 +40,8 @@ pub enum Readiness {
     Recalling(Copies),
     /// It waits for its disk to sync a ceiling.
     SavingCeiling,
+    /// It votes on the word of a bare majority of disks, until these copies confirm it.
+    Provisional(Copies),
     /// It votes.
     Voting,
 }
@@ -76,8 +79,8 @@ impl Elector {
     /// The newest epoch that we have cause to think is driving.
     pub(super) fn held_epoch(&self, now: Now) -> Option<Epoch> {
         let open = self.watch.audible(now.local).filter(|heard| heard.report.idle.is_some());
-        let renewed = match &self.role {
-            Role::Voting(voter) if self.watch.reach(now.local).is_empty() => {
+        let renewed = match &self.voter {
+            Some(voter) if self.watch.reach(now.local).is_empty() => {
                 voter.last_renewal(now.local, &self.out).filter(|last| !last.serving.is_empty())
             }
             _ => None,
@@ -88,17 +91,19 @@ impl Elector {
     }
 
     fn readiness(&self, now: Now) -> Readiness {
-        match &self.role {
-            Role::Voting(voter) if self.ceiling.is_above(voter.promised()) => Readiness::Voting,
-            Role::Voting(_) => Readiness::SavingCeiling,
-            Role::Starting(recall) if recall.is_silent(now) => {
+        let others = self.out.roster.copy_ids().filter(|&copy| copy != self.me);
+        let unheard = |recall: &Recall| others.filter(|&copy| !recall.is_live(copy)).collect();
+        match (&self.voter, &self.recall) {
+            (Some(voter), _) if !self.ceiling.is_above(voter.promised()) => {
+                Readiness::SavingCeiling
+            }
+            (Some(_), Some(recall)) => Readiness::Provisional(unheard(recall)),
+            (Some(_), None) => Readiness::Voting,
+            (None, Some(recall)) if recall.is_silent(now) => {
                 Readiness::Silent(recall.silence_left(now))
             }
-            Role::Starting(_) if !self.is_caught_up => Readiness::CatchingUp,
-            Role::Starting(recall) => {
-                let others = self.out.roster.copy_ids().filter(|&copy| copy != self.me);
-                Readiness::Recalling(others.filter(|&copy| !recall.is_live(copy)).collect())
-            }
+            (None, Some(recall)) if self.is_caught_up => Readiness::Recalling(unheard(recall)),
+            (None, _) => Readiness::CatchingUp,
         }
     }
 }

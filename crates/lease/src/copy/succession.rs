@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use baton_model::{CopyId, Epoch, LocalTime};
 
+use super::Elector;
 use super::campaign::{Campaign, Progress};
 use super::watch::Grievance;
-use super::{Elector, Role};
 use crate::{Closure, Copies, Event, Message};
 
 /// Why a copy took the line.
@@ -75,7 +75,7 @@ impl Elector {
     }
 
     pub(super) fn step_campaign(&mut self, now: LocalTime) {
-        let Role::Voting(voter) = &self.role else { return };
+        let Some(voter) = &self.voter else { return };
         let newest = voter.promised().max(self.watch.newest_fence()).max(self.outranked_by);
         let is_taken = voter.shelters_claimant(now, self.me, &self.watch, &self.out);
         let grievance = self.grievance(now, newest).filter(|_| !is_taken && !self.is_leaving);
@@ -148,13 +148,13 @@ impl Elector {
 
     /// The copies that vote for the holder, as far as we know.
     pub(super) fn present(&self, now: LocalTime) -> Copies {
-        match (&self.term, &self.role) {
+        match (&self.term, &self.voter) {
             (Some(term), _) => term.present(now, &self.out),
-            (None, Role::Voting(voter)) => voter
+            (None, Some(voter)) => voter
                 .last_renewal(now, &self.out)
                 .map(|renewal| renewal.present)
                 .unwrap_or_default(),
-            (None, Role::Starting(_)) => Copies::default(),
+            (None, None) => Copies::default(),
         }
     }
 

@@ -30,9 +30,9 @@ pub(super) struct Renewal {
 }
 
 impl Voter {
-    pub fn new(now: LocalTime, promised: Epoch) -> Self {
+    pub fn new(now: LocalTime) -> Self {
         Self {
-            promised,
+            promised: Epoch::NONE,
             promised_at: now,
             claimant_heard_at: None,
             last_renewal: None,
@@ -42,6 +42,12 @@ impl Voter {
 
     pub fn promised(&self) -> Epoch {
         self.promised
+    }
+
+    pub fn take_as_promised(&mut self, now: LocalTime, epoch: Epoch) {
+        if epoch > self.promised {
+            (self.promised, self.promised_at, self.claimant_heard_at) = (epoch, now, None);
+        }
     }
 
     /// The holder's last renewal, if it came within a lease.
@@ -117,7 +123,8 @@ impl Voter {
         };
         if !self.promises.forbid(now.patient, lease, release) {
             self.promises.make(now.patient, lease, out.timing.lease);
-            out.send(holder, Message::Vote { asked: lease.asked, signature: out.sign(lease) });
+            let Lease { epoch, asked, .. } = *lease;
+            out.send(holder, Message::Vote { epoch, asked, signature: out.sign(lease) });
         }
     }
 
@@ -136,9 +143,7 @@ impl Voter {
         if epoch.is_token() || !ceiling.covers(epoch, out) {
             return false;
         }
-        if epoch > self.promised {
-            (self.promised, self.promised_at) = (epoch, now);
-        }
+        self.take_as_promised(now, epoch);
         self.claimant_heard_at = Some(now);
         true
     }

@@ -82,7 +82,11 @@ impl Gate {
         let until = self.check_lease(now, from, &warrant.certificate)?;
         let admission = self.check_cycle(now.local, warrant)?;
 
+        // A certificate is as good as a fence, and the fence is what releases a co-signature.
         self.raise_fence(lease.epoch);
+        if self.cosigned.forbid(now.patient, lease, Release::Fence) {
+            return Err(Rejection::TokenStands);
+        }
         if let Admission::Obey(input_age) = admission {
             if self.window.is_some() {
                 self.pulse.measure(input_age);
@@ -139,9 +143,7 @@ impl Gate {
         if now.local >= until {
             return Err(Rejection::LeaseExpired);
         }
-        if self.cosigned.forbid(now.patient, lease, Release::Fence) {
-            return Err(Rejection::TokenStands);
-        }
+
         if self.verified.as_ref() != Some(certificate) {
             if !certificate.is_signed_by(&voters, &*self.out.notary) {
                 return Err(Rejection::BadCertificate);

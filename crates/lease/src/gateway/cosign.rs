@@ -33,7 +33,7 @@ impl Gate {
         if is_saved && !self.cosigned.forbid(now.patient, lease, Release::Fence) {
             self.cosigned.make(now.patient, lease, self.out.timing.lease);
             let signature = self.out.sign(lease);
-            self.out.send(from, Message::Vote { asked: lease.asked, signature });
+            self.out.send(from, Message::Vote { epoch, asked: lease.asked, signature });
         }
     }
 

@@ -98,7 +98,7 @@ impl Gate {
             }
             (_, Message::Memory { asker, memory }) if asker == self.out.boot => {
                 if let Some(recall) = &mut self.recall {
-                    recall.hear(from, memory);
+                    recall.hear(now, from, memory);
                 }
             }
             (NodeId::Copy(_), Message::Probe { attempt }) => {
@@ -221,11 +221,11 @@ impl Gate {
         let mut siblings = roster.gateway_ids().filter(|&gateway| gateway != self.me);
         let knows = |gateway| recall.answer_of(gateway).and_then(Memory::epoch).is_some();
         let waited = recall.asked_for(now);
-        let heard_out =
-            siblings.clone().all(|g| recall.answer_of(g).is_some()) || waited >= timing.retry * 4;
+        let all_siblings = siblings.clone().all(|gateway| recall.answer_of(gateway).is_some());
         let all_copies = roster.copy_ids().all(|copy| recall.is_live(copy));
-        let only_our_disk = self.saved_fence.is_some() && waited >= timing.lease;
-        if (heard_out && (siblings.any(knows) || all_copies)) || only_our_disk {
+        let by_sibling = siblings.any(knows) && (all_siblings || waited >= timing.retry * 4);
+        let as_last_resort = waited >= timing.lease && (all_copies || self.saved_fence.is_some());
+        if by_sibling || (all_siblings && all_copies) || as_last_resort {
             let newest = recall.newest().max(self.fence);
             self.recall = None;
             self.fence = newest;
