@@ -18,6 +18,9 @@ pub enum Standing {
 pub enum Notice {
     /// The copy's standing has changed. The settings that it rests on were sent first.
     Standing(Standing),
+    /// The disk is known to be old, so nothing else on it is to be relied on. This comes before
+    /// any standing that was reached without the disk.
+    OldDisk,
     /// Newer values of written points, to take effect together.
     Settings(Vec<(PointId, f64)>),
     /// Every write saved before the [`Request::Refresh`] of this epoch has been sent as settings.

@@ -101,6 +101,7 @@ impl Driver {
             Notice::Standing(standing) => {
                 self.elector.handle_caught_up(now, standing != Standing::CatchingUp);
             }
+            Notice::OldDisk => self.elector.handle_old_disk(now),
             Notice::Settings(settings) => {
                 settings.into_iter().for_each(|(point, value)| self.program.set(point, value));
             }

@@ -1,0 +1,7 @@
+//! One story for each rule of the lease plane, told on virtual time.
+
+mod actions;
+mod restarts;
+mod stage;
+mod takeovers;
+mod tokens;

@@ -1,0 +1,90 @@
+//! Nodes return, with or without their disks.
+
+use baton_lease::Readiness;
+use baton_model::Takeover::{Fence, Wait};
+
+use crate::stage::{A, B, C, G1, G2, Stage, ms};
+
+#[test]
+fn a_restarted_voter_keeps_the_promise_that_it_has_forgotten() {
+    let mut stage = Stage::held_by_a(3, Fence);
+    // Only B knows of A's lease on G2. If it voted for C on waking, C would drive G1 at once.
+    stage.cut(A, C);
+    stage.cut(C, G2);
+    stage.run(ms(4000));
+    stage.start(B);
+    stage.cut(A, G1);
+    stage.cut(B, G2);
+    stage.run(ms(1400));
+    let now = stage.now();
+    assert!(matches!(stage.elector(B).status(now).readiness, Readiness::Silent(_)));
+    assert_eq!(stage.epoch().owner(), A);
+}
+
+#[test]
+fn a_standby_returns_with_an_empty_disk_and_disturbs_nobody() {
+    let mut stage = Stage::held_by_a(3, Fence);
+    let epoch = stage.epoch();
+    stage.wipe(B);
+    stage.start(B);
+    stage.run(ms(1600));
+    let now = stage.now();
+    assert_eq!(stage.elector(B).status(now).readiness, Readiness::Voting);
+    assert_eq!(stage.epoch(), epoch);
+}
+
+#[test]
+fn a_blackout_forgets_no_epoch_even_if_every_gateway_does() {
+    let mut stage = Stage::held_by_a(3, Fence);
+    stage.kill(A);
+    stage.run(ms(1000));
+    let before = stage.epoch();
+    [G1, G2].into_iter().for_each(|gateway| stage.wipe(gateway));
+    stage.wipe(B);
+    stage.line.roster().node_ids().for_each(|node| stage.start(node));
+    stage.run(ms(3000));
+    assert!(stage.holder().is_some() && stage.epoch() > before);
+}
+
+#[test]
+fn a_bare_majority_votes_provisionally_and_is_confirmed_without_a_gap() {
+    for takeover in [Wait, Fence] {
+        let mut stage = Stage::held_by_a(3, takeover);
+        stage.line.roster().node_ids().for_each(|node| stage.start(node));
+        stage.kill(C);
+        stage.run(ms(3000));
+        let now = stage.now();
+        let awaited = [C].into_iter().collect();
+        assert_eq!(stage.elector(A).status(now).readiness, Readiness::Provisional(awaited));
+        let holder = stage.holder().unwrap();
+
+        stage.log.clear();
+        stage.start(C);
+        stage.run(ms(3000));
+        let now = stage.now();
+        assert_eq!(stage.elector(A).status(now).readiness, Readiness::Voting);
+        assert_eq!(stage.holder(), Some(holder));
+        assert!(stage.gap() < ms(120));
+    }
+}
+
+#[test]
+fn an_empty_disk_never_counts_toward_a_bare_majority() {
+    let mut stage = Stage::held_by_a(3, Fence);
+    stage.kill(C);
+    stage.wipe(B);
+    stage.start(B);
+    stage.run(ms(10_000));
+    assert_eq!(stage.holder(), None);
+}
+
+#[test]
+fn a_restarted_gateway_is_driven_again_while_the_other_carries_on() {
+    let mut stage = Stage::held_by_a(3, Fence);
+    let epoch = stage.epoch();
+    stage.wipe(G2);
+    stage.start(G2);
+    stage.run(ms(3000));
+    assert!(ms(1500) < stage.gap_at(G2) && stage.gap_at(G2) < ms(2000));
+    assert_eq!((stage.gap_at(G1) < ms(120), stage.epoch()), (true, epoch));
+}

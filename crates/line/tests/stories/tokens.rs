@@ -1,0 +1,108 @@
+//! The majority is gone, and the arbiter names a survivor.
+
+use baton_lease::TokenError;
+use baton_model::Takeover::Fence;
+use baton_model::{CopyId, Epoch};
+use baton_points::Request;
+
+use crate::stage::{A, B, C, G1, G2, Stage, ms};
+
+/// A line whose copies all reach the gateways but not each other, so that output has stopped.
+fn without_a_majority() -> Stage {
+    let mut stage = Stage::held_by_a(3, Fence);
+    [(A, B), (A, C), (B, C)].into_iter().for_each(|(one, other)| stage.cut(one, other));
+    stage.run(ms(2000));
+    assert_eq!(stage.holder(), None);
+    stage
+}
+
+fn grant(stage: &mut Stage, survivor: CopyId, counted: u32) {
+    let (token, now) = (stage.token_for(survivor, counted), stage.now());
+    stage.elector(survivor).handle_token(now, token).unwrap();
+}
+
+#[test]
+fn a_survivor_drives_until_the_majority_returns_by_itself() {
+    let mut stage = without_a_majority();
+    grant(&mut stage, C, 0);
+    stage.run(ms(3000));
+    assert_eq!((stage.holder(), stage.epoch()), (Some(C), Epoch::of_token(1, C)));
+
+    stage.log.clear();
+    stage.heal();
+    stage.run(ms(3000));
+    assert!(!stage.epoch().is_token() && stage.gap() < ms(200));
+    assert!(stage.requests.contains(&Request::StopSurviving));
+}
+
+#[test]
+fn a_token_ends_with_its_duration() {
+    let mut stage = without_a_majority();
+    grant(&mut stage, C, 0);
+    stage.run(ms(59_500));
+    assert_eq!(stage.holder(), Some(C));
+    stage.run(ms(700));
+    assert_eq!(stage.holder(), None);
+}
+
+#[test]
+fn of_two_tokens_only_the_later_drives() {
+    let mut stage = without_a_majority();
+    grant(&mut stage, B, 0);
+    stage.run(ms(500));
+    grant(&mut stage, C, 1);
+    stage.run(ms(3000));
+    assert_eq!(stage.holder(), Some(C));
+}
+
+#[test]
+fn a_survivor_needs_every_gateway() {
+    let mut stage = without_a_majority();
+    grant(&mut stage, C, 0);
+    stage.cut_one_way(C, G2);
+    stage.run(ms(3000));
+    assert_eq!(stage.holder(), None);
+}
+
+#[test]
+fn a_token_does_not_cover_a_second_outage() {
+    let mut stage = without_a_majority();
+    let token = stage.token_for(C, 0);
+    stage.heal();
+    stage.run(ms(2000));
+    [A, B].into_iter().for_each(|copy| stage.kill(copy));
+    stage.run(ms(2000));
+    let now = stage.now();
+    stage.elector(C).handle_token(now, token).unwrap();
+    stage.run(ms(1000));
+    let now = stage.now();
+    assert_eq!(stage.elector(C).status(now).token_refusal, Some(TokenError::MajorityDrives));
+    assert_eq!(stage.holder(), None);
+}
+
+#[test]
+fn an_altered_or_misdelivered_token_is_refused() {
+    let mut stage = without_a_majority();
+    let (token, now) = (stage.token_for(C, 0), stage.now());
+    let mut longer = token.clone();
+    longer.terms.duration *= 2;
+    assert_eq!(stage.elector(C).handle_token(now, longer), Err(TokenError::Forged));
+    assert_eq!(stage.elector(B).handle_token(now, token.clone()), Err(TokenError::WrongSurvivor));
+    stage.start(C);
+    assert_eq!(stage.elector(C).handle_token(now, token), Err(TokenError::Restarted));
+}
+
+#[test]
+fn a_gateway_that_loses_its_disk_learns_of_the_token_from_its_sibling() {
+    let mut stage = without_a_majority();
+    grant(&mut stage, C, 0);
+    stage.run(ms(500));
+    stage.kill(C);
+    stage.wipe(G1);
+    stage.start(G1);
+    // A and B never heard of the token, and now reach only the gateway that has forgotten it.
+    stage.heal();
+    [A, B].into_iter().for_each(|copy| stage.cut(copy, G2));
+    stage.run(ms(5000));
+    assert!(stage.holder().is_some() && stage.epoch() > Epoch::of_token(1, C));
+}
