@@ -1,9 +1,10 @@
 //! All that passes between the two planes of one copy, in order, through two one-way queues.
 
 use baton_model::{Action, ActionId, Epoch, GatewayId, Outcome, PointId};
+use serde::{Deserialize, Serialize};
 
 /// How far a copy's points can be trusted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Standing {
     /// It may lack saved writes, so it does not vote, answer, drive or acknowledge.
     CatchingUp,

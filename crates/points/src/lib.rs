@@ -1,5 +1,45 @@
 //! The point plane: what is true.
+//!
+//! Every point is a register in which the highest [`Version`] wins. A [`Replica`] runs in each
+//! copy and a [`Publisher`] in each gateway. Neither has a socket, a clock or a disk: inputs are
+//! `handle_*` calls and outputs are polled. Feed a machine all waiting inputs before polling it,
+//! because that is what groups messages and disk syncs.
+//!
+//! | Word | Meaning |
+//! |---|---|
+//! | saved | synced on a majority's disks |
+//! | shown | known here to be saved, and so given to readers |
+//! | pending | held here, and perhaps saved |
+//! | unsaved | given to readers by a survivor, without a majority |
+//! | round | a span in which we learned of no restart; acknowledgements count only within one |
+//! | stream | one gateway's sensors, or what its cycles compute; never on disk |
+//! | era | a stream's origin: a gateway's incarnation, or a holder's epoch |
 
+mod answer;
+mod effect;
 mod exchange;
+mod ledger;
+mod log;
+mod message;
+mod outbox;
+mod publisher;
+mod record;
+mod registers;
+mod replica;
+mod retry;
+mod status;
+mod store;
+mod table;
+mod version;
 
+pub use answer::{Error, MAX_ACTION_ID, MAX_BATCH, Quality, Reading, Ticket, Written};
+pub use effect::{Basis, Effect, Event};
 pub use exchange::{Notice, Request, Standing};
+pub use ledger::ACTION_RETENTION;
+pub use message::Message;
+pub use publisher::Publisher;
+pub use record::{Loss, Recovered, Save};
+pub use replica::Replica;
+pub use status::{Status, Waiting};
+pub use store::{Disk, FileDisk, MemoryDisk, OpenError, Store};
+pub use version::Version;

@@ -1,0 +1,102 @@
+//! What clients are told.
+
+use std::fmt;
+use std::time::Duration;
+
+use baton_model::PointId;
+
+use crate::Version;
+
+/// The most points in one write. A batch travels as one message, so that it arrives whole.
+pub const MAX_BATCH: usize = 5_000;
+
+/// The longest id of an action, in bytes.
+pub const MAX_ACTION_ID: usize = 128;
+
+/// Names a write or an action until its one answer, which comes within 2 s.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(pub(crate) u64);
+
+/// A write that has taken effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Written {
+    /// The version of every point in it.
+    pub version: Version,
+    /// Whether a majority has synced it. Only a survivor says no.
+    pub saved: bool,
+}
+
+/// One point, as this copy shows it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Reading {
+    /// Its value, unless it has none yet or its sensor is faulty.
+    pub value: Option<f64>,
+    /// Its version, unless it has no value yet.
+    pub version: Option<Version>,
+    /// How far it can be trusted.
+    pub quality: Quality,
+    /// How long ago this copy last knew the value to be current. A steady value stays young.
+    pub age: Option<Duration>,
+}
+
+/// How far a reading can be trusted, from best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Quality {
+    /// It is current.
+    Good,
+    /// The copy is Provisional or a survivor, and may lack a saved write.
+    Unconfirmed,
+    /// The copy is cut off from its majority, or from the point's source.
+    Stale,
+    /// A survivor took it, and no majority has it yet.
+    Unsaved,
+    /// There is no value.
+    Bad,
+}
+
+impl fmt::Display for Quality {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Good => "good",
+            Self::Unconfirmed => "unconfirmed",
+            Self::Stale => "stale",
+            Self::Unsaved => "unsaved",
+            Self::Bad => "bad",
+        })
+    }
+}
+
+/// Why a request failed. Only after [`Error::NoMajority`] can it still take effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// This copy may lack saved writes.
+    #[error("this copy is catching up; ask another, or try again shortly")]
+    CatchingUp,
+    /// Too much is in flight, or the ledger of actions is full.
+    #[error("too many requests are in flight; nothing was changed, try again shortly")]
+    Busy,
+    /// Too few copies synced it in time.
+    #[error("no majority saved this in time; it may or may not take effect")]
+    NoMajority,
+    /// The action is new, and cannot be given a deadline without its gateway's stamp.
+    #[error("the actuator's gateway is not heard; the action was not started")]
+    GatewayUnheard,
+    /// Only written points take writes.
+    #[error("the point is measured or computed, and cannot be written")]
+    NotWritable(PointId),
+    /// The value is outside the point's span, or not a number.
+    #[error("the value is outside the point's range")]
+    OutOfRange(PointId),
+    /// The batch is empty or too large.
+    #[error("a write takes from 1 to {MAX_BATCH} points")]
+    BatchSize,
+    /// The action's id, actuator, value or duration is not allowed.
+    #[error(
+        "an action needs an id of 1 to {MAX_ACTION_ID} bytes, an actuator that takes actions, \
+         a value from 0 to 100 and a duration above zero"
+    )]
+    BadAction,
+    /// The id belongs to a different action.
+    #[error("this id already names a different action; use a new id")]
+    Conflict,
+}

@@ -1,0 +1,75 @@
+//! What a replica asks of the process around it.
+
+use baton_model::{NodeId, Outcome, PointId};
+
+use crate::{Error, Loss, Message, Notice, Save, Ticket, Written};
+
+/// Something to do, in the order given.
+#[derive(Clone, Debug)]
+pub enum Effect {
+    /// Send a message. It may be lost, delayed, repeated or reordered.
+    Send {
+        /// Its recipient.
+        to: NodeId,
+        /// What to send.
+        message: Message,
+    },
+    /// Pass this to [`Store::save`](crate::Store::save), and its result to
+    /// [`Replica::handle_saved`](crate::Replica::handle_saved). No other comes until then.
+    Save(Save),
+    /// Pass this to the side of the copy that drives.
+    Notice(Notice),
+    /// Answer a write.
+    Written(Ticket, Result<Written, Error>),
+    /// Answer an action. Without an outcome, it is saved and pending.
+    Acted(Ticket, Result<Option<Outcome>, Error>),
+    /// Log or count this.
+    Event(Event),
+}
+
+/// Something that an operator may want to know.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Event {
+    /// The disk has lost data, and counts for nothing until this copy is Serving.
+    DiskLost(Loss),
+    /// The disk has begun to refuse writes, so this copy acknowledges none.
+    DiskFailing(String),
+    /// The disk takes writes again.
+    DiskRecovered,
+    /// This copy has become Provisional or Serving.
+    CaughtUp(Basis),
+    /// A copy restarted, so acknowledgements of unfinished writes no longer count.
+    AcknowledgementsDiscarded,
+    /// This copy finished saving a write that had been left pending.
+    WroteBack,
+    /// A majority is back, and this many of a survivor's writes are being saved.
+    WritingAgain(usize),
+    /// A point was saved elsewhere while this copy, as survivor, held an unsaved value for it.
+    Conflict {
+        /// The point.
+        point: PointId,
+        /// The survivor's value.
+        unsaved: f64,
+        /// The majority's value.
+        saved: f64,
+        /// Whether the survivor's value is later in the order, and so stays.
+        unsaved_wins: bool,
+    },
+    /// A write that control asked for was not attempted.
+    SaveRefused(Error),
+    /// A message made no sense for this line's configuration, and was dropped.
+    Misfit(NodeId),
+}
+
+/// The grounds on which a copy stops catching up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Basis {
+    /// It merged enough Serving copies to meet every majority.
+    Witnesses,
+    /// It merged every copy, and most have sound disks.
+    ColdStart,
+    /// A token let it start from the survivor. Saved writes may be gone.
+    Reseed,
+    /// It merged a majority of sound disks and the rest are silent, so it is only Provisional.
+    BareMajority,
+}

@@ -1,0 +1,193 @@
+//! What is known of each action's id.
+//!
+//! Two copies may be given one id at once, each with its own stamp, and perhaps with different
+//! bodies. Only one record may ever be sent to a gateway, so each id is an instance of
+//! single-decree Paxos. An acceptor's state is kept in a form that can be merged, so that it is
+//! logged, spread and recovered like everything else.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_model::{Action, ActionId, Outcome, PatientTime};
+use serde::{Deserialize, Serialize};
+
+use crate::Version;
+use crate::record::Record;
+use crate::version::mix;
+
+/// How long an id is remembered after its last change, in running time. This is an hour even on
+/// a clock that is a quarter fast.
+pub const ACTION_RETENTION: Duration = Duration::from_secs(75 * 60);
+
+/// New ids are refused while this many are remembered.
+const MAX_IDS: usize = 65_536;
+
+/// An acceptor's state for one id.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Entry {
+    /// No record is known to be saved.
+    Open {
+        /// Proposals below this ballot get no vote.
+        promised: Version,
+        /// The proposal with the highest ballot.
+        proposal: Option<(Version, Action)>,
+    },
+    /// This is the id's one record.
+    Saved { action: Action, outcome: Option<Outcome> },
+}
+
+impl Entry {
+    /// All that the two know. Holding a proposal is not voting for it, and any proposal is safe
+    /// at its own ballot, so one may be taken over even from below the promise.
+    fn join(&self, other: &Self) -> Self {
+        match (self, other) {
+            (
+                Self::Open { promised: a, proposal: ours },
+                Self::Open { promised: b, proposal: theirs },
+            ) => {
+                let proposal = ours.iter().chain(theirs).max_by_key(|(ballot, _)| ballot).cloned();
+                Self::Open { promised: *a.max(b), proposal }
+            }
+            _ if other.rank() > self.rank() => other.clone(),
+            _ => self.clone(),
+        }
+    }
+
+    /// How much it tells. A gateway's word beats `Unknown`, which only says that it has forgotten.
+    fn rank(&self) -> u64 {
+        match self {
+            Self::Open { .. } => 0,
+            Self::Saved { outcome: None, .. } => 1,
+            Self::Saved { outcome: Some(Outcome::Unknown), .. } => 2,
+            Self::Saved { outcome: Some(Outcome::Expired), .. } => 3,
+            Self::Saved { outcome: Some(Outcome::Refused), .. } => 4,
+            Self::Saved { outcome: Some(Outcome::Done), .. } => 5,
+        }
+    }
+
+    pub fn is_saved(&self) -> bool {
+        matches!(self, Self::Saved { .. })
+    }
+
+    /// The action, if it is saved and has no outcome yet.
+    pub fn to_pursue(&self) -> Option<&Action> {
+        match self {
+            Self::Saved { action, outcome: None } => Some(action),
+            _ => None,
+        }
+    }
+
+    pub fn action_mut(&mut self) -> Option<&mut Action> {
+        match self {
+            Self::Open { proposal, .. } => proposal.as_mut().map(|(_, action)| action),
+            Self::Saved { action, .. } => Some(action),
+        }
+    }
+
+    pub fn action(&self) -> Option<&Action> {
+        match self {
+            Self::Open { proposal, .. } => proposal.as_ref().map(|(_, action)| action),
+            Self::Saved { action, .. } => Some(action),
+        }
+    }
+
+    /// Its share of the digest, which covers only what is saved.
+    fn hash_at(&self, id: &ActionId) -> u64 {
+        if self.is_saved() { mix(id.0.bytes().map(u64::from).chain([self.rank()])) } else { 0 }
+    }
+}
+
+#[derive(Clone, Debug)]
+struct Kept {
+    entry: Entry,
+    change: u64,
+    expires: PatientTime,
+}
+
+/// Every id that this copy remembers.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Ledger {
+    entries: BTreeMap<ActionId, Kept>,
+    changes: u64,
+    digest: u64,
+    next_sweep: PatientTime,
+}
+
+impl Ledger {
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn has_room_for(&self, id: &ActionId) -> bool {
+        self.entries.len() < MAX_IDS || self.entries.contains_key(id)
+    }
+
+    pub fn get(&self, id: &ActionId) -> Option<&Entry> {
+        self.entries.get(id).map(|kept| &kept.entry)
+    }
+
+    /// Joins an entry into ours, and returns the result if that changed anything.
+    ///
+    /// Ages travel with entries. Otherwise each restart would begin their retention anew, and
+    /// hand them back to copies that had forgotten them.
+    pub fn join(
+        &mut self,
+        now: PatientTime,
+        id: &ActionId,
+        theirs: &Entry,
+        age: Duration,
+    ) -> Option<Entry> {
+        let ours = self.get(id);
+        let entry = ours.map_or_else(|| theirs.clone(), |ours| ours.join(theirs));
+        if ours == Some(&entry) || age >= ACTION_RETENTION {
+            return None;
+        }
+        self.digest ^= ours.map_or(0, |ours| ours.hash_at(id)) ^ entry.hash_at(id);
+        self.changes += 1;
+        let expires =
+            now + (ACTION_RETENTION - if entry == *theirs { age } else { Duration::ZERO });
+        self.entries
+            .insert(id.clone(), Kept { entry: entry.clone(), change: self.changes, expires });
+        Some(entry)
+    }
+
+    /// Forgets old ids, and returns those that were still being pursued.
+    pub fn sweep(&mut self, now: PatientTime) -> Vec<ActionId> {
+        if now < self.next_sweep {
+            return Vec::new();
+        }
+        self.next_sweep = now + Duration::from_secs(60);
+        let mut abandoned = Vec::new();
+        for (id, kept) in self.entries.extract_if(.., |_, kept| kept.expires <= now) {
+            self.digest ^= kept.entry.hash_at(&id);
+            abandoned.extend(kept.entry.to_pursue().map(|_| id));
+        }
+        abandoned
+    }
+
+    pub fn changes(&self) -> u64 {
+        self.changes
+    }
+
+    /// Equal at two copies when they know the same saved actions and outcomes.
+    pub fn digest(&self) -> u64 {
+        self.digest
+    }
+
+    /// The saved entries that changed after a count of changes, and if asked, all open ones.
+    pub fn records(
+        &self,
+        now: PatientTime,
+        since: u64,
+        open: bool,
+    ) -> impl Iterator<Item = Record> {
+        let wanted =
+            move |kept: &Kept| if kept.entry.is_saved() { kept.change > since } else { open };
+        let worth_a_look = if open || since < self.changes { self.len() } else { 0 };
+        let entries = self.entries.iter().take(worth_a_look).filter(move |(_, kept)| wanted(kept));
+        entries.map(move |(id, kept)| {
+            let age = ACTION_RETENTION.saturating_sub(kept.expires - now);
+            Record::Action(id.clone(), Box::new(kept.entry.clone()), age)
+        })
+    }
+}

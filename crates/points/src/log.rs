@@ -1,0 +1,131 @@
+//! Decides what goes to the disk, and when: group commit, compaction and recovery from errors.
+
+use std::mem;
+
+use crate::record::{Label, Record, Save};
+
+/// The log is replaced by an image once it is this many times heavier.
+const GROWTH: usize = 8;
+
+/// A save's place in this life's sequence of saves.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct SaveNumber(u64);
+
+/// The replica's side of its disk. One save is in flight at a time, and whatever is recorded
+/// meanwhile shares the next.
+#[derive(Clone, Debug)]
+pub(crate) struct Log {
+    pub label: Label,
+    records: Vec<Record>,
+    /// Whether anything waits for a save that has not begun.
+    dirty: bool,
+    /// The weight that may yet be appended. Without any, the next save is an image.
+    room: Option<usize>,
+    least_room: usize,
+    begun: SaveNumber,
+    synced: SaveNumber,
+    /// The position of the save in flight.
+    in_flight: Option<u64>,
+    synced_position: u64,
+    error: Option<String>,
+    resting: bool,
+}
+
+impl Log {
+    /// The first save is an image: what was just read may be only in the kernel's cache, may end
+    /// in a torn record, and may be numbered by an older configuration.
+    pub fn new(label: Label, registers: usize) -> Self {
+        Self {
+            label,
+            records: Vec::new(),
+            dirty: true,
+            room: None,
+            least_room: 2 * GROWTH * registers,
+            begun: SaveNumber(0),
+            synced: SaveNumber(0),
+            in_flight: None,
+            synced_position: 0,
+            error: None,
+            resting: false,
+        }
+    }
+
+    /// Records something that the next barrier covers.
+    pub fn record(&mut self, record: Record) {
+        self.note(record);
+        self.touch();
+    }
+
+    /// Records something that is not worth a sync of its own.
+    pub fn note(&mut self, record: Record) {
+        self.room = self.room.and_then(|room| room.checked_sub(record.weight()));
+        match self.room {
+            Some(_) => self.records.push(record),
+            // The image will hold all of it, which also bounds memory while the disk is stalled.
+            None => self.records.clear(),
+        }
+    }
+
+    /// Asks for a save, if only of the label.
+    pub fn touch(&mut self) {
+        self.dirty = true;
+    }
+
+    /// The save after which everything recorded so far is synced.
+    pub fn barrier(&self) -> SaveNumber {
+        SaveNumber(self.begun.0 + u64::from(self.dirty))
+    }
+
+    pub fn has_synced(&self, barrier: SaveNumber) -> bool {
+        self.synced >= barrier
+    }
+
+    pub fn synced_position(&self) -> u64 {
+        self.synced_position
+    }
+
+    pub fn error(&self) -> Option<&str> {
+        self.error.as_deref()
+    }
+
+    pub fn wants_save(&self) -> bool {
+        self.dirty && self.in_flight.is_none() && !self.resting
+    }
+
+    pub fn wants_image(&self) -> bool {
+        self.room.is_none()
+    }
+
+    /// Begins a save, of `image` if [`Self::wants_image`].
+    pub fn begin(&mut self, image: Option<Vec<Record>>) -> Save {
+        assert!(self.wants_save() && image.is_some() == self.wants_image());
+        if let Some(image) = &image {
+            let weight: usize = image.iter().map(Record::weight).sum();
+            self.room = Some(self.least_room.max(GROWTH * weight));
+        }
+        self.begun = self.barrier();
+        self.dirty = false;
+        self.in_flight = Some(self.label.position);
+        let appended = mem::take(&mut self.records);
+        let is_image = image.is_some();
+        Save { is_image, label: self.label.clone(), records: image.unwrap_or(appended) }
+    }
+
+    /// Ends the save in flight. After an error nobody can say what the file holds, even if a
+    /// later sync succeeds, so the next save is an image.
+    pub fn finish(&mut self, error: Option<String>) {
+        let position = self.in_flight.take().expect("a save was in flight");
+        if error.is_none() {
+            (self.synced, self.synced_position) = (self.begun, position);
+        } else {
+            (self.dirty, self.room, self.resting) = (true, None, true);
+            self.records.clear();
+        }
+        self.error = error;
+    }
+
+    /// Lets a failed disk be tried again.
+    pub fn wake(&mut self) {
+        self.resting = false;
+    }
+}

@@ -1,0 +1,129 @@
+//! What travels on the point plane.
+
+use baton_model::{ActionId, BootId};
+use serde::{Deserialize, Serialize};
+
+use crate::ledger::Entry;
+use crate::record::{Label, Record};
+use crate::registers::Batch;
+use crate::table::{Mark, Page, Want};
+use crate::{Standing, Version};
+
+/// Everything that one node has to say to another at one moment.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Message {
+    /// The sender's life.
+    pub(crate) from: BootId,
+    /// How often that life has met a new life of another copy.
+    pub(crate) restarts_seen: u64,
+    /// The recipient's life, as the sender last heard. Any other life takes the message only as
+    /// a greeting, so whatever it acts on was said after it started.
+    pub(crate) to: Option<BootId>,
+    pub(crate) parts: Vec<Part>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Part {
+    /// Between copies, on every tick.
+    Heartbeat(Heartbeat),
+
+    /// What is your counter?
+    Query(u64),
+    /// From a copy that has caught up.
+    Counter { query: u64, counter: u64 },
+    /// Sync this batch. A copy that is catching up acknowledges only write-backs.
+    Propose { round: u64, batch: Batch, write_back: bool },
+    /// That batch, or a later value for each of its points, is on my disk.
+    Synced { round: u64, version: Version },
+    /// That batch is saved: show it.
+    Saved(Version),
+
+    /// Asks for a snapshot, or for more of one.
+    Pull(Pull),
+    /// A piece of a snapshot.
+    Chunk(Box<Chunk>),
+
+    /// Join this entry into your ledger, sync it, and tell me the result.
+    Consider { round: u64, id: ActionId, entry: Box<Entry> },
+    /// The result, from a copy that has caught up.
+    Considered { round: u64, id: ActionId, entry: Box<Entry> },
+    /// An action is saved, or has ended.
+    Decided { id: ActionId, entry: Box<Entry> },
+
+    /// Asks a stream's origin for pages, or a peer to relay those that it has.
+    Fetch { stream: usize, relayed: bool, wants: Vec<Want> },
+    /// Some of a stream's values.
+    Page { stream: usize, relayed: bool, page: Page },
+
+    /// From a copy to a gateway: log positions, and the gateway's highest known incarnation.
+    Report { remembered: Vec<u64>, era: u64, wants_answer: bool },
+    /// From a gateway: log positions, and how far its stream has come.
+    Remembered { remembered: Vec<u64>, mark: Mark },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Heartbeat {
+    pub standing: Standing,
+    pub counter: u64,
+    pub cursor: Cursor,
+    pub digest: u64,
+    pub remembered: Vec<u64>,
+    /// The newest that the sender holds of each stream.
+    pub marks: Vec<Mark>,
+}
+
+/// How many changes one life of a copy has made to what it knows to be saved.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Cursor {
+    pub values: u64,
+    pub actions: u64,
+}
+
+/// How much a snapshot holds. Each scope includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Scope {
+    /// What is known to be saved: enough to converge.
+    Saved,
+    /// And pending batches: enough to drive.
+    Pending,
+    /// And open entries of the ledger: enough to vote.
+    All,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Pull {
+    /// Rises with each new snapshot that the asker wants.
+    pub number: u64,
+    pub scope: Scope,
+    /// The asker has everything saved up to here, or all of it if the digests are equal.
+    pub since: Cursor,
+    pub digest: u64,
+    pub chunks: Vec<usize>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Chunk {
+    pub source: Source,
+    pub index: usize,
+    pub count: usize,
+    pub records: Vec<Record>,
+}
+
+/// A copy, at the moment of a snapshot.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Source {
+    /// The number of the pull that it answers.
+    pub pull: u64,
+    /// Tells apart two snapshots for one pull, whose chunks must not be mixed.
+    pub snapshot: u64,
+    pub cursor: Cursor,
+    pub standing: Standing,
+    pub label: Label,
+    /// Whether it is a survivor whose token allows reseeding.
+    pub is_seed: bool,
+}
+
+/// Raises each remembered log position to what another node remembers.
+pub(crate) fn remember(ours: &mut [u64], theirs: &[u64]) {
+    ours.iter_mut().zip(theirs).for_each(|(ours, &theirs)| *ours = theirs.max(*ours));
+}

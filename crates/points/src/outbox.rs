@@ -1,0 +1,93 @@
+//! Gathers what a node has to say into few messages, each for one life of its recipient.
+
+use std::collections::VecDeque;
+
+use baton_model::{BootId, NodeId, Roster};
+use serde::Serialize;
+
+use crate::message::{Message, Part};
+
+/// What the parts of one message may take if it is to fit in one datagram.
+pub(crate) const ROUTINE_BYTES: usize = 1_060;
+
+pub(crate) fn size_of_encoded(value: &impl Serialize) -> usize {
+    postcard::experimental::serialized_size(value).expect("our types encode")
+}
+
+/// Takes items from the front while they fit in `bytes`, and always at least one.
+pub(crate) fn take_fitting<T: Serialize>(items: &mut VecDeque<T>, bytes: usize) -> Vec<T> {
+    let mut total = 0;
+    let fitting = items.iter().take_while(|item| {
+        total += size_of_encoded(item);
+        total <= bytes
+    });
+    let count = fitting.count().max(1).min(items.len());
+    items.drain(..count).collect()
+}
+
+#[derive(Clone, Debug)]
+struct Mailbox {
+    node: NodeId,
+    boot: Option<BootId>,
+    parts: VecDeque<Part>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Outbox {
+    boot: BootId,
+    copies: usize,
+    mailboxes: Vec<Mailbox>,
+}
+
+impl Outbox {
+    pub fn new(roster: Roster, boot: BootId) -> Self {
+        let mailbox = |node| Mailbox { node, boot: None, parts: VecDeque::new() };
+        Self {
+            boot,
+            copies: roster.copies.into(),
+            mailboxes: roster.node_ids().map(mailbox).collect(),
+        }
+    }
+
+    /// Notes which life of a node has spoken, and says whether it is not the one that spoke last.
+    /// Answers meant for that one are dropped.
+    pub fn meet(&mut self, node: NodeId, boot: BootId) -> bool {
+        let at = self.index(node);
+        let mailbox = &mut self.mailboxes[at];
+        let is_new = mailbox.boot.replace(boot) != Some(boot);
+        if is_new {
+            mailbox.parts.clear();
+        }
+        is_new
+    }
+
+    pub fn has_met(&self, node: impl Into<NodeId>) -> bool {
+        self.mailboxes[self.index(node.into())].boot.is_some()
+    }
+
+    /// Queues a part for a node, unless it is unmet and so would not act on it.
+    pub fn send(&mut self, node: impl Into<NodeId> + Copy, part: Part) {
+        if self.has_met(node) {
+            self.greet(node, part);
+        }
+    }
+
+    /// Queues a part for a node, met or not.
+    pub fn greet(&mut self, node: impl Into<NodeId>, part: Part) {
+        let at = self.index(node.into());
+        self.mailboxes[at].parts.push_back(part);
+    }
+
+    pub fn poll(&mut self, restarts_seen: u64) -> Option<(NodeId, Message)> {
+        let mailbox = self.mailboxes.iter_mut().find(|mailbox| !mailbox.parts.is_empty())?;
+        let parts = take_fitting(&mut mailbox.parts, ROUTINE_BYTES);
+        Some((mailbox.node, Message { from: self.boot, restarts_seen, to: mailbox.boot, parts }))
+    }
+
+    fn index(&self, node: NodeId) -> usize {
+        match node {
+            NodeId::Copy(copy) => copy.index(),
+            NodeId::Gateway(gateway) => self.copies + gateway.index(),
+        }
+    }
+}

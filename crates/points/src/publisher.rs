@@ -1,0 +1,112 @@
+//! The point plane in a gateway.
+
+use std::sync::Arc;
+
+use baton_model::{BootId, GatewayId, Line, NodeId, Now, PointId, Roster};
+
+use crate::message::{Message, Part, remember};
+use crate::outbox::Outbox;
+use crate::table::{Mark, Page, Table};
+use crate::version::mix;
+
+/// The low bits of an incarnation tell lives apart, and the high bits count them.
+const LIFE_BITS: u32 = 32;
+
+/// Spreads one gateway's readings to every copy, and remembers the copies' log positions so that
+/// one which returns with an old disk is found out.
+///
+/// It needs no timer, since scans clock it, and no disk, since the copies save its incarnation.
+#[derive(Clone, Debug)]
+pub struct Publisher {
+    roster: Roster,
+    stream: usize,
+    boot: BootId,
+    /// The incarnation that the next scan will carry.
+    era: u64,
+    /// The last scan.
+    mark: Mark,
+    table: Table,
+    remembered: Vec<u64>,
+    outbox: Outbox,
+}
+
+impl Publisher {
+    /// A publisher that has scanned nothing yet.
+    pub fn new(line: Arc<Line>, gateway: GatewayId, boot: BootId) -> Self {
+        let roster = line.roster();
+        Self {
+            roster,
+            stream: gateway.index(),
+            boot,
+            era: incarnation_above(0, boot),
+            mark: Mark::default(),
+            table: Table::new(line.gateways[gateway.index()].sensors.clone()),
+            remembered: vec![0; roster.copies.into()],
+            outbox: Outbox::new(roster, boot),
+        }
+    }
+
+    /// Takes the readings that changed in a scan: all of them in the first. Call it for every
+    /// scan, because one without changes tells the copies that their values are current.
+    pub fn handle_scan(&mut self, now: Now, changed: &[(PointId, f32)]) {
+        let before = Mark { era: self.era, ..self.mark };
+        self.mark = Mark { era: self.era, tick: self.mark.tick + 1 };
+        self.table.record(now.local, self.mark, changed);
+        // Copies fetch a first scan for themselves, at a pace that they can take.
+        let pages =
+            if before.tick > 0 { self.table.pages_after(now.local, before) } else { vec![] };
+        for copy in self.roster.copy_ids() {
+            if pages.is_empty() || !self.outbox.has_met(copy) {
+                self.introduce(copy.into());
+            } else {
+                self.send_pages(copy.into(), pages.clone());
+            }
+        }
+    }
+
+    /// Takes a message from a copy.
+    pub fn handle_message(&mut self, now: Now, from: NodeId, message: Message) {
+        if !self.roster.copy_ids().any(|copy| from == copy.into()) {
+            return;
+        }
+        let mut introduce = self.outbox.meet(from, message.from);
+        for part in message.parts {
+            match part {
+                Part::Report { remembered, era, wants_answer } => {
+                    remember(&mut self.remembered, &remembered);
+                    if era > self.era {
+                        self.era = incarnation_above(era, self.boot);
+                    }
+                    introduce |= wants_answer;
+                }
+                Part::Fetch { wants, .. } => {
+                    self.send_pages(from, self.table.pages(now.local, &wants));
+                }
+                _ => {}
+            }
+        }
+        if introduce {
+            self.introduce(from);
+        }
+    }
+
+    /// The next message to send.
+    pub fn poll_effect(&mut self) -> Option<(NodeId, Message)> {
+        self.outbox.poll(0)
+    }
+
+    fn introduce(&mut self, to: NodeId) {
+        let remembered = self.remembered.clone();
+        self.outbox.greet(to, Part::Remembered { remembered, mark: self.mark });
+    }
+
+    fn send_pages(&mut self, to: NodeId, pages: Vec<Page>) {
+        for page in pages {
+            self.outbox.send(to, Part::Page { stream: self.stream, relayed: false, page });
+        }
+    }
+}
+
+fn incarnation_above(era: u64, boot: BootId) -> u64 {
+    ((era >> LIFE_BITS) + 1) << LIFE_BITS | mix([boot.0]) >> LIFE_BITS
+}

@@ -1,0 +1,81 @@
+//! What a replica keeps on disk. Catch-up moves the same records between copies.
+
+use std::time::Duration;
+
+use baton_model::ActionId;
+use serde::{Deserialize, Serialize};
+
+use crate::Version;
+use crate::ledger::Entry;
+use crate::registers::{Batch, Register};
+
+/// One fact. Facts only add to one another, so repeating one does no harm.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Record {
+    /// A value that is saved.
+    Shown(Register, Version, f64),
+    /// A batch that may be saved.
+    Pending(Batch),
+    /// The pending batch of this version is saved.
+    Saved(Version),
+    /// A survivor took this batch.
+    Unsaved(Batch),
+    /// What is known of an action's id, and for how long it has been.
+    Action(ActionId, Box<Entry>, Duration),
+}
+
+impl Record {
+    /// Roughly its size, in values.
+    pub fn weight(&self) -> usize {
+        match self {
+            Self::Shown(..) | Self::Saved(_) => 2,
+            Self::Pending(batch) | Self::Unsaved(batch) => batch.weight(),
+            Self::Action(..) => 8,
+        }
+    }
+}
+
+/// How a disk came to lose data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Loss {
+    /// It held nothing, not even the mark that `init` leaves.
+    Empty,
+    /// Something that had been synced failed its checksum.
+    Corrupt,
+    /// Another node remembers a later log position.
+    Old,
+}
+
+/// What a disk says about itself. Every save carries it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Label {
+    /// The lost-data mark.
+    pub loss: Option<Loss>,
+    /// It rises with every save of a copy that has caught up.
+    pub position: u64,
+    /// The highest position that each copy is known to have synced.
+    pub remembered: Vec<u64>,
+}
+
+/// One write to the disk, to be kept whole or not at all.
+#[derive(Clone, Debug)]
+pub struct Save {
+    /// Whether the records are the whole state, and replace the log.
+    pub(crate) is_image: bool,
+    pub(crate) label: Label,
+    pub(crate) records: Vec<Record>,
+}
+
+/// What a disk held when it was opened.
+#[derive(Clone, Debug, Default)]
+pub struct Recovered {
+    pub(crate) label: Label,
+    pub(crate) records: Vec<Record>,
+}
+
+impl Recovered {
+    /// Whether the disk knows that it has lost data.
+    pub fn loss(&self) -> Option<Loss> {
+        self.label.loss
+    }
+}

@@ -1,0 +1,270 @@
+//! From a start to Serving, trusting nothing on our own disk.
+//!
+//! The bulk is fetched first. The snapshots that count are asked for only then, and all within
+//! one round, so they are recent, and come from lives that overlapped. Whatever was pending in
+//! them is written back, and all of it is synced here, before the standing changes.
+
+use std::time::Duration;
+
+use baton_model::{CopyId, LocalTime, Restart, Roster};
+
+use super::pulls::Survey;
+use super::{Replica, TICK};
+use crate::log::SaveNumber;
+use crate::message::{Source, remember};
+use crate::{Basis, Event, Loss, Notice, Standing, Waiting};
+
+/// How long the bulk may make no progress before we go on without it. Points that are missing
+/// then have no value until their source returns.
+const BULK_PATIENCE: Duration = Duration::from_millis(750);
+
+/// A log position that must pass all those remembered jumps by this much, to clear any that are
+/// remembered only by a node out of reach.
+const POSITION_LEAP: u64 = 1 << 32;
+
+#[derive(Clone, Debug)]
+pub(super) struct CatchUp {
+    pub started: LocalTime,
+    stage: Stage,
+    /// When we first heard another copy, from which the catch-up rate counts.
+    pacing_from: Option<LocalTime>,
+    progressed: LocalTime,
+    has_merged: bool,
+    /// Which gateways have told this life what positions they remember.
+    pub vouching: Vec<bool>,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Stage {
+    Fetching,
+    Merging(Survey),
+    WritingBack { basis: Basis, arrivals: u64 },
+    Syncing { basis: Basis, save: SaveNumber },
+    Done,
+}
+
+impl CatchUp {
+    pub fn new(roster: Roster, now: LocalTime) -> Self {
+        Self {
+            started: now,
+            stage: Stage::Fetching,
+            pacing_from: None,
+            progressed: now,
+            has_merged: false,
+            vouching: vec![false; roster.gateways.into()],
+        }
+    }
+
+    pub fn note_progress(&mut self, now: LocalTime) {
+        self.progressed = now;
+    }
+
+    pub fn note_merge(&mut self, now: LocalTime) {
+        if !self.has_merged {
+            self.has_merged = true;
+            self.note_progress(now);
+        }
+    }
+}
+
+impl Basis {
+    fn standing(self) -> Standing {
+        if self == Self::BareMajority { Standing::Provisional } else { Standing::Serving }
+    }
+}
+
+impl Replica {
+    /// The points with ids below this may be fetched by now.
+    pub(super) fn admitted_points(&self) -> u32 {
+        let rate = self.line.catch_up_rate.filter(|_| !self.survivor.is_surviving());
+        let (Stage::Fetching, Some(rate)) = (self.catch_up.stage, rate) else { return u32::MAX };
+        let elapsed =
+            self.catch_up.pacing_from.map_or(Duration::ZERO, |from| self.now.local - from);
+        (elapsed.as_secs_f64() * f64::from(rate)) as u32
+    }
+
+    /// A new round has begun, or another copy has appeared.
+    pub(super) fn restart_merging(&mut self) {
+        self.catch_up.pacing_from.get_or_insert(self.now.local);
+        if let Stage::Merging(_) = self.catch_up.stage {
+            self.begin_merging();
+        }
+    }
+
+    fn begin_merging(&mut self) {
+        self.catch_up.stage = Stage::Merging(self.survey_from_now());
+    }
+
+    pub(super) fn catch_up_wants(&self, peer: CopyId, again: bool) -> bool {
+        match self.catch_up.stage {
+            Stage::Fetching => {
+                // The first snapshot is large. After it, digests spare us most of the others.
+                let flows = |p: &super::Peer| {
+                    p.transfer.is_some() && self.now.local - p.answered < TICK * 2
+                };
+                self.admitted_points() >= self.registers.points()
+                    && if self.catch_up.has_merged { again } else { !self.peers.iter().any(flows) }
+            }
+            Stage::Merging(survey) => again || self.merged_from(peer, survey).is_none(),
+            Stage::WritingBack { .. } | Stage::Syncing { .. } => again,
+            Stage::Done => false,
+        }
+    }
+
+    pub(super) fn advance_catch_up(&mut self) {
+        if self.standing == Standing::Serving {
+            return;
+        }
+        if matches!(self.catch_up.stage, Stage::Fetching) && self.has_fetched_bulk() {
+            self.begin_merging();
+        }
+        if let Stage::Merging(survey) = self.catch_up.stage
+            && let Some(basis) = self.basis(survey).filter(|basis| basis.standing() > self.standing)
+        {
+            self.catch_up.stage = Stage::WritingBack { basis, arrivals: self.writes.arrivals };
+            self.write_back_all();
+        }
+        if let Stage::WritingBack { basis, arrivals } = self.catch_up.stage
+            && !self.writes.has_pending_among(arrivals)
+        {
+            self.vouch_for_disk();
+            self.catch_up.stage = Stage::Syncing { basis, save: self.log.barrier() };
+        }
+        if let Stage::Syncing { basis, save } = self.catch_up.stage
+            && self.log.has_synced(save)
+        {
+            self.report(Event::CaughtUp(basis));
+            self.change_standing(basis.standing());
+        }
+        self.pull_for_surveys(false);
+    }
+
+    fn has_fetched_bulk(&self) -> bool {
+        let is_stuck = self.now.local - self.catch_up.progressed >= BULK_PATIENCE;
+        self.catch_up.has_merged
+            && self.admitted_points() as usize >= self.line.catalog.len()
+            && (is_stuck || self.streams.are_complete())
+    }
+
+    /// The best grounds that the survey gives so far.
+    fn basis(&self, survey: Survey) -> Option<Basis> {
+        let sources = || self.others().filter_map(|peer| self.merged_from(peer, survey));
+        let serving = sources().filter(|source| source.standing == Standing::Serving).count();
+        let is_sound = self.log.label.loss.is_none();
+        let sound = self.others().filter(|&peer| self.is_sound(peer, survey) == Some(true)).count();
+        let most_are_sound = self.is_majority(sound, is_sound);
+        let rest_are_silent = self.unmerged(survey).all(|peer| {
+            self.now.local - self.peers[peer.index()].answered >= self.line.timing.lease
+        });
+        let is_seeded = self.survivor.is_seed() || sources().any(|source| source.is_seed);
+        if serving >= self.roster.witnesses() {
+            Some(Basis::Witnesses)
+        } else if most_are_sound && self.unmerged(survey).next().is_none() {
+            Some(Basis::ColdStart)
+        } else if is_seeded && rest_are_silent && self.is_majority(sources().count(), true) {
+            Some(Basis::Reseed)
+        } else {
+            let is_allowed = self.line.restart == Restart::Provisional && self.gateways_vouch();
+            (is_allowed && is_sound && most_are_sound && rest_are_silent)
+                .then_some(Basis::BareMajority)
+        }
+    }
+
+    fn unmerged(&self, survey: Survey) -> impl Iterator<Item = CopyId> {
+        self.others().filter(move |&peer| self.merged_from(peer, survey).is_none())
+    }
+
+    /// Whether a merged peer's disk is not known to have lost data. We may know that it is old
+    /// before it does.
+    fn is_sound(&self, peer: CopyId, survey: Survey) -> Option<bool> {
+        let Source { standing, label, .. } = self.merged_from(peer, survey)?;
+        let is_current = label.position >= self.log.label.remembered[peer.index()];
+        Some(label.loss.is_none() && (*standing > Standing::CatchingUp || is_current))
+    }
+
+    fn gateways_vouch(&self) -> bool {
+        let vouching = &self.catch_up.vouching;
+        2 * vouching.iter().filter(|&&vouches| vouches).count() >= vouching.len()
+    }
+
+    /// Our disk is about to hold everything: clear its mark, and move past all that is remembered.
+    fn vouch_for_disk(&mut self) {
+        let label = &mut self.log.label;
+        let remembered = label.remembered[self.me.index()];
+        let leaps = label.loss.take().is_some() || remembered > label.position;
+        label.position = label.position.max(remembered) + if leaps { POSITION_LEAP } else { 1 };
+        self.log.touch();
+    }
+
+    /// Takes the log positions that another node remembers, ours among them.
+    pub(super) fn remember(&mut self, remembered: &[u64]) {
+        remember(&mut self.log.label.remembered, remembered);
+        let label = &self.log.label;
+        if label.remembered[self.me.index()] <= label.position || label.loss.is_some() {
+            return;
+        }
+        match self.catch_up.stage {
+            // Serving does not rest on our own disk, so it no longer matters what that was.
+            Stage::Done => return self.vouch_for_disk(),
+            Stage::Fetching => {}
+            _ => self.begin_merging(),
+        }
+        self.log.label.loss = Some(Loss::Old);
+        self.log.touch();
+        self.report(Event::DiskLost(Loss::Old));
+        if self.standing == Standing::Provisional {
+            self.change_standing(Standing::CatchingUp);
+        }
+    }
+
+    fn change_standing(&mut self, standing: Standing) {
+        self.standing = standing;
+        match standing {
+            Standing::Serving => self.catch_up.stage = Stage::Done,
+            Standing::Provisional | Standing::CatchingUp => self.begin_merging(),
+        }
+        self.open_streams();
+        self.notify(Notice::Standing(standing));
+        self.others().for_each(|peer| self.send_heartbeat(peer));
+        self.finish_refresh();
+    }
+
+    pub(super) fn waiting(&self) -> Option<Waiting> {
+        Some(match self.catch_up.stage {
+            Stage::Done => return None,
+            Stage::Fetching if self.peers_in_reach().next().is_some() => Waiting::Fetching,
+            Stage::Fetching => Waiting::Copies(self.others().collect()),
+            Stage::Merging(survey) => self.waiting_to_merge(survey),
+            Stage::WritingBack { .. } if self.log.error().is_none() => Waiting::WriteBack,
+            Stage::WritingBack { .. } | Stage::Syncing { .. } => Waiting::Disk,
+        })
+    }
+
+    fn waiting_to_merge(&self, survey: Survey) -> Waiting {
+        let with = |sound| self.others().filter(move |&p| self.is_sound(p, survey) == Some(sound));
+        let is_sound = self.log.label.loss.is_none();
+        let unmerged: Vec<_> = self.unmerged(survey).collect();
+        let could_be_provisional = self.line.restart == Restart::Provisional
+            && (is_sound && self.is_majority(with(true).count(), true));
+        if unmerged.is_empty() {
+            let mut lost: Vec<_> = with(false).chain((!is_sound).then_some(self.me)).collect();
+            lost.sort();
+            Waiting::Reseed(lost)
+        } else if could_be_provisional && !self.gateways_vouch() {
+            let silent = self.roster.gateway_ids().filter(|g| !self.catch_up.vouching[g.index()]);
+            Waiting::Gateways(silent.collect())
+        } else {
+            Waiting::Copies(unmerged)
+        }
+    }
+
+    pub(super) fn fetched_points(&self) -> usize {
+        match self.catch_up.stage {
+            Stage::Fetching if self.catch_up.has_merged => {
+                self.line.catalog.len() - self.streams.missing_sensors()
+            }
+            Stage::Fetching => 0,
+            _ => self.line.catalog.len(),
+        }
+    }
+}

@@ -1,0 +1,307 @@
+//! The point plane in a copy. This file routes inputs and effects; each other file is one duty.
+
+mod actions;
+mod catch_up;
+mod peers;
+mod pulls;
+mod reads;
+mod saving;
+mod snapshots;
+mod streams;
+mod survivor;
+mod tickets;
+mod values;
+mod writes;
+
+use std::collections::VecDeque;
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_model::{BootId, CopyId, GatewayId, Line, LocalTime, NodeId, Now, Roster};
+
+use self::actions::Actions;
+use self::catch_up::CatchUp;
+use self::peers::Peer;
+use self::pulls::Pulls;
+use self::reads::Watch;
+use self::saving::Withheld;
+use self::streams::Streams;
+use self::survivor::Survivor;
+use self::tickets::Tickets;
+use self::values::Settings;
+use self::writes::Writes;
+use crate::ledger::Ledger;
+use crate::log::Log;
+use crate::message::{Message, Part};
+use crate::outbox::Outbox;
+use crate::registers::Registers;
+use crate::{Effect, Event, Notice, Recovered, Request, Standing};
+
+/// How often a replica sends heartbeats and looks over its work.
+const TICK: Duration = Duration::from_millis(100);
+
+/// One copy's points.
+#[derive(Clone, Debug)]
+pub struct Replica {
+    line: Arc<Line>,
+    roster: Roster,
+    me: CopyId,
+    boot: BootId,
+    rng: fastrand::Rng,
+    /// The time of the input being handled.
+    now: Now,
+    next_tick: LocalTime,
+    /// No retry is due before this.
+    next_retry: Option<LocalTime>,
+    standing: Standing,
+
+    /// By [`CopyId`]. Our own place stays unmet.
+    peers: Vec<Peer>,
+    restarts_seen: u64,
+    round: u64,
+
+    registers: Registers,
+    ledger: Ledger,
+    streams: Streams,
+    log: Log,
+
+    tickets: Tickets,
+    writes: Writes,
+    actions: Actions,
+    pulls: Pulls,
+    catch_up: CatchUp,
+    survivor: Survivor,
+    settings: Settings,
+    watch: Watch,
+
+    withheld: VecDeque<Withheld>,
+    outbox: Outbox,
+    effects: VecDeque<Effect>,
+}
+
+impl Replica {
+    /// A replica that begins to catch up, from whatever its disk held.
+    pub fn new(
+        line: Arc<Line>,
+        me: CopyId,
+        boot: BootId,
+        seed: u64,
+        Recovered { mut label, records }: Recovered,
+        now: Now,
+    ) -> Self {
+        let roster = line.roster();
+        let streams = Streams::new(&line);
+        let registers = Registers::new(&line, streams.len());
+        label.remembered.resize(roster.copies.into(), 0);
+        let mut replica = Self {
+            roster,
+            me,
+            boot,
+            rng: fastrand::Rng::with_seed(seed),
+            now,
+            next_tick: now.local,
+            next_retry: None,
+            standing: Standing::CatchingUp,
+            peers: vec![Peer::new(now.local); roster.copies.into()],
+            restarts_seen: 0,
+            round: 0,
+            ledger: Ledger::default(),
+            streams,
+            effects: label.loss.map(Event::DiskLost).map(Effect::Event).into_iter().collect(),
+            log: Log::new(label, registers.len()),
+            registers,
+            tickets: Tickets::default(),
+            writes: Writes::default(),
+            actions: Actions::default(),
+            pulls: Pulls::default(),
+            catch_up: CatchUp::new(roster, now.local),
+            survivor: Survivor::default(),
+            settings: Settings::default(),
+            watch: Watch::default(),
+            withheld: VecDeque::new(),
+            outbox: Outbox::new(roster, boot),
+            line,
+        };
+        replica.absorb(records);
+        replica
+    }
+
+    /// Takes a message from another node of the line.
+    pub fn handle_message(&mut self, now: Now, from: NodeId, message: Message) {
+        self.now = now;
+        let is_known = from != self.me.into() && self.roster.node_ids().any(|node| node == from);
+        if !is_known || !message.parts.iter().all(|part| self.fits(part)) {
+            return self.report(Event::Misfit(from));
+        }
+        let is_for_us = message.to == Some(self.boot);
+        match from {
+            NodeId::Copy(copy) => self.hear_copy(copy, &message, is_for_us),
+            NodeId::Gateway(gateway) => self.hear_gateway(gateway, message.from, is_for_us),
+        }
+        for part in message.parts.into_iter().filter(|_| is_for_us) {
+            match from {
+                NodeId::Copy(copy) => self.take_from_copy(copy, part),
+                NodeId::Gateway(gateway) => self.take_from_gateway(gateway, part),
+            }
+        }
+        self.advance_catch_up();
+    }
+
+    /// Takes a request from the side of the copy that drives.
+    pub fn handle_request(&mut self, now: Now, request: Request) {
+        self.now = now;
+        match request {
+            Request::Refresh(epoch) => self.refresh(epoch),
+            Request::Computed { epoch, gateway, cycle, values } => {
+                self.take_computed(epoch, gateway, cycle, &values);
+            }
+            Request::Save(values) => self.save_for_control(values),
+            Request::Outcome(id, outcome) => self.take_outcome(id, outcome),
+            Request::Survive { epoch, reseed } => self.survive(epoch, reseed),
+            Request::StopSurviving => self.survivor.stop(),
+        }
+        self.advance_catch_up();
+    }
+
+    /// Call this at the [deadline](Self::deadline). An early call does no harm.
+    pub fn handle_timeout(&mut self, now: Now) {
+        self.now = now;
+        let ticks = now.local >= self.next_tick;
+        if ticks {
+            self.next_tick = now.local + TICK;
+            self.tick();
+        }
+        if ticks || self.next_retry.is_some_and(|at| now.local >= at) {
+            self.next_retry = None;
+            self.retry_writes();
+            self.retry_actions();
+            self.retry_pulls();
+        }
+        self.advance_catch_up();
+    }
+
+    /// When to call [`Self::handle_timeout`] next.
+    pub fn deadline(&self) -> LocalTime {
+        self.next_retry.map_or(self.next_tick, |retry| retry.min(self.next_tick))
+    }
+
+    /// The next thing to do.
+    pub fn poll_effect(&mut self) -> Option<Effect> {
+        self.flush_settings();
+        self.flush_query();
+        if self.writes.is_idle() && self.actions.is_idle() && !self.is_pulling() {
+            // A wake-up costs more than a whole write, so work that is done leaves no timer.
+            self.next_retry = None;
+        }
+        self.effects.pop_front().or_else(|| self.poll_save().map(Effect::Save)).or_else(|| {
+            let (to, message) = self.outbox.poll(self.restarts_seen)?;
+            Some(Effect::Send { to, message })
+        })
+    }
+
+    fn tick(&mut self) {
+        self.log.wake();
+        self.expire_tickets();
+        self.sweep_ledger();
+        self.drop_idle_snapshots();
+        self.tick_survivor();
+        self.others().for_each(|peer| self.send_heartbeat(peer));
+        self.tick_streams();
+        self.tick_reports();
+        self.pull_for_surveys(true);
+    }
+
+    fn take_from_copy(&mut self, from: CopyId, part: Part) {
+        match part {
+            Part::Heartbeat(heartbeat) => self.take_heartbeat(from, heartbeat),
+            Part::Query(query) => self.answer_query(from, query),
+            Part::Counter { query, counter } => self.take_counter(from, query, counter),
+            Part::Propose { round, batch, write_back } => {
+                self.take_proposal(from, round, batch, write_back);
+            }
+            Part::Synced { round, version } => self.take_synced(from, round, version),
+            Part::Saved(version) => self.show_pending(version),
+            Part::Pull(pull) => self.answer_pull(from, &pull),
+            Part::Chunk(chunk) => self.take_chunk(from, *chunk),
+            Part::Consider { round, id, entry } => self.consider(from, round, id, &entry),
+            Part::Considered { round, id, entry } => self.take_vote(from, round, &id, &entry),
+            Part::Decided { id, entry } => self.learn_entry(&id, &entry, Duration::ZERO),
+            Part::Fetch { stream, relayed, wants } => {
+                self.answer_fetch(from, stream, relayed, &wants)
+            }
+            Part::Page { stream, relayed, page } => self.take_page(stream, relayed, &page),
+            Part::Report { .. } | Part::Remembered { .. } => {
+                self.report(Event::Misfit(from.into()))
+            }
+        }
+    }
+
+    fn take_from_gateway(&mut self, from: GatewayId, part: Part) {
+        match part {
+            Part::Page { stream, page, .. } if stream == from.index() => {
+                self.take_page(stream, false, &page);
+            }
+            Part::Remembered { remembered, mark } => {
+                self.take_remembered(from, &remembered);
+                self.hear_origin(from.index(), mark);
+                self.fetch_more(from.index());
+            }
+            _ => self.report(Event::Misfit(from.into())),
+        }
+    }
+
+    /// Whether every id in a part exists here. Nodes do not lie, but one may be misconfigured.
+    fn fits(&self, part: &Part) -> bool {
+        match part {
+            Part::Propose { batch, .. } => self.batch_fits(batch),
+            Part::Chunk(chunk) => {
+                chunk.index < chunk.count && chunk.records.iter().all(|r| self.record_fits(r))
+            }
+            Part::Consider { entry, .. }
+            | Part::Considered { entry, .. }
+            | Part::Decided { entry, .. } => self.entry_fits(entry),
+            Part::Fetch { stream, .. } => *stream < self.streams.len(),
+            Part::Page { stream, page, .. } => self.streams.fits(*stream, page),
+            _ => true,
+        }
+    }
+
+    fn others(&self) -> impl Iterator<Item = CopyId> + Clone + use<> {
+        let me = self.me;
+        self.roster.copy_ids().filter(move |&copy| copy != me)
+    }
+
+    fn broadcast(&mut self, part: &Part) {
+        self.others().for_each(|peer| self.outbox.send(peer, part.clone()));
+    }
+
+    fn is_caught_up(&self) -> bool {
+        self.standing > Standing::CatchingUp
+    }
+
+    /// Whether this many other copies make a majority, with ourselves if `and_us`.
+    fn is_majority(&self, others: usize, and_us: bool) -> bool {
+        others + usize::from(and_us) >= self.roster.majority()
+    }
+
+    fn wake_at(&mut self, at: LocalTime) {
+        self.next_retry = Some(self.next_retry.map_or(at, |earlier| earlier.min(at)));
+    }
+
+    fn report(&mut self, event: Event) {
+        self.effects.push_back(Effect::Event(event));
+    }
+
+    fn notify(&mut self, notice: Notice) {
+        self.flush_settings();
+        self.effects.push_back(Effect::Notice(notice));
+    }
+
+    fn flush_settings(&mut self) {
+        if !self.settings.unsent.is_empty() {
+            let values = mem::take(&mut self.settings.unsent);
+            self.effects.push_back(Effect::Notice(Notice::Settings(values)));
+        }
+    }
+}

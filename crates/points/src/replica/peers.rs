@@ -1,0 +1,163 @@
+//! The other copies: their lives, their heartbeats, and the rounds that their restarts end.
+//!
+//! A copy can acknowledge a write, lose its disk, recover from peers that lack the write, and
+//! still be counted. Crash vectors prevent that by ordering each copy's lives, but our boot ids
+//! have no order, so the same is done with rounds. Every message says how many new lives its
+//! sender has met. When that count or the sender's own boot id changes, we begin a new round,
+//! and only answers to questions of the present round count.
+//!
+//! So every member of a majority was alive after all the others had met every life that they
+//! knew of when they answered. If one of them later loses its disk, it recovers from at least one
+//! of the rest, whose snapshot comes after its answer and so holds the write.
+
+use std::time::Duration;
+
+use baton_model::{CopyId, LocalTime};
+
+use super::Replica;
+use super::pulls::Transfer;
+use super::snapshots::Snapshot;
+use crate::Standing;
+use crate::message::{Cursor, Heartbeat, Message, Part, Source};
+
+/// How long a copy goes unheard before it counts as out of reach.
+const OUT_OF_REACH: Duration = Duration::from_secs(1);
+
+/// What we know of the present life of another copy.
+#[derive(Clone, Debug)]
+pub(super) struct Peer {
+    restarts_seen: u64,
+    heard: Option<LocalTime>,
+    standing: Standing,
+    /// How many of its heartbeats in a row have shown a digest other than ours.
+    disagreements: u32,
+    /// The last of our queries that it has answered.
+    pub query: u64,
+    /// We hold all that it knew to be saved up to here.
+    pub cursor: Cursor,
+    /// What we are pulling from it.
+    pub transfer: Option<Transfer>,
+    /// When it last answered a pull, or when we began to wait for that.
+    pub answered: LocalTime,
+    /// Its last snapshot that we merged, pending batches included.
+    pub merged: Option<Source>,
+    /// What it is pulling from us.
+    pub snapshot: Option<Snapshot>,
+}
+
+impl Peer {
+    pub fn new(now: LocalTime) -> Self {
+        Self {
+            restarts_seen: 0,
+            heard: None,
+            standing: Standing::CatchingUp,
+            disagreements: 0,
+            query: 0,
+            cursor: Cursor::default(),
+            transfer: None,
+            answered: now,
+            merged: None,
+            snapshot: None,
+        }
+    }
+}
+
+/// Some of a line's copies.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Copies(u8);
+
+impl Copies {
+    pub fn insert(&mut self, copy: CopyId) {
+        self.0 |= 1 << copy.0;
+    }
+
+    pub fn contains(self, copy: CopyId) -> bool {
+        self.0 & 1 << copy.0 != 0
+    }
+
+    pub fn len(self) -> usize {
+        self.0.count_ones() as usize
+    }
+}
+
+impl Replica {
+    pub(super) fn hear_copy(&mut self, from: CopyId, message: &Message, is_for_us: bool) {
+        let is_new_life = self.outbox.meet(from.into(), message.from);
+        let peer = &mut self.peers[from.index()];
+        if is_new_life {
+            *peer = Peer::new(self.now.local);
+            self.restarts_seen += 1;
+            self.withheld.retain(|withheld| withheld.to != from);
+        }
+        let ends_round = is_new_life || message.restarts_seen > peer.restarts_seen;
+        peer.restarts_seen = peer.restarts_seen.max(message.restarts_seen);
+        peer.heard = if is_for_us { Some(self.now.local) } else { peer.heard };
+        if is_new_life {
+            self.send_heartbeat(from);
+        }
+        if ends_round {
+            self.round += 1;
+            self.restart_proposals();
+            self.restart_attempts();
+            self.restart_merging();
+        }
+    }
+
+    pub(super) fn send_heartbeat(&mut self, to: CopyId) {
+        let heartbeat = Heartbeat {
+            standing: self.standing,
+            counter: self.writes.counter,
+            cursor: self.cursor(),
+            digest: self.digest(),
+            remembered: self.log.label.remembered.clone(),
+            marks: self.streams.marks(),
+        };
+        self.outbox.greet(to, Part::Heartbeat(heartbeat));
+    }
+
+    /// Anti-entropy. While digests agree it costs nothing more than the heartbeat.
+    pub(super) fn take_heartbeat(&mut self, from: CopyId, heartbeat: Heartbeat) {
+        self.writes.raise_counter(heartbeat.counter);
+        self.remember(&heartbeat.remembered);
+        self.compare_streams(from, &heartbeat.marks);
+        let agrees = heartbeat.digest == self.digest();
+        let peer = &mut self.peers[from.index()];
+        peer.standing = heartbeat.standing;
+        if agrees {
+            peer.cursor = peer.cursor.max(heartbeat.cursor);
+        }
+        // One disagreement is usually a write in flight, which needs no help.
+        peer.disagreements =
+            if heartbeat.cursor > peer.cursor { peer.disagreements + 1 } else { 0 };
+        if peer.disagreements >= 2 {
+            peer.disagreements = 0;
+            self.pull_to_converge(from);
+        }
+    }
+
+    pub(super) fn cursor(&self) -> Cursor {
+        Cursor { values: self.registers.changes(), actions: self.ledger.changes() }
+    }
+
+    pub(super) fn digest(&self) -> u64 {
+        self.registers.digest() ^ self.ledger.digest()
+    }
+
+    pub(super) fn peers_in_reach(&self) -> impl Iterator<Item = (CopyId, Standing)> {
+        self.others().filter_map(|copy| {
+            let peer = &self.peers[copy.index()];
+            (self.now.local - peer.heard? < OUT_OF_REACH).then_some((copy, peer.standing))
+        })
+    }
+
+    /// How long ago we had last heard from a majority.
+    pub(super) fn majority_silence(&self, now: LocalTime) -> Duration {
+        let mut heard: Vec<_> = self.peers.iter().filter_map(|peer| peer.heard).collect();
+        heard.sort_unstable_by(|a, b| b.cmp(a));
+        now - heard.get(self.roster.majority() - 2).copied().unwrap_or(self.catch_up.started)
+    }
+
+    pub(super) fn is_cut_off(&self, now: LocalTime) -> bool {
+        self.majority_silence(now) >= OUT_OF_REACH
+    }
+}

@@ -1,0 +1,198 @@
+//! Pulls what a peer has and we lack. One mechanism serves anti-entropy, catching up, a new
+//! holder's refresh and a survivor's return.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_model::{CopyId, Epoch};
+
+use super::{Replica, TICK};
+use crate::message::{Chunk, Part, Pull, Scope, Source};
+use crate::record::Record;
+use crate::retry::Retry;
+use crate::{Notice, Standing};
+
+/// The most chunks to ask for at once.
+const WINDOW: usize = 32;
+
+/// A new holder computes nothing until its refresh is done, so that is asked again soon.
+const REFRESH_RETRY: Duration = Duration::from_millis(15);
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Pulls {
+    begun: u64,
+    /// How many snapshots we have taken for others.
+    pub snapshots: u64,
+    refresh: Option<(Epoch, Survey)>,
+}
+
+/// A wish for snapshots that were asked for after some moment.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Survey {
+    pulls_before: u64,
+}
+
+/// A snapshot on its way to us.
+#[derive(Clone, Debug)]
+pub(super) struct Transfer {
+    pull: Pull,
+    snapshot: u64,
+    /// How many chunks it has, or before the first, as many as may be asked for.
+    count: usize,
+    chunks: BTreeMap<usize, Vec<Record>>,
+    retry: Retry,
+}
+
+impl Replica {
+    pub(super) fn survey_from_now(&self) -> Survey {
+        Survey { pulls_before: self.pulls.begun }
+    }
+
+    /// A peer's part of a survey, if we have merged it.
+    pub(super) fn merged_from(&self, peer: CopyId, survey: Survey) -> Option<&Source> {
+        let source = self.peers[peer.index()].merged.as_ref()?;
+        (source.pull > survey.pulls_before).then_some(source)
+    }
+
+    fn has_caught_up_answer(&self, peer: CopyId, survey: Survey) -> bool {
+        self.merged_from(peer, survey).is_some_and(|source| source.standing > Standing::CatchingUp)
+    }
+
+    /// Whether we hold every write that was saved before the survey began.
+    pub(super) fn has_surveyed_majority(&self, survey: Survey) -> bool {
+        let answers = self.others().filter(|&peer| self.has_caught_up_answer(peer, survey));
+        self.is_majority(answers.count(), self.is_caught_up())
+    }
+
+    pub(super) fn is_pulling(&self) -> bool {
+        self.peers.iter().any(|peer| peer.transfer.is_some())
+    }
+
+    pub(super) fn refresh(&mut self, epoch: Epoch) {
+        self.order_after_token_of(epoch);
+        self.pulls.refresh = Some((epoch, self.survey_from_now()));
+        if !epoch.is_token() {
+            self.others().for_each(|peer| self.pull(peer, Scope::Pending));
+        }
+        self.finish_refresh();
+    }
+
+    pub(super) fn finish_refresh(&mut self) {
+        let Some((epoch, survey)) = self.pulls.refresh else { return };
+        if !epoch.is_token() && !self.has_surveyed_majority(survey) {
+            return;
+        }
+        self.pulls.refresh = None;
+        // Any of these may have been answered as saved, and there is no time to make sure.
+        let pending: Vec<_> = self.writes.pending().cloned().collect();
+        for batch in pending {
+            for (register, value) in batch.values {
+                self.set_early(register, batch.version, value);
+            }
+        }
+        let computed = self.computed_values();
+        self.notify(Notice::Refreshed { epoch, computed });
+    }
+
+    pub(super) fn pull_to_converge(&mut self, peer: CopyId) {
+        if self.standing == Standing::Serving && self.peers[peer.index()].transfer.is_none() {
+            self.pull(peer, Scope::Saved);
+        }
+    }
+
+    /// Pulls from the idle peers that some survey lacks. A peer's standing may improve, so on a
+    /// tick, those whose answers have not been good enough are asked `again`.
+    pub(super) fn pull_for_surveys(&mut self, again: bool) {
+        let surveys = [self.pulls.refresh.map(|(_, survey)| survey), self.survivor.survey];
+        for peer in self.others() {
+            let lacks = |&survey: &Survey| again && !self.has_caught_up_answer(peer, survey);
+            if self.peers[peer.index()].transfer.is_none()
+                && (surveys.iter().flatten().any(lacks) || self.catch_up_wants(peer, again))
+            {
+                self.pull(peer, Scope::Pending);
+            }
+        }
+    }
+
+    /// Asks for a new snapshot, in place of any that is on its way.
+    fn pull(&mut self, peer: CopyId, scope: Scope) {
+        if !self.outbox.has_met(peer) {
+            return;
+        }
+        self.pulls.begun += 1;
+        let pull = Pull {
+            number: self.pulls.begun,
+            scope: if self.standing == Standing::Serving { scope } else { Scope::All },
+            since: self.peers[peer.index()].cursor,
+            digest: self.digest(),
+            chunks: Vec::new(),
+        };
+        let (chunks, retry) = (BTreeMap::new(), Retry::default());
+        let transfer = Transfer { pull, snapshot: 0, count: WINDOW, chunks, retry };
+        self.peers[peer.index()].transfer = Some(transfer);
+        self.ask_for_next_window(peer);
+    }
+
+    fn ask_for_next_window(&mut self, peer: CopyId) {
+        let delay = if self.pulls.refresh.is_some() { REFRESH_RETRY } else { TICK };
+        let retry = Retry::after(self.now.local, delay);
+        self.wake_at(retry.at());
+        if let Some(transfer) = &mut self.peers[peer.index()].transfer {
+            transfer.retry = retry;
+            self.outbox.send(peer, transfer.ask());
+        }
+    }
+
+    pub(super) fn retry_pulls(&mut self) {
+        for peer in self.others() {
+            let Some(transfer) = &mut self.peers[peer.index()].transfer else { continue };
+            if transfer.retry.fire(self.now.local) {
+                self.outbox.send(peer, transfer.ask());
+            }
+            let at = transfer.retry.at();
+            self.wake_at(at);
+        }
+    }
+
+    pub(super) fn take_chunk(&mut self, from: CopyId, chunk: Chunk) {
+        let Chunk { source, index, count, records } = chunk;
+        let peer = &mut self.peers[from.index()];
+        let Some(transfer) = &mut peer.transfer else { return };
+        if source.pull != transfer.pull.number || source.snapshot < transfer.snapshot {
+            return;
+        }
+        if source.snapshot > transfer.snapshot {
+            (transfer.snapshot, transfer.count) = (source.snapshot, count);
+            transfer.chunks.clear();
+        }
+        peer.answered = self.now.local;
+        let is_news = transfer.chunks.insert(index, records).is_none();
+        let ends_window = is_news && transfer.pull.chunks.last() == Some(&index);
+        if let Some(transfer) = peer.transfer.take_if(|t| t.chunks.len() == t.count) {
+            self.merge(from, source, transfer);
+        } else if ends_window {
+            self.ask_for_next_window(from);
+        }
+    }
+
+    fn merge(&mut self, from: CopyId, source: Source, transfer: Transfer) {
+        self.absorb(transfer.chunks.into_values().flatten());
+        self.remember(&source.label.remembered);
+        let peer = &mut self.peers[from.index()];
+        peer.cursor = peer.cursor.max(source.cursor);
+        if transfer.pull.scope >= Scope::Pending {
+            peer.merged = Some(source);
+        }
+        self.catch_up.note_merge(self.now.local);
+        self.finish_refresh();
+        self.finish_return();
+    }
+}
+
+impl Transfer {
+    fn ask(&mut self) -> Part {
+        let missing = (0..self.count).filter(|index| !self.chunks.contains_key(index));
+        self.pull.chunks = missing.take(WINDOW).collect();
+        Part::Pull(self.pull.clone())
+    }
+}

@@ -1,0 +1,117 @@
+//! What readers, watchers and operators see.
+
+use std::mem;
+
+use baton_model::{Now, PointId};
+
+use super::Replica;
+use crate::registers::Register;
+use crate::{Error, Quality, Reading, Standing, Status, Version};
+
+/// A measured or computed value is stale once its source has missed this many cycles.
+const STALE_CYCLES: u32 = 10;
+
+/// The points that have changed since a watcher last asked.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Watch {
+    /// By [`PointId`], and empty while nobody watches.
+    is_changed: Vec<bool>,
+    changed: Vec<PointId>,
+}
+
+impl Watch {
+    pub fn mark(&mut self, point: PointId) {
+        if let Some(is_changed) = self.is_changed.get_mut(point.index())
+            && !mem::replace(is_changed, true)
+        {
+            self.changed.push(point);
+        }
+    }
+}
+
+impl Replica {
+    /// Reads points, all at one moment. An id that the catalog lacks has no value.
+    pub fn read(&self, now: Now, points: &[PointId]) -> Result<Vec<Reading>, Error> {
+        self.check_answering()?;
+        let (written_age, is_surviving) =
+            (self.majority_silence(now.local), self.survivor.is_surviving());
+        // A survivor is cut off by definition, and hears its gateways as well as ever.
+        let (best_written, best_streamed) = match self.standing {
+            _ if is_surviving => (Quality::Unconfirmed, Quality::Good),
+            _ if self.is_cut_off(now.local) => (Quality::Stale, Quality::Stale),
+            Standing::Serving => (Quality::Good, Quality::Good),
+            _ => (Quality::Unconfirmed, Quality::Unconfirmed),
+        };
+        let read = |&point: &PointId| match self.registers.of_point(point) {
+            Some(register) => {
+                let (version, value) = self.written_value(register);
+                let is_unsaved = self.survivor.value_of(register).is_some();
+                let quality = if is_unsaved { Quality::Unsaved } else { best_written };
+                Reading {
+                    value: Some(value),
+                    version: Some(version),
+                    quality,
+                    age: Some(written_age),
+                }
+            }
+            None => self.read_streamed(now, point, best_streamed),
+        };
+        Ok(points.iter().map(read).collect())
+    }
+
+    fn read_streamed(&self, now: Now, point: PointId, best: Quality) -> Reading {
+        let Some((version, value, age)) = self.streams.get(now.local, point) else {
+            return Reading { value: None, version: None, quality: Quality::Bad, age: None };
+        };
+        let value = value.is_finite().then_some(value.into());
+        let quality = match value {
+            None => Quality::Bad,
+            Some(_) if age >= self.line.timing.cycle * STALE_CYCLES => Quality::Stale,
+            Some(_) => best,
+        };
+        Reading { value, version: Some(version), quality, age: Some(age) }
+    }
+
+    pub(super) fn written_value(&self, register: Register) -> (Version, f64) {
+        self.survivor.value_of(register).unwrap_or_else(|| self.registers.get(register))
+    }
+
+    pub(super) fn check_answering(&self) -> Result<(), Error> {
+        let answers = self.is_caught_up() || self.survivor.is_surviving();
+        answers.then_some(()).ok_or(Error::CatchingUp)
+    }
+
+    /// Starts or stops noting which points get a new version.
+    pub fn watch(&mut self, is_watched: bool) {
+        match is_watched {
+            true => self.watch.is_changed.resize(self.line.catalog.len(), false),
+            false => self.watch = Watch::default(),
+        }
+    }
+
+    /// The points that have got a new version since the last call, each once.
+    pub fn take_changes(&mut self) -> Vec<PointId> {
+        let changed = mem::take(&mut self.watch.changed);
+        changed.iter().for_each(|point| self.watch.is_changed[point.index()] = false);
+        changed
+    }
+
+    /// How far the points can be trusted, and what this copy waits for.
+    pub fn status(&self, now: Now) -> Status {
+        Status {
+            standing: self.standing,
+            surviving: self.survivor.is_surviving(),
+            waiting: self.waiting(),
+            fetched: self.fetched_points(),
+            points: self.line.catalog.len(),
+            cut_off: self.is_cut_off(now.local),
+            peers: self.peers_in_reach().collect(),
+            loss: self.log.label.loss,
+            disk_error: self.log.error().map(str::to_owned),
+            position: self.log.synced_position(),
+            pending: self.writes.pending().len(),
+            unsaved: self.survivor.unsaved_points(),
+            actions: self.ledger.len(),
+        }
+    }
+}

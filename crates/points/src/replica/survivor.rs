@@ -1,0 +1,175 @@
+//! Writes under the arbiter's token: shown without a majority, and saved when one returns.
+//!
+//! A survivor may not know the latest counter, so the token's generation goes into the high bits
+//! of its own. Its writes then outrank all that was saved before the token, and yield to what a
+//! majority saves after it has taken the line back. They keep their versions when they are
+//! written again, so doing that twice, as an old disk might, changes nothing.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::mem;
+
+use baton_model::{Epoch, PointId};
+
+use super::Replica;
+use super::pulls::Survey;
+use super::tickets::Asker;
+use crate::log::SaveNumber;
+use crate::record::Record;
+use crate::registers::{Batch, Register};
+use crate::{Error, Event, MAX_BATCH, Standing, Ticket, Version, Written};
+
+const GENERATION_SHIFT: u32 = 44;
+
+/// Writes are refused while this much is unsaved. A batch is dropped once it is all overwritten.
+const MAX_WEIGHT: usize = 40 * MAX_BATCH;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Survivor {
+    token: Option<Token>,
+    /// Writes on their way to our own disk. They are shown only then, so that a restart does not
+    /// take them back.
+    syncing: VecDeque<(SaveNumber, Ticket, Batch)>,
+    unsaved: BTreeMap<Version, Unsaved>,
+    /// The unsaved values that are later than the shown ones.
+    newest: BTreeMap<Register, (Version, f64)>,
+    /// Finds what the majority saved meanwhile, before we write over it.
+    pub survey: Option<Survey>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Token {
+    reseed: bool,
+}
+
+#[derive(Clone, Debug)]
+struct Unsaved {
+    batch: Batch,
+    is_pending: bool,
+}
+
+impl Survivor {
+    pub fn is_surviving(&self) -> bool {
+        self.token.is_some()
+    }
+
+    pub fn is_seed(&self) -> bool {
+        self.token.is_some_and(|token| token.reseed)
+    }
+
+    pub fn stop(&mut self) {
+        self.token = None;
+    }
+
+    pub fn value_of(&self, register: Register) -> Option<(Version, f64)> {
+        self.newest.get(&register).copied()
+    }
+
+    pub fn unsaved_points(&self) -> usize {
+        self.newest.len()
+    }
+
+    pub fn batches(&self) -> impl Iterator<Item = &Batch> {
+        let syncing = self.syncing.iter().map(|(.., batch)| batch);
+        self.unsaved.values().map(|unsaved| &unsaved.batch).chain(syncing)
+    }
+}
+
+impl Replica {
+    pub(super) fn survive(&mut self, epoch: Epoch, reseed: bool) {
+        self.survivor.token = Some(Token { reseed });
+        self.order_after_token_of(epoch);
+        // Nobody can tell us whether these were saved, so they are the best that we have.
+        let pending: Vec<_> = self.writes.pending().cloned().collect();
+        pending.into_iter().for_each(|batch| self.show_unsaved(batch, true));
+        self.open_streams();
+    }
+
+    /// Moves our counter into the lower half of a token's generation, or for a majority's epoch,
+    /// into the upper half.
+    pub(super) fn order_after_token_of(&mut self, epoch: Epoch) {
+        if epoch.generation() > 0 {
+            let half = u64::from(!epoch.is_token()) << (GENERATION_SHIFT - 1);
+            self.writes.raise_counter(u64::from(epoch.generation()) << GENERATION_SHIFT | half);
+        }
+    }
+
+    pub(super) fn write_unsaved(&mut self, batch: Batch, asker: Asker) -> Result<Ticket, Error> {
+        if self.survivor.batches().map(Batch::weight).sum::<usize>() > MAX_WEIGHT {
+            return Err(Error::Busy);
+        }
+        let ticket = self.tickets.issue(self.now.local, asker)?;
+        let batch = Batch { version: self.next_version(), ..batch };
+        self.log.record(Record::Unsaved(batch.clone()));
+        self.survivor.syncing.push_back((self.log.barrier(), ticket, batch));
+        Ok(ticket)
+    }
+
+    pub(super) fn finish_unsaved_writes(&mut self) {
+        while let Some((_, ticket, batch)) =
+            self.survivor.syncing.pop_front_if(|(save, ..)| self.log.has_synced(*save))
+        {
+            let version = batch.version;
+            self.show_unsaved(batch, false);
+            self.answer_write(ticket, Ok(Written { version, saved: false }));
+        }
+    }
+
+    pub(super) fn show_unsaved(&mut self, batch: Batch, is_pending: bool) {
+        let version = batch.version;
+        for &(register, value) in &batch.values {
+            let Some(point) = self.registers.point_of(register) else { continue };
+            if version > self.written_value(register).0 {
+                self.note_version(register, version);
+                self.set_early(register, version, value);
+                self.survivor.newest.insert(register, (version, value));
+                self.watch.mark(point);
+            }
+        }
+        self.survivor.unsaved.entry(version).or_insert(Unsaved { batch, is_pending });
+    }
+
+    /// A saved value has arrived for a point that may have an unsaved one.
+    pub(super) fn settle_unsaved(
+        &mut self,
+        point: PointId,
+        at: Register,
+        version: Version,
+        saved: f64,
+    ) {
+        let Some((ours, unsaved)) = self.survivor.value_of(at) else { return };
+        let is_foreign = !self.survivor.unsaved.contains_key(&version);
+        if is_foreign && !self.survivor.unsaved[&ours].is_pending && saved != unsaved {
+            self.report(Event::Conflict { point, unsaved, saved, unsaved_wins: ours > version });
+        }
+        if version >= ours {
+            self.survivor.newest.remove(&at);
+        }
+    }
+
+    pub(super) fn tick_survivor(&mut self) {
+        let Survivor { unsaved, newest, .. } = &mut self.survivor;
+        unsaved.retain(|version, unsaved| {
+            let shows = |(at, _): &(Register, f64)| newest.get(at).is_some_and(|n| n.0 == *version);
+            unsaved.batch.values.iter().any(shows)
+        });
+        let is_owed = unsaved.values().any(|unsaved| !unsaved.is_pending);
+        let back = self.peers_in_reach().filter(|&(_, standing)| standing > Standing::CatchingUp);
+        if is_owed && self.survivor.survey.is_none() && self.is_majority(back.count(), true) {
+            self.survivor.survey = Some(self.survey_from_now());
+        }
+    }
+
+    /// Once we have seen what the majority saved, our unsaved writes become ordinary ones.
+    pub(super) fn finish_return(&mut self) {
+        if !self.survivor.survey.is_some_and(|survey| self.has_surveyed_majority(survey)) {
+            return;
+        }
+        self.survivor.survey = None;
+        let unsaved = self.survivor.unsaved.values_mut();
+        let owed =
+            unsaved.filter_map(|u| (!mem::replace(&mut u.is_pending, true)).then_some(&u.batch));
+        let batches: Vec<_> = owed.cloned().collect();
+        self.report(Event::WritingAgain(batches.len()));
+        batches.into_iter().for_each(|batch| self.write_back(batch));
+    }
+}

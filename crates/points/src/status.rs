@@ -1,0 +1,54 @@
+//! What a replica says about itself.
+
+use baton_model::{CopyId, GatewayId};
+
+use crate::{Loss, Standing};
+
+/// The state of one copy's points.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Status {
+    /// How far they can be trusted.
+    pub standing: Standing,
+    /// Whether a token has made this copy the survivor. It then answers whatever its standing.
+    pub surviving: bool,
+    /// What stands between this copy and Serving.
+    pub waiting: Option<Waiting>,
+    /// How many points it has fetched since it started.
+    pub fetched: usize,
+    /// How many points the line has.
+    pub points: usize,
+    /// Whether it has lost touch with a majority.
+    pub cut_off: bool,
+    /// The other copies that it hears, and their standing.
+    pub peers: Vec<(CopyId, Standing)>,
+    /// Why its disk does not count, if it has lost data.
+    pub loss: Option<Loss>,
+    /// Why its disk refuses writes, if it does.
+    pub disk_error: Option<String>,
+    /// Its synced log position.
+    pub position: u64,
+    /// Batches that it holds and does not know to be saved.
+    pub pending: usize,
+    /// Points that it shows with a survivor's unsaved value.
+    pub unsaved: usize,
+    /// Action ids that it remembers.
+    pub actions: usize,
+}
+
+/// Why a copy is not yet Serving.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Waiting {
+    /// Points are arriving.
+    Fetching,
+    /// It needs the state of these copies. Start or reconnect them.
+    Copies(Vec<CopyId>),
+    /// It could be Provisional once more of these gateways vouch for its disk.
+    Gateways(Vec<GatewayId>),
+    /// Every copy has answered, but these have lost data and too few have not. Only a token that
+    /// allows reseeding gets the line going again.
+    Reseed(Vec<CopyId>),
+    /// A majority has yet to sync the writes that it found pending.
+    WriteBack,
+    /// Its own disk has yet to sync what it fetched.
+    Disk,
+}

@@ -1,0 +1,72 @@
+//! Frames and seals: how a torn write is told from corruption.
+//!
+//! A bad last frame may be a write that power interrupted, which nobody was promised, or a synced
+//! one that rotted. A checksum cannot say which. So once a frame *has been synced*, a seal is
+//! appended: a bad frame with a seal anywhere after it was once good. The seal needs no sync of
+//! its own, since it reaches the disk with the next frame or the kernel's next flush.
+
+use serde::Serialize;
+
+/// A length and a checksum.
+const HEADER: usize = 8;
+
+const SEAL_TAG: [u8; 4] = *b"SEAL";
+const SEAL: usize = SEAL_TAG.len() + 8;
+
+/// A frame to be written at `offset`. It is valid nowhere else.
+pub(super) fn frame(offset: usize, contents: &impl Serialize) -> Vec<u8> {
+    let mut frame = postcard::to_extend(contents, vec![0; HEADER]).expect("our types encode");
+    let (header, payload) = frame.split_at_mut(HEADER);
+    let length = u32::try_from(payload.len()).expect("a copy's state is bounded");
+    header[..4].copy_from_slice(&length.to_le_bytes());
+    header[4..].copy_from_slice(&checksum(offset, payload));
+    frame
+}
+
+/// A seal to be written at `offset`: everything before it has been synced.
+pub(super) fn seal(offset: usize) -> [u8; SEAL] {
+    let mut seal = [0; SEAL];
+    seal[..SEAL_TAG.len()].copy_from_slice(&SEAL_TAG);
+    seal[SEAL_TAG.len()..].copy_from_slice(&(offset as u64).to_le_bytes());
+    seal
+}
+
+fn checksum(offset: usize, payload: &[u8]) -> [u8; 4] {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(&(offset as u64).to_le_bytes());
+    hasher.update(payload);
+    hasher.finalize().to_le_bytes()
+}
+
+pub(super) struct Reader<'a> {
+    file: &'a [u8],
+    offset: usize,
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(file: &'a [u8]) -> Self {
+        Self { file, offset: 0 }
+    }
+
+    /// The next frame's payload, if there is a good one.
+    pub fn frame(&mut self) -> Option<&'a [u8]> {
+        let (length, rest) = self.file.get(self.offset..)?.split_first_chunk()?;
+        let (sum, rest) = rest.split_first_chunk()?;
+        let payload = rest.get(..u32::from_le_bytes(*length) as usize)?;
+        if payload.is_empty() || *sum != checksum(self.offset, payload) {
+            return None;
+        }
+        self.offset += HEADER + payload.len();
+        Some(payload)
+    }
+
+    /// A seal after a good frame holds nothing that we need, so damage to it is harmless.
+    pub fn skip_seal(&mut self) {
+        self.offset += SEAL;
+    }
+
+    /// Whether what could not be read had been synced.
+    pub fn is_sealed_ahead(&self) -> bool {
+        (self.offset..self.file.len()).any(|at| self.file[at..].starts_with(&seal(at)))
+    }
+}

@@ -1,0 +1,78 @@
+//! The fixed order of updates.
+
+use std::fmt;
+
+use baton_model::{BootId, CopyId};
+use serde::{Deserialize, Serialize};
+
+/// An update's place in the order of one point. No part of it comes from a clock.
+///
+/// Its text has a fixed width, so that versions sort bytewise as they do here.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Version {
+    /// A write's counter, or a stream's era.
+    pub(crate) major: u64,
+    /// The copy that took a write.
+    author: u8,
+    /// That copy's boot id, since a restarted copy may reuse a counter; or a stream's tick.
+    minor: u64,
+}
+
+impl Version {
+    /// The version of a written point's initial value.
+    pub const INITIAL: Self = Self { major: 0, author: 0, minor: 0 };
+
+    pub(crate) fn written(counter: u64, copy: CopyId, boot: BootId) -> Self {
+        Self { major: counter, author: copy.0, minor: boot.0 }
+    }
+
+    pub(crate) fn streamed(era: u64, tick: u64) -> Self {
+        Self { major: era, author: 0, minor: tick }
+    }
+
+    /// The version that records a stream's era. Every copy derives the same one, so any may
+    /// propose it.
+    pub(crate) fn of_era(era: u64, stream: usize) -> Self {
+        Self { major: era, author: u8::MAX, minor: stream as u64 }
+    }
+
+    /// A well-mixed hash of this version at one place. Digests are exclusive-ors of these.
+    pub(crate) fn hash_at(self, place: u64) -> u64 {
+        mix([place, self.major, self.author.into(), self.minor])
+    }
+}
+
+impl fmt::Display for Version {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}-{:02x}-{:016x}", self.major, self.author, self.minor)
+    }
+}
+
+/// Hashes words with SplitMix64's finaliser. Digests cross the network, so unlike the standard
+/// library's hasher this must never change.
+pub(crate) fn mix(words: impl IntoIterator<Item = u64>) -> u64 {
+    words.into_iter().fold(0, |hash: u64, word| {
+        let x = (hash ^ word).wrapping_add(0x9e37_79b9_7f4a_7c15);
+        let x = (x ^ (x >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        let x = (x ^ (x >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+        x ^ (x >> 31)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn text_sorts_as_versions_do() {
+        let versions = [
+            Version::INITIAL,
+            Version::written(9, CopyId(0), BootId(u64::MAX)),
+            Version::written(9, CopyId(4), BootId(9)),
+            Version::written(9, CopyId(4), BootId(16)),
+            Version::written(10, CopyId(0), BootId(0)),
+            Version::written(1 << 60, CopyId(0), BootId(0)),
+        ];
+        assert!(versions.is_sorted_by(|a, b| a < b && a.to_string() < b.to_string()));
+    }
+}
