@@ -5,3 +5,7 @@ One entry for each key decision.
 - [Fifty thousand points in one page](fifty-thousand-points-in-one-page.md): units and families in the file, and a catalog of 0.4 MB instead of 6.5.
 - [Taking over a loop without a bump](taking-over-a-loop-without-a-bump.md): solve for the integrator, and do not lose or repeat a setpoint step.
 - [A plant to control](a-plant-to-control.md): a cheap simulated process with an unstable reactor in it.
+- [Timing a lease under drift and pauses](lease-timing.md): whose clock, which margin, and when to renew.
+- [The gateways clock the cycle](gateways-clock-the-cycle.md): one mechanism for rhythm, retry and detection.
+- [Why the lease is not kept in etcd](why-not-etcd.md)
+- [A token is a change of voters](tokens-as-leases.md), not a second protocol.
