@@ -13,7 +13,7 @@ use crate::{Fault, GatewayLog, LogEvent, Name, Records, Time};
 const LOST_CYCLE: Duration = Duration::from_millis(200);
 
 /// How long after a fault a gap still counts toward it.
-const AFTERMATH: Duration = Duration::from_secs(5);
+pub(crate) const AFTERMATH: Duration = Duration::from_secs(5);
 
 /// What one line's gateways saw.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -32,6 +32,8 @@ pub struct LineReport {
     pub gaps: Vec<Gap>,
     /// The longest time between cycles, however short.
     pub longest_gap: Option<Gap>,
+    /// When the holder changed during a run although no fault had been aimed at it.
+    pub needless_takeovers: Vec<Time>,
     /// Every fault on record, in order.
     pub faults: Vec<FaultGap>,
 }
@@ -89,9 +91,12 @@ impl fmt::Display for Gap {
 impl LineReport {
     /// Each change of holder: the tenures before and after it.
     pub fn takeovers(&self) -> impl Iterator<Item = (&Tenure, &Tenure)> {
-        let pairs = self.tenures.iter().zip(self.tenures.iter().skip(1));
-        pairs.filter(|(old, new)| old.holder != new.holder)
+        takeovers(&self.tenures)
     }
+}
+
+fn takeovers(tenures: &[Tenure]) -> impl Iterator<Item = (&Tenure, &Tenure)> {
+    tenures.iter().zip(tenures.iter().skip(1)).filter(|(old, new)| old.holder != new.holder)
 }
 
 /// A line's output, as all its gateways together saw it.
@@ -127,6 +132,18 @@ impl<'a> Output<'a> {
         self.holder_at(fault.from).is_some_and(|holder| fault.what.is_aimed_at(holder, copies))
     }
 
+    fn needless_takeovers(&self) -> Vec<Time> {
+        let Some(run) = &self.records.run else { return Vec::new() };
+        let was_provoked = |old: &Tenure, new: &Tenure| {
+            self.records.faults.iter().any(|fault| {
+                fault.what.is_aimed_at(&old.holder, &run.copies)
+                    && fault.overlaps(old.last - AFTERMATH, new.first)
+            })
+        };
+        let needless = takeovers(&self.tenures).filter(|(old, new)| !was_provoked(old, new));
+        needless.map(|(_, new)| new.first).filter(|t| (run.from..run.until).contains(t)).collect()
+    }
+
     pub fn report(self, conditions: &Conditions<'_>) -> LineReport {
         let records = self.records;
         let all_gaps = || records.logs.iter().flat_map(|(name, log)| gaps(records, name, log, 0));
@@ -134,7 +151,10 @@ impl<'a> Output<'a> {
         long_gaps.sort_by_key(|gap| gap.from);
         let cost = |fault: &Fault| FaultGap {
             fault: fault.clone(),
-            gap: self.strikes_holder(fault).then(|| gap_around(records, fault.from)).flatten(),
+            gap: self
+                .strikes_holder(fault)
+                .then(|| records.output_gap(fault.from, fault.from))
+                .flatten(),
         };
         let mut faults: Vec<_> = conditions.faults.iter().map(cost).collect();
         faults.sort_by_key(|cost| cost.fault.from);
@@ -148,6 +168,7 @@ impl<'a> Output<'a> {
             commands: records.logs.values().flat_map(GatewayLog::commands).count() as u64,
             rejected: events().map(rejected).fold(0, u64::saturating_add),
             safe_states: events().filter(|event| **event == LogEvent::SafeState).count() as u64,
+            needless_takeovers: self.needless_takeovers(),
             tenures: self.tenures,
             gaps: long_gaps,
             longest_gap: all_gaps().max_by_key(Gap::length),
@@ -156,8 +177,7 @@ impl<'a> Output<'a> {
     }
 }
 
-pub(crate) fn gap_around(records: &Records, at: Time) -> Option<Gap> {
-    let end = at + AFTERMATH;
+pub(crate) fn longest_gap(records: &Records, at: Time, end: Time) -> Option<Gap> {
     let is_halted = |gateway: &str| {
         records.faults.iter().any(|fault| fault.what.halts(gateway) && fault.overlaps(at, end))
     };

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::checks::{self, Court};
 use crate::conditions::Conditions;
-use crate::output::Output;
+use crate::output::{self, AFTERMATH, Output};
 use crate::{
     Action, Call, Fault, Gap, LogEvent, LogRecord, Name, Read, Record, Report, Run, State, Time,
     Write,
@@ -87,11 +87,16 @@ impl Records {
         }
     }
 
-    /// The output gap of a fault at time `at`: the longest time between accepted cycles, from the
-    /// last one before it until 5 s after it, or until output is back. Gateways that were
-    /// themselves down or stalled are left out.
-    pub fn output_gap(&self, at: Time) -> Option<Gap> {
-        crate::output::gap_around(self, at)
+    /// The output gap of faults between two times: the longest time between accepted cycles, from
+    /// the last one before `first` until 5 s after `last`, or until output is back.
+    pub fn output_gap(&self, first: Time, last: Time) -> Option<Gap> {
+        self.longest_gap(first, last + AFTERMATH)
+    }
+
+    /// The longest time between accepted cycles that overlaps a span. Gateways that were
+    /// themselves down or stalled in it are left out.
+    pub fn longest_gap(&self, from: Time, until: Time) -> Option<Gap> {
+        output::longest_gap(self, from, until)
     }
 
     /// Reasons why these records cannot support a clean verdict.

@@ -9,7 +9,7 @@ use std::sync::Mutex;
 use std::thread;
 use std::time::Duration;
 
-use crate::{Promise, Records, Report};
+use crate::{Gap, LineReport, Promise, Records, Report};
 
 /// Each worker holds one line's records in memory.
 const MAX_WORKERS: usize = 8;
@@ -51,7 +51,7 @@ impl FileError {
 
 /// Audits every `.jsonl` and `.jsonl.gz` file in or under these paths.
 pub fn audit_paths(paths: &[impl AsRef<Path>], options: &Options) -> Result<Report, FileError> {
-    Ok(audit_paths_with(paths, options, |_| ())?.0)
+    Ok(audit_paths_with(paths, options, |_, _| ())?.0)
 }
 
 /// Audits as [`audit_paths`] does, and lets the caller measure each line while it is in memory.
@@ -59,7 +59,7 @@ pub fn audit_paths(paths: &[impl AsRef<Path>], options: &Options) -> Result<Repo
 pub fn audit_paths_with<T: Send>(
     paths: &[impl AsRef<Path>],
     options: &Options,
-    measure: impl Fn(&Records) -> T + Sync,
+    measure: impl Fn(&Records, &LineReport) -> T + Sync,
 ) -> Result<(Report, Vec<T>), FileError> {
     let found = find::sources(paths, options)?;
     let workers = thread::available_parallelism().map_or(1, usize::from).min(MAX_WORKERS);
@@ -69,7 +69,8 @@ pub fn audit_paths_with<T: Send>(
         let audit = |(line, sources): (_, &Vec<_>)| {
             let (records, mut report) = read::line(line, sources, options);
             report.merge(records.judge());
-            (line, report, measure(&records))
+            let measurement = measure(&records, &report.lines[0]);
+            (line, report, measurement)
         };
         std::iter::from_fn(next).map(audit).collect()
     };
@@ -87,7 +88,7 @@ pub fn audit_paths_with<T: Send>(
         measurements.push(measurement);
     }
     for line in &total.lines {
-        let too_long = |gap: &&crate::Gap| options.max_gap.is_some_and(|max| gap.length() > max);
+        let too_long = |gap: &&Gap| options.max_gap.is_some_and(|max| gap.length() > max);
         if let Some(gap) = line.longest_gap.as_ref().filter(too_long) {
             total.flaws.push(format!("{}: a gap is over the limit: {gap}", line.line));
         }

@@ -189,6 +189,17 @@ fn a_faults_gap_is_that_of_the_worst_gateway() {
 
 #[test]
 fn a_line_that_never_recovers_has_a_gap_to_the_end_of_the_run() {
-    let gap = resumes_at(9000).0.output_gap(at(1000)).unwrap();
+    let gap = resumes_at(9000).0.output_gap(at(1000), at(1000)).unwrap();
     assert_eq!((gap.length(), gap.resumed), (Duration::from_millis(8100), false));
+}
+
+#[test]
+fn a_takeover_is_needless_unless_a_fault_was_aimed_at_the_holder() {
+    let with_cut = |from: &[&str], to: &[&str]| {
+        let mut story = Story::watched(2000);
+        story.drive("a", 1, 0..1000).drive("b", 2, 1000..2000).cut(900..1200, from, to);
+        story.0.judge().lines[0].needless_takeovers.clone()
+    };
+    assert_eq!(with_cut(&["b", "c"], &["a"]), []);
+    assert_eq!(with_cut(&["a", "b"], &["c"]), [at(1000)]);
 }
