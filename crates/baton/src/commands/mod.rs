@@ -2,6 +2,7 @@
 
 mod act;
 mod arbiter;
+mod audit;
 mod check;
 mod completions;
 mod get;
@@ -39,6 +40,8 @@ pub enum Command {
     Handover(handover::Args),
     /// Let one survivor drive a line that has lost its majority
     Arbiter(arbiter::Args),
+    /// Check gateways' logs and clients' histories against the promises
+    Audit(audit::Args),
     /// Print a shell's completions for this program
     Completions(completions::Args),
 }
@@ -56,6 +59,7 @@ impl Command {
             Self::Act(args) => act::run(args),
             Self::Handover(args) => handover::run(args),
             Self::Arbiter(args) => arbiter::run(args),
+            Self::Audit(args) => audit::run(args),
             Self::Completions(args) => completions::run(args),
         }
     }

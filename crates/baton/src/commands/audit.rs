@@ -1,0 +1,39 @@
+//! `baton audit`: judges records against the promises.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Result;
+use baton_audit::{Options, audit_paths};
+
+use crate::print::Format;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A plant's directory, gateways' log directories, or .jsonl and .jsonl.gz files
+    #[arg(required = true, value_name = "PATH")]
+    paths: Vec<PathBuf>,
+    /// Also fail if any time between accepted cycles is longer than this, whatever the cause
+    #[arg(long, value_name = "MS")]
+    max_gap_ms: Option<u64>,
+    /// Order the logs by their wall clocks: for different hosts, or one that was rebooted
+    #[arg(long)]
+    wall_clock: bool,
+    /// How far any host's clock may have been from true time
+    #[arg(long, value_name = "MS", default_value_t = 0)]
+    clock_error_ms: u64,
+    #[command(flatten)]
+    format: Format,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let options = Options {
+        wall_clock: args.wall_clock,
+        clock_error: Duration::from_millis(args.clock_error_ms),
+        max_gap: args.max_gap_ms.map(Duration::from_millis),
+    };
+    let report = audit_paths(&args.paths, &options)?;
+    args.format.report(&report, &report)?;
+    Ok(if report.is_clean() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
