@@ -1,0 +1,117 @@
+//! A live view of who drives each line, from the gateways' logs as they grow.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
+use std::path::PathBuf;
+use std::sync::Mutex;
+
+use baton_audit::{LogEvent, LogRecord, Name, Time};
+
+use crate::manifest::Manifest;
+
+/// Follows every gateway's log. Each question reads what has been written since the last.
+pub struct Follower {
+    lines: BTreeMap<String, Mutex<Vec<Tail>>>,
+}
+
+/// The last cycle that a gateway accepted.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Latest {
+    /// Who sent it.
+    pub holder: Name,
+    /// Its epoch.
+    pub epoch: u64,
+    /// When.
+    pub t: Time,
+}
+
+/// What a gateway has logged so far.
+#[derive(Clone, Debug, Default)]
+pub struct GatewayView {
+    /// Its name on the line.
+    pub gateway: String,
+    /// Its last cycle, if any.
+    pub latest: Option<Latest>,
+    /// How many commands it has turned away.
+    pub rejected: u64,
+}
+
+struct Tail {
+    directory: PathBuf,
+    file: Option<(PathBuf, BufReader<File>)>,
+    /// The start of a record whose end is not written yet.
+    unfinished: Vec<u8>,
+    view: GatewayView,
+}
+
+impl Follower {
+    /// The logs need not exist yet.
+    pub fn new(manifest: &Manifest) -> Self {
+        let tails = |line| {
+            let tails = manifest.gateways(line).map(|gateway| Tail {
+                directory: gateway.log.clone().unwrap_or_default(),
+                file: None,
+                unfinished: Vec::new(),
+                view: GatewayView { gateway: gateway.id.clone(), ..GatewayView::default() },
+            });
+            (line.to_owned(), Mutex::new(tails.collect()))
+        };
+        Self { lines: manifest.lines().into_iter().map(tails).collect() }
+    }
+
+    /// Each of a line's gateways, in order.
+    pub fn gateways(&self, line: &str) -> Vec<GatewayView> {
+        let mut tails = self.lines[line].lock().expect("following does not panic");
+        tails.iter_mut().map(Tail::catch_up).collect()
+    }
+
+    /// The newest cycle of the newest epoch, at any of a line's gateways.
+    pub fn latest(&self, line: &str) -> Option<Latest> {
+        let cycles = self.gateways(line).into_iter().filter_map(|view| view.latest);
+        cycles.max_by_key(|latest| (latest.epoch, latest.t))
+    }
+}
+
+impl Tail {
+    fn catch_up(&mut self) -> GatewayView {
+        loop {
+            // Once a later file exists, the present one is complete: so look before reading.
+            let next = self.next_file();
+            self.read_to_end();
+            let Some(next) = next else { return self.view.clone() };
+            self.file = Some(next);
+            self.unfinished.clear();
+        }
+    }
+
+    fn next_file(&self) -> Option<(PathBuf, BufReader<File>)> {
+        let paths = fs::read_dir(&self.directory).ok()?.flatten().map(|entry| entry.path());
+        let is_later = |path: &PathBuf| {
+            path.extension().is_some_and(|extension| extension == "jsonl")
+                && self.file.as_ref().is_none_or(|(present, _)| path > present)
+        };
+        let path = paths.filter(is_later).min()?;
+        let file = File::open(&path).ok()?;
+        Some((path, BufReader::new(file)))
+    }
+
+    /// What cannot be read is passed over here. It is the audit's business.
+    fn read_to_end(&mut self) {
+        let Some((_, reader)) = &mut self.file else { return };
+        while reader.read_until(b'\n', &mut self.unfinished).is_ok()
+            && self.unfinished.ends_with(b"\n")
+        {
+            match serde_json::from_slice(&self.unfinished) {
+                Ok(LogRecord { t, event: LogEvent::Cycle { epoch, holder, .. } }) => {
+                    self.view.latest = Some(Latest { holder, epoch, t });
+                }
+                Ok(LogRecord { event: LogEvent::Rejected { count }, .. }) => {
+                    self.view.rejected += count;
+                }
+                _ => {}
+            }
+            self.unfinished.clear();
+        }
+    }
+}

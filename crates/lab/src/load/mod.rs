@@ -1,0 +1,201 @@
+//! Clients for a whole plant. They keep up a workload through all copies, and record every attempt
+//! and its answer for the audit.
+
+mod clients;
+mod lookout;
+mod pacer;
+mod probing;
+mod recorder;
+mod tally;
+mod targets;
+mod workload;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use baton_audit::{Fault, Record, Run, Time};
+use baton_model::Timing;
+use fastrand::Rng;
+use futures_util::future::join_all;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use tokio::runtime::{self, Runtime};
+use tokio::sync::Semaphore;
+
+use self::clients::{Clients, MAX_IN_FLIGHT};
+use self::lookout::Lookout;
+use self::pacer::Pacer;
+pub use self::tally::{Fate, Tally, WriteSample};
+pub use self::targets::Targets;
+pub use self::workload::{Pressure, Workload};
+use crate::client::{CopyClient, State};
+use crate::clock;
+use crate::manifest::{Manifest, Process, ProcessId};
+
+const MAX_THREADS: usize = 6;
+/// How long connected copies are given to converge, once the last write has been answered.
+const QUIET: Duration = Duration::from_secs(3);
+
+/// The clients of a running plant. Its methods block, and may be called from many threads.
+pub struct Load {
+    runtime: Runtime,
+    lines: Vec<Arc<Clients>>,
+    /// What each line's history will end with.
+    runs: Vec<Run>,
+    pacer: Pacer,
+    recorder: JoinHandle<io::Result<()>>,
+    rng: Mutex<Rng>,
+}
+
+impl Load {
+    /// Begins the run of a plant that `init` generated and that is under control, with this
+    /// timing. Histories go to `history` in the plant's directory.
+    pub fn start(
+        manifest: &Manifest,
+        plant: &Path,
+        timing: Timing,
+        workload: Workload,
+        seed: u64,
+    ) -> Result<Self> {
+        let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
+        setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files)?;
+        let threads = thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS);
+        let runtime =
+            runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+
+        let client = |copy: &Process| CopyClient::new(copy, &manifest.token);
+        let names = manifest.lines();
+        // Generated lines are all alike.
+        let first = names.first().and_then(|line| manifest.copies(line).next());
+        let first = client(first.context("the plant has no copies")?);
+        let targets = Arc::new(runtime.block_on(Targets::survey(&first))?);
+        let (histories, recorder) = recorder::start(&plant.join("history"), &names)
+            .context("cannot start the clients' history")?;
+        let clients = |(line, history): (&&str, _)| {
+            Arc::new(Clients {
+                line: line.to_string(),
+                copies: manifest.copies(line).map(client).map(Lookout::new).collect(),
+                targets: targets.clone(),
+                history,
+                in_flight: Arc::new(Semaphore::new(MAX_IN_FLIGHT)),
+                tally: Mutex::default(),
+            })
+        };
+        let lines: Vec<_> = names.iter().zip(histories).map(clients).collect();
+        for (line, copy) in
+            lines.iter().flat_map(|l| (0..l.copies.len()).map(move |c| (l.clone(), c)))
+        {
+            runtime.spawn(async move { line.copies[copy].watch(&line).await });
+        }
+        let runs = names.iter().map(|line| begin_run(manifest, line, timing)).collect();
+        let mut rng = Rng::with_seed(seed);
+        let pacer = Pacer::start(lines.clone(), workload, runtime.handle().clone(), rng.fork());
+        Ok(Self { runtime, lines, runs, pacer, recorder, rng: Mutex::new(rng) })
+    }
+
+    /// Changes what the clients ask from now on.
+    pub fn set_workload(&self, workload: Workload) {
+        self.pacer.set(workload);
+    }
+
+    /// The points that the clients touch.
+    pub fn targets(&self) -> Arc<Targets> {
+        self.lines[0].targets.clone()
+    }
+
+    /// Runs a call of the caller's own on the clients' runtime.
+    pub fn block_on<T>(&self, call: impl Future<Output = T>) -> T {
+        self.runtime.block_on(call)
+    }
+
+    /// Adds a fault to a line's history. Every fault must be there before [`Self::finish`].
+    pub fn record_fault(&self, line: &str, fault: Fault) {
+        self.line(line).history.record(Record::Fault(fault));
+    }
+
+    /// When each copy was last asked its state, and what it said if it answered. A Serving copy is
+    /// asked again only when a request to it fails.
+    pub fn states(&self) -> BTreeMap<ProcessId, (Time, Option<State>)> {
+        let copies = self.lines.iter().flat_map(|line| line.copies.iter().map(move |c| (line, c)));
+        copies.map(|(line, c)| (ProcessId::new(&line.line, &c.name), c.sighting())).collect()
+    }
+
+    /// Waits until every copy of a line has said afresh that it is Serving.
+    pub fn wait_until_serving(&self, line: &str, patience: Duration) -> Result<()> {
+        let asked = clock::now();
+        let copies = &self.line(line).copies;
+        copies.iter().for_each(Lookout::doubt);
+        for copy in copies {
+            while !matches!(copy.sighting(), (t, Some(State::Serving)) if t >= asked) {
+                let (name, state) = (&copy.name, copy.sighting().1);
+                let is_patient = clock::now() - asked < patience;
+                ensure!(is_patient, "{line}/{name} is not Serving after {patience:?}: {state:?}");
+                thread::sleep(Duration::from_millis(10));
+            }
+        }
+        Ok(())
+    }
+
+    /// Ends the workload, lets the plant fall quiet, and reads all written points at every copy.
+    /// Call it with all faults healed. It fails if a copy does not answer.
+    pub fn settle(&self) -> Result<()> {
+        self.drain();
+        thread::sleep(QUIET);
+        for line in &self.lines {
+            let answered = self.block_on(join_all(line.copies.iter().map(|c| line.sweep(c, true))));
+            if let Some((copy, _)) =
+                line.copies.iter().zip(answered).find(|(_, answered)| !answered)
+            {
+                anyhow::bail!("{}/{} did not answer the last read", line.line, copy.name);
+            }
+        }
+        Ok(())
+    }
+
+    /// Ends the run and completes the histories. Call it before the plant is stopped.
+    pub fn finish(self) -> Result<BTreeMap<String, Tally>> {
+        let until = clock::now();
+        // A write that is missing from the history would look invented when it is read.
+        self.drain();
+        let Self { runtime, lines, runs, pacer, recorder, .. } = self;
+        drop((pacer, runtime));
+        let close = |(line, run): (Arc<Clients>, Run)| {
+            line.history.record(Record::Run(Run { until, ..run }));
+            (line.line.clone(), std::mem::take(&mut *line.tally()))
+        };
+        let tallies = lines.into_iter().zip(runs).map(close).collect();
+        let recorded = recorder.join().expect("the recorder does not panic");
+        recorded.context("cannot write the clients' history").map(|()| tallies)
+    }
+
+    /// Ends the workload, and waits for the last answers.
+    fn drain(&self) {
+        self.set_workload(Workload::default());
+        for line in &self.lines {
+            _ = self.block_on(line.in_flight.acquire_many(MAX_IN_FLIGHT as u32));
+        }
+    }
+
+    fn line(&self, name: &str) -> &Arc<Clients> {
+        self.lines.iter().find(|line| line.line == name).expect("the line is one of the plant's")
+    }
+
+    fn fork_rng(&self) -> Rng {
+        self.rng.lock().expect("drawing does not panic").fork()
+    }
+}
+
+fn begin_run(manifest: &Manifest, line: &str, timing: Timing) -> Run {
+    Run {
+        from: clock::now(),
+        until: Time::NEVER,
+        copies: manifest.copies(line).map(|copy| copy.id.as_str().into()).collect(),
+        gateways: manifest.gateways(line).map(|gateway| gateway.id.as_str().into()).collect(),
+        lease_ms: timing.lease.as_millis() as u64,
+        action_deadline_ms: timing.action_deadline.as_millis() as u64,
+    }
+}
