@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use baton_lease::{Petition, Token};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -38,6 +39,8 @@ pub struct Status {
     pub peers: Vec<Neighbour>,
     /// The gateways, as it sees them.
     pub gateways: Vec<Neighbour>,
+    /// The gateways that are taking the holder's commands, by their own last word.
+    pub driven: Vec<String>,
 }
 
 /// Something that a copy is waiting for.
@@ -174,7 +177,7 @@ pub enum Quality {
     Bad,
     /// This copy is cut off from its source, so there may be a newer one.
     Stale,
-    /// This copy is provisional.
+    /// This copy is provisional or a survivor, and may lack a saved write.
     Unconfirmed,
     /// It was written to a survivor, and no majority has it.
     Unsaved,
@@ -239,6 +242,24 @@ pub enum ActionState {
 pub struct HandoverRequest {
     /// The copy that is to drive.
     pub to: String,
+}
+
+/// What the arbiter must see before it signs a token.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(transparent)]
+pub struct TokenRequest {
+    /// This life of the copy, and a stamp from each gateway that it hears.
+    #[schema(value_type = Object)]
+    pub petition: Petition,
+}
+
+/// The arbiter's answer.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(transparent)]
+pub struct TokenDelivery {
+    /// The signed token.
+    #[schema(value_type = Object)]
+    pub token: Token,
 }
 
 /// Any error, as RFC 9457 describes them.

@@ -1,12 +1,33 @@
 //! Runs one node of a line: the sockets, clocks, disks and threads around the protocol machines.
-
-// Until the nodes run.
-#![allow(dead_code, unused_imports)]
+//!
+//! | Thread | In a copy | In a gateway |
+//! |---|---|---|
+//! | `drive` | the lease socket and the driver | the lease socket, the gateway, its log and its I/O |
+//! | main, the *point thread* | the point socket, the replica and HTTP | the point socket and the publisher |
+//! | `epoch-file` | syncs the ceiling | syncs the fence |
+//! | `point-log` | syncs the point log | |
+//! | `diagnostics` | writes to standard error | the same |
+//!
+//! A copy's drive thread touches no disk and takes no lock. It meets the other threads only in
+//! wait-free queues and atomic words.
 
 pub mod api;
 pub mod layout;
 pub mod provision;
 
 mod access;
+mod clock;
+mod copy;
 mod disk;
 mod entropy;
+mod gateway;
+mod http;
+mod node;
+mod queue;
+mod threads;
+mod traffic;
+mod transport;
+
+pub use copy::run_copy;
+pub use gateway::run_gateway;
+pub use node::NodeOptions;

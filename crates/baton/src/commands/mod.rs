@@ -5,6 +5,8 @@ mod arbiter;
 mod audit;
 mod check;
 mod completions;
+mod copy;
+mod gateway;
 mod get;
 mod handover;
 mod init;
@@ -42,6 +44,10 @@ pub enum Command {
     Arbiter(arbiter::Args),
     /// Check gateways' logs and clients' histories against the promises
     Audit(audit::Args),
+    /// Run one copy of a line's controller, in the foreground
+    Copy(copy::Args),
+    /// Run one gateway, in the foreground
+    Gateway(gateway::Args),
     /// Print a shell's completions for this program
     Completions(completions::Args),
 }
@@ -60,6 +66,8 @@ impl Command {
             Self::Handover(args) => handover::run(args),
             Self::Arbiter(args) => arbiter::run(args),
             Self::Audit(args) => audit::run(args),
+            Self::Copy(args) => copy::run(args),
+            Self::Gateway(args) => gateway::run(args),
             Self::Completions(args) => completions::run(args),
         }
     }

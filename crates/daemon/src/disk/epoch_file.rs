@@ -3,32 +3,51 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use baton_model::{Epoch, NodeId};
+use baton_model::{Epoch, Line, NodeId};
 
 use super::checked;
 
-/// A file that holds one epoch.
+const CEILING: &str = "ceiling";
+const FENCE: &str = "fence";
+
+/// A file that holds one epoch, and the name of the node that it belongs to.
 #[derive(Clone, Debug)]
-pub struct EpochFile(PathBuf);
+pub struct EpochFile {
+    path: PathBuf,
+    owner: String,
+}
 
 impl EpochFile {
-    pub fn of(node: NodeId, data: &Path) -> Self {
-        Self(data.join(match node {
-            NodeId::Copy(_) => "ceiling",
-            NodeId::Gateway(_) => "fence",
-        }))
+    pub fn new(data: &Path, line: &Line, node: NodeId) -> Self {
+        let name = match node {
+            NodeId::Copy(_) => CEILING,
+            NodeId::Gateway(_) => FENCE,
+        };
+        Self { path: data.join(name), owner: format!("{}/{}", line.name, line.name_of(node)) }
     }
 
     pub fn path(&self) -> &Path {
-        &self.0
+        &self.path
     }
 
     /// The saved epoch, or `None` if it has been lost.
     pub fn load(&self) -> Option<Epoch> {
-        checked::read(&self.0)?.parse().ok().map(Epoch)
+        read(&self.path).filter(|(owner, _)| *owner == self.owner).map(|(_, epoch)| epoch)
     }
 
     pub fn save(&self, epoch: Epoch) -> io::Result<()> {
-        checked::replace(&self.0, &epoch.to_string())
+        checked::replace(&self.path, &format!("{} {epoch}", self.owner))
     }
+
+    /// Another node, of either kind, that keeps its epoch in the same directory.
+    pub fn other_owner(&self) -> Option<String> {
+        let found = [CEILING, FENCE].map(|name| read(&self.path.with_file_name(name)));
+        found.into_iter().flatten().map(|(owner, _)| owner).find(|owner| *owner != self.owner)
+    }
+}
+
+fn read(path: &Path) -> Option<(String, Epoch)> {
+    let text = checked::read(path)?;
+    let (owner, epoch) = text.rsplit_once(' ')?;
+    Some((owner.to_owned(), Epoch(epoch.parse().ok()?)))
 }

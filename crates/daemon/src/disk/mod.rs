@@ -3,6 +3,7 @@
 mod checked;
 mod data_dir;
 mod epoch_file;
+mod epoch_saver;
 
 use std::fs;
 use std::path::Path;
@@ -11,6 +12,7 @@ use anyhow::{Context, Result};
 
 pub use data_dir::DataDir;
 pub use epoch_file::EpochFile;
+pub use epoch_saver::EpochSaver;
 
 /// Reads and parses a text file, naming it in any error.
 pub fn read_text<T, E>(path: &Path, parse: impl FnOnce(&str) -> Result<T, E>) -> Result<T>

@@ -1,0 +1,39 @@
+//! The system's clocks.
+
+use std::time::Duration;
+
+use baton_model::{Clock, Now};
+use nix::time::{ClockId, clock_gettime};
+
+/// The clock that the protocols run by. Each thread has its own, and none is compared with another.
+///
+/// It is read through libc, so that a fault test can bend it in the binary that ships.
+#[derive(Clone)]
+pub struct SystemClock(Clock);
+
+impl SystemClock {
+    pub fn start() -> Self {
+        Self(Clock::new(readings()))
+    }
+
+    pub fn now(&mut self) -> Now {
+        self.0.advance(readings())
+    }
+}
+
+fn readings() -> [Duration; 2] {
+    [ClockId::CLOCK_MONOTONIC_RAW, ClockId::CLOCK_BOOTTIME]
+        .map(|clock| clock_gettime(clock).expect("Linux has had both clocks since 2.6.39").into())
+}
+
+/// The host's `CLOCK_MONOTONIC`, from the kernel itself, so that a gateway's log stays true when
+/// libc's clocks are bent. It is for the record only: nothing may be decided by it.
+#[allow(unsafe_code)]
+pub fn host_time() -> Duration {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: the kernel writes one `timespec`, and `time` is one that outlives the call.
+    let result =
+        unsafe { libc::syscall(libc::SYS_clock_gettime, libc::CLOCK_MONOTONIC, &mut time) };
+    assert_eq!(result, 0, "the kernel has a monotonic clock");
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}

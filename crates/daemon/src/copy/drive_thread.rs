@@ -1,0 +1,128 @@
+//! A copy's drive thread. Nothing here may block: no disk, no lock, not even a line of diagnostics.
+
+use std::os::fd::AsFd;
+
+use baton_lease::{self as lease, Elector};
+use baton_line::{Driver, DriverEffect};
+use baton_model::Now;
+use baton_points::{Notice, Request};
+
+use crate::clock::SystemClock;
+use crate::disk::EpochSaver;
+use crate::queue::{self, Merge};
+use crate::threads::Doorbell;
+use crate::transport::Transport;
+
+/// An operator's order, to be run on the drive thread.
+pub type Order = Box<dyn FnOnce(&mut Elector, Now) -> Reply + Send>;
+
+/// Passes on an order's result. It is run on the point thread, because waking a task takes a lock.
+pub type Reply = Box<dyn FnOnce() + Send>;
+
+pub enum ToDrive {
+    Notice(Notice),
+    Order(Order),
+}
+
+pub enum FromDrive {
+    Request(Request),
+    Event(lease::Event),
+    View(View),
+    Reply(Reply),
+}
+
+/// How things stood when the drive thread last went to sleep.
+pub struct View {
+    pub lease: lease::Status,
+    pub may_stop: bool,
+}
+
+impl View {
+    pub fn of(driver: &Driver, now: Now) -> Self {
+        Self { lease: driver.elector().status(now), may_stop: driver.elector().may_stop(now) }
+    }
+}
+
+impl Merge for ToDrive {
+    fn merge(&mut self, next: Self) -> Option<Self> {
+        match (self, next) {
+            (Self::Notice(Notice::Settings(ours)), Self::Notice(Notice::Settings(next))) => {
+                ours.merge(next).map(|next| Self::Notice(Notice::Settings(next)))
+            }
+            (_, next) => Some(next),
+        }
+    }
+}
+
+impl Merge for FromDrive {
+    fn merge(&mut self, next: Self) -> Option<Self> {
+        match (self, next) {
+            (Self::View(ours), Self::View(next)) => {
+                *ours = next;
+                None
+            }
+            (_, next) => Some(next),
+        }
+    }
+}
+
+pub struct DriveThread {
+    pub driver: Driver,
+    pub transport: Transport,
+    pub clock: SystemClock,
+    pub ceiling_saver: EpochSaver,
+    pub doorbell: Doorbell,
+    pub inbox: queue::Receiver<ToDrive>,
+    pub outbox: queue::Sender<FromDrive>,
+}
+
+impl DriveThread {
+    pub fn run(mut self) {
+        loop {
+            let replies = self.take_inputs();
+            let now = self.clock.now();
+            if self.driver.deadline() <= now.local {
+                self.driver.handle_timeout(now);
+            }
+            self.perform_effects(now);
+
+            // Whoever gets a reply finds a view that already shows the order's effect.
+            self.outbox.post(FromDrive::View(View::of(&self.driver, now)));
+            replies.into_iter().for_each(|reply| self.outbox.send(FromDrive::Reply(reply)));
+            self.outbox.flush();
+
+            let patience = self.transport.patience(self.clock.now().local, self.driver.deadline());
+            self.doorbell.wait(self.transport.as_fd(), patience);
+        }
+    }
+
+    /// Takes all that has arrived, so that after a pause we act on the present and not the past.
+    fn take_inputs(&mut self) -> Vec<Reply> {
+        if let Some(ceiling) = self.ceiling_saver.take_saved() {
+            self.driver.handle_ceiling_saved(self.clock.now(), ceiling);
+        }
+        for (from, message) in self.transport.drain(self.clock.now().local) {
+            self.driver.handle_message(self.clock.now(), from, message);
+        }
+        let mut replies = Vec::new();
+        for input in self.inbox.drain() {
+            let now = self.clock.now();
+            match input {
+                ToDrive::Notice(notice) => self.driver.handle_notice(now, notice),
+                ToDrive::Order(order) => replies.push(order(self.driver.elector_mut(), now)),
+            }
+        }
+        replies
+    }
+
+    fn perform_effects(&mut self, now: Now) {
+        while let Some(effect) = self.driver.poll_effect() {
+            match effect {
+                DriverEffect::Send(to, message) => self.transport.send(now.local, to, &message),
+                DriverEffect::SaveCeiling(ceiling) => self.ceiling_saver.save(ceiling),
+                DriverEffect::Points(request) => self.outbox.send(FromDrive::Request(request)),
+                DriverEffect::Event(event) => self.outbox.send(FromDrive::Event(event)),
+            }
+        }
+    }
+}

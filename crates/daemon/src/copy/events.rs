@@ -1,0 +1,57 @@
+//! The turns in a copy's life, for its diagnostics and its metrics.
+
+use baton_lease::{self as lease, Cause};
+use baton_model::Line;
+use baton_points as points;
+use tracing::{error, info, warn};
+
+use super::metrics::Metrics;
+
+pub fn report_lease(event: lease::Event, metrics: &Metrics) {
+    use lease::Event::*;
+    match event {
+        Recalled(epoch) => info!(%epoch, "learned the newest epoch, and votes from now on"),
+        Elected(epoch, cause) => {
+            metrics.count_election(cause_name(cause));
+            info!(%epoch, cause = cause_name(cause), "elected");
+        }
+        Leased(epoch) => info!(%epoch, "holds the line"),
+        Surviving { epoch, reseed } => warn!(%epoch, reseed, "drives alone, under a token"),
+        TokenRefused(why) => warn!("a gateway refused the token: {why}"),
+        Lost(epoch, why) | WindowClosed(epoch, why) => {
+            metrics.leases_lost.inc();
+            info!(%epoch, ?why, "holds the line no more");
+        }
+    }
+}
+
+pub fn report_points(event: &points::Event, line: &Line, metrics: &Metrics) {
+    use points::Event::*;
+    match *event {
+        DiskLost(loss) => warn!(?loss, "the disk has lost data; recovering from the other copies"),
+        DiskFailing(ref error) => error!("the point log takes no writes: {error}"),
+        DiskRecovered => info!("the point log takes writes again"),
+        CaughtUp(basis) => info!(?basis, "caught up"),
+        WritingAgain(points) => info!(points, "saving what was written to the survivor"),
+        Conflict { point, unsaved, saved, unsaved_wins } => {
+            metrics.conflicts.inc();
+            let (point, kept) =
+                (line.catalog.point(point), if unsaved_wins { unsaved } else { saved });
+            warn!(unsaved, saved, kept, "{} was written both here and to a majority", point.name);
+        }
+        SaveRefused(why) => warn!("a value that control wanted saved was not: {why}"),
+        Misfit(_) => drop(metrics.misfits.inc()),
+        AcknowledgementsDiscarded | WroteBack => {}
+    }
+}
+
+fn cause_name(cause: Cause) -> &'static str {
+    match cause {
+        Cause::Vacant => "vacant",
+        Cause::HolderFailed => "holder_failed",
+        Cause::GatewaysLost => "gateways_lost",
+        Cause::Handover => "handover",
+        Cause::MajorityReturned => "majority_returned",
+        Cause::Outranked => "outranked",
+    }
+}

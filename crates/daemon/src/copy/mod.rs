@@ -1,0 +1,97 @@
+//! A copy's process.
+
+mod drive_thread;
+mod events;
+mod metrics;
+mod point_log;
+mod point_thread;
+mod service;
+mod status;
+mod waits;
+
+use std::net::TcpListener;
+
+use anyhow::{Context, Result, bail};
+use baton_line::Driver;
+use baton_model::{BootId, CopyId, NodeId};
+use baton_points::{FileDisk, Replica, Store};
+use baton_wire::Plane;
+
+use self::drive_thread::{DriveThread, View};
+use self::metrics::Metrics;
+use self::point_log::PointLog;
+use self::point_thread::PointThread;
+pub use self::service::{Refusal, Service};
+use crate::access::ApiTokens;
+use crate::clock::SystemClock;
+use crate::disk::{self, DataDir, EpochSaver};
+use crate::node::{self, Node, NodeOptions};
+use crate::threads::{self, Doorbell};
+use crate::transport::Transport;
+use crate::{entropy, http, queue};
+
+/// Runs a copy until SIGTERM or SIGINT, and then hands the line over if it has it. The process
+/// must then exit, which ends its threads.
+pub fn run_copy(options: NodeOptions) -> Result<()> {
+    node::run(async {
+        let stop = node::stop_signal()?;
+        let node = Node::load(&options)?;
+        let NodeId::Copy(me) = node.id else {
+            bail!("{} is a gateway; start it with `baton gateway`", node.name());
+        };
+        let tokens = disk::read_text(&node.line_dir.api_tokens(), ApiTokens::from_text)?;
+        let data = node.open_data(&options)?;
+        let listener = node::bind(node.line.copies[me.index()].http, TcpListener::bind)?;
+        listener.set_nonblocking(true)?;
+        let service = Service::new(start(&node, me, data)?);
+        tokio::select! {
+            result = service.keep_turning() => result,
+            result = http::serve(listener.try_into()?, service.clone(), tokens) => Ok(result?),
+            () = async { stop.await; service.leave().await } => Ok(()),
+        }
+    })
+}
+
+fn start(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
+    let lease_transport = Transport::bind(node, Plane::Lease)?;
+    let transport = Transport::bind(node, Plane::Points)?;
+    let (store, recovered) = Store::open(FileDisk::new(&data.path), &node.line, me)
+        .with_context(|| format!("cannot use {}", data.path.display()))?;
+    let ceiling = data.epoch_file.load();
+    tracing::info!(ceiling = ceiling.map(|ceiling| ceiling.0), "copy {} starts", node.name());
+
+    let (drive_bell, doorbell) = (Doorbell::new()?, Doorbell::new()?);
+    let (to_drive, inbox) = queue::to(&drive_bell);
+    let (outbox, from_drive) = queue::to(&doorbell);
+    let (boot, mut clock) = (BootId(entropy::number()), SystemClock::start());
+    let now = clock.now();
+    let driver = Driver::new(node.line.clone(), me, boot, ceiling, node.notary(), now);
+    let view = View::of(&driver, now);
+    let drive_thread = DriveThread {
+        driver,
+        transport: lease_transport,
+        clock: clock.clone(),
+        ceiling_saver: EpochSaver::start(data.epoch_file.clone(), drive_bell.clone())?,
+        doorbell: drive_bell,
+        inbox,
+        outbox,
+    };
+    threads::spawn("drive", move || drive_thread.run())?;
+    Ok(PointThread {
+        line: node.line.clone(),
+        me,
+        replica: Replica::new(node.line.clone(), me, boot, entropy::number(), recovered, now),
+        transport,
+        clock,
+        log: PointLog::start(store, data, doorbell.clone())?,
+        doorbell,
+        to_drive,
+        from_drive,
+        view,
+        viewed_at: now.local,
+        has_started: false,
+        writes: Default::default(),
+        actions: Default::default(),
+        metrics: Metrics::new(&node.traffic),
+    })
+}

@@ -1,0 +1,108 @@
+//! What a copy's point thread owns: the replica, and its ends of the queues to the other threads.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_lease::Readiness;
+use baton_model::{CopyId, Line, LocalTime, Now, Outcome};
+use baton_points::{Effect, Error, Notice, Replica, Request, Ticket, Written};
+use tokio::sync::oneshot;
+
+use super::drive_thread::{FromDrive, ToDrive, View};
+use super::events;
+use super::metrics::Metrics;
+use super::point_log::PointLog;
+use crate::clock::SystemClock;
+use crate::queue;
+use crate::threads::Doorbell;
+use crate::transport::Transport;
+
+/// The clients that wait for an answer. The replica bounds their number.
+pub type Waiters<T> = BTreeMap<Ticket, oneshot::Sender<Result<T, Error>>>;
+
+pub struct PointThread {
+    pub line: Arc<Line>,
+    pub me: CopyId,
+    pub replica: Replica,
+    pub transport: Transport,
+    pub clock: SystemClock,
+    pub doorbell: Doorbell,
+    pub log: PointLog,
+    pub to_drive: queue::Sender<ToDrive>,
+    pub from_drive: queue::Receiver<FromDrive>,
+    pub view: View,
+    pub viewed_at: LocalTime,
+    /// Whether the lease side has got through its start, and could vote.
+    pub has_started: bool,
+    pub writes: Waiters<Written>,
+    pub actions: Waiters<Option<Outcome>>,
+    pub metrics: Metrics,
+}
+
+impl PointThread {
+    /// Takes every waiting input, does all that follows, and says how long nothing more is due.
+    pub fn turn(&mut self) -> Duration {
+        for (from, message) in self.transport.drain(self.clock.now().local) {
+            self.replica.handle_message(self.clock.now(), from, message);
+        }
+        if let Some(result) = self.log.take_result() {
+            self.replica.handle_saved(self.clock.now(), result);
+        }
+        let now = self.hear_drive_thread();
+        if self.replica.deadline() <= now.local {
+            self.replica.handle_timeout(now);
+        }
+        self.perform_effects(now);
+        self.to_drive.flush();
+        self.transport.patience(self.clock.now().local, self.replica.deadline())
+    }
+
+    /// Brings the view up to date, and returns the time. Whatever calls for a turn has rung for it.
+    pub fn hear_drive_thread(&mut self) -> Now {
+        let now = self.clock.now();
+        for news in self.from_drive.drain() {
+            match news {
+                FromDrive::Request(request) => {
+                    if matches!(request, Request::Computed { .. }) {
+                        self.metrics.cycles.inc();
+                    }
+                    self.replica.handle_request(now, request);
+                }
+                FromDrive::Event(event) => events::report_lease(event, &self.metrics),
+                FromDrive::View(view) => {
+                    self.has_started = match view.lease.readiness {
+                        Readiness::SavingCeiling => self.has_started,
+                        Readiness::Voting | Readiness::Provisional(_) => true,
+                        _ => false,
+                    };
+                    (self.view, self.viewed_at) = (view, now.local);
+                }
+                FromDrive::Reply(reply) => reply(),
+            }
+        }
+        now
+    }
+
+    fn perform_effects(&mut self, now: Now) {
+        while let Some(effect) = self.replica.poll_effect() {
+            match effect {
+                Effect::Send { to, message } => self.transport.send(now.local, to, &message),
+                Effect::Save(save) => self.log.save(save),
+                // They matter only to the next cycle, and its scan will wake the drive thread.
+                Effect::Notice(notice @ Notice::Settings(_)) => {
+                    self.to_drive.post(ToDrive::Notice(notice));
+                }
+                Effect::Notice(notice) => self.to_drive.send(ToDrive::Notice(notice)),
+                Effect::Written(ticket, result) => answer(&mut self.writes, ticket, result),
+                Effect::Acted(ticket, result) => answer(&mut self.actions, ticket, result),
+                Effect::Event(event) => events::report_points(&event, &self.line, &self.metrics),
+            }
+        }
+    }
+}
+
+fn answer<T>(waiters: &mut Waiters<T>, ticket: Ticket, result: Result<T, Error>) {
+    // A client that has hung up is no concern of ours.
+    drop(waiters.remove(&ticket).map(|waiter| waiter.send(result)));
+}

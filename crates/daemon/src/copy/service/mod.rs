@@ -1,0 +1,90 @@
+//! All that clients can ask of a copy, by name and whatever protocol they speak.
+
+mod orders;
+mod points;
+
+use std::os::fd::AsFd;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use baton_model::{Line, Now};
+use tokio::sync::Notify;
+
+use super::point_thread::PointThread;
+use crate::api::Status;
+use crate::threads::AsyncWaiter;
+
+/// Why a request was not met, with the words for its client.
+#[derive(Debug)]
+pub enum Refusal {
+    /// It makes no sense for this line. Nothing has changed.
+    Invalid(String),
+    /// It does not fit the state of the line. Nothing has changed.
+    Conflict(String),
+    /// There is too much to do. Nothing has changed.
+    Busy(String),
+    /// This copy cannot do it now. The words say whether it may still take effect.
+    Unavailable(String),
+}
+
+/// A handle on the copy, for the tasks of its point thread.
+#[derive(Clone)]
+pub struct Service(Arc<Shared>);
+
+struct Shared {
+    line: Arc<Line>,
+    /// Only one thread ever takes this lock, and never across an `await`.
+    thread: Mutex<PointThread>,
+    has_input: Notify,
+}
+
+impl Service {
+    pub(super) fn new(thread: PointThread) -> Self {
+        let line = thread.line.clone();
+        Self(Arc::new(Shared { line, thread: Mutex::new(thread), has_input: Notify::new() }))
+    }
+
+    /// Runs the point plane. Requests that arrive together are all handed in before its next turn,
+    /// and so share their messages and their sync.
+    pub(super) async fn keep_turning(&self) -> anyhow::Result<()> {
+        let waiter = {
+            let thread = self.lock();
+            AsyncWaiter::new(thread.doorbell.clone(), thread.transport.as_fd())?
+        };
+        loop {
+            let patience = self.lock().turn();
+            tokio::select! {
+                () = waiter.wait(patience) => {}
+                () = self.0.has_input.notified() => {}
+            }
+        }
+    }
+
+    pub fn line(&self) -> &Arc<Line> {
+        &self.0.line
+    }
+
+    pub fn status(&self) -> Status {
+        self.look(|thread, now| thread.status(now))
+    }
+
+    pub fn metrics(&self) -> String {
+        self.look(|thread, now| thread.metrics.encode(&thread.status(now), thread.lease_left(now)))
+    }
+
+    fn look<T>(&self, look: impl FnOnce(&PointThread, Now) -> T) -> T {
+        let mut thread = self.lock();
+        let now = thread.hear_drive_thread();
+        look(&thread, now)
+    }
+
+    fn change<T>(&self, change: impl FnOnce(&mut PointThread, Now) -> T) -> T {
+        let mut thread = self.lock();
+        let now = thread.hear_drive_thread();
+        self.0.has_input.notify_one();
+        change(&mut thread, now)
+    }
+
+    fn lock(&self) -> MutexGuard<'_, PointThread> {
+        self.0.thread.lock().expect("a panic ends the process")
+    }
+}

@@ -1,0 +1,100 @@
+//! An operator's orders, which change who drives.
+
+use std::time::Duration;
+
+use baton_lease::{Elector, HandoverError, TokenError};
+use baton_model::{NodeId, Now};
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+
+use super::{Refusal, Service};
+use crate::api::{Link, State, Status, TokenDelivery, TokenRequest};
+use crate::copy::drive_thread::{Order, ToDrive};
+use crate::copy::point_thread::PointThread;
+
+/// Orders are rare and short, so their effect is polled for, and the drive thread wakes nobody.
+const POLL: Duration = Duration::from_millis(10);
+
+impl Service {
+    /// Moves the line to the copy of that name, and waits until the gateways obey it.
+    pub async fn hand_over(&self, name: &str) -> Result<Status, Refusal> {
+        let line = self.line();
+        let Some(NodeId::Copy(to)) = line.node_named(name) else {
+            let copies: Vec<_> = line.copies.iter().map(|copy| &*copy.name).collect();
+            let words = format!("there is no copy {name:.80}; choose from {}", copies.join(", "));
+            return Err(Refusal::Invalid(words));
+        };
+        let ordered = self.order(move |elector, now| elector.hand_over(now, Some(to))).await?;
+        ordered.map_err(|why| match why {
+            HandoverError::Starting => Refusal::Unavailable(format!("{why}; ask another")),
+            _ => Refusal::Conflict(format!("{why}; the status says what the line waits for")),
+        })?;
+        let holds = |status: &Status| status.holder.as_deref() == Some(name);
+        let drives = |status: &Status| holds(status) && all_heard_are_driven(status);
+        self.until(|thread, now| drives(&thread.status(now))).await;
+        Some(self.status()).filter(holds).ok_or_else(|| {
+            Refusal::Conflict(format!("{name} did not take the line; see that it is serving"))
+        })
+    }
+
+    pub async fn token_request(&self) -> Result<TokenRequest, Refusal> {
+        Ok(TokenRequest { petition: self.order(|elector, now| elector.petition(now)).await? })
+    }
+
+    /// Takes a token to the gateways, and waits until this copy drives under it.
+    pub async fn deliver_token(&self, delivery: TokenDelivery) -> Result<Status, Refusal> {
+        let refusal = |why: TokenError| Refusal::Conflict(why.to_string());
+        let epoch = delivery.token.terms.epoch;
+        let taken = self.order(|elector, now| elector.handle_token(now, delivery.token)).await?;
+        taken.map_err(refusal)?;
+        let survives = |status: &Status| status.state == State::Survivor && status.epoch == epoch.0;
+        let drives = |status: &Status| survives(status) && all_heard_are_driven(status);
+        let refused = |thread: &PointThread| thread.view.lease.token_refusal;
+        self.until(|thread, now| refused(thread).is_some() || drives(&thread.status(now))).await;
+        match self.look(|thread, now| (refused(thread), thread.status(now))) {
+            (_, status) if survives(&status) => Ok(status),
+            (Some(why), _) => Err(refusal(why)),
+            (None, _) => Err(Refusal::Unavailable(
+                "not every gateway has co-signed the token yet; it may still take effect".into(),
+            )),
+        }
+    }
+
+    /// Gives the line away if we have it, and waits until stopping would cost it nothing.
+    pub(in crate::copy) async fn leave(&self) {
+        tracing::info!("stopping");
+        if self.order(Elector::leave).await.is_ok() {
+            self.until(|thread, _| thread.view.may_stop).await;
+        }
+    }
+
+    async fn order<T: Send + 'static>(
+        &self,
+        order: impl FnOnce(&mut Elector, Now) -> T + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let (waiter, answer) = oneshot::channel();
+        let order: Order = Box::new(move |elector, now| {
+            let result = order(elector, now);
+            Box::new(move || drop(waiter.send(result)))
+        });
+        self.change(|thread, _| thread.to_drive.send(ToDrive::Order(order)));
+        timeout(self.line().timing.lease, answer).await.ok().and_then(Result::ok).ok_or_else(|| {
+            Refusal::Unavailable("this copy's drive thread is stalled, and may yet obey".into())
+        })
+    }
+
+    /// Waits for a condition, but no longer than the slowest change of holder takes.
+    async fn until(&self, is_met: impl Fn(&PointThread, Now) -> bool) {
+        let met = async {
+            while !self.look(&is_met) {
+                sleep(POLL).await;
+            }
+        };
+        drop(timeout(self.line().timing.lease * 2, met).await);
+    }
+}
+
+fn all_heard_are_driven(status: &Status) -> bool {
+    let mut heard = status.gateways.iter().filter(|gateway| gateway.link == Link::Up);
+    heard.all(|gateway| status.driven.contains(&gateway.name))
+}

@@ -1,0 +1,132 @@
+//! Reads, writes and actions.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use baton_model::{ActionId, Now, Outcome, PointId};
+use baton_points::{self as points, Error, Ticket};
+use tokio::sync::oneshot;
+
+use super::{Refusal, Service};
+use crate::api::{ActionRequest, ActionState, Quality, Reading, Readings, State, Written};
+use crate::copy::point_thread::{PointThread, Waiters};
+
+impl Service {
+    pub fn read(&self, names: Vec<String>) -> Result<Readings, Refusal> {
+        let ids: Vec<_> = names.iter().map(|name| self.find(name)).collect::<Result<_, _>>()?;
+        let read = self
+            .look(|thread, now| Ok((open_state(thread, now)?, thread.replica.read(now, &ids)?)));
+        let (state, readings) = read.map_err(|error| self.refusal(error))?;
+        let readings = readings.into_iter().map(Reading::from);
+        Ok(Readings { state, points: names.into_iter().zip(readings).collect() })
+    }
+
+    pub async fn write(&self, values: BTreeMap<String, f64>) -> Result<Written, Refusal> {
+        let began = Instant::now();
+        let batch = values.iter().map(|(name, &value)| Ok((self.find(name)?, value)));
+        let batch = batch.collect::<Result<_, Refusal>>()?;
+        let answer = self.change(|thread, now| {
+            open_state(thread, now)?;
+            Ok(enlist(thread.replica.handle_write(now, batch)?, &mut thread.writes))
+        });
+        let result = wait_for(answer).await;
+        self.lock().metrics.count_write(&result, began.elapsed());
+
+        let points::Written { version, saved } = result.map_err(|error| self.refusal(error))?;
+        let version = version.to_string();
+        let versions = values.into_keys().map(|name| (name, version.clone()));
+        Ok(Written { saved, versions: versions.collect() })
+    }
+
+    pub async fn act(&self, id: String, request: ActionRequest) -> Result<ActionState, Refusal> {
+        let line = self.line();
+        let actuator = line
+            .actuator_named(&request.actuator)
+            .ok_or_else(|| unknown("actuator", &request.actuator))?;
+        let (value, duration) = (request.value as f32, Duration::from_millis(request.duration_ms));
+        let answer = self.change(|thread, now| {
+            open_state(thread, now)?;
+            // Taken before the id is looked up. An old stamp would only make the action expire.
+            let gateway = thread.gateway(line.actuators[actuator.index()].gateway, now);
+            let heard = gateway.filter(|gateway| gateway.age < line.timing.lease);
+            let stamp = heard.map(|gateway| gateway.report.quote.stamp);
+            let ticket = thread.replica.handle_action(
+                now,
+                ActionId(id),
+                actuator,
+                value,
+                duration,
+                stamp,
+            )?;
+            Ok(enlist(ticket, &mut thread.actions))
+        });
+        Ok(match wait_for(answer).await.map_err(|error| self.refusal(error))? {
+            None => ActionState::Pending,
+            Some(Outcome::Done) => ActionState::Done,
+            Some(Outcome::Expired) => ActionState::Expired,
+            Some(Outcome::Refused) => ActionState::Refused,
+            Some(Outcome::Unknown) => ActionState::Unknown,
+        })
+    }
+
+    fn find(&self, name: &str) -> Result<PointId, Refusal> {
+        self.line().catalog.find(name).ok_or_else(|| unknown("point", name))
+    }
+
+    fn refusal(&self, error: Error) -> Refusal {
+        let words = error.to_string();
+        match error {
+            Error::NotWritable(id) => {
+                Refusal::Invalid(format!("{}: {words}", self.line().catalog.point(id).name))
+            }
+            Error::OutOfRange(id) => {
+                let point = self.line().catalog.point(id);
+                Refusal::Invalid(format!("{}: {words}, {} to {}", point.name, point.min, point.max))
+            }
+            Error::BatchSize | Error::BadAction => Refusal::Invalid(words),
+            Error::Conflict => Refusal::Conflict(words),
+            Error::Busy => Refusal::Busy(words),
+            Error::CatchingUp | Error::NoMajority | Error::GatewayUnheard => {
+                Refusal::Unavailable(words)
+            }
+        }
+    }
+}
+
+/// The copy's state, unless it is one in which clients get no answers.
+fn open_state(thread: &PointThread, now: Now) -> Result<State, Error> {
+    Some(thread.state(now)).filter(|&state| state != State::CatchingUp).ok_or(Error::CatchingUp)
+}
+
+type Answer<T> = oneshot::Receiver<Result<T, Error>>;
+
+fn enlist<T>(ticket: Ticket, waiters: &mut Waiters<T>) -> Answer<T> {
+    let (waiter, answer) = oneshot::channel();
+    waiters.insert(ticket, waiter);
+    answer
+}
+
+async fn wait_for<T>(answer: Result<Answer<T>, Error>) -> Result<T, Error> {
+    answer?.await.expect("every ticket is answered")
+}
+
+fn unknown(kind: &str, name: &str) -> Refusal {
+    Refusal::Invalid(format!("this line has no {kind} {name:.80}; its catalog lists those it has"))
+}
+
+impl From<points::Reading> for Reading {
+    fn from(reading: points::Reading) -> Self {
+        Self {
+            value: reading.value,
+            version: reading.version.map(|version| version.to_string()),
+            quality: match reading.quality {
+                points::Quality::Good => Quality::Good,
+                points::Quality::Unconfirmed => Quality::Unconfirmed,
+                points::Quality::Stale => Quality::Stale,
+                points::Quality::Unsaved => Quality::Unsaved,
+                points::Quality::Bad => Quality::Bad,
+            },
+            age_ms: reading.age.map(|age| age.as_millis() as u64),
+        }
+    }
+}

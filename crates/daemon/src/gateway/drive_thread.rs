@@ -1,0 +1,140 @@
+//! A gateway's drive thread, which scans, takes commands, logs them and moves the actuators.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::io;
+use std::os::fd::AsFd;
+use std::path::PathBuf;
+use std::time::SystemTime;
+
+use baton_line::{Gateway, GatewayEffect};
+use baton_model::{BootId, GatewayId, Io, Now, PointId};
+
+use super::log::Log;
+use super::point_thread::Scan;
+use crate::clock::{SystemClock, host_time};
+use crate::disk::{DataDir, EpochSaver};
+use crate::node::Node;
+use crate::threads::Doorbell;
+use crate::transport::Transport;
+use crate::{entropy, queue};
+
+pub struct DriveThread {
+    pub node: Node,
+    pub me: GatewayId,
+    pub io: Box<dyn Io + Send>,
+    pub transport: Transport,
+    pub clock: SystemClock,
+    pub doorbell: Doorbell,
+    pub data: DataDir,
+    pub fence_saver: EpochSaver,
+    pub log_dir: PathBuf,
+    pub scans: queue::Sender<Scan>,
+    /// The latest readings of the sensors that control reads. A new life needs them all.
+    pub inputs: BTreeMap<PointId, f32>,
+}
+
+/// What is lost when the gateway restarts.
+struct Life {
+    gateway: Gateway,
+    log: Log,
+}
+
+impl DriveThread {
+    /// A command that cannot be logged must not move anything, and the machine that accepted it
+    /// must not go on as if it had. So a failure of the log ends this life of the gateway, just as a
+    /// crash would. The next begins, with a new boot id, when the log can be written again.
+    pub fn run(mut self) {
+        let mut is_failing = false;
+        loop {
+            let Err(error) = self.begin_life().and_then(|mut life| {
+                is_failing = false;
+                self.live(&mut life)
+            });
+            if !std::mem::replace(&mut is_failing, true) {
+                tracing::error!(
+                    "cannot write the log in {}: {error}; the outputs go to their safe state and \
+                     take no commands until there is room",
+                    self.log_dir.display()
+                );
+                self.fall_safe();
+            }
+            std::thread::sleep(self.node.line.timing.cycle);
+            let changed = self.read_sensors();
+            self.publish(changed);
+        }
+    }
+
+    fn begin_life(&mut self) -> io::Result<Life> {
+        let (line, boot) = (self.node.line.clone(), BootId(entropy::number()));
+        let log = Log::start(self.log_dir.clone(), line.clone(), self.me, boot)?;
+        let fence = self.data.epoch_file.load();
+        tracing::info!(fence = fence.map(|fence| fence.0), "gateway {} starts", self.node.name());
+        let (notary, now) = (self.node.notary(), self.clock.now());
+        let gateway = Gateway::new(line, self.me, boot, fence, self.io.outputs(), notary, now);
+        Ok(Life { gateway, log })
+    }
+
+    fn live(&mut self, life: &mut Life) -> io::Result<Infallible> {
+        loop {
+            if let Some(fence) = self.fence_saver.take_saved() {
+                life.gateway.handle_fence_saved(fence);
+            }
+            for (from, message) in self.transport.drain(self.clock.now().local) {
+                self.decide(life, |gateway, now| gateway.handle_message(now, from, message))?;
+            }
+            if life.gateway.scan_is_due(self.clock.now()) {
+                let changed = self.read_sensors();
+                let inputs: Scan = self.inputs.iter().map(|(&id, &value)| (id, value)).collect();
+                let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+                self.decide(life, |gateway, now| gateway.handle_scan(now, wall, &inputs))?;
+                self.publish(changed);
+            }
+            if life.gateway.deadline() <= self.clock.now().local {
+                self.decide(life, Gateway::handle_timeout)?;
+            }
+            let patience = self.transport.patience(self.clock.now().local, life.gateway.deadline());
+            self.doorbell.wait(self.transport.as_fd(), patience);
+        }
+    }
+
+    /// Gives the machine one input, and does all that follows from it before the next.
+    fn decide(&mut self, life: &mut Life, input: impl FnOnce(&mut Gateway, Now)) -> io::Result<()> {
+        // In this order, a stall between the two cannot make a timely command look late.
+        let (t, now) = (host_time(), self.clock.now());
+        input(&mut life.gateway, now);
+        while let Some(effect) = life.gateway.poll_effect() {
+            match effect {
+                GatewayEffect::Log(record) => life.log.write(t, &record)?,
+                GatewayEffect::Move(outputs) => self.io.write(&outputs),
+                GatewayEffect::Send(to, message) => self.transport.send(now.local, to, &message),
+                GatewayEffect::SaveFence(fence) => self.fence_saver.save(fence),
+                GatewayEffect::Ready(fence) => tracing::info!(%fence, "taking commands"),
+            }
+        }
+        Ok(())
+    }
+
+    fn read_sensors(&mut self) -> Scan {
+        let mut changed = Vec::new();
+        self.io.scan(&mut changed);
+        for (point, value) in &changed {
+            if let Some(input) = self.inputs.get_mut(point) {
+                *input = *value;
+            }
+        }
+        changed
+    }
+
+    fn publish(&mut self, changed: Scan) {
+        self.scans.send(changed);
+        self.scans.flush();
+    }
+
+    fn fall_safe(&mut self) {
+        let actuators = self.node.line.actuators_of(self.me).iter().zip(self.io.outputs());
+        let outputs: Vec<_> =
+            actuators.map(|(actuator, &at)| actuator.safe.unwrap_or(at)).collect();
+        self.io.write(&outputs);
+    }
+}

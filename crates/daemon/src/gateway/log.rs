@@ -1,0 +1,209 @@
+//! A gateway's log: one JSON object a line, handed to the kernel before the actuators move.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, SystemTime};
+
+use baton_lease::Closure;
+use baton_line::Record;
+use baton_model::{BootId, Epoch, GatewayId, Line};
+use serde::Serialize;
+
+use super::log_files;
+use crate::clock::host_time;
+use crate::threads;
+
+/// How much time one file covers.
+const ROTATE_AFTER: Duration = Duration::from_secs(300);
+
+/// The log of one life of a gateway. After an error it must not be used again.
+pub struct Log {
+    dir: PathBuf,
+    line: Arc<Line>,
+    me: GatewayId,
+    boot: BootId,
+    file: LogFile,
+}
+
+impl Log {
+    /// Begins a new file, so that nothing is ever appended to a line that a crash tore.
+    pub fn start(dir: PathBuf, line: Arc<Line>, me: GatewayId, boot: BootId) -> io::Result<Self> {
+        let file = LogFile::begin(&dir, host_time(), Entry::start(&line, me, boot))?;
+        Ok(Self { dir, line, me, boot, file })
+    }
+
+    /// Logs what was decided at `t`, on the host's clock.
+    pub fn write(&mut self, t: Duration, record: &Record) -> io::Result<()> {
+        if t.saturating_sub(self.file.begun) >= ROTATE_AFTER {
+            self.file = LogFile::begin(&self.dir, t, Entry::start(&self.line, self.me, self.boot))?;
+        }
+        self.file.append(t, Entry::of(record, &self.line))
+    }
+}
+
+struct LogFile {
+    file: File,
+    begun: Duration,
+    length: u64,
+}
+
+impl LogFile {
+    fn begin(dir: &Path, t: Duration, start: Entry<'_>) -> io::Result<Self> {
+        let mut file = Self { file: log_files::create_next(dir)?, begun: t, length: 0 };
+        file.append(t, start)?;
+        tidy_in_background(dir.into());
+        Ok(file)
+    }
+
+    fn append(&mut self, t: Duration, entry: Entry<'_>) -> io::Result<()> {
+        // The format has no room for a clock that has been stepped to before 1970.
+        let wall = humantime::format_rfc3339_micros(SystemTime::now().max(SystemTime::UNIX_EPOCH));
+        let timed = Timed { t: t.as_nanos() as u64, wall: wall.to_string(), entry };
+        let mut text = serde_json::to_vec(&timed)?;
+        text.push(b'\n');
+        if let Err(error) = self.file.write_all(&text) {
+            // A full disk may have taken part of the line.
+            return self.file.set_len(self.length).and(Err(error));
+        }
+        self.length += text.len() as u64;
+        Ok(())
+    }
+}
+
+fn tidy_in_background(dir: PathBuf) {
+    static TIDYING: Mutex<()> = Mutex::new(());
+    let tidy = move || {
+        let Ok(_alone) = TIDYING.try_lock() else { return };
+        if let Err(error) = log_files::tidy(&dir, log_files::KEEP_BYTES) {
+            tracing::warn!("cannot compress or delete old logs in {}: {error}", dir.display());
+        }
+    };
+    // If there is no thread to be had now, the next rotation catches up.
+    drop(threads::spawn("log-tidy", tidy));
+}
+
+#[derive(Serialize)]
+struct Timed<'a> {
+    t: u64,
+    wall: String,
+    #[serde(flatten)]
+    entry: Entry<'a>,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+enum Entry<'a> {
+    Start {
+        line: &'a str,
+        gateway: &'a str,
+        boot: String,
+        actuators: Vec<&'a str>,
+    },
+    Cycle {
+        epoch: Epoch,
+        holder: &'a str,
+        cycle: u64,
+        input_age_ms: f64,
+        values: &'a [f32],
+    },
+    Action {
+        epoch: Epoch,
+        holder: &'a str,
+        id: &'a str,
+        actuator: &'a str,
+        value: f32,
+        duration_ms: u64,
+    },
+    WindowClosed {
+        epoch: Epoch,
+        holder: &'a str,
+        why: &'a str,
+    },
+    Rejected {
+        epoch: Epoch,
+        holder: &'a str,
+        why: &'a str,
+        count: u64,
+    },
+    SafeState,
+}
+
+impl<'a> Entry<'a> {
+    fn start(line: &'a Line, me: GatewayId, boot: BootId) -> Self {
+        Self::Start {
+            line: &line.name,
+            gateway: line.name_of(me),
+            // As text, because JSON's numbers are exact only below 2^53.
+            boot: format!("{:016x}", boot.0),
+            actuators: line.actuators_of(me).iter().map(|actuator| &*actuator.name).collect(),
+        }
+    }
+
+    fn of(record: &'a Record, line: &'a Line) -> Self {
+        let owner = |epoch: Epoch| line.name_of(epoch.owner());
+        match *record {
+            Record::Cycle { epoch, cycle, input_age, ref values } => {
+                let input_age_ms = input_age.as_micros() as f64 / 1e3;
+                Self::Cycle { epoch, holder: owner(epoch), cycle, input_age_ms, values }
+            }
+            Record::Action { epoch, ref action } => Self::Action {
+                epoch,
+                holder: owner(epoch),
+                id: &action.id.0,
+                actuator: &line.actuators[action.actuator.index()].name,
+                value: action.value,
+                duration_ms: action.duration.as_millis() as u64,
+            },
+            Record::WindowClosed { epoch, why } => {
+                let why = match why {
+                    Closure::Expired => "expired",
+                    Closure::Fenced => "fenced",
+                };
+                Self::WindowClosed { epoch, holder: owner(epoch), why }
+            }
+            Record::Rejected { epoch, holder, why, count } => {
+                Self::Rejected { epoch, holder: line.name_of(holder), why: why.as_str(), count }
+            }
+            Record::SafeState => Self::SafeState,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    fn files(dir: &tempfile::TempDir) -> Vec<Vec<Value>> {
+        let mut paths: Vec<_> = dir.path().read_dir().unwrap().map(|e| e.unwrap().path()).collect();
+        paths.sort();
+        let parse = |text: String| text.lines().map(|l| serde_json::from_str(l).unwrap()).collect();
+        paths.iter().map(|path| parse(std::fs::read_to_string(path).unwrap())).collect()
+    }
+
+    #[test]
+    fn every_file_begins_with_a_start_and_a_restart_begins_a_file() {
+        let (dir, line) = (tempfile::tempdir().unwrap(), Arc::new(baton_model::example(3)));
+        let start = |boot| Log::start(dir.path().into(), line.clone(), GatewayId(0), BootId(boot));
+        let (input_age, values) = (Duration::from_micros(1500), vec![0.1, 100.0]);
+        let cycle = Record::Cycle { epoch: Epoch(9), cycle: 4, input_age, values };
+        let mut log = start(1).unwrap();
+        let later = host_time() + ROTATE_AFTER;
+        log.write(later, &cycle).unwrap();
+        start(2).unwrap();
+
+        let mut files = files(&dir);
+        let boots: Vec<_> = files.iter().map(|file| file[0]["boot"].as_str().unwrap()).collect();
+        assert_eq!(boots, ["0000000000000001", "0000000000000001", "0000000000000002"]);
+        let wall = files[1][1].as_object_mut().unwrap().remove("wall").unwrap();
+        humantime::parse_rfc3339(wall.as_str().unwrap()).unwrap();
+        let expected = json!({
+            "t": later.as_nanos() as u64, "kind": "cycle", "epoch": 9, "holder": "b", "cycle": 4,
+            "input_age_ms": 1.5, "values": [0.1, 100.0],
+        });
+        assert_eq!(files[1][1], expected);
+    }
+}

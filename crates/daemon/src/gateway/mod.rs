@@ -1,0 +1,69 @@
+//! A gateway's process.
+
+mod drive_thread;
+mod log;
+mod log_files;
+mod point_thread;
+
+use anyhow::{Context, Result, bail};
+use baton_model::{BootId, NodeId};
+use baton_plant::Simulator;
+use baton_points::Publisher;
+use baton_wire::Plane;
+
+use self::drive_thread::DriveThread;
+use self::point_thread::PointThread;
+use crate::clock::SystemClock;
+use crate::disk::EpochSaver;
+use crate::node::{self, Node, NodeOptions};
+use crate::threads::{self, Doorbell};
+use crate::transport::Transport;
+use crate::{entropy, queue};
+
+/// Runs a gateway until SIGTERM or SIGINT. The process must then exit, which ends its threads.
+pub fn run_gateway(options: NodeOptions) -> Result<()> {
+    node::run(async {
+        let stop = node::stop_signal()?;
+        let point_thread = start(&options)?;
+        tokio::select! {
+            result = point_thread.run() => result,
+            () = stop => Ok(()),
+        }
+    })
+}
+
+fn start(options: &NodeOptions) -> Result<PointThread> {
+    let node = Node::load(options)?;
+    let NodeId::Gateway(me) = node.id else {
+        bail!("{} is a copy; start it with `baton copy`", node.name());
+    };
+    let data = node.open_data(options)?;
+    let log_dir = options.log.clone().unwrap_or_else(|| node.dir.log());
+    std::fs::create_dir_all(&log_dir)
+        .with_context(|| format!("cannot create the log directory {}", log_dir.display()))?;
+
+    let (drive_bell, doorbell) = (Doorbell::new()?, Doorbell::new()?);
+    let (scans_in, scans) = queue::to(&doorbell);
+    let point_thread = PointThread {
+        publisher: Publisher::new(node.line.clone(), me, BootId(entropy::number())),
+        transport: Transport::bind(&node, Plane::Points)?,
+        scans,
+        doorbell,
+    };
+    let drive_thread = DriveThread {
+        me,
+        // The same noise in every run, so that a run with a fault can be compared with one without.
+        io: Box::new(Simulator::new(&node.line, me, me.0.into())),
+        transport: Transport::bind(&node, Plane::Lease)?,
+        clock: SystemClock::start(),
+        fence_saver: EpochSaver::start(data.epoch_file.clone(), drive_bell.clone())?,
+        doorbell: drive_bell,
+        scans: scans_in,
+        inputs: node.line.gateways[me.index()].inputs.iter().map(|&id| (id, f32::NAN)).collect(),
+        data,
+        log_dir,
+        node,
+    };
+    threads::spawn("drive", move || drive_thread.run())?;
+    Ok(point_thread)
+}

@@ -1,0 +1,43 @@
+//! A gateway's point thread, which tells the copies what the sensors read.
+
+use std::os::fd::AsFd;
+use std::time::Duration;
+
+use anyhow::Result;
+use baton_model::PointId;
+use baton_points::Publisher;
+
+use crate::clock::SystemClock;
+use crate::queue;
+use crate::threads::{AsyncWaiter, Doorbell};
+use crate::transport::Transport;
+
+/// The readings that changed in one scan.
+pub type Scan = Vec<(PointId, f32)>;
+
+pub struct PointThread {
+    pub publisher: Publisher,
+    pub transport: Transport,
+    pub scans: queue::Receiver<Scan>,
+    pub doorbell: Doorbell,
+}
+
+impl PointThread {
+    pub async fn run(mut self) -> Result<()> {
+        let waiter = AsyncWaiter::new(self.doorbell.clone(), self.transport.as_fd())?;
+        let mut clock = SystemClock::start();
+        loop {
+            for (from, message) in self.transport.drain(clock.now().local) {
+                self.publisher.handle_message(clock.now(), from, message);
+            }
+            for scan in self.scans.drain() {
+                self.publisher.handle_scan(clock.now(), &scan);
+            }
+            let now = clock.now().local;
+            while let Some((to, message)) = self.publisher.poll_effect() {
+                self.transport.send(now, to, &message);
+            }
+            waiter.wait(self.transport.patience(now, now + Duration::MAX)).await;
+        }
+    }
+}

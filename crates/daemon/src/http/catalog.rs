@@ -1,0 +1,64 @@
+//! The catalog's JSON. It runs to megabytes, so it is made piece by piece as the client reads it.
+
+use std::convert::Infallible;
+use std::iter::once;
+use std::sync::Arc;
+
+use axum::body::Body;
+use baton_model::{Line, PointId, PointKind};
+use serde::Serialize;
+
+use crate::api::{CatalogActuator, CatalogLoop, CatalogPoint, Kind};
+
+const POINTS_PER_PIECE: usize = 256;
+
+/// An [`api::Catalog`](crate::api::Catalog).
+pub fn body(line: Arc<Line>) -> Body {
+    let (loops, actuators) = (json(&loops(&line)), json(&actuators(&line)));
+    let head = format!(r#"{{"loops":{loops},"actuators":{actuators},"points":["#);
+    let starts = (0..line.catalog.ids().len()).step_by(POINTS_PER_PIECE);
+    let points = starts.map(move |start| piece(&line, start));
+    let pieces = once(head).chain(points).chain(once("]}".to_owned()));
+    Body::from_stream(futures_util::stream::iter(pieces.map(Ok::<_, Infallible>)))
+}
+
+fn piece(line: &Line, start: usize) -> String {
+    let ids = line.catalog.ids().skip(start).take(POINTS_PER_PIECE);
+    let points: Vec<_> = ids.map(|id| json(&point(line, id))).collect();
+    format!("{}{}", if start == 0 { "" } else { "," }, points.join(","))
+}
+
+fn point(line: &Line, id: PointId) -> CatalogPoint {
+    let point = line.catalog.point(id);
+    let kind = match point.kind {
+        PointKind::Written => Kind::Written,
+        PointKind::Computed => Kind::Computed,
+        PointKind::Measured(_) => Kind::Measured,
+    };
+    let (name, unit) = (point.name.to_string(), point.unit.to_string());
+    CatalogPoint { name, kind, unit, min: point.min, max: point.max }
+}
+
+fn loops(line: &Line) -> Vec<CatalogLoop> {
+    let name = |id| line.catalog.point(id).name.to_string();
+    let entries = line.loops.iter().map(|control| CatalogLoop {
+        name: control.name.clone(),
+        pv: name(control.pv),
+        sp: name(control.setpoint()),
+        actuator: line.actuators[control.actuator.index()].name.clone(),
+    });
+    entries.collect()
+}
+
+fn actuators(line: &Line) -> Vec<CatalogActuator> {
+    let entries = line.actuators.iter().map(|actuator| CatalogActuator {
+        name: actuator.name.clone(),
+        gateway: line.name_of(actuator.gateway).to_owned(),
+        actions: actuator.actions,
+    });
+    entries.collect()
+}
+
+fn json(value: &impl Serialize) -> String {
+    serde_json::to_string(value).expect("the catalog is plain data")
+}

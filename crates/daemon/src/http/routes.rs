@@ -1,0 +1,163 @@
+//! The calls of the API. Their comments and types are also its OpenAPI document.
+
+use axum::Json;
+use axum::extract::rejection::PathRejection;
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use prometheus_client::encoding::prometheus_text;
+use utoipa::OpenApi;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::catalog;
+use super::problem::{JsonBody, PROBLEM_JSON};
+use crate::api::{
+    ActionAnswer, ActionRequest, Catalog, HandoverRequest, Problem, ReadRequest, Readings, Status,
+    TokenDelivery, TokenRequest, WriteRequest, Written,
+};
+use crate::copy::Service;
+
+type Answer<T> = Result<Json<T>, Problem>;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "Baton", description = "One copy of a line's controller."),
+    components(schemas(Problem)),
+    security(("bearer" = [])),
+)]
+struct Preamble;
+
+pub fn documented() -> OpenApiRouter<Service> {
+    OpenApiRouter::with_openapi(Preamble::openapi())
+        .routes(routes!(status))
+        .routes(routes!(catalog))
+        .routes(routes!(read))
+        .routes(routes!(write))
+        .routes(routes!(act))
+        .routes(routes!(handover))
+        .routes(routes!(token_request))
+        .routes(routes!(deliver_token))
+        .routes(routes!(metrics))
+        .routes(routes!(document))
+}
+
+/// What this copy says of itself and of its line. It answers in every state.
+#[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Status)))]
+async fn status(State(service): State<Service>) -> Json<Status> {
+    Json(service.status())
+}
+
+/// The line's points, loops and actuators.
+#[utoipa::path(get, path = "/v1/catalog", responses((status = OK, body = Catalog)))]
+async fn catalog(State(service): State<Service>) -> impl IntoResponse {
+    ([(CONTENT_TYPE, "application/json")], catalog::body(service.line().clone()))
+}
+
+/// Reads points. Values read from one copy never go backward.
+#[utoipa::path(
+    post, path = "/v1/read", request_body = ReadRequest,
+    responses((status = OK, body = Readings)),
+)]
+async fn read(
+    State(service): State<Service>,
+    JsonBody(request): JsonBody<ReadRequest>,
+) -> Answer<Readings> {
+    Ok(Json(service.read(request.points)?))
+}
+
+/// Writes points, all or none. After a 503 the write may or may not take effect.
+#[utoipa::path(
+    post, path = "/v1/write", request_body = WriteRequest,
+    responses(
+        (status = OK, body = Written, description = "A majority has it on disk."),
+        (status = ACCEPTED, body = Written, description = "In effect at a survivor, and not saved."),
+    ),
+)]
+async fn write(
+    State(service): State<Service>,
+    JsonBody(request): JsonBody<WriteRequest>,
+) -> Result<(StatusCode, Json<Written>), Problem> {
+    let written = service.write(request.points).await?;
+    Ok((if written.saved { StatusCode::OK } else { StatusCode::ACCEPTED }, Json(written)))
+}
+
+/// Runs a one-shot action at most once. Repeat the call, at any copy, to learn how it went.
+#[utoipa::path(
+    put, path = "/v1/actions/{id}", request_body = ActionRequest,
+    params(("id" = String, Path, description = "The client's own name for this one action.")),
+    responses((status = OK, body = ActionAnswer)),
+)]
+async fn act(
+    State(service): State<Service>,
+    id: Result<Path<String>, PathRejection>,
+    JsonBody(request): JsonBody<ActionRequest>,
+) -> Answer<ActionAnswer> {
+    let Path(id) = id.map_err(|error| Problem::new(error.status(), error.body_text()))?;
+    Ok(Json(ActionAnswer { state: service.act(id, request).await? }))
+}
+
+/// Moves the line to another copy, and answers once that copy drives.
+#[utoipa::path(
+    post, path = "/v1/handover", request_body = HandoverRequest,
+    responses((status = OK, body = Status)),
+)]
+async fn handover(
+    State(service): State<Service>,
+    JsonBody(request): JsonBody<HandoverRequest>,
+) -> Answer<Status> {
+    Ok(Json(service.hand_over(&request.to).await?))
+}
+
+/// What the arbiter must sign to let this copy drive alone. Asking changes nothing.
+#[utoipa::path(get, path = "/v1/arbiter/request", responses((status = OK, body = TokenRequest)))]
+async fn token_request(State(service): State<Service>) -> Answer<TokenRequest> {
+    Ok(Json(service.token_request().await?))
+}
+
+/// Hands this copy the arbiter's token, and answers once it drives as the survivor.
+#[utoipa::path(
+    post, path = "/v1/arbiter/token", request_body = TokenDelivery,
+    responses((status = OK, body = Status)),
+)]
+async fn deliver_token(
+    State(service): State<Service>,
+    JsonBody(delivery): JsonBody<TokenDelivery>,
+) -> Answer<Status> {
+    Ok(Json(service.deliver_token(delivery).await?))
+}
+
+/// This copy's metrics, for Prometheus.
+#[utoipa::path(
+    get, path = "/metrics",
+    responses((status = OK, body = String, content_type = "text/plain")),
+)]
+async fn metrics(State(service): State<Service>) -> impl IntoResponse {
+    ([(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], service.metrics())
+}
+
+/// This document.
+#[utoipa::path(get, path = "/openapi.json", responses((status = OK, body = Object)))]
+async fn document() -> Json<openapi::OpenApi> {
+    let mut document = documented().into_openapi();
+    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    document.components.get_or_insert_default().add_security_scheme("bearer", bearer);
+    for path in document.paths.paths.values_mut() {
+        for operation in [&mut path.get, &mut path.post, &mut path.put].into_iter().flatten() {
+            operation.responses.responses.extend([
+                problem("4XX", "The request was refused, and has changed nothing."),
+                problem("503", "This copy cannot answer now. Another may."),
+            ]);
+        }
+    }
+    Json(document)
+}
+
+fn problem(status: &str, description: &str) -> (String, openapi::RefOr<openapi::Response>) {
+    let content = Content::new(Some(Ref::from_schema_name("Problem")));
+    let response = ResponseBuilder::new().description(description).content(PROBLEM_JSON, content);
+    (status.to_owned(), response.into())
+}

@@ -1,0 +1,87 @@
+//! How a node's threads start, sleep and wake one another, without sharing a lock.
+
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use nix::errno::Errno;
+use nix::poll::{PollFd, PollFlags, ppoll};
+use nix::sys::eventfd::{EfdFlags, EventFd};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+
+/// Starts a thread under the name that `ps` and profilers show.
+pub fn spawn(name: &str, run: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
+    thread::Builder::new().name(name.into()).spawn(run)
+}
+
+/// Wakes one thread. Ringing never blocks.
+#[derive(Clone)]
+pub struct Doorbell(Arc<EventFd>);
+
+impl Doorbell {
+    pub fn new() -> io::Result<Self> {
+        Ok(Self(Arc::new(EventFd::from_flags(EfdFlags::EFD_NONBLOCK | EfdFlags::EFD_CLOEXEC)?)))
+    }
+
+    pub fn ring(&self) {
+        self.0.write(1).expect("an eventfd takes 2^64 rings");
+    }
+
+    fn silence(&self) {
+        // It fails only if nobody has rung.
+        let _ = self.0.read();
+    }
+
+    /// Blocks until it rings, `socket` is readable or `timeout` has passed.
+    ///
+    /// The timeout is relative, so it means the same whatever has been done to our clocks.
+    pub fn wait(&self, socket: BorrowedFd<'_>, timeout: Duration) {
+        let mut files = [self.0.as_fd(), socket].map(|file| PollFd::new(file, PollFlags::POLLIN));
+        match ppoll(&mut files, Some(timeout.into()), None) {
+            Ok(_) if files[0].any() == Some(true) => self.silence(),
+            Ok(_) | Err(Errno::EINTR) => {}
+            Err(error) => panic!("cannot wait for the socket: {error}"),
+        }
+    }
+}
+
+/// [`Doorbell::wait`], for a thread that also runs other tasks.
+pub struct AsyncWaiter {
+    doorbell: Doorbell,
+    rung: AsyncFd<OwnedFd>,
+    readable: AsyncFd<OwnedFd>,
+}
+
+impl AsyncWaiter {
+    pub fn new(doorbell: Doorbell, socket: BorrowedFd<'_>) -> io::Result<Self> {
+        Ok(Self { rung: watch(doorbell.0.as_fd())?, readable: watch(socket)?, doorbell })
+    }
+
+    /// Returns when there may be something new. A zero timeout only lets the other tasks run.
+    ///
+    /// What lay in the socket before the last wait does not count as new.
+    pub async fn wait(&self, timeout: Duration) {
+        const OPEN: &str = "the runtime outlives its tasks";
+        if timeout.is_zero() {
+            return tokio::task::yield_now().await;
+        }
+        tokio::select! {
+            ready = self.readable.readable() => ready.expect(OPEN).clear_ready(),
+            ready = self.rung.readable() => {
+                ready.expect(OPEN).clear_ready();
+                self.doorbell.silence();
+            }
+            () = tokio::time::sleep(timeout) => {}
+        }
+    }
+}
+
+#[allow(unsafe_code)]
+fn watch(file: BorrowedFd<'_>) -> io::Result<AsyncFd<OwnedFd>> {
+    let file = file.try_clone_to_owned()?;
+    // SAFETY: an `OwnedFd` stays open and the same until it is dropped, and `AsyncFd` owns this one.
+    Ok(unsafe { AsyncFd::register_with_interest(file, Interest::READABLE) }?)
+}

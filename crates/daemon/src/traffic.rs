@@ -1,0 +1,104 @@
+//! What has passed through one plane's socket.
+
+use std::time::Duration;
+
+use baton_wire::{Dropped, Plane};
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::registry::Registry;
+
+/// How often drops are summed up in the diagnostics. A flood must not become a flood of lines.
+const REPORT_EVERY: Duration = Duration::from_secs(10);
+
+type Counters = Family<Vec<(&'static str, &'static str)>, Counter>;
+
+/// The counters of both planes.
+#[derive(Default)]
+pub struct TrafficMetrics {
+    datagrams: Counters,
+    bytes: Counters,
+    unsent: Counters,
+    dropped: Counters,
+}
+
+impl TrafficMetrics {
+    pub fn register(&self, registry: &mut Registry) {
+        let mut add = |name, help, family: &Counters| registry.register(name, help, family.clone());
+        add("datagrams", "Datagrams sent and received", &self.datagrams);
+        add("datagram_bytes", "Bytes of UDP payload sent and received", &self.bytes);
+        add("unsent_datagrams", "Datagrams that the kernel refused to send", &self.unsent);
+        add("dropped_datagrams", "Datagrams that were received and dropped", &self.dropped);
+    }
+
+    /// Looks up one plane's counters once, because a look-up takes a lock.
+    pub fn of(&self, plane: Plane) -> Traffic {
+        let plane = match plane {
+            Plane::Lease => "lease",
+            Plane::Points => "points",
+        };
+        let counter = |family: &Counters, labels: &[_]| {
+            family.get_or_create_owned(&[&[("plane", plane)], labels].concat())
+        };
+        Traffic {
+            plane,
+            sent: counter(&self.datagrams, &[("direction", "sent")]),
+            sent_bytes: counter(&self.bytes, &[("direction", "sent")]),
+            unsent: counter(&self.unsent, &[]),
+            received: counter(&self.datagrams, &[("direction", "received")]),
+            received_bytes: counter(&self.bytes, &[("direction", "received")]),
+            dropped: Dropped::ALL.map(|why| counter(&self.dropped, &[("why", why.name())])),
+        }
+    }
+}
+
+/// Counters that one thread raises and others read, without a lock.
+pub struct Traffic {
+    plane: &'static str,
+    sent: Counter,
+    sent_bytes: Counter,
+    unsent: Counter,
+    received: Counter,
+    received_bytes: Counter,
+    dropped: [Counter; Dropped::ALL.len()],
+}
+
+impl Traffic {
+    pub fn count_sent(&self, bytes: usize) {
+        self.sent.inc();
+        self.sent_bytes.inc_by(bytes as u64);
+    }
+
+    pub fn count_unsent(&self) {
+        self.unsent.inc();
+    }
+
+    pub fn count_received(&self, bytes: usize) {
+        self.received.inc();
+        self.received_bytes.inc_by(bytes as u64);
+    }
+
+    pub fn count_dropped(&self, why: Dropped) {
+        self.dropped[why as usize].inc();
+    }
+
+    /// Sums up new drops in the diagnostics, for as long as the node runs.
+    pub async fn report_drops(self) {
+        let mut reported = [0; Dropped::ALL.len()];
+        loop {
+            tokio::time::sleep(REPORT_EVERY).await;
+            for why in Dropped::ALL {
+                let total = self.dropped[why as usize].get();
+                let count = total - std::mem::replace(&mut reported[why as usize], total);
+                // Another session's datagrams follow every restart, and are no cause for worry.
+                if count > 0 && why != Dropped::OtherSession {
+                    tracing::warn!(
+                        plane = self.plane,
+                        why = why.name(),
+                        count,
+                        "dropped datagrams"
+                    );
+                }
+            }
+        }
+    }
+}
