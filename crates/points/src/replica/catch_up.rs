@@ -205,15 +205,26 @@ impl Replica {
         }
         match self.catch_up.stage {
             // Serving does not rest on our own disk, so it no longer matters what that was.
-            Stage::Done => return self.vouch_for_disk(),
+            Stage::Done => {
+                self.notify(Notice::OldDisk);
+                return self.vouch_for_disk();
+            }
             Stage::Fetching => {}
             _ => self.begin_merging(),
         }
         self.log.label.loss = Some(Loss::Old);
         self.log.touch();
-        self.report(Event::DiskLost(Loss::Old));
+        self.announce_loss();
         if self.standing == Standing::Provisional {
             self.change_standing(Standing::CatchingUp);
+        }
+    }
+
+    pub(super) fn announce_loss(&mut self) {
+        let Some(loss) = self.log.label.loss else { return };
+        self.report(Event::DiskLost(loss));
+        if loss == Loss::Old {
+            self.notify(Notice::OldDisk);
         }
     }
 

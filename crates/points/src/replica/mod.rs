@@ -108,7 +108,6 @@ impl Replica {
             round: 0,
             ledger: Ledger::default(),
             streams,
-            effects: label.loss.map(Event::DiskLost).map(Effect::Event).into_iter().collect(),
             log: Log::new(label, registers.len()),
             registers,
             tickets: Tickets::default(),
@@ -121,8 +120,10 @@ impl Replica {
             watch: Watch::default(),
             withheld: VecDeque::new(),
             outbox: Outbox::new(roster, boot),
+            effects: VecDeque::new(),
             line,
         };
+        replica.announce_loss();
         replica.absorb(records);
         replica
     }

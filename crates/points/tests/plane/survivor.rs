@@ -1,0 +1,110 @@
+//! One copy under the arbiter's token.
+
+use baton_model::Epoch;
+use baton_points::*;
+
+use crate::harness::*;
+
+fn write_unsaved(plane: &mut Plane, value: f64) -> Version {
+    let written = plane.write(A, &[plane.recipe(0)], value).unwrap();
+    assert!(!written.saved);
+    assert_eq!((plane.shown(A), plane.setting(A)), ((value, Quality::Unsaved), Some(value)));
+    written.version
+}
+
+#[test]
+fn a_survivors_write_is_saved_when_the_majority_returns() {
+    let mut plane = Plane::serving(small_line(3));
+    plane.kill(B);
+    plane.kill(C);
+    plane.survive(A, false);
+    write_unsaved(&mut plane, 1.0);
+    plane.start_all();
+    plane.expect_all(Standing::Serving);
+    plane.request(A, Request::StopSurviving);
+    plane.run_for(ms(500));
+    assert!(plane.copies().all(|copy| plane.shown(copy) == (1.0, Quality::Good)));
+}
+
+#[test]
+fn a_survivors_write_outranks_one_that_it_never_saw_and_the_conflict_is_reported() {
+    let mut plane = Plane::serving(small_line(3));
+    plane.network.cut(A, &[B, C]);
+    for value in 1..5 {
+        plane.save(B, value.into());
+    }
+    plane.survive(A, false);
+    write_unsaved(&mut plane, 9.0);
+    plane.network.heal();
+    plane.request(A, Request::StopSurviving);
+    plane.run_for(ms(500));
+    assert!(plane.copies().all(|copy| plane.shown(copy) == (9.0, Quality::Good)));
+    let point = plane.recipe(0);
+    assert!(
+        plane.has_reported(
+            A,
+            &Event::Conflict { point, unsaved: 9.0, saved: 4.0, unsaved_wins: true }
+        )
+    );
+}
+
+#[test]
+fn a_survivor_that_returns_late_does_not_undo_what_the_majority_did_since() {
+    let mut plane = Plane::serving(small_line(3));
+    plane.network.cut(A, &[B, C]);
+    plane.survive(A, false);
+    write_unsaved(&mut plane, 9.0);
+    plane.cut_power(A);
+    plane.request(B, Request::Refresh(Epoch::of_token(1, A).next_for(B)));
+    plane.save(C, 4.0);
+
+    plane.network.heal();
+    plane.start(A);
+    plane.run_for(ms(1_000));
+    assert!(plane.copies().all(|copy| plane.shown(copy) == (4.0, Quality::Good)));
+    let point = plane.recipe(0);
+    assert!(plane.has_reported(
+        A,
+        &Event::Conflict { point, unsaved: 9.0, saved: 4.0, unsaved_wins: false }
+    ));
+}
+
+#[test]
+fn a_survivor_that_never_caught_up_sees_the_plant_and_keeps_its_writes_across_a_restart() {
+    let mut plane = Plane::serving(small_line(3));
+    plane.blackout();
+    plane.start_gateway(G1);
+    plane.restart_with(A, MemoryDisk::default());
+    plane.run_for(ms(500));
+    plane.survive(A, false);
+    plane.request(A, Request::Refresh(Epoch::of_token(1, A)));
+    assert!(matches!(plane.hosts[A.index()].notices.last(), Some(Notice::Refreshed { .. })));
+    assert_eq!(plane.shown(A), (0.0, Quality::Unconfirmed));
+    write_unsaved(&mut plane, 1.0);
+    plane.run_for(ms(200));
+    assert_eq!(plane.read(A, plane.sensor(G1)).unwrap().quality, Quality::Good);
+
+    plane.cut_power(A);
+    plane.start_all();
+    plane.expect_all(Standing::Serving);
+    plane.run_for(ms(500));
+    assert!(plane.copies().all(|copy| plane.shown(copy) == (1.0, Quality::Good)));
+}
+
+#[test]
+fn only_a_token_that_says_so_lets_empty_copies_reseed() {
+    let mut plane = Plane::serving(small_line(3));
+    plane.save(A, 1.0);
+    plane.blackout();
+    *plane.disk(B) = MemoryDisk::default();
+    *plane.disk(C) = MemoryDisk::default();
+    plane.start_all();
+    plane.survive(A, false);
+    assert_eq!(plane.expect_stuck(B), Waiting::Reseed(vec![B, C]));
+
+    plane.survive(A, true);
+    plane.expect_all(Standing::Serving);
+    plane.request(A, Request::StopSurviving);
+    assert!(plane.copies().all(|copy| plane.shown(copy) == (1.0, Quality::Good)));
+    plane.save(C, 2.0);
+}
