@@ -1,0 +1,206 @@
+//! The arbiter, by network and by carried files. What counts is what the gateways' logs show.
+
+use std::fs;
+use std::thread::sleep;
+use std::time::Duration;
+
+use baton_audit::LogEvent;
+use baton_lab::arbiter::Token;
+use baton_lab::files;
+use baton_model::Epoch;
+
+use crate::harness::{Plant, RECIPE, SMALL, block_on, copy_tree, eventually, text};
+
+const GRANT: &str = "arbiter grant plant --line line-01 --survivor c";
+const REQUEST: &str = "arbiter request plant --line line-01 --survivor c";
+
+/// A line whose only living copy is `c`.
+fn without_majority(flags: &str) -> Plant {
+    let plant = Plant::start(flags);
+    plant.kill(&["a", "b"]);
+    plant
+}
+
+/// Waits until output has stopped, and sees that it stays so for ten cycles.
+fn assert_dark(plant: &Plant) {
+    for gateway in ["g1", "g2"] {
+        eventually(|| match plant.log(gateway).last() {
+            Some(LogEvent::Cycle { .. }) => Err(format!("output to stop at {gateway}")),
+            _ => Ok(()),
+        });
+    }
+    let accepted = || plant.commands("g1").len() + plant.commands("g2").len();
+    let before = accepted();
+    sleep(Duration::from_secs(1));
+    assert_eq!(accepted(), before);
+}
+
+fn assert_no_token_was_obeyed(plant: &Plant) {
+    assert_dark(plant);
+    let commands = [plant.commands("g1"), plant.commands("g2")].concat();
+    assert!(commands.iter().all(|&(epoch, _)| !Epoch(epoch).is_token()));
+}
+
+fn wait_for_value_at_every_copy(plant: &Plant, value: f64) {
+    for copy in ["a", "b", "c"] {
+        eventually(|| {
+            let readings =
+                block_on(plant.client(copy).read(&[RECIPE])).map_err(|e| e.to_string())?;
+            let reading = &readings.points[RECIPE];
+            let saved = reading.quality == baton_lab::client::Quality::Good;
+            (saved && reading.value == Some(value))
+                .then_some(())
+                .ok_or(format!("{copy}: {reading:?}"))
+        });
+    }
+}
+
+#[test]
+fn a_survivor_drives_until_the_majority_returns_and_its_writes_are_then_saved() {
+    let plant = without_majority("");
+    plant.site.fails(GRANT, "may lack saved writes");
+    assert_no_token_was_obeyed(&plant);
+
+    let status = plant.site.json(&format!("{GRANT} --yes"));
+    assert_eq!([&status["state"], &status["holder"]], ["survivor", "c"]);
+    let epoch = Epoch(plant.wait_for_command("g1", "c"));
+    assert!(
+        epoch.is_token() && epoch.generation() == 1,
+        "an unanswered question used a generation"
+    );
+    assert_eq!(plant.wait_for_command("g2", "c"), epoch.0);
+    assert_eq!(plant.site.json(&format!("set {RECIPE}=33"))["saved"], false);
+    assert_eq!(plant.site.json(&format!("get {RECIPE}"))["points"][RECIPE]["quality"], "unsaved");
+
+    plant.restart(&["a", "b"]);
+    let status = plant.site.wait_for_health("healthy");
+    assert!(plant.wait_for_command("g1", status["holder"].as_str().unwrap()) > epoch.0);
+    wait_for_value_at_every_copy(&plant, 33.0);
+    plant.assert_audit_is_clean();
+}
+
+#[test]
+fn carried_files_work_once_and_never_cover_a_second_outage() {
+    let plant = without_majority("");
+    let site = &plant.site;
+    fs::create_dir(site.path("safe")).unwrap();
+    fs::rename(site.path("plant/arbiter"), site.path("safe/arbiter")).unwrap();
+    fs::create_dir_all(site.path("safe/lines/line-01")).unwrap();
+    copy_tree(&site.path("plant/lines/line-01/line.toml"), &site.path("safe/lines/line-01"));
+    site.fails(&format!("{GRANT} --yes"), "no arbiter's key");
+
+    site.ok(REQUEST);
+    site.ok("arbiter sign safe request.json --yes");
+    site.ok("arbiter deliver plant token.json");
+    plant.wait_for_command("g1", "c");
+
+    plant.restart(&["a", "b"]);
+    site.wait_for_health("healthy");
+    plant.kill(&["a", "b"]);
+    site.wait_for_health("no_output");
+    site.fails("arbiter deliver plant token.json", "later epoch");
+    // Nor does the old request help, though its new token has a higher generation.
+    site.ok("arbiter sign safe request.json --yes");
+    site.fails("arbiter deliver plant token.json", "a majority has driven");
+    assert_dark(&plant);
+    plant.assert_audit_is_clean();
+}
+
+#[test]
+fn a_forged_altered_or_misdirected_token_does_nothing() {
+    let plant = without_majority("--lines 2");
+    let site = &plant.site;
+    site.ok(REQUEST);
+    site.ok(&format!("init other {SMALL}"));
+    site.ok("arbiter sign other request.json --yes");
+    site.fails("arbiter deliver plant token.json", "not signed by this plant's arbiter");
+
+    site.ok("arbiter sign plant request.json --yes --duration 10m");
+    let genuine: Token = files::read_json(&site.path("token.json"), "a token").unwrap();
+    let alterations: [fn(&mut Token); 3] = [
+        |token| token.terms.duration *= 2,
+        |token| token.terms.reseed = true,
+        |token| token.terms.stamps.truncate(1),
+    ];
+    for alter in alterations {
+        let mut token = genuine.clone();
+        alter(&mut token);
+        files::write_json(&site.path("altered.json"), &token).unwrap();
+        site.fails("arbiter deliver plant altered.json", "not signed by this plant's arbiter");
+    }
+
+    // The same petition under the other line's name, so that only the name is wrong.
+    let request = fs::read_to_string(site.path("request.json")).unwrap();
+    fs::write(site.path("request.json"), request.replace("line-01", "line-02")).unwrap();
+    site.ok("arbiter sign plant request.json --yes --out misdirected.json");
+    let misdirected = files::read_json(&site.path("misdirected.json"), "a token").unwrap();
+    let refusal = block_on(plant.client("c").offer_token(&misdirected)).unwrap_err();
+    assert!(refusal.is_final() && refusal.to_string().contains("another line"), "{refusal}");
+    site.fails("arbiter deliver plant request.json", "is not a token");
+    assert_no_token_was_obeyed(&plant);
+
+    site.ok("arbiter deliver plant token.json");
+    assert_eq!(plant.wait_for_command("g1", "c"), genuine.terms.epoch.0);
+}
+
+#[test]
+fn a_token_ends_with_its_duration_or_the_survivors_life() {
+    let plant = without_majority("");
+    let site = &plant.site;
+    let carry = |duration: &str| {
+        site.ok(REQUEST);
+        site.ok(&format!("arbiter sign plant request.json --yes --duration {duration}"));
+        site.ok("arbiter deliver plant token.json");
+        plant.wait_for_command("g1", "c")
+    };
+    let first = carry("8s");
+    assert_dark(&plant);
+    site.fails("arbiter deliver plant token.json", "expired");
+
+    assert!(carry("1h") > first);
+    plant.restart(&["c"]);
+    site.fails("arbiter deliver plant token.json", "restarted");
+    assert_dark(&plant);
+    plant.assert_audit_is_clean();
+}
+
+#[test]
+fn a_line_with_a_majority_gets_no_token() {
+    let plant = Plant::start("");
+    plant.site.fails(&format!("{GRANT} --yes"), "needs no token");
+    assert!(!plant.site.path("plant/arbiter/grants").exists());
+}
+
+#[test]
+fn a_dead_gateway_is_left_out_only_on_the_operators_word() {
+    let plant = without_majority("");
+    plant.kill(&["g2"]);
+    plant.site.fails(&format!("{GRANT} --yes"), "--isolated g2");
+    let output = plant.site.output(&format!("{GRANT} --yes --isolated g2"));
+    let warnings = text(output.stderr);
+    assert!(output.status.success() && warnings.contains("leaves out g2"), "{warnings}");
+    assert!(Epoch(plant.wait_for_command("g1", "c")).is_token());
+}
+
+#[test]
+fn copies_with_lost_disks_start_from_the_survivor_only_with_reseed() {
+    let plant = Plant::start("");
+    plant.site.ok(&format!("set {RECIPE}=77"));
+    wait_for_value_at_every_copy(&plant, 77.0);
+    plant.kill(&["a", "b"]);
+    for copy in ["a", "b"] {
+        fs::remove_dir_all(&plant.process(copy).data).unwrap();
+    }
+    plant.restart(&["a", "b"]);
+
+    plant.site.ok(&format!("{GRANT} --yes"));
+    sleep(Duration::from_secs(5));
+    let status = plant.site.wait_for_health("survivor");
+    assert!((0..2).all(|copy| status["copies"][copy]["status"]["state"] == "catching_up"));
+
+    plant.site.ok(&format!("{GRANT} --yes --reseed"));
+    plant.site.wait_for_health("healthy");
+    wait_for_value_at_every_copy(&plant, 77.0);
+    assert_eq!(plant.site.json(&format!("set {RECIPE}=78"))["saved"], true);
+    plant.assert_audit_is_clean();
+}

@@ -1,0 +1,74 @@
+//! A plant across hosts. Each loopback address stands for a machine.
+
+use std::fs;
+use std::thread::sleep;
+use std::time::Duration;
+
+use baton_lab::manifest::Manifest;
+use nix::sys::signal::Signal;
+
+use crate::harness::{RECIPE, Running, SMALL, Site, copy_tree, files_under};
+
+fn init_on_hosts(site: &Site, count: u8, flags: &str) {
+    let hosts: Vec<_> = (1..=count).map(|host| site.address(host)).collect();
+    site.ok(&format!("init plant {SMALL} {flags} --hosts {}", hosts.join(",")));
+}
+
+/// Gives a host its share on an otherwise empty disk, and starts it.
+fn install(site: &Site, host: u8, flags: &str) -> Running {
+    let disk = site.path(&format!("host{host}"));
+    drop(fs::remove_dir_all(&disk));
+    copy_tree(&site.path(&format!("plant/hosts/{}", site.address(host))), &disk);
+    site.spawn(&format!("up host{host} {flags}"))
+}
+
+fn first_start(site: &Site, host: u8) -> String {
+    format!("--first-start plant/first-start/{}", site.address(host))
+}
+
+#[test]
+fn a_share_holds_its_own_keys_and_no_other_secret_and_no_disk() {
+    let site = Site::new();
+    init_on_hosts(&site, 5, "--lines 6 --copies mixed");
+    let plant = site.manifest();
+    for host in (1..=5).map(|host| site.address(host)) {
+        let share = site.path(&format!("plant/hosts/{host}")).canonicalize().unwrap();
+        let own: Vec<_> =
+            plant.processes.iter().filter(|p| p.address.to_string() == host).collect();
+        assert_eq!(Manifest::load(&share).unwrap().processes.iter().collect::<Vec<_>>(), own);
+
+        let public = ["line.toml", "public-keys.toml", "api-tokens.toml", "processes.json"];
+        let (public, rest): (Vec<_>, Vec<_>) = files_under(&share)
+            .into_iter()
+            .partition(|f| public.iter().any(|name| f.ends_with(name)));
+        let keys = own.iter().map(|p| share.join(format!("lines/{}/{}/node.key", p.line, p.id)));
+        assert_eq!(rest, keys.collect::<Vec<_>>());
+        assert!(
+            public.iter().all(|file| !fs::read_to_string(file).unwrap().contains(&plant.token))
+        );
+    }
+    assert!(!files_under(&site.path("plant/lines")).iter().any(|file| file.ends_with("node.key")));
+    site.fails("up", "on its share");
+}
+
+#[test]
+fn a_replaced_host_knows_that_its_disk_is_lost() {
+    let site = Site::new();
+    init_on_hosts(&site, 3, "");
+    let [mut a, mut b, _c] = [1, 2, 3].map(|host| install(&site, host, &first_start(&site, host)));
+    site.wait_for_health("healthy");
+    site.ok(&format!("set {RECIPE}=61"));
+
+    // With c, a disk that passed for new would make a majority, and perhaps one without the write.
+    a.stop(Signal::SIGKILL);
+    b.stop(Signal::SIGKILL);
+    install(&site, 2, &first_start(&site, 2)).wait_for("holds no new disk");
+    let _b = install(&site, 2, "");
+    sleep(Duration::from_secs(6));
+    let status = site.wait_for_health("no_output");
+    assert_eq!(status["copies"][1]["status"]["state"], "catching_up");
+
+    let _a = site.spawn("up host1");
+    site.wait_for_health("healthy");
+    assert_eq!(site.value(RECIPE), 61.0);
+}

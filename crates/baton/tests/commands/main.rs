@@ -1,0 +1,8 @@
+//! The commands, run as a user runs them, against real processes.
+
+mod arbiter;
+mod bad_input;
+mod harness;
+mod hosts;
+mod operate;
+mod up;
