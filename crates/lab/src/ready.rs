@@ -11,7 +11,7 @@ use crate::manifest::Manifest;
 
 const POLL: Duration = Duration::from_millis(100);
 
-/// Waits until, on every line, all copies are serving and name the same holder.
+/// Waits until, on every line, all copies are serving and one of them drives every gateway.
 pub async fn wait_until_driven(manifest: &Manifest, patience: Duration) -> Result<()> {
     let started = Instant::now();
     let wait = async |line| {
@@ -21,7 +21,7 @@ pub async fn wait_until_driven(manifest: &Manifest, patience: Duration) -> Resul
     stream::iter(manifest.lines()).map(wait).buffer_unordered(LINES_AT_ONCE).try_collect().await
 }
 
-/// Waits until all of a line's copies are serving and name the same holder, and returns its name.
+/// Waits until all of a line's copies are serving and one drives every gateway. Returns its name.
 pub async fn wait_for_line(line: &LineClient, patience: Duration) -> Result<String> {
     let deadline = Instant::now() + patience;
     loop {
@@ -51,6 +51,9 @@ fn describe(status: &Result<Status, Error>) -> String {
 
 fn agreed_holder(statuses: &[Result<Status, Error>]) -> Option<&str> {
     let holder = statuses.first()?.as_ref().ok()?.holder.as_deref()?;
-    let agrees = |s: &Status| s.state == State::Serving && s.holder.as_deref() == Some(holder);
+    let agrees = |status: &Status| {
+        let all_driven = status.driven.len() == status.gateways.len();
+        status.state == State::Serving && status.holder.as_deref() == Some(holder) && all_driven
+    };
     statuses.iter().all(|status| status.as_ref().is_ok_and(agrees)).then_some(holder)
 }

@@ -30,7 +30,7 @@ pub struct LineSurvey {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Health {
-    /// It is driven, every copy is serving and every gateway is heard.
+    /// Every copy is serving, and every gateway is driven.
     Healthy,
     /// It is driven, but something is missing.
     Degraded,
@@ -64,6 +64,8 @@ pub struct GatewaySurvey {
     pub pid: Option<u32>,
     /// Whether the holder hears it, or any copy if the holder does not answer.
     pub heard: bool,
+    /// Whether it is taking commands.
+    pub driven: bool,
 }
 
 /// Asks every copy of these lines.
@@ -99,18 +101,17 @@ impl LineSurvey {
         let holder =
             holder.filter(|_| holders_own.is_none_or(|s| s.holder.as_ref() == Some(&s.copy)));
 
+        let witnesses = || statuses().filter(|s| holders_own.is_none_or(|own| own.copy == s.copy));
         let gateways = gateways.map(|(id, pid)| {
             let hears = |s: &Status| s.gateways.iter().any(|g| g.name == id && g.link == Link::Up);
-            GatewaySurvey {
-                heard: holders_own.map_or_else(|| statuses().any(hears), hears),
-                id,
-                pid,
-            }
+            let driven = holder.is_some() && witnesses().any(|s| s.driven.contains(&id));
+            GatewaySurvey { heard: witnesses().any(hears), driven, id, pid }
         });
         let gateways: Vec<_> = gateways.collect();
 
         let content = statuses().filter(|s| s.state == State::Serving && s.holder == holder);
-        let whole = content.count() == copies.len() && gateways.iter().all(|gateway| gateway.heard);
+        let whole =
+            content.count() == copies.len() && gateways.iter().all(|gateway| gateway.driven);
         let health = match (&holder, holders_own.map(|status| status.state)) {
             _ if statuses().next().is_none() => Health::Unreachable,
             (None, _) => Health::NoOutput,

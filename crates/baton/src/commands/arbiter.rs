@@ -14,7 +14,7 @@ use serde_json::json;
 
 use crate::block_on;
 use crate::print::{self, Format};
-use crate::target::{self, find_line};
+use crate::target::{self, DEFAULT_PLANT, find_line};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -29,6 +29,7 @@ enum Step {
     /// Sign a token for one survivor, deliver it, and see that it drives
     Grant {
         /// The plant's directory, with the arbiter's key in it
+        #[arg(default_value = DEFAULT_PLANT, env = "BATON_PLANT")]
         dir: PathBuf,
         #[command(flatten)]
         survivor: Survivor,
@@ -38,6 +39,7 @@ enum Step {
     /// By files, step 1: fetch the survivor's request
     Request {
         /// The plant's directory; it needs no key
+        #[arg(default_value = DEFAULT_PLANT, env = "BATON_PLANT")]
         dir: PathBuf,
         #[command(flatten)]
         survivor: Survivor,

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use anyhow::{Result, bail};
 use baton_lab::client::State;
 use baton_lab::manifest::Manifest;
-use baton_lab::survey::{CopySurvey, Health, LineSurvey, survey};
+use baton_lab::survey::{CopySurvey, GatewaySurvey, Health, LineSurvey, survey};
 use serde_json::json;
 
 use crate::block_on;
@@ -61,7 +61,7 @@ fn one_line(manifest: &Manifest, line: &LineSurvey) -> String {
     });
     let gateways =
         line.gateways.iter().zip(manifest.gateways(&line.line)).map(|(gateway, process)| {
-            let state = if gateway.heard { styled(GOOD, "heard") } else { styled(BAD, "silent") };
+            let state = gateway_state(gateway);
             format!("{}\tgateway\t{state}\t{}\t{}", gateway.id, pid(gateway.pid), process.address)
         });
     let driven = line.holder.as_ref().map(|id| format!(", driven by {id} in epoch {}", line.epoch));
@@ -79,12 +79,14 @@ fn many_lines(lines: &[LineSurvey]) -> String {
         let serving =
             |copy: &&CopySurvey| copy.status.as_ref().is_some_and(|s| s.state == State::Serving);
         let (well, ill): (Vec<_>, Vec<_>) = line.copies.iter().partition(serving);
-        let (heard, silent): (Vec<_>, Vec<_>) = line.gateways.iter().partition(|g| g.heard);
+        let (driven, idle): (Vec<_>, Vec<_>) = line.gateways.iter().partition(|g| g.driven);
         let ill = ill.iter().map(|copy| format!("{} {}", copy.id, state(copy)));
-        let silent =
-            silent.iter().map(|gateway| format!("{} {}", gateway.id, styled(BAD, "silent")));
+        let idle = idle
+            .iter()
+            .filter(|gateway| line.holder.is_some() || !gateway.heard)
+            .map(|gateway| format!("{} {}", gateway.id, gateway_state(gateway)));
         let notes: Vec<_> =
-            ill.chain(silent).filter(|_| line.health != Health::Unreachable).collect();
+            ill.chain(idle).filter(|_| line.health != Health::Unreachable).collect();
         format!(
             "{}\t{}\t{}\t{}\t{}/{}\t{}/{}\t{}",
             line.line,
@@ -93,7 +95,7 @@ fn many_lines(lines: &[LineSurvey]) -> String {
             line.epoch,
             well.len(),
             line.copies.len(),
-            heard.len(),
+            driven.len(),
             line.gateways.len(),
             notes.join(", ")
         )
@@ -103,7 +105,7 @@ fn many_lines(lines: &[LineSurvey]) -> String {
         *tally.entry(line.health).or_default() += 1;
     }
     let tally: Vec<_> = tally.iter().map(|(&kind, n)| format!("{n} {}", health(kind))).collect();
-    let table = print::table("LINE\tHEALTH\tHOLDER\tEPOCH\tSERVING\tGATEWAYS\t", rows);
+    let table = print::table("LINE\tHEALTH\tHOLDER\tEPOCH\tSERVING\tDRIVEN\t", rows);
     format!("{table}\n\n{} lines: {}", lines.len(), tally.join(", "))
 }
 
@@ -141,5 +143,13 @@ fn state(copy: &CopySurvey) -> String {
         Some(State::CatchingUp) => styled(DOUBTFUL, "catching up"),
         Some(State::Survivor) => styled(DOUBTFUL, "survivor"),
         None => styled(BAD, "no answer"),
+    }
+}
+
+fn gateway_state(gateway: &GatewaySurvey) -> String {
+    match (gateway.driven, gateway.heard) {
+        (true, _) => styled(GOOD, "driven"),
+        (false, true) => styled(DOUBTFUL, "not driven"),
+        (false, false) => styled(BAD, "silent"),
     }
 }

@@ -46,11 +46,15 @@ pub async fn deliver(line: &LineClient, token: &Token) -> Result<Status> {
     let epoch = token.terms.epoch;
     let copy = line.copies().get(epoch.owner().index());
     let copy = copy.context("the token is for no copy of this line")?;
+    let is_driving = |status: &Status| {
+        let covered = status.driven.len() >= token.terms.stamps.len();
+        status.holder.is_some() && status.epoch >= epoch.0 && covered
+    };
     let deadline = Instant::now() + TAKING_OVER;
     loop {
         // Offering a token again changes nothing, and tells us if a gateway has refused it since.
         let why_not = match copy.offer_token(token).await {
-            Ok(status) if status.holder.is_some() && status.epoch >= epoch.0 => return Ok(status),
+            Ok(status) if is_driving(&status) => return Ok(status),
             Ok(status) => {
                 status.waiting.iter().map(|wait| format!("\n  {}", wait.reason)).collect()
             }

@@ -33,7 +33,7 @@ impl Service {
         let drives = |status: &Status| holds(status) && all_heard_are_driven(status);
         self.until(|thread, now| drives(&thread.status(now))).await;
         Some(self.status()).filter(holds).ok_or_else(|| {
-            Refusal::Conflict(format!("{name} did not take the line; see that it is serving"))
+            Refusal::Conflict(format!("{name} did not take the line; see `baton status` for why"))
         })
     }
 
