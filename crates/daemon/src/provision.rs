@@ -59,3 +59,27 @@ fn create(path: &Path, text: &str, mode: u32) -> Result<()> {
     };
     write().with_context(|| format!("cannot create {}", path.display()))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+
+    #[test]
+    fn secrets_are_private_and_a_line_is_never_provisioned_twice() {
+        let (root, config) = (tempfile::tempdir().unwrap(), baton_model::example(3));
+        let plant = PlantDir::new(root.path());
+        let (dir, public) = (plant.line(&config.name), arbiter(&plant).unwrap().public());
+        line(&dir, &config, public, "open sesame").unwrap();
+        for secret in [plant.arbiter_key(), dir.node("a").key()] {
+            assert_eq!(fs::metadata(secret).unwrap().permissions().mode() & 0o077, 0);
+        }
+        assert!(!fs::read_to_string(dir.api_tokens()).unwrap().contains("sesame"));
+
+        fs::remove_dir_all(dir.node("a").data()).unwrap();
+        assert!(line(&dir, &config, public, "open sesame").is_err());
+        assert!(!dir.node("a").data().exists(), "a lost disk was made to look new");
+        assert_eq!(arbiter(&plant).unwrap().public(), public);
+    }
+}

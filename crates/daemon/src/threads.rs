@@ -9,8 +9,11 @@ use std::time::Duration;
 use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, ppoll};
 use nix::sys::eventfd::{EfdFlags, EventFd};
+use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
+
+const OPEN: &str = "the runtime outlives its tasks";
 
 /// Starts a thread under the name that `ps` and profilers show.
 pub fn spawn(name: &str, run: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
@@ -53,18 +56,19 @@ pub struct AsyncWaiter {
     doorbell: Doorbell,
     rung: AsyncFd<OwnedFd>,
     readable: AsyncFd<OwnedFd>,
+    timer: Timer,
 }
 
 impl AsyncWaiter {
     pub fn new(doorbell: Doorbell, socket: BorrowedFd<'_>) -> io::Result<Self> {
-        Ok(Self { rung: watch(doorbell.0.as_fd())?, readable: watch(socket)?, doorbell })
+        let (rung, readable) = (watch(doorbell.0.as_fd())?, watch(socket)?);
+        Ok(Self { doorbell, rung, readable, timer: Timer::new()? })
     }
 
     /// Returns when there may be something new. A zero timeout only lets the other tasks run.
     ///
     /// What lay in the socket before the last wait does not count as new.
-    pub async fn wait(&self, timeout: Duration) {
-        const OPEN: &str = "the runtime outlives its tasks";
+    pub async fn wait(&mut self, timeout: Duration) {
         if timeout.is_zero() {
             return tokio::task::yield_now().await;
         }
@@ -74,7 +78,38 @@ impl AsyncWaiter {
                 ready.expect(OPEN).clear_ready();
                 self.doorbell.silence();
             }
-            () = tokio::time::sleep(timeout) => {}
+            () = self.timer.sleep(timeout) => {}
+        }
+    }
+}
+
+/// Lets a task sleep for a span that the kernel counts.
+///
+/// Tokio's timers compare readings of libc's clock, and all fire at once after it has stepped back.
+pub struct Timer {
+    timer: TimerFd,
+    expired: AsyncFd<OwnedFd>,
+}
+
+impl Timer {
+    const SHORTEST: Duration = Duration::from_millis(1);
+    const LONGEST: Duration = Duration::from_secs(3600);
+
+    pub fn new() -> io::Result<Self> {
+        let flags = TimerFlags::TFD_NONBLOCK | TimerFlags::TFD_CLOEXEC;
+        let timer = TimerFd::new(ClockId::CLOCK_MONOTONIC, flags)?;
+        Ok(Self { expired: watch(timer.as_fd())?, timer })
+    }
+
+    pub async fn sleep(&mut self, span: Duration) {
+        let span = Expiration::OneShot(span.clamp(Self::SHORTEST, Self::LONGEST).into());
+        self.timer.set(span, TimerSetTimeFlags::empty()).expect("the span is in range");
+        // An earlier sleep that was given up may have left it looking ready.
+        loop {
+            self.expired.readable().await.expect(OPEN).clear_ready();
+            if self.timer.wait().is_ok() {
+                return;
+            }
         }
     }
 }

@@ -7,6 +7,8 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::registry::Registry;
 
+use crate::threads::Timer;
+
 /// How often drops are summed up in the diagnostics. A flood must not become a flood of lines.
 const REPORT_EVERY: Duration = Duration::from_secs(10);
 
@@ -82,10 +84,10 @@ impl Traffic {
     }
 
     /// Sums up new drops in the diagnostics, for as long as the node runs.
-    pub async fn report_drops(self) {
+    pub async fn report_drops(self, mut timer: Timer) {
         let mut reported = [0; Dropped::ALL.len()];
         loop {
-            tokio::time::sleep(REPORT_EVERY).await;
+            timer.sleep(REPORT_EVERY).await;
             for why in Dropped::ALL {
                 let total = self.dropped[why as usize].get();
                 let count = total - std::mem::replace(&mut reported[why as usize], total);

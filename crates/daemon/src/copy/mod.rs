@@ -76,14 +76,18 @@ fn start(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
         inbox,
         outbox,
     };
-    threads::spawn("drive", move || drive_thread.run())?;
+    threads::spawn("drive", move || {
+        // This thread lasts as long as the process, and so must the lock.
+        let _locked = data;
+        drive_thread.run();
+    })?;
     Ok(PointThread {
         line: node.line.clone(),
         me,
         replica: Replica::new(node.line.clone(), me, boot, entropy::number(), recovered, now),
         transport,
         clock,
-        log: PointLog::start(store, data, doorbell.clone())?,
+        log: PointLog::start(store, doorbell.clone())?,
         doorbell,
         to_drive,
         from_drive,

@@ -5,7 +5,6 @@ use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 
 use baton_points::{FileDisk, Save, Store};
 
-use crate::disk::DataDir;
 use crate::threads::{self, Doorbell};
 
 /// The point thread's end. One save is in flight at a time.
@@ -15,15 +14,10 @@ pub struct PointLog {
 }
 
 impl PointLog {
-    /// Starts the thread, which keeps the directory locked and rings `doorbell` after each save.
-    pub fn start(
-        mut store: Store<FileDisk>,
-        data: DataDir,
-        doorbell: Doorbell,
-    ) -> io::Result<Self> {
+    /// Starts the thread, which rings `doorbell` after each save.
+    pub fn start(mut store: Store<FileDisk>, doorbell: Doorbell) -> io::Result<Self> {
         let ((saves, to_save), (report, results)) = (sync_channel(1), sync_channel(1));
         threads::spawn("point-log", move || {
-            let _locked = data;
             while to_save.recv().is_ok_and(|save| report.send(store.save(&save)).is_ok()) {
                 doorbell.ring();
             }

@@ -24,7 +24,7 @@ pub struct PointThread {
 
 impl PointThread {
     pub async fn run(mut self) -> Result<()> {
-        let waiter = AsyncWaiter::new(self.doorbell.clone(), self.transport.as_fd())?;
+        let mut waiter = AsyncWaiter::new(self.doorbell.clone(), self.transport.as_fd())?;
         let mut clock = SystemClock::start();
         loop {
             for (from, message) in self.transport.drain(clock.now().local) {

@@ -46,13 +46,19 @@ pub fn documented() -> OpenApiRouter<Service> {
 }
 
 /// What this copy says of itself and of its line. It answers in every state.
-#[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Status)))]
+#[utoipa::path(
+    get, path = "/v1/status",
+    responses((status = OK, body = Status, description = "The status.")),
+)]
 async fn status(State(service): State<Service>) -> Json<Status> {
     Json(service.status())
 }
 
 /// The line's points, loops and actuators.
-#[utoipa::path(get, path = "/v1/catalog", responses((status = OK, body = Catalog)))]
+#[utoipa::path(
+    get, path = "/v1/catalog",
+    responses((status = OK, body = Catalog, description = "The catalog.")),
+)]
 async fn catalog(State(service): State<Service>) -> impl IntoResponse {
     ([(CONTENT_TYPE, "application/json")], catalog::body(service.line().clone()))
 }
@@ -60,7 +66,7 @@ async fn catalog(State(service): State<Service>) -> impl IntoResponse {
 /// Reads points. Values read from one copy never go backward.
 #[utoipa::path(
     post, path = "/v1/read", request_body = ReadRequest,
-    responses((status = OK, body = Readings)),
+    responses((status = OK, body = Readings, description = "The values.")),
 )]
 async fn read(
     State(service): State<Service>,
@@ -89,7 +95,7 @@ async fn write(
 #[utoipa::path(
     put, path = "/v1/actions/{id}", request_body = ActionRequest,
     params(("id" = String, Path, description = "The client's own name for this one action.")),
-    responses((status = OK, body = ActionAnswer)),
+    responses((status = OK, body = ActionAnswer, description = "Where it stands.")),
 )]
 async fn act(
     State(service): State<Service>,
@@ -103,7 +109,7 @@ async fn act(
 /// Moves the line to another copy, and answers once that copy drives.
 #[utoipa::path(
     post, path = "/v1/handover", request_body = HandoverRequest,
-    responses((status = OK, body = Status)),
+    responses((status = OK, body = Status, description = "The status.")),
 )]
 async fn handover(
     State(service): State<Service>,
@@ -113,7 +119,10 @@ async fn handover(
 }
 
 /// What the arbiter must sign to let this copy drive alone. Asking changes nothing.
-#[utoipa::path(get, path = "/v1/arbiter/request", responses((status = OK, body = TokenRequest)))]
+#[utoipa::path(
+    get, path = "/v1/arbiter/request",
+    responses((status = OK, body = TokenRequest, description = "The petition.")),
+)]
 async fn token_request(State(service): State<Service>) -> Answer<TokenRequest> {
     Ok(Json(service.token_request().await?))
 }
@@ -121,7 +130,7 @@ async fn token_request(State(service): State<Service>) -> Answer<TokenRequest> {
 /// Hands this copy the arbiter's token, and answers once it drives as the survivor.
 #[utoipa::path(
     post, path = "/v1/arbiter/token", request_body = TokenDelivery,
-    responses((status = OK, body = Status)),
+    responses((status = OK, body = Status, description = "The status.")),
 )]
 async fn deliver_token(
     State(service): State<Service>,
@@ -133,16 +142,20 @@ async fn deliver_token(
 /// This copy's metrics, for Prometheus.
 #[utoipa::path(
     get, path = "/metrics",
-    responses((status = OK, body = String, content_type = "text/plain")),
+    responses((status = OK, body = String, content_type = "text/plain", description = "The text.")),
 )]
 async fn metrics(State(service): State<Service>) -> impl IntoResponse {
     ([(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], service.metrics())
 }
 
 /// This document.
-#[utoipa::path(get, path = "/openapi.json", responses((status = OK, body = Object)))]
+#[utoipa::path(
+    get, path = "/openapi.json",
+    responses((status = OK, body = Object, description = "OpenAPI 3.1.")),
+)]
 async fn document() -> Json<openapi::OpenApi> {
     let mut document = documented().into_openapi();
+    document.info.license = None;
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("bearer", bearer);
     for path in document.paths.paths.values_mut() {

@@ -46,7 +46,7 @@ impl Service {
     /// Runs the point plane. Requests that arrive together are all handed in before its next turn,
     /// and so share their messages and their sync.
     pub(super) async fn keep_turning(&self) -> anyhow::Result<()> {
-        let waiter = {
+        let mut waiter = {
             let thread = self.lock();
             AsyncWaiter::new(thread.doorbell.clone(), thread.transport.as_fd())?
         };

@@ -5,12 +5,12 @@ use std::time::Duration;
 use baton_lease::{Elector, HandoverError, TokenError};
 use baton_model::{NodeId, Now};
 use tokio::sync::oneshot;
-use tokio::time::{sleep, timeout};
 
 use super::{Refusal, Service};
 use crate::api::{Link, State, Status, TokenDelivery, TokenRequest};
 use crate::copy::drive_thread::{Order, ToDrive};
 use crate::copy::point_thread::PointThread;
+use crate::threads::Timer;
 
 /// Orders are rare and short, so their effect is polled for, and the drive thread wakes nobody.
 const POLL: Duration = Duration::from_millis(10);
@@ -24,33 +24,41 @@ impl Service {
             let words = format!("there is no copy {name:.80}; choose from {}", copies.join(", "));
             return Err(Refusal::Invalid(words));
         };
-        let ordered = self.order(move |elector, now| elector.hand_over(now, Some(to))).await?;
+        let timer = &mut new_timer()?;
+        let ordered =
+            self.order(timer, move |elector, now| elector.hand_over(now, Some(to))).await?;
         ordered.map_err(|why| match why {
             HandoverError::Starting => Refusal::Unavailable(format!("{why}; ask another")),
             _ => Refusal::Conflict(format!("{why}; the status says what the line waits for")),
         })?;
         let holds = |status: &Status| status.holder.as_deref() == Some(name);
         let drives = |status: &Status| holds(status) && all_heard_are_driven(status);
-        self.until(|thread, now| drives(&thread.status(now))).await;
+        self.until(timer, |thread, now| drives(&thread.status(now))).await;
         Some(self.status()).filter(holds).ok_or_else(|| {
             Refusal::Conflict(format!("{name} did not take the line; see `baton status` for why"))
         })
     }
 
     pub async fn token_request(&self) -> Result<TokenRequest, Refusal> {
-        Ok(TokenRequest { petition: self.order(|elector, now| elector.petition(now)).await? })
+        let timer = &mut new_timer()?;
+        Ok(TokenRequest {
+            petition: self.order(timer, |elector, now| elector.petition(now)).await?,
+        })
     }
 
     /// Takes a token to the gateways, and waits until this copy drives under it.
     pub async fn deliver_token(&self, delivery: TokenDelivery) -> Result<Status, Refusal> {
         let refusal = |why: TokenError| Refusal::Conflict(why.to_string());
         let epoch = delivery.token.terms.epoch;
-        let taken = self.order(|elector, now| elector.handle_token(now, delivery.token)).await?;
+        let timer = &mut new_timer()?;
+        let taken =
+            self.order(timer, |elector, now| elector.handle_token(now, delivery.token)).await?;
         taken.map_err(refusal)?;
         let survives = |status: &Status| status.state == State::Survivor && status.epoch == epoch.0;
         let drives = |status: &Status| survives(status) && all_heard_are_driven(status);
         let refused = |thread: &PointThread| thread.view.lease.token_refusal;
-        self.until(|thread, now| refused(thread).is_some() || drives(&thread.status(now))).await;
+        self.until(timer, |thread, now| refused(thread).is_some() || drives(&thread.status(now)))
+            .await;
         match self.look(|thread, now| (refused(thread), thread.status(now))) {
             (_, status) if survives(&status) => Ok(status),
             (Some(why), _) => Err(refusal(why)),
@@ -63,13 +71,15 @@ impl Service {
     /// Gives the line away if we have it, and waits until stopping would cost it nothing.
     pub(in crate::copy) async fn leave(&self) {
         tracing::info!("stopping");
-        if self.order(Elector::leave).await.is_ok() {
-            self.until(|thread, _| thread.view.may_stop).await;
+        let Ok(timer) = &mut new_timer() else { return };
+        if self.order(timer, Elector::leave).await.is_ok() {
+            self.until(timer, |thread, _| thread.view.may_stop).await;
         }
     }
 
     async fn order<T: Send + 'static>(
         &self,
+        timer: &mut Timer,
         order: impl FnOnce(&mut Elector, Now) -> T + Send + 'static,
     ) -> Result<T, Refusal> {
         let (waiter, answer) = oneshot::channel();
@@ -78,20 +88,28 @@ impl Service {
             Box::new(move || drop(waiter.send(result)))
         });
         self.change(|thread, _| thread.to_drive.send(ToDrive::Order(order)));
-        timeout(self.line().timing.lease, answer).await.ok().and_then(Result::ok).ok_or_else(|| {
-            Refusal::Unavailable("this copy's drive thread is stalled, and may yet obey".into())
-        })
+        tokio::select! {
+            biased;
+            Ok(result) = answer => Ok(result),
+            () = timer.sleep(self.line().timing.lease) => Err(Refusal::Unavailable(
+                "this copy's drive thread is stalled, and may yet obey".into(),
+            )),
+        }
     }
 
     /// Waits for a condition, but no longer than the slowest change of holder takes.
-    async fn until(&self, is_met: impl Fn(&PointThread, Now) -> bool) {
-        let met = async {
-            while !self.look(&is_met) {
-                sleep(POLL).await;
+    async fn until(&self, timer: &mut Timer, is_met: impl Fn(&PointThread, Now) -> bool) {
+        for _ in 0..(self.line().timing.lease * 2).div_duration_f32(POLL) as u32 {
+            if self.look(&is_met) {
+                return;
             }
-        };
-        drop(timeout(self.line().timing.lease * 2, met).await);
+            timer.sleep(POLL).await;
+        }
     }
+}
+
+fn new_timer() -> Result<Timer, Refusal> {
+    Timer::new().map_err(|error| Refusal::Busy(format!("{error}; nothing was done, try again")))
 }
 
 fn all_heard_are_driven(status: &Status) -> bool {
