@@ -15,6 +15,13 @@ pub struct PlantFlags {
 }
 
 impl PlantFlags {
+    /// `base`, except where a flag was given.
+    pub fn over(&self, base: &PlantOptions) -> Result<PlantOptions> {
+        let (wanted, mut merged) = (json!(self.options), json!(base));
+        self.given.iter().for_each(|field| merged[field] = wanted[field].clone());
+        Ok(serde_json::from_value(merged)?)
+    }
+
     /// Fails if a flag asks for something that the plant in `dir` was not made with.
     pub fn check_against(&self, dir: &Path) -> Result<()> {
         let (wanted, made) = (json!(self.options), json!(init::options_of(dir)?));

@@ -6,6 +6,7 @@
 pub mod arbiter;
 pub mod client;
 pub mod clock;
+pub mod drill;
 pub mod faults;
 pub mod files;
 pub mod follow;

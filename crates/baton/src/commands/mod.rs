@@ -7,6 +7,7 @@ mod check;
 mod completions;
 mod copy;
 mod gateway;
+mod drill;
 mod get;
 mod handover;
 mod init;
@@ -48,6 +49,8 @@ pub enum Command {
     Copy(copy::Args),
     /// Run one gateway, in the foreground
     Gateway(gateway::Args),
+    /// Run a new plant under load and faults, and check every promise
+    Drill(drill::Args),
     /// Print a shell's completions for this program
     Completions(completions::Args),
 }
@@ -68,6 +71,7 @@ impl Command {
             Self::Audit(args) => audit::run(args),
             Self::Copy(args) => copy::run(args),
             Self::Gateway(args) => gateway::run(args),
+            Self::Drill(args) => drill::run(args),
             Self::Completions(args) => completions::run(args),
         }
     }

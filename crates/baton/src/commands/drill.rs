@@ -1,0 +1,82 @@
+//! `baton drill`.
+
+use std::env;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use baton_lab::drill::{Drill, NAMED, Scenario, Script};
+use baton_lab::faults::Sandbox;
+use serde_json::json;
+
+use crate::plant_flags::PlantFlags;
+use crate::print::{self, Format};
+
+const HELP: &str = "\
+A scenario file names nodes by role: holder, standby-1, standby-2..., standbys, minority (as many
+standbys as a line can lose), too-many (one more), copies, gateway-1..., gateways, all.
+`baton drill kill --show` prints one to start from.
+
+Examples:
+  baton drill stalled-holder --lines 1
+  baton drill random --lines 10 --copies mixed --duration 5m";
+
+#[derive(clap::Args)]
+#[command(after_help = HELP)]
+pub struct Args {
+    /// A scenario's name, a TOML file, or `random` [default: list the names]
+    scenario: Option<String>,
+    /// Print a named scenario's file, and run nothing
+    #[arg(long, requires = "scenario")]
+    show: bool,
+    /// Draw the same faults as an earlier drill [default: a new seed]
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+    /// How long a random drill goes on starting new faults: 90s, 30m
+    #[arg(long, default_value = "1m", value_parser = humantime::parse_duration)]
+    duration: Duration,
+    /// A new directory for the plant, its records and the timeline [default: drills/NAME-SEED]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    flags: PlantFlags,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let Some(wanted) = &args.scenario else { return list(args.format) };
+    if args.show {
+        print::line(Scenario::text(wanted)?.trim_end())?;
+        return Ok(ExitCode::SUCCESS);
+    }
+    let (plant, script) = if wanted == "random" {
+        (args.flags.options, Script::Random(args.duration))
+    } else {
+        let scenario = Scenario::find(wanted)?;
+        (args.flags.over(&scenario.plant_options()?)?, Script::Scenario(scenario))
+    };
+    let name = Path::new(wanted).file_stem().unwrap_or_default().to_string_lossy().into_owned();
+    let seed = args.seed.unwrap_or_else(|| fastrand::u64(..1_000_000));
+    let dir = args.dir.unwrap_or_else(|| format!("drills/{name}-{seed}").into());
+    let is_new = dir.read_dir().map_or(true, |mut entries| entries.next().is_none());
+    ensure!(is_new, "{} is in use: remove it, or name another with --dir", dir.display());
+
+    let drill = Drill { name, script, seed, plant, dir, binary: env::current_exe()? };
+    let outcome = drill.run(&Sandbox::enter(), &|text| anstream::eprintln!("{text}"))?;
+    args.format.report(&outcome, &outcome)?;
+    Ok(if outcome.passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn list(format: Format) -> Result<ExitCode> {
+    let (mut values, mut rows) = (Vec::new(), Vec::new());
+    for (name, _) in NAMED {
+        let scenario = Scenario::find(name)?;
+        let lines = scenario.plant_options()?.lines;
+        values.push(json!({ "name": name, "lines": lines, "about": scenario.about }));
+        rows.push(format!("{name}\t{lines}\t{}", scenario.about));
+    }
+    format.report(&values, print::table("SCENARIO\tLINES\tWHAT HAPPENS", rows))?;
+    Ok(ExitCode::SUCCESS)
+}

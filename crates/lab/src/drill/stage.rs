@@ -1,0 +1,213 @@
+//! What the lines of a drill share: the plant, the load, the network and the findings.
+
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
+use std::{fs, thread};
+
+use anyhow::Result;
+use baton_audit::Time;
+use fastrand::Rng;
+
+use super::claims::Claim;
+use super::track::Track;
+use super::{Check, Drill, Script, random};
+use crate::clock;
+use crate::faults::{Crash, Fault, Injected, Sandbox, Traffic};
+use crate::follow::Follower;
+use crate::load::{Load, Workload};
+use crate::rig::Rig;
+
+/// Writes flow for this long before the first fault, so that there is something to lose.
+const WARM_UP: Duration = Duration::from_secs(1);
+const WATCH: Duration = Duration::from_millis(100);
+/// A node that ends by itself is started again after this long, as a service manager would.
+const RESPAWN: Duration = Duration::from_secs(1);
+const PROGRESS: Duration = Duration::from_secs(10);
+
+pub struct Stage<'a> {
+    pub drill: &'a Drill,
+    pub rig: Rig,
+    pub load: Load,
+    pub follower: Follower,
+    pub has_network: bool,
+    pub began: Time,
+    progress: &'a (dyn Fn(&str) + Sync),
+    findings: Mutex<Findings>,
+}
+
+/// All that a drill knows besides the records on disk.
+#[derive(Default)]
+pub struct Findings {
+    pub span: (Time, Time),
+    pub checks: Vec<Check>,
+    /// With their lines.
+    pub claims: Vec<(String, Claim)>,
+    pub traffic: Option<Traffic>,
+}
+
+impl<'a> Stage<'a> {
+    pub fn set(
+        drill: &'a Drill,
+        sandbox: &Sandbox,
+        progress: &'a (dyn Fn(&str) + Sync),
+    ) -> Result<Self> {
+        let rig = Rig::start(sandbox, &drill.dir, &drill.plant, &drill.binary, true)?;
+        rig.injector.seed(drill.seed);
+        let workload = Workload::standard().with_actions();
+        Ok(Self {
+            follower: Follower::new(rig.manifest()),
+            load: Load::start(rig.manifest(), &drill.dir, drill.plant.timing(), workload, drill.seed)?,
+            has_network: sandbox.lacks().is_none(),
+            began: clock::now(),
+            findings: Mutex::default(),
+            drill,
+            rig,
+            progress,
+        })
+    }
+
+    /// Takes every line through the script, lets the copies converge, and stops the plant.
+    pub fn play(self) -> Result<Findings> {
+        thread::sleep(WARM_UP);
+        let over = AtomicBool::new(false);
+        thread::scope(|scope| {
+            let watchdog = scope.spawn(|| self.watch(&over));
+            let played = self.play_script();
+            over.store(true, Ordering::Relaxed);
+            played.and(watchdog.join().expect("the watchdog does not panic"))
+        })?;
+
+        self.say("letting the copies converge");
+        if let Err(error) = self.load.settle() {
+            self.check("the plant", "a last read at every copy".into(), false, error.to_string());
+        }
+        self.rig.injector.reap().iter().for_each(|crash| self.report(crash));
+        for (line, fault) in self.rig.injector.records() {
+            self.load.record_fault(&line, fault);
+        }
+        let span = (self.began, clock::now());
+        let findings = std::mem::take(&mut *self.findings());
+        self.load.finish()?;
+        Ok(Findings { span, ..findings })
+    }
+
+    pub fn say(&self, text: &str) {
+        (self.progress)(&format!("{:6.1} s  {text}", (clock::now() - self.began).as_secs_f64()));
+    }
+
+    pub fn check(&self, line: &str, expected: String, held: bool, found: String) {
+        let check = Check { line: line.into(), t: clock::now(), expected, found, held };
+        if !held {
+            self.say(&format!("FAILED: {check}"));
+        }
+        self.findings().checks.push(check);
+    }
+
+    pub fn claim(&self, line: &str, claim: Claim) {
+        self.findings().claims.push((line.into(), claim));
+    }
+
+    fn play_script(&self) -> Result<()> {
+        let (injector, mut rng) = (&self.rig.injector, Rng::with_seed(self.drill.seed));
+        match &self.drill.script {
+            Script::Scenario(scenario) => {
+                let network = scenario.network.map(|network| Fault::Network(network.into()));
+                let impaired = network.map(|fault| injector.inject(&fault)).transpose()?;
+                self.on_every_line(rng, |track| track.follow(&scenario.steps))?;
+                if let Some(impaired) = impaired {
+                    self.findings().traffic = Some(injector.traffic()?);
+                    injector.heal(impaired)?;
+                }
+                Ok(())
+            }
+            Script::Random(span) if self.has_network => {
+                injector.healthy_traffic()?;
+                let (until, weather) = (clock::now() + *span, rng.fork());
+                thread::scope(|scope| {
+                    let network = scope.spawn(move || self.vary_network(weather, until));
+                    let played = self.on_every_line(rng, |track| track.improvise(until));
+                    played.and(network.join().expect("the network's thread does not panic"))
+                })
+            }
+            Script::Random(span) => {
+                let until = clock::now() + *span;
+                self.on_every_line(rng, |track| track.improvise(until))
+            }
+        }
+    }
+
+    fn on_every_line(
+        &self,
+        mut rng: Rng,
+        script: impl Fn(&mut Track) -> Result<()> + Sync,
+    ) -> Result<()> {
+        let script = &script;
+        thread::scope(|scope| {
+            let start = |line| {
+                let rng = rng.fork();
+                scope.spawn(move || Track::new(self, line, rng)?.run(script))
+            };
+            let tracks: Vec<_> = self.rig.manifest().lines().into_iter().map(start).collect();
+            tracks.into_iter().try_for_each(|track| track.join().expect("no track panics"))
+        })
+    }
+
+    fn vary_network(&self, mut rng: Rng, until: Time) -> Result<()> {
+        let injector = &self.rig.injector;
+        while clock::now() < until {
+            let (conditions, span) = random::network(&mut rng);
+            let impaired = conditions.map(|c| injector.inject(&Fault::Network(c))).transpose()?;
+            thread::sleep(span.min(until - clock::now()));
+            impaired.map(|impaired| injector.heal(impaired)).transpose()?;
+        }
+        Ok(())
+    }
+
+    /// Restarts nodes that end by themselves, and says now and then how the plant is doing.
+    fn watch(&self, over: &AtomicBool) -> Result<()> {
+        let mut respawns = VecDeque::<(Time, Injected)>::new();
+        let mut next_word = self.began + PROGRESS;
+        while !over.load(Ordering::Relaxed) {
+            thread::sleep(WATCH);
+            let now = clock::now();
+            for crash in self.rig.injector.reap() {
+                self.report(&crash);
+                respawns.push_back((now + RESPAWN, crash.down));
+            }
+            while let Some((_, down)) = respawns.pop_front_if(|(due, _)| *due <= now) {
+                self.rig.injector.heal(down)?;
+            }
+            if now >= next_word {
+                next_word = now + PROGRESS;
+                self.say_how_it_goes(now);
+            }
+        }
+        Ok(())
+    }
+
+    fn report(&self, Crash { exit, disk_failed, .. }: &Crash) {
+        let path = self.rig.supervisor.output_path(&exit.id);
+        let output = fs::read_to_string(&path).unwrap_or_default();
+        let last_words: Vec<_> = output.lines().rev().take(3).collect();
+        let last_words: String = last_words.iter().rev().map(|line| format!("\n\t{line}")).collect();
+        // A node may give up on a disk that fails, but it may not be killed by a panic.
+        let excused = *disk_failed && exit.status.code().is_some_and(|code| code != 101);
+        let expected = format!("that {} ends only if told to, or if its disk fails", exit.id.id);
+        let found = format!("{} (see {}){last_words}", exit.status, path.display());
+        self.check(&exit.id.line, expected, excused, found);
+    }
+
+    fn say_how_it_goes(&self, now: Time) {
+        let lines = self.rig.manifest().lines();
+        let is_driven = |line: &&&str| self.follower.latest(line).is_some_and(|l| now - l.t < RESPAWN);
+        let driven = lines.iter().filter(is_driven).count();
+        let faults = self.rig.injector.records().len();
+        self.say(&format!("{driven} of {} lines driven, {faults} faults so far", lines.len()));
+    }
+
+    fn findings(&self) -> MutexGuard<'_, Findings> {
+        self.findings.lock().expect("nothing panics while it holds the findings")
+    }
+}

@@ -1,0 +1,286 @@
+//! One line's way through a drill, on a thread of its own.
+
+use std::process::Command;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use baton_audit::{FaultKind, Time};
+use fastrand::Rng;
+use tokio::runtime::Runtime;
+
+use super::cast::{Cast, Who};
+use super::claims::{Claim, That};
+use super::random::Dice;
+use super::stage::Stage;
+use super::{Expectation, Grant, Step};
+use crate::client::{LineClient, State, Status};
+use crate::clock;
+use crate::faults::{Far, Fault, Injected, NodeFault};
+use crate::manifest::{Process, ProcessId};
+
+/// A line that has not got there after this long is stuck.
+const PATIENCE: Duration = Duration::from_secs(60);
+const POLL: Duration = Duration::from_millis(100);
+/// A copy that answers too early may do so only for a moment.
+const PROBE: Duration = Duration::from_millis(10);
+
+pub struct Track<'a> {
+    stage: &'a Stage<'a>,
+    line: &'a str,
+    client: LineClient,
+    runtime: Runtime,
+    rng: Rng,
+    cast: Cast,
+    /// The faults in force, with their nodes.
+    in_force: Vec<(String, Injected)>,
+    /// When the latest fault, grant or handover began, and when it had been applied.
+    last_blow: (Time, Time),
+}
+
+/// The line did not get where the next step needs it. That is a finding, and ends only its track.
+#[derive(Debug, thiserror::Error)]
+#[error("the line is stuck")]
+struct Stuck;
+
+impl<'a> Track<'a> {
+    pub fn new(stage: &'a Stage<'a>, line: &'a str, rng: Rng) -> Result<Self> {
+        Ok(Self {
+            client: LineClient::new(stage.rig.manifest(), line),
+            runtime: tokio::runtime::Builder::new_current_thread().enable_all().build()?,
+            cast: Cast::default(),
+            in_force: Vec::new(),
+            last_blow: (clock::now(), clock::now()),
+            stage,
+            line,
+            rng,
+        })
+    }
+
+    /// Runs a script, from a healthy line and back to one.
+    pub fn run(mut self, script: impl Fn(&mut Self) -> Result<()>) -> Result<()> {
+        let result = self.recover().and_then(|()| script(&mut self));
+        let result = result.and_then(|()| self.recover());
+        result.or_else(|error| if error.is::<Stuck>() { self.heal(|_| true) } else { Err(error) })
+    }
+
+    pub fn follow(&mut self, steps: &[Step]) -> Result<()> {
+        steps.iter().try_for_each(|step| self.take(step))
+    }
+
+    pub fn improvise(&mut self, until: Time) -> Result<()> {
+        let (copies, gateways) = self.nodes();
+        let mut dice = Dice::new(self.rng.fork(), copies.len(), gateways.len());
+        while clock::now() < until {
+            let mut episode = dice.episode();
+            episode.retain(|step| self.stage.has_network || !step.needs_sandbox());
+            self.follow(&episode)?;
+        }
+        Ok(())
+    }
+
+    fn take(&mut self, step: &Step) -> Result<()> {
+        match step {
+            Step::Inject { fault, on, lasting } => self.inject(fault, on, *lasting)?,
+            Step::Heal(who) => {
+                let names = self.cast.names(who)?;
+                self.say(&format!("heal {}", names.join(" ")));
+                self.heal(|node| names.contains(node))?;
+            }
+            Step::Wait(span) => thread::sleep(*span),
+            Step::Snapshot(who) => {
+                for node in self.cast.names(who)? {
+                    self.stage.rig.injector.snapshot(&ProcessId::new(self.line, &node))?;
+                }
+            }
+            Step::Handover(to) => self.hand_over(to)?,
+            Step::Grant(grant) => self.grant(grant)?,
+            Step::Recover => self.recover()?,
+            Step::Repeat { times, steps } => (0..*times).try_for_each(|_| self.follow(steps))?,
+            Step::Await { state, of } => {
+                let names = self.cast.names(of)?;
+                let expected = format!("{} to be {state:?}", names.join(" "));
+                self.wait_for(expected, POLL, || self.are(&names, *state).then_some(()))?;
+            }
+            Step::Probe(who) => self.probe(who)?,
+            Step::Expect(expectation) => self.expect(expectation)?,
+        }
+        Ok(())
+    }
+
+    fn inject(&mut self, fault: &NodeFault, on: &Who, lasting: Option<Duration>) -> Result<()> {
+        let mut fault = fault.clone();
+        if let NodeFault::Cut { from: Far::Nodes(far), .. } = &mut fault {
+            *far = self.cast.names(&Who(far.join(" ")))?;
+        }
+        let (injector, names) = (&self.stage.rig.injector, self.cast.names(on)?);
+        self.say(&format!("{}: {fault}", names.join(" ")));
+        let (began, earlier) = (clock::now(), self.in_force.len());
+        for node in names {
+            let fault = Fault::Node(ProcessId::new(self.line, &node), fault.clone());
+            self.in_force.push((node, injector.inject(&fault)?));
+        }
+        self.last_blow = (began, clock::now());
+        let Some(lasting) = lasting else { return Ok(()) };
+        thread::sleep(lasting);
+        self.in_force.drain(earlier..).try_for_each(|(_, injected)| injector.heal(injected))
+    }
+
+    /// The latest first, so that a node never runs with only half of a compound fault lifted.
+    fn heal(&mut self, chosen: impl Fn(&String) -> bool) -> Result<()> {
+        let healed: Vec<_> = self.in_force.extract_if(.., |(node, _)| chosen(node)).collect();
+        healed.into_iter().rev().try_for_each(|(_, fault)| self.stage.rig.injector.heal(fault))
+    }
+
+    fn recover(&mut self) -> Result<()> {
+        self.heal(|_| true)?;
+        let ((copies, gateways), healed) = (self.nodes(), clock::now());
+        let whole = || {
+            let statuses = self.statuses(&copies)?;
+            let holder = statuses[0].holder.clone()?;
+            let agrees = |s: &Status| s.state == State::Serving && s.holder == Some(holder.clone());
+            let mut latest = self.stage.follower.gateways(self.line).into_iter().map(|g| g.latest);
+            let obeyed = latest.all(|l| l.is_some_and(|l| l.holder == holder && l.t > healed));
+            (obeyed && statuses.iter().all(agrees)).then_some(holder)
+        };
+        let expected = "every copy serving and every gateway driven".into();
+        let holder = self.wait_for(expected, POLL, whole)?;
+        // The audit excuses a lost disk until the history shows its copy serving again.
+        self.stage.load.wait_until_serving(self.line, PATIENCE)?;
+        self.say(&format!("whole, and held by {holder}"));
+        self.cast = Cast::new(copies, gateways, &holder);
+        // The next fault lands at any phase of the cycle and of the renewals.
+        let phase = self.rng.f64();
+        thread::sleep(self.stage.drill.plant.timing().renew.mul_f64(1.0 + phase));
+        Ok(())
+    }
+
+    fn probe(&self, who: &Who) -> Result<()> {
+        let mut silent = self.cast.names(who)?;
+        self.wait_for(format!("an answer from {}", silent.join(" ")), PROBE, || {
+            silent.retain(|copy| !self.stage.load.probe(self.line, copy));
+            silent.is_empty().then_some(())
+        })
+    }
+
+    fn expect(&self, expectation: &Expectation) -> Result<()> {
+        let until = clock::now() + expectation.watch;
+        if let Some(who) = &expectation.catching_up {
+            self.watch_catching_up(&self.cast.names(who)?, until);
+        }
+        thread::sleep(until - clock::now());
+
+        let names = |who: &Option<Who>| who.as_ref().map(|who| self.cast.names(who)).transpose();
+        let (began, applied) = self.last_blow;
+        let lease_later = applied + self.stage.drill.plant.timing().lease;
+        let claims = [
+            (began, expectation.longest_gap.map(That::NoGapOver)),
+            (began, names(&expectation.driven_by)?.map(That::EndsDrivenBy)),
+            (lease_later, names(&expectation.nothing_from)?.map(That::NothingFrom)),
+            (began, expectation.rejection.then_some(That::SomethingRejected)),
+        ];
+        for (from, that) in claims.into_iter().filter_map(|(from, that)| Some((from, that?))) {
+            let gateways = self.cast.names(&expectation.at)?;
+            self.stage.claim(self.line, Claim { gateways, from, until, that });
+        }
+        Ok(())
+    }
+
+    fn watch_catching_up(&self, names: &[String], until: Time) {
+        let mut states = Vec::new();
+        loop {
+            let statuses = self.statuses(names).unwrap_or_default();
+            if clock::now() > until {
+                break;
+            }
+            states.extend(statuses.into_iter().map(|status| status.state));
+            thread::sleep(POLL);
+        }
+        states.dedup();
+        let expected = format!("{} to stay catching up", names.join(" "));
+        self.stage.check(self.line, expected, states == [State::CatchingUp], format!("{states:?}"));
+    }
+
+    fn hand_over(&mut self, to: &Who) -> Result<()> {
+        let (holder, to) = (self.cast.name(&Who("holder".into()))?, self.cast.name(to)?);
+        let what = FaultKind::Handover(holder.as_str().into());
+        self.operate(&["handover", "--to", &to, "--plant"], what, Duration::ZERO)
+    }
+
+    fn grant(&mut self, Grant { survivor, lasting, reseed }: &Grant) -> Result<()> {
+        let survivor = self.cast.name(survivor)?;
+        let duration = format!("{}ms", lasting.as_millis());
+        let mut words = vec!["arbiter", "grant", "--yes", "--survivor", &survivor];
+        words.extend(["--duration", &duration].into_iter().chain(reseed.then_some("--reseed")));
+        let survivor = survivor.as_str().into();
+        self.operate(&words, FaultKind::Token { survivor, without: vec![], reseed: *reseed }, *lasting)
+    }
+
+    /// Runs the command that an operator would, with the plant's directory as its next word.
+    fn operate(&mut self, words: &[&str], what: FaultKind, lasting: Duration) -> Result<()> {
+        let typed = format!("baton {} {}", words.join(" "), self.stage.drill.dir.display());
+        self.say(&typed);
+        let (from, mut command) = (clock::now(), Command::new(&self.stage.drill.binary));
+        command.args(words).arg(&self.stage.drill.dir).args(["--line", self.line]);
+        let output = command.output()?;
+        let done = clock::now();
+        self.last_blow = (from, done);
+        let slack_ms = (done - from).as_millis() as u64 + 1;
+        let record = baton_audit::Fault { from, until: done + lasting, slack_ms, what };
+        self.stage.load.record_fault(self.line, record);
+
+        let succeeded = output.status.success();
+        let said = String::from_utf8_lossy(if succeeded { &output.stdout } else { &output.stderr });
+        self.stage.check(self.line, format!("`{typed}` to succeed"), succeeded, said.trim().into());
+        ensure!(succeeded, Stuck);
+        Ok(())
+    }
+
+    fn wait_for<T>(
+        &self,
+        expected: String,
+        pause: Duration,
+        mut attempt: impl FnMut() -> Option<T>,
+    ) -> Result<T> {
+        let began = clock::now();
+        while clock::now() - began < PATIENCE {
+            if let Some(found) = attempt() {
+                let waited = format!("that, after {:.1?}", clock::now() - began);
+                self.stage.check(self.line, expected, true, waited);
+                return Ok(found);
+            }
+            thread::sleep(pause);
+        }
+        let statuses = self.runtime.block_on(self.client.statuses());
+        let said = statuses.iter().map(|status| match status {
+            Ok(status) => format!("\n\t{}", serde_json::json!(status)),
+            Err(error) => format!("\n\t{error}"),
+        });
+        let found = format!("the line stuck after {PATIENCE:?}:{}", said.collect::<String>());
+        self.stage.check(self.line, expected, false, found);
+        Err(Stuck.into())
+    }
+
+    fn are(&self, names: &[String], state: State) -> bool {
+        self.statuses(names).is_some_and(|all| all.iter().all(|status| status.state == state))
+    }
+
+    /// What these copies say, if they all answer.
+    fn statuses(&self, names: &[String]) -> Option<Vec<Status>> {
+        let ask = |name: &String| self.runtime.block_on(self.client.copy(name).ok()?.status()).ok();
+        names.iter().map(ask).collect()
+    }
+
+    fn nodes(&self) -> (Vec<String>, Vec<String>) {
+        let (manifest, name) = (self.stage.rig.manifest(), |node: &Process| node.id.clone());
+        let copies = manifest.copies(self.line).map(name).collect();
+        (copies, manifest.gateways(self.line).map(name).collect())
+    }
+
+    /// The first line speaks for all.
+    fn say(&self, text: &str) {
+        if self.stage.rig.manifest().processes[0].line == self.line {
+            self.stage.say(&format!("{}: {text}", self.line));
+        }
+    }
+}
