@@ -9,3 +9,4 @@ One entry for each key decision.
 - [The gateways clock the cycle](gateways-clock-the-cycle.md): one mechanism for rhythm, retry and detection.
 - [Why the lease is not kept in etcd](why-not-etcd.md)
 - [A token is a change of voters](tokens-as-leases.md), not a second protocol.
+- [Injecting faults from outside](injecting-faults-from-outside.md): routing rules, a relay and a preloaded library, with no root and no other program.
