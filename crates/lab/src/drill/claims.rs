@@ -56,7 +56,8 @@ impl Claim {
                 (drivers.iter().all(expected), drivers.join(", "))
             }
             That::NothingFrom(copies) => {
-                let is_theirs = |record| sender(record).is_some_and(|s| copies.iter().any(|c| c == s));
+                let is_theirs =
+                    |record| sender(record).is_some_and(|s| copies.iter().any(|c| c == s));
                 within.find(|(_, record)| is_theirs(record)).map_or(
                     (self.from < self.until, format!("none in {:.1?}", self.until - self.from)),
                     |(gateway, record)| (false, format!("{gateway} accepted one at {}", record.t)),
@@ -64,7 +65,9 @@ impl Claim {
             }
             That::SomethingRejected => within
                 .find(|(_, record)| matches!(record.event, LogEvent::Rejected { .. }))
-                .map_or((false, "none was".into()), |(at, r)| (true, format!("by {at} at {}", r.t))),
+                .map_or((false, "none was".into()), |(at, r)| {
+                    (true, format!("by {at} at {}", r.t))
+                }),
         }
     }
 
@@ -122,7 +125,9 @@ mod tests {
             let event = LogEvent::Cycle { epoch: 1, holder, cycle: ms, input_age_ms: 0.0, values };
             records.push_log("g1", LogRecord { t: at(ms), event });
         }
-        Claim { gateways: vec!["g1".into()], from: at(1000), until: at(5000), that }.judge(&records).0
+        Claim { gateways: vec!["g1".into()], from: at(1000), until: at(5000), that }
+            .judge(&records)
+            .0
     }
 
     #[test]

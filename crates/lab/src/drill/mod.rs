@@ -75,7 +75,7 @@ impl Drill {
 
     fn judge(&self, findings: Findings) -> Result<Outcome> {
         let Findings { span: (from, until), mut checks, claims, traffic } = findings;
-        let judge_claims = |records: &Records| -> Vec<_> {
+        let judge_claims = |records: &Records, _: &_| -> Vec<_> {
             let of_line = claims.iter().filter(|(line, _)| *line == records.line);
             of_line.map(|(_, claim)| claim.check(records)).collect()
         };

@@ -49,7 +49,8 @@ impl Dice {
         self.rng.shuffle(&mut victims[spared..]);
         victims.truncate(self.rng.usize(1..=4));
 
-        let mut disks_to_spare = [(self.copies.len() - 1) / 2, usize::from(self.gateways.len() > 1)];
+        let mut disks_to_spare =
+            [(self.copies.len() - 1) / 2, usize::from(self.gateways.len() > 1)];
         let mut steps = Vec::new();
         for victim in &victims {
             let is_gateway = self.gateways.contains(victim);
@@ -156,7 +157,8 @@ impl Dice {
 /// The plant's next network, or `None` for a healthy one, and how long it lasts.
 pub fn network(rng: &mut Rng) -> (Option<Conditions>, Duration) {
     let echoing = Conditions { duplicate_percent: 20.0, jitter_ms: 50.0, ..Conditions::default() };
-    let choices = [None, None, Some(Conditions::busy()), Some(Conditions::congested()), Some(echoing)];
+    let choices =
+        [None, None, Some(Conditions::busy()), Some(Conditions::congested()), Some(echoing)];
     (choices[rng.usize(..choices.len())], Duration::from_secs(rng.u64(5..30)))
 }
 
@@ -184,7 +186,9 @@ mod tests {
         use NodeFault::{Corrupt, RollBack, Wipe};
         let loses_a_copys_disk = |step: &&Step| matches!(step, Step::Inject { fault: Wipe | Corrupt | RollBack, on, .. } if !on.0.starts_with("gateway"));
         for (copies, minority) in [(3, 1), (4, 1), (5, 2)] {
-            let lost = episodes(1, copies).into_iter().map(|e| e.iter().filter(loses_a_copys_disk).count());
+            let lost = episodes(1, copies)
+                .into_iter()
+                .map(|e| e.iter().filter(loses_a_copys_disk).count());
             assert_eq!(lost.max(), Some(minority));
         }
     }

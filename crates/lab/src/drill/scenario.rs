@@ -144,7 +144,8 @@ pub struct Expectation {
 impl Scenario {
     /// A scenario that ships, or else a file.
     pub fn find(name: &str) -> Result<Self> {
-        toml::from_str(&Self::text(name)?).with_context(|| format!("{name} is not a valid scenario"))
+        toml::from_str(&Self::text(name)?)
+            .with_context(|| format!("{name} is not a valid scenario"))
     }
 
     /// The text that [`Self::find`] reads.

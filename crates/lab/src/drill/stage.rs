@@ -58,7 +58,13 @@ impl<'a> Stage<'a> {
         let workload = Workload::standard().with_actions();
         Ok(Self {
             follower: Follower::new(rig.manifest()),
-            load: Load::start(rig.manifest(), &drill.dir, drill.plant.timing(), workload, drill.seed)?,
+            load: Load::start(
+                rig.manifest(),
+                &drill.dir,
+                drill.plant.timing(),
+                workload,
+                drill.seed,
+            )?,
             has_network: sandbox.lacks().is_none(),
             began: clock::now(),
             findings: Mutex::default(),
@@ -88,8 +94,13 @@ impl<'a> Stage<'a> {
             self.load.record_fault(&line, fault);
         }
         let span = (self.began, clock::now());
-        let findings = std::mem::take(&mut *self.findings());
-        self.load.finish()?;
+        let mut findings = std::mem::take(&mut *self.findings());
+        for (line, tally) in self.load.finish()? {
+            let (expected, held) =
+                ("only answers that make sense".into(), tally.nonsense.is_empty());
+            let found = if held { "no others".into() } else { tally.nonsense.join("; ") };
+            findings.checks.push(Check { line, t: span.1, expected, found, held });
+        }
         Ok(Findings { span, ..findings })
     }
 
@@ -191,7 +202,8 @@ impl<'a> Stage<'a> {
         let path = self.rig.supervisor.output_path(&exit.id);
         let output = fs::read_to_string(&path).unwrap_or_default();
         let last_words: Vec<_> = output.lines().rev().take(3).collect();
-        let last_words: String = last_words.iter().rev().map(|line| format!("\n\t{line}")).collect();
+        let last_words: String =
+            last_words.iter().rev().map(|line| format!("\n\t{line}")).collect();
         // A node may give up on a disk that fails, but it may not be killed by a panic.
         let excused = *disk_failed && exit.status.code().is_some_and(|code| code != 101);
         let expected = format!("that {} ends only if told to, or if its disk fails", exit.id.id);
@@ -201,7 +213,8 @@ impl<'a> Stage<'a> {
 
     fn say_how_it_goes(&self, now: Time) {
         let lines = self.rig.manifest().lines();
-        let is_driven = |line: &&&str| self.follower.latest(line).is_some_and(|l| now - l.t < RESPAWN);
+        let is_driven =
+            |line: &&&str| self.follower.latest(line).is_some_and(|l| now - l.t < RESPAWN);
         let driven = lines.iter().filter(is_driven).count();
         let faults = self.rig.injector.records().len();
         self.say(&format!("{driven} of {} lines driven, {faults} faults so far", lines.len()));

@@ -66,7 +66,9 @@ impl Chart<'_> {
         if network.peek().is_some() {
             rows += &row("div", "network", network.map(|f| self.fault(f, "mild", "impaired")));
         }
-        rows.extend(audit.lines.iter().enumerate().map(|(index, line)| self.line(line, index == 0)));
+        rows.extend(
+            audit.lines.iter().enumerate().map(|(index, line)| self.line(line, index == 0)),
+        );
         format!("<div id=chart style='--tick:{:.4}%'>\n{rows}</div>", self.percent(at(step)))
     }
 
@@ -99,13 +101,15 @@ impl Chart<'_> {
     fn faults_at(&self, line: &LineReport, node: &str) -> String {
         let mut lanes: Vec<(Time, Vec<String>)> = Vec::new();
         for fault in line.faults.iter().map(|cost| &cost.fault) {
-            let Some((_, class, text)) = describe(&fault.what).filter(|(at, ..)| *at == node) else {
+            let Some((_, class, text)) = describe(&fault.what).filter(|(at, ..)| *at == node)
+            else {
                 continue;
             };
-            let free = lanes.iter().position(|(until, _)| *until <= fault.from).unwrap_or_else(|| {
-                lanes.push(Default::default());
-                lanes.len() - 1
-            });
+            let free =
+                lanes.iter().position(|(until, _)| *until <= fault.from).unwrap_or_else(|| {
+                    lanes.push(Default::default());
+                    lanes.len() - 1
+                });
             lanes[free].0 = fault.until;
             lanes[free].1.push(self.fault(fault, class, &text));
         }

@@ -213,7 +213,11 @@ impl<'a> Track<'a> {
         let mut words = vec!["arbiter", "grant", "--yes", "--survivor", &survivor];
         words.extend(["--duration", &duration].into_iter().chain(reseed.then_some("--reseed")));
         let survivor = survivor.as_str().into();
-        self.operate(&words, FaultKind::Token { survivor, without: vec![], reseed: *reseed }, *lasting)
+        self.operate(
+            &words,
+            FaultKind::Token { survivor, without: vec![], reseed: *reseed },
+            *lasting,
+        )
     }
 
     /// Runs the command that an operator would, with the plant's directory as its next word.
