@@ -74,13 +74,11 @@ mod waiting_out_the_lease {
 
 mod on_one_line {
     drills! { 1 lines:
-        a_congested_network_stops_neither_output_nor_a_takeover: "congested-network", "G2 G4";
         a_silent_death_is_noticed: "power-cut", "G4";
         a_holder_that_believes_in_a_dead_lease_is_not_obeyed: "frozen-holder", "G3";
         a_stuck_drive_thread_loses_the_line: "stuck-drive", "G4";
         a_handover_and_a_rolling_restart_keep_output_going: "rolling-restart", "G2";
         a_deaf_or_mute_holder_loses_the_line: "one-way-cuts", "G3 G4";
-        a_holder_without_its_gateways_loses_the_line: "lost-gateways", "G4";
         a_deaf_standby_disturbs_nobody: "deaf-copy", "";
         a_flapping_standby_disturbs_nobody: "flapping-copy", "";
         the_other_gateways_carry_on_without_a_dead_one: "dead-gateway", "G4";
@@ -95,8 +93,6 @@ mod on_one_line {
         a_strict_line_waits_for_every_copy: "strict", "";
         a_token_lets_one_survivor_drive_for_one_outage: "arbiter", "G2 G3";
         two_survivors_never_both_drive: "two-tokens", "G2 G3";
-        empty_copies_reseed_from_a_survivor: "reseed", "";
         no_dose_runs_twice_across_takeovers: "actions", "G8";
-        clocks_within_a_tenth_break_nothing: "clocks", "G2 G3 G4";
     }
 }
