@@ -162,7 +162,8 @@ impl Promises {
                 assert!(saved <= Some(version), "{copy:?} lacks a saved write of {point:?}");
                 assert!(
                     seen.read.get(&point) <= Some(&version),
-                    "{copy:?} went backward on {point:?}"
+                    "{copy:?} went back on {point:?} from {:?} to {reading:?}",
+                    seen.read[&point]
                 );
             }
             if is_bound && reading.quality != Quality::Unsaved {
