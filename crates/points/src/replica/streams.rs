@@ -26,7 +26,7 @@ const REPORT_AGAIN: Duration = Duration::from_secs(1);
 pub(super) struct Streams {
     streams: Vec<Stream>,
     gateways: usize,
-    /// Whether this life has ever answered readers.
+    /// Whether this life has caught up, so that no block is older than one shown in an earlier life.
     is_open: bool,
     reported: (LocalTime, Vec<u64>),
 }
@@ -150,7 +150,7 @@ impl Replica {
         era <= saved.major || self.survivor.is_surviving()
     }
 
-    /// Before the first reader comes, drops what we took from an era that has proved to be old.
+    /// On first catching up, drops what we took from an era that has proved to be old.
     pub(super) fn open_streams(&mut self) {
         if !std::mem::replace(&mut self.streams.is_open, true) {
             self.streams
@@ -210,10 +210,11 @@ impl Replica {
         }
     }
 
-    /// Anti-entropy for a stream whose origin is dead or out of our reach.
+    /// Anti-entropy for a stream whose origin is dead or out of our reach. A peer's page is safe
+    /// only as an advance on a block that is safe already.
     pub(super) fn compare_streams(&mut self, peer: CopyId, marks: &[Mark]) {
         for (index, (stream, &theirs)) in self.streams.streams.iter().zip(marks).enumerate() {
-            if self.now.local - stream.origin.1 >= ORIGIN_SILENCE {
+            if self.streams.is_open && self.now.local - stream.origin.1 >= ORIGIN_SILENCE {
                 let wants = stream.shown.wants(theirs, |ours, _| ours.era > 0);
                 if !wants.is_empty() {
                     self.outbox.send(peer, Part::Fetch { stream: index, relayed: true, wants });

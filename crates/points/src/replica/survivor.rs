@@ -81,7 +81,6 @@ impl Replica {
         // Nobody can tell us whether these were saved, so they are the best that we have.
         let pending: Vec<_> = self.writes.pending().cloned().collect();
         pending.into_iter().for_each(|batch| self.show_unsaved(batch, true));
-        self.open_streams();
     }
 
     /// Moves our counter into the lower half of a token's generation, or for a majority's epoch,

@@ -9,11 +9,14 @@ use crate::harness::*;
 
 const STEPS: usize = 300;
 
+/// Seeds that have found a bug.
+const ONCE_FAILED: [u64; 4] = [6_342, 9_027, 12_407, 15_194];
+
 #[test]
 fn promises_hold_under_random_faults_and_the_line_recovers() {
     let seeds = std::env::var("BATON_SEEDS").unwrap_or("0..150".into());
     let (first, end) = seeds.split_once("..").expect("seeds look like 0..100");
-    for seed in first.parse().unwrap()..end.parse::<u64>().unwrap() {
+    for seed in (first.parse().unwrap()..end.parse().unwrap()).chain(ONCE_FAILED) {
         let outcome = std::panic::catch_unwind(|| Run::new(seed).play());
         assert!(outcome.is_ok(), "seed {seed} failed");
     }
