@@ -4,6 +4,7 @@
 //! and their logs, as an operator does.
 
 pub mod arbiter;
+pub mod bench;
 pub mod client;
 pub mod clock;
 pub mod drill;

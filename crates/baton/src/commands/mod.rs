@@ -3,6 +3,7 @@
 mod act;
 mod arbiter;
 mod audit;
+mod bench;
 mod check;
 mod completions;
 mod copy;
@@ -43,6 +44,8 @@ pub enum Command {
     Handover(handover::Args),
     /// Let one survivor drive a line that has lost its majority
     Arbiter(arbiter::Args),
+    /// Measure a plant under load and faults, and audit the same run
+    Bench(bench::Args),
     /// Check gateways' logs and clients' histories against the promises
     Audit(audit::Args),
     /// Run one copy of a line's controller, in the foreground
@@ -68,6 +71,7 @@ impl Command {
             Self::Act(args) => act::run(args),
             Self::Handover(args) => handover::run(args),
             Self::Arbiter(args) => arbiter::run(args),
+            Self::Bench(args) => bench::run(args),
             Self::Audit(args) => audit::run(args),
             Self::Copy(args) => copy::run(args),
             Self::Gateway(args) => gateway::run(args),

@@ -124,6 +124,12 @@ impl Load {
         copies.map(|(line, c)| (ProcessId::new(&line.line, &c.name), c.sighting())).collect()
     }
 
+    /// Has a copy's state looked at again, as after a restart that no client may have noticed.
+    pub fn doubt(&self, copy: &ProcessId) {
+        let lookouts = self.line(&copy.line).copies.iter();
+        lookouts.filter(|lookout| lookout.name == copy.id).for_each(Lookout::doubt);
+    }
+
     /// Waits until every copy of a line has said afresh that it is Serving.
     pub fn wait_until_serving(&self, line: &str, patience: Duration) -> Result<()> {
         let asked = clock::now();

@@ -19,11 +19,13 @@ const SAMPLE: usize = 1000;
 const POLL: Duration = Duration::from_millis(20);
 
 impl Load {
-    /// Presses one line with writes of `size` points each, for a span of time.
-    pub fn press(&self, line: &str, pressure: Pressure, size: usize, span: Duration) {
+    /// Presses one line with writes of `size` points each, for a span of time. Returns how many
+    /// writes the line saved each second.
+    pub fn press(&self, line: &str, pressure: Pressure, size: usize, span: Duration) -> f64 {
         let (clients, mut rng) = (self.line(line), self.fork_rng());
         let request = Request::Write { size, is_pressure: true };
         let (mut due, end) = (clock::now(), clock::now() + span);
+        let earlier = clients.tally().writes.len();
         match pressure {
             Pressure::Rate(per_second) => {
                 while due < end {
@@ -43,6 +45,9 @@ impl Load {
                 self.block_on(join_all((0..count).map(client)));
             }
         }
+        let saved =
+            clients.tally().writes[earlier..].iter().filter(|w| w.fate == Fate::Saved).count();
+        saved as f64 / span.as_secs_f64()
     }
 
     /// Reads every point that the load may have written at one copy, and says whether it answered.

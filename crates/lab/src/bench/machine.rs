@@ -1,0 +1,134 @@
+//! What the plant costs the machine, and how punctual the machine is by itself.
+
+use std::fs;
+use std::path::Path;
+use std::sync::mpsc::{self, RecvTimeoutError, SyncSender};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use baton_audit::Time;
+use nix::time::ClockId;
+use nix::unistd::Pid;
+use serde::Serialize;
+
+use crate::clock;
+use crate::manifest::{Kind, Process};
+use crate::supervisor::Supervisor;
+
+const BEAT: Duration = Duration::from_millis(10);
+const MIB: f64 = (1 << 20) as f64;
+
+/// What all copies and gateways used during one case.
+#[derive(Clone, Debug, Serialize)]
+pub struct Cost {
+    /// Their CPU time for each second.
+    pub cores: f64,
+    /// The copies' part of that.
+    pub copy_cores: f64,
+    /// The gateways' part, which includes the simulated process.
+    pub gateway_cores: f64,
+    /// The benchmark's own, for its clients and its bad networks. It is not part of `cores`.
+    pub bench_cores: f64,
+    /// Their proportional memory at the end.
+    pub pss_mib: f64,
+    /// How much of that was added during the case.
+    pub pss_growth_mib: f64,
+    /// Their data directories at the end.
+    pub data_mib: f64,
+    /// The gateways' logs at the end.
+    pub log_mib: f64,
+}
+
+/// What had been used by one moment.
+pub(super) struct Usage {
+    t: Time,
+    copy_seconds: f64,
+    gateway_seconds: f64,
+    bench_seconds: f64,
+    pss_mib: f64,
+    data_mib: f64,
+    log_mib: f64,
+}
+
+impl Usage {
+    pub fn of(supervisor: &Supervisor) -> Self {
+        let processes = &supervisor.manifest().processes;
+        let pid = |process: &Process| supervisor.pid(&process.process_id());
+        let seconds = |kind| {
+            processes
+                .iter()
+                .filter(|p| p.kind == kind)
+                .filter_map(pid)
+                .filter_map(cpu_seconds)
+                .sum()
+        };
+        Self {
+            t: clock::now(),
+            copy_seconds: seconds(Kind::Copy),
+            gateway_seconds: seconds(Kind::Gateway),
+            bench_seconds: cpu_seconds(std::process::id()).unwrap_or_default(),
+            pss_mib: processes.iter().filter_map(pid).filter_map(pss_mib).sum(),
+            data_mib: processes.iter().map(|process| size_mib(&process.data)).sum(),
+            log_mib: processes.iter().filter_map(|p| p.log.as_deref()).map(size_mib).sum(),
+        }
+    }
+
+    pub fn since(self, before: &Self) -> Cost {
+        let seconds = (self.t - before.t).as_secs_f64();
+        let copy_cores = (self.copy_seconds - before.copy_seconds) / seconds;
+        let gateway_cores = (self.gateway_seconds - before.gateway_seconds) / seconds;
+        Cost {
+            cores: copy_cores + gateway_cores,
+            copy_cores,
+            gateway_cores,
+            bench_cores: (self.bench_seconds - before.bench_seconds) / seconds,
+            pss_mib: self.pss_mib,
+            pss_growth_mib: self.pss_mib - before.pss_mib,
+            data_mib: self.data_mib,
+            log_mib: self.log_mib,
+        }
+    }
+}
+
+/// The process's CPU clock counts nanoseconds, where `/proc` counts ticks of 10 ms.
+fn cpu_seconds(pid: u32) -> Option<f64> {
+    let clock = ClockId::pid_cpu_clock_id(Pid::from_raw(pid.cast_signed())).ok()?;
+    Some(Duration::from(clock.now().ok()?).as_secs_f64())
+}
+
+fn pss_mib(pid: u32) -> Option<f64> {
+    let rollup = fs::read_to_string(format!("/proc/{pid}/smaps_rollup")).ok()?;
+    let pss = rollup.lines().find_map(|line| line.strip_prefix("Pss:"))?;
+    Some(pss.trim().strip_suffix(" kB")?.parse::<f64>().ok()? / 1024.0)
+}
+
+fn size_mib(path: &Path) -> f64 {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flatten().map(|entry| size_mib(&entry.path())).sum(),
+        Err(_) => fs::metadata(path).map_or(0.0, |file| file.len() as f64 / MIB),
+    }
+}
+
+/// A thread that does nothing but sleep, and notes how late it is woken.
+pub(super) struct Metronome {
+    stop: SyncSender<()>,
+    thread: JoinHandle<Vec<(Time, Duration)>>,
+}
+
+impl Metronome {
+    pub fn start() -> Self {
+        let (stop, stopped) = mpsc::sync_channel(0);
+        let beat = move || {
+            let due = clock::now() + BEAT;
+            let is_running = stopped.recv_timeout(BEAT) == Err(RecvTimeoutError::Timeout);
+            is_running.then(|| (due, clock::now() - due))
+        };
+        Self { stop, thread: thread::spawn(|| std::iter::from_fn(beat).collect()) }
+    }
+
+    /// When each beat was due, and how late it came.
+    pub fn stop(self) -> Vec<(Time, Duration)> {
+        drop(self.stop);
+        self.thread.join().expect("sleeping does not panic")
+    }
+}

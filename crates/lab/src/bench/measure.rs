@@ -1,0 +1,132 @@
+//! Works out one line's samples for each case, from its records.
+
+use std::time::Duration;
+
+use baton_audit::{Closure, FaultKind, Gap, LineReport, LogEvent, Records, State, Time};
+
+use super::loops::Loops;
+use super::stage::{Phase, Run};
+use super::statistics::ms;
+use super::strikes::Strike;
+use crate::load::{Fate, WriteSample};
+
+const CYCLE_MS: f64 = 100.0;
+const ON_TIME_WITHIN_MS: f64 = 20.0;
+/// If no successor comes, a takeover is taken to last for as long as it may.
+const LONGEST_TAKEOVER: Duration = Duration::from_secs(2);
+
+/// One line's samples for one case. Times are in milliseconds.
+#[derive(Default)]
+pub(super) struct Samples {
+    pub gaps: Vec<GapSample>,
+    pub longest_interval: f64,
+    pub intervals: u64,
+    pub on_time: u64,
+    pub lost_cycles: u64,
+    pub lease_lapses: u64,
+    pub needless_takeovers: u64,
+    pub input_ages: Vec<f64>,
+    pub bumps: Vec<(f64, f64)>,
+    pub responses: Vec<f64>,
+    pub back_to_serving: Vec<f64>,
+    pub writes: Vec<WriteSample>,
+    /// Those that went first to another copy than the holder, while it was being replaced.
+    pub takeover_writes: Vec<WriteSample>,
+}
+
+/// The output gap of one strike.
+#[derive(Clone, Debug)]
+pub(super) struct GapSample {
+    pub line: String,
+    pub holder: String,
+    pub fault: Time,
+    pub gap: Gap,
+}
+
+/// The samples for each of the run's phases.
+pub(super) fn line(run: &Run, records: &Records, report: &LineReport) -> Vec<Samples> {
+    let loops = Loops::of(records, &run.targets.loops);
+    let writes = &run.tallies[records.line.as_str()].writes;
+    let measure = |phase: &Phase| {
+        let span = || phase.from..phase.until;
+        let needless = report.needless_takeovers.iter().filter(|&&t| phase.contains(t));
+        let mut samples = Samples {
+            longest_interval: records
+                .longest_gap(phase.from, phase.until)
+                .map_or(0.0, |gap| ms(gap.length())),
+            needless_takeovers: needless.count() as u64,
+            bumps: loops.bumps(span()),
+            responses: loops.responses(span()).into_iter().map(ms).collect(),
+            back_to_serving: back_to_serving(records, phase),
+            writes: writes.iter().filter(|write| phase.contains(write.due)).cloned().collect(),
+            ..Samples::default()
+        };
+        samples.count_cycles(records, phase);
+        for strike in phase.strikes.iter().filter(|strike| strike.line == records.line) {
+            samples.add_strike(strike, records, report);
+        }
+        samples
+    };
+    run.phases.iter().map(measure).collect()
+}
+
+impl Samples {
+    fn count_cycles(&mut self, records: &Records, phase: &Phase) {
+        for log in records.logs.values() {
+            let times = log.cycle_times().zip(log.cycle_times().skip(1));
+            for (last, next) in times.filter(|&(_, next)| phase.contains(next)) {
+                let interval = ms(next - last);
+                self.intervals += 1;
+                self.on_time += u64::from((interval - CYCLE_MS).abs() <= ON_TIME_WITHIN_MS);
+                self.lost_cycles += cycles_lost_in(interval);
+            }
+            for record in log.records.iter().filter(|record| phase.contains(record.t)) {
+                match record.event {
+                    LogEvent::Cycle { input_age_ms, .. } => self.input_ages.push(input_age_ms),
+                    LogEvent::WindowClosed { why: Closure::Expired, .. } => self.lease_lapses += 1,
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    fn add_strike(&mut self, strike: &Strike, records: &Records, report: &LineReport) {
+        let Strike { line, holder, first, last } = strike;
+        self.gaps.extend(records.output_gap(*first, *last).map(|gap| GapSample {
+            line: line.clone(),
+            holder: holder.to_string(),
+            fault: *first,
+            gap,
+        }));
+        let mut successors = report.takeovers().map(|(_, new)| new.first);
+        let succeeded = successors.find(|t| t >= first).unwrap_or(Time::NEVER);
+        let takeover = *first..succeeded.min(*first + LONGEST_TAKEOVER);
+        let is_meanwhile = |w: &&WriteSample| takeover.contains(&w.due) && w.copy != *holder;
+        self.takeover_writes.extend(self.writes.iter().filter(is_meanwhile).cloned());
+    }
+}
+
+/// A cycle that is late is not lost: under two periods, none is.
+pub(super) fn cycles_lost_in(interval_ms: f64) -> u64 {
+    ((interval_ms / CYCLE_MS) as u64).saturating_sub(1)
+}
+
+/// From each start of a copy until it first said that it was Serving.
+fn back_to_serving(records: &Records, phase: &Phase) -> Vec<f64> {
+    let starts = records.faults.iter().filter_map(|fault| match &fault.what {
+        FaultKind::Down(node) if phase.contains(fault.until) => Some((node, fault.until)),
+        _ => None,
+    });
+    let serving = records.statuses.iter().filter(|(_, state)| *state == State::Serving);
+    let wait = |(copy, start): (_, Time)| {
+        let seen = serving.clone().filter(|(call, _)| &call.copy == copy && call.ended > start);
+        seen.map(|(call, _)| ms(call.ended - start)).min_by(f64::total_cmp)
+    };
+    starts.filter_map(wait).collect()
+}
+
+impl WriteSample {
+    pub(super) fn latency_if(&self, fate: Fate) -> Option<f64> {
+        (self.fate == fate).then(|| ms(self.ended - self.due))
+    }
+}

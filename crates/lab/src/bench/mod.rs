@@ -1,0 +1,81 @@
+//! Measures a plant under load and under faults, from outside, and audits the same run.
+//!
+//! The plant runs once, through one case after another. Nearly every figure is then worked out
+//! from the records that the audit judges, so that no figure can come from a run that was not.
+
+mod loops;
+mod machine;
+mod measure;
+mod options;
+mod report;
+mod stage;
+mod statistics;
+mod strikes;
+mod summary;
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use baton_audit::audit_paths_with;
+
+use self::machine::Metronome;
+pub use self::options::{Case, Network, Options};
+pub use self::report::Report;
+use self::stage::Stage;
+use crate::faults::Sandbox;
+use crate::rig::Rig;
+
+/// Runs the benchmark with nodes started from `binary`, and tells `progress` of each step.
+pub fn run(
+    sandbox: &Sandbox,
+    options: &Options,
+    binary: &Path,
+    progress: &dyn Fn(&str),
+) -> Result<Report> {
+    let cases = options.each_case();
+    check(sandbox, options, &cases)?;
+    let mut temporary = None;
+    let dir = match &options.dir {
+        Some(dir) => dir.as_path(),
+        None => temporary.insert(tempfile::Builder::new().prefix("baton-bench-").tempdir()?).path(),
+    }
+    .to_owned();
+
+    progress("starting the plant");
+    let stalls_disks = cases.iter().any(|c| matches!(c, Case::DiskStall | Case::DiskStallAll));
+    let rig = Rig::start(sandbox, &dir, &options.plant, binary, stalls_disks)?;
+    let metronome = Metronome::start();
+    let run = Stage::set(&rig, &dir, options)?.play(&cases, progress)?;
+    let lateness = metronome.stop();
+    drop(rig);
+
+    progress("auditing");
+    let measure = |records: &_, line: &_| measure::line(&run, records, line);
+    let (audit, lines) = audit_paths_with(&[&dir], &Default::default(), measure)?;
+    let mut report = Report::new(options, &run, &lines, &lateness, audit);
+    if let Some(path) = &options.samples {
+        fs::write(path, report.samples_as_csv())
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    if !report.is_clean() {
+        report.records = Some(temporary.map_or(dir, tempfile::TempDir::keep));
+    }
+    Ok(report)
+}
+
+fn check(sandbox: &Sandbox, options: &Options, cases: &[Case]) -> Result<()> {
+    let cuts = cases.iter().any(|case| case.failure().is_some_and(|fault| fault.needs_sandbox()));
+    if let Some(lack) = sandbox.lacks().filter(|_| cuts || options.network != Network::Healthy) {
+        bail!("{lack}; or leave the network alone, as `--case steady,kill,stall,handover` does");
+    }
+    ensure!(
+        !options.dead_gateway || options.plant.gateways > 1,
+        "--dead-gateway needs at least two gateways on each line"
+    );
+    if let Some(dir) = &options.dir {
+        let is_new = fs::read_dir(dir).map_or(true, |mut entries| entries.next().is_none());
+        ensure!(is_new, "{} is not empty: a benchmark makes its own plant", dir.display());
+    }
+    Ok(())
+}

@@ -1,0 +1,163 @@
+//! What a benchmark can be asked to do. These names stay as they are, so that one command line
+//! can time any version.
+
+use std::fmt;
+use std::path::PathBuf;
+
+use clap::{Args, ValueEnum, value_parser};
+use serde::Serialize;
+
+use crate::faults::{Conditions, Direction, Far, NodeFault};
+use crate::init::PlantOptions;
+
+/// The flags of `baton bench`.
+#[derive(Args, Clone, Debug, Serialize)]
+#[group(id = "bench")]
+pub struct Options {
+    /// What to measure, in order
+    #[arg(long = "case", value_name = "CASE,..", value_enum, value_delimiter = ',')]
+    #[arg(default_value = "steady,failures,handover")]
+    pub cases: Vec<Case>,
+    /// How long each case without faults lasts
+    #[arg(long, value_name = "N", default_value_t = 20, value_parser = value_parser!(u32).range(1..))]
+    pub seconds: u32,
+    /// How often each case with faults strikes every line
+    #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u32).range(1..))]
+    pub rounds: u32,
+    /// The network between the nodes
+    #[arg(long, value_enum, default_value_t = Network::Healthy)]
+    pub network: Network,
+    /// Spread each round's faults over 5 s, instead of striking all lines at once
+    #[arg(long)]
+    pub stagger: bool,
+    /// Keep one gateway of each line dead throughout
+    #[arg(long)]
+    pub dead_gateway: bool,
+    /// Run every case in a burst: ten times the sensor changes, writes and reads
+    #[arg(long)]
+    pub burst: bool,
+    /// Seeds the clients' choices and the moments of faults
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    pub seed: u64,
+    /// Write each output gap to this file, as CSV
+    #[arg(long, value_name = "FILE")]
+    #[serde(skip)]
+    pub samples: Option<PathBuf>,
+    /// Make the plant in this new directory and keep it, with all its records
+    #[arg(long, value_name = "DIR")]
+    #[serde(skip)]
+    pub dir: Option<PathBuf>,
+    /// The plant to measure.
+    #[command(flatten)]
+    pub plant: PlantOptions,
+}
+
+/// One thing to measure.
+#[derive(ValueEnum, Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Case {
+    /// Every case below
+    All,
+    /// The seven cases from kill to mute
+    Failures,
+    /// No clients and no faults
+    Sensors,
+    /// The standard load and no faults
+    Steady,
+    /// The holder gets SIGKILL
+    Kill,
+    /// The holder dies, and not even a reset comes from its address
+    PowerCut,
+    /// The holder is frozen for 3 s
+    Stall,
+    /// The holder is cut from the other copies only
+    CutPeers,
+    /// The holder is cut from the gateways only
+    CutGateways,
+    /// The holder hears nothing, but is heard
+    Deaf,
+    /// The holder hears all, but is not heard
+    Mute,
+    /// The holder is asked to hand the line over
+    Handover,
+    /// Each copy in turn gets SIGTERM, and is started again
+    RollingRestart,
+    /// The holder's disk hangs for 3 s
+    DiskStall,
+    /// Every copy's disk hangs for 3 s
+    DiskStallAll,
+    /// A copy that does not drive is started again with an empty disk
+    CatchUp,
+    /// Ten times the load, and then the time that copies take to converge
+    Burst,
+    /// 64 clients write single points to the first line, as fast as it answers
+    PeakSingle,
+    /// The same, in batches of 100 points
+    PeakBatch,
+    /// The first line is sent three times as many batches as it can save
+    Overload,
+}
+
+/// The network between the nodes.
+#[derive(ValueEnum, Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Network {
+    /// As the machine gives it
+    Healthy,
+    /// 1% loss, up to 20 ms of jitter, and a 200 ms blackout each minute
+    Busy,
+    /// 10% loss in bursts, 30 ms of mean delay, and one short queue for all lines
+    Congested,
+}
+
+impl Options {
+    /// The cases to run, with groups spelled out.
+    pub(super) fn each_case(&self) -> Vec<Case> {
+        let members = |&asked: &Case| {
+            Case::value_variants().iter().copied().filter(move |&case| match asked {
+                Case::All => !matches!(case, Case::All | Case::Failures),
+                Case::Failures => case.failure().is_some(),
+                _ => case == asked,
+            })
+        };
+        self.cases.iter().flat_map(members).collect()
+    }
+}
+
+impl Case {
+    /// What befalls the holder, if this case is one of its failures.
+    pub(super) fn failure(self) -> Option<NodeFault> {
+        let cut = |from, direction| NodeFault::Cut { from, direction };
+        Some(match self {
+            Self::Kill => NodeFault::Kill,
+            Self::PowerCut => NodeFault::PowerCut,
+            Self::Stall => NodeFault::Stall,
+            Self::CutPeers => cut(Far::Peers, Direction::Both),
+            Self::CutGateways => cut(Far::Gateways, Direction::Both),
+            Self::Deaf => cut(Far::All, Direction::In),
+            Self::Mute => cut(Far::All, Direction::Out),
+            _ => return None,
+        })
+    }
+}
+
+impl Network {
+    pub(super) fn conditions(self) -> Option<Conditions> {
+        match self {
+            Self::Healthy => None,
+            Self::Busy => Some(Conditions::busy()),
+            Self::Congested => Some(Conditions::congested()),
+        }
+    }
+}
+
+/// A flag's value, as it is typed.
+pub(super) fn typed(value: &impl ValueEnum) -> String {
+    value.to_possible_value().expect("no value is hidden").get_name().to_owned()
+}
+
+impl fmt::Display for Case {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&typed(self))
+    }
+}

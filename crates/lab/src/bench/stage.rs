@@ -1,0 +1,194 @@
+//! Takes a running plant through the cases, and notes when each began and ended.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use baton_audit::Time;
+use baton_plant::BURST;
+use fastrand::Rng;
+
+use super::machine::{Cost, Usage};
+use super::options::{Case, Options};
+use super::strikes::Strike;
+use crate::clock;
+use crate::faults::{Fault, Injected, NodeFault, Traffic};
+use crate::follow::Follower;
+use crate::load::{Load, Pressure, Tally, Targets, Workload};
+use crate::rig::Rig;
+
+/// For connections to open, and for a change of load or of network to have its effect.
+const WARM_UP: Duration = Duration::from_secs(3);
+/// How long a line may take to be whole again before the run is given up.
+pub(super) const PATIENCE: Duration = Duration::from_secs(60);
+const BURST_FACTOR: f64 = 10.0;
+const PEAK_CLIENTS: usize = 64;
+const BATCH: usize = 100;
+const OVERLOAD_FACTOR: f64 = 3.0;
+/// The history of a longer peak would not fit in memory when it is audited.
+const LONGEST_PRESSURE: Duration = Duration::from_secs(5);
+
+/// All that was noted while the plant ran.
+pub(super) struct Run {
+    pub phases: Vec<Phase>,
+    pub tallies: BTreeMap<String, Tally>,
+    pub targets: Arc<Targets>,
+    /// What a bad network carried and lost.
+    pub traffic: Option<Traffic>,
+    /// What went wrong, other than promises.
+    pub problems: Vec<String>,
+}
+
+/// The time for which one case ran.
+pub(super) struct Phase {
+    pub case: Case,
+    pub from: Time,
+    pub until: Time,
+    pub strikes: Vec<Strike>,
+    /// Unless processes came and went.
+    pub cost: Option<Cost>,
+    pub convergence: Vec<Duration>,
+}
+
+pub(super) struct Stage<'a> {
+    pub rig: &'a Rig,
+    pub load: Load,
+    pub follower: Follower,
+    pub options: &'a Options,
+}
+
+impl Phase {
+    pub fn contains(&self, t: Time) -> bool {
+        (self.from..self.until).contains(&t)
+    }
+}
+
+impl Case {
+    /// How many points each write of its pressure has.
+    pub(super) fn batch(self) -> usize {
+        if self == Self::PeakSingle { 1 } else { BATCH }
+    }
+}
+
+impl<'a> Stage<'a> {
+    pub fn set(rig: &'a Rig, dir: &Path, options: &'a Options) -> Result<Self> {
+        let (manifest, timing) = (rig.manifest(), options.plant.timing());
+        let load = Load::start(manifest, dir, timing, Workload::standard(), options.seed)?;
+        Ok(Self { rig, load, follower: Follower::new(manifest), options })
+    }
+
+    /// A case that cannot be finished ends the run, but what came before is still reported.
+    pub fn play(self, cases: &[Case], progress: &dyn Fn(&str)) -> Result<Run> {
+        let Self { rig: Rig { injector, .. }, options, .. } = self;
+        let backdrop = self.raise_backdrop()?;
+        let mut rng = Rng::with_seed(options.seed);
+        let (mut phases, mut problems) = (Vec::new(), Vec::new());
+        for &case in cases {
+            progress(&case.to_string());
+            let (from, strikes, convergence) = (clock::now(), Vec::new(), Vec::new());
+            let mut phase =
+                Phase { case, from, until: Time::NEVER, strikes, cost: None, convergence };
+            let outcome =
+                self.perform(&mut phase, &mut rng).and_then(|()| self.check_for_crashes());
+            phase.until = phase.until.min(clock::now());
+            phases.push(phase);
+            if let Err(error) = outcome {
+                problems.push(format!("{case}: {error:#}"));
+                break;
+            }
+        }
+        let traffic = options.network.conditions().map(|_| injector.traffic()).transpose()?;
+        backdrop.into_iter().try_for_each(|fault| injector.heal(fault))?;
+        let endings = [self.load.settle(), self.check_for_crashes()];
+        problems.extend(endings.into_iter().filter_map(|end| Some(format!("{:#}", end.err()?))));
+
+        for (line, fault) in injector.records() {
+            self.load.record_fault(&line, fault);
+        }
+        let targets = self.load.targets();
+        let tallies = self.load.finish()?;
+        problems.extend(tallies.values().flat_map(|tally| tally.nonsense.clone()));
+        Ok(Run { phases, tallies, targets, traffic, problems })
+    }
+
+    /// Starts what lasts through all cases. The network's capacity is sampled before any burst.
+    fn raise_backdrop(&self) -> Result<Vec<Injected>> {
+        sleep(WARM_UP);
+        let manifest = self.rig.manifest();
+        let mut faults = Vec::from_iter(self.options.network.conditions().map(Fault::Network));
+        if self.options.dead_gateway {
+            let last = manifest.lines().into_iter().filter_map(|l| manifest.gateways(l).last());
+            faults
+                .extend(last.map(|gateway| Fault::Node(gateway.process_id(), NodeFault::PowerCut)));
+        }
+        let backdrop = faults.iter().map(|f| self.rig.injector.inject(f)).collect::<Result<_>>()?;
+        if self.options.burst {
+            self.set_burst(true)?;
+        }
+        if self.options.burst || !faults.is_empty() {
+            sleep(WARM_UP + self.options.plant.timing().lease);
+        }
+        Ok(backdrop)
+    }
+
+    fn perform(&self, phase: &mut Phase, rng: &mut Rng) -> Result<()> {
+        let span = Duration::from_secs(self.options.seconds.into());
+        let press = |pressure, size| {
+            let first_line = self.rig.manifest().lines()[0];
+            self.load.press(first_line, pressure, size, span.min(LONGEST_PRESSURE))
+        };
+        let (peak, size) = (Pressure::Clients(PEAK_CLIENTS), phase.case.batch());
+        match phase.case {
+            Case::Steady => self.meter(phase, || sleep(span)),
+            Case::Sensors => {
+                self.load.set_workload(Workload::default());
+                self.meter(phase, || sleep(span));
+                self.set_burst(self.options.burst)?;
+            }
+            Case::Burst => {
+                self.set_burst(true)?;
+                self.meter(phase, || sleep(span));
+                self.set_burst(self.options.burst)?;
+                phase.convergence = self.load.time_convergence(PATIENCE)?;
+            }
+            Case::PeakSingle | Case::PeakBatch => self.meter(phase, || _ = press(peak, size)),
+            Case::Overload => {
+                let capacity = press(peak, size);
+                ensure!(capacity > 0.0, "the line saved no batch at all");
+                self.meter(phase, || _ = press(Pressure::Rate(capacity * OVERLOAD_FACTOR), size));
+                sleep(WARM_UP);
+            }
+            _ => {
+                for _ in 0..self.options.rounds {
+                    self.round(phase, rng)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Narrows the phase to `work`, and finds what the plant cost meanwhile.
+    fn meter(&self, phase: &mut Phase, work: impl FnOnce()) {
+        let before = Usage::of(&self.rig.supervisor);
+        phase.from = clock::now();
+        work();
+        phase.until = clock::now();
+        phase.cost = Some(Usage::of(&self.rig.supervisor).since(&before));
+    }
+
+    fn set_burst(&self, is_on: bool) -> Result<()> {
+        let factor = if is_on { BURST_FACTOR } else { 1.0 };
+        self.load.set_workload(Workload::standard().times(factor));
+        self.load.set_everywhere(BURST, factor)
+    }
+
+    fn check_for_crashes(&self) -> Result<()> {
+        match self.rig.injector.reap().first() {
+            Some(crash) => bail!("{} ended by itself: {}", crash.exit.id, crash.exit.status),
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! The figures for a person: a screenful, with the most important last.
+
+use std::fmt::{self, Formatter};
+
+use baton_audit::Status;
+
+use super::options::typed;
+use super::report::{CaseReport, Pressed, Report};
+use super::statistics::Distribution;
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        self.write_heading(f)?;
+        let (struck, calm): (Vec<_>, Vec<_>) = self.cases.iter().partition(|c| c.gap_ms.is_some());
+        calm.iter().try_for_each(|case| case.write_paragraph(f))?;
+        if !struck.is_empty() {
+            write_row(f, "faults", ["n", "gap", "bump%", "write", "failed", "serving", "late"])?;
+            struck.iter().try_for_each(|case| case.write_row(f))?;
+            let needless: u64 = struck.iter().map(|case| case.needless_takeovers).sum();
+            writeln!(f, "needless takeovers meanwhile: {needless}")?;
+        }
+        if let Some(Distribution { count, p50, p99, max, .. }) = self.failure_gap_ms {
+            writeln!(
+                f,
+                "output gap of {count} failures: p50 {p50:.1} p99 {p99:.1} max {max:.1} ms"
+            )?;
+        }
+        self.write_verdict(f)
+    }
+}
+
+impl Report {
+    fn write_heading(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let (options, plant) = (&self.options, &self.options.plant);
+        let [copies, takeover] =
+            [typed(&plant.copies), format!("{:?}", plant.takeover).to_lowercase()];
+        write!(f, "lines {}, copies {copies}, takeover {takeover}, ", plant.lines)?;
+        write!(f, "network {}, cores {}", typed(&options.network), self.cores)?;
+        let flags = [
+            (options.stagger, "staggered"),
+            (options.dead_gateway, "a dead gateway"),
+            (options.burst, "in a burst"),
+        ];
+        flags.iter().filter(|(is_on, _)| *is_on).try_for_each(|(_, flag)| write!(f, ", {flag}"))?;
+        writeln!(f, "; times in ms, as p50/p99/max")
+    }
+
+    fn write_verdict(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let with = |status| self.audit.verdicts.iter().filter(move |(_, v)| v.status() == status);
+        with(Status::Broken)
+            .try_for_each(|(promise, verdict)| writeln!(f, "{promise:?} {verdict}"))?;
+        let problems = self.audit.flaws.iter().chain(&self.problems);
+        problems.take(10).try_for_each(|problem| writeln!(f, "problem: {problem}"))?;
+        if let Some(dir) = &self.records {
+            writeln!(f, "the records are in {}", dir.display())?;
+        }
+        let held: Vec<_> = with(Status::Held).map(|(promise, _)| format!("{promise:?}")).collect();
+        let verdict = if self.is_clean() { "clean" } else { "FAILED, so no figure counts" };
+        write!(f, "audit: {verdict}; held: {}", held.join(" "))
+    }
+}
+
+impl CaseReport {
+    fn write_paragraph(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        write!(f, "{}, {:.0} s: on time {:.3}%, ", self.case, self.seconds, self.on_time_percent)?;
+        write!(f, "longest {:.0}, lost {}, ", self.longest_interval_ms, self.lost_cycles)?;
+        write!(
+            f,
+            "lapses {}, needless takeovers {}, ",
+            self.lease_lapses, self.needless_takeovers
+        )?;
+        writeln!(f, "machine late {}", spread(self.machine_lateness_ms))?;
+        write!(f, "  input age {}", spread(self.input_age_ms))?;
+        if self.writes.saved_ms.is_some() || self.writes.failed > 0 {
+            write!(f, ", write {} ({} failed)", spread(self.writes.saved_ms), self.writes.failed)?;
+            write!(f, ", setpoint to actuator {}", spread(self.setpoint_to_actuator_ms))?;
+        }
+        if self.convergence_ms.is_some() {
+            write!(f, ", converged {}", spread(self.convergence_ms))?;
+        }
+        if let Some(Pressed { offered_per_second, saved_per_second, points_per_second, writes }) =
+            &self.pressure
+        {
+            write!(f, "\n  saved {saved_per_second:.0} of {offered_per_second:.0} writes/s")?;
+            write!(f, " ({points_per_second:.0} points/s) in {}", spread(writes.saved_ms))?;
+            if writes.failed > 0 {
+                let refused = writes.refused_ms.map_or(0, |refusals| refusals.count);
+                write!(
+                    f,
+                    "; {} failed, {refused} refused in {}",
+                    writes.failed,
+                    spread(writes.refused_ms)
+                )?;
+            }
+        }
+        if let Some(cost) = &self.cost {
+            write!(f, "\n  cost {:.3} cores ({:.3} copies), ", cost.cores, cost.copy_cores)?;
+            write!(f, "{:.0} MiB ({:+.0})", cost.pss_mib, cost.pss_growth_mib)?;
+        }
+        writeln!(f)
+    }
+
+    fn write_row(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let worst = |samples: Option<Distribution>| samples.map_or("-".into(), |s| round(s.max));
+        let cells = [
+            self.gap_ms.map_or(0, |gaps| gaps.count).to_string(),
+            spread(self.gap_ms),
+            self.bump_percent.map_or("-".into(), |bumps| format!("{:.2}", bumps.max)),
+            spread(self.takeover_writes.saved_ms),
+            self.writes.failed.to_string(),
+            worst(self.back_to_serving_ms),
+            worst(self.machine_lateness_ms),
+        ];
+        write_row(f, self.case, cells)
+    }
+}
+
+fn write_row(
+    f: &mut Formatter<'_>,
+    name: impl fmt::Display,
+    cells: [impl fmt::Display; 7],
+) -> fmt::Result {
+    write!(f, "{name:<15}")?;
+    let widths = [4, 14, 5, 14, 6, 7, 4];
+    cells.iter().zip(widths).try_for_each(|(cell, width)| write!(f, " {cell:>width$}"))?;
+    writeln!(f)
+}
+
+fn spread(samples: Option<Distribution>) -> String {
+    samples.map_or("-".into(), |s| [s.p50, s.p99, s.max].map(round).join("/"))
+}
+
+fn round(ms: f64) -> String {
+    format!("{ms:.0$}", usize::from(ms < 10.0))
+}
