@@ -10,3 +10,5 @@ One entry for each key decision.
 - [Why the lease is not kept in etcd](why-not-etcd.md)
 - [A token is a change of voters](tokens-as-leases.md), not a second protocol.
 - [Injecting faults from outside](injecting-faults-from-outside.md): routing rules, a relay and a preloaded library, with no root and no other program.
+- [Transport](transport.md): sealed UDP, and replay protection with no disk and no clock.
+- [Threads](threads.md): a drive thread that cannot block, what wakes each thread, and a gateway whose log is full.

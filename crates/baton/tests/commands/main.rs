@@ -4,5 +4,6 @@ mod arbiter;
 mod bad_input;
 mod harness;
 mod hosts;
+mod nodes;
 mod operate;
 mod up;

@@ -1,0 +1,154 @@
+//! What a node's process does with signals, full disks, stalled files and the wrong configuration.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::process::Command;
+
+use baton_audit::LogEvent;
+use baton_lab::client::{ActionRequest, Error, Link, State, Status};
+use baton_lab::supervisor::Launch;
+use nix::libc::O_NONBLOCK;
+use serde_json::Value;
+
+use crate::harness::{Plant, RECIPE, block_on, eventually, id};
+
+#[track_caller]
+fn wait_for_status(plant: &Plant, copy: &str, is_so: impl Fn(&Status) -> bool) -> Status {
+    eventually(|| match block_on(plant.client(copy).status()) {
+        Ok(status) if is_so(&status) => Ok(status),
+        other => Err(format!("another status than {other:?}")),
+    })
+}
+
+/// Restarts a node from a shell that runs `script` first.
+fn restart_after(plant: &Plant, node: &str, script: &str) {
+    let wrapper = ["sh", "-c", &format!(r#"{script}; exec "$0" "$@""#)].map(Into::into).into();
+    plant.supervisor.set_launch(&id(node), Launch { wrapper, ..Launch::default() });
+    plant.restart(&[node]);
+}
+
+fn run(command: &str) {
+    assert!(Command::new("sh").args(["-c", command]).status().unwrap().success(), "{command}");
+}
+
+#[test]
+fn a_holder_that_is_told_to_stop_hands_the_line_over_first() {
+    let plant = Plant::start("");
+    let holder = wait_for_status(&plant, "a", |status| status.holder.is_some()).holder.unwrap();
+    plant.supervisor.terminate(&id(&holder)).unwrap();
+    let exit = eventually(|| plant.supervisor.reap().pop().ok_or("an exit".into()));
+    assert!(exit.status.success(), "{}", exit.status);
+
+    let others = ["a", "b", "c"].into_iter().filter(|copy| *copy != holder);
+    let metrics: String = others.map(|c| block_on(plant.client(c).metrics()).unwrap()).collect();
+    assert!(metrics.contains(r#"baton_elections_total{cause="handover"}"#), "{metrics}");
+    plant.assert_audit_is_clean();
+}
+
+#[test]
+fn a_copy_whose_standard_error_is_stalled_still_saves_and_drives() {
+    let plant = Plant::start("");
+    let pipe = plant.site.path("stalled").display().to_string();
+    run(&format!("mkfifo {pipe}"));
+    let mut unread = File::options().read(true).write(true).custom_flags(O_NONBLOCK).open(&pipe);
+    while unread.as_mut().unwrap().write(&[0; 4096]).is_ok() {}
+
+    restart_after(&plant, "c", &format!("exec 2>{pipe}"));
+    plant.site.wait_for_health("healthy");
+    assert!(block_on(plant.client("c").write(&[(RECIPE, 1.0)])).unwrap().saved);
+    plant.site.ok("handover --to c");
+    plant.wait_for_command("g1", "c");
+}
+
+#[test]
+fn a_gateway_that_cannot_log_takes_no_commands_until_it_can_again() {
+    let plant = Plant::start("");
+    restart_after(&plant, "g1", "trap '' XFSZ");
+    let holder = plant.site.wait_for_health("healthy")["holder"].as_str().unwrap().to_owned();
+    plant.wait_for_command("g1", &holder);
+    // The holder learns that a scan later. Until then its status looks just as it will after the fault.
+    wait_for_status(&plant, &holder, |status| status.driven == ["g1", "g2"]);
+    let pid = plant.supervisor.pid(&id("g1")).unwrap();
+    let lives = || plant.log("g1").iter().filter(|e| matches!(e, LogEvent::Start { .. })).count();
+    let lives_before = lives();
+
+    // Room for a piece of a line, and no more.
+    run(&format!("prlimit --pid {pid} --fsize=100:"));
+    wait_for_status(&plant, &holder, |status| status.driven == ["g2"]);
+    wait_for_status(&plant, &holder, |status| status.gateways[0].link == Link::Silent);
+    assert_eq!(lives(), lives_before);
+
+    run(&format!("prlimit --pid {pid} --fsize=unlimited:"));
+    wait_for_status(&plant, &holder, |status| status.driven == ["g1", "g2"]);
+    assert_eq!(lives(), lives_before + 1);
+    plant.assert_audit_is_clean();
+}
+
+#[test]
+fn a_copy_without_its_disk_answers_only_its_status_until_it_has_every_saved_write() {
+    let plant = Plant::start("");
+    let saved = block_on(plant.client("a").write(&[(RECIPE, 7.0)])).unwrap().versions;
+    plant.kill(&["b", "c"]);
+    fs::remove_dir_all(&plant.process("c").data).unwrap();
+    plant.restart(&["c"]);
+
+    let names_b = |status: &Status| status.waiting.iter().any(|w| w.reason.contains("points of b"));
+    assert_eq!(wait_for_status(&plant, "c", names_b).state, State::CatchingUp);
+    let client = plant.client("c");
+    let dose = ActionRequest { actuator: "R01-DP401".into(), value: 1.0, duration_ms: 1 };
+    let read = block_on(client.read(&[RECIPE])).err();
+    let write = block_on(client.write(&[(RECIPE, 8.0)])).err();
+    for refusal in [read, write, block_on(client.act("dose", &dose)).err()] {
+        assert!(matches!(refusal, Some(Error::Refused { status: 503, .. })), "{refusal:?}");
+    }
+
+    plant.restart(&["b"]);
+    wait_for_status(&plant, "c", |status| status.state == State::Serving);
+    let read = block_on(plant.client("c").read(&[RECIPE])).unwrap().points.remove(RECIPE).unwrap();
+    assert_eq!((read.value, read.version.as_ref()), (Some(7.0), saved.get(RECIPE)));
+}
+
+#[test]
+fn a_copy_with_another_configuration_is_kept_out_and_both_sides_say_why() {
+    let plant = Plant::start("");
+    let path = plant.site.path("plant/lines/line-01/line.toml");
+    let config = fs::read_to_string(&path).unwrap();
+    fs::write(&path, config.replace("lease_ms = 1500", "lease_ms = 1400")).unwrap();
+    plant.restart(&["c"]);
+
+    let blames = |peer: &'static str| {
+        move |status: &Status| {
+            status.peers.iter().any(|p| p.name == peer && p.link == Link::OtherConfiguration)
+                && status.waiting.iter().any(|wait| wait.remedy.contains("line.toml"))
+        }
+    };
+    wait_for_status(&plant, "a", blames("c"));
+    assert_eq!(wait_for_status(&plant, "c", blames("a")).state, State::CatchingUp);
+
+    fs::write(&path, config).unwrap();
+    plant.restart(&["c"]);
+    plant.site.wait_for_health("healthy");
+}
+
+#[test]
+fn the_openapi_document_has_every_call_and_every_schema_that_it_mentions() {
+    let plant = Plant::start("");
+    let document: Value = block_on(plant.client("a").get("/openapi.json")).unwrap();
+    for (method, path) in [
+        ("get", "/v1/status"),
+        ("get", "/v1/catalog"),
+        ("post", "/v1/read"),
+        ("post", "/v1/write"),
+        ("put", "/v1/actions/{id}"),
+        ("post", "/v1/handover"),
+        ("get", "/metrics"),
+    ] {
+        let responses = &document["paths"][path][method]["responses"];
+        assert!(responses["200"]["description"].is_string(), "{method} {path}");
+    }
+    for mention in document.to_string().split("#/components/schemas/").skip(1) {
+        let name = mention.split('"').next().unwrap();
+        assert!(document["components"]["schemas"][name].is_object(), "{name}");
+    }
+}
