@@ -33,7 +33,8 @@ fn a_part_uses_only_parts_below_it() {
     for entry in fs::read_dir(crates()).unwrap() {
         let part = entry.unwrap().file_name().into_string().unwrap();
         let manifest = fs::read_to_string(crates().join(&part).join("Cargo.toml")).unwrap();
-        let used = manifest.lines().filter_map(|line| line.strip_prefix("baton-"));
+        let shipped = manifest.split("[dev-dependencies]").next().unwrap();
+        let used = shipped.lines().filter_map(|line| line.strip_prefix("baton-"));
         for used in used.filter_map(|rest| rest.split(['.', ' ']).next()) {
             assert!(layer_of(used) < layer_of(&part), "{part} reaches up to {used}");
             assert!(!PURE.contains(&&*part) || layer_of(used) > 0, "{part} uses its own judge");

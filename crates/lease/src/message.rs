@@ -5,6 +5,7 @@ use std::time::Duration;
 use baton_model::{BootId, Epoch, Stamp};
 use serde::{Deserialize, Serialize};
 
+use crate::promises::Release;
 use crate::{Certificate, Copies, Gateways, Lease, Quote, Signature, Token, TokenError};
 
 /// A message between two nodes of a line.
@@ -33,7 +34,7 @@ pub enum Message {
     Fence(Certificate<Epoch>),
 
     /// The holder asks a copy for a lease, and says which gateways and copies it has working.
-    Renew { lease: Lease, serving: Gateways, present: Copies },
+    Renew { lease: Lease, release: Release, serving: Gateways, present: Copies },
     /// A survivor asks a gateway for a lease.
     Cosign { lease: Lease, token: Box<Token> },
     /// A signature on the lease of this epoch that was `asked` for at that stamp.
@@ -52,6 +53,8 @@ pub enum Message {
 pub enum Memory {
     /// It is at work, and has promised or fenced this epoch.
     Live(Epoch),
+    /// It drives under the token of this epoch, which lets lost disks be written off.
+    Reseed(Epoch),
     /// It is starting too, and has only its disk.
     Disk {
         /// A copy's ceiling or a gateway's fence, if the disk still has it.
@@ -64,7 +67,7 @@ pub enum Memory {
 impl Memory {
     pub(crate) fn epoch(self) -> Option<Epoch> {
         match self {
-            Self::Live(epoch) => Some(epoch),
+            Self::Live(epoch) | Self::Reseed(epoch) => Some(epoch),
             Self::Disk { saved, .. } => saved,
         }
     }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use baton_model::{BootId, Epoch, GatewayId, PatientTime};
+use serde::{Deserialize, Serialize};
 
 use crate::{Gateways, Lease};
 
@@ -21,20 +22,16 @@ struct Promise {
     until: PatientTime,
 }
 
-/// What, besides time, releases a promise.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Release {
+/// What, besides time, releases a promise. Either is safe, so a claimant may choose.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Release {
+    /// Nothing.
     ExpiryOnly,
     /// A quote in which that gateway, in that life, shows a higher fence.
     Fence,
 }
 
 impl Promises {
-    /// The last epoch granted.
-    pub fn epoch(&self) -> Epoch {
-        self.epoch
-    }
-
     /// The gateways for which a promise stands.
     pub fn bound(&self, now: PatientTime) -> Gateways {
         self.open.iter().filter(|promise| now < promise.until).map(|p| p.gateway).collect()

@@ -38,20 +38,21 @@ impl Recall {
         now.patient - self.silent_until
     }
 
-    /// Asks every source that has not given a live answer, once the silence is over.
+    /// Asks every source, once the silence is over.
     pub fn ask(&mut self, now: Now, sources: impl Iterator<Item = NodeId>, out: &mut Outbox) {
         if self.is_silent(now) {
             return out.wake_at(now.local + self.silence_left(now).max(Duration::from_millis(1)));
         }
         if out.fires(now.local, &mut self.next_ask, out.timing.retry) {
-            for source in sources.filter(|&source| !self.is_live(source)) {
+            for source in sources {
                 out.send(source, Message::Recall { asker: out.boot });
             }
         }
     }
 
     pub fn hear(&mut self, now: Now, source: NodeId, memory: Memory) {
-        if !self.is_silent(now) && !self.is_live(source) {
+        let is_news = !self.is_live(source) || matches!(memory, Memory::Reseed(_));
+        if is_news && !self.is_silent(now) {
             self.answers.insert(source, memory);
         }
     }

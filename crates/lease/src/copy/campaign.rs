@@ -6,7 +6,8 @@ use super::term::Term;
 use super::watch::{Grievance, Watch};
 use crate::message::Canvass;
 use crate::outbox::Outbox;
-use crate::{Certificate, Copies, Event, Gateways, Message, Signature};
+use crate::promises::Release;
+use crate::{Cause, Certificate, Copies, Event, Gateways, Message, Signature};
 
 #[derive(Debug)]
 pub(super) struct Campaign {
@@ -161,19 +162,30 @@ impl Campaign {
             }
             Phase::Claiming(claim) if claim.signature_count() >= out.roster.majority() => {
                 out.tell(Event::Elected(claim.body, self.grievance.cause));
-                let term = Box::new(Term::of_majority(now, claim.body, out));
+                let term = Box::new(Term::of_majority(now, claim.body, self.release(out), out));
                 Some(Phase::Elected { claim: claim.clone(), fencing_since: None, term })
             }
             _ => None,
         }
     }
 
+    /// A line set to wait does so for a holder that has failed. One that is alive and driving would
+    /// only be made to stop by the wait.
+    fn release(&self, out: &Outbox) -> Release {
+        let Grievance { accused, cause, .. } = self.grievance;
+        let has_failed =
+            matches!(cause, Cause::HolderFailed | Cause::Vacant) && accused.owner() != self.me;
+        if out.takeover == Takeover::Wait && has_failed {
+            Release::ExpiryOnly
+        } else {
+            Release::Fence
+        }
+    }
+
     /// A fence stops the old holder, so while that one still drives we fence only if our own lease
     /// will follow at once.
     fn may_fence(&self, now: LocalTime, watch: &Watch, out: &Outbox) -> bool {
-        let accused = self.grievance.accused;
-        let fences_release =
-            out.takeover == Takeover::Fence || accused.owner() == self.me || accused.is_token();
+        let fences_release = self.release(out) == Release::Fence;
         let all_in_reach = self.bound.without(watch.reach(now)).is_empty();
         fences_release && all_in_reach || watch.served(now, |_| true).is_empty()
     }

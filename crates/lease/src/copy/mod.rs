@@ -224,11 +224,11 @@ impl Elector {
             (Some(voter), _, Message::Claim(epoch)) if epoch.owner() == from => {
                 voter.handle_claim(now, epoch, ceiling, out);
             }
-            (Some(voter), _, Message::Renew { lease, serving, present })
+            (Some(voter), _, Message::Renew { lease, release, serving, present })
                 if lease.epoch.owner() == from =>
             {
                 let renewal = Renewal { epoch: lease.epoch, at: now.local, serving, present };
-                voter.handle_renew(now, &lease, renewal, ceiling, out);
+                voter.handle_renew(now, &lease, release, renewal, ceiling, out);
             }
             (_, Some(campaign), Message::Backing { attempt, promised, bound }) => {
                 campaign.handle_backing(from, attempt, promised, bound);

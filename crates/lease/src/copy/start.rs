@@ -36,7 +36,7 @@ impl Elector {
     }
 
     pub(super) fn step_start(&mut self, now: Now) {
-        let ours = self.disk_memory();
+        let ours = self.reseed(now.local).unwrap_or(self.disk_memory());
         let Some(recall) = &mut self.recall else { return };
         let roster = self.out.roster;
         let others = roster.copy_ids().filter(|&copy| copy != self.me);
@@ -47,7 +47,7 @@ impl Elector {
         let may_settle = self.voter.is_none()
             && self.restart == Restart::Provisional
             && recall.asked_for(now) >= self.out.timing.lease / 3;
-        let promised = match certain(recall, ours, roster) {
+        let promised = match certain(recall, ours, roster).filter(|_| !recall.is_silent(now)) {
             Some(promised) => {
                 (self.recall, self.disk_is_old) = (None, false);
                 promised
@@ -66,6 +66,7 @@ impl Elector {
     /// Our answer to a starting node.
     pub(super) fn memory_for(&self, now: Now, asker: NodeId) -> Option<Memory> {
         match (&self.voter, asker) {
+            (_, NodeId::Copy(_)) if let Some(reseed) = self.reseed(now.local) => Some(reseed),
             (Some(voter), NodeId::Copy(_)) => Some(Memory::Live(voter.promised())),
             (None, NodeId::Copy(_)) => {
                 self.recall.as_ref().filter(|r| !r.is_silent(now)).map(|_| self.disk_memory())
@@ -99,6 +100,10 @@ fn certain(recall: &Recall, ours: Memory, roster: Roster) -> Option<Epoch> {
         return live.filter_map(Memory::epoch).max();
     }
     let all = recall.answers().chain([ours]);
+    // Every gateway was co-signing for this token after our silence, so nothing later had driven.
+    if all.clone().any(|memory| matches!(memory, Memory::Reseed(_))) {
+        return all.filter_map(Memory::epoch).max();
+    }
     let readable = all.clone().filter_map(Memory::epoch);
     let is_cold_start =
         all.count() == roster.copies.into() && readable.clone().count() >= roster.majority();

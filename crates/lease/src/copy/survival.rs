@@ -4,6 +4,7 @@ use baton_model::{Epoch, LocalTime, Now};
 
 use super::Elector;
 use super::term::Term;
+use crate::message::Memory;
 use crate::{Closure, Event, Petition, Terms, Token, TokenError};
 
 /// A token in use. Unlike a majority's term, it outlasts a lapse of its lease.
@@ -49,6 +50,13 @@ impl Elector {
         self.token_refusal = None;
         self.out.wake_at(now.local);
         Ok(())
+    }
+
+    /// What we tell starting copies while we drive under a token that allows reseeding.
+    pub(super) fn reseed(&self, now: LocalTime) -> Option<Memory> {
+        let Survival { term, terms, .. } = self.survival.as_ref()?;
+        let newest = self.newest_epoch().max(terms.epoch);
+        (terms.reseed && term.is_leased(now, &self.out)).then_some(Memory::Reseed(newest))
     }
 
     fn check_terms(&self, now: LocalTime, terms: &Terms) -> Result<(), TokenError> {

@@ -7,6 +7,7 @@ use baton_model::{Epoch, GatewayId, LocalTime, NodeId, Stamp};
 use super::watch::Watch;
 use crate::certificate::Voters;
 use crate::outbox::Outbox;
+use crate::promises::Release;
 use crate::{Certificate, Copies, Lease, Message, Quote, Report, Signature, Token};
 
 /// How many requests may be gathering votes at once. On a slow network the old ones finish first.
@@ -16,6 +17,7 @@ const MOST_REQUESTS: usize = 4;
 pub(super) struct Term {
     pub epoch: Epoch,
     voters: Voters,
+    release: Release,
     token: Option<Token>,
     /// Requests that lack votes, oldest first.
     requests: VecDeque<Request>,
@@ -35,9 +37,10 @@ struct Request {
 }
 
 impl Term {
-    pub fn of_majority(now: LocalTime, epoch: Epoch, out: &Outbox) -> Self {
+    pub fn of_majority(now: LocalTime, epoch: Epoch, release: Release, out: &Outbox) -> Self {
         Self {
             epoch,
+            release,
             voters: Voters::majority_of(out.roster),
             token: None,
             requests: VecDeque::new(),
@@ -51,7 +54,7 @@ impl Term {
 
     pub fn of_token(now: LocalTime, token: Token, out: &Outbox) -> Self {
         let (epoch, voters) = (token.terms.epoch, token.terms.voters());
-        Self { voters, token: Some(token), ..Self::of_majority(now, epoch, out) }
+        Self { voters, token: Some(token), ..Self::of_majority(now, epoch, Release::Fence, out) }
     }
 
     /// When our newest lease ends, counted from when we asked for it.
@@ -172,6 +175,7 @@ impl Term {
             Some(token) => Message::Cosign { lease, token: Box::new(token.clone()) },
             None => Message::Renew {
                 lease,
+                release: self.release,
                 serving: watch.served(now, |epoch| epoch == self.epoch),
                 present: self.present(now, out),
             },

@@ -1,6 +1,6 @@
 //! A copy as a voter: whom it backs, what it promises and what it signs.
 
-use baton_model::{CopyId, Epoch, LocalTime, Now, Takeover};
+use baton_model::{CopyId, Epoch, LocalTime, Now};
 
 use super::ceiling::Ceiling;
 use super::watch::Watch;
@@ -108,6 +108,7 @@ impl Voter {
         &mut self,
         now: Now,
         lease: &Lease,
+        release: Release,
         renewal: Renewal,
         ceiling: &mut Ceiling,
         out: &mut Outbox,
@@ -117,10 +118,7 @@ impl Voter {
         }
         self.last_renewal = Some(renewal);
         let holder = lease.epoch.owner();
-        let release = match out.takeover {
-            Takeover::Wait if holder != self.promises.epoch().owner() => Release::ExpiryOnly,
-            _ => Release::Fence,
-        };
+
         if !self.promises.forbid(now.patient, lease, release) {
             self.promises.make(now.patient, lease, out.timing.lease);
             let Lease { epoch, asked, .. } = *lease;
