@@ -4,8 +4,15 @@ use baton_model::{Epoch, GatewayId, NodeId, Roster, Stamp};
 use serde::{Deserialize, Serialize};
 
 /// A 64-byte signature, in two halves.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Signature([[u8; 32]; 2]);
+
+/// Enough to tell two apart in a trace.
+impl std::fmt::Debug for Signature {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0[0][..3].iter().try_for_each(|byte| write!(f, "{byte:02x}"))
+    }
+}
 
 impl From<[u8; 64]> for Signature {
     fn from(bytes: [u8; 64]) -> Self {

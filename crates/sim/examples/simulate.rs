@@ -1,0 +1,46 @@
+//! Runs many seeds, or tells the story of one. `scripts/simulate` builds and runs this.
+
+use std::process::ExitCode;
+use std::time::Instant;
+
+use baton_sim::{Detail, run, search};
+use clap::Parser;
+
+/// Runs Baton's protocols under faults drawn from seeds.
+#[derive(Parser)]
+struct Args {
+    /// How many seeds to run.
+    #[arg(long, default_value_t = 100_000)]
+    seeds: u64,
+    /// The first of them.
+    #[arg(long, default_value_t = 0)]
+    from: u64,
+    /// How many to run at once. By default, one on each core.
+    #[arg(long)]
+    threads: Option<usize>,
+    /// Stop after this many have failed.
+    #[arg(long, default_value_t = 20)]
+    most_failures: usize,
+    /// Run only this seed, and print its trace.
+    #[arg(long)]
+    replay: Option<u64>,
+    /// Put every message in the trace.
+    #[arg(long, requires = "replay")]
+    messages: bool,
+}
+
+fn main() -> ExitCode {
+    let args = Args::parse();
+    let is_clean = if let Some(seed) = args.replay {
+        let verdict = run(seed, if args.messages { Detail::Messages } else { Detail::Story });
+        print!("{verdict}");
+        verdict.violations.is_empty()
+    } else {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let (threads, began) = (args.threads.unwrap_or(cores), Instant::now());
+        let summary = search(args.from..args.from + args.seeds, threads, args.most_failures);
+        println!("{summary}, in {:.0?} on {threads} threads", began.elapsed());
+        summary.failures.is_empty()
+    };
+    if is_clean { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

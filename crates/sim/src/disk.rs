@@ -1,0 +1,146 @@
+//! A node's data directory, and the syncs that are under way in it.
+
+use std::cell::RefCell;
+use std::io;
+use std::rc::Rc;
+
+use baton_model::{CopyId, Epoch, Line, NodeId};
+use baton_points::{Disk, MemoryDisk, Recovered, Save, Store};
+use fastrand::Rng;
+
+/// What can happen to a disk while its node is down.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Damage {
+    /// Everything is gone.
+    Empty,
+    /// A byte has changed in one of its files, or in both.
+    Corrupt,
+    /// It is as it was at a backup.
+    Old,
+}
+
+pub(crate) struct DataDir {
+    /// A copy's ceiling or a gateway's fence. A file that fails its checksum holds none.
+    pub epoch: Option<Epoch>,
+    points: Rc<RefCell<MemoryDisk>>,
+    backups: Vec<(Option<Epoch>, MemoryDisk)>,
+    store: Option<Store<Handle>>,
+    pub epoch_in_flight: Option<Epoch>,
+    pub points_in_flight: Option<Save>,
+}
+
+/// One process's open point log.
+struct Handle {
+    disk: Rc<RefCell<MemoryDisk>>,
+    dies_before_sync: bool,
+}
+
+impl DataDir {
+    /// As `baton init` leaves it, with one backup.
+    pub fn new(line: &Line, node: NodeId) -> Self {
+        let mut dir = Self {
+            epoch: Some(Epoch::NONE),
+            points: Rc::default(),
+            backups: Vec::new(),
+            store: None,
+            epoch_in_flight: None,
+            points_in_flight: None,
+        };
+        if let NodeId::Copy(copy) = node {
+            Store::init(dir.handle(), line, copy).expect("a new disk works");
+        }
+        dir.back_up();
+        dir
+    }
+
+    pub fn open_points(&mut self, line: &Line, copy: CopyId) -> Recovered {
+        let (store, recovered) = Store::open(self.handle(), line, copy)
+            .unwrap_or_else(|error| panic!("a copy could not open its own disk: {error}"));
+        self.store = Some(store);
+        recovered
+    }
+
+    pub fn set_full(&mut self, is_full: bool) {
+        self.points.borrow_mut().set_failing(is_full);
+    }
+
+    pub fn finish_epoch(&mut self) -> Option<Epoch> {
+        self.epoch = self.epoch.max(self.epoch_in_flight);
+        self.epoch_in_flight.take()
+    }
+
+    pub fn finish_points(&mut self) -> Option<io::Result<()>> {
+        let save = self.points_in_flight.take()?;
+        Some(self.store.as_mut()?.save(&save))
+    }
+
+    /// The process dies. Each write in flight has not begun, is written but not synced, or is done.
+    pub fn interrupt(&mut self, rng: &mut Rng) {
+        if rng.bool() {
+            self.finish_epoch();
+        }
+        if let Some(store) = self.store.as_mut().filter(|_| rng.u8(..3) > 0) {
+            store.disk_mut().dies_before_sync = rng.bool();
+            self.finish_points();
+        }
+        (self.store, self.epoch_in_flight, self.points_in_flight) = (None, None, None);
+    }
+
+    pub fn lose_power(&mut self, rng: &mut Rng) {
+        self.points.borrow_mut().lose_power(rng.u64(..));
+    }
+
+    pub fn back_up(&mut self) {
+        self.backups.push((self.epoch, self.points.borrow().clone()));
+    }
+
+    pub fn damage(&mut self, damage: Damage, rng: &mut Rng) {
+        let mut points = self.points.borrow_mut();
+        match damage {
+            Damage::Empty => (self.epoch, *points) = (None, MemoryDisk::default()),
+            Damage::Old => {
+                let backup = rng.choice(&self.backups).expect("there is always one backup");
+                (self.epoch, *points) = backup.clone();
+            }
+            Damage::Corrupt => {
+                let files = rng.u8(1..=3);
+                if files & 1 != 0 {
+                    self.epoch = None;
+                }
+                if files & 2 != 0 {
+                    points.flip_byte(rng.u64(..));
+                }
+            }
+        }
+    }
+
+    fn handle(&self) -> Handle {
+        Handle { disk: Rc::clone(&self.points), dies_before_sync: false }
+    }
+}
+
+impl Handle {
+    fn survive(&self) -> io::Result<()> {
+        if self.dies_before_sync { Err(io::ErrorKind::Interrupted.into()) } else { Ok(()) }
+    }
+}
+
+impl Disk for Handle {
+    fn read(&mut self) -> io::Result<Vec<u8>> {
+        self.disk.borrow_mut().read()
+    }
+
+    fn replace(&mut self, contents: &[u8]) -> io::Result<()> {
+        self.survive()?;
+        self.disk.borrow_mut().replace(contents)
+    }
+
+    fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.disk.borrow_mut().append(bytes)
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        self.survive()?;
+        self.disk.borrow_mut().sync()
+    }
+}

@@ -1,0 +1,159 @@
+//! What clients asked, and what they were told.
+
+use std::time::Duration;
+
+use baton_audit::{self as audit, ActionAnswer, Name, Origin, State, Time, WriteAnswer};
+use baton_model::{ActionId, ActuatorId, CopyId, Outcome, PointId, PointKind};
+use baton_points::{Error, Quality, Reading, Version, Written};
+
+use super::Judge;
+
+/// Names a write or an attempt at a dose. The first is 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct CallId(pub(crate) usize);
+
+/// What a client was told.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Answer {
+    /// The write took effect.
+    Written(Written),
+    /// The dose is saved, and this is its outcome if it has one yet.
+    Acted(Option<Outcome>),
+    /// It failed, or may have.
+    Failed(Error),
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Dose {
+    pub id: ActionId,
+    pub pump: ActuatorId,
+    pub value: f32,
+    pub duration: Duration,
+}
+
+#[derive(Debug)]
+pub(crate) enum Asked {
+    Write(Vec<PointId>),
+    Dose(Dose),
+}
+
+#[derive(Debug)]
+pub(super) struct Exchange {
+    copy: CopyId,
+    begun: Time,
+    pub asked: Asked,
+    pub answer: Option<(Time, Answer)>,
+}
+
+impl CallId {
+    /// The value that this call writes, if it is a write.
+    pub fn value(self) -> f64 {
+        self.0 as f64
+    }
+}
+
+impl Answer {
+    /// The version under which a majority has the write, if one has.
+    pub fn saved(self) -> Option<Version> {
+        match self {
+            Self::Written(Written { version, saved: true }) => Some(version),
+            _ => None,
+        }
+    }
+}
+
+impl Judge {
+    pub fn asked(&mut self, begun: Time, copy: CopyId, asked: Asked) -> CallId {
+        self.exchanges.push(Exchange { copy, begun, asked, answer: None });
+        CallId(self.exchanges.len())
+    }
+
+    pub fn answered(&mut self, t: Time, call: CallId, answer: Answer) {
+        self.exchanges[call.0 - 1].answer = Some((t, answer));
+    }
+
+    pub fn answer(&self, call: CallId) -> Option<Answer> {
+        self.exchanges[call.0 - 1].answer.map(|(_, answer)| answer)
+    }
+
+    pub fn read(
+        &mut self,
+        t: Time,
+        copy: CopyId,
+        state: State,
+        settled: bool,
+        readings: &[(PointId, Reading)],
+    ) {
+        let points = readings.iter().map(|(point, reading)| audit::Reading {
+            point: self.names[point].clone(),
+            origin: match (self.line.catalog.kind(*point), reading.quality) {
+                (PointKind::Written, Quality::Unsaved) => Origin::Unsaved,
+                (PointKind::Written, _) => Origin::Written,
+                _ => Origin::Live,
+            },
+            value: reading.value,
+            version: reading.version.map(spell),
+        });
+        let read = audit::Read { call: self.call(copy, t, t), state, settled, points: points.collect() };
+        self.records.reads.push(read);
+    }
+
+    pub(super) fn record_exchanges(&mut self, end: Time) {
+        for (number, exchange) in (1..).zip(std::mem::take(&mut self.exchanges)) {
+            let (ended, answer) = exchange.answer.unzip();
+            let call = self.call(exchange.copy, exchange.begun, ended.unwrap_or(end));
+            let record = match exchange.asked {
+                Asked::Write(points) => self.write_record(call, CallId(number), &points, answer),
+                Asked::Dose(dose) => self.dose_record(call, dose, answer),
+            };
+            self.records.push(record);
+        }
+    }
+
+    fn write_record(
+        &self,
+        call: audit::Call,
+        id: CallId,
+        points: &[PointId],
+        answer: Option<Answer>,
+    ) -> audit::Record {
+        let version = answer.and_then(Answer::saved).map(spell);
+        let written = |point: &Name| audit::Written {
+            point: point.clone(),
+            value: id.value(),
+            version: version.clone(),
+        };
+        audit::Record::Write(audit::Write {
+            call,
+            points: points.iter().filter_map(|point| self.names.get(point)).map(written).collect(),
+            answer: match answer {
+                Some(Answer::Written(Written { saved: true, .. })) => WriteAnswer::Saved,
+                Some(Answer::Written(_)) => WriteAnswer::Unsaved,
+                None | Some(Answer::Failed(Error::NoMajority)) => WriteAnswer::InDoubt,
+                Some(_) => WriteAnswer::Refused,
+            },
+        })
+    }
+
+    fn dose_record(&self, call: audit::Call, dose: Dose, answer: Option<Answer>) -> audit::Record {
+        audit::Record::Action(audit::Action {
+            call,
+            id: dose.id.0.into(),
+            actuator: Name::new(&self.line.actuators[dose.pump.index()].name),
+            value: dose.value,
+            duration_ms: dose.duration.as_millis() as u64,
+            answer: match answer {
+                Some(Answer::Acted(None)) => Some(ActionAnswer::Pending),
+                Some(Answer::Acted(Some(Outcome::Done))) => Some(ActionAnswer::Done),
+                Some(Answer::Acted(Some(Outcome::Expired))) => Some(ActionAnswer::Expired),
+                Some(Answer::Acted(Some(Outcome::Refused))) => Some(ActionAnswer::Refused),
+                Some(Answer::Acted(Some(Outcome::Unknown))) => Some(ActionAnswer::Unknown),
+                _ => None,
+            },
+        })
+    }
+}
+
+fn spell(version: Version) -> Name {
+    version.to_string().into()
+}

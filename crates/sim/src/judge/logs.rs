@@ -1,0 +1,54 @@
+//! Gateways' logs, as the audit reads them.
+
+use baton_audit::{Closure, LogEvent, LogRecord, Name, Time};
+use baton_line::Record;
+use baton_model::{Action, BootId, GatewayId};
+
+use super::Judge;
+
+impl Judge {
+    /// `outputs` are where the devices stand before the record takes effect.
+    pub fn logged(&mut self, t: Time, gateway: GatewayId, record: Record, outputs: &[f32]) {
+        self.watch_outputs(t, gateway, &record, outputs);
+        let event = match record {
+            Record::Cycle { epoch, cycle, input_age, values } => LogEvent::Cycle {
+                epoch: epoch.0,
+                holder: self.name(epoch.owner()),
+                cycle,
+                input_age_ms: input_age.as_secs_f64() * 1e3,
+                values,
+            },
+            Record::Action { epoch, action: Action { id, actuator, value, duration, .. } } => {
+                LogEvent::Action {
+                    epoch: epoch.0,
+                    holder: self.name(epoch.owner()),
+                    id: id.0.into(),
+                    actuator: Name::new(&self.line.actuators[actuator.index()].name),
+                    value,
+                    duration_ms: duration.as_millis() as u64,
+                }
+            }
+            Record::WindowClosed { epoch, why } => LogEvent::WindowClosed {
+                epoch: epoch.0,
+                holder: self.name(epoch.owner()),
+                why: match why {
+                    baton_lease::Closure::Expired => Closure::Expired,
+                    baton_lease::Closure::Fenced => Closure::Fenced,
+                },
+            },
+            Record::Rejected { count, .. } => LogEvent::Rejected { count },
+            Record::SafeState => LogEvent::SafeState,
+        };
+        self.records.push_log(self.line.name_of(gateway), LogRecord { t, event });
+    }
+
+    pub(super) fn log_start(&mut self, t: Time, gateway: GatewayId, boot: BootId) {
+        let event = LogEvent::Start {
+            line: Name::new(&self.line.name),
+            gateway: self.name(gateway),
+            boot: boot.0.to_string().into(),
+            actuators: Vec::new(),
+        };
+        self.records.push_log(self.line.name_of(gateway), LogRecord { t, event });
+    }
+}

@@ -1,0 +1,219 @@
+//! Keeps the records of a run. `baton_audit` judges the guarantees from them, and a few more things
+//! are checked here that only a simulator can see.
+
+mod calls;
+mod control;
+mod logs;
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+
+use baton_audit::{Call, Fault, FaultKind, Name, Records, Report, Run, State, Time};
+use baton_lease::Terms;
+use baton_model::{BootId, CopyId, Line, NodeId, PointId};
+
+use self::calls::Exchange;
+pub use self::calls::{Answer, CallId};
+pub(crate) use self::calls::{Asked, Dose};
+pub use self::control::Accepted;
+use self::control::Control;
+use crate::setup::Tank;
+use crate::{Damage, FaultId, Tally};
+
+/// Of a long recipe, only this many points are read.
+const MOST_WATCHED: usize = 6;
+
+/// How a run went.
+#[derive(Debug)]
+pub struct Verdict {
+    /// Everything that was wrong, in words.
+    pub violations: Vec<String>,
+    /// The audit's findings.
+    pub report: Report,
+    /// How often each path was reached.
+    pub tally: Tally,
+    /// The run in words, in the detail that was asked for.
+    pub trace: String,
+    /// When it ended.
+    pub lasted: Time,
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{}{}", self.trace, self.report)?;
+        self.violations.iter().try_for_each(|violation| writeln!(f, "VIOLATION {violation}"))
+    }
+}
+
+pub(crate) struct Judge {
+    line: Arc<Line>,
+    records: Records,
+    violations: Vec<String>,
+    watched: Vec<PointId>,
+    names: BTreeMap<PointId, Name>,
+    exchanges: Vec<Exchange>,
+    control: Control,
+    outages: BTreeMap<NodeId, FaultId>,
+    /// Disks that have been damaged, and not yet been made good by their nodes.
+    damaged: BTreeMap<NodeId, Damage>,
+    /// From when on a saved write may rightly be gone.
+    beyond_assumptions: Option<Time>,
+}
+
+impl Judge {
+    pub fn new(line: Arc<Line>, tanks: &[Tank]) -> Self {
+        let watched = tanks.iter().flat_map(|tank| {
+            let recipe = tank.recipe.iter().step_by(tank.recipe.len().div_ceil(MOST_WATCHED));
+            [&tank.station, &tank.temperature, &tank.valve_output].into_iter().chain(recipe)
+        });
+        let watched: Vec<_> = watched.copied().collect();
+        Self {
+            records: Records::new(line.name.as_str()),
+            violations: Vec::new(),
+            names: watched.iter().map(|&id| (id, Name::new(&line.catalog.point(id).name))).collect(),
+            watched,
+            exchanges: Vec::new(),
+            control: Control::new(tanks),
+            outages: BTreeMap::new(),
+            damaged: BTreeMap::new(),
+            beyond_assumptions: None,
+            line,
+        }
+    }
+
+    pub fn accuse(&mut self, t: Time, what: String) {
+        self.violations.push(format!("{t}: {what}"));
+    }
+
+    pub fn watched(&self) -> &[PointId] {
+        &self.watched
+    }
+
+    pub fn fault_begins(&mut self, t: Time, what: FaultKind) -> FaultId {
+        self.record_fault(t, Time::NEVER, what)
+    }
+
+    pub fn fault_ends(&mut self, t: Time, id: FaultId) {
+        self.records.faults[id.0].until = t;
+    }
+
+    pub fn node_stopped(&mut self, t: Time, node: NodeId) {
+        let outage = self.fault_begins(t, FaultKind::Down(self.name(node)));
+        self.outages.insert(node, outage);
+    }
+
+    pub fn node_started(&mut self, t: Time, node: NodeId, boot: BootId) {
+        if let Some(outage) = self.outages.remove(&node) {
+            self.fault_ends(t, outage);
+        }
+        match node {
+            NodeId::Copy(copy) => self.records.statuses.push((self.call(copy, t, t), State::CatchingUp)),
+            NodeId::Gateway(gateway) => self.log_start(t, gateway, boot),
+        }
+    }
+
+    /// Returns whether this takes the run beyond the guarantees' assumptions: a Provisional copy is
+    /// only as good as the disks that it rests on.
+    pub fn state_seen(&mut self, t: Time, copy: CopyId, state: State) -> bool {
+        self.records.statuses.push((self.call(copy, t, t), state));
+        if state == State::Serving {
+            self.disk_mended(copy.into());
+        }
+        let is_old = |(node, damage)| matches!((node, damage), (&NodeId::Copy(_), &Damage::Old));
+        state == State::Provisional && self.damaged.iter().any(is_old) && self.leave_assumptions(t)
+    }
+
+    pub fn clock_stepped(&mut self, t: Time, node: NodeId, ms: i64) {
+        self.record_fault(t, t, FaultKind::ClockStep { node: self.name(node), ms });
+    }
+
+    pub fn handover_ordered(&mut self, t: Time, copy: CopyId) {
+        self.record_fault(t, t, FaultKind::Handover(self.name(copy)));
+    }
+
+    /// Returns whether this takes the run beyond the guarantees' assumptions.
+    pub fn token_granted(&mut self, t: Time, terms: &Terms) -> bool {
+        let named = |gateway| terms.stamps.iter().any(|&(named, _)| named == gateway);
+        let left_out = self.line.roster().gateway_ids().filter(|&gateway| !named(gateway));
+        let token = FaultKind::Token {
+            survivor: self.name(terms.epoch.owner()),
+            without: left_out.map(|gateway| self.name(gateway)).collect(),
+            reseed: terms.reseed,
+        };
+        self.record_fault(t, t + terms.duration, token);
+        terms.reseed && self.leave_assumptions(t)
+    }
+
+    /// Returns whether this takes the run beyond the guarantees' assumptions.
+    pub fn disk_damaged(&mut self, t: Time, node: NodeId, damage: Damage) -> bool {
+        let is_allowed = self.may_damage(node);
+        let kind = if damage == Damage::Old { FaultKind::DiskRolledBack } else { FaultKind::DiskLost };
+        self.record_fault(t, t, kind(self.name(node)));
+        // A changed byte does not make an old disk any less old.
+        let earlier = self.damaged.get(&node).filter(|_| damage == Damage::Corrupt);
+        self.damaged.insert(node, earlier.copied().unwrap_or(damage));
+        !is_allowed && self.leave_assumptions(t)
+    }
+
+    pub fn disk_mended(&mut self, node: NodeId) {
+        self.damaged.remove(&node);
+    }
+
+    pub fn damage_of(&self, node: NodeId) -> Option<Damage> {
+        self.damaged.get(&node).copied()
+    }
+
+    /// The guarantees allow for a minority of the copies' disks, and one gateway's.
+    pub fn may_damage(&self, node: NodeId) -> bool {
+        let is_copy = |node: &NodeId| matches!(node, NodeId::Copy(_));
+        let others = self.damaged.keys().filter(|&n| *n != node && is_copy(n) == is_copy(&node));
+        let roster = self.line.roster();
+        let most = if is_copy(&node) { usize::from(roster.copies) - roster.majority() } else { 1 };
+        others.count() < most
+    }
+
+    pub fn is_beyond_assumptions(&self) -> bool {
+        self.beyond_assumptions.is_some()
+    }
+
+    /// Everything that was wrong, and the audit's report.
+    pub fn conclude(mut self, until: Time) -> (Vec<String>, Report) {
+        self.check_setpoints();
+        self.record_exchanges(until);
+        let (roster, timing) = (self.line.roster(), self.line.timing);
+        self.records.run = Some(Run {
+            from: Time(0),
+            until,
+            copies: roster.copy_ids().map(|copy| self.name(copy)).collect(),
+            gateways: roster.gateway_ids().map(|gateway| self.name(gateway)).collect(),
+            lease_ms: timing.lease.as_millis() as u64,
+            action_deadline_ms: timing.action_deadline.as_millis() as u64,
+        });
+        let report = self.records.judge();
+        let broken = report.verdicts.iter().flat_map(|(promise, verdict)| {
+            verdict.evidence.iter().map(move |evidence| format!("{promise:?} {evidence}"))
+        });
+        let violations = broken.chain(report.flaws.clone()).chain(self.violations).collect();
+        (violations, report)
+    }
+
+    fn leave_assumptions(&mut self, t: Time) -> bool {
+        let is_first = self.beyond_assumptions.is_none();
+        self.beyond_assumptions.get_or_insert(t);
+        is_first
+    }
+
+    fn record_fault(&mut self, from: Time, until: Time, what: FaultKind) -> FaultId {
+        self.records.faults.push(Fault { from, until, slack_ms: 0, what });
+        FaultId(self.records.faults.len() - 1)
+    }
+
+    fn call(&self, copy: CopyId, begun: Time, ended: Time) -> Call {
+        Call { copy: self.name(copy), begun, ended }
+    }
+
+    fn name(&self, node: impl Into<NodeId>) -> Name {
+        Name::new(self.line.name_of(node))
+    }
+}

@@ -1,0 +1,35 @@
+//! Runs the protocol code that ships on a simulated network, clocks and disks: one thread, one seed.
+//!
+//! A [`World`] is one small line and everything around it. It does nothing unbidden: a story tells
+//! it what to break and when, and [`run`] draws all of that from a seed. Either way `baton_audit`
+//! judges the records. `docs/simulator.md` is the guide.
+
+mod agenda;
+mod clock;
+mod disk;
+mod fault;
+mod judge;
+mod landmarks;
+mod network;
+mod notary;
+mod path;
+mod search;
+mod setup;
+mod swarm;
+mod thread;
+mod world;
+
+pub use disk::Damage;
+pub use fault::{Fault, FaultId, Links, Plane};
+pub use judge::{Accepted, Answer, CallId, Verdict};
+pub use network::Weather;
+pub use path::{Path, Tally};
+pub use search::{Summary, search};
+pub use setup::Setup;
+pub use swarm::run;
+pub use world::{Detail, Moment, World};
+
+/// So many milliseconds.
+pub const fn ms(millis: u64) -> std::time::Duration {
+    std::time::Duration::from_millis(millis)
+}

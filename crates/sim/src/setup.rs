@@ -1,0 +1,111 @@
+//! The line that is simulated: tiny, so that a run is fast and its trace is short.
+
+use std::fmt::Write;
+use std::time::Duration;
+
+use baton_model::{ActuatorId, GatewayId, Line, PointId, Restart, Takeover};
+
+/// The top of every written point's span. Each write has a whole number below it to itself.
+pub(crate) const SPAN: f64 = 100_000.0;
+
+/// Positions among one gateway's outputs.
+pub(crate) const VALVE: usize = 0;
+pub(crate) const STATION: usize = 1;
+const PUMP: u16 = 2;
+
+/// What a line is like before anything goes wrong.
+#[derive(Clone, Debug)]
+pub struct Setup {
+    /// How many copies.
+    pub copies: u8,
+    /// How many gateways.
+    pub gateways: u8,
+    /// How a successor ends the old lease.
+    pub takeover: Takeover,
+    /// Whether a bare majority may resume after a blackout.
+    pub restart: Restart,
+    /// Points a second. A low rate stretches a tiny catch-up to the length of a real one.
+    pub catch_up_rate: Option<u32>,
+    /// How many recipe points there are behind each gateway.
+    pub recipe_points: u32,
+    /// The longest that a healthy disk takes to sync.
+    pub sync_time: Duration,
+    /// Whether every message is encoded and decoded on its way.
+    pub encodes: bool,
+}
+
+impl Default for Setup {
+    fn default() -> Self {
+        Self {
+            copies: 3,
+            gateways: 2,
+            takeover: Takeover::Fence,
+            restart: Restart::Provisional,
+            catch_up_rate: None,
+            recipe_points: 3,
+            sync_time: Duration::from_millis(2),
+            encodes: true,
+        }
+    }
+}
+
+/// The points and actuators of the tank behind one gateway.
+#[derive(Clone, Debug)]
+pub(crate) struct Tank {
+    /// Written, and followed by an actuator, so that each command shows which write it rests on.
+    pub station: PointId,
+    pub recipe: Vec<PointId>,
+    /// The loop's measurement. It stays below the setpoint, so the valve creeps open at 1% a second.
+    pub flow: PointId,
+    /// Measured, and different in most scans.
+    pub temperature: PointId,
+    /// Computed.
+    pub valve_output: PointId,
+    /// Takes doses.
+    pub pump: ActuatorId,
+}
+
+impl Setup {
+    pub(crate) fn line(&self) -> Line {
+        let Self { gateways, recipe_points, .. } = self;
+        let names: Vec<_> = (1..=*gateways).map(|number| format!("g{number}")).collect();
+        let mut text = format!(
+            r#"name = "sim"
+            [[unit]]
+            name = "T{{1..{gateways}}}"
+            gateways = {names:?}
+            points = [{{ name = "HS", span = [0, {SPAN}], initial = 0 }},
+                      {{ name = "RCP{{1..{recipe_points}}}", span = [0, {SPAN}], initial = 0 }}]
+            sensors = [{{ name = "FT", span = [0, 100] }}, {{ name = "TE", span = [0, 100] }}]
+            actuators = [{{ name = "FV", safe = 0, rest = 30 }},
+                         {{ name = "HV", safe = "hold", follows = "HS" }},
+                         {{ name = "DP", safe = 0, actions = true }}]
+            loops = [{{ name = "FIC", pv = "FT", actuator = "FV", setpoint = 60, gain = 1, integral_s = 10 }}]
+            "#
+        );
+        let copies = ('a'..).take(self.copies.into()).map(|name| ("copy", name.to_string()));
+        let nodes = copies.chain(names.into_iter().map(|name| ("gateway", name)));
+        for ((kind, name), host) in nodes.zip(1..) {
+            writeln!(text, "[[{kind}]]\nname = '{name}'\naddress = '127.0.0.{host}'")
+                .expect("a string takes any text");
+        }
+        let line = Line::parse("simulated line", &text).unwrap_or_else(|error| panic!("{error}"));
+        let Self { takeover, restart, catch_up_rate, .. } = *self;
+        Line { takeover, restart, catch_up_rate, ..line }
+    }
+
+    pub(crate) fn tank(&self, line: &Line, gateway: GatewayId) -> Tank {
+        let point = |tag: &str| {
+            let name = format!("T{}-{tag}", gateway.0 + 1);
+            line.catalog.find(&name).unwrap_or_else(|| panic!("the line has no {name}"))
+        };
+        Tank {
+            station: point("HS"),
+            recipe: (1..=self.recipe_points).map(|n| point(&format!("RCP{n}"))).collect(),
+            flow: point("FT"),
+            temperature: point("TE"),
+            valve_output: point("FIC.OUT"),
+            pump: ActuatorId(line.gateways[gateway.index()].actuators.start + PUMP),
+        }
+    }
+}

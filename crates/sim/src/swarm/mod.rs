@@ -1,0 +1,70 @@
+//! A whole run drawn from one seed: a line, a storm of faults under load, and the recovery.
+//!
+//! Each seed enables only some kinds of fault, at its own rates. With all of them always on, the
+//! line would never be healthy for long enough to get into the states in which they hurt.
+
+mod clients;
+mod dice;
+mod nemesis;
+mod recovery;
+mod strikes;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use baton_model::{Restart, Takeover};
+
+use self::clients::Clients;
+use self::dice::Dice;
+use self::nemesis::Nemesis;
+use crate::{Detail, Setup, Verdict, World, ms};
+
+/// Runs one seed. The same seed and the same code always give the same run.
+pub fn run(seed: u64, detail: Detail) -> Verdict {
+    let mut dice = Dice::new(seed);
+    let mut world = World::new(draw_setup(&mut dice), dice.seed(), detail);
+    let ending = catch_unwind(AssertUnwindSafe(|| {
+        let mut nemesis = Nemesis::new(&mut world, dice.fork());
+        storm(&mut world, &mut nemesis, &mut dice);
+        recovery::require(&mut world, nemesis.dead_gateway, &mut dice)
+    }));
+    let complaint = ending.unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str);
+        let text = text.or(panic.downcast_ref::<&str>().copied());
+        Err(format!("panic: {}", text.unwrap_or("with no message")))
+    });
+    if let Err(complaint) = complaint {
+        world.judge.accuse(world.now(), complaint);
+    }
+    world.verdict()
+}
+
+fn draw_setup(dice: &mut Dice) -> Setup {
+    // A long recipe takes several chunks to fetch and fills the log, but is slow to simulate.
+    let is_large = dice.one_in(50);
+    let rates = if is_large { [2_000, 18_000] } else { [40, 400] };
+    Setup {
+        copies: dice.pick(&[3, 3, 3, 4, 5, 5]),
+        gateways: dice.pick(&[1, 1, 2, 2, 2, 3, 4]),
+        takeover: dice.pick(&[Takeover::Fence, Takeover::Wait]),
+        restart: dice.pick(&[Restart::Provisional, Restart::Provisional, Restart::Strict]),
+        catch_up_rate: dice.one_in(3).then(|| dice.pick(&rates)),
+        recipe_points: if is_large { 1_000 } else { dice.pick(&[2, 3, 6]) },
+        sync_time: ms(dice.pick(&[1, 5, 40])),
+        encodes: dice.one_in(8),
+    }
+}
+
+fn storm(world: &mut World, nemesis: &mut Nemesis, dice: &mut Dice) {
+    let mut clients = Clients::new(world, dice.fork());
+    let end = world.now() + ms(7_000) + dice.up_to(ms(11_000));
+    while world.now() < end {
+        let next = nemesis.next_time().min(clients.next_time()).min(end);
+        match world.run_to(next, nemesis.traps()) {
+            Some(moment) => nemesis.ambush(world, moment),
+            None => {
+                nemesis.act(world);
+                clients.act(world);
+            }
+        }
+    }
+}

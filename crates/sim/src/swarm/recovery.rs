@@ -1,0 +1,204 @@
+//! After the storm: a healed majority must make progress whatever ails the rest, and a healed line
+//! must come to rest with every copy Serving the same values.
+
+use std::time::Duration;
+
+use baton_audit::State;
+use baton_model::{CopyId, GatewayId, NodeId, Outcome, PointId, PointKind, Restart};
+use baton_points::{Quality, Reading, Waiting};
+
+use super::dice::Dice;
+use crate::{Answer, CallId, Fault, Links, Path, World, ms};
+
+/// Far longer than any recovery should take. The audit holds takeovers to their 2 s.
+const PATIENCE: Duration = ms(15_000);
+const POLL: Duration = ms(100);
+
+/// What is owed and did not happen, if anything.
+type Progress = Result<(), String>;
+
+pub(super) fn require(world: &mut World, dead: Option<GatewayId>, dice: &mut Dice) -> Progress {
+    let roster = world.line.roster();
+    let (copies, gateways): (Vec<_>, Vec<_>) =
+        (roster.copy_ids().collect(), roster.gateway_ids().collect());
+    let majority = dice.some(&copies, roster.majority());
+    let living: Vec<_> = gateways.iter().copied().filter(|&g| Some(g) != dead).collect();
+
+    heal(world, &majority, &living);
+    if is_owed(world, &majority, &living) {
+        works(world, &majority, &living).map_err(|what| format!("stuck with {majority:?}: {what}"))?;
+        world.reach(Path::ProgressWithFaults, majority[0].into());
+    }
+    heal(world, &copies, &gateways);
+    serves(world, &copies)
+        .and_then(|()| works(world, &copies, &gateways))
+        .and_then(|()| doses(world, dice.pick(&copies), dice.pick(&gateways)))
+        .and_then(|()| settles(world, &copies))
+        .map_err(|what| format!("stuck with all healed: {what}"))
+}
+
+/// Mends these nodes and the links between them. Clocks stay as wrong as they may be.
+fn heal(world: &mut World, copies: &[CopyId], gateways: &[GatewayId]) {
+    let is_chosen = |node: &NodeId| match node {
+        NodeId::Copy(copy) => copies.contains(copy),
+        NodeId::Gateway(gateway) => gateways.contains(gateway),
+    };
+    let bound = world.line.timing.drift_percent;
+    for (id, fault) in world.faults() {
+        let stays = match &fault {
+            Fault::Weather(weather) => !weather.is_severe(),
+            Fault::ClockRate(_, percent) if percent.unsigned_abs() <= bound => true,
+            Fault::Cut(links) | Fault::Clog(links) => {
+                let Links { from, to, only } = links.clone();
+                let (inside, outside) = from.into_iter().partition(is_chosen);
+                let beyond = to.iter().copied().filter(|node| !is_chosen(node)).collect();
+                for (from, to) in [(outside, to), (inside, beyond)] {
+                    let links = Links { from, to, only };
+                    if !links.from.is_empty() && !links.to.is_empty() {
+                        world.inject(Fault::Cut(links));
+                    }
+                }
+                false
+            }
+            fault => fault.victim().is_some_and(|victim| !is_chosen(&victim)),
+        };
+        if !stays {
+            world.heal(id);
+        }
+    }
+}
+
+/// A copy that is catching up counts only where it may become Provisional, and a gateway with a
+/// damaged disk needs a sibling.
+fn is_owed(world: &World, copies: &[CopyId], gateways: &[GatewayId]) -> bool {
+    let is_sound = |node: NodeId| world.judge.damage_of(node).is_none();
+    let may_settle = world.line.restart == Restart::Provisional;
+    let all_caught_up = copies.iter().all(|&copy| world.state_of(copy) != State::CatchingUp);
+    !world.judge.is_beyond_assumptions()
+        && copies.iter().all(|&copy| is_sound(copy.into()))
+        && (all_caught_up || may_settle)
+        && gateways.iter().any(|&gateway| is_sound(gateway.into()))
+}
+
+/// A majority's epoch drives every gateway, and each copy can save a write.
+fn works(world: &mut World, copies: &[CopyId], gateways: &[GatewayId]) -> Progress {
+    let began = world.now();
+    // One point takes all these writes, so that they hide no loss elsewhere.
+    let probe = [*world.writable_points().last().expect("there are points")];
+    let mut writes: Vec<Option<CallId>> = vec![None; copies.len()];
+    eventually(world, |world| {
+        let mut progress = Ok(());
+        for (&copy, write) in copies.iter().zip(&mut writes) {
+            match write.map(|call| world.answer(call)) {
+                Some(Some(answer)) if answer.saved().is_some() => continue,
+                Some(None) => {}
+                _ => *write = Some(world.write(copy, &probe)),
+            }
+            progress = Err(format!("{copy:?} saves no write: {:?}", world.status(copy)));
+        }
+        for &gateway in gateways {
+            let last = world.last_accepted(gateway).filter(|last| last.t > began);
+            let last = last.filter(|last| !last.epoch.is_token() && world.now() - last.t < POLL * 2);
+            let last = last.ok_or(format!("no majority drives {gateway:?}"))?;
+            if copies.contains(&last.epoch.owner()) {
+                follows_setpoint(world, last.epoch.owner(), gateway, last.station)?;
+            }
+        }
+        progress
+    })
+}
+
+fn follows_setpoint(world: &mut World, holder: CopyId, gateway: GatewayId, output: f64) -> Progress {
+    let station = world.tanks[gateway.index()].station;
+    let readings = world.read(holder).unwrap_or_default();
+    let shown = readings.iter().find(|(point, _)| *point == station).and_then(|(_, r)| r.value);
+    check(shown == Some(output), || format!("{holder:?} shows {shown:?} but drives {output}"))
+}
+
+/// Every copy is Serving. Where too many disks are gone, an operator reseeds when a copy asks for it.
+fn serves(world: &mut World, copies: &[CopyId]) -> Progress {
+    let mut next_token = world.now() + ms(2_500);
+    eventually(world, |world| {
+        let Some(&behind) = copies.iter().find(|&&c| world.state_of(c) != State::Serving) else {
+            return Ok(());
+        };
+        if world.judge.is_beyond_assumptions() && world.now() >= next_token && reseed(world, copies) {
+            next_token = world.now() + ms(6_000);
+        }
+        Err(format!("{behind:?} is not Serving: {:?}", world.status(behind)))
+    })
+}
+
+fn reseed(world: &mut World, copies: &[CopyId]) -> bool {
+    let statuses: Vec<_> = copies.iter().filter_map(|&c| Some((c, world.status(c)?))).collect();
+    let is_asked = statuses.iter().any(|(_, s)| matches!(s.waiting, Some(Waiting::Reseed(_))));
+    let best = statuses.iter().max_by_key(|(_, status)| (status.standing, status.loss.is_none()));
+    let terms = best.filter(|_| is_asked).and_then(|&(copy, _)| world.petition(copy, PATIENCE, true));
+    let Some(terms) = terms.filter(|terms| terms.stamps.len() == world.tanks.len()) else {
+        return false;
+    };
+    let token = world.grant(terms);
+    world.present(token.terms.epoch.owner(), token);
+    true
+}
+
+/// A new dose runs. One that meets a busy pump is followed by another.
+fn doses(world: &mut World, copy: CopyId, gateway: GatewayId) -> Progress {
+    let mut number = 1_000_000;
+    let mut call = world.dose(copy, gateway, number);
+    eventually(world, |world| {
+        let answer = world.answer(call);
+        match answer {
+            Some(Answer::Acted(Some(Outcome::Done))) => return Ok(()),
+            Some(Answer::Acted(Some(Outcome::Refused))) => number += 1,
+            _ => {}
+        }
+        if answer.is_some() {
+            call = world.dose(copy, gateway, number);
+        }
+        Err(format!("no dose runs through {copy:?}: {answer:?}"))
+    })
+}
+
+/// Every reading is good, and the copies agree. The audit then checks what they agree on.
+fn settles(world: &mut World, copies: &[CopyId]) -> Progress {
+    let line = world.line.clone();
+    let written = |readings: Vec<(PointId, Reading)>| -> Vec<_> {
+        let written = readings.into_iter().filter(|(p, _)| line.catalog.kind(*p) == PointKind::Written);
+        written.map(|(_, reading)| reading.version).collect()
+    };
+    eventually(world, |world| {
+        let mut agreed = None;
+        for &copy in copies {
+            let status = world.status(copy);
+            let is_at_rest = status.as_ref().is_some_and(|s| s.pending == 0 && !s.surviving);
+            check(is_at_rest, || format!("{copy:?} is not at rest: {status:?}"))?;
+            let readings = world.read(copy).ok_or(format!("{copy:?} does not answer"))?;
+            let poor = readings.iter().find(|(_, reading)| reading.quality != Quality::Good);
+            check(poor.is_none(), || format!("{copy:?} shows {poor:?}"))?;
+            let versions = written(readings);
+            let agrees = *agreed.get_or_insert_with(|| versions.clone()) == versions;
+            check(agrees, || format!("{copy:?} differs from the others"))?;
+        }
+        Ok(())
+    })?;
+    for &copy in copies {
+        world.read_as(copy, true);
+    }
+    Ok(())
+}
+
+fn eventually(world: &mut World, mut holds: impl FnMut(&mut World) -> Progress) -> Progress {
+    let limit = world.now() + PATIENCE;
+    loop {
+        world.run_for(POLL);
+        match holds(world) {
+            Err(_) if world.now() < limit => {}
+            progress => return progress,
+        }
+    }
+}
+
+fn check(holds: bool, otherwise: impl FnOnce() -> String) -> Progress {
+    if holds { Ok(()) } else { Err(otherwise()) }
+}

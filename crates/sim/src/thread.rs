@@ -1,0 +1,219 @@
+//! One thread of one node: the loop that the daemon runs around a protocol machine.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::time::Duration;
+
+use baton_audit::Time;
+use baton_lease::{Token, TokenError};
+use baton_line::{Driver, DriverEffect, Gateway, GatewayEffect};
+use baton_model::{Clock, CopyId, Epoch, LocalTime, NodeId, Now, PointId, Stamp};
+use baton_points::{Effect, Notice, Publisher, Replica, Request, Ticket};
+
+use crate::judge::Dose;
+use crate::setup::Tank;
+use crate::{Answer, CallId};
+
+/// How long a copy that was asked to stop tries to give the line away.
+const LONGEST_LEAVE: Duration = Duration::from_secs(2);
+
+#[derive(Debug)]
+pub(crate) enum Input {
+    Lease(NodeId, baton_line::Message),
+    Points(NodeId, baton_points::Message),
+    Notice(Notice),
+    Request(Request),
+    Readings(Vec<(PointId, f32)>),
+    EpochSaved(Epoch),
+    PointsSaved(io::Result<()>),
+    HandOver(Option<CopyId>),
+    Leave,
+    Token(Token),
+    Write(CallId, Vec<(PointId, f64)>),
+    Act(CallId, Dose, Option<Stamp>),
+}
+
+#[derive(Debug)]
+pub(crate) enum Output {
+    Driver(DriverEffect),
+    Gateway(GatewayEffect),
+    Points(Effect),
+    Readings(Vec<(PointId, f32)>),
+    Answer(CallId, Answer),
+    TokenRefused(TokenError),
+    Exit,
+}
+
+pub(crate) enum Machine {
+    Driver { driver: Box<Driver>, leaving_since: Option<LocalTime> },
+    Gateway { gateway: Box<Gateway>, tank: Tank, scans: u32 },
+    Replica { replica: Box<Replica>, tickets: BTreeMap<Ticket, CallId> },
+    Publisher(Box<Publisher>),
+}
+
+pub(crate) struct Thread {
+    pub machine: Machine,
+    pub clock: Clock,
+    pub inbox: VecDeque<Input>,
+    /// What the last step decided on and the thread has not yet done, perhaps for a stall.
+    pub outbox: VecDeque<Output>,
+    /// When the last step read the clock, in true time and on that clock.
+    pub stepped: (Time, Now),
+    pub wakes_at: Time,
+    /// When the last item from the node's other thread arrives. The next must not overtake it.
+    pub queue_tail: Time,
+}
+
+impl Thread {
+    pub fn new(machine: Machine, readings: [Duration; 2], t: Time) -> Self {
+        Self {
+            machine,
+            clock: Clock::new(readings),
+            inbox: VecDeque::new(),
+            outbox: VecDeque::new(),
+            stepped: (t, Now::default()),
+            wakes_at: Time::NEVER,
+            queue_tail: t,
+        }
+    }
+
+    /// Feeds the machine all that waits, then lets it do what is due.
+    pub fn step(&mut self, t: Time, readings: [Duration; 2]) {
+        let now = self.clock.advance(readings);
+        self.stepped = (t, now);
+        for input in self.inbox.drain(..) {
+            self.outbox.extend(self.machine.feed(now, input));
+        }
+        self.machine.act(t, now, &mut self.outbox);
+    }
+
+    /// How long it may sleep after its last step, on its own clock.
+    pub fn sleep(&self) -> Option<Duration> {
+        let deadline = match &self.machine {
+            Machine::Driver { driver, .. } => driver.deadline(),
+            Machine::Gateway { gateway, .. } => gateway.deadline(),
+            Machine::Replica { replica, .. } => replica.deadline(),
+            Machine::Publisher(_) => return None,
+        };
+        Some(deadline - self.stepped.1.local)
+    }
+}
+
+impl Machine {
+    fn feed(&mut self, now: Now, input: Input) -> Option<Output> {
+        match (self, input) {
+            (Self::Driver { leaving_since, driver }, Input::Leave) => {
+                driver.elector_mut().leave(now);
+                leaving_since.get_or_insert(now.local);
+            }
+            (Self::Driver { driver, .. }, input) => return feed_driver(driver, now, input),
+            (Self::Replica { replica, tickets }, input) => {
+                let (call, ticket) = feed_replica(replica, now, input)?;
+                match ticket {
+                    Ok(ticket) => assert_eq!(tickets.insert(ticket, call), None),
+                    Err(error) => return Some(Output::Answer(call, Answer::Failed(error))),
+                }
+            }
+            (Self::Gateway { gateway, .. }, Input::Lease(from, message)) => {
+                gateway.handle_message(now, from, message);
+            }
+            (Self::Gateway { gateway, .. }, Input::EpochSaved(fence)) => {
+                gateway.handle_fence_saved(fence);
+            }
+            (Self::Publisher(publisher), Input::Points(from, message)) => {
+                publisher.handle_message(now, from, message);
+            }
+            (Self::Publisher(publisher), Input::Readings(changed)) => {
+                publisher.handle_scan(now, &changed);
+            }
+            (_, input) => unreachable!("{input:?} is not for a gateway"),
+        }
+        None
+    }
+
+    fn act(&mut self, t: Time, now: Now, outbox: &mut VecDeque<Output>) {
+        match self {
+            Self::Driver { driver, leaving_since } => {
+                if driver.deadline() <= now.local {
+                    driver.handle_timeout(now);
+                }
+                outbox.extend(std::iter::from_fn(|| driver.poll_effect()).map(Output::Driver));
+                let may_stop =
+                    |since| now.local - since >= LONGEST_LEAVE || driver.elector().may_stop(now);
+                outbox.extend(leaving_since.is_some_and(may_stop).then_some(Output::Exit));
+            }
+            Self::Gateway { gateway, tank, scans } => {
+                let changed = gateway.scan_is_due(now).then(|| scan(tank, scans));
+                if let Some(changed) = &changed {
+                    gateway.handle_scan(now, t - Time(0), changed);
+                }
+                gateway.handle_timeout(now);
+                outbox.extend(std::iter::from_fn(|| gateway.poll_effect()).map(Output::Gateway));
+                outbox.extend(changed.map(Output::Readings));
+            }
+            Self::Replica { replica, tickets } => {
+                if replica.deadline() <= now.local {
+                    replica.handle_timeout(now);
+                }
+                let effects = std::iter::from_fn(|| replica.poll_effect());
+                outbox.extend(effects.map(|effect| answer_or_pass(effect, tickets)));
+            }
+            Self::Publisher(publisher) => {
+                let sends = std::iter::from_fn(|| publisher.poll_effect());
+                outbox.extend(sends.map(|(to, message)| Output::Points(Effect::Send { to, message })));
+            }
+        }
+    }
+}
+
+fn feed_driver(driver: &mut Driver, now: Now, input: Input) -> Option<Output> {
+    match input {
+        Input::Lease(from, message) => driver.handle_message(now, from, message),
+        Input::Notice(notice) => driver.handle_notice(now, notice),
+        Input::EpochSaved(ceiling) => driver.handle_ceiling_saved(now, ceiling),
+        // The order may come at a time when there is nothing to hand over.
+        Input::HandOver(to) => driver.elector_mut().hand_over(now, to).unwrap_or_default(),
+        Input::Token(token) => {
+            return driver.elector_mut().handle_token(now, token).err().map(Output::TokenRefused);
+        }
+        input => unreachable!("{input:?} is not for a driver"),
+    }
+    None
+}
+
+/// Returns a client's call with its ticket, if the input was one.
+fn feed_replica(
+    replica: &mut Replica,
+    now: Now,
+    input: Input,
+) -> Option<(CallId, Result<Ticket, baton_points::Error>)> {
+    match input {
+        Input::Points(from, message) => replica.handle_message(now, from, message),
+        Input::Request(request) => replica.handle_request(now, request),
+        Input::PointsSaved(result) => replica.handle_saved(now, result),
+        Input::Write(call, batch) => return Some((call, replica.handle_write(now, batch))),
+        Input::Act(call, Dose { id, pump, value, duration }, stamp) => {
+            return Some((call, replica.handle_action(now, id, pump, value, duration, stamp)));
+        }
+        input => unreachable!("{input:?} is not for a replica"),
+    }
+    None
+}
+
+fn answer_or_pass(effect: Effect, tickets: &mut BTreeMap<Ticket, CallId>) -> Output {
+    let (ticket, answer) = match effect {
+        Effect::Written(ticket, result) => (ticket, result.map(Answer::Written)),
+        Effect::Acted(ticket, result) => (ticket, result.map(Answer::Acted)),
+        effect => return Output::Points(effect),
+    };
+    let call = tickets.remove(&ticket).expect("a ticket was answered twice");
+    Output::Answer(call, answer.unwrap_or_else(Answer::Failed))
+}
+
+/// The readings that changed. Every fourth scan has none.
+fn scan(tank: &Tank, scans: &mut u32) -> Vec<(PointId, f32)> {
+    *scans += 1;
+    let flow = (*scans == 1).then_some((tank.flow, 50.0));
+    let temperature = (*scans % 4 != 0).then_some((tank.temperature, (*scans % 100) as f32));
+    flow.into_iter().chain(temperature).collect()
+}

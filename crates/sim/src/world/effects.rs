@@ -1,0 +1,257 @@
+//! Doing what the machines ask for, as the daemon would.
+
+use std::time::Duration;
+
+use baton_audit::{State, Time};
+use baton_lease::Readiness;
+use baton_line::{DriverEffect, GatewayEffect, Message, Record};
+use baton_model::{CopyId, Epoch, GatewayId, NodeId};
+use baton_points::{Effect, Notice, Standing};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::host::Process;
+use super::{Event, World, trace};
+use crate::network::{Link, up_to};
+use crate::thread::{Input, Machine, Output};
+use crate::{Path, Plane, ms};
+
+/// How often a sync that hangs or fails is looked at again.
+const SYNC_RETRY: Duration = ms(20);
+/// The most that the transport carries as one message.
+const LARGEST_MESSAGE: usize = 64 * 1024;
+
+impl World {
+    /// Looks at what a step has decided, before any of it is done.
+    pub(super) fn inspect_step(&mut self, at: usize, plane: Plane) {
+        let host = &mut self.hosts[at];
+        let (NodeId::Copy(copy), Some(process)) = (host.node, &mut host.process) else { return };
+        let thread = &process.threads[plane as usize];
+        let Machine::Driver { driver, .. } = &thread.machine else { return };
+        let now = thread.stepped.1;
+        let mut has_command = false;
+        for output in &thread.outbox {
+            if let Output::Driver(DriverEffect::Send(NodeId::Gateway(to), message)) = output
+                && let Message::Command(command) = message
+            {
+                self.judge.command_issued(self.now, (process.boot, now), *to, command);
+                has_command = true;
+            }
+        }
+        let standing = match driver.elector().status(now).readiness {
+            Readiness::Voting => Standing::Serving,
+            Readiness::Provisional(_) => Standing::Provisional,
+            _ => Standing::CatchingUp,
+        };
+        if std::mem::replace(&mut process.standing[plane as usize], standing) != standing {
+            self.report_state(copy);
+        }
+        if has_command {
+            self.reach(Path::CommandReady, copy.into());
+        }
+    }
+
+    /// `decided` is when the thread read its clock for the step that asked for this.
+    pub(super) fn perform(&mut self, at: usize, decided: Time, output: Output) {
+        let node = self.hosts[at].node;
+        let path = Path::of(&output);
+        match (output, node) {
+            (Output::Driver(effect), _) => self.perform_for_driver(at, decided, effect),
+            (Output::Gateway(effect), NodeId::Gateway(gateway)) => {
+                self.perform_for_gateway(gateway, decided, effect);
+            }
+            (Output::Points(effect), _) => self.perform_for_points(at, effect),
+            (Output::Readings(changed), _) => {
+                self.enqueue(at, Plane::Points, Input::Readings(changed));
+            }
+            (Output::Answer(call, answer), _) => {
+                trace!(self, Story, Some(node), "answers {}: {answer:?}", call.0);
+                self.judge.answered(self.now, call, answer);
+            }
+            (Output::TokenRefused(why), _) => trace!(self, Story, Some(node), "refuses: {why}"),
+            (Output::Exit, _) => {
+                trace!(self, Story, Some(node), "exits");
+                self.stop(at);
+            }
+            (output, _) => unreachable!("{output:?} is not a copy's"),
+        }
+        if let Some(path) = path {
+            self.reach(path, node);
+        }
+    }
+
+    pub(super) fn finish_sync(&mut self, at: usize, plane: Plane) {
+        let host = &mut self.hosts[at];
+        let (node, ailments) = (host.node, host.ailments);
+        // A failed write of an epoch is tried again until it succeeds. The replica retries its own.
+        if ailments.disk_is_stalled || (ailments.disk_is_full && plane == Plane::Lease) {
+            return self.sync_after(at, plane, SYNC_RETRY);
+        }
+        let done = match plane {
+            Plane::Lease => host.disk.finish_epoch().map(Input::EpochSaved),
+            Plane::Points => host.disk.finish_points().map(Input::PointsSaved),
+        };
+        match &done {
+            Some(Input::PointsSaved(Ok(()))) => self.reach(Path::PointsSynced, node),
+            Some(Input::EpochSaved(_)) if matches!(node, NodeId::Gateway(_)) => {
+                self.judge.disk_mended(node);
+            }
+            _ => {}
+        }
+        done.into_iter().for_each(|done| self.hand(at, plane, self.now, done));
+    }
+
+    /// As a copy's status would have it: caught up only once both planes are.
+    pub(crate) fn state_of(&self, copy: CopyId) -> State {
+        let process = self.hosts[copy.index()].process.as_ref();
+        process.map_or(State::CatchingUp, |Process { standing: [a, b], .. }| state(*a.min(b)))
+    }
+
+    fn report_state(&mut self, copy: CopyId) {
+        let state = self.state_of(copy);
+        trace!(self, Story, Some(copy.into()), "is {state:?}");
+        self.see_state(self.now, copy, state);
+    }
+
+    pub(super) fn see_state(&mut self, t: Time, copy: CopyId, state: State) {
+        if self.judge.state_seen(t, copy, state) {
+            self.reach(Path::BeyondAssumptions, copy.into());
+        }
+    }
+
+    fn perform_for_driver(&mut self, at: usize, decided: Time, effect: DriverEffect) {
+        match effect {
+            DriverEffect::Send(to, message) => self.send(at, to, Plane::Lease, message, Input::Lease),
+            DriverEffect::SaveCeiling(ceiling) => self.save_epoch(at, ceiling),
+            DriverEffect::Points(request) => {
+                self.enqueue(at, Plane::Points, Input::Request(request));
+            }
+            DriverEffect::Event(event) => {
+                trace!(self, Story, Some(self.hosts[at].node), "{event:?}");
+                if let baton_lease::Event::Elected(epoch, _) = event {
+                    self.judge.elected(decided, epoch);
+                }
+            }
+        }
+    }
+
+    fn perform_for_gateway(&mut self, gateway: GatewayId, decided: Time, effect: GatewayEffect) {
+        let (at, node) = (self.position(gateway), gateway.into());
+        match effect {
+            GatewayEffect::Send(to, message) => {
+                if let Message::Lease(baton_lease::Message::Vote { .. }) = message {
+                    self.reach(Path::Cosigned, node);
+                }
+                self.send(at, to, Plane::Lease, message, Input::Lease);
+            }
+            GatewayEffect::SaveFence(fence) => self.save_epoch(at, fence),
+            GatewayEffect::Move(outputs) => self.hosts[at].outputs = outputs,
+            GatewayEffect::Ready(fence) => {
+                trace!(self, Story, Some(node), "is ready, with fence {fence}");
+                if self.judge.damage_of(node).is_some() {
+                    self.reach(Path::BlankGatewayReady, node);
+                }
+            }
+            GatewayEffect::Log(record) => {
+                let last = self.judge.last_accepted(gateway).map(|last| last.epoch);
+                match record {
+                    Record::Cycle { epoch, .. } if Some(epoch) == last => {
+                        trace!(self, Messages, Some(node), "{record:?}");
+                    }
+                    _ => trace!(self, Story, Some(node), "{record:?}"),
+                }
+                self.judge.logged(decided, gateway, record, &self.hosts[at].outputs);
+            }
+        }
+    }
+
+    fn perform_for_points(&mut self, at: usize, effect: Effect) {
+        let node = self.hosts[at].node;
+        match effect {
+            Effect::Send { to, message } => self.send(at, to, Plane::Points, message, Input::Points),
+            Effect::Save(save) => {
+                let earlier = self.hosts[at].disk.points_in_flight.replace(save);
+                assert!(earlier.is_none(), "a replica began a save before the last had ended");
+                self.begin_sync(at, Plane::Points);
+            }
+            Effect::Notice(notice) => {
+                if let (&Notice::Standing(standing), NodeId::Copy(copy), Some(process)) =
+                    (&notice, node, &mut self.hosts[at].process)
+                {
+                    process.standing[Plane::Points as usize] = standing;
+                    self.report_state(copy);
+                    // The first answer is the likeliest to be stale.
+                    self.read(copy);
+                }
+                self.enqueue(at, Plane::Lease, Input::Notice(notice));
+            }
+            Effect::Event(event) => {
+                trace!(self, Story, Some(node), "{event:?}");
+                if let baton_points::Event::Misfit(from) = event {
+                    self.judge.accuse(self.now, format!("{node:?} took {from:?} for a misfit"));
+                }
+            }
+            Effect::Written(..) | Effect::Acted(..) => unreachable!("answers have their own output"),
+        }
+    }
+
+    fn send<M: Clone + Serialize + DeserializeOwned>(
+        &mut self,
+        from: usize,
+        to: NodeId,
+        plane: Plane,
+        mut message: M,
+        wrap: fn(NodeId, M) -> Input,
+    ) {
+        let (sender, link) = (self.hosts[from].node, Link { plane, from, to: self.position(to) });
+        assert_ne!(sender, to, "a machine sent a message to itself");
+        if self.setup.encodes {
+            let bytes = postcard::to_stdvec(&message).expect("a message can be encoded");
+            assert!(bytes.len() <= LARGEST_MESSAGE, "a message of {} bytes", bytes.len());
+            message = postcard::from_bytes(&bytes).expect("a message can be decoded");
+        }
+        let departures = self.network.departures(self.now, link, &mut self.rng);
+        for message in std::iter::repeat_n(message, departures) {
+            let time = self.now + self.network.delay(&mut self.rng);
+            self.agenda.push(time, Event::Arrive(link, wrap(sender, message)));
+        }
+    }
+
+    /// Passes something to the node's other thread, in order.
+    fn enqueue(&mut self, at: usize, to: Plane, input: Input) {
+        let lag = self.hosts[at].ailments.queue_lag + Duration::from_micros(100);
+        let time = self.now + up_to(lag, &mut self.rng);
+        let Some(thread) = self.hosts[at].thread(to) else { return };
+        thread.queue_tail = thread.queue_tail.max(time);
+        let time = thread.queue_tail;
+        self.hand(at, to, time, input);
+    }
+
+    fn save_epoch(&mut self, at: usize, epoch: Epoch) {
+        let in_flight = &mut self.hosts[at].disk.epoch_in_flight;
+        let is_idle = in_flight.is_none();
+        *in_flight = Some(epoch).max(*in_flight);
+        if is_idle {
+            self.begin_sync(at, Plane::Lease);
+        }
+    }
+
+    fn begin_sync(&mut self, at: usize, plane: Plane) {
+        let span = up_to(self.setup.sync_time, &mut self.rng);
+        self.sync_after(at, plane, span);
+    }
+
+    fn sync_after(&mut self, at: usize, plane: Plane, span: Duration) {
+        if let Some(boot) = self.hosts[at].boot() {
+            self.agenda.push(self.now + span, Event::Sync(at, plane, boot));
+        }
+    }
+}
+
+pub(super) fn state(standing: Standing) -> State {
+    match standing {
+        Standing::CatchingUp => State::CatchingUp,
+        Standing::Provisional => State::Provisional,
+        Standing::Serving => State::Serving,
+    }
+}

@@ -1,0 +1,157 @@
+//! Breaking and mending.
+
+use std::time::Duration;
+
+use baton_model::NodeId;
+
+use super::host::Ailments;
+use super::{Event, World, trace};
+use crate::network::{Link, Passage};
+use crate::thread::Input;
+use crate::{Damage, Fault, FaultId, Links, Path, Plane};
+
+impl World {
+    /// Puts a fault in force until it is healed.
+    pub fn inject(&mut self, fault: Fault) -> FaultId {
+        let id = self.judge.fault_begins(self.now, fault.for_audit(&self.line));
+        trace!(self, Story, None, "FAULT {}: {fault:?}", id.0);
+        match fault {
+            Fault::Kill(node) => self.stop(self.position(node)),
+            Fault::PowerCut(node) => {
+                let at = self.position(node);
+                self.stop(at);
+                self.hosts[at].disk.lose_power(&mut self.rng);
+            }
+            Fault::Terminate(copy) => self.hand(copy.index(), Plane::Lease, self.now, Input::Leave),
+            _ => {}
+        }
+        self.faults.insert(id, fault);
+        self.apply_faults();
+        id
+    }
+
+    /// Ends a fault. A node that no other fault keeps down starts again.
+    pub fn heal(&mut self, id: FaultId) {
+        let Some(fault) = self.faults.remove(&id) else { return };
+        trace!(self, Story, None, "healed {}: {fault:?}", id.0);
+        if let Fault::Terminate(copy) = fault {
+            self.stop(copy.index());
+        }
+        self.judge.fault_ends(self.now, id);
+        self.apply_faults();
+    }
+
+    /// The faults in force.
+    pub fn faults(&self) -> Vec<(FaultId, Fault)> {
+        self.faults.iter().map(|(&id, fault)| (id, fault.clone())).collect()
+    }
+
+    /// Takes a backup of a node's disk, to which [`Damage::Old`] may return.
+    pub fn back_up(&mut self, node: NodeId) {
+        trace!(self, Story, Some(node), "disk backed up");
+        let at = self.position(node);
+        self.hosts[at].disk.back_up();
+    }
+
+    /// Damages the disk of a node that is down.
+    pub fn damage(&mut self, node: NodeId, damage: Damage) {
+        let at = self.position(node);
+        let host = &mut self.hosts[at];
+        assert!(host.process.is_none(), "a disk is damaged only while its node is down");
+        host.disk.damage(damage, &mut self.rng);
+        host.disk.set_full(host.ailments.disk_is_full);
+        trace!(self, Story, Some(node), "DISK {damage:?}, epoch {:?}", self.hosts[at].disk.epoch);
+        if self.judge.disk_damaged(self.now, node, damage) {
+            self.reach(Path::BeyondAssumptions, node);
+        }
+    }
+
+    /// Makes a node's clocks jump forward, or back if `millis` is negative.
+    pub fn step_clock(&mut self, node: NodeId, millis: i64) {
+        trace!(self, Story, Some(node), "CLOCK steps {millis} ms");
+        self.judge.clock_stepped(self.now, node, millis);
+        let at = self.position(node);
+        self.hosts[at].clock.step(millis);
+        self.wake_host(at);
+    }
+
+    /// Works out afresh what the faults in force come to, so that they may overlap in any way.
+    pub(super) fn apply_faults(&mut self) {
+        self.network.clear();
+        let mut ailments = vec![Ailments::default(); self.hosts.len()];
+        for (_, fault) in self.faults() {
+            match (&fault, fault.victim()) {
+                (Fault::Weather(weather), _) => self.network.weather = *weather,
+                (Fault::Cut(links), _) => self.obstruct(links, Passage::Cut),
+                (Fault::Clog(links), _) => self.obstruct(links, Passage::Clogged),
+                (_, Some(node)) => afflict(&mut ailments[self.position(node)], &fault),
+                (_, None) => unreachable!("{fault:?} strikes nothing"),
+            }
+        }
+        for (at, ailments) in ailments.into_iter().enumerate() {
+            let host = &mut self.hosts[at];
+            if std::mem::replace(&mut host.ailments, ailments) != ailments {
+                host.clock.set(self.now, ailments.clock_error_percent, ailments.is_suspended);
+                host.disk.set_full(ailments.disk_is_full);
+                self.wake_host(at);
+            }
+            if self.hosts[at].process.is_none() && !ailments.is_kept_down {
+                self.start(at);
+            }
+        }
+        let is_free = |(link, _): &mut (Link, Input)| self.network.passage(*link) != Passage::Clogged;
+        for (link, input) in self.clogged.extract_if(.., is_free) {
+            let time = self.now + self.network.delay(&mut self.rng);
+            self.agenda.push(time, Event::Arrive(link, input));
+        }
+    }
+
+    pub(super) fn stop(&mut self, at: usize) {
+        let host = &mut self.hosts[at];
+        if host.process.take().is_some() {
+            host.disk.interrupt(&mut self.rng);
+            self.judge.node_stopped(self.now, host.node);
+        }
+    }
+
+    fn start(&mut self, at: usize) {
+        let host = &mut self.hosts[at];
+        let (node, boot) = (host.node, host.start(self.now, &self.line, &self.tanks, &mut self.rng));
+        trace!(self, Story, Some(node), "starts as {boot:?} with {:?}", self.hosts[at].disk.epoch);
+        self.judge.node_started(self.now, node, boot);
+        self.wake_host(at);
+    }
+
+    fn wake_host(&mut self, at: usize) {
+        for plane in Plane::BOTH {
+            self.wake_after(at, plane, Duration::ZERO);
+        }
+    }
+
+    fn obstruct(&mut self, links: &Links, how: Passage) {
+        for plane in Plane::BOTH.into_iter().filter(|plane| plane.is_within(links.only)) {
+            for (&from, &to) in links.from.iter().flat_map(|a| links.to.iter().map(move |b| (a, b))) {
+                let link = Link { plane, from: self.position(from), to: self.position(to) };
+                self.network.obstruct(link, how);
+            }
+        }
+    }
+}
+
+fn afflict(ailments: &mut Ailments, fault: &Fault) {
+    let planes = |only| Plane::BOTH.into_iter().filter(move |plane| plane.is_within(only));
+    match *fault {
+        Fault::Kill(_) | Fault::PowerCut(_) | Fault::Terminate(_) => ailments.is_kept_down = true,
+        Fault::Stall(_, only) => planes(only).for_each(|p| ailments.is_stalled[p as usize] = true),
+        Fault::Suspend(_) => {
+            (ailments.is_stalled, ailments.is_suspended) = ([true; 2], true);
+            ailments.disk_is_stalled = true;
+        }
+        Fault::Lag(_, only, lag) => planes(only).for_each(|p| ailments.lag[p as usize] = lag),
+        Fault::SlowQueues(_, lag) => ailments.queue_lag = lag,
+        Fault::DiskStall(_) => ailments.disk_is_stalled = true,
+        Fault::DiskFull(_) => ailments.disk_is_full = true,
+        Fault::ClockRate(_, percent) => ailments.clock_error_percent = percent,
+        Fault::Cut(_) | Fault::Clog(_) | Fault::Weather(_) => {}
+    }
+}

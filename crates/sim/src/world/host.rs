@@ -1,0 +1,125 @@
+//! The machine that one node runs on. It outlives the node's processes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_audit::Time;
+use baton_lease::{Elector, Signer};
+use baton_line::{Driver, Gateway};
+use baton_model::{BootId, Line, NodeId, Now};
+use baton_points::{Publisher, Replica, Standing};
+use fastrand::Rng;
+
+use crate::Plane;
+use crate::clock::HostClock;
+use crate::disk::DataDir;
+use crate::notary::HashNotary;
+use crate::setup::Tank;
+use crate::thread::{Machine, Thread};
+
+pub(super) struct Host {
+    pub node: NodeId,
+    pub clock: HostClock,
+    pub disk: DataDir,
+    /// Where a gateway's devices stand.
+    pub outputs: Vec<f32>,
+    pub ailments: Ailments,
+    pub process: Option<Process>,
+    pub spins: [u32; 2],
+}
+
+/// What the faults in force come to, for one host. Arrays are by plane.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) struct Ailments {
+    pub is_kept_down: bool,
+    pub is_stalled: [bool; 2],
+    pub is_suspended: bool,
+    pub lag: [Duration; 2],
+    pub queue_lag: Duration,
+    pub disk_is_stalled: bool,
+    pub disk_is_full: bool,
+    pub clock_error_percent: i32,
+}
+
+pub(super) struct Process {
+    pub boot: BootId,
+    pub threads: [Thread; 2],
+    /// How far each of a copy's planes last said that it could be trusted.
+    pub standing: [Standing; 2],
+}
+
+impl Host {
+    pub fn new(line: &Line, node: NodeId) -> Self {
+        let outputs = match node {
+            NodeId::Copy(_) => Vec::new(),
+            NodeId::Gateway(id) => line.actuators_of(id).iter().map(|a| a.rest).collect(),
+        };
+        Self {
+            node,
+            clock: HostClock::new(),
+            disk: DataDir::new(line, node),
+            outputs,
+            ailments: Ailments::default(),
+            process: None,
+            spins: [0; 2],
+        }
+    }
+
+    pub fn start(&mut self, t: Time, line: &Arc<Line>, tanks: &[Tank], rng: &mut Rng) -> BootId {
+        let (boot, now, epoch) = (BootId(rng.u64(..)), Now::default(), self.disk.epoch);
+        let notary = Box::new(HashNotary(Signer::Node(self.node)));
+        let machines = match self.node {
+            NodeId::Copy(me) => {
+                let recovered = self.disk.open_points(line, me);
+                let replica = Replica::new(line.clone(), me, boot, rng.u64(..), recovered, now);
+                let driver = Driver::new(line.clone(), me, boot, epoch, notary, now);
+                [
+                    Machine::Driver { driver: driver.into(), leaving_since: None },
+                    Machine::Replica { replica: replica.into(), tickets: BTreeMap::new() },
+                ]
+            }
+            NodeId::Gateway(me) => {
+                let gateway =
+                    Gateway::new(line.clone(), me, boot, epoch, &self.outputs, notary, now).into();
+                [
+                    Machine::Gateway { gateway, tank: tanks[me.index()].clone(), scans: 0 },
+                    Machine::Publisher(Publisher::new(line.clone(), me, boot).into()),
+                ]
+            }
+        };
+        let threads = machines.map(|machine| Thread::new(machine, self.clock.read(t), t));
+        self.process = Some(Process { boot, threads, standing: [Standing::CatchingUp; 2] });
+        boot
+    }
+
+    pub fn boot(&self) -> Option<BootId> {
+        self.process.as_ref().map(|process| process.boot)
+    }
+
+    pub fn thread(&mut self, plane: Plane) -> Option<&mut Thread> {
+        self.process.as_mut().map(|process| &mut process.threads[plane as usize])
+    }
+
+    /// A copy's elector and the time on its clock, if its thread could answer now.
+    pub fn elector(&mut self, t: Time) -> Option<(&Elector, Now)> {
+        match self.running(t, Plane::Lease)? {
+            (Machine::Driver { driver, .. }, now) => Some((driver.elector(), now)),
+            _ => None,
+        }
+    }
+
+    /// A copy's replica and the time on its clock, if its thread could answer now.
+    pub fn replica(&mut self, t: Time) -> Option<(&mut Replica, Now)> {
+        match self.running(t, Plane::Points)? {
+            (Machine::Replica { replica, .. }, now) => Some((replica, now)),
+            _ => None,
+        }
+    }
+
+    fn running(&mut self, t: Time, plane: Plane) -> Option<(&mut Machine, Now)> {
+        let (readings, is_stalled) = (self.clock.read(t), self.ailments.is_stalled[plane as usize]);
+        let thread = self.thread(plane).filter(|_| !is_stalled)?;
+        Some((&mut thread.machine, thread.clock.advance(readings)))
+    }
+}

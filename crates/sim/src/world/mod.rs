@@ -1,0 +1,249 @@
+//! One line and all that surrounds it: hosts, network, disks and true time.
+
+mod effects;
+mod faults;
+mod host;
+mod people;
+mod trace;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_audit::Time;
+use baton_model::{BootId, Line, NodeId};
+use fastrand::Rng;
+
+use self::host::Host;
+pub use self::trace::Detail;
+use self::trace::{Trace, trace};
+use crate::agenda::Agenda;
+use crate::judge::Judge;
+use crate::network::{Link, Network, Passage, up_to};
+use crate::setup::Tank;
+use crate::thread::Input;
+use crate::{Fault, FaultId, Path, Plane, Setup, Tally, Verdict};
+
+/// A socket's buffer, in messages.
+const SOCKET_BUFFER: usize = 256;
+/// What all clogged links together can hold, in messages.
+const CLOG_BUFFER: usize = 4_096;
+/// A thread that wakes this often in a row with nothing to wait for would burn a core.
+const MOST_SPINS: u32 = 1_000;
+
+/// A simulated line. Time passes only in the `run_*` methods.
+pub struct World {
+    pub(crate) line: Arc<Line>,
+    pub(crate) tanks: Vec<Tank>,
+    pub(crate) judge: Judge,
+    setup: Setup,
+    now: Time,
+    rng: Rng,
+    agenda: Agenda<Event>,
+    hosts: Vec<Host>,
+    network: Network,
+    clogged: Vec<(Link, Input)>,
+    faults: BTreeMap<FaultId, Fault>,
+    /// The arbiter's count of its tokens.
+    generation: u32,
+    tally: Tally,
+    traps: Vec<Path>,
+    sprung: Option<Moment>,
+    trace: Trace,
+}
+
+/// A path that has just been reached. Its node has done nothing since.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Moment {
+    /// What happened.
+    pub path: Path,
+    /// Where.
+    pub node: NodeId,
+}
+
+/// Hosts are named by their positions, copies first.
+enum Event {
+    Arrive(Link, Input),
+    /// Something from within the host, for one life of its process.
+    Hand(usize, Plane, BootId, Input),
+    Wake(usize, Plane),
+    /// That plane's file may have been synced.
+    Sync(usize, Plane, BootId),
+}
+
+impl World {
+    /// A line whose nodes have all just started for the first time.
+    pub fn new(setup: Setup, seed: u64, detail: Detail) -> Self {
+        let line = Arc::new(setup.line());
+        let roster = line.roster();
+        let tanks: Vec<_> = roster.gateway_ids().map(|id| setup.tank(&line, id)).collect();
+        let mut world = Self {
+            judge: Judge::new(Arc::clone(&line), &tanks),
+            hosts: roster.node_ids().map(|node| Host::new(&line, node)).collect(),
+            now: Time(0),
+            rng: Rng::with_seed(seed),
+            agenda: Agenda::new(),
+            network: Network::default(),
+            clogged: Vec::new(),
+            faults: BTreeMap::new(),
+            generation: 0,
+            tally: Tally::default(),
+            traps: Vec::new(),
+            sprung: None,
+            trace: Trace::new(detail),
+            line,
+            tanks,
+            setup,
+        };
+        trace!(world, Story, None, "{:?}", world.setup);
+        world.apply_faults();
+        world
+    }
+
+    /// True time.
+    pub fn now(&self) -> Time {
+        self.now
+    }
+
+    /// Lets time pass.
+    pub fn run_for(&mut self, span: Duration) {
+        self.run_to(self.now + span, &[]);
+    }
+
+    /// Lets time pass until `limit`, or stops a thread in its tracks when it reaches one of `traps`.
+    pub fn run_to(&mut self, limit: Time, traps: &[Path]) -> Option<Moment> {
+        traps.clone_into(&mut self.traps);
+        self.sprung = None;
+        while let Some((at, event)) = self.agenda.pop(limit) {
+            self.now = at;
+            self.handle(event);
+            if self.sprung.is_some() {
+                return self.sprung;
+            }
+        }
+        self.now = limit.max(self.now);
+        None
+    }
+
+    /// How often each path has been reached so far.
+    pub fn tally(&self) -> &Tally {
+        &self.tally
+    }
+
+    /// Judges all that has happened.
+    pub fn verdict(self) -> Verdict {
+        let (violations, report) = self.judge.conclude(self.now);
+        Verdict { violations, report, tally: self.tally, trace: self.trace.text, lasted: self.now }
+    }
+
+    pub(crate) fn reach(&mut self, path: Path, node: NodeId) {
+        self.tally.add(path, 1);
+        if self.sprung.is_none() && self.traps.contains(&path) {
+            self.sprung = Some(Moment { path, node });
+        }
+    }
+
+    fn position(&self, node: impl Into<NodeId>) -> usize {
+        match node.into() {
+            NodeId::Copy(copy) => copy.index(),
+            NodeId::Gateway(gateway) => self.line.copies.len() + gateway.index(),
+        }
+    }
+
+    fn handle(&mut self, event: Event) {
+        match event {
+            Event::Arrive(link, input) => match self.network.passage(link) {
+                Passage::Open => self.deliver(link.to, link.plane, input),
+                Passage::Clogged if self.clogged.len() < CLOG_BUFFER => {
+                    self.clogged.push((link, input));
+                }
+                Passage::Clogged | Passage::Cut => {}
+            },
+            Event::Hand(at, plane, boot, input) if self.hosts[at].boot() == Some(boot) => {
+                self.deliver(at, plane, input);
+            }
+            Event::Sync(at, plane, boot) if self.hosts[at].boot() == Some(boot) => {
+                self.finish_sync(at, plane);
+            }
+            Event::Wake(at, plane) => {
+                if let Some(thread) = self.hosts[at].thread(plane)
+                    && thread.wakes_at == self.now
+                {
+                    thread.wakes_at = Time::NEVER;
+                    self.run_thread(at, plane);
+                }
+            }
+            Event::Hand(..) | Event::Sync(..) => {}
+        }
+    }
+
+    fn deliver(&mut self, at: usize, plane: Plane, input: Input) {
+        let lag = self.hosts[at].ailments.lag[plane as usize];
+        let Some(thread) = self.hosts[at].thread(plane) else { return };
+        let is_datagram = matches!(input, Input::Lease(..) | Input::Points(..));
+        if is_datagram && thread.inbox.len() >= SOCKET_BUFFER {
+            return;
+        }
+        thread.inbox.push_back(input);
+        if lag.is_zero() {
+            self.run_thread(at, plane);
+        } else if thread.inbox.len() == 1 {
+            self.wake_after(at, plane, Duration::ZERO);
+        }
+    }
+
+    /// Finishes what the thread had decided on, and gives it a step.
+    fn run_thread(&mut self, at: usize, plane: Plane) {
+        if self.hosts[at].ailments.is_stalled[plane as usize] || !self.drain(at, plane) {
+            return;
+        }
+        let (node, readings) = (self.hosts[at].node, self.hosts[at].clock.read(self.now));
+        let Some(thread) = self.hosts[at].thread(plane) else { return };
+        for input in &thread.inbox {
+            trace!(self, Messages, Some(node), "<- {input:?}");
+        }
+        thread.step(self.now, readings);
+        let sleep = thread.sleep();
+        self.inspect_step(at, plane);
+        if !self.drain(at, plane) {
+            return;
+        }
+        let host = &mut self.hosts[at];
+        let spins = &mut host.spins[plane as usize];
+        *spins = if sleep == Some(Duration::ZERO) { *spins + 1 } else { 0 };
+        assert!(*spins < MOST_SPINS, "{node:?}'s {plane:?} thread never sleeps");
+        if let Some(span) = sleep.and_then(|sleep| host.clock.true_span(sleep)) {
+            self.wake_after(at, plane, span);
+        }
+    }
+
+    /// Returns whether the thread is still running and has done it all.
+    fn drain(&mut self, at: usize, plane: Plane) -> bool {
+        loop {
+            let Some(thread) = self.hosts[at].thread(plane) else { return false };
+            if self.sprung.is_some() {
+                self.wake_after(at, plane, Duration::ZERO);
+                return false;
+            }
+            let decided = thread.stepped.0;
+            let Some(output) = thread.outbox.pop_front() else { return true };
+            self.perform(at, decided, output);
+        }
+    }
+
+    fn wake_after(&mut self, at: usize, plane: Plane, span: Duration) {
+        let lag = self.hosts[at].ailments.lag[plane as usize];
+        let time = self.now + span + up_to(lag, &mut self.rng);
+        if let Some(thread) = self.hosts[at].thread(plane).filter(|t| time < t.wakes_at) {
+            thread.wakes_at = time;
+            self.agenda.push(time, Event::Wake(at, plane));
+        }
+    }
+
+    /// Hands a thread something that does not come over the line's network.
+    fn hand(&mut self, at: usize, plane: Plane, time: Time, input: Input) {
+        if let Some(boot) = self.hosts[at].boot() {
+            self.agenda.push(time, Event::Hand(at, plane, boot, input));
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! What clients, operators and the arbiter can do. Their own network never fails.
+
+use std::time::Duration;
+
+use baton_audit::State;
+use baton_lease::{Notary, Signer, Terms, Token};
+use baton_model::{ActionId, CopyId, GatewayId, PointId};
+use baton_points::{Reading, Status};
+
+use super::effects::state;
+use super::{World, trace};
+use crate::judge::{Asked, Dose};
+use crate::notary::HashNotary;
+use crate::thread::Input;
+use crate::{Accepted, Answer, CallId, Path, Plane, ms};
+
+const CLIENT_DELAY: Duration = Duration::from_micros(100);
+/// The oldest stamp that a copy gives to an action.
+const STAMP_AGE: Duration = ms(500);
+
+impl World {
+    /// The points that clients may write, each gateway's hand station first.
+    pub fn writable_points(&self) -> Vec<PointId> {
+        let recipes = self.tanks.iter().flat_map(|tank| tank.recipe.iter().copied());
+        self.tanks.iter().map(|tank| tank.station).chain(recipes).collect()
+    }
+
+    /// Writes to all of `points` a value that no other write has: the call's number.
+    pub fn write(&mut self, copy: CopyId, points: &[PointId]) -> CallId {
+        let call = self.judge.asked(self.now, copy, Asked::Write(points.to_vec()));
+        trace!(self, Story, Some(copy.into()), "call {}: write {:?}", call.0, &points[..points.len().min(8)]);
+        let batch = points.iter().map(|&point| (point, call.value())).collect();
+        self.ask(copy, Plane::Points, Input::Write(call, batch));
+        call
+    }
+
+    /// Asks for dose number `number` at a gateway's pump. Asking again is a retry.
+    pub fn dose(&mut self, copy: CopyId, gateway: GatewayId, number: u32) -> CallId {
+        let id = ActionId(format!("dose-{}-{number}", gateway.0 + 1));
+        let pump = self.tanks[gateway.index()].pump;
+        let dose = Dose { id, pump, value: 100.0, duration: ms(20 + u64::from(number % 4) * 100) };
+        let call = self.judge.asked(self.now, copy, Asked::Dose(dose.clone()));
+        trace!(self, Story, Some(copy.into()), "call {}: {}", call.0, dose.id.0);
+        let status = self.hosts[copy.index()].elector(self.now).map(|(e, now)| e.status(now));
+        let view = status.and_then(|status| status.gateways[gateway.index()]);
+        let stamp = view.filter(|view| view.age < STAMP_AGE).map(|view| view.report.quote.stamp);
+        self.ask(copy, Plane::Points, Input::Act(call, dose, stamp));
+        call
+    }
+
+    /// What a call has been told so far.
+    pub fn answer(&self, call: CallId) -> Option<Answer> {
+        self.judge.answer(call)
+    }
+
+    /// Reads all the points that are watched, if the copy answers.
+    pub fn read(&mut self, copy: CopyId) -> Option<Vec<(PointId, Reading)>> {
+        self.read_as(copy, false)
+    }
+
+    /// The last command that a gateway accepted.
+    pub fn last_accepted(&self, gateway: GatewayId) -> Option<Accepted> {
+        self.judge.last_accepted(gateway)
+    }
+
+    /// What a copy says of its points, if it answers.
+    pub fn status(&mut self, copy: CopyId) -> Option<Status> {
+        self.hosts[copy.index()].replica(self.now).map(|(replica, now)| replica.status(now))
+    }
+
+    /// Asks a copy to move the line to another, or to any other.
+    pub fn hand_over(&mut self, asked: CopyId, to: Option<CopyId>) {
+        trace!(self, Story, Some(asked.into()), "is asked to hand over to {to:?}");
+        self.judge.handover_ordered(self.now, asked);
+        self.ask(asked, Plane::Lease, Input::HandOver(to));
+    }
+
+    /// The terms that the arbiter would sign for a copy now, if the copy answers.
+    pub fn petition(&mut self, copy: CopyId, duration: Duration, reseed: bool) -> Option<Terms> {
+        let (elector, now) = self.hosts[copy.index()].elector(self.now)?;
+        elector.petition(now).terms(self.generation, duration, reseed)
+    }
+
+    /// Has the arbiter sign terms that were petitioned for just now.
+    pub fn grant(&mut self, terms: Terms) -> Token {
+        self.generation = terms.epoch.generation();
+        trace!(self, Story, None, "TOKEN {terms:?}");
+        if self.judge.token_granted(self.now, &terms) {
+            self.reach(Path::BeyondAssumptions, terms.epoch.owner().into());
+        }
+        terms.sign(|text| HashNotary(Signer::Arbiter).sign(text))
+    }
+
+    /// Hands a token to a copy, whatever it is worth.
+    pub fn present(&mut self, copy: CopyId, token: Token) {
+        trace!(self, Story, Some(copy.into()), "is given the token for {}", token.terms.epoch);
+        self.ask(copy, Plane::Lease, Input::Token(token));
+    }
+
+    /// A `settled` read must show every saved write, and agree with the others.
+    pub(crate) fn read_as(&mut self, copy: CopyId, settled: bool) -> Option<Vec<(PointId, Reading)>> {
+        let (replica, now) = self.hosts[copy.index()].replica(self.now)?;
+        let watched = self.judge.watched();
+        let readings = replica.read(now, watched).ok()?;
+        let readings: Vec<_> = watched.iter().copied().zip(readings).collect();
+        let status = replica.status(now);
+        let said = if status.surviving { State::Survivor } else { state(status.standing) };
+        trace!(self, Messages, Some(copy.into()), "shows {readings:?}");
+        self.judge.read(self.now, copy, said, settled, &readings);
+        if said == State::Provisional {
+            self.see_state(self.now, copy, said);
+        }
+        // The audit takes a read's state for the whole copy's, but its lease side may lag behind.
+        if said != self.state_of(copy) {
+            self.see_state(self.now + Duration::from_nanos(1), copy, self.state_of(copy));
+        }
+        Some(readings)
+    }
+
+    fn ask(&mut self, copy: CopyId, plane: Plane, input: Input) {
+        self.hand(copy.index(), plane, self.now + CLIENT_DELAY, input);
+    }
+}
