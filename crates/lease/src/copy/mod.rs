@@ -177,9 +177,6 @@ impl Elector {
             self.step_survival(now.local);
             self.step_term(now.local);
             self.step_campaign(now.local);
-            if self.is_leaving && self.term.is_some() && self.handover.is_none() {
-                let _ = self.hand_over(now, None);
-            }
             self.step_handover(now.local);
             while let Some(message) = self.out.pop_to_self() {
                 self.handle_message(now, self.me.into(), message);

@@ -167,6 +167,10 @@ impl Elector {
     /// Invites the successor until the line has moved, or until it is clear that it will not.
     pub(super) fn step_handover(&mut self, now: LocalTime) {
         let timing = self.out.timing;
+        if let Some(term) = self.term.as_ref().filter(|_| self.is_leaving) {
+            let any = Handover { epoch: term.epoch, to: None, ordered_at: now, next_invite: now };
+            self.handover.get_or_insert(any);
+        }
         let stands = |handover: &Handover| {
             self.watch.newest_fence() <= handover.epoch && now - handover.ordered_at < timing.lease
         };
