@@ -75,7 +75,7 @@ impl Setup {
             name = "T{{1..{gateways}}}"
             gateways = {names:?}
             points = [{{ name = "HS", span = [0, {SPAN}], initial = 0 }},
-                      {{ name = "RCP{{1..{recipe_points}}}", span = [0, {SPAN}], initial = 0 }}]
+                      {{ name = "RCP{{001..{recipe_points:03}}}", span = [0, {SPAN}], initial = 0 }}]
             sensors = [{{ name = "FT", span = [0, 100] }}, {{ name = "TE", span = [0, 100] }}]
             actuators = [{{ name = "FV", safe = 0, rest = 30 }},
                          {{ name = "HV", safe = "hold", follows = "HS" }},
@@ -101,7 +101,7 @@ impl Setup {
         };
         Tank {
             station: point("HS"),
-            recipe: (1..=self.recipe_points).map(|n| point(&format!("RCP{n}"))).collect(),
+            recipe: (1..=self.recipe_points).map(|n| point(&format!("RCP{n:03}"))).collect(),
             flow: point("FT"),
             temperature: point("TE"),
             valve_output: point("FIC.OUT"),

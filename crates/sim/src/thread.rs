@@ -160,7 +160,9 @@ impl Machine {
             }
             Self::Publisher(publisher) => {
                 let sends = std::iter::from_fn(|| publisher.poll_effect());
-                outbox.extend(sends.map(|(to, message)| Output::Points(Effect::Send { to, message })));
+                outbox.extend(
+                    sends.map(|(to, message)| Output::Points(Effect::Send { to, message })),
+                );
             }
         }
     }
@@ -214,6 +216,7 @@ fn answer_or_pass(effect: Effect, tickets: &mut BTreeMap<Ticket, CallId>) -> Out
 fn scan(tank: &Tank, scans: &mut u32) -> Vec<(PointId, f32)> {
     *scans += 1;
     let flow = (*scans == 1).then_some((tank.flow, 50.0));
-    let temperature = (*scans % 4 != 0).then_some((tank.temperature, (*scans % 100) as f32));
+    let temperature =
+        (!scans.is_multiple_of(4)).then_some((tank.temperature, (*scans % 100) as f32));
     flow.into_iter().chain(temperature).collect()
 }

@@ -94,7 +94,8 @@ impl Judge {
             value: reading.value,
             version: reading.version.map(spell),
         });
-        let read = audit::Read { call: self.call(copy, t, t), state, settled, points: points.collect() };
+        let read =
+            audit::Read { call: self.call(copy, t, t), state, settled, points: points.collect() };
         self.records.reads.push(read);
     }
 

@@ -74,7 +74,13 @@ impl Judge {
         }
     }
 
-    pub(super) fn watch_outputs(&mut self, t: Time, gateway: GatewayId, record: &Record, before: &[f32]) {
+    pub(super) fn watch_outputs(
+        &mut self,
+        t: Time,
+        gateway: GatewayId,
+        record: &Record,
+        before: &[f32],
+    ) {
         let safe_state_at = &mut self.control.safe_state_at[gateway.index()];
         match *record {
             Record::SafeState => *safe_state_at = Some(t),
@@ -85,7 +91,10 @@ impl Judge {
                 let last = self.control.accepted[gateway.index()].replace(accepted);
                 let bump = (values[VALVE] - before[VALVE]).abs();
                 if last.is_none_or(|last| last.epoch != epoch) && !crossed && bump > MOST_BUMP {
-                    self.accuse(t, format!("bump: epoch {epoch} moved {gateway:?}'s valve by {bump}%"));
+                    self.accuse(
+                        t,
+                        format!("bump: epoch {epoch} moved {gateway:?}'s valve by {bump}%"),
+                    );
                 }
             }
             _ => {}
@@ -112,9 +121,13 @@ impl Judge {
     }
 
     fn saved_before(&self, t: Time, point: PointId) -> Option<Version> {
-        let saved = self.exchanges.iter().filter_map(|exchange| match (&exchange.asked, exchange.answer?) {
-            (Asked::Write(points), (at, answer)) if at < t && points.contains(&point) => answer.saved(),
-            _ => None,
+        let saved = self.exchanges.iter().filter_map(|exchange| {
+            match (&exchange.asked, exchange.answer?) {
+                (Asked::Write(points), (at, answer)) if at < t && points.contains(&point) => {
+                    answer.saved()
+                }
+                _ => None,
+            }
         });
         saved.max()
     }

@@ -71,7 +71,7 @@ impl Judge {
         Self {
             records: Records::new(line.name.as_str()),
             violations: Vec::new(),
-            names: watched.iter().map(|&id| (id, Name::new(&line.catalog.point(id).name))).collect(),
+            names: watched.iter().map(|&id| (id, Name::new(line.catalog.point(id).name))).collect(),
             watched,
             exchanges: Vec::new(),
             control: Control::new(tanks),
@@ -108,7 +108,9 @@ impl Judge {
             self.fault_ends(t, outage);
         }
         match node {
-            NodeId::Copy(copy) => self.records.statuses.push((self.call(copy, t, t), State::CatchingUp)),
+            NodeId::Copy(copy) => {
+                self.records.statuses.push((self.call(copy, t, t), State::CatchingUp))
+            }
             NodeId::Gateway(gateway) => self.log_start(t, gateway, boot),
         }
     }
@@ -148,7 +150,8 @@ impl Judge {
     /// Returns whether this takes the run beyond the guarantees' assumptions.
     pub fn disk_damaged(&mut self, t: Time, node: NodeId, damage: Damage) -> bool {
         let is_allowed = self.may_damage(node);
-        let kind = if damage == Damage::Old { FaultKind::DiskRolledBack } else { FaultKind::DiskLost };
+        let kind =
+            if damage == Damage::Old { FaultKind::DiskRolledBack } else { FaultKind::DiskLost };
         self.record_fault(t, t, kind(self.name(node)));
         // A changed byte does not make an old disk any less old.
         let earlier = self.damaged.get(&node).filter(|_| damage == Damage::Corrupt);

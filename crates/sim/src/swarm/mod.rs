@@ -48,7 +48,7 @@ fn draw_setup(dice: &mut Dice) -> Setup {
         takeover: dice.pick(&[Takeover::Fence, Takeover::Wait]),
         restart: dice.pick(&[Restart::Provisional, Restart::Provisional, Restart::Strict]),
         catch_up_rate: dice.one_in(3).then(|| dice.pick(&rates)),
-        recipe_points: if is_large { 1_000 } else { dice.pick(&[2, 3, 6]) },
+        recipe_points: if is_large { 600 } else { dice.pick(&[2, 3, 6]) },
         sync_time: ms(dice.pick(&[1, 5, 40])),
         encodes: dice.one_in(8),
     }

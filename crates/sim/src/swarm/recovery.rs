@@ -26,7 +26,8 @@ pub(super) fn require(world: &mut World, dead: Option<GatewayId>, dice: &mut Dic
 
     heal(world, &majority, &living);
     if is_owed(world, &majority, &living) {
-        works(world, &majority, &living).map_err(|what| format!("stuck with {majority:?}: {what}"))?;
+        works(world, &majority, &living)
+            .map_err(|what| format!("stuck with {majority:?}: {what}"))?;
         world.reach(Path::ProgressWithFaults, majority[0].into());
     }
     heal(world, &copies, &gateways);
@@ -98,7 +99,8 @@ fn works(world: &mut World, copies: &[CopyId], gateways: &[GatewayId]) -> Progre
         }
         for &gateway in gateways {
             let last = world.last_accepted(gateway).filter(|last| last.t > began);
-            let last = last.filter(|last| !last.epoch.is_token() && world.now() - last.t < POLL * 2);
+            let last =
+                last.filter(|last| !last.epoch.is_token() && world.now() - last.t < POLL * 2);
             let last = last.ok_or(format!("no majority drives {gateway:?}"))?;
             if copies.contains(&last.epoch.owner()) {
                 follows_setpoint(world, last.epoch.owner(), gateway, last.station)?;
@@ -108,7 +110,12 @@ fn works(world: &mut World, copies: &[CopyId], gateways: &[GatewayId]) -> Progre
     })
 }
 
-fn follows_setpoint(world: &mut World, holder: CopyId, gateway: GatewayId, output: f64) -> Progress {
+fn follows_setpoint(
+    world: &mut World,
+    holder: CopyId,
+    gateway: GatewayId,
+    output: f64,
+) -> Progress {
     let station = world.tanks[gateway.index()].station;
     let readings = world.read(holder).unwrap_or_default();
     let shown = readings.iter().find(|(point, _)| *point == station).and_then(|(_, r)| r.value);
@@ -122,7 +129,8 @@ fn serves(world: &mut World, copies: &[CopyId]) -> Progress {
         let Some(&behind) = copies.iter().find(|&&c| world.state_of(c) != State::Serving) else {
             return Ok(());
         };
-        if world.judge.is_beyond_assumptions() && world.now() >= next_token && reseed(world, copies) {
+        if world.judge.is_beyond_assumptions() && world.now() >= next_token && reseed(world, copies)
+        {
             next_token = world.now() + ms(6_000);
         }
         Err(format!("{behind:?} is not Serving: {:?}", world.status(behind)))
@@ -133,7 +141,8 @@ fn reseed(world: &mut World, copies: &[CopyId]) -> bool {
     let statuses: Vec<_> = copies.iter().filter_map(|&c| Some((c, world.status(c)?))).collect();
     let is_asked = statuses.iter().any(|(_, s)| matches!(s.waiting, Some(Waiting::Reseed(_))));
     let best = statuses.iter().max_by_key(|(_, status)| (status.standing, status.loss.is_none()));
-    let terms = best.filter(|_| is_asked).and_then(|&(copy, _)| world.petition(copy, PATIENCE, true));
+    let terms =
+        best.filter(|_| is_asked).and_then(|&(copy, _)| world.petition(copy, PATIENCE, true));
     let Some(terms) = terms.filter(|terms| terms.stamps.len() == world.tanks.len()) else {
         return false;
     };
@@ -164,7 +173,8 @@ fn doses(world: &mut World, copy: CopyId, gateway: GatewayId) -> Progress {
 fn settles(world: &mut World, copies: &[CopyId]) -> Progress {
     let line = world.line.clone();
     let written = |readings: Vec<(PointId, Reading)>| -> Vec<_> {
-        let written = readings.into_iter().filter(|(p, _)| line.catalog.kind(*p) == PointKind::Written);
+        let written =
+            readings.into_iter().filter(|(p, _)| line.catalog.kind(*p) == PointKind::Written);
         written.map(|(_, reading)| reading.version).collect()
     };
     eventually(world, |world| {

@@ -185,7 +185,9 @@ impl Nemesis {
         let is_copy = |node: &NodeId| matches!(node, NodeId::Copy(_));
         let (mut near, far): (Vec<_>, Vec<_>) = match (strike, self.dice.between(0, 3)) {
             (Strike::Isolate, 0) => (Vec::new(), others.into_iter().filter(is_copy).collect()),
-            (Strike::Isolate, 1) => (Vec::new(), others.into_iter().filter(|n| !is_copy(n)).collect()),
+            (Strike::Isolate, 1) => {
+                (Vec::new(), others.into_iter().filter(|n| !is_copy(n)).collect())
+            }
             (Strike::Isolate, _) => (Vec::new(), others),
             _ => others.into_iter().partition(|n| self.dice.one_in(if is_copy(n) { 4 } else { 2 })),
         };
@@ -194,7 +196,11 @@ impl Nemesis {
         let obstacle = if self.dice.one_in(5) { Fault::Clog } else { Fault::Cut };
         let directions = self.dice.pick(&[0..2, 0..2, 0..2, 0..1, 1..2].map(|r| (r.start, r.end)));
         for (from, to) in &[(&near, &far), (&far, &near)][directions.0..directions.1] {
-            self.inject(world, obstacle(Links { from: from.to_vec(), to: to.to_vec(), only }), span);
+            self.inject(
+                world,
+                obstacle(Links { from: from.to_vec(), to: to.to_vec(), only }),
+                span,
+            );
         }
     }
 

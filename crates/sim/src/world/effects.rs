@@ -121,7 +121,9 @@ impl World {
 
     fn perform_for_driver(&mut self, at: usize, decided: Time, effect: DriverEffect) {
         match effect {
-            DriverEffect::Send(to, message) => self.send(at, to, Plane::Lease, message, Input::Lease),
+            DriverEffect::Send(to, message) => {
+                self.send(at, to, Plane::Lease, message, Input::Lease)
+            }
             DriverEffect::SaveCeiling(ceiling) => self.save_epoch(at, ceiling),
             DriverEffect::Points(request) => {
                 self.enqueue(at, Plane::Points, Input::Request(request));
@@ -168,7 +170,9 @@ impl World {
     fn perform_for_points(&mut self, at: usize, effect: Effect) {
         let node = self.hosts[at].node;
         match effect {
-            Effect::Send { to, message } => self.send(at, to, Plane::Points, message, Input::Points),
+            Effect::Send { to, message } => {
+                self.send(at, to, Plane::Points, message, Input::Points)
+            }
             Effect::Save(save) => {
                 let earlier = self.hosts[at].disk.points_in_flight.replace(save);
                 assert!(earlier.is_none(), "a replica began a save before the last had ended");
@@ -191,7 +195,9 @@ impl World {
                     self.judge.accuse(self.now, format!("{node:?} took {from:?} for a misfit"));
                 }
             }
-            Effect::Written(..) | Effect::Acted(..) => unreachable!("answers have their own output"),
+            Effect::Written(..) | Effect::Acted(..) => {
+                unreachable!("answers have their own output")
+            }
         }
     }
 

@@ -99,7 +99,8 @@ impl World {
                 self.start(at);
             }
         }
-        let is_free = |(link, _): &mut (Link, Input)| self.network.passage(*link) != Passage::Clogged;
+        let is_free =
+            |(link, _): &mut (Link, Input)| self.network.passage(*link) != Passage::Clogged;
         for (link, input) in self.clogged.extract_if(.., is_free) {
             let time = self.now + self.network.delay(&mut self.rng);
             self.agenda.push(time, Event::Arrive(link, input));
@@ -116,7 +117,8 @@ impl World {
 
     fn start(&mut self, at: usize) {
         let host = &mut self.hosts[at];
-        let (node, boot) = (host.node, host.start(self.now, &self.line, &self.tanks, &mut self.rng));
+        let (node, boot) =
+            (host.node, host.start(self.now, &self.line, &self.tanks, &mut self.rng));
         trace!(self, Story, Some(node), "starts as {boot:?} with {:?}", self.hosts[at].disk.epoch);
         self.judge.node_started(self.now, node, boot);
         self.wake_host(at);
@@ -130,7 +132,8 @@ impl World {
 
     fn obstruct(&mut self, links: &Links, how: Passage) {
         for plane in Plane::BOTH.into_iter().filter(|plane| plane.is_within(links.only)) {
-            for (&from, &to) in links.from.iter().flat_map(|a| links.to.iter().map(move |b| (a, b))) {
+            for (&from, &to) in links.from.iter().flat_map(|a| links.to.iter().map(move |b| (a, b)))
+            {
                 let link = Link { plane, from: self.position(from), to: self.position(to) };
                 self.network.obstruct(link, how);
             }

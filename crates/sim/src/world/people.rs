@@ -28,7 +28,14 @@ impl World {
     /// Writes to all of `points` a value that no other write has: the call's number.
     pub fn write(&mut self, copy: CopyId, points: &[PointId]) -> CallId {
         let call = self.judge.asked(self.now, copy, Asked::Write(points.to_vec()));
-        trace!(self, Story, Some(copy.into()), "call {}: write {:?}", call.0, &points[..points.len().min(8)]);
+        trace!(
+            self,
+            Story,
+            Some(copy.into()),
+            "call {}: write {:?}",
+            call.0,
+            &points[..points.len().min(8)]
+        );
         let batch = points.iter().map(|&point| (point, call.value())).collect();
         self.ask(copy, Plane::Points, Input::Write(call, batch));
         call
@@ -98,7 +105,11 @@ impl World {
     }
 
     /// A `settled` read must show every saved write, and agree with the others.
-    pub(crate) fn read_as(&mut self, copy: CopyId, settled: bool) -> Option<Vec<(PointId, Reading)>> {
+    pub(crate) fn read_as(
+        &mut self,
+        copy: CopyId,
+        settled: bool,
+    ) -> Option<Vec<(PointId, Reading)>> {
         let (replica, now) = self.hosts[copy.index()].replica(self.now)?;
         let watched = self.judge.watched();
         let readings = replica.read(now, watched).ok()?;

@@ -1,0 +1,3 @@
+//! Seeds, and stories that are too particular for a seed to come upon.
+
+mod seeds;
