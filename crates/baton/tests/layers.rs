@@ -7,8 +7,8 @@ use std::path::Path;
 const LAYERS: &[&[&str]] = &[
     &["audit", "modelcheck", "preload"],
     &["model"],
-    &["wire"],
-    &["lease", "points", "control", "plant"],
+    &["wire", "plant"],
+    &["lease", "points", "control"],
     &["line"],
     &["daemon", "sim"],
     &["lab"],
