@@ -38,6 +38,9 @@ Greetings carry the configuration's fingerprint. Nodes that differ agree no sess
 `crates/wire/tests/links.rs` replays everything ever sent after restarts of either end, flips every bit of every datagram,
 and runs 300 seeds of loss, replay and restarts, after each of which the link must heal.
 
+Forged datagrams were also sent for 8 s, at 330,000 to 400,000 a second each, to both ports of a holder and to a gateway's lease port.
+The holder kept its epoch, a write was saved meanwhile, and the longest time between commands was 139 ms (one run, on a busy machine).
+
 ## Cryptography
 Best of five, on a machine busy with builds, so rough:
 

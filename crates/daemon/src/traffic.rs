@@ -20,6 +20,7 @@ pub struct TrafficMetrics {
     datagrams: Counters,
     bytes: Counters,
     unsent: Counters,
+    oversized: Counters,
     dropped: Counters,
 }
 
@@ -29,6 +30,7 @@ impl TrafficMetrics {
         add("datagrams", "Datagrams sent and received", &self.datagrams);
         add("datagram_bytes", "Bytes of UDP payload sent and received", &self.bytes);
         add("unsent_datagrams", "Datagrams that the kernel refused to send", &self.unsent);
+        add("oversized_messages", "Messages that were too large to send", &self.oversized);
         add("dropped_datagrams", "Datagrams that were received and dropped", &self.dropped);
     }
 
@@ -46,6 +48,7 @@ impl TrafficMetrics {
             sent: counter(&self.datagrams, &[("direction", "sent")]),
             sent_bytes: counter(&self.bytes, &[("direction", "sent")]),
             unsent: counter(&self.unsent, &[]),
+            oversized: counter(&self.oversized, &[]),
             received: counter(&self.datagrams, &[("direction", "received")]),
             received_bytes: counter(&self.bytes, &[("direction", "received")]),
             dropped: Dropped::ALL.map(|why| counter(&self.dropped, &[("why", why.name())])),
@@ -59,6 +62,7 @@ pub struct Traffic {
     sent: Counter,
     sent_bytes: Counter,
     unsent: Counter,
+    oversized: Counter,
     received: Counter,
     received_bytes: Counter,
     dropped: [Counter; Dropped::ALL.len()],
@@ -74,6 +78,10 @@ impl Traffic {
         self.unsent.inc();
     }
 
+    pub fn count_oversized(&self) {
+        self.oversized.inc();
+    }
+
     pub fn count_received(&self, bytes: usize) {
         self.received.inc();
         self.received_bytes.inc_by(bytes as u64);
@@ -85,12 +93,14 @@ impl Traffic {
 
     /// Sums up new drops in the diagnostics, for as long as the node runs.
     pub async fn report_drops(self, mut timer: Timer) {
-        let mut reported = [0; Dropped::ALL.len()];
+        let (mut reported, mut oversized) = ([0; Dropped::ALL.len()], 0);
         loop {
             timer.sleep(REPORT_EVERY).await;
+            if let count @ 1.. = rise(&self.oversized, &mut oversized) {
+                tracing::error!(plane = self.plane, count, "messages were too large to send");
+            }
             for why in Dropped::ALL {
-                let total = self.dropped[why as usize].get();
-                let count = total - std::mem::replace(&mut reported[why as usize], total);
+                let count = rise(&self.dropped[why as usize], &mut reported[why as usize]);
                 // Another session's datagrams follow every restart, and are no cause for worry.
                 if count > 0 && why != Dropped::OtherSession {
                     tracing::warn!(
@@ -103,4 +113,9 @@ impl Traffic {
             }
         }
     }
+}
+
+fn rise(counter: &Counter, reported: &mut u64) -> u64 {
+    let total = counter.get();
+    total - std::mem::replace(reported, total)
 }

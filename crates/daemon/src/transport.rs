@@ -57,7 +57,10 @@ impl Transport {
 
     /// Sends `message`, or loses it.
     pub fn send(&mut self, now: LocalTime, to: NodeId, message: &impl Serialize) {
-        self.endpoint.send(now, to, message).expect("the protocols bound their messages");
+        // It would be our own bug, but not one for which every copy of a line should stop at once.
+        if self.endpoint.send(now, to, message).is_err() {
+            self.traffic.count_oversized();
+        }
         self.flush();
     }
 

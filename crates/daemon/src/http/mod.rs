@@ -14,6 +14,7 @@ use axum::http::{Method, StatusCode, Uri};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::serve::ListenerExt;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 
 use crate::access::ApiTokens;
@@ -25,6 +26,9 @@ const MAX_BODY: usize = 4 << 20;
 
 /// Answers requests until the node stops.
 pub async fn serve(listener: TcpListener, service: Service, tokens: ApiTokens) -> io::Result<()> {
+    // Under the usual soft limit of 1,024, waiting clients could leave no file for the ceiling.
+    let (_, most) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    setrlimit(Resource::RLIMIT_NOFILE, most, most)?;
     let router = Router::from(routes::documented())
         .fallback(no_such_path)
         .method_not_allowed_fallback(no_such_method)
