@@ -13,4 +13,4 @@ mod message;
 
 pub use driver::{Driver, DriverEffect};
 pub use gateway::{Gateway, GatewayEffect, Record};
-pub use message::{Command, Message, Readback, Scan};
+pub use message::{Command, Message, Outputs, Readback, Scan};

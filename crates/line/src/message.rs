@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 pub enum Message {
     /// About who may drive.
     Lease(baton_lease::Message),
-    /// From a gateway to its holder, or to every copy while it has none.
+    /// From a gateway to the copy that owns its fence.
     Scan(Scan),
     /// From a gateway to the copies that need no inputs.
     Beacon(Report),
@@ -35,7 +35,7 @@ pub struct Scan {
     pub inputs: Vec<f32>,
     /// Whether the command for it is still owed.
     pub awaits_command: bool,
-    /// Where the next holder starts from. Present while no window is open.
+    /// Where control starts from. Present until it has computed outputs in the open window.
     pub readback: Option<Readback>,
 }
 
@@ -53,9 +53,16 @@ pub struct Readback {
 pub struct Command {
     /// Why it may be obeyed.
     pub warrant: Warrant,
-    /// The outputs, in percent of span.
-    pub outputs: Vec<f32>,
-    /// The positions at which an interlock overrules any action. `None` if control did not run,
-    /// because a new holder is only holding the outputs that it found.
-    pub interlocked: Option<Vec<u16>>,
+    /// `None` leaves the actuators where they are, while a new holder waits for the saved setpoints.
+    /// No interlock is being watched meanwhile, so it does not put off the safe state.
+    pub outputs: Option<Outputs>,
+}
+
+/// What control computed for one gateway.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Outputs {
+    /// In percent of span.
+    pub values: Vec<f32>,
+    /// The positions at which an interlock overrules any action.
+    pub interlocked: Vec<u16>,
 }

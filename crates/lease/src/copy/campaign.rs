@@ -121,7 +121,11 @@ impl Campaign {
             _ => out.timing.cycle * 8,
         };
         match self.phase {
-            Phase::Elected { term, .. } if term.is_leased(now, out) => return Progress::Won(term),
+            Phase::Elected { claim, mut term, .. } if term.is_leased(now, out) => {
+                term.fence_with(&claim);
+                out.wake_at(now);
+                return Progress::Won(term);
+            }
             // No gateway hears us after all, so we make way.
             Phase::Elected { fencing_since: Some(since), ref claim, .. }
                 if now - since >= out.timing.cycle * 6 && watch.newest_fence() < claim.body =>
@@ -132,9 +136,10 @@ impl Campaign {
             _ => {}
         }
         let may_fence = self.may_fence(now, watch, out);
-        if let Phase::Elected { fencing_since, term, .. } = &mut self.phase {
-            if may_fence && fencing_since.is_none() {
-                (*fencing_since, self.next_retry) = (Some(now), now);
+        if let Phase::Elected { claim, fencing_since, term } = &mut self.phase {
+            if may_fence {
+                fencing_since.get_or_insert(now);
+                term.fence_with(claim);
             }
             term.step(now, watch, rng, out);
         }
@@ -207,11 +212,6 @@ impl Campaign {
             Phase::Claiming(claim) => {
                 for copy in copies.filter(|&copy| !claim.has(copy.into())) {
                     out.send(copy, Message::Claim(claim.body));
-                }
-            }
-            Phase::Elected { claim, fencing_since: Some(_), .. } => {
-                for gateway in watch.unfenced(now, claim.body).iter() {
-                    out.send(gateway, Message::Fence(claim.clone()));
                 }
             }
             Phase::Elected { .. } => {}

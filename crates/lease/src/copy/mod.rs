@@ -39,7 +39,8 @@ pub struct Elector {
     recall: Option<Recall>,
     /// Present once it is known well enough to vote.
     voter: Option<Voter>,
-    disk_is_old: bool,
+    /// The bound on what we have forgotten promising, unless the disk was empty or old.
+    ceiling_found: Option<Epoch>,
     is_caught_up: bool,
     ceiling: Ceiling,
     watch: Watch,
@@ -78,7 +79,7 @@ impl Elector {
             rng: fastrand::Rng::with_seed(boot.0),
             recall: Some(Recall::new(now, line.timing.lease)),
             voter: None,
-            disk_is_old: false,
+            ceiling_found: ceiling,
             is_caught_up: false,
             ceiling: Ceiling::new(ceiling),
             watch: Watch::new(line),
@@ -132,6 +133,11 @@ impl Elector {
                 term.handle_report(now.local, &report, &self.watch);
             }
         }
+    }
+
+    /// Whether this is the life of the gateway that we take for its present one.
+    pub fn knows_life(&self, gateway: GatewayId, boot: BootId) -> bool {
+        self.watch.last_heard(gateway).is_some_and(|heard| heard.report.quote.stamp.boot() == boot)
     }
 
     /// The ceiling of a [`Effect::Save`] is on disk.

@@ -22,14 +22,15 @@ impl Elector {
     /// The copy's disk has turned out to be old, so the ceiling on it bounds nothing.
     pub fn handle_old_disk(&mut self, now: Now) {
         if self.recall.is_some() {
-            self.disk_is_old = true;
             self.start_again(now);
+            self.ceiling_found = None;
         }
     }
 
     fn start_again(&mut self, now: Now) {
         if self.voter.take().is_some() {
             self.recall = Some(Recall::new(now, self.out.timing.lease));
+            self.ceiling_found = self.ceiling_found.and(self.ceiling.saved());
             self.campaign = None;
             self.end_term(Closure::Expired);
         }
@@ -49,7 +50,7 @@ impl Elector {
             && recall.asked_for(now) >= self.out.timing.lease / 3;
         let promised = match certain(recall, ours, roster).filter(|_| !recall.is_silent(now)) {
             Some(promised) => {
-                (self.recall, self.disk_is_old) = (None, false);
+                self.recall = None;
                 promised
             }
             None => match by_bare_majority(recall, ours, roster).filter(|_| may_settle) {
@@ -87,8 +88,7 @@ impl Elector {
     }
 
     fn disk_memory(&self) -> Memory {
-        let saved = self.ceiling.saved().filter(|_| !self.disk_is_old);
-        Memory::Disk { saved, caught_up: self.is_caught_up }
+        Memory::Disk { saved: self.ceiling_found, caught_up: self.is_caught_up }
     }
 }
 

@@ -19,6 +19,9 @@ pub(super) struct Term {
     voters: Voters,
     release: Release,
     token: Option<Token>,
+    /// The majority's promises, once they may be shown to the gateways.
+    claim: Option<Certificate<Epoch>>,
+    next_fence: LocalTime,
     /// Requests that lack votes, oldest first.
     requests: VecDeque<Request>,
     granted: Option<Request>,
@@ -43,6 +46,8 @@ impl Term {
             release,
             voters: Voters::majority_of(out.roster),
             token: None,
+            claim: None,
+            next_fence: now,
             requests: VecDeque::new(),
             granted: None,
             next_renewal: now,
@@ -55,6 +60,11 @@ impl Term {
     pub fn of_token(now: LocalTime, token: Token, out: &Outbox) -> Self {
         let (epoch, voters) = (token.terms.epoch, token.terms.voters());
         Self { voters, token: Some(token), ..Self::of_majority(now, epoch, Release::Fence, out) }
+    }
+
+    /// From now on, every gateway that shows a lower fence is sent this claim.
+    pub fn fence_with(&mut self, claim: &Certificate<Epoch>) {
+        self.claim.get_or_insert_with(|| claim.clone());
     }
 
     /// When our newest lease ends, counted from when we asked for it.
@@ -124,6 +134,7 @@ impl Term {
         rng: &mut fastrand::Rng,
         out: &mut Outbox,
     ) {
+        self.fence(now, watch, out);
         let timing = out.timing;
         let quotes = self.quotes(now, watch);
         let newest = self.requests.back().or(self.granted.as_ref());
@@ -148,6 +159,15 @@ impl Term {
         }
         if !self.requests.is_empty() && out.fires(now, &mut self.next_retry, retry) {
             self.ask(now, watch, out);
+        }
+    }
+
+    fn fence(&mut self, now: LocalTime, watch: &Watch, out: &mut Outbox) {
+        let unfenced = watch.unfenced(now, self.epoch);
+        if let Some(claim) = self.claim.as_ref().filter(|_| !unfenced.is_empty())
+            && out.fires(now, &mut self.next_fence, watch.retry(now))
+        {
+            unfenced.iter().for_each(|gateway| out.send(gateway, Message::Fence(claim.clone())));
         }
     }
 

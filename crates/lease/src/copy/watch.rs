@@ -63,6 +63,10 @@ impl Watch {
         {
             return false;
         }
+        // A gateway's lives are a silence apart, so this one is a straggler from the last.
+        if last.is_none() && slot.is_some_and(|other| now - other.at < self.timing.cycle * 3) {
+            return false;
+        }
         let (complaints, first_complaint_at) = match last {
             _ if report.complaint.is_none() => (0, now),
             Some(last) if last.report.complaint == report.complaint => {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use baton_model::LocalTime;
 
 /// After this many repeats the outage is no accident, and the scans alone carry the complaint.
-const MOST_REPEATS: u32 = 24;
+const MOST_REPEATS: u32 = 10;
 
 /// The shortest pace. A healthy holder answers in a millisecond, but its scheduler may not.
 pub(crate) fn shortest_pace(cycle: Duration) -> Duration {

@@ -86,7 +86,9 @@ impl Driver {
             }
             (NodeId::Gateway(gateway), Message::Scan(scan)) if self.fits(gateway, &scan) => {
                 self.elector.handle_report(now, gateway, scan.report);
-                self.tasks[gateway.index()].handle_scan(now.local, scan, &mut self.program);
+                if self.elector.knows_life(gateway, scan.taken.boot()) {
+                    self.tasks[gateway.index()].handle_scan(now.local, scan, &mut self.program);
+                }
             }
             (NodeId::Gateway(_), Message::Outcome(id, outcome)) if self.pursuits.end(&id) => {
                 self.request(Request::Outcome(id, outcome));

@@ -6,13 +6,18 @@ use baton_control::{Cycle, Program};
 use baton_lease::{Certificate, Lease, Warrant};
 use baton_model::{Epoch, GatewayId, LocalTime, Stamp, Timing};
 
-use crate::{Command, Readback, Scan};
+use crate::{Command, Outputs, Scan};
+
+/// A new holder that still lacks the saved setpoints after this many cycles falls silent, so that
+/// another copy may try.
+const MOST_CYCLES_HELD: u64 = 15;
 
 #[derive(Debug)]
 pub(super) struct Task {
     gateway: GatewayId,
-    /// The newest scan, and when it came. It is dropped once it is too old to act on.
+    /// The newest scan, and when it came.
     scan: Option<(Scan, LocalTime)>,
+    is_stale: bool,
     is_answered: bool,
     last: Option<Answer>,
 }
@@ -24,24 +29,12 @@ struct Answer {
     cycle: u64,
     scan: Stamp,
     scan_number: u64,
-    outputs: Vec<f32>,
-    source: Source,
-}
-
-#[derive(Debug)]
-enum Source {
-    /// The outputs are as the gateway read them back. Control has yet to start from them.
-    Held {
-        after_safe_state: bool,
-    },
-    Computed {
-        interlocked: Vec<u16>,
-    },
+    outputs: Option<Outputs>,
 }
 
 impl Task {
     pub fn new(gateway: GatewayId) -> Self {
-        Self { gateway, scan: None, is_answered: true, last: None }
+        Self { gateway, scan: None, is_stale: true, is_answered: true, last: None }
     }
 
     pub fn handle_scan(&mut self, now: LocalTime, scan: Scan, program: &mut Program) {
@@ -50,60 +43,53 @@ impl Task {
             return;
         }
         program.observe(self.gateway, &scan.inputs);
-        self.scan = Some((scan, now));
-        self.is_answered = false;
+        (self.scan, self.is_stale, self.is_answered) = (Some((scan, now)), false, false);
     }
 
     /// Tells control when this gateway's inputs have gone stale.
     pub fn age(&mut self, now: LocalTime, timing: &Timing, program: &mut Program) {
-        if self.scan.take_if(|(_, came)| now - *came > timing.max_input_age).is_some() {
+        let is_old = self.scan.as_ref().is_some_and(|(_, came)| now - *came > timing.max_input_age);
+        if is_old && !self.is_stale {
+            self.is_stale = true;
             program.lose(self.gateway);
         }
     }
 
     /// Makes the command for the newest scan, if it needs one. Without a `program`, which a new
     /// holder may not use until it has every saved setpoint, the outputs stay where they are.
+    /// Returns the cycle's number and what else control computed.
     pub fn compute(
         &mut self,
         epoch: Epoch,
-        cycle: Duration,
+        period: Duration,
         program: Option<&mut Program>,
     ) -> Option<(u64, Cycle)> {
-        let (scan, _) = self.scan.as_ref().filter(|(scan, _)| scan.awaits_command)?;
-        if self.last.as_ref().is_some_and(|last| last.epoch == epoch && last.scan == scan.taken) {
+        let (scan, _) = self.scan.as_ref().filter(|_| !self.is_stale)?;
+        let last = self.last.as_ref().filter(|last| last.epoch == epoch);
+        let cycle = last.map_or(0, |last| last.cycle) + 1;
+        let is_new = scan.awaits_command && last.is_none_or(|last| last.scan != scan.taken);
+        // A scan from before our fence may show outputs that the old holder has since changed.
+        if !is_new
+            || scan.report.quote.fence != epoch
+            || program.is_none() && cycle > MOST_CYCLES_HELD
+        {
             return None;
         }
-        let last = self.last.take().filter(|last| last.epoch == epoch);
-        let number = last.as_ref().map_or(0, |last| last.cycle) + 1;
-        let (outputs, source, scans) = match (&scan.readback, last) {
-            (Some(Readback { outputs, after_safe_state }), _) => {
-                (outputs.clone(), Source::Held { after_safe_state: *after_safe_state }, 1)
+        let mut computed = program.map(|program| {
+            let mut scans = last.map_or(1, |last| scan.number.saturating_sub(last.scan_number));
+            if let Some(readback) = &scan.readback {
+                program.resume(self.gateway, &readback.outputs, readback.after_safe_state);
+                scans = 1;
             }
-            (None, Some(last)) => {
-                (last.outputs, last.source, scan.number.saturating_sub(last.scan_number))
-            }
-            (None, None) => return None,
-        };
-        let mut answer = Answer {
-            epoch,
-            cycle: number,
-            scan: scan.taken,
-            scan_number: scan.number,
-            outputs,
-            source,
-        };
-        let computed = program.map(|program| {
-            if let Source::Held { after_safe_state } = answer.source {
-                program.resume(self.gateway, &answer.outputs, after_safe_state);
-            }
-            let mut computed = program.run(self.gateway, cycle * scans.clamp(1, 20) as u32);
-            answer.outputs = std::mem::take(&mut computed.outputs);
-            answer.source =
-                Source::Computed { interlocked: std::mem::take(&mut computed.interlocked) };
-            (number, computed)
+            program.run(self.gateway, period * scans.clamp(1, 20) as u32)
         });
-        self.last = Some(answer);
-        computed
+        let outputs = computed.as_mut().map(|computed| Outputs {
+            values: std::mem::take(&mut computed.outputs),
+            interlocked: std::mem::take(&mut computed.interlocked),
+        });
+        self.last =
+            Some(Answer { epoch, cycle, scan: scan.taken, scan_number: scan.number, outputs });
+        Some((cycle, computed?))
     }
 
     /// The command to send, once for each sending of a scan. A repeat carries the newest lease.
@@ -120,10 +106,6 @@ impl Task {
                 scan: last.scan,
             },
             outputs: last.outputs.clone(),
-            interlocked: match &last.source {
-                Source::Held { .. } => None,
-                Source::Computed { interlocked } => Some(interlocked.clone()),
-            },
         })
     }
 }

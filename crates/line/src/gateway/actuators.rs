@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use baton_model::{GatewayId, Line, LocalTime};
 
-use crate::Readback;
+use crate::{Outputs, Readback};
 
 #[derive(Debug)]
 pub(super) struct Actuators {
     safe: Vec<Option<f32>>,
     hold: Duration,
     commanded: Vec<f32>,
-    /// As of the last command. `None` until control has had its say.
+    /// As of the last command. `None` until control has had its say in the open window.
     interlocked: Option<Vec<u16>>,
     running: Vec<Running>,
     /// When the safe state comes, unless a command does first.
@@ -56,17 +56,22 @@ impl Actuators {
         outputs
     }
 
-    pub fn readback(&self) -> Readback {
-        Readback { outputs: self.commanded.clone(), after_safe_state: self.after_safe_state }
+    /// Where the actuators were left, unless control is in charge of them.
+    pub fn readback(&self) -> Option<Readback> {
+        let after_safe_state = self.after_safe_state;
+        self.interlocked
+            .is_none()
+            .then(|| Readback { outputs: self.commanded.clone(), after_safe_state })
     }
 
-    pub fn command(&mut self, now: LocalTime, outputs: Vec<f32>, interlocked: Option<Vec<u16>>) {
-        if let Some(interlocked) = &interlocked {
-            self.running.retain(|action| !interlocked.contains(&(action.position as u16)));
-            self.after_safe_state = false;
-        }
-        (self.commanded, self.interlocked) = (outputs, interlocked);
-        self.hold_until = Some(now + self.hold);
+    pub fn command(&mut self, now: LocalTime, Outputs { values, interlocked }: Outputs) {
+        self.running.retain(|action| !interlocked.contains(&(action.position as u16)));
+        (self.commanded, self.interlocked) = (values, Some(interlocked));
+        (self.hold_until, self.after_safe_state) = (Some(now + self.hold), false);
+    }
+
+    pub fn window_closed(&mut self) {
+        self.interlocked = None;
     }
 
     /// Whether an action may start at `position`, or `None` while the interlocks are unknown.
@@ -93,7 +98,7 @@ impl Actuators {
             *output = safe.unwrap_or(*output);
         }
         self.running.clear();
-        self.after_safe_state = true;
+        (self.interlocked, self.after_safe_state) = (None, true);
         true
     }
 

@@ -152,8 +152,8 @@ impl Gateway {
     }
 
     fn handle_command(&mut self, now: Now, from: CopyId, command: Command) {
-        let Command { warrant, outputs, interlocked } = command;
-        if !self.actuators.fit(&outputs) {
+        let Command { warrant, outputs } = command;
+        if outputs.as_ref().is_some_and(|outputs| !self.actuators.fit(&outputs.values)) {
             return;
         }
         let epoch = warrant.certificate.body.epoch;
@@ -161,7 +161,9 @@ impl Gateway {
         self.drain_gate();
         match admission {
             Ok(Admission::Obey(input_age)) => {
-                self.actuators.command(now.local, outputs, interlocked);
+                if let Some(outputs) = outputs {
+                    self.actuators.command(now.local, outputs);
+                }
                 let values = self.actuators.outputs();
                 self.log_and_move(Record::Cycle { epoch, cycle: warrant.cycle, input_age, values });
             }
@@ -217,32 +219,32 @@ impl Gateway {
         self.effects.extend(self.rejections.sums(now).map(GatewayEffect::Log));
     }
 
-    /// Sends the scan to whoever could answer it, and a beacon to the rest.
+    /// Sends the scan to the one copy that could answer it, and a beacon to the rest.
     fn tell_copies(&mut self, now: Now) {
-        let Some(scan) = self.scan(now.local).filter(|_| !self.gate.is_silent(now)) else { return };
-        let report = scan.report;
-        let holder = report.idle.map(|_| report.quote.fence.owner());
-        let wants_answer = report.ready && (scan.awaits_command || report.complaint.is_some());
-        let mut copies: Vec<_> = self.line.roster().copy_ids().collect();
-        copies.sort_by_key(|&copy| Some(copy) != holder);
-        for copy in copies {
-            if wants_answer && holder.is_none_or(|holder| holder == copy) {
-                self.send(copy, Message::Scan(scan.clone()));
-            } else {
-                self.send(copy, Message::Beacon(report));
-            }
+        if self.gate.is_silent(now) {
+            return;
+        }
+        let report = self.gate.report(now.local);
+        let wants_answer = self.gate.awaits_command() || report.complaint.is_some();
+        let copies = self.line.roster().copy_ids();
+        let holder =
+            copies.clone().find(|&copy| wants_answer && copy == report.quote.fence.owner());
+        if let Some((holder, scan)) = holder.zip(self.scan(now.local)) {
+            self.send(holder, Message::Scan(scan));
+        }
+        for copy in copies.filter(|&copy| Some(copy) != holder) {
+            self.send(copy, Message::Beacon(report));
         }
     }
 
     fn scan(&self, now: LocalTime) -> Option<Scan> {
-        let report = self.gate.report(now);
         Some(Scan {
-            report,
+            report: self.gate.report(now),
             taken: self.scanned?,
             number: self.metronome.number,
             inputs: self.inputs.clone(),
             awaits_command: self.gate.awaits_command(),
-            readback: report.idle.is_none().then(|| self.actuators.readback()),
+            readback: self.actuators.readback(),
         })
     }
 
@@ -254,6 +256,7 @@ impl Gateway {
                 }
                 lease::Effect::Save(fence) => GatewayEffect::SaveFence(fence),
                 lease::Effect::Event(lease::Event::WindowClosed(epoch, why)) => {
+                    self.actuators.window_closed();
                     GatewayEffect::Log(Record::WindowClosed { epoch, why })
                 }
                 lease::Effect::Event(lease::Event::Recalled(fence)) => GatewayEffect::Ready(fence),

@@ -199,3 +199,12 @@ fn a_new_holder_holds_the_outputs_until_it_has_every_saved_setpoint() {
     stage.run(ms(1000));
     assert!(stage.outputs[&G1][0] > 38.0);
 }
+
+#[test]
+fn holders_that_never_learn_the_setpoints_do_not_keep_the_safe_state_away() {
+    let mut stage = Stage::held_by_a(3, Fence);
+    stage.refreshes_are_answered = false;
+    stage.kill(A);
+    stage.run(ms(3100));
+    assert_eq!(stage.outputs[&G1], [0.0, 0.0]);
+}

@@ -68,8 +68,8 @@ impl Judge {
         if lease.asked.age(boot, now.local).is_some_and(|age| age >= self.line.timing.lease) {
             self.accuse(t, format!("epoch {} issued a command after its lease", lease.epoch));
         }
-        if command.interlocked.is_some() {
-            let call = CallId(station_value(&command.outputs) as usize);
+        if let Some(outputs) = &command.outputs {
+            let call = CallId(station_value(&outputs.values) as usize);
             self.control.uses.entry((lease.epoch, to, call)).or_insert(t);
         }
     }
