@@ -15,7 +15,7 @@ pub const DISK_VARIABLE: &str = "BATON_PRELOAD_DISK";
 /// lies. No lease is timed by it.
 pub const CLOCKS: [i32; 3] = [0, 4, 7];
 
-/// In [`Dials::held_destination`], every address.
+/// In [`Dials::held_destination`], any datagram at all.
 pub const ANY_DESTINATION: u32 = u32::MAX;
 
 /// The faults in force.
@@ -29,7 +29,7 @@ pub struct Dials {
     pub write_errno: AtomicI32,
     /// The error of every sync, unless zero.
     pub sync_errno: AtomicI32,
-    /// The drive thread waits with any datagram for this IPv4 address in hand.
+    /// The drive thread waits with its next command for this IPv4 address in hand.
     pub held_destination: AtomicU32,
     /// Set by the process while it waits so.
     pub holding: AtomicBool,

@@ -22,6 +22,8 @@ use dials::{ANY_DESTINATION, CLOCKS, DIALS_VARIABLE, DISK_VARIABLE, Dials};
 const RTLD_NEXT: *mut c_void = usize::MAX as *mut c_void;
 const PROT_READ_WRITE: c_int = 3;
 const MAP_SHARED: c_int = 1;
+/// Datagrams are sealed, so we know a command by its size: it carries a majority's signatures.
+const SHORTEST_COMMAND: usize = 200;
 const NANOS: i64 = 1_000_000_000;
 
 unsafe extern "C" {
@@ -101,19 +103,9 @@ interpose! {
     fn sendto(
         fd: c_int, bytes: *const c_void, count: usize, flags: c_int, to: *const Address, size: c_uint
     ) -> isize = |real| {
-        hold(to.as_ref());
+        hold(to.as_ref(), count);
         real()
     };
-    // A `msghdr` and an `mmsghdr` both begin with a pointer to the destination.
-    fn sendmsg(fd: c_int, header: *const *const Address, flags: c_int) -> isize = |real| {
-        hold((*header).as_ref());
-        real()
-    };
-    fn sendmmsg(fd: c_int, headers: *const *const Address, count: c_uint, flags: c_int) -> c_int =
-        |real| {
-            hold(headers.as_ref().filter(|_| count > 0).and_then(|first| first.as_ref()));
-            real()
-        };
 }
 
 fn bend(clock: c_int, [seconds, nanos]: &mut [c_long; 2]) {
@@ -143,10 +135,12 @@ fn on_disk<T: From<i8>>(fd: c_int, dial: fn(&Dials) -> &AtomicI32, real: impl Fn
 }
 
 /// Holds the drive thread after its last look at the lease, and before its datagram leaves.
-fn hold(to: Option<&Address>) {
+fn hold(to: Option<&Address>, bytes: usize) {
     let (Some(to), Some(Attachment { dials, .. })) = (to, ATTACHMENT.get()) else { return };
-    let destinations = [ANY_DESTINATION, u32::from_be_bytes(to.octets)];
-    let held = || destinations.contains(&dials.held_destination.load(SeqCst));
+    let held = || match dials.held_destination.load(SeqCst) {
+        ANY_DESTINATION => true,
+        gateway => gateway == u32::from_be_bytes(to.octets) && bytes >= SHORTEST_COMMAND,
+    };
     if held() && fs::read("/proc/thread-self/comm").is_ok_and(|name| name == b"drive\n") {
         dials.holding.store(true, SeqCst);
         wait_while(held);

@@ -19,8 +19,6 @@ use crate::follow::Follower;
 use crate::load::{Load, Workload};
 use crate::rig::Rig;
 
-/// Writes flow for this long before the first fault, so that there is something to lose.
-const WARM_UP: Duration = Duration::from_secs(1);
 const WATCH: Duration = Duration::from_millis(100);
 /// A node that ends by itself is started again after this long, as a service manager would.
 const RESPAWN: Duration = Duration::from_secs(1);
@@ -76,7 +74,6 @@ impl<'a> Stage<'a> {
 
     /// Takes every line through the script, lets the copies converge, and stops the plant.
     pub fn play(self) -> Result<Findings> {
-        thread::sleep(WARM_UP);
         let over = AtomicBool::new(false);
         thread::scope(|scope| {
             let watchdog = scope.spawn(|| self.watch(&over));

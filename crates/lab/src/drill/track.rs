@@ -134,25 +134,39 @@ impl<'a> Track<'a> {
 
     fn recover(&mut self) -> Result<()> {
         self.heal(|_| true)?;
-        let ((copies, gateways), healed) = (self.nodes(), clock::now());
-        let whole = || {
-            let statuses = self.statuses(&copies)?;
-            let holder = statuses[0].holder.clone()?;
-            let agrees = |s: &Status| s.state == State::Serving && s.holder == Some(holder.clone());
-            let mut latest = self.stage.follower.gateways(self.line).into_iter().map(|g| g.latest);
-            let obeyed = latest.all(|l| l.is_some_and(|l| l.holder == holder && l.t > healed));
-            (obeyed && statuses.iter().all(agrees)).then_some(holder)
+        let ((copies, gateways), mut since) = (self.nodes(), clock::now());
+        let (timing, mut last) = (self.stage.drill.plant.timing(), None);
+        // A fault that was just healed may have left an election under way, which shows within a lease.
+        let settled = || {
+            let reign = self.reign(&copies);
+            if std::mem::replace(&mut last, reign.clone()) != reign {
+                since = clock::now();
+            }
+            reign.filter(|_| clock::now() - since >= timing.usable_lease())
         };
         let expected = "every copy serving and every gateway driven".into();
-        let holder = self.wait_for(expected, POLL, whole)?;
+        let (holder, _) = self.wait_for(expected, POLL, settled)?;
         // The audit excuses a lost disk until the history shows its copy serving again.
         self.stage.load.wait_until_serving(self.line, PATIENCE)?;
         self.say(&format!("whole, and held by {holder}"));
         self.cast = Cast::new(copies, gateways, &holder);
         // The next fault lands at any phase of the cycle and of the renewals.
-        let phase = self.rng.f64();
-        thread::sleep(self.stage.drill.plant.timing().renew.mul_f64(1.0 + phase));
+        thread::sleep(timing.renew.mul_f64(self.rng.f64()));
         Ok(())
+    }
+
+    /// The holder and its epoch, if all copies serve and agree, and it drives every gateway.
+    fn reign(&self, copies: &[String]) -> Option<(String, u64)> {
+        let statuses = self.statuses(copies)?;
+        let (holder, epoch) = (statuses[0].holder.clone()?, statuses[0].epoch);
+        let agrees = |status: &Status| {
+            (status.state, status.epoch) == (State::Serving, epoch)
+                && status.holder.as_ref() == Some(&holder)
+        };
+        let recently = clock::now() - self.stage.drill.plant.timing().max_input_age;
+        let mut latest = self.stage.follower.gateways(self.line).into_iter().map(|g| g.latest);
+        let obeyed = latest.all(|l| l.is_some_and(|l| l.epoch == epoch && l.t > recently));
+        (obeyed && statuses.iter().all(agrees)).then_some((holder, epoch))
     }
 
     fn probe(&self, who: &Who) -> Result<()> {

@@ -25,7 +25,7 @@ pub enum Dial {
     DiskStall,
     DiskFull,
     DiskFailing,
-    /// Holds the drive thread's next datagram for this address, or for any.
+    /// Holds the drive thread's next command for this address, or else its next datagram.
     HoldDatagram(Option<Ipv4Addr>),
     /// Adds to the rate of these clocks, in percent.
     Rate(&'static [i32], f64),
