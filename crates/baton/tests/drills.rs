@@ -55,9 +55,9 @@ macro_rules! drills {
 
 mod with_three_four_and_five_copies {
     drills! { 3 lines:
-        output_is_back_within_2_s_of_a_kill: "kill --copies mixed", "G2 G4";
-        output_is_back_within_2_s_of_a_partition: "partition --copies mixed", "G2 G3 G4";
-        a_stalled_holder_is_replaced_and_not_obeyed_when_it_wakes: "stalled-holder", "G2 G3 G4";
+        output_is_back_within_2_s_of_a_kill: "kill --copies mixed --takeover fence", "G2 G4";
+        output_is_back_within_2_s_of_a_partition: "partition --copies mixed --takeover fence", "G2 G3 G4";
+        a_stalled_holder_is_replaced_and_not_obeyed_when_it_wakes: "stalled-holder --takeover fence", "G2 G3 G4";
         output_stops_without_a_majority: "no-majority --copies mixed", "G2 G3";
         a_restarted_copy_answers_nothing_until_it_holds_every_saved_write: "catch-up", "G4";
         random_faults_break_no_promise: "random --copies mixed --duration 30s", "G2 G8";
@@ -79,6 +79,7 @@ mod on_one_line {
         a_stuck_drive_thread_loses_the_line: "stuck-drive", "G4";
         a_handover_and_a_rolling_restart_keep_output_going: "rolling-restart", "G2";
         a_deaf_or_mute_holder_loses_the_line: "one-way-cuts", "G3 G4";
+        a_holder_without_its_gateways_loses_the_line: "lost-gateways", "G4";
         a_deaf_standby_disturbs_nobody: "deaf-copy", "";
         a_flapping_standby_disturbs_nobody: "flapping-copy", "";
         the_other_gateways_carry_on_without_a_dead_one: "dead-gateway", "G4";
@@ -93,6 +94,8 @@ mod on_one_line {
         a_strict_line_waits_for_every_copy: "strict", "";
         a_token_lets_one_survivor_drive_for_one_outage: "arbiter", "G2 G3";
         two_survivors_never_both_drive: "two-tokens", "G2 G3";
+        empty_copies_reseed_from_a_survivor: "reseed", "";
         no_dose_runs_twice_across_takeovers: "actions", "G8";
+        clocks_within_a_tenth_break_nothing: "clocks", "G2 G3 G4";
     }
 }
