@@ -6,13 +6,14 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use baton_lab::drill::{Drill, NAMED, Scenario, Script};
-use baton_lab::faults::Sandbox;
+use baton_lab::drill::{Drill, NAMED, Network, Scenario, Script};
+use baton_lab::faults::{NamedNetwork, Sandbox};
 use serde_json::json;
 
 use crate::plant_flags::PlantFlags;
 use crate::print::{self, Format};
 
+const RANDOM: &str = "Faults drawn from the seed, after which no line may be stuck";
 const HELP: &str = "\
 A scenario file names nodes by role: holder, standby-1, standby-2..., standbys, minority (as many
 standbys as a line can lose), too-many (one more), copies, gateway-1..., gateways, all.
@@ -36,6 +37,9 @@ pub struct Args {
     /// How long a random drill goes on starting new faults: 90s, 30m
     #[arg(long, default_value = "1m", value_parser = humantime::parse_duration)]
     duration: Duration,
+    /// The network throughout [default: the scenario's; a random drill's varies]
+    #[arg(long, value_enum)]
+    network: Option<NamedNetwork>,
     /// A new directory for the plant, its records and the timeline [default: drills/NAME-SEED]
     #[arg(long)]
     dir: Option<PathBuf>,
@@ -51,11 +55,13 @@ pub fn run(args: Args) -> Result<ExitCode> {
         print::line(Scenario::text(wanted)?.trim_end())?;
         return Ok(ExitCode::SUCCESS);
     }
-    let (plant, script) = if wanted == "random" {
-        (args.flags.options, Script::Random(args.duration))
+    let asked = args.network.map(Network::Named);
+    let (about, plant, network, script) = if wanted == "random" {
+        (RANDOM.into(), args.flags.options, asked, Script::Random(args.duration))
     } else {
         let scenario = Scenario::find(wanted)?;
-        (args.flags.over(&scenario.plant_options()?)?, Script::Scenario(scenario))
+        let plant = args.flags.over(&scenario.plant_options()?)?;
+        (scenario.about, plant, asked.or(scenario.network), Script::Steps(scenario.steps))
     };
     let name = Path::new(wanted).file_stem().unwrap_or_default().to_string_lossy().into_owned();
     let seed = args.seed.unwrap_or_else(|| fastrand::u64(..1_000_000));
@@ -63,7 +69,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let is_new = dir.read_dir().map_or(true, |mut entries| entries.next().is_none());
     ensure!(is_new, "{} is in use: remove it, or name another with --dir", dir.display());
 
-    let drill = Drill { name, script, seed, plant, dir, binary: env::current_exe()? };
+    let binary = env::current_exe()?;
+    let drill = Drill { name, about, script, network, seed, plant, dir, binary };
     let outcome = drill.run(&Sandbox::enter(), &|text| anstream::eprintln!("{text}"))?;
     args.format.report(&outcome, &outcome)?;
     Ok(if outcome.passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
@@ -77,6 +84,7 @@ fn list(format: Format) -> Result<ExitCode> {
         values.push(json!({ "name": name, "lines": lines, "about": scenario.about }));
         rows.push(format!("{name}\t{lines}\t{}", scenario.about));
     }
+    rows.push(format!("random\t1\t{RANDOM}"));
     format.report(&values, print::table("SCENARIO\tLINES\tWHAT HAPPENS", rows))?;
     Ok(ExitCode::SUCCESS)
 }

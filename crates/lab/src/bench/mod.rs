@@ -20,7 +20,7 @@ use anyhow::{Context, Result, bail, ensure};
 use baton_audit::audit_paths_with;
 
 use self::machine::Metronome;
-pub use self::options::{Case, Network, Options};
+pub use self::options::{Case, Options};
 pub use self::report::Report;
 use self::stage::Stage;
 use crate::faults::Sandbox;
@@ -66,7 +66,7 @@ pub fn run(
 
 fn check(sandbox: &Sandbox, options: &Options, cases: &[Case]) -> Result<()> {
     let cuts = cases.iter().any(|case| case.failure().is_some_and(|fault| fault.needs_sandbox()));
-    if let Some(lack) = sandbox.lacks().filter(|_| cuts || options.network != Network::Healthy) {
+    if let Some(lack) = sandbox.lacks().filter(|_| cuts || options.network.conditions().is_some()) {
         bail!("{lack}; or leave the network alone, as `--case steady,kill,stall,handover` does");
     }
     ensure!(

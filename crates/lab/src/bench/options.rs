@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use clap::{Args, ValueEnum, value_parser};
 use serde::Serialize;
 
-use crate::faults::{Conditions, Direction, Far, NodeFault};
+use crate::faults::{Direction, Far, NamedNetwork, NodeFault};
 use crate::init::PlantOptions;
 
 /// The flags of `baton bench`.
@@ -25,8 +25,8 @@ pub struct Options {
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u32).range(1..))]
     pub rounds: u32,
     /// The network between the nodes
-    #[arg(long, value_enum, default_value_t = Network::Healthy)]
-    pub network: Network,
+    #[arg(long, value_enum, default_value_t = NamedNetwork::Healthy)]
+    pub network: NamedNetwork,
     /// Spread each round's faults over 5 s, instead of striking all lines at once
     #[arg(long)]
     pub stagger: bool,
@@ -98,18 +98,6 @@ pub enum Case {
     Overload,
 }
 
-/// The network between the nodes.
-#[derive(ValueEnum, Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum Network {
-    /// As the machine gives it
-    Healthy,
-    /// 1% loss, up to 20 ms of jitter, and a 200 ms blackout each minute
-    Busy,
-    /// 10% loss in bursts, 30 ms of mean delay, and one short queue for all lines
-    Congested,
-}
-
 impl Options {
     /// The cases to run, with groups spelled out.
     pub(super) fn each_case(&self) -> Vec<Case> {
@@ -138,16 +126,6 @@ impl Case {
             Self::Mute => cut(Far::All, Direction::Out),
             _ => return None,
         })
-    }
-}
-
-impl Network {
-    pub(super) fn conditions(self) -> Option<Conditions> {
-        match self {
-            Self::Healthy => None,
-            Self::Busy => Some(Conditions::busy()),
-            Self::Congested => Some(Conditions::congested()),
-        }
     }
 }
 

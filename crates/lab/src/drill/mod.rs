@@ -16,7 +16,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, ensure};
 use baton_audit::Records;
 
 pub use cast::Who;
@@ -32,8 +32,12 @@ use crate::manifest::Manifest;
 pub struct Drill {
     /// The name to report it under.
     pub name: String,
+    /// What it shows, in a sentence.
+    pub about: String,
     /// What happens.
     pub script: Script,
+    /// The network throughout. With none, it is healthy for steps and varies for random episodes.
+    pub network: Option<Network>,
     /// The seed of all that is left to chance, except the machine's own timing.
     pub seed: u64,
     /// The plant.
@@ -47,7 +51,7 @@ pub struct Drill {
 /// What happens in a drill.
 pub enum Script {
     /// These steps, on every line.
-    Scenario(Scenario),
+    Steps(Vec<Step>),
     /// Episodes drawn from the seed, for this long.
     Random(Duration),
 }
@@ -55,14 +59,14 @@ pub enum Script {
 impl Drill {
     /// Runs the drill to its end, and tells `progress` how it goes.
     pub fn run(&self, sandbox: &Sandbox, progress: &(dyn Fn(&str) + Sync)) -> Result<Outcome> {
-        match (sandbox.lacks(), &self.script) {
-            (Some(lack), Script::Scenario(scenario)) if scenario.needs_sandbox() => {
-                bail!("{} has network faults, and there is {lack}", self.name)
-            }
-            (Some(lack), Script::Random(_)) => {
-                progress(&format!("leaving out network faults and power cuts: there is {lack}"));
-            }
-            _ => {}
+        if let Some(lack) = sandbox.lacks() {
+            let impairs = self.network.and_then(Network::conditions).is_some();
+            let cuts = match &self.script {
+                Script::Steps(steps) => steps.iter().any(Step::needs_sandbox),
+                Script::Random(_) => false,
+            };
+            ensure!(!impairs && !cuts, "{} has network faults, and there is {lack}", self.name);
+            progress(&format!("going on with no network faults or power cuts: there is {lack}"));
         }
         progress(&format!("starting the plant in {}, with seed {}", self.dir.display(), self.seed));
         let findings = Stage::set(self, sandbox, progress)?.play()?;
@@ -86,10 +90,7 @@ impl Drill {
         Ok(Outcome {
             passed: audit.is_clean() && checks.iter().all(|check| check.held),
             scenario: self.name.clone(),
-            about: match &self.script {
-                Script::Scenario(scenario) => scenario.about.clone(),
-                Script::Random(_) => "Faults drawn from the seed, and no line may be stuck".into(),
-            },
+            about: self.about.clone(),
             seed: self.seed,
             plant: self.plant.clone(),
             from,

@@ -10,7 +10,7 @@ use serde::Deserialize;
 
 use super::cast::Who;
 use crate::client::State;
-use crate::faults::{Conditions, NodeFault};
+use crate::faults::{Conditions, NamedNetwork, NodeFault};
 use crate::init::PlantOptions;
 
 macro_rules! named {
@@ -45,13 +45,11 @@ pub struct Scenario {
 
 /// A network by name or in figures.
 #[derive(Clone, Copy, Debug, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[serde(untagged, expecting = "expected healthy, busy, congested, or a table of conditions")]
 pub enum Network {
-    /// [`Conditions::busy`].
-    Busy,
-    /// [`Conditions::congested`].
-    Congested,
-    /// Any other.
+    /// By name.
+    Named(NamedNetwork),
+    /// In figures.
     Custom(Conditions),
 }
 
@@ -164,11 +162,6 @@ impl Scenario {
         let matches = flags.try_get_matches_from(self.plant.split_whitespace());
         Ok(PlantOptions::from_arg_matches(&matches.context("the scenario's `plant` is wrong")?)?)
     }
-
-    /// Whether it takes a network of our own.
-    pub fn needs_sandbox(&self) -> bool {
-        self.network.is_some() || self.steps.iter().any(Step::needs_sandbox)
-    }
 }
 
 impl Step {
@@ -181,12 +174,11 @@ impl Step {
     }
 }
 
-impl From<Network> for Conditions {
-    fn from(network: Network) -> Self {
-        match network {
-            Network::Busy => Self::busy(),
-            Network::Congested => Self::congested(),
-            Network::Custom(conditions) => conditions,
+impl Network {
+    pub(super) fn conditions(self) -> Option<Conditions> {
+        match self {
+            Self::Named(named) => named.conditions(),
+            Self::Custom(conditions) => Some(conditions),
         }
     }
 }

@@ -12,7 +12,7 @@ use fastrand::Rng;
 
 use super::claims::Claim;
 use super::track::Track;
-use super::{Check, Drill, Script, random};
+use super::{Check, Drill, Network, Script, random};
 use crate::clock;
 use crate::faults::{Crash, Fault, Injected, Sandbox, Traffic};
 use crate::follow::Follower;
@@ -118,32 +118,30 @@ impl<'a> Stage<'a> {
     }
 
     fn play_script(&self) -> Result<()> {
-        let (injector, mut rng) = (&self.rig.injector, Rng::with_seed(self.drill.seed));
+        let injector = &self.rig.injector;
+        let conditions = self.drill.network.and_then(Network::conditions);
+        let impaired = conditions.map(|c| injector.inject(&Fault::Network(c))).transpose()?;
+        let rng = Rng::with_seed(self.drill.seed);
         match &self.drill.script {
-            Script::Scenario(scenario) => {
-                let network = scenario.network.map(|network| Fault::Network(network.into()));
-                let impaired = network.map(|fault| injector.inject(&fault)).transpose()?;
-                self.on_every_line(rng, |track| track.follow(&scenario.steps))?;
-                if let Some(impaired) = impaired {
-                    self.findings().traffic = Some(injector.traffic()?);
-                    injector.heal(impaired)?;
-                }
-                Ok(())
-            }
-            Script::Random(span) if self.has_network => {
-                injector.healthy_traffic()?;
-                let (until, weather) = (clock::now() + *span, rng.fork());
-                thread::scope(|scope| {
-                    let network = scope.spawn(move || self.vary_network(weather, until));
-                    let played = self.on_every_line(rng, |track| track.improvise(until));
-                    played.and(network.join().expect("the network's thread does not panic"))
-                })
-            }
-            Script::Random(span) => {
-                let until = clock::now() + *span;
-                self.on_every_line(rng, |track| track.improvise(until))
-            }
+            Script::Steps(steps) => self.on_every_line(rng, |track| track.follow(steps))?,
+            Script::Random(span) => self.improvise(rng, *span)?,
         }
+        let Some(impaired) = impaired else { return Ok(()) };
+        self.findings().traffic = Some(injector.traffic()?);
+        injector.heal(impaired)
+    }
+
+    fn improvise(&self, mut rng: Rng, span: Duration) -> Result<()> {
+        let varies = self.has_network && self.drill.network.is_none();
+        if varies {
+            self.rig.injector.healthy_traffic()?;
+        }
+        let (until, weather) = (clock::now() + span, rng.fork());
+        thread::scope(|scope| {
+            let network = varies.then(|| scope.spawn(move || self.vary_network(weather, until)));
+            self.on_every_line(rng, |track| track.improvise(until))?;
+            network.map_or(Ok(()), |thread| thread.join().expect("the weather does not panic"))
+        })
     }
 
     fn on_every_line(

@@ -13,5 +13,5 @@ mod sandbox;
 
 pub use fault::{Direction, Far, Fault, NodeFault};
 pub use injector::{Crash, Injected, Injector};
-pub use network::{Conditions, Traffic};
+pub use network::{Conditions, NamedNetwork, Traffic};
 pub use sandbox::Sandbox;

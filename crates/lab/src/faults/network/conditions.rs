@@ -31,6 +31,29 @@ pub struct Conditions {
     pub queue_ms: f64,
 }
 
+/// The networks on which Baton is measured.
+#[derive(clap::ValueEnum, Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum NamedNetwork {
+    /// As the machine gives it
+    Healthy,
+    /// 1% loss, up to 20 ms of jitter, and a 200 ms blackout each minute
+    Busy,
+    /// 10% loss in bursts, 30 ms of mean delay, and one short queue for all lines
+    Congested,
+}
+
+impl NamedNetwork {
+    /// What must be injected to make it.
+    pub fn conditions(self) -> Option<Conditions> {
+        match self {
+            Self::Healthy => None,
+            Self::Busy => Some(Conditions::busy()),
+            Self::Congested => Some(Conditions::congested()),
+        }
+    }
+}
+
 impl Conditions {
     /// A little loss and jitter, and a ring that reconverges once a minute.
     pub fn busy() -> Self {

@@ -18,7 +18,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::sync::Mutex;
 use std::thread::available_parallelism;
 
-pub use conditions::{Conditions, Traffic};
+pub use conditions::{Conditions, NamedNetwork, Traffic};
 use netlink::{Netlink, Rule};
 use relay::Relay;
 
