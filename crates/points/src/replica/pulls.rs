@@ -70,6 +70,10 @@ impl Replica {
 
     pub(super) fn refresh(&mut self, epoch: Epoch) {
         self.order_after_token_of(epoch);
+        // A token may begin just after a majority has elected us. The later epoch's answer serves both.
+        if self.pulls.refresh.is_some_and(|(later, _)| later > epoch) {
+            return;
+        }
         self.pulls.refresh = Some((epoch, self.survey_from_now()));
         if !epoch.is_token() {
             self.others().for_each(|peer| self.pull(peer, Scope::Pending));
