@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use baton_model::{BootId, Epoch, GatewayId, PatientTime};
+use baton_model::{Epoch, GatewayId, PatientTime, Stamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{Gateways, Lease};
+use crate::{Gateways, Lease, Quote};
 
 /// A signer's promises to grant no epoch later than the last one it granted.
 #[derive(Debug, Default)]
@@ -18,7 +18,8 @@ pub(crate) struct Promises {
 #[derive(Debug)]
 struct Promise {
     gateway: GatewayId,
-    boot: BootId,
+    /// The newest of its stamps that we have signed for.
+    stamp: Stamp,
     until: PatientTime,
 }
 
@@ -42,7 +43,7 @@ impl Promises {
         let is_void = |promise: &Promise| {
             let quote = lease.quote_of(promise.gateway);
             release == Release::Fence
-                && quote.is_some_and(|q| q.stamp.boot() == promise.boot && q.fence > self.epoch)
+                && quote.is_some_and(|q| promise.is_about(q) && q.fence > self.epoch)
         };
         lease.epoch != self.epoch
             && self.open.iter().any(|promise| now < promise.until && !is_void(promise))
@@ -51,16 +52,23 @@ impl Promises {
     /// Records a signature on a lease that they do not forbid.
     pub fn make(&mut self, now: PatientTime, lease: &Lease, span: Duration) {
         assert!(lease.epoch >= self.epoch, "granted an epoch older than the last");
-        let renews = lease.epoch == self.epoch;
-        let is_replaced = |promise: &Promise| {
-            lease.quote_of(promise.gateway).is_some_and(|q| q.stamp.boot() == promise.boot)
-        };
-        self.open.retain(|promise| renews && now < promise.until && !is_replaced(promise));
-        self.open.extend(lease.quotes.iter().map(|quote| Promise {
-            gateway: quote.gateway,
-            boot: quote.stamp.boot(),
-            until: now + span,
-        }));
+        self.open.retain(|promise| lease.epoch == self.epoch && now < promise.until);
+        for quote in &lease.quotes {
+            let promise = Promise { gateway: quote.gateway, stamp: quote.stamp, until: now + span };
+            match self.open.iter_mut().find(|open| open.is_about(quote)) {
+                Some(open) if open.stamp.precedes(quote.stamp) => *open = promise,
+                // A lease counts from its stamp, so a dead gateway's last one binds us only once.
+                Some(_) => {}
+                None => self.open.push(promise),
+            }
+        }
         self.epoch = lease.epoch;
+    }
+}
+
+impl Promise {
+    /// Whether the quote is from the same life of the same gateway.
+    fn is_about(&self, quote: &Quote) -> bool {
+        quote.gateway == self.gateway && quote.stamp.boot() == self.stamp.boot()
     }
 }

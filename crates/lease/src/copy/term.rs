@@ -29,6 +29,9 @@ pub(super) struct Term {
     next_renewal: LocalTime,
     renewal_is_due: bool,
     next_retry: LocalTime,
+    /// When a gateway last showed that it hears us, and when to ask again.
+    echoed_at: LocalTime,
+    next_probe: LocalTime,
     /// When each copy last voted.
     votes_at: Vec<Option<LocalTime>>,
 }
@@ -53,6 +56,8 @@ impl Term {
             next_renewal: now,
             renewal_is_due: false,
             next_retry: now,
+            echoed_at: now,
+            next_probe: now + out.timing.retry,
             votes_at: vec![None; out.roster.copies.into()],
         }
     }
@@ -104,6 +109,10 @@ impl Term {
         self.renewal_is_due |= confirms && now >= self.next_renewal;
     }
 
+    pub fn handle_echo(&mut self, now: LocalTime) {
+        self.echoed_at = now;
+    }
+
     pub fn handle_vote(
         &mut self,
         now: LocalTime,
@@ -136,9 +145,12 @@ impl Term {
     ) {
         self.fence(now, watch, out);
         let timing = out.timing;
+        let is_starting = watch.newest_obeyed() < self.epoch || !self.is_leased(now, out);
+        if is_starting && self.token.is_none() && !self.probe(now, watch, out) {
+            return;
+        }
         let quotes = self.quotes(now, watch);
         let newest = self.requests.back().or(self.granted.as_ref());
-        let is_starting = watch.newest_obeyed() < self.epoch || !self.is_leased(now, out);
         let is_due = newest.is_none_or(|newest| {
             let lease = &newest.certificate.body;
             let age = now - newest.at;
@@ -169,6 +181,17 @@ impl Term {
         {
             unfenced.iter().for_each(|gateway| out.send(gateway, Message::Fence(claim.clone())));
         }
+    }
+
+    /// Returns whether some gateway still hears us. Until one obeys us there is no other sign of that,
+    /// and each request that we made without it would keep a successor waiting for one more lease.
+    fn probe(&mut self, now: LocalTime, watch: &Watch, out: &mut Outbox) -> bool {
+        if out.fires(now, &mut self.next_probe, out.timing.retry) {
+            for gateway in watch.reach(now).iter() {
+                out.send(gateway, Message::Probe { attempt: out.stamp(now) });
+            }
+        }
+        now - self.echoed_at < out.timing.cycle * 2
     }
 
     /// A stamp names its request, so two must differ even on a clock that stands still.
