@@ -175,11 +175,10 @@ impl Campaign {
     }
 
     /// A line set to wait does so for a holder that has failed. One that is alive and driving would
-    /// only be made to stop by the wait.
+    /// only be made to stop by the wait, and where no window is open there is nobody to wait for.
     fn release(&self, out: &Outbox) -> Release {
         let Grievance { accused, cause, .. } = self.grievance;
-        let has_failed =
-            matches!(cause, Cause::HolderFailed | Cause::Vacant) && accused.owner() != self.me;
+        let has_failed = cause == Cause::HolderFailed && accused.owner() != self.me;
         if out.takeover == Takeover::Wait && has_failed {
             Release::ExpiryOnly
         } else {

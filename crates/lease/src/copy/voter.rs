@@ -16,6 +16,8 @@ pub(super) struct Voter {
     promised_at: LocalTime,
     /// When the owner of that epoch last asked for anything in it.
     claimant_heard_at: Option<LocalTime>,
+    /// When we first signed a lease for it.
+    first_signed_at: Option<LocalTime>,
     last_renewal: Option<Renewal>,
     promises: Promises,
 }
@@ -35,6 +37,7 @@ impl Voter {
             promised: Epoch::NONE,
             promised_at: now,
             claimant_heard_at: None,
+            first_signed_at: None,
             last_renewal: None,
             promises: Promises::default(),
         }
@@ -46,7 +49,8 @@ impl Voter {
 
     pub fn take_as_promised(&mut self, now: LocalTime, epoch: Epoch) {
         if epoch > self.promised {
-            (self.promised, self.promised_at, self.claimant_heard_at) = (epoch, now, None);
+            (self.promised, self.promised_at) = (epoch, now);
+            (self.claimant_heard_at, self.first_signed_at) = (None, None);
         }
     }
 
@@ -64,7 +68,11 @@ impl Voter {
         out: &Outbox,
     ) -> bool {
         let is_alive = self.claimant_heard_at.is_some_and(|at| now - at < out.timing.cycle * 3);
-        let has_time = now - self.promised_at < out.timing.lease * 2;
+        // Once we have signed, we are not what it waits for. It may not be getting our answers at all.
+        let has_time = match self.first_signed_at {
+            Some(at) => now - at < out.timing.cycle + watch.pace(now) * 3,
+            None => now - self.promised_at < out.timing.lease * 2,
+        };
         let has_begun = watch.newest_obeyed() >= self.promised;
         is_alive && has_time && !has_begun && self.promised.owner() != rival
     }
@@ -121,6 +129,7 @@ impl Voter {
 
         if !self.promises.forbid(now.patient, lease, release) {
             self.promises.make(now.patient, lease, out.timing.lease);
+            self.first_signed_at.get_or_insert(now.local);
             let Lease { epoch, asked, .. } = *lease;
             out.send(holder, Message::Vote { epoch, asked, signature: out.sign(lease) });
         }
