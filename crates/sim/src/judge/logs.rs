@@ -10,6 +10,9 @@ impl Judge {
     /// `outputs` are where the devices stand before the record takes effect.
     pub fn logged(&mut self, t: Time, gateway: GatewayId, record: Record, outputs: &[f32]) {
         self.watch_outputs(t, gateway, &record, outputs);
+        if let Record::Cycle { epoch, .. } = record {
+            self.lost_since_token.retain(|&token, _| epoch.is_token() || token > epoch);
+        }
         let event = match record {
             Record::Cycle { epoch, cycle, input_age, values } => LogEvent::Cycle {
                 epoch: epoch.0,

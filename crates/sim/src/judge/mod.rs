@@ -5,13 +5,13 @@ mod calls;
 mod control;
 mod logs;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
 use baton_audit::{Call, Fault, FaultKind, Name, Records, Report, Run, State, Time};
 use baton_lease::Terms;
-use baton_model::{BootId, CopyId, Line, NodeId, PointId};
+use baton_model::{BootId, CopyId, Epoch, Line, NodeId, PointId};
 
 use self::calls::Exchange;
 pub use self::calls::{Answer, CallId};
@@ -57,6 +57,8 @@ pub(crate) struct Judge {
     outages: BTreeMap<NodeId, FaultId>,
     /// Disks that have been damaged, and not yet been made good by their nodes.
     damaged: BTreeMap<NodeId, Damage>,
+    /// The disks damaged since each token that no majority has followed yet.
+    lost_since_token: BTreeMap<Epoch, BTreeSet<NodeId>>,
     /// From when on a saved write may rightly be gone.
     beyond_assumptions: Option<Time>,
 }
@@ -77,6 +79,7 @@ impl Judge {
             control: Control::new(tanks),
             outages: BTreeMap::new(),
             damaged: BTreeMap::new(),
+            lost_since_token: BTreeMap::new(),
             beyond_assumptions: None,
             line,
         }
@@ -130,6 +133,11 @@ impl Judge {
         self.record_fault(t, t, FaultKind::ClockStep { node: self.name(node), ms });
     }
 
+    /// A gateway's silent start does not run while its host sleeps, so it may begin only now.
+    pub fn woke_while_starting(&mut self, t: Time, node: NodeId) {
+        self.record_fault(t, t + self.line.timing.lease * 2, FaultKind::Stalled(self.name(node)));
+    }
+
     pub fn handover_ordered(&mut self, t: Time, copy: CopyId) {
         self.record_fault(t, t, FaultKind::Handover(self.name(copy)));
     }
@@ -144,6 +152,7 @@ impl Judge {
             reseed: terms.reseed,
         };
         self.record_fault(t, t + terms.duration, token);
+        self.lost_since_token.insert(terms.epoch, BTreeSet::new());
         terms.reseed && self.leave_assumptions(t)
     }
 
@@ -156,6 +165,7 @@ impl Judge {
         // A changed byte does not make an old disk any less old.
         let earlier = self.damaged.get(&node).filter(|_| damage == Damage::Corrupt);
         self.damaged.insert(node, earlier.copied().unwrap_or(damage));
+        self.lost_since_token.values_mut().for_each(|lost| lost.extend([node]));
         !is_allowed && self.leave_assumptions(t)
     }
 
@@ -167,13 +177,19 @@ impl Judge {
         self.damaged.get(&node).copied()
     }
 
-    /// The guarantees allow for a minority of the copies' disks, and one gateway's.
+    /// The guarantees allow for a minority of the copies' disks, and one gateway's. But until a
+    /// majority has driven after a token, only its survivor and the gateways remember its epoch,
+    /// so the survivor's disk and a gateway's must not both go.
     pub fn may_damage(&self, node: NodeId) -> bool {
         let is_copy = |node: &NodeId| matches!(node, NodeId::Copy(_));
         let others = self.damaged.keys().filter(|&n| *n != node && is_copy(n) == is_copy(&node));
         let roster = self.line.roster();
         let most = if is_copy(&node) { usize::from(roster.copies) - roster.majority() } else { 1 };
-        others.count() < most
+        let forgets = |(epoch, lost): (&Epoch, &BTreeSet<NodeId>)| {
+            let mut lost = lost.iter().chain([&node]);
+            lost.clone().any(|&n| n == epoch.owner().into()) && !lost.all(is_copy)
+        };
+        others.count() < most && !self.lost_since_token.iter().any(forgets)
     }
 
     pub fn is_beyond_assumptions(&self) -> bool {

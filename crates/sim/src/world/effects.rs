@@ -150,6 +150,9 @@ impl World {
             GatewayEffect::Move(outputs) => self.hosts[at].outputs = outputs,
             GatewayEffect::Ready(fence) => {
                 trace!(self, Story, Some(node), "is ready, with fence {fence}");
+                if let Some(process) = &mut self.hosts[at].process {
+                    process.standing[Plane::Lease as usize] = Standing::Serving;
+                }
                 if self.judge.damage_of(node).is_some() {
                     self.reach(Path::BlankGatewayReady, node);
                 }

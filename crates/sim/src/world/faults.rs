@@ -34,8 +34,14 @@ impl World {
     pub fn heal(&mut self, id: FaultId) {
         let Some(fault) = self.faults.remove(&id) else { return };
         trace!(self, Story, None, "healed {}: {fault:?}", id.0);
-        if let Fault::Terminate(copy) = fault {
-            self.stop(copy.index());
+        match fault {
+            Fault::Terminate(copy) => self.stop(copy.index()),
+            Fault::Suspend(node @ NodeId::Gateway(_))
+                if !self.hosts[self.position(node)].is_ready() =>
+            {
+                self.judge.woke_while_starting(self.now, node);
+            }
+            _ => {}
         }
         self.judge.fault_ends(self.now, id);
         self.apply_faults();

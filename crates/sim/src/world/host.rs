@@ -45,7 +45,7 @@ pub(super) struct Ailments {
 pub(super) struct Process {
     pub boot: BootId,
     pub threads: [Thread; 2],
-    /// How far each of a copy's planes last said that it could be trusted.
+    /// How far each plane last said that it could be trusted.
     pub standing: [Standing; 2],
 }
 
@@ -95,6 +95,12 @@ impl Host {
 
     pub fn boot(&self) -> Option<BootId> {
         self.process.as_ref().map(|process| process.boot)
+    }
+
+    /// Whether the lease plane has learned the newest epoch in this life.
+    pub fn is_ready(&self) -> bool {
+        let standing = self.process.as_ref().map(|process| process.standing[Plane::Lease as usize]);
+        standing > Some(Standing::CatchingUp)
     }
 
     pub fn thread(&mut self, plane: Plane) -> Option<&mut Thread> {
