@@ -253,6 +253,17 @@ impl Drop for Plant {
     }
 }
 
+/// A program that `scripts/install-peers` provides: from its Python environment, or else the system's.
+#[allow(dead_code)]
+pub fn peer(program: &str) -> Command {
+    let python = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../target/peers/bin");
+    let dirs = [python.as_path(), Path::new("/usr/bin"), Path::new("/usr/sbin")];
+    let found = dirs.iter().map(|dir| dir.join(program)).find(|path| path.exists());
+    let mut command = Command::new(found.unwrap_or_else(|| program.into()));
+    die_with_parent(command.stdin(Stdio::null()));
+    command
+}
+
 pub fn id(node: &str) -> ProcessId {
     ProcessId::new("line-01", node)
 }
