@@ -1,0 +1,80 @@
+//! What gateways do, and the guarantees that their logs are held to.
+
+use super::state::{Holder, State};
+use super::{LAST_EPOCH, Leases, Rule, TAKEOVER};
+use crate::specification::require;
+use crate::{Clocks, Guarantee, Observer};
+
+impl Leases {
+    pub(super) fn fence(&self, state: &mut State, gateway: usize, epoch: u8) -> Option<()> {
+        let gateway = &mut state.gateways[gateway];
+        require(state.won.contains(epoch) && epoch > gateway.fence)?;
+        gateway.fence = epoch;
+        Some(())
+    }
+
+    pub(super) fn accept(
+        &self,
+        state: &mut State,
+        index: usize,
+        request: usize,
+        seen: &mut Observer,
+    ) -> Option<()> {
+        require(state.signatures(request) >= self.majority())?;
+        let lease = state.requests[request]?;
+        let (gateway, epoch) = (&mut state.gateways[index], lease.holder.epoch);
+        let is_stale = lease.quoted_earlier.contains(index);
+        require(lease.quoted.contains(index) || is_stale && !self.keeps(Rule::StampOfThisBoot))?;
+        require(!lease.is_expired || !self.keeps(Rule::GatewayDeadline))?;
+        require(epoch >= gateway.fence || !self.keeps(Rule::EpochCheck))?;
+        let is_twin = |other: Holder| other.epoch == epoch && other != lease.holder;
+        let is_tied = gateway.remembers_holder && is_twin(gateway.obeyed);
+        require(!is_tied || !self.keeps(Rule::EpochTiedToBoot))?;
+        gateway.fence = gateway.fence.max(epoch);
+
+        seen.reach(TAKEOVER, epoch > state.newest.epoch);
+        seen.reach(LAST_EPOCH, epoch == self.epochs);
+        if self.clocks == Clocks::Bounded {
+            seen.check(Guarantee::NoOverlap, epoch >= state.newest.epoch);
+            seen.check(Guarantee::OneHolderPerEpoch, !is_twin(state.newest));
+        } else {
+            seen.check(Guarantee::EpochsNeverFall, epoch >= gateway.obeyed.epoch);
+            seen.check(Guarantee::OneHolderPerEpoch, !is_twin(gateway.obeyed));
+            (gateway.obeyed, gateway.remembers_holder) = (lease.holder, true);
+        }
+        state.newest = state.newest.max(lease.holder);
+        Some(())
+    }
+
+    /// An expired request is kept only where a missing rule would let it be used.
+    pub(super) fn expire(&self, state: &mut State, index: usize) -> Option<()> {
+        let request = state.requests[index].as_mut()?;
+        if self.keeps(Rule::GatewayDeadline) || request.is_expired {
+            state.drop_request(index);
+        } else {
+            request.is_expired = true;
+        }
+        Some(())
+    }
+
+    /// Majority epochs need nothing of a gateway's disk or of its silent start.
+    pub(super) fn restart_gateway(&self, state: &mut State, index: usize) -> Option<()> {
+        state.gateway_restarts.spend()?;
+        let gateway = &mut state.gateways[index];
+        if !self.keeps(Rule::FenceInSameBoot) || !self.keeps(Rule::PromisePerBoot) {
+            gateway.earlier_fence = gateway.earlier_fence.max(gateway.fence);
+        }
+        (gateway.fence, gateway.remembers_holder) = (0, false);
+        for slot in 0..self.requests {
+            let Some(request) = &mut state.requests[slot] else { continue };
+            if request.quoted.contains(index) && !self.keeps(Rule::StampOfThisBoot) {
+                request.quoted_earlier.insert(index);
+            }
+            request.quoted.remove(index);
+            if request.quoted.is_empty() && request.quoted_earlier.is_empty() {
+                state.drop_request(slot);
+            }
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,208 @@
+//! Majority leases: claims, certificates, fences and restarts.
+//!
+//! Time is only an order here, the one that [`drift`](crate::drift) shows: a promise, and the
+//! silence of a voter that forgot it, last at least until the request's stamps have expired.
+//! [`Step::Expire`] ends them all at once, which is the worst that clocks within bounds can do.
+//!
+//! There are no messages. A request can reach any voter, and a certificate any gateway, at any
+//! time and any number of times. That is every delay, loss, duplicate and pause of the holder.
+//! Nor are there holders, only their epochs: whatever one may ask for, the adversary may.
+
+mod gateway;
+mod restart;
+mod state;
+mod voter;
+
+use crate::set::{Set, pairs};
+use crate::{Budget, Clocks, Disks, Observer, Restart, Specification, Takeover};
+
+pub use state::State;
+
+/// The bounds.
+#[derive(Clone, Copy, Debug)]
+pub struct Leases {
+    /// 3 to 5.
+    pub copies: usize,
+    /// 1 to 3.
+    pub gateways: usize,
+    /// Epochs run from 1, which drives at the start, to this, at most 4.
+    pub epochs: u8,
+    /// How many requests may be unexpired at once, at most 3. In all, there is no limit.
+    pub requests: usize,
+    /// Restarts of copies. A blackout of all of them counts as one.
+    pub copy_restarts: Budget,
+    /// Restarts of gateways, each of which loses the fence.
+    pub gateway_restarts: Budget,
+    /// Whether other steps can come between the answers that a starting copy collects.
+    pub slow_answers: bool,
+    /// What may befall a minority of the copies' disks.
+    pub disks: Disks,
+    /// How wrong clocks may be.
+    pub clocks: Clocks,
+    /// The line's setting.
+    pub takeover: Takeover,
+    /// The line's setting.
+    pub restart: Restart,
+    /// The rule to leave out.
+    pub without: Option<Rule>,
+}
+
+/// What keeps holders apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rule {
+    /// A gateway refuses an epoch below its fence.
+    EpochCheck,
+    /// A gateway ties an epoch to the first life of its owner that it obeys.
+    EpochTiedToBoot,
+    /// A gateway refuses a command whose stamp has expired.
+    GatewayDeadline,
+    /// A gateway refuses a stamp from an earlier boot.
+    StampOfThisBoot,
+    /// A voter signs nothing below an epoch that it has promised.
+    StopRenewing,
+    /// A voter signs a later epoch only when its earlier promises have ended.
+    KeepPromises,
+    /// A promise is void only when *every* gateway that it covers shows a fence.
+    FenceAtEveryGateway,
+    /// That fence must be *above* the promised epoch.
+    FenceAboveEpoch,
+    /// That fence must be shown in the boot that the promise covers.
+    FenceInSameBoot,
+    /// A promise for one boot of a gateway is not replaced by a promise for another.
+    PromisePerBoot,
+    /// A copy that starts is silent until any promise that it forgot has ended.
+    SilentStart,
+    /// It learns the newest epoch only after that silence.
+    SilenceBeforeLearning,
+    /// It learns from enough voters to meet every majority, itself not counted.
+    LearnFromWitnesses,
+    /// A voter promises only what a ceiling on its disk covers.
+    Ceiling,
+    /// A cold start hears from all copies.
+    ColdStartHearsAll,
+    /// A copy whose disk is lost does not count toward a provisional start.
+    ProvisionalNeedsDisks,
+}
+
+/// What can happen. Copies, gateways and requests are numbered from 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the fields are named for what they are")]
+pub enum Step {
+    /// A voter backs the claim to an epoch, and so promises it.
+    Back { voter: usize, epoch: u8 },
+    /// The owner of an epoch that has won restarts, and draws the same one again.
+    Redraw { epoch: u8 },
+    /// A gateway is shown that a majority backed an epoch.
+    Fence { gateway: usize, epoch: u8 },
+    /// The owner of an epoch that has won asks for a lease, quoting these gateways' newest stamps.
+    Ask { epoch: u8, gateways: Set },
+    /// The same, but the stamps are from before those gateways restarted.
+    AskLate { epoch: u8, gateways: Set },
+    /// A voter signs a request.
+    Sign { voter: usize, request: usize },
+    /// A gateway accepts a command under a request's certificate.
+    Accept { gateway: usize, request: usize },
+    /// A request's stamps expire, and with them the promises that it got.
+    Expire { request: usize },
+    /// A copy restarts.
+    RestartCopy { copy: usize, disk: Disks },
+    /// All copies restart.
+    Blackout,
+    /// A starting copy is told another's promised epoch, or its ceiling if that is starting too.
+    Hear { copy: usize, from: usize },
+    /// A starting copy hears the same from several others at once, and then has enough to vote.
+    Rejoin { copy: usize, from: Set },
+    /// A gateway restarts, with no fence.
+    RestartGateway { gateway: usize },
+}
+
+const TAKEOVER: &str = "a successor drives";
+const LAST_EPOCH: &str = "the last epoch drives";
+const VOID: &str = "a voter signs because fences made its promise void";
+const WITNESSES: &str = "a copy rejoins by witnesses";
+const COLD_START: &str = "a copy rejoins by a cold start";
+const PROVISIONAL: &str = "a copy rejoins provisionally";
+const LOST_DISK: &str = "a copy that lost its disk promises again";
+
+impl Leases {
+    fn keeps(&self, rule: Rule) -> bool {
+        self.without != Some(rule)
+    }
+
+    fn majority(&self) -> usize {
+        self.copies / 2 + 1
+    }
+}
+
+impl Specification for Leases {
+    type State = State;
+    type Step = Step;
+
+    fn start(&self) -> State {
+        State::new(self)
+    }
+
+    fn steps(&self) -> Vec<Step> {
+        let mut steps = vec![Step::Blackout];
+        for copy in 0..self.copies {
+            steps.extend((2..=self.epochs).map(|epoch| Step::Back { voter: copy, epoch }));
+            steps.extend((0..self.requests).map(|request| Step::Sign { voter: copy, request }));
+            steps.extend(self.disks.cases().map(|disk| Step::RestartCopy { copy, disk }));
+            let others = Set::all_below(self.copies).filter(|from| !from.contains(copy));
+            steps.extend(others.map(|from| Step::Rejoin { copy, from }));
+        }
+        if self.slow_answers {
+            let others = pairs(self.copies, self.copies).filter(|(copy, from)| copy != from);
+            steps.extend(others.map(|(copy, from)| Step::Hear { copy, from }));
+        }
+        for epoch in 1..=self.epochs {
+            for gateways in Set::all_below(self.gateways) {
+                steps.extend([Step::Ask { epoch, gateways }, Step::AskLate { epoch, gateways }]);
+            }
+            steps.push(Step::Redraw { epoch });
+        }
+        for gateway in 0..self.gateways {
+            steps.extend((2..=self.epochs).map(|epoch| Step::Fence { gateway, epoch }));
+            steps.extend((0..self.requests).map(|request| Step::Accept { gateway, request }));
+            steps.push(Step::RestartGateway { gateway });
+        }
+        steps.extend((0..self.requests).map(|request| Step::Expire { request }));
+        steps
+    }
+
+    fn take(&self, state: &mut State, step: Step, seen: &mut Observer) -> Option<()> {
+        match step {
+            Step::Back { voter, epoch } => self.back(state, voter, epoch, seen),
+            Step::Redraw { epoch } => self.redraw(state, epoch),
+            Step::Fence { gateway, epoch } => self.fence(state, gateway, epoch),
+            Step::Ask { epoch, gateways } => self.ask(state, epoch, gateways),
+            Step::AskLate { epoch, gateways } => self.ask_late(state, epoch, gateways),
+            Step::Sign { voter, request } => self.sign(state, voter, request, seen),
+            Step::Accept { gateway, request } => self.accept(state, gateway, request, seen),
+            Step::Expire { request } => self.expire(state, request),
+            Step::RestartCopy { copy, disk } => self.restart_copy(state, copy, disk),
+            Step::Blackout => self.blackout(state),
+            Step::Hear { copy, from } => self.hear(state, copy, from),
+            Step::Rejoin { copy, from } => self.rejoin(state, copy, from, seen),
+            Step::RestartGateway { gateway } => self.restart_gateway(state, gateway),
+        }
+    }
+
+    fn milestones(&self) -> Vec<&'static str> {
+        let restarts = self.copy_restarts.allows_any();
+        let milestones = [
+            (TAKEOVER, true),
+            (LAST_EPOCH, true),
+            (VOID, self.takeover == Takeover::Fence && self.clocks == Clocks::Bounded),
+            (WITNESSES, restarts),
+            (COLD_START, restarts),
+            (PROVISIONAL, restarts && self.restart == Restart::Provisional),
+            (LOST_DISK, restarts && self.disks >= Disks::Lost),
+        ];
+        milestones.into_iter().filter_map(|(name, expected)| expected.then_some(name)).collect()
+    }
+
+    fn canonical(&self, state: &State) -> State {
+        state.canonical()
+    }
+}

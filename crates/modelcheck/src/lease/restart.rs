@@ -1,0 +1,89 @@
+//! How a copy restarts, and learns the newest epoch again.
+
+use super::state::{Learning, State, Vote, Voter};
+use super::{COLD_START, Leases, PROVISIONAL, Rule, WITNESSES};
+use crate::set::Set;
+use crate::specification::require;
+use crate::{Clocks, Disks, Observer, Restart};
+
+impl Leases {
+    pub(super) fn restart_copy(&self, state: &mut State, copy: usize, disk: Disks) -> Option<()> {
+        state.copy_restarts.spend()?;
+        forget(&mut state.voters[copy]);
+        if disk != Disks::Kept {
+            state.voters[copy].ceiling = (disk == Disks::Old).then_some(0);
+            state.voters[copy].has_bad_disk = true;
+        }
+        let bad_disks = state.voters.iter().filter(|voter| voter.has_bad_disk).count();
+        require(bad_disks <= self.copies - self.majority())
+    }
+
+    pub(super) fn blackout(&self, state: &mut State) -> Option<()> {
+        state.copy_restarts.spend()?;
+        state.voters[..self.copies].iter_mut().for_each(forget);
+        Some(())
+    }
+
+    /// Whether a voter's silent start is over.
+    pub(super) fn may_speak(&self, voter: &Voter) -> bool {
+        !voter.votes.contains(&Vote::Forgotten)
+            || self.clocks == Clocks::Wild
+            || !self.keeps(Rule::SilentStart)
+            || !self.keeps(Rule::PromisePerBoot)
+    }
+
+    pub(super) fn hear(&self, state: &mut State, copy: usize, from: usize) -> Option<()> {
+        let source = state.voters[from];
+        let voter = &mut state.voters[copy];
+        require(self.may_speak(voter) || !self.keeps(Rule::SilenceBeforeLearning))?;
+        let learning = voter.learning.as_mut()?;
+        require(!learning.heard.contains(from))?;
+        let is_voting = source.learning.is_none();
+        let answer = if is_voting { Some(source.promised) } else { source.ceiling };
+        learning.heard.insert(from);
+        learning.voting += u8::from(is_voting);
+        learning.readable += u8::from(answer.is_some());
+        voter.promised = voter.promised.max(answer.unwrap_or(0));
+        Some(())
+    }
+
+    pub(super) fn rejoin(
+        &self,
+        state: &mut State,
+        copy: usize,
+        from: Set,
+        seen: &mut Observer,
+    ) -> Option<()> {
+        from.iter().try_for_each(|other| self.hear(state, copy, other))?;
+        let voter = &mut state.voters[copy];
+        let learning = voter.learning.take()?;
+        let witnesses = self.copies - self.majority() + 1;
+        let itself = usize::from(!self.keeps(Rule::LearnFromWitnesses));
+        if usize::from(learning.voting) + itself >= witnesses {
+            seen.reach(WITNESSES, true);
+            return Some(());
+        }
+
+        let heard = learning.heard.len() + 1;
+        let readable = usize::from(learning.readable) + usize::from(voter.ceiling.is_some());
+        let is_cold_start = readable >= self.majority()
+            && (heard == self.copies || !self.keeps(Rule::ColdStartHearsAll));
+        let is_provisional = self.restart == Restart::Provisional
+            && if self.keeps(Rule::ProvisionalNeedsDisks) {
+                readable >= self.majority() && voter.ceiling.is_some()
+            } else {
+                heard >= self.majority()
+            };
+        seen.reach(COLD_START, is_cold_start);
+        seen.reach(PROVISIONAL, is_provisional && !is_cold_start);
+        voter.promised = voter.promised.max(voter.ceiling.unwrap_or(0));
+        require(is_cold_start || is_provisional)
+    }
+}
+
+fn forget(voter: &mut Voter) {
+    (voter.promised, voter.learning) = (0, Some(Learning::default()));
+    for vote in voter.votes.iter_mut().filter(|vote| **vote == Vote::Promised) {
+        *vote = Vote::Forgotten;
+    }
+}

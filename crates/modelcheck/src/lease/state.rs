@@ -1,0 +1,157 @@
+//! What the nodes of the lease model hold.
+
+use super::Leases;
+use crate::Budget;
+use crate::set::{Set, order_by};
+
+const COPIES: usize = 5;
+const GATEWAYS: usize = 3;
+const REQUESTS: usize = 3;
+
+/// The whole line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct State {
+    pub(super) voters: [Voter; COPIES],
+    pub(super) gateways: [Gateway; GATEWAYS],
+    pub(super) requests: [Option<Request>; REQUESTS],
+    /// The epochs that a majority has backed.
+    pub(super) won: Set,
+    /// The epochs that a second life of their owner has drawn.
+    pub(super) redrawn: Set,
+    /// Who was obeyed in the highest epoch obeyed anywhere.
+    pub(super) newest: Holder,
+    pub(super) copy_restarts: Budget,
+    pub(super) gateway_restarts: Budget,
+}
+
+/// One life of a copy, in one epoch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct Holder {
+    pub epoch: u8,
+    /// Whether an earlier life of the copy drew this epoch too.
+    pub is_redrawn: bool,
+}
+
+/// One copy's part in the lease plane.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct Voter {
+    /// The newest epoch promised or, while learning, heard of.
+    pub promised: u8,
+    pub learning: Option<Learning>,
+    /// The highest epoch that the disk covers, if it can be read. A higher one would only restrict.
+    pub ceiling: Option<u8>,
+    /// Whether the disk was lost or rolled back since the ceiling was last synced.
+    pub has_bad_disk: bool,
+    pub votes: [Vote; REQUESTS],
+    /// The epochs of the undecided claims that any life of this copy has backed.
+    pub backed: Set,
+}
+
+/// What a voter did with one request.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) enum Vote {
+    #[default]
+    None,
+    Promised,
+    /// Signed, but the voter no longer knows.
+    Forgotten,
+}
+
+/// The answers that a starting copy has had.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct Learning {
+    pub heard: Set,
+    pub voting: u8,
+    /// Those that vote or have a ceiling.
+    pub readable: u8,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct Gateway {
+    pub fence: u8,
+    /// The highest fence of any earlier boot. Kept only where a missing rule would look at it.
+    pub earlier_fence: u8,
+    /// Who was last obeyed, in any boot. Kept only under wild clocks: G2 implies G1.
+    pub obeyed: Holder,
+    /// Whether that was in this boot.
+    pub remembers_holder: bool,
+}
+
+/// A request for a lease, which is a certificate once a majority has signed it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct Request {
+    pub holder: Holder,
+    /// The gateways whose stamps it quotes, and which have not restarted since.
+    pub quoted: Set,
+    /// Those that have. Kept only where a missing rule would look at them.
+    pub quoted_earlier: Set,
+    pub is_expired: bool,
+}
+
+impl State {
+    pub(super) fn new(bounds: &Leases) -> Self {
+        assert!(bounds.copies <= COPIES && bounds.gateways <= GATEWAYS);
+        assert!(bounds.requests <= REQUESTS);
+        let holder = Holder { epoch: 1, is_redrawn: false };
+        let mut voters = [Voter::default(); COPIES];
+        voters[..bounds.copies].fill(Voter { promised: 1, ceiling: Some(1), ..Voter::default() });
+        let mut gateways = [Gateway::default(); GATEWAYS];
+        gateways[..bounds.gateways].fill(Gateway {
+            fence: 1,
+            obeyed: holder,
+            ..Gateway::default()
+        });
+        Self {
+            voters,
+            gateways,
+            requests: [None; REQUESTS],
+            won: Set::from_iter([1]),
+            redrawn: Set::default(),
+            newest: holder,
+            copy_restarts: bounds.copy_restarts,
+            gateway_restarts: bounds.gateway_restarts,
+        }
+    }
+
+    pub(super) fn signatures(&self, request: usize) -> usize {
+        self.voters.iter().filter(|voter| voter.votes[request] != Vote::None).count()
+    }
+
+    pub(super) fn drop_request(&mut self, request: usize) {
+        self.requests[request] = None;
+        self.voters.iter_mut().for_each(|voter| voter.votes[request] = Vote::None);
+    }
+
+    pub(super) fn canonical(&self) -> Self {
+        let mut state = *self;
+        let gateways: [usize; GATEWAYS] = order_by(|gateway| {
+            let quoting = self.requests.iter().flatten().filter(|r| r.quoted.contains(gateway));
+            (self.gateways[gateway], quoting.map(|r| 1 << (2 * r.holder.epoch)).sum::<u32>())
+        });
+        state.gateways = gateways.map(|gateway| self.gateways[gateway]);
+        for request in state.requests.iter_mut().flatten() {
+            request.quoted = request.quoted.renamed(&gateways);
+            request.quoted_earlier = request.quoted_earlier.renamed(&gateways);
+        }
+
+        let requests: [usize; REQUESTS] = order_by(|r| (state.requests[r], self.signatures(r)));
+        state.requests = requests.map(|request| state.requests[request]);
+        state.voters.iter_mut().for_each(|v| v.votes = requests.map(|request| v.votes[request]));
+
+        let voters: [usize; COPIES] = order_by(|voter| {
+            let learners = state.voters.iter().filter_map(|other| other.learning);
+            (state.voters[voter].renamed(&[]), learners.filter(|l| l.heard.contains(voter)).count())
+        });
+        state.voters = voters.map(|voter| state.voters[voter].renamed(&voters));
+        state
+    }
+}
+
+impl Voter {
+    fn renamed(mut self, order: &[usize]) -> Self {
+        if let Some(learning) = &mut self.learning {
+            learning.heard = learning.heard.renamed(order);
+        }
+        self
+    }
+}

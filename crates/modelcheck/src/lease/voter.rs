@@ -1,0 +1,127 @@
+//! What candidates and voters do.
+
+use super::state::{Holder, Request, State, Vote, Voter};
+use super::{LOST_DISK, Leases, Rule, VOID};
+use crate::set::Set;
+use crate::specification::require;
+use crate::{Clocks, Observer, Takeover};
+
+impl Leases {
+    /// Any epoch may be claimed at any time: failure detection can be wrong in every way.
+    pub(super) fn back(
+        &self,
+        state: &mut State,
+        voter: usize,
+        epoch: u8,
+        seen: &mut Observer,
+    ) -> Option<()> {
+        require(!state.won.contains(epoch) && epoch >= state.voters[voter].promised)?;
+        self.promise(&mut state.voters[voter], epoch, seen)?;
+        state.voters[voter].backed.insert(epoch);
+        let backers = state.voters.iter().filter(|voter| voter.backed.contains(epoch));
+        if backers.count() >= self.majority() {
+            state.won.insert(epoch);
+            state.voters.iter_mut().for_each(|voter| voter.backed.remove(epoch));
+        }
+        Some(())
+    }
+
+    /// A candidate draws above all that a majority says it has promised. The last life's
+    /// certificates are still in flight, but nobody completes its other requests.
+    pub(super) fn redraw(&self, state: &mut State, epoch: u8) -> Option<()> {
+        let voters = state.voters[..self.copies].iter();
+        let unaware = voters.filter(|v| self.is_voting(v) && v.promised < epoch);
+        require(state.won.contains(epoch) && unaware.count() >= self.majority())?;
+        require(!state.redrawn.contains(epoch))?;
+        state.won.remove(epoch);
+        state.redrawn.insert(epoch);
+        for request in 0..self.requests {
+            let is_orphan = state.requests[request].is_some_and(|r| r.holder.epoch == epoch);
+            if is_orphan && state.signatures(request) < self.majority() {
+                state.drop_request(request);
+            }
+        }
+        Some(())
+    }
+
+    pub(super) fn ask(&self, state: &mut State, epoch: u8, quoted: Set) -> Option<()> {
+        self.add_request(state, epoch, quoted, Set::default())
+    }
+
+    /// No gateway would obey such a request. It matters only if it can displace a promise.
+    pub(super) fn ask_late(&self, state: &mut State, epoch: u8, quoted: Set) -> Option<()> {
+        require(!self.keeps(Rule::PromisePerBoot))?;
+        require(quoted.iter().all(|gateway| state.gateways[gateway].earlier_fence > 0))?;
+        self.add_request(state, epoch, Set::default(), quoted)
+    }
+
+    fn add_request(&self, state: &mut State, epoch: u8, quoted: Set, earlier: Set) -> Option<()> {
+        require(state.won.contains(epoch))?;
+        let holder = Holder { epoch, is_redrawn: state.redrawn.contains(epoch) };
+        let free = state.requests[..self.requests].iter_mut().find(|slot| slot.is_none())?;
+        *free = Some(Request { holder, quoted, quoted_earlier: earlier, is_expired: false });
+        Some(())
+    }
+
+    pub(super) fn sign(
+        &self,
+        state: &mut State,
+        voter: usize,
+        index: usize,
+        seen: &mut Observer,
+    ) -> Option<()> {
+        let request = state.requests[index]?;
+        let epoch = request.holder.epoch;
+        // A signature that no certificate needs would only bind the voter.
+        require(!request.is_expired && state.signatures(index) < self.majority())?;
+        require(epoch >= state.voters[voter].promised || !self.keeps(Rule::StopRenewing))?;
+        for (index, earlier) in state.requests.into_iter().enumerate() {
+            let Some(earlier) = earlier else { continue };
+            if state.voters[voter].votes[index] != Vote::Promised || earlier.is_expired {
+                continue;
+            }
+            if earlier.holder.epoch < epoch && self.clocks == Clocks::Bounded {
+                require(self.is_void(state, earlier) || !self.keeps(Rule::KeepPromises))?;
+                seen.reach(VOID, true);
+            }
+            if !self.keeps(Rule::PromisePerBoot) && request.quoted_earlier == earlier.quoted {
+                state.voters[voter].votes[index] = Vote::Forgotten;
+            }
+        }
+        self.promise(&mut state.voters[voter], epoch, seen)?;
+        state.voters[voter].votes[index] = Vote::Promised;
+        Some(())
+    }
+
+    /// The voter knows of each fence as soon as it is raised, which is the earliest that it could.
+    fn is_void(&self, state: &State, promised: Request) -> bool {
+        let is_fenced = |gateway: usize| {
+            let gateway = state.gateways[gateway];
+            let earlier = if self.keeps(Rule::FenceInSameBoot) { 0 } else { gateway.earlier_fence };
+            let fence = gateway.fence.max(earlier);
+            fence > promised.holder.epoch
+                || fence == promised.holder.epoch && !self.keeps(Rule::FenceAboveEpoch)
+        };
+        let mut gateways = promised.quoted.iter();
+        match self.takeover {
+            Takeover::Wait => false,
+            Takeover::Fence if self.keeps(Rule::FenceAtEveryGateway) => gateways.all(is_fenced),
+            Takeover::Fence => gateways.any(is_fenced),
+        }
+    }
+
+    fn is_voting(&self, voter: &Voter) -> bool {
+        voter.learning.is_none() && self.may_speak(voter)
+    }
+
+    fn promise(&self, voter: &mut Voter, epoch: u8, seen: &mut Observer) -> Option<()> {
+        require(self.is_voting(voter))?;
+        seen.reach(LOST_DISK, voter.ceiling.is_none());
+        voter.promised = voter.promised.max(epoch);
+        if self.keeps(Rule::Ceiling) {
+            voter.ceiling = voter.ceiling.max(Some(voter.promised));
+            voter.has_bad_disk = false;
+        }
+        Some(())
+    }
+}

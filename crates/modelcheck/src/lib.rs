@@ -1,0 +1,20 @@
+//! Exhaustive models of the rules that keep a line safe.
+//!
+//! Each model is a [`Specification`]: a start, and steps that an adversary takes in any order.
+//! [`explore`] visits every state that can be reached. Each model also names its rules, and any
+//! one can be left out, to get a short story of what that rule prevents.
+//!
+//! The models share no code with the product. `docs/model-check.md` says what they leave out.
+
+pub mod drift;
+pub mod lease;
+pub mod token;
+
+mod explore;
+mod faults;
+mod set;
+mod specification;
+
+pub use explore::{Counterexample, Coverage, explore, refute};
+pub use faults::{Budget, Clocks, Disks, Restart, Takeover};
+pub use specification::{Guarantee, Observer, Specification};

@@ -1,0 +1,82 @@
+//! What a model is made of.
+
+use std::fmt::Debug;
+use std::hash::Hash;
+
+/// A protocol, as a start and the steps that can follow.
+pub trait Specification: Clone + Debug + Send + Sync + 'static {
+    /// Everything that the nodes and the network hold, and what the guarantees need of the past.
+    type State: Copy + Debug + Hash + PartialEq + Send + Sync;
+    /// One indivisible thing that a node, the network or a fault does.
+    type Step: Copy + Debug + PartialEq + Send + Sync;
+
+    /// The state before any step.
+    fn start(&self) -> Self::State;
+
+    /// Every step there is, whether or not it can be taken.
+    fn steps(&self) -> Vec<Self::Step>;
+
+    /// Takes a step, or returns `None` if this state does not allow it.
+    fn take(&self, state: &mut Self::State, step: Self::Step, seen: &mut Observer) -> Option<()>;
+
+    /// What must happen on some path. A model in which nothing can happen would keep any guarantee.
+    fn milestones(&self) -> Vec<&'static str>;
+
+    /// Renames interchangeable nodes, so that states that differ only by names are visited once.
+    fn canonical(&self, state: &Self::State) -> Self::State {
+        *state
+    }
+}
+
+/// A step's precondition.
+pub(crate) fn require(condition: bool) -> Option<()> {
+    condition.then_some(())
+}
+
+/// What a line promises.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Guarantee {
+    /// G1: at a gateway, accepted epochs never fall.
+    EpochsNeverFall,
+    /// G1: an epoch has one holder.
+    OneHolderPerEpoch,
+    /// G2: across a line, nothing from an epoch is accepted after a command of a later one.
+    NoOverlap,
+    /// G3: nothing is accepted after its lease has ended.
+    NothingAfterLease,
+    /// G3: a token drives nothing once a majority has been obeyed since it was granted.
+    OneOutagePerToken,
+    /// G5: a copy that has caught up shows every write saved before it started, or a later one.
+    SavedIsNeverLost,
+    /// G6: reads from one copy never go backward, across its restarts too.
+    ReadsNeverGoBack,
+    /// G7: a write begun after another was saved is later in the order.
+    LaterWriteWins,
+    /// G8: an action is accepted at most once.
+    ActionRunsOnce,
+    /// G8: an action is never accepted after its deadline.
+    ActionMeetsDeadline,
+    /// G8: an action that is said never to have run has not, and never does.
+    OutcomeIsTrue,
+}
+
+/// Watches one step for broken guarantees and for milestones.
+#[derive(Debug, Default)]
+pub struct Observer {
+    pub(crate) broken: Vec<Guarantee>,
+    pub(crate) reached: Vec<&'static str>,
+}
+
+impl Observer {
+    pub(crate) fn check(&mut self, guarantee: Guarantee, holds: bool) {
+        if !holds {
+            self.broken.push(guarantee);
+        }
+    }
+
+    pub(crate) fn reach(&mut self, milestone: &'static str, is_reached: bool) {
+        if is_reached {
+            self.reached.push(milestone);
+        }
+    }
+}

@@ -1,0 +1,272 @@
+//! The arbiter's tokens, with the gateways as voters, against a majority that may be alive.
+//!
+//! The majority is what the [`lease`](crate::lease) model shows it to be: it may command any
+//! gateway at any time, in an epoch no older than the last in which it was obeyed. It need never
+//! hear of a token. Time is an order, as it is there.
+//!
+//! Majorities have the odd epochs and tokens the even ones, so a token opens a generation that
+//! a majority can then enter.
+
+mod gateway;
+
+use crate::set::{Set, order_by, pairs};
+use crate::specification::require;
+use crate::{Budget, Clocks, Disks, Observer, Specification};
+
+const GATEWAYS: usize = 4;
+const REQUESTS: usize = 3;
+
+/// The bounds.
+#[derive(Clone, Copy, Debug)]
+pub struct Tokens {
+    /// 1 to 4.
+    pub gateways: usize,
+    /// How many of them the arbiter leaves out, though they are not isolated.
+    pub left_out: usize,
+    /// How many tokens the arbiter may grant, at most 3. Each may name another survivor.
+    pub tokens: u8,
+    /// How many requests may be unexpired at once, at most 3.
+    pub requests: usize,
+    /// Restarts of gateways.
+    pub restarts: Budget,
+    /// What may befall one gateway's disk at a time.
+    pub disks: Disks,
+    /// Whether survivors lose their disks too.
+    pub survivors_forget: bool,
+    /// How wrong clocks may be.
+    pub clocks: Clocks,
+    /// The rule to leave out.
+    pub without: Option<Rule>,
+}
+
+/// What keeps a survivor apart from a majority, and from another survivor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rule {
+    /// A survivor's lease needs every gateway's signature, not most.
+    AllGatewaysCosign,
+    /// A gateway obeys a majority only once its co-signatures have expired or are void.
+    WaitAfterToken,
+    /// A co-signature is void only when every gateway that it covers shows a higher fence.
+    FenceAtEveryGateway,
+    /// A gateway refuses a token if it has obeyed a majority since the token's stamp.
+    NoMajoritySinceStamp,
+    /// A token names one boot of each gateway.
+    TokenNamesBoots,
+    /// A gateway syncs its fence before it co-signs.
+    SyncBeforeCosigning,
+    /// A gateway that starts is silent until any co-signature that it forgot has ended.
+    SilentStart,
+    /// It learns the newest epoch only after that silence.
+    SilenceBeforeLearning,
+    /// With a blank disk it waits for a sibling, for all the copies or for a new token.
+    BlankDiskWaits,
+    /// A survivor's ceiling covers the token before the survivor uses it.
+    SurvivorCeiling,
+}
+
+/// What can happen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the fields are named for what they are")]
+pub enum Step {
+    /// The arbiter grants the next token, on stamps from all gateways.
+    Grant,
+    /// A gateway takes a token, and raises its fence to it.
+    Present { gateway: usize, token: u8 },
+    /// A gateway's fence reaches its disk.
+    Sync { gateway: usize },
+    /// A survivor asks for a lease, quoting these gateways.
+    Ask { token: u8, gateways: Set },
+    /// A gateway co-signs a request.
+    Cosign { gateway: usize, request: usize },
+    /// A gateway accepts a survivor's command.
+    ObeySurvivor { gateway: usize, request: usize },
+    /// A request's stamps expire, and with them the co-signatures that it got.
+    Expire { request: usize },
+    /// A gateway is shown that a majority backed an epoch.
+    Fence { gateway: usize, epoch: u8 },
+    /// A gateway accepts a majority's command.
+    ObeyMajority { gateway: usize, epoch: u8 },
+    /// A gateway restarts.
+    Restart { gateway: usize, disk: Disks },
+    /// A starting gateway takes the highest of its own disk and one source.
+    Recall { gateway: usize, source: Source },
+}
+
+/// Where a starting gateway learns the newest epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    /// Nobody answers.
+    OwnDisk,
+    /// Another gateway, from its memory or, if it is starting too, from its disk.
+    Sibling(usize),
+    /// Every copy.
+    AllCopies,
+}
+
+/// The whole line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct State {
+    gateways: [Gateway; GATEWAYS],
+    /// The token's epoch, for each request that is unexpired.
+    requests: [Option<u8>; REQUESTS],
+    newest_token: u8,
+    /// The highest epoch obeyed anywhere, and the highest of a majority.
+    newest: u8,
+    newest_majority: u8,
+    /// The tokens since whose grant no gateway has obeyed a majority.
+    first_outage: Set,
+    restarts: Budget,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Gateway {
+    fence: u8,
+    is_starting: bool,
+    saved_fence: Option<u8>,
+    /// Whether the disk was lost or rolled back since it was last synced.
+    has_bad_disk: bool,
+    /// The tokens that name this boot, and since whose stamp it has obeyed no majority.
+    honours: Set,
+    /// The requests that quote this boot.
+    quoted_by: Set,
+    /// The requests that it has co-signed in this boot, and in earlier ones.
+    promised: Set,
+    forgotten: Set,
+    /// The highest epoch accepted in any boot.
+    obeyed: u8,
+}
+
+const SURVIVOR: &str = "a survivor drives";
+const LAST_TOKEN: &str = "the last token's survivor drives";
+const RETURN: &str = "a majority takes the line back from a survivor";
+const VOID: &str = "fences make a co-signature void";
+const BLANK: &str = "a gateway with a blank disk learns of a token";
+
+impl Tokens {
+    fn keeps(&self, rule: Rule) -> bool {
+        self.without != Some(rule)
+    }
+
+    /// How many gateways a token names. They are the first ones.
+    fn named(&self) -> usize {
+        self.gateways - self.left_out
+    }
+
+    fn grant(&self, state: &mut State) -> Option<()> {
+        require(state.newest_token < 2 * self.tokens)?;
+        state.newest_token += 2;
+        state.first_outage.insert(state.newest_token);
+        let named = state.gateways[..self.named()].iter_mut();
+        named.for_each(|gateway| gateway.honours.insert(state.newest_token));
+        Some(())
+    }
+
+    fn ask(&self, state: &mut State, token: u8, gateways: Set) -> Option<()> {
+        require(token <= state.newest_token)?;
+        let request = state.requests[..self.requests].iter().position(Option::is_none)?;
+        state.requests[request] = Some(token);
+        gateways.iter().for_each(|gateway| state.gateways[gateway].quoted_by.insert(request));
+        Some(())
+    }
+}
+
+impl State {
+    fn expire(&mut self, request: usize) -> Option<()> {
+        self.requests[request].take()?;
+        let sets = self.gateways.iter_mut().flat_map(Gateway::request_sets);
+        sets.for_each(|set| set.remove(request));
+        Some(())
+    }
+}
+
+impl Specification for Tokens {
+    type State = State;
+    type Step = Step;
+
+    fn start(&self) -> State {
+        assert!(self.gateways <= GATEWAYS && self.requests <= REQUESTS && self.tokens <= 3);
+        let mut gateways = [Gateway::default(); GATEWAYS];
+        let driven = Gateway { fence: 1, saved_fence: Some(1), obeyed: 1, ..Gateway::default() };
+        gateways[..self.gateways].fill(driven);
+        State {
+            gateways,
+            requests: [None; REQUESTS],
+            newest_token: 0,
+            newest: 1,
+            newest_majority: 1,
+            first_outage: Set::default(),
+            restarts: self.restarts,
+        }
+    }
+
+    fn steps(&self) -> Vec<Step> {
+        let tokens = (1..=self.tokens).map(|generation| 2 * generation);
+        let mut steps = vec![Step::Grant];
+        for gateway in 0..self.gateways {
+            steps.extend(tokens.clone().map(|token| Step::Present { gateway, token }));
+            for epoch in (0..=self.tokens).map(|generation| 2 * generation + 1) {
+                steps.push(Step::Fence { gateway, epoch });
+                steps.push(Step::ObeyMajority { gateway, epoch });
+            }
+            steps.push(Step::Sync { gateway });
+            steps.extend(self.disks.cases().map(|disk| Step::Restart { gateway, disk }));
+            let siblings = (0..self.gateways).filter(|&other| other != gateway);
+            let sources = siblings.map(Source::Sibling).chain([Source::OwnDisk, Source::AllCopies]);
+            steps.extend(sources.map(|source| Step::Recall { gateway, source }));
+        }
+        for token in tokens {
+            steps
+                .extend(Set::all_below(self.named()).map(|gateways| Step::Ask { token, gateways }));
+        }
+        for (gateway, request) in pairs(self.named(), self.requests) {
+            steps.push(Step::Cosign { gateway, request });
+            steps.push(Step::ObeySurvivor { gateway, request });
+        }
+        steps.extend((0..self.requests).map(|request| Step::Expire { request }));
+        steps
+    }
+
+    fn take(&self, state: &mut State, step: Step, seen: &mut Observer) -> Option<()> {
+        match step {
+            Step::Grant => self.grant(state),
+            Step::Present { gateway, token } => self.present(&mut state.gateways[gateway], token),
+            Step::Sync { gateway } => state.gateways[gateway].sync(),
+            Step::Ask { token, gateways } => self.ask(state, token, gateways),
+            Step::Cosign { gateway, request } => self.cosign(state, gateway, request),
+            Step::ObeySurvivor { gateway, request } => {
+                self.obey_survivor(state, gateway, request, seen)
+            }
+            Step::Expire { request } => state.expire(request),
+            Step::Fence { gateway, epoch } => self.fence(state, gateway, epoch),
+            Step::ObeyMajority { gateway, epoch } => {
+                self.obey_majority(state, gateway, epoch, seen)
+            }
+            Step::Restart { gateway, disk } => self.restart(state, gateway, disk),
+            Step::Recall { gateway, source } => self.recall(state, gateway, source, seen),
+        }
+    }
+
+    fn milestones(&self) -> Vec<&'static str> {
+        let mut milestones = vec![SURVIVOR, LAST_TOKEN, RETURN];
+        milestones.extend((self.clocks == Clocks::Bounded).then_some(VOID));
+        milestones
+            .extend((self.restarts.allows_any() && self.disks >= Disks::Lost).then_some(BLANK));
+        milestones
+    }
+
+    fn canonical(&self, state: &State) -> State {
+        let mut state = *state;
+        let order: [usize; REQUESTS] = order_by(|request| {
+            let count = |set: fn(&Gateway) -> Set| {
+                state.gateways.iter().filter(|gateway| set(gateway).contains(request)).count()
+            };
+            (state.requests[request], count(|g| g.quoted_by), count(|g| g.promised))
+        });
+        state.requests = order.map(|request| state.requests[request]);
+        for set in state.gateways.iter_mut().flat_map(Gateway::request_sets) {
+            *set = set.renamed(&order);
+        }
+        state.gateways[..self.named()].sort_unstable();
+        state
+    }
+}

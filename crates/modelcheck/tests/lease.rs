@@ -1,0 +1,104 @@
+//! Majority leases keep holders apart, and each of their rules is needed.
+
+mod common;
+
+use baton_modelcheck::Budget::{AtMost, Unlimited};
+use baton_modelcheck::lease::{Leases, Rule};
+use baton_modelcheck::{Clocks, Disks, Guarantee, Restart, Takeover};
+
+/// One takeover, while copies and gateways restart and lose their disks without end.
+const LINE: Leases = Leases {
+    copies: 3,
+    gateways: 2,
+    epochs: 2,
+    requests: 2,
+    copy_restarts: Unlimited,
+    gateway_restarts: Unlimited,
+    slow_answers: false,
+    disks: Disks::Lost,
+    clocks: Clocks::Bounded,
+    takeover: Takeover::Fence,
+    restart: Restart::Provisional,
+    without: None,
+};
+const STRICT: Leases = Leases { disks: Disks::Old, restart: Restart::Strict, ..LINE };
+const STEADY: Leases = Leases { copy_restarts: AtMost(0), ..LINE };
+const WILD: Leases = Leases { clocks: Clocks::Wild, gateways: 1, ..LINE };
+const WILD_WITH_FENCE: Leases = Leases { gateway_restarts: AtMost(0), ..WILD };
+
+#[test]
+fn fencing_keeps_holders_apart() {
+    common::holds(LINE);
+}
+
+#[test]
+fn waiting_keeps_holders_apart() {
+    common::holds(Leases { takeover: Takeover::Wait, ..LINE });
+}
+
+#[test]
+fn rival_candidates_keep_apart() {
+    common::holds(Leases { epochs: 3, copy_restarts: AtMost(1), ..LINE });
+}
+
+#[test]
+fn four_copies_keep_apart() {
+    common::holds(Leases { copies: 4, copy_restarts: AtMost(2), ..LINE });
+}
+
+#[test]
+fn five_copies_keep_apart() {
+    common::holds(Leases { copies: 5, copy_restarts: AtMost(1), ..LINE });
+}
+
+#[test]
+fn a_strict_line_survives_old_disks_that_nobody_notices() {
+    common::holds(STRICT);
+}
+
+#[test]
+fn a_starting_copy_may_collect_its_answers_slowly() {
+    let quiet_gateway = Leases { gateways: 1, gateway_restarts: AtMost(0), ..LINE };
+    common::holds(Leases { slow_answers: true, ..quiet_gateway });
+}
+
+#[test]
+fn on_any_clocks_epochs_never_fall_at_a_gateway_that_keeps_its_fence() {
+    common::holds(WILD_WITH_FENCE);
+}
+
+#[test]
+fn on_any_clocks_epochs_never_fall_if_one_copy_restarts() {
+    common::holds(Leases { copy_restarts: AtMost(1), epochs: 3, ..WILD });
+}
+
+#[test]
+fn limit_wild_clocks_two_restarts_and_a_lost_fence_let_an_epoch_fall() {
+    common::breaks(Guarantee::EpochsNeverFall, Leases { copy_restarts: AtMost(2), ..WILD });
+}
+
+#[test]
+fn limit_a_provisional_start_is_only_as_good_as_its_disks() {
+    common::breaks(Guarantee::NoOverlap, Leases { disks: Disks::Old, ..LINE });
+}
+
+common::each_rule_is_needed! {
+    without_the_epoch_check: EpochCheck keeps EpochsNeverFall in WILD_WITH_FENCE;
+    without_the_epoch_check_fences_revoke_nothing: EpochCheck keeps NoOverlap in LINE;
+    without_tying_an_epoch_to_a_boot: EpochTiedToBoot keeps OneHolderPerEpoch in WILD_WITH_FENCE;
+    without_the_gateways_deadline: GatewayDeadline keeps NoOverlap in LINE;
+    without_a_stamp_of_this_boot: StampOfThisBoot keeps NoOverlap in STEADY;
+    without_an_end_to_renewals: StopRenewing keeps NoOverlap in LINE;
+    without_keeping_promises: KeepPromises keeps NoOverlap in LINE;
+    without_a_fence_at_every_gateway: FenceAtEveryGateway keeps NoOverlap in LINE;
+    without_a_fence_above_the_epoch: FenceAboveEpoch keeps NoOverlap in LINE;
+    without_a_fence_in_the_same_boot: FenceInSameBoot keeps NoOverlap in STEADY;
+    without_a_promise_per_boot: PromisePerBoot keeps NoOverlap
+        in Leases { requests: 3, ..STEADY };
+    without_the_silent_start: SilentStart keeps NoOverlap in LINE;
+    without_silence_before_learning: SilenceBeforeLearning keeps NoOverlap in LINE;
+    without_enough_witnesses: LearnFromWitnesses keeps NoOverlap in LINE;
+    without_the_ceiling: Ceiling keeps NoOverlap in LINE;
+    without_hearing_all_at_a_cold_start: ColdStartHearsAll keeps NoOverlap in STRICT;
+    without_disks_for_a_provisional_start: ProvisionalNeedsDisks keeps NoOverlap in LINE;
+}

@@ -1,0 +1,70 @@
+//! A survivor never drives beside a majority or another survivor, and each rule is needed.
+
+mod common;
+
+use baton_modelcheck::Budget::Unlimited;
+use baton_modelcheck::token::{Rule, Tokens};
+use baton_modelcheck::{Clocks, Disks, Guarantee};
+
+/// Two tokens and a live majority, while gateways restart and lose their disks without end.
+const LINE: Tokens = Tokens {
+    gateways: 2,
+    left_out: 0,
+    tokens: 2,
+    requests: 2,
+    restarts: Unlimited,
+    disks: Disks::Lost,
+    survivors_forget: false,
+    clocks: Clocks::Bounded,
+    without: None,
+};
+const ONE_TOKEN: Tokens = Tokens { tokens: 1, ..LINE };
+const THREE: Tokens = Tokens { gateways: 3, requests: 1, ..ONE_TOKEN };
+
+#[test]
+fn survivors_and_a_majority_keep_apart() {
+    common::holds(LINE);
+}
+
+#[test]
+fn three_gateways_keep_them_apart() {
+    common::holds(THREE);
+}
+
+#[test]
+fn a_gateway_with_no_sibling_keeps_them_apart() {
+    common::holds(Tokens { gateways: 1, ..LINE });
+}
+
+#[test]
+fn on_any_clocks_epochs_never_fall() {
+    common::holds(Tokens { clocks: Clocks::Wild, requests: 1, ..LINE });
+}
+
+#[test]
+fn limit_a_token_is_forgotten_if_a_gateway_and_the_survivor_both_lose_their_disks() {
+    common::breaks(Guarantee::EpochsNeverFall, Tokens { survivors_forget: true, ..ONE_TOKEN });
+}
+
+#[test]
+fn limit_a_blank_gateway_can_learn_from_a_sibling_that_the_token_left_out() {
+    common::breaks(Guarantee::EpochsNeverFall, Tokens { left_out: 1, ..ONE_TOKEN });
+}
+
+#[test]
+fn limit_a_gateway_that_is_alone_with_an_old_disk_forgets_a_token() {
+    common::breaks(Guarantee::EpochsNeverFall, Tokens { disks: Disks::Old, ..ONE_TOKEN });
+}
+
+common::each_rule_is_needed! {
+    without_every_gateways_signature: AllGatewaysCosign keeps NoOverlap in THREE;
+    without_the_wait_after_a_token: WaitAfterToken keeps NoOverlap in ONE_TOKEN;
+    without_a_fence_at_every_gateway: FenceAtEveryGateway keeps NoOverlap in ONE_TOKEN;
+    without_refusing_after_a_majority: NoMajoritySinceStamp keeps OneOutagePerToken in ONE_TOKEN;
+    without_naming_boots: TokenNamesBoots keeps EpochsNeverFall in ONE_TOKEN;
+    without_a_sync_before_cosigning: SyncBeforeCosigning keeps EpochsNeverFall in ONE_TOKEN;
+    without_the_silent_start: SilentStart keeps NoOverlap in ONE_TOKEN;
+    without_silence_before_learning: SilenceBeforeLearning keeps NoOverlap in ONE_TOKEN;
+    without_waiting_on_a_blank_disk: BlankDiskWaits keeps EpochsNeverFall in ONE_TOKEN;
+    without_the_survivors_ceiling: SurvivorCeiling keeps EpochsNeverFall in ONE_TOKEN;
+}
