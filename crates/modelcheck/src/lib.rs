@@ -6,8 +6,10 @@
 //!
 //! The models share no code with the product. `docs/model-check.md` says what they leave out.
 
+pub mod action;
 pub mod drift;
 pub mod lease;
+pub mod points;
 pub mod token;
 
 mod explore;

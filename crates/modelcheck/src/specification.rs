@@ -54,6 +54,8 @@ pub enum Guarantee {
     LaterWriteWins,
     /// G8: an action is accepted at most once.
     ActionRunsOnce,
+    /// G8: an id has one record, so that its action cannot run at two gateways.
+    OneRecordPerAction,
     /// G8: an action is never accepted after its deadline.
     ActionMeetsDeadline,
     /// G8: an action that is said never to have run has not, and never does.

@@ -23,6 +23,8 @@ const LINE: Leases = Leases {
 };
 const STRICT: Leases = Leases { disks: Disks::Old, restart: Restart::Strict, ..LINE };
 const STEADY: Leases = Leases { copy_restarts: AtMost(0), ..LINE };
+const ONE_RESTART: Leases =
+    Leases { copy_restarts: AtMost(1), gateway_restarts: AtMost(0), ..LINE };
 const WILD: Leases = Leases { clocks: Clocks::Wild, gateways: 1, ..LINE };
 const WILD_WITH_FENCE: Leases = Leases { gateway_restarts: AtMost(0), ..WILD };
 
@@ -79,26 +81,29 @@ fn limit_wild_clocks_two_restarts_and_a_lost_fence_let_an_epoch_fall() {
 
 #[test]
 fn limit_a_provisional_start_is_only_as_good_as_its_disks() {
-    common::breaks(Guarantee::NoOverlap, Leases { disks: Disks::Old, ..LINE });
+    common::breaks(Guarantee::NoOverlap, Leases { disks: Disks::Old, ..ONE_RESTART });
 }
 
 common::each_rule_is_needed! {
     without_the_epoch_check: EpochCheck keeps EpochsNeverFall in WILD_WITH_FENCE;
-    without_the_epoch_check_fences_revoke_nothing: EpochCheck keeps NoOverlap in LINE;
+    without_the_epoch_check_fences_revoke_nothing: EpochCheck keeps NoOverlap in STEADY;
     without_tying_an_epoch_to_a_boot: EpochTiedToBoot keeps OneHolderPerEpoch in WILD_WITH_FENCE;
-    without_the_gateways_deadline: GatewayDeadline keeps NoOverlap in LINE;
+    without_the_gateways_deadline: GatewayDeadline keeps NoOverlap in STEADY;
     without_a_stamp_of_this_boot: StampOfThisBoot keeps NoOverlap in STEADY;
-    without_an_end_to_renewals: StopRenewing keeps NoOverlap in LINE;
-    without_keeping_promises: KeepPromises keeps NoOverlap in LINE;
-    without_a_fence_at_every_gateway: FenceAtEveryGateway keeps NoOverlap in LINE;
-    without_a_fence_above_the_epoch: FenceAboveEpoch keeps NoOverlap in LINE;
-    without_a_fence_in_the_same_boot: FenceInSameBoot keeps NoOverlap in STEADY;
+    without_an_end_to_renewals: StopRenewing keeps NoOverlap in STEADY;
+    without_keeping_promises: KeepPromises keeps NoOverlap in STEADY;
+    without_a_fence_at_every_gateway: FenceAtEveryGateway keeps NoOverlap in STEADY;
+    without_a_fence_above_the_epoch: FenceAboveEpoch keeps NoOverlap in STEADY;
+    without_a_fence_in_the_same_boot: FenceInSameBoot keeps NoOverlap
+        in Leases { gateway_restarts: AtMost(1), ..ONE_RESTART };
     without_a_promise_per_boot: PromisePerBoot keeps NoOverlap
-        in Leases { requests: 3, ..STEADY };
-    without_the_silent_start: SilentStart keeps NoOverlap in LINE;
-    without_silence_before_learning: SilenceBeforeLearning keeps NoOverlap in LINE;
-    without_enough_witnesses: LearnFromWitnesses keeps NoOverlap in LINE;
-    without_the_ceiling: Ceiling keeps NoOverlap in LINE;
-    without_hearing_all_at_a_cold_start: ColdStartHearsAll keeps NoOverlap in STRICT;
-    without_disks_for_a_provisional_start: ProvisionalNeedsDisks keeps NoOverlap in LINE;
+        in Leases { requests: 3, gateway_restarts: AtMost(1), ..STEADY };
+    without_the_silent_start: SilentStart keeps NoOverlap in ONE_RESTART;
+    without_silence_before_learning: SilenceBeforeLearning keeps NoOverlap
+        in Leases { copy_restarts: AtMost(2), ..ONE_RESTART };
+    without_enough_witnesses: LearnFromWitnesses keeps NoOverlap in ONE_RESTART;
+    without_the_ceiling: Ceiling keeps NoOverlap in ONE_RESTART;
+    without_hearing_all_at_a_cold_start: ColdStartHearsAll keeps NoOverlap
+        in Leases { copy_restarts: AtMost(1), ..STRICT };
+    without_disks_for_a_provisional_start: ProvisionalNeedsDisks keeps NoOverlap in ONE_RESTART;
 }

@@ -2,7 +2,7 @@
 
 mod common;
 
-use baton_modelcheck::Budget::Unlimited;
+use baton_modelcheck::Budget::{AtMost, Unlimited};
 use baton_modelcheck::token::{Rule, Tokens};
 use baton_modelcheck::{Clocks, Disks, Guarantee};
 
@@ -19,6 +19,7 @@ const LINE: Tokens = Tokens {
     without: None,
 };
 const ONE_TOKEN: Tokens = Tokens { tokens: 1, ..LINE };
+const WILD: Tokens = Tokens { clocks: Clocks::Wild, requests: 1, ..LINE };
 const THREE: Tokens = Tokens { gateways: 3, requests: 1, ..ONE_TOKEN };
 
 #[test]
@@ -37,8 +38,18 @@ fn a_gateway_with_no_sibling_keeps_them_apart() {
 }
 
 #[test]
-fn on_any_clocks_epochs_never_fall() {
-    common::holds(Tokens { clocks: Clocks::Wild, requests: 1, ..LINE });
+fn on_any_clocks_epochs_never_fall_while_gateways_keep_their_disks() {
+    common::holds(Tokens { disks: Disks::Kept, ..WILD });
+}
+
+#[test]
+fn on_any_clocks_epochs_never_fall_if_one_gateway_loses_its_disk() {
+    common::holds(Tokens { restarts: AtMost(1), ..WILD });
+}
+
+#[test]
+fn limit_on_wild_clocks_two_gateways_that_lose_their_disks_in_turn_forget_a_token() {
+    common::breaks(Guarantee::EpochsNeverFall, Tokens { restarts: AtMost(2), ..WILD });
 }
 
 #[test]

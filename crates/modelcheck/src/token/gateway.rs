@@ -117,6 +117,7 @@ impl Tokens {
     pub(super) fn restart(&self, state: &mut State, index: usize, disk: Disks) -> Option<()> {
         state.restarts.spend()?;
         let last = state.gateways[index];
+        let granted = (2..=usize::from(state.newest_token)).step_by(2);
         let saved_fence = match disk {
             Disks::Kept => last.saved_fence,
             Disks::Lost => None,
@@ -127,7 +128,7 @@ impl Tokens {
             is_starting: true,
             saved_fence,
             has_bad_disk: last.has_bad_disk || disk != Disks::Kept,
-            honours: if self.keeps(Rule::TokenNamesBoots) { Set::default() } else { last.honours },
+            honours: granted.filter(|_| !self.keeps(Rule::TokenNamesBoots)).collect(),
             quoted_by: Set::default(),
             promised: Set::default(),
             forgotten: last.forgotten.iter().chain(last.promised.iter()).collect(),

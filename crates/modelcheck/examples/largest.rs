@@ -1,0 +1,96 @@
+//! The largest bounds that finish in ten minutes each, on 8 cores and in 24 GB.
+//!
+//! `cargo run --release -p baton-modelcheck --example largest [PART OF A NAME]`
+
+use std::process::ExitCode;
+use std::time::Instant;
+
+use baton_modelcheck::Budget::{AtMost, Unlimited};
+use baton_modelcheck::action::Actions;
+use baton_modelcheck::lease::Leases;
+use baton_modelcheck::points::Points;
+use baton_modelcheck::token::Tokens;
+use baton_modelcheck::{Clocks, Disks, Restart, Specification, Takeover, explore};
+
+const LEASES: Leases = Leases {
+    copies: 3,
+    gateways: 2,
+    epochs: 2,
+    requests: 2,
+    copy_restarts: Unlimited,
+    gateway_restarts: Unlimited,
+    slow_answers: false,
+    disks: Disks::Lost,
+    clocks: Clocks::Bounded,
+    takeover: Takeover::Fence,
+    restart: Restart::Provisional,
+    without: None,
+};
+const TOKENS: Tokens = Tokens {
+    gateways: 2,
+    left_out: 0,
+    tokens: 2,
+    requests: 2,
+    restarts: Unlimited,
+    disks: Disks::Lost,
+    survivors_forget: false,
+    clocks: Clocks::Bounded,
+    without: None,
+};
+const POINTS: Points = Points {
+    copies: 3,
+    writes: 1,
+    proposals: 1,
+    restarts: Unlimited,
+    blackouts: true,
+    disks: Disks::Lost,
+    restart: Restart::Provisional,
+    without: None,
+};
+
+fn main() -> ExitCode {
+    let no_blackout = Points { blackouts: false, restarts: AtMost(2), ..POINTS };
+    let verdicts = [
+        check("lease-three-epochs", Leases { epochs: 3, ..LEASES }),
+        check("lease-four-epochs", Leases { epochs: 4, copy_restarts: AtMost(0), ..LEASES }),
+        check("lease-three-requests", Leases { requests: 3, copy_restarts: AtMost(2), ..LEASES }),
+        check("lease-three-gateways", Leases { gateways: 3, ..LEASES }),
+        check("lease-four-copies", Leases { copies: 4, ..LEASES }),
+        check("lease-five-copies", Leases { copies: 5, copy_restarts: AtMost(3), ..LEASES }),
+        check("lease-slow-answers", Leases { slow_answers: true, ..LEASES }),
+        check(
+            "lease-old-disks",
+            Leases { slow_answers: true, disks: Disks::Old, restart: Restart::Strict, ..LEASES },
+        ),
+        check("token-three-tokens", Tokens { tokens: 3, requests: 1, ..TOKENS }),
+        check("token-three-gateways", Tokens { gateways: 3, tokens: 1, ..TOKENS }),
+        check("token-four-gateways", Tokens { gateways: 4, tokens: 1, requests: 1, ..TOKENS }),
+        check("points-old-disks", Points { disks: Disks::Old, restart: Restart::Strict, ..POINTS }),
+        check("points-two-writes", Points { writes: 2, ..no_blackout }),
+        check("points-blackout", Points { writes: 2, restarts: AtMost(1), ..POINTS }),
+        check("points-four-copies", Points { copies: 4, restarts: AtMost(3), ..no_blackout }),
+        check("points-five-copies", Points { copies: 5, ..no_blackout }),
+        check("action-three-ballots", Actions { ballots: 3, lost_disks: Unlimited, without: None }),
+    ];
+    if verdicts.contains(&Some(false)) || !verdicts.contains(&Some(true)) {
+        return ExitCode::FAILURE;
+    }
+    ExitCode::SUCCESS
+}
+
+/// Returns whether the model passed, or `None` if it was not asked for.
+fn check(name: &str, model: impl Specification) -> Option<bool> {
+    if std::env::args().nth(1).is_some_and(|wanted| !name.contains(&wanted)) {
+        return None;
+    }
+    let began = Instant::now();
+    let result = explore(&model);
+    match &result {
+        Ok(coverage) if coverage.missed.is_empty() => {
+            println!("{name}: holds in {} states, {:.0?}", coverage.states, began.elapsed());
+        }
+        Ok(coverage) => println!("{name}: never happens: {:?}", coverage.missed),
+        Err(counterexample) => println!("{name}: {counterexample}"),
+    }
+    Some(result.is_ok_and(|coverage| coverage.missed.is_empty()))
+}
