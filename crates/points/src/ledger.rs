@@ -174,16 +174,17 @@ impl Ledger {
         self.digest
     }
 
-    /// The saved entries that changed after a count of changes, and if asked, all open ones.
+    /// The saved entries that changed after one count of changes, and the open ones after another.
     pub fn records(
         &self,
         now: PatientTime,
-        since: u64,
-        open: bool,
+        saved_since: u64,
+        open_since: u64,
     ) -> impl Iterator<Item = Record> {
-        let wanted =
-            move |kept: &Kept| if kept.entry.is_saved() { kept.change > since } else { open };
-        let worth_a_look = if open || since < self.changes { self.len() } else { 0 };
+        let wanted = move |kept: &Kept| {
+            kept.change > if kept.entry.is_saved() { saved_since } else { open_since }
+        };
+        let worth_a_look = if saved_since.min(open_since) < self.changes { self.len() } else { 0 };
         let entries = self.entries.iter().take(worth_a_look).filter(move |(_, kept)| wanted(kept));
         entries.map(move |(id, kept)| {
             let age = ACTION_RETENTION.saturating_sub(kept.expires - now);

@@ -86,8 +86,8 @@ pub(crate) enum Scope {
     Saved,
     /// And pending batches: enough to drive.
     Pending,
-    /// And open entries of the ledger: enough to vote.
-    All,
+    /// And the ledger's open entries, after this count of changes: enough to vote.
+    All { open_since: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

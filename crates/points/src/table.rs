@@ -32,6 +32,14 @@ pub(crate) struct Mark {
     pub tick: u64,
 }
 
+/// One point of a table.
+pub(crate) struct Sample {
+    pub version: Version,
+    pub value: f32,
+    /// How long ago the origin is known to have held this value.
+    pub age: Duration,
+}
+
 /// Asks for what has happened in some blocks after a mark.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Want {
@@ -87,12 +95,11 @@ impl Table {
         Self { ids, values: vec![0.0; len], ticks: vec![0; len], blocks }
     }
 
-    /// A point's version, value and age.
-    pub fn get(&self, now: LocalTime, point: PointId) -> Option<(Version, f32, Duration)> {
+    pub fn get(&self, now: LocalTime, point: PointId) -> Option<Sample> {
         let at = self.ids.contains(&point.0).then(|| (point.0 - self.ids.start) as usize)?;
         let (block, tick) = (&self.blocks[at / BLOCK], self.ticks[at]);
-        (tick > 0)
-            .then(|| (Version::streamed(block.mark.era, tick), self.values[at], block.age(now)))
+        let version = Version::streamed(block.mark.era, tick);
+        (tick > 0).then(|| Sample { version, value: self.values[at], age: block.age(now) })
     }
 
     pub fn newest(&self) -> Mark {

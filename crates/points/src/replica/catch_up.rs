@@ -9,7 +9,7 @@ use std::time::Duration;
 use baton_model::{CopyId, LocalTime, Restart, Roster};
 
 use super::pulls::Survey;
-use super::{Replica, TICK};
+use super::{Peer, Replica, TICK};
 use crate::log::SaveNumber;
 use crate::message::{Source, remember};
 use crate::{Basis, Event, Loss, Notice, Standing, Waiting};
@@ -99,9 +99,8 @@ impl Replica {
         match self.catch_up.stage {
             Stage::Fetching => {
                 // The first snapshot is large. After it, digests spare us most of the others.
-                let flows = |p: &super::Peer| {
-                    p.transfer.is_some() && self.now.local - p.answered < TICK * 2
-                };
+                let flows =
+                    |p: &Peer| p.transfer.is_some() && self.now.local - p.answered < TICK * 2;
                 self.admitted_points() >= self.registers.points()
                     && if self.catch_up.has_merged { again } else { !self.peers.iter().any(flows) }
             }

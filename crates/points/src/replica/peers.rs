@@ -21,7 +21,11 @@ use crate::Standing;
 use crate::message::{Cursor, Heartbeat, Message, Part, Source};
 
 /// How long a copy goes unheard before it counts as out of reach.
-const OUT_OF_REACH: Duration = Duration::from_secs(1);
+pub(super) const OUT_OF_REACH: Duration = Duration::from_secs(1);
+
+/// How long we lag a peer before we pull. One heartbeat that is ahead of us usually shows a write
+/// in flight, which needs no help.
+const LAG_BEFORE_PULL: Duration = Duration::from_millis(150);
 
 /// What we know of the present life of another copy.
 #[derive(Clone, Debug)]
@@ -29,12 +33,14 @@ pub(super) struct Peer {
     restarts_seen: u64,
     heard: Option<LocalTime>,
     standing: Standing,
-    /// How many of its heartbeats in a row have shown a digest other than ours.
-    disagreements: u32,
+    /// When we last knew that we held everything that it shows.
+    pub level: Option<LocalTime>,
     /// The last of our queries that it has answered.
     pub query: u64,
     /// We hold all that it knew to be saved up to here.
     pub cursor: Cursor,
+    /// And the open entries of its ledger up to this count of changes.
+    pub open_cursor: u64,
     /// What we are pulling from it.
     pub transfer: Option<Transfer>,
     /// When it last answered a pull, or when we began to wait for that.
@@ -51,9 +57,10 @@ impl Peer {
             restarts_seen: 0,
             heard: None,
             standing: Standing::CatchingUp,
-            disagreements: 0,
+            level: None,
             query: 0,
             cursor: Cursor::default(),
+            open_cursor: 0,
             transfer: None,
             answered: now,
             merged: None,
@@ -126,11 +133,9 @@ impl Replica {
         if agrees {
             peer.cursor = peer.cursor.max(heartbeat.cursor);
         }
-        // One disagreement is usually a write in flight, which needs no help.
-        peer.disagreements =
-            if heartbeat.cursor > peer.cursor { peer.disagreements + 1 } else { 0 };
-        if peer.disagreements >= 2 {
-            peer.disagreements = 0;
+        if heartbeat.cursor <= peer.cursor {
+            peer.level = Some(self.now.local);
+        } else if peer.level.is_none_or(|level| self.now.local - level >= LAG_BEFORE_PULL) {
             self.pull_to_converge(from);
         }
     }
@@ -150,14 +155,19 @@ impl Replica {
         })
     }
 
-    /// How long ago we had last heard from a majority.
-    pub(super) fn majority_silence(&self, now: LocalTime) -> Duration {
-        let mut heard: Vec<_> = self.peers.iter().filter_map(|peer| peer.heard).collect();
-        heard.sort_unstable_by(|a, b| b.cmp(a));
-        now - heard.get(self.roster.majority() - 2).copied().unwrap_or(self.catch_up.started)
+    /// How long ago we were level with a majority. To hear them again is not yet to be current.
+    pub(super) fn written_age(&self, now: LocalTime) -> Duration {
+        now - self.last_with_majority(|peer| peer.level)
     }
 
     pub(super) fn is_cut_off(&self, now: LocalTime) -> bool {
-        self.majority_silence(now) >= OUT_OF_REACH
+        now - self.last_with_majority(|peer| peer.heard) >= OUT_OF_REACH
+    }
+
+    /// The latest time since which something has happened with enough peers to make a majority.
+    fn last_with_majority(&self, last: impl Fn(&Peer) -> Option<LocalTime>) -> LocalTime {
+        let mut times: Vec<_> = self.peers.iter().filter_map(last).collect();
+        times.sort_unstable_by(|a, b| b.cmp(a));
+        times.get(self.roster.majority() - 2).copied().unwrap_or(self.catch_up.started)
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use baton_model::{CopyId, Epoch};
 
-use super::{Replica, TICK};
+use super::{Peer, Replica, TICK};
 use crate::message::{Chunk, Part, Pull, Scope, Source};
 use crate::record::Record;
 use crate::retry::Retry;
@@ -124,10 +124,12 @@ impl Replica {
             return;
         }
         self.pulls.begun += 1;
+        let Peer { cursor, open_cursor, .. } = self.peers[peer.index()];
+        let all = Scope::All { open_since: open_cursor };
         let pull = Pull {
             number: self.pulls.begun,
-            scope: if self.standing == Standing::Serving { scope } else { Scope::All },
-            since: self.peers[peer.index()].cursor,
+            scope: if self.standing == Standing::Serving { scope } else { all },
+            since: cursor,
             digest: self.digest(),
             chunks: Vec::new(),
         };
@@ -184,6 +186,10 @@ impl Replica {
         self.remember(&source.label.remembered);
         let peer = &mut self.peers[from.index()];
         peer.cursor = peer.cursor.max(source.cursor);
+        peer.level = Some(self.now.local);
+        if let Scope::All { .. } = transfer.pull.scope {
+            peer.open_cursor = source.cursor.actions;
+        }
         if transfer.pull.scope >= Scope::Pending {
             peer.merged = Some(source);
         }

@@ -5,7 +5,9 @@ use std::mem;
 use baton_model::{Now, PointId};
 
 use super::Replica;
+use super::peers::OUT_OF_REACH;
 use crate::registers::Register;
+use crate::table::Sample;
 use crate::{Error, Quality, Reading, Standing, Status, Version};
 
 /// A measured or computed value is stale once its source has missed this many cycles.
@@ -34,11 +36,11 @@ impl Replica {
     pub fn read(&self, now: Now, points: &[PointId]) -> Result<Vec<Reading>, Error> {
         self.check_answering()?;
         let (written_age, is_surviving) =
-            (self.majority_silence(now.local), self.survivor.is_surviving());
+            (self.written_age(now.local), self.survivor.is_surviving());
         // A survivor is cut off by definition, and hears its gateways as well as ever.
         let (best_written, best_streamed) = match self.standing {
             _ if is_surviving => (Quality::Unconfirmed, Quality::Good),
-            _ if self.is_cut_off(now.local) => (Quality::Stale, Quality::Stale),
+            _ if written_age >= OUT_OF_REACH => (Quality::Stale, Quality::Stale),
             Standing::Serving => (Quality::Good, Quality::Good),
             _ => (Quality::Unconfirmed, Quality::Unconfirmed),
         };
@@ -60,12 +62,15 @@ impl Replica {
     }
 
     fn read_streamed(&self, now: Now, point: PointId, best: Quality) -> Reading {
-        let Some((version, value, age)) = self.streams.get(now.local, point) else {
+        let Some((stream, Sample { version, value, age })) = self.streams.get(now.local, point)
+        else {
             return Reading { value: None, version: None, quality: Quality::Bad, age: None };
         };
         let value = value.is_finite().then_some(value.into());
         let quality = match value {
             None => Quality::Bad,
+            // We took it under a token that has since ended, and its era is still not saved.
+            Some(_) if !self.may_show(stream, version.major) => Quality::Unsaved,
             Some(_) if age >= self.line.timing.cycle * STALE_CYCLES => Quality::Stale,
             Some(_) => best,
         };

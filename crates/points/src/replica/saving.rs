@@ -58,7 +58,7 @@ impl Replica {
         // While we catch up the position stands still, or an old disk could outrun the evidence.
         self.log.label.position += u64::from(self.is_caught_up());
         let image = self.log.wants_image().then(|| {
-            let mut records = self.records(Cursor::default(), Scope::All);
+            let mut records = self.records(Cursor::default(), Scope::All { open_since: 0 });
             records.extend(self.survivor.batches().cloned().map(Record::Unsaved));
             records
         });

@@ -72,7 +72,8 @@ impl Replica {
         let shown =
             changed.map(|(register, version, value)| Record::Shown(register, version, value));
         let pending = self.writes.pending().filter(|_| scope >= Scope::Pending);
-        let actions = self.ledger.records(self.now.patient, since.actions, scope >= Scope::All);
+        let open_since = if let Scope::All { open_since } = scope { open_since } else { u64::MAX };
+        let actions = self.ledger.records(self.now.patient, since.actions, open_since);
         shown.chain(pending.cloned().map(Record::Pending)).chain(actions).collect()
     }
 

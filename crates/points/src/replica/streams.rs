@@ -12,7 +12,7 @@ use baton_model::{BootId, CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, Poi
 use super::Replica;
 use crate::message::Part;
 use crate::registers::Batch;
-use crate::table::{Mark, Page, Table, Want};
+use crate::table::{Mark, Page, Sample, Table, Want};
 use crate::{Standing, Version};
 
 /// After this long without a word from an origin, we take what peers have of its stream.
@@ -87,10 +87,11 @@ impl Streams {
             && computed.iter().all(|stream| stream.shown.points_before(stream.origin.0.era) == 0)
     }
 
-    /// A measured or computed point's version, value and age.
-    pub fn get(&self, now: LocalTime, point: PointId) -> Option<(Version, f32, Duration)> {
-        let values = self.streams.iter().filter_map(|stream| stream.shown.get(now, point));
-        values.max_by_key(|&(version, ..)| version)
+    /// A measured or computed point's newest sample, and the stream that has it.
+    pub fn get(&self, now: LocalTime, point: PointId) -> Option<(usize, Sample)> {
+        let samples = self.streams.iter().map(|stream| stream.shown.get(now, point)).enumerate();
+        let held = samples.filter_map(|(index, sample)| Some((index, sample?)));
+        held.max_by_key(|(_, sample)| sample.version)
     }
 }
 
@@ -145,7 +146,7 @@ impl Replica {
     }
 
     /// A survivor can save nothing, and its operator needs to see the plant all the same.
-    fn may_show(&self, stream: usize, era: u64) -> bool {
+    pub(super) fn may_show(&self, stream: usize, era: u64) -> bool {
         let saved = self.registers.get(self.registers.of_stream(stream)).0;
         era <= saved.major || self.survivor.is_surviving()
     }
@@ -284,6 +285,6 @@ impl Replica {
     pub(super) fn computed_values(&mut self) -> Vec<(PointId, f32)> {
         (self.streams.gateways..self.streams.len()).for_each(|index| self.publish(index));
         let points = self.line.catalog.range_of(PointKind::Computed).map(PointId);
-        points.filter_map(|p| Some((p, self.streams.get(self.now.local, p)?.1))).collect()
+        points.filter_map(|p| Some((p, self.streams.get(self.now.local, p)?.1.value))).collect()
     }
 }

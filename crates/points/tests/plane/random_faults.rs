@@ -10,7 +10,7 @@ use crate::harness::*;
 const STEPS: usize = 300;
 
 /// Seeds that have found a bug.
-const ONCE_FAILED: [u64; 4] = [6_342, 9_027, 12_407, 15_194];
+const ONCE_FAILED: [u64; 5] = [6_342, 9_027, 12_407, 15_194, 25_189];
 
 #[test]
 fn promises_hold_under_random_faults_and_the_line_recovers() {

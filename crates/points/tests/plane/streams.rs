@@ -62,6 +62,19 @@ fn a_restarted_gateways_readings_come_later_in_the_order_even_after_a_blackout()
 }
 
 #[test]
+fn what_a_survivor_took_from_a_restarted_gateway_is_unsaved_once_the_token_ends() {
+    let mut plane = Plane::serving(small_line(3));
+    plane.network.cut(A, &[B, C]);
+    plane.network.cut(G1, &[B, C]);
+    plane.survive(A, false);
+    plane.start_gateway(G1);
+    plane.run_for(ms(1_500));
+    assert_eq!(plane.read(A, plane.sensor(G1)).unwrap().quality, Quality::Good);
+    plane.request(A, Request::StopSurviving);
+    assert_eq!(plane.read(A, plane.sensor(G1)).unwrap().quality, Quality::Unsaved);
+}
+
+#[test]
 fn a_successor_is_handed_what_the_last_holder_computed() {
     let mut plane = Plane::serving(small_line(3));
     let (first, point) = (Epoch::NONE.next_for(A), plane.computed());

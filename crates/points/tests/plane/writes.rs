@@ -114,6 +114,17 @@ fn the_largest_batch_fits_in_a_message_and_reaches_a_copy_that_missed_it_whole()
     assert!(arrived.is_some());
 }
 
+#[test]
+fn a_copy_that_hears_its_peers_again_stays_stale_until_it_has_what_it_missed() {
+    let mut plane = Plane::serving(small_line(3));
+    plane.network.cut(A, &[B, C]);
+    plane.save(B, 1.0);
+    plane.run_for(ms(1_500));
+    plane.network.heal();
+    plane.run_until(ms(500), |plane| plane.shown(A).1 == Quality::Good).unwrap();
+    assert_eq!(plane.shown(A).0, 1.0);
+}
+
 /// A saves a write with B and dies before it tells anyone.
 fn saved_but_shown_nowhere(value: f64) -> Plane {
     let mut plane = Plane::serving(small_line(3));
