@@ -29,8 +29,9 @@ mod replica;
 mod retry;
 mod status;
 mod store;
-mod table;
+mod stream;
 mod version;
+mod window;
 
 pub use answer::{Error, MAX_ACTION_ID, MAX_BATCH, Quality, Reading, Ticket, Written};
 pub use effect::{Basis, Effect, Event};

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::ledger::Entry;
 use crate::record::{Label, Record};
 use crate::registers::Batch;
-use crate::table::{Mark, Page, Want};
+use crate::stream::{Fetch, Mark, Page};
 use crate::{Standing, Version};
 
 /// Everything that one node has to say to another at one moment.
@@ -27,7 +27,7 @@ pub(crate) enum Part {
     /// Between copies, on every tick.
     Heartbeat(Heartbeat),
 
-    /// What is your counter?
+    /// What is your counter? The number is the asker's clock, so the answer times a round trip.
     Query(u64),
     /// From a copy that has caught up.
     Counter { query: u64, counter: u64 },
@@ -51,9 +51,11 @@ pub(crate) enum Part {
     Decided { id: ActionId, entry: Box<Entry> },
 
     /// Asks a stream's origin for pages, or a peer to relay those that it has.
-    Fetch { stream: usize, relayed: bool, wants: Vec<Want> },
-    /// Some of a stream's values.
-    Page { stream: usize, relayed: bool, page: Page },
+    Fetch { stream: usize, relayed: bool, fetch: Fetch },
+    /// Some of a stream's newest values, from its origin.
+    Live { stream: usize, page: Page },
+    /// One of the `of` pages that answer a fetch.
+    Fetched { stream: usize, relayed: bool, page: Page, of: usize },
 
     /// From a copy to a gateway: log positions, and the gateway's highest known incarnation.
     Report { remembered: Vec<u64>, era: u64, wants_answer: bool },
@@ -106,6 +108,8 @@ pub(crate) struct Chunk {
     pub source: Source,
     pub index: usize,
     pub count: usize,
+    /// How many chunks were sent with this one.
+    pub of: usize,
     pub records: Vec<Record>,
 }
 

@@ -6,7 +6,7 @@ use baton_model::{BootId, GatewayId, Line, NodeId, Now, PointId, Roster};
 
 use crate::message::{Message, Part, remember};
 use crate::outbox::Outbox;
-use crate::table::{Mark, Page, Table};
+use crate::stream::{Mark, Origin};
 use crate::version::mix;
 
 /// The low bits of an incarnation tell lives apart, and the high bits count them.
@@ -23,9 +23,7 @@ pub struct Publisher {
     boot: BootId,
     /// The incarnation that the next scan will carry.
     era: u64,
-    /// The last scan.
-    mark: Mark,
-    table: Table,
+    origin: Origin,
     remembered: Vec<u64>,
     outbox: Outbox,
 }
@@ -39,8 +37,7 @@ impl Publisher {
             stream: gateway.index(),
             boot,
             era: incarnation_above(0, boot),
-            mark: Mark::default(),
-            table: Table::new(line.gateways[gateway.index()].sensors.clone()),
+            origin: Origin::new(line.gateways[gateway.index()].sensors.clone()),
             remembered: vec![0; roster.copies.into()],
             outbox: Outbox::new(roster, boot),
         }
@@ -49,17 +46,15 @@ impl Publisher {
     /// Takes the readings that changed in a scan: all of them in the first. Call it for every
     /// scan, because one without changes tells the copies that their values are current.
     pub fn handle_scan(&mut self, now: Now, changed: &[(PointId, f32)]) {
-        let before = Mark { era: self.era, ..self.mark };
-        self.mark = Mark { era: self.era, tick: self.mark.tick + 1 };
-        self.table.record(now.local, self.mark, changed);
-        // Copies fetch a first scan for themselves, at a pace that they can take.
-        let pages =
-            if before.tick > 0 { self.table.pages_after(now.local, before) } else { vec![] };
+        let mark = Mark { era: self.era, tick: self.origin.newest().tick + 1 };
+        self.origin.record(now.local, mark, changed);
+        let pages = self.origin.publish(now.local);
         for copy in self.roster.copy_ids() {
             if pages.is_empty() || !self.outbox.has_met(copy) {
                 self.introduce(copy.into());
-            } else {
-                self.send_pages(copy.into(), pages.clone());
+            }
+            for page in pages.iter().cloned() {
+                self.outbox.send(copy, Part::Live { stream: self.stream, page });
             }
         }
     }
@@ -79,8 +74,9 @@ impl Publisher {
                     }
                     introduce |= wants_answer;
                 }
-                Part::Fetch { wants, .. } => {
-                    self.send_pages(from, self.table.pages(now.local, &wants));
+                Part::Fetch { fetch, .. } => {
+                    let pages = self.origin.answer(now.local, &fetch);
+                    self.outbox.send_fetched(from, self.stream, false, pages);
                 }
                 _ => {}
             }
@@ -97,13 +93,7 @@ impl Publisher {
 
     fn introduce(&mut self, to: NodeId) {
         let remembered = self.remembered.clone();
-        self.outbox.greet(to, Part::Remembered { remembered, mark: self.mark });
-    }
-
-    fn send_pages(&mut self, to: NodeId, pages: Vec<Page>) {
-        for page in pages {
-            self.outbox.send(to, Part::Page { stream: self.stream, relayed: false, page });
-        }
+        self.outbox.greet(to, Part::Remembered { remembered, mark: self.origin.newest() });
     }
 }
 

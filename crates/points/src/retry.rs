@@ -4,7 +4,12 @@ use std::time::Duration;
 
 use baton_model::LocalTime;
 
-const LONGEST_DELAY: Duration = Duration::from_millis(200);
+/// Backing off stops here, unless the network itself is slower.
+const LONGEST_BACKOFF: Duration = Duration::from_millis(200);
+
+/// What we wait for an answer: never less than a disk may need, nor so long that a write runs out
+/// of tries.
+const PATIENCE: (Duration, Duration) = (Duration::from_millis(40), Duration::from_millis(350));
 
 /// A timer that backs off: quick after one lost message, cheap when nobody is there.
 #[derive(Clone, Copy, Debug, Default)]
@@ -31,8 +36,23 @@ impl Retry {
     pub fn fire(&mut self, now: LocalTime) -> bool {
         let due = now >= self.at;
         if due {
-            *self = Self::after(now, (self.delay * 3 / 2).min(LONGEST_DELAY));
+            *self = Self::after(now, (self.delay * 3 / 2).min(LONGEST_BACKOFF).max(self.delay));
         }
         due
+    }
+}
+
+/// The smoothed round trip to the other copies. To ask again before an answer can have come adds
+/// load just when the network is slow.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct RoundTrip(Duration);
+
+impl RoundTrip {
+    pub fn sample(&mut self, round_trip: Duration) {
+        self.0 = (self.0 * 7 + round_trip.min(PATIENCE.1)) / 8;
+    }
+
+    pub fn patience(self) -> Duration {
+        (self.0 * 2).clamp(PATIENCE.0, PATIENCE.1)
     }
 }

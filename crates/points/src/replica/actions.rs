@@ -19,8 +19,6 @@ use crate::{Error, MAX_ACTION_ID, Notice, Ticket, Version};
 /// How long a client waits for a saved action's outcome before it is told "pending".
 const WAIT_FOR_OUTCOME: Duration = Duration::from_secs(1);
 
-const FIRST_RETRY: Duration = Duration::from_millis(40);
-
 #[derive(Clone, Debug, Default)]
 pub(super) struct Actions {
     clients: BTreeMap<ActionId, Vec<Client>>,
@@ -110,9 +108,8 @@ impl Replica {
         let is_proposing = action.is_some();
         let proposal = action.map(|action| (ballot, action));
         self.learn_entry(id, &Entry::Open { promised: ballot, proposal }, Duration::ZERO);
-        let (save, retry) = (self.log.barrier(), Retry::after(self.now.local, FIRST_RETRY));
+        let (save, retry) = (self.log.barrier(), self.begin_retry());
         let attempt = Attempt { ballot, is_proposing, agreed: Copies::default(), save, retry };
-        self.wake_at(retry.at());
         self.actions.attempts.insert(id.clone(), attempt);
         self.ask_to_consider(id);
     }

@@ -74,8 +74,16 @@ impl Basis {
 }
 
 impl Replica {
-    /// The points with ids below this may be fetched by now.
-    pub(super) fn admitted_points(&self) -> u32 {
+    /// The share of each stream that may be fetched by now. Written points come first, and then all
+    /// streams together, so that a slow one has the whole time.
+    pub(super) fn admitted_share(&self) -> f64 {
+        let written = self.registers.points();
+        let streamed = self.line.catalog.len() as u32 - written;
+        f64::from(self.admitted_points().saturating_sub(written)) / f64::from(streamed.max(1))
+    }
+
+    /// How many points may have been fetched by now.
+    fn admitted_points(&self) -> u32 {
         let rate = self.line.catch_up_rate.filter(|_| !self.survivor.is_surviving());
         let (Stage::Fetching, Some(rate)) = (self.catch_up.stage, rate) else { return u32::MAX };
         let elapsed =
@@ -233,7 +241,7 @@ impl Replica {
             Standing::Serving => self.catch_up.stage = Stage::Done,
             Standing::Provisional | Standing::CatchingUp => self.begin_merging(),
         }
-        self.open_streams();
+        self.streams.open();
         self.notify(Notice::Standing(standing));
         self.others().for_each(|peer| self.send_heartbeat(peer));
         self.finish_refresh();

@@ -2,9 +2,11 @@
 
 mod actions;
 mod catch_up;
+mod latches;
 mod peers;
 mod pulls;
 mod reads;
+mod reports;
 mod saving;
 mod snapshots;
 mod streams;
@@ -22,9 +24,11 @@ use baton_model::{BootId, CopyId, GatewayId, Line, LocalTime, NodeId, Now, Roste
 
 use self::actions::Actions;
 use self::catch_up::CatchUp;
+use self::latches::Latches;
 use self::peers::Peer;
 use self::pulls::Pulls;
 use self::reads::Watch;
+use self::reports::Reported;
 use self::saving::Withheld;
 use self::streams::Streams;
 use self::survivor::Survivor;
@@ -36,6 +40,7 @@ use crate::log::Log;
 use crate::message::{Message, Part};
 use crate::outbox::Outbox;
 use crate::registers::Registers;
+use crate::retry::{Retry, RoundTrip};
 use crate::{Effect, Event, Notice, Recovered, Request, Standing};
 
 /// How often a replica sends heartbeats and looks over its work.
@@ -60,6 +65,7 @@ pub struct Replica {
     peers: Vec<Peer>,
     restarts_seen: u64,
     round: u64,
+    round_trip: RoundTrip,
 
     registers: Registers,
     ledger: Ledger,
@@ -68,12 +74,14 @@ pub struct Replica {
 
     tickets: Tickets,
     writes: Writes,
+    latches: Latches,
     actions: Actions,
     pulls: Pulls,
     catch_up: CatchUp,
     survivor: Survivor,
     settings: Settings,
     watch: Watch,
+    reported: Reported,
 
     withheld: VecDeque<Withheld>,
     outbox: Outbox,
@@ -106,18 +114,21 @@ impl Replica {
             peers: vec![Peer::new(now.local); roster.copies.into()],
             restarts_seen: 0,
             round: 0,
+            round_trip: RoundTrip::default(),
             ledger: Ledger::default(),
             streams,
             log: Log::new(label, registers.len()),
             registers,
             tickets: Tickets::default(),
             writes: Writes::default(),
+            latches: Latches::default(),
             actions: Actions::default(),
             pulls: Pulls::default(),
             catch_up: CatchUp::new(roster, now.local),
             survivor: Survivor::default(),
             settings: Settings::default(),
             watch: Watch::default(),
+            reported: Reported::default(),
             withheld: VecDeque::new(),
             outbox: Outbox::new(roster, boot),
             effects: VecDeque::new(),
@@ -157,7 +168,7 @@ impl Replica {
             Request::Computed { epoch, gateway, cycle, values } => {
                 self.take_computed(epoch, gateway, cycle, &values);
             }
-            Request::Save(values) => self.save_for_control(values),
+            Request::Save(values) => self.take_control_write(values),
             Request::Outcome(id, outcome) => self.take_outcome(id, outcome),
             Request::Survive { epoch, reseed } => self.survive(epoch, reseed),
             Request::StopSurviving => self.survivor.stop(),
@@ -207,6 +218,7 @@ impl Replica {
         self.sweep_ledger();
         self.drop_idle_snapshots();
         self.tick_survivor();
+        self.tick_latches();
         self.others().for_each(|peer| self.send_heartbeat(peer));
         self.tick_streams();
         self.tick_reports();
@@ -228,10 +240,13 @@ impl Replica {
             Part::Consider { round, id, entry } => self.consider(from, round, id, &entry),
             Part::Considered { round, id, entry } => self.take_vote(from, round, &id, &entry),
             Part::Decided { id, entry } => self.learn_entry(&id, &entry, Duration::ZERO),
-            Part::Fetch { stream, relayed, wants } => {
-                self.answer_fetch(from, stream, relayed, &wants)
+            Part::Fetch { stream, relayed, fetch } => {
+                self.answer_fetch(from, stream, relayed, &fetch)
             }
-            Part::Page { stream, relayed, page } => self.take_page(stream, relayed, &page),
+            Part::Live { stream, page } => self.take_page(stream, false, page, None),
+            Part::Fetched { stream, relayed, page, of } => {
+                self.take_page(stream, relayed, page, Some(of))
+            }
             Part::Report { .. } | Part::Remembered { .. } => {
                 self.report(Event::Misfit(from.into()))
             }
@@ -240,13 +255,12 @@ impl Replica {
 
     fn take_from_gateway(&mut self, from: GatewayId, part: Part) {
         match part {
-            Part::Page { stream, page, .. } if stream == from.index() => {
-                self.take_page(stream, false, &page);
-            }
+            Part::Live { stream, page } => self.take_page(stream, false, page, None),
+            Part::Fetched { stream, page, of, .. } => self.take_page(stream, false, page, Some(of)),
             Part::Remembered { remembered, mark } => {
                 self.take_remembered(from, &remembered);
                 self.hear_origin(from.index(), mark);
-                self.fetch_more(from.index());
+                self.fetch(from.index());
             }
             _ => self.report(Event::Misfit(from.into())),
         }
@@ -263,7 +277,9 @@ impl Replica {
             | Part::Considered { entry, .. }
             | Part::Decided { entry, .. } => self.entry_fits(entry),
             Part::Fetch { stream, .. } => *stream < self.streams.len(),
-            Part::Page { stream, page, .. } => self.streams.fits(*stream, page),
+            Part::Live { stream, page } | Part::Fetched { stream, page, .. } => {
+                self.streams.fits(*stream, page)
+            }
             _ => true,
         }
     }
@@ -284,6 +300,13 @@ impl Replica {
     /// Whether this many other copies make a majority, with ourselves if `and_us`.
     fn is_majority(&self, others: usize, and_us: bool) -> bool {
         others + usize::from(and_us) >= self.roster.majority()
+    }
+
+    /// A timer for a question that we are about to ask.
+    fn begin_retry(&mut self) -> Retry {
+        let retry = Retry::after(self.now.local, self.round_trip.patience());
+        self.wake_at(retry.at());
+        retry
     }
 
     fn wake_at(&mut self, at: LocalTime) {

@@ -23,9 +23,9 @@ use crate::message::{Cursor, Heartbeat, Message, Part, Source};
 /// How long a copy goes unheard before it counts as out of reach.
 pub(super) const OUT_OF_REACH: Duration = Duration::from_secs(1);
 
-/// How long we lag a peer before we pull. One heartbeat that is ahead of us usually shows a write
+/// How long we lag a peer before we pull. A heartbeat that is ahead of us usually shows a write
 /// in flight, which needs no help.
-const LAG_BEFORE_PULL: Duration = Duration::from_millis(150);
+const LAG_BEFORE_PULL: Duration = Duration::from_millis(250);
 
 /// What we know of the present life of another copy.
 #[derive(Clone, Debug)]

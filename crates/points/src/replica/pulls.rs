@@ -6,14 +6,15 @@ use std::time::Duration;
 
 use baton_model::{CopyId, Epoch};
 
-use super::{Peer, Replica, TICK};
+use super::{Peer, Replica};
 use crate::message::{Chunk, Part, Pull, Scope, Source};
 use crate::record::Record;
 use crate::retry::Retry;
+use crate::window::Window;
 use crate::{Notice, Standing};
 
-/// The most chunks to ask for at once.
-const WINDOW: usize = 32;
+/// How long chunks may take before we ask again.
+const PATIENCE: Duration = Duration::from_millis(200);
 
 /// A new holder computes nothing until its refresh is done, so that is asked again soon.
 const REFRESH_RETRY: Duration = Duration::from_millis(15);
@@ -37,9 +38,10 @@ pub(super) struct Survey {
 pub(super) struct Transfer {
     pull: Pull,
     snapshot: u64,
-    /// How many chunks it has, or before the first, as many as may be asked for.
+    /// How many chunks it has. Before the first, it may have any number.
     count: usize,
     chunks: BTreeMap<usize, Vec<Record>>,
+    window: Window,
     retry: Retry,
 }
 
@@ -133,14 +135,14 @@ impl Replica {
             digest: self.digest(),
             chunks: Vec::new(),
         };
-        let (chunks, retry) = (BTreeMap::new(), Retry::default());
-        let transfer = Transfer { pull, snapshot: 0, count: WINDOW, chunks, retry };
+        let (chunks, window, retry) = Default::default();
+        let transfer = Transfer { pull, snapshot: 0, count: usize::MAX, chunks, window, retry };
         self.peers[peer.index()].transfer = Some(transfer);
         self.ask_for_next_window(peer);
     }
 
     fn ask_for_next_window(&mut self, peer: CopyId) {
-        let delay = if self.pulls.refresh.is_some() { REFRESH_RETRY } else { TICK };
+        let delay = if self.pulls.refresh.is_some() { REFRESH_RETRY } else { PATIENCE };
         let retry = Retry::after(self.now.local, delay);
         self.wake_at(retry.at());
         if let Some(transfer) = &mut self.peers[peer.index()].transfer {
@@ -161,7 +163,7 @@ impl Replica {
     }
 
     pub(super) fn take_chunk(&mut self, from: CopyId, chunk: Chunk) {
-        let Chunk { source, index, count, records } = chunk;
+        let Chunk { source, index, count, of, records } = chunk;
         let peer = &mut self.peers[from.index()];
         let Some(transfer) = &mut peer.transfer else { return };
         if source.pull != transfer.pull.number || source.snapshot < transfer.snapshot {
@@ -173,7 +175,7 @@ impl Replica {
         }
         peer.answered = self.now.local;
         let is_news = transfer.chunks.insert(index, records).is_none();
-        let ends_window = is_news && transfer.pull.chunks.last() == Some(&index);
+        let ends_window = is_news && transfer.window.receive(of);
         if let Some(transfer) = peer.transfer.take_if(|t| t.chunks.len() == t.count) {
             self.merge(from, source, transfer);
         } else if ends_window {
@@ -202,7 +204,7 @@ impl Replica {
 impl Transfer {
     fn ask(&mut self) -> Part {
         let missing = (0..self.count).filter(|index| !self.chunks.contains_key(index));
-        self.pull.chunks = missing.take(WINDOW).collect();
+        self.pull.chunks = missing.take(self.window.ask()).collect();
         Part::Pull(self.pull.clone())
     }
 }

@@ -7,7 +7,7 @@ use baton_model::{Now, PointId};
 use super::Replica;
 use super::peers::OUT_OF_REACH;
 use crate::registers::Register;
-use crate::table::Sample;
+use crate::stream::Sample;
 use crate::{Error, Quality, Reading, Standing, Status, Version};
 
 /// A measured or computed value is stale once its source has missed this many cycles.

@@ -37,10 +37,11 @@ impl Replica {
                 // It asks for chunks of a longer snapshot that we no longer have. Show it this one.
                 indexes.push(0);
             }
+            let of = indexes.len();
             for index in indexes {
                 let (source, records) = (snapshot.source.clone(), snapshot.chunks[index].clone());
                 self.outbox
-                    .send(from, Part::Chunk(Box::new(Chunk { source, index, count, records })));
+                    .send(from, Part::Chunk(Box::new(Chunk { source, index, count, of, records })));
             }
         }
         self.peers[from.index()].snapshot = Some(snapshot);

@@ -1,25 +1,23 @@
-//! Measured and computed points, which are never on disk, and what we tell the gateways.
+//! Measured and computed points, which are never on disk.
 //!
 //! Reads must not go backward across a restart, though nothing remembers what was read. Two rules
 //! see to it. A block is first filled only by its origin, in a message sent to this life of ours;
 //! and within an era the origin only moves forward. And an era is shown only once it is saved as
 //! a register, so after a restart we know an era at least as late as any that we showed.
 
+use std::mem;
 use std::time::Duration;
 
-use baton_model::{BootId, CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, PointId, PointKind};
+use baton_model::{CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, PointId, PointKind};
 
 use super::Replica;
+use crate::Version;
 use crate::message::Part;
 use crate::registers::Batch;
-use crate::table::{Mark, Page, Sample, Table, Want};
-use crate::{Standing, Version};
+use crate::stream::{Fetch, Mark, Mirror, Origin, Page, Sample};
 
-/// After this long without a word from an origin, we take what peers have of its stream.
-const ORIGIN_SILENCE: Duration = Duration::from_millis(300);
-
-/// How often gateways are told log positions that have not changed, in case they missed them.
-const REPORT_AGAIN: Duration = Duration::from_secs(1);
+/// After this long without a word from an origin, we ask peers for its stream instead.
+const ORIGIN_SILENCE: Duration = Duration::from_millis(600);
 
 /// First each gateway's sensors, then what each gateway's cycles compute.
 #[derive(Clone, Debug)]
@@ -28,20 +26,15 @@ pub(super) struct Streams {
     gateways: usize,
     /// Whether this life has caught up, so that no block is older than one shown in an earlier life.
     is_open: bool,
-    reported: (LocalTime, Vec<u64>),
 }
 
 #[derive(Clone, Debug)]
 struct Stream {
-    shown: Table,
+    shown: Mirror,
     /// The highest era that we hold, saved or pending.
     era: u64,
-    /// The newest mark that we have had from the origin, and when we last heard it.
-    origin: (Mark, LocalTime),
-    /// The end of the blocks that we have asked for and still await.
-    awaited: Option<usize>,
-    /// What we computed ourselves, and how much of it we have published.
-    ours: Option<(Table, Mark)>,
+    /// What we last computed ourselves.
+    ours: Option<Origin>,
 }
 
 impl Streams {
@@ -49,14 +42,11 @@ impl Streams {
         let sensors = line.gateways.iter().map(|gateway| gateway.sensors.clone());
         let computed = line.gateways.iter().map(|_| line.catalog.range_of(PointKind::Computed));
         let streams = sensors.chain(computed).map(|ids| Stream {
-            shown: Table::new(ids),
+            shown: Mirror::new(ids),
             era: 0,
-            origin: Default::default(),
-            awaited: None,
             ours: None,
         });
-        let gateways = line.gateways.len();
-        Self { streams: streams.collect(), gateways, is_open: false, reported: Default::default() }
+        Self { streams: streams.collect(), gateways: line.gateways.len(), is_open: false }
     }
 
     pub fn len(&self) -> usize {
@@ -64,82 +54,65 @@ impl Streams {
     }
 
     pub fn fits(&self, stream: usize, page: &Page) -> bool {
-        self.streams.get(stream).is_some_and(|stream| stream.shown.fits(page))
+        self.streams.get(stream).is_some_and(|stream| stream.shown.table.fits(page))
+    }
+
+    pub fn era_of(&self, stream: usize) -> u64 {
+        self.streams[stream].era
     }
 
     pub fn note_era(&mut self, stream: usize, era: u64) {
-        self.streams[stream].era = self.streams[stream].era.max(era);
+        self.streams[stream].era = self.era_of(stream).max(era);
     }
 
     pub fn marks(&self) -> Vec<Mark> {
-        self.streams.iter().map(|stream| stream.shown.newest()).collect()
+        self.streams.iter().map(|stream| stream.shown.table.newest()).collect()
     }
 
     pub fn missing_sensors(&self) -> usize {
         let sensors = &self.streams[..self.gateways];
-        sensors.iter().map(|stream| stream.shown.points_before(stream.era.max(1))).sum()
+        sensors.iter().map(|stream| stream.shown.table.points_before(stream.era.max(1))).sum()
     }
 
     /// Whether we have every sensor, and the computed points of any holder that we have heard.
     pub fn are_complete(&self) -> bool {
-        let computed = &self.streams[self.gateways..];
+        let mut computed = self.streams[self.gateways..].iter().map(|stream| &stream.shown);
         self.missing_sensors() == 0
-            && computed.iter().all(|stream| stream.shown.points_before(stream.origin.0.era) == 0)
+            && computed.all(|shown| shown.table.points_before(shown.era()) == 0)
+    }
+
+    /// On first catching up, drops what we took from an era that has proved to be old.
+    pub fn open(&mut self) {
+        if !mem::replace(&mut self.is_open, true) {
+            self.streams.iter_mut().for_each(|stream| stream.shown.table.forget_before(stream.era));
+        }
     }
 
     /// A measured or computed point's newest sample, and the stream that has it.
     pub fn get(&self, now: LocalTime, point: PointId) -> Option<(usize, Sample)> {
-        let samples = self.streams.iter().map(|stream| stream.shown.get(now, point)).enumerate();
-        let held = samples.filter_map(|(index, sample)| Some((index, sample?)));
+        let samples = self.streams.iter().map(|stream| stream.shown.table.get(now, point));
+        let held = samples.enumerate().filter_map(|(index, sample)| Some((index, sample?)));
         held.max_by_key(|(_, sample)| sample.version)
+    }
+
+    /// The gateway that measures a stream, unless it is computed.
+    fn gateway_of(&self, stream: usize) -> Option<GatewayId> {
+        (stream < self.gateways).then_some(GatewayId(stream as u8))
     }
 }
 
 impl Replica {
-    pub(super) fn hear_gateway(&mut self, from: GatewayId, boot: BootId, is_for_us: bool) {
-        if self.outbox.meet(from.into(), boot) || !is_for_us {
-            self.report_to(from);
-        }
-    }
-
-    pub(super) fn take_remembered(&mut self, from: GatewayId, remembered: &[u64]) {
-        self.remember(remembered);
-        self.catch_up.vouching[from.index()] = true;
-    }
-
-    pub(super) fn tick_reports(&mut self) {
-        let (at, reported) = &self.streams.reported;
-        let remembered = &self.log.label.remembered;
-        if self.standing < Standing::Serving
-            || reported.get(self.me.index()) != remembered.get(self.me.index())
-            || self.now.local - *at >= REPORT_AGAIN
-        {
-            self.streams.reported = (self.now.local, remembered.clone());
-            self.roster.gateway_ids().for_each(|gateway| self.report_to(gateway));
-        }
-    }
-
-    fn report_to(&mut self, gateway: GatewayId) {
-        let report = Part::Report {
-            remembered: self.log.label.remembered.clone(),
-            era: self.streams.streams[gateway.index()].era,
-            wants_answer: !self.catch_up.vouching[gateway.index()],
-        };
-        self.outbox.greet(gateway, report);
-    }
-
-    pub(super) fn hear_origin(&mut self, stream: usize, mark: Mark) {
-        self.save_era(stream, mark.era);
-        let Stream { era, origin, .. } = &mut self.streams.streams[stream];
-        if mark.era == *era {
-            *origin = (mark.max(origin.0), self.now.local);
-        } else if stream < self.streams.gateways && mark.tick > 0 {
-            self.report_to(GatewayId(stream as u8));
+    pub(super) fn hear_origin(&mut self, index: usize, mark: Mark) {
+        self.save_era(index, mark.era);
+        if mark.era == self.streams.era_of(index) {
+            self.streams.streams[index].shown.hear_origin(self.now.local, mark);
+        } else if let Some(gateway) = self.streams.gateway_of(index).filter(|_| mark.tick > 0) {
+            self.report_to(gateway);
         }
     }
 
     fn save_era(&mut self, stream: usize, era: u64) {
-        if era > self.streams.streams[stream].era {
+        if era > self.streams.era_of(stream) {
             let values = vec![(self.registers.of_stream(stream), 0.0)];
             self.write_back(Batch { version: Version::of_era(era, stream), values });
         }
@@ -151,75 +124,57 @@ impl Replica {
         era <= saved.major || self.survivor.is_surviving()
     }
 
-    /// On first catching up, drops what we took from an era that has proved to be old.
-    pub(super) fn open_streams(&mut self) {
-        if !std::mem::replace(&mut self.streams.is_open, true) {
-            self.streams
-                .streams
-                .iter_mut()
-                .for_each(|stream| stream.shown.forget_before(stream.era));
-        }
-    }
-
-    pub(super) fn take_page(&mut self, index: usize, relayed: bool, page: &Page) {
+    /// Takes a live page, or one of the `of` pages that answer our fetch.
+    pub(super) fn take_page(&mut self, index: usize, relayed: bool, page: Page, of: Option<usize>) {
+        let era = page.mark.era;
         if relayed {
-            self.save_era(index, page.mark.era);
+            self.save_era(index, era);
         } else {
             self.hear_origin(index, page.mark);
         }
-        let may_show = self.may_show(index, page.mark.era);
-        let stream = &mut self.streams.streams[index];
-        if !may_show || (!relayed && page.mark.era < stream.era) {
+        if !self.may_show(index, era) || (!relayed && era < self.streams.era_of(index)) {
             return;
         }
-        if stream.shown.apply(self.now.local, page, relayed, |point| self.watch.mark(point)) {
+        let shown = &mut self.streams.streams[index].shown;
+        if shown.take(self.now.local, page, relayed, |point| self.watch.mark(point)) {
             self.catch_up.note_progress(self.now.local);
         }
-        stream.awaited.take_if(|&mut end| page.since == 0 && page.blocks.end == end);
-        self.fetch_more(index);
+        if let Some(of) = of {
+            shown.count_answer(of);
+        }
+        self.fetch(index);
     }
 
-    /// Asks for the next window of whole blocks, unless one is on its way.
-    pub(super) fn fetch_more(&mut self, index: usize) {
-        let Stream { awaited, origin: (mark, _), .. } = self.streams.streams[index];
-        if awaited.is_none() {
-            self.fetch(index, |ours| ours.era < mark.era);
-        }
-    }
-
-    fn fetch(&mut self, index: usize, filter: impl Fn(Mark) -> bool) {
-        let Stream { shown, era, origin: (mark, heard), .. } = &self.streams.streams[index];
-        let is_live = mark.era == *era && self.now.local - *heard < self.line.timing.lease;
-        if !is_live || !self.may_show(index, mark.era) {
+    /// Asks a stream's origin for what we lack, unless an answer is on its way.
+    pub(super) fn fetch(&mut self, index: usize) {
+        let (now, admitted) = (self.now.local, self.admitted_share());
+        let Stream { shown, era, .. } = &self.streams.streams[index];
+        let era = *era;
+        if shown.era() != era || shown.silence(now) >= ORIGIN_SILENCE || !self.may_show(index, era)
+        {
             return;
         }
-        let admitted = self.admitted_points();
-        let wants = shown.wants(*mark, |ours, end| filter(ours) && end <= admitted);
-        let origin = match index < self.streams.gateways {
-            true => NodeId::Gateway(GatewayId(index as u8)),
-            false => NodeId::Copy(Epoch(mark.era).owner()),
-        };
-        let last_whole = wants.iter().rfind(|want| want.after.era < mark.era);
-        self.streams.streams[index].awaited = last_whole.map(|want| want.blocks.end);
-        if wants.is_empty() {
-            return;
-        }
+        let Some(fetch) = self.streams.streams[index].shown.fetch(now, admitted) else { return };
+        let origin =
+            self.streams.gateway_of(index).map_or(Epoch(era).owner().into(), NodeId::Gateway);
         if origin == self.me.into() {
-            self.show_our_own(index, &wants);
+            let pages = self.pages_for(index, false, &fetch);
+            let of = Some(pages.len());
+            pages.into_iter().for_each(|page| self.take_page(index, false, page, of));
         } else {
-            self.outbox.send(origin, Part::Fetch { stream: index, relayed: false, wants });
+            self.outbox.send(origin, Part::Fetch { stream: index, relayed: false, fetch });
         }
     }
 
     /// Anti-entropy for a stream whose origin is dead or out of our reach. A peer's page is safe
     /// only as an advance on a block that is safe already.
     pub(super) fn compare_streams(&mut self, peer: CopyId, marks: &[Mark]) {
-        for (index, (stream, &theirs)) in self.streams.streams.iter().zip(marks).enumerate() {
-            if self.streams.is_open && self.now.local - stream.origin.1 >= ORIGIN_SILENCE {
-                let wants = stream.shown.wants(theirs, |ours, _| ours.era > 0);
-                if !wants.is_empty() {
-                    self.outbox.send(peer, Part::Fetch { stream: index, relayed: true, wants });
-                }
+        let Streams { streams, is_open: true, .. } = &mut self.streams else { return };
+        for (index, (Stream { shown, .. }, &theirs)) in streams.iter_mut().zip(marks).enumerate() {
+            if shown.silence(self.now.local) >= ORIGIN_SILENCE
+                && let Some(fetch) = shown.fetch_relayed(self.now.local, theirs)
+            {
+                self.outbox.send(peer, Part::Fetch { stream: index, relayed: true, fetch });
             }
         }
     }
@@ -229,20 +184,18 @@ impl Replica {
         from: CopyId,
         index: usize,
         relayed: bool,
-        wants: &[Want],
+        fetch: &Fetch,
     ) {
-        let Stream { shown, ours, .. } = &self.streams.streams[index];
-        let table = if relayed { Some(shown) } else { ours.as_ref().map(|(table, _)| table) };
-        for page in table.into_iter().flat_map(|table| table.pages(self.now.local, wants)) {
-            self.outbox.send(from, Part::Page { stream: index, relayed, page });
-        }
+        let pages = self.pages_for(index, relayed, fetch);
+        self.outbox.send_fetched(from.into(), index, relayed, pages);
     }
 
-    fn show_our_own(&mut self, index: usize, wants: &[Want]) {
-        let ours = self.streams.streams[index].ours.iter();
-        let pages: Vec<_> =
-            ours.flat_map(|(table, _)| table.pages(self.now.local, wants)).collect();
-        pages.iter().for_each(|page| self.take_page(index, false, page));
+    fn pages_for(&self, index: usize, relayed: bool, fetch: &Fetch) -> Vec<Page> {
+        match &self.streams.streams[index] {
+            Stream { shown, .. } if relayed => shown.relay(self.now.local, fetch),
+            Stream { ours: Some(ours), .. } => ours.answer(self.now.local, fetch),
+            Stream { ours: None, .. } => Vec::new(),
+        }
     }
 
     /// Keeps a cycle's results for the next tick, so that all gateways' share one wake-up.
@@ -253,31 +206,29 @@ impl Replica {
         cycle: u64,
         values: &[(PointId, f32)],
     ) {
-        let index = self.streams.gateways + gateway.index();
-        let blank =
-            || (Table::new(self.line.catalog.range_of(PointKind::Computed)), Mark::default());
-        let (table, _) = self.streams.streams[index].ours.get_or_insert_with(blank);
+        let ours = &mut self.streams.streams[self.streams.gateways + gateway.index()].ours;
+        ours.take_if(|ours| ours.newest().era < epoch.0);
+        let ours = ours
+            .get_or_insert_with(|| Origin::new(self.line.catalog.range_of(PointKind::Computed)));
         let mark = Mark { era: epoch.0, tick: cycle + 1 };
-        if mark > table.newest() {
-            table.forget_before(mark.era);
-            table.record(self.now.local, mark, values);
+        if mark > ours.newest() {
+            ours.record(self.now.local, mark, values);
         }
     }
 
     pub(super) fn tick_streams(&mut self) {
         for index in 0..self.streams.len() {
             self.publish(index);
-            self.fetch(index, |_| true);
+            self.streams.streams[index].shown.tick();
+            self.fetch(index);
         }
     }
 
     fn publish(&mut self, index: usize) {
-        let Some((table, published)) = &mut self.streams.streams[index].ours else { return };
-        let pages = table.pages_after(self.now.local, *published);
-        *published = table.newest();
-        for page in pages {
-            self.take_page(index, false, &page);
-            self.broadcast(&Part::Page { stream: index, relayed: false, page });
+        let Some(ours) = &mut self.streams.streams[index].ours else { return };
+        for page in ours.publish(self.now.local) {
+            self.broadcast(&Part::Live { stream: index, page: page.clone() });
+            self.take_page(index, false, page, None);
         }
     }
 

@@ -54,7 +54,7 @@ impl Replica {
             self.settle_unsaved(point, register, version, value);
         }
         if let Some(stream) = self.registers.stream_of(register) {
-            self.fetch_more(stream);
+            self.fetch(stream);
         }
         true
     }

@@ -18,9 +18,8 @@ use crate::registers::{Batch, Register};
 use crate::retry::Retry;
 use crate::{Error, Event, MAX_BATCH, Ticket, Version, Written};
 
-const FIRST_RETRY: Duration = Duration::from_millis(40);
-
-/// How long another copy's batch stays pending before we write it back.
+/// How long another copy's batch stays pending before we write it back, on top of the time for
+/// which its own copy waits for answers.
 const WRITE_BACK_AFTER: Duration = Duration::from_millis(300);
 
 /// Writes are refused while this much is unstamped or pending, which bounds it even when no disk
@@ -89,18 +88,16 @@ impl Replica {
     /// If a point is named twice, its last value counts.
     pub fn handle_write(&mut self, now: Now, values: Vec<(PointId, f64)>) -> Result<Ticket, Error> {
         self.now = now;
-        self.begin_write(values, Asker::Writer)
-    }
-
-    pub(super) fn save_for_control(&mut self, values: Vec<(PointId, f64)>) {
-        if let Err(error) = self.begin_write(values, Asker::Control) {
-            self.report(Event::SaveRefused(error));
-        }
-    }
-
-    fn begin_write(&mut self, values: Vec<(PointId, f64)>, asker: Asker) -> Result<Ticket, Error> {
         self.check_answering()?;
-        let batch = Batch { version: Version::INITIAL, values: self.check_values(values)? };
+        self.begin_write(self.check_values(values)?, Asker::Writer)
+    }
+
+    pub(super) fn begin_write(
+        &mut self,
+        values: Vec<(Register, f64)>,
+        asker: Asker,
+    ) -> Result<Ticket, Error> {
+        let batch = Batch { version: Version::INITIAL, values };
         if self.survivor.is_surviving() {
             return self.write_unsaved(batch, asker);
         }
@@ -109,15 +106,16 @@ impl Replica {
         }
         let ticket = self.tickets.issue(self.now.local, asker)?;
         self.writes.weight += batch.weight();
-        self.writes.query += 1;
-        self.writes.query_is_due = true;
-        self.writes.query_retry = Retry::after(self.now.local, FIRST_RETRY);
-        self.wake_at(self.writes.query_retry.at());
+        self.begin_query();
+        self.writes.query_retry = self.begin_retry();
         self.writes.unstamped.push_back(Unstamped { query: self.writes.query, ticket, batch });
         Ok(ticket)
     }
 
-    fn check_values(&self, values: Vec<(PointId, f64)>) -> Result<Vec<(Register, f64)>, Error> {
+    pub(super) fn check_values(
+        &self,
+        values: Vec<(PointId, f64)>,
+    ) -> Result<Vec<(Register, f64)>, Error> {
         if !(1..=MAX_BATCH).contains(&values.len()) {
             return Err(Error::BatchSize);
         }
@@ -131,6 +129,15 @@ impl Replica {
             checked.insert(register, value);
         }
         Ok(checked.into_iter().collect())
+    }
+
+    fn begin_query(&mut self) {
+        self.writes.query = self.micros_since_start().max(self.writes.query + 1);
+        self.writes.query_is_due = true;
+    }
+
+    fn micros_since_start(&self) -> u64 {
+        (self.now.local - self.catch_up.started).as_micros() as u64
     }
 
     /// One query serves all the writes that began before it.
@@ -148,6 +155,8 @@ impl Replica {
 
     pub(super) fn take_counter(&mut self, from: CopyId, query: u64, counter: u64) {
         self.writes.raise_counter(counter);
+        self.round_trip
+            .sample(Duration::from_micros(self.micros_since_start().saturating_sub(query)));
         let answered = &mut self.peers[from.index()].query;
         *answered = query.max(*answered);
         while let Some(first) = self.writes.unstamped.front() {
@@ -188,7 +197,7 @@ impl Replica {
             save: self.log.barrier(),
             synced: None,
             ticket: None,
-            retry: Retry::after(self.now.local, WRITE_BACK_AFTER),
+            retry: Retry::after(self.now.local, WRITE_BACK_AFTER + self.round_trip.patience()),
             batch,
         };
         self.writes.pending.insert(pending.batch.version, pending);
@@ -214,9 +223,7 @@ impl Replica {
     }
 
     fn begin_proposing(&mut self, version: Version) {
-        let retry = Retry::after(self.now.local, FIRST_RETRY);
-        self.pending_mut(version).retry = retry;
-        self.wake_at(retry.at());
+        self.pending_mut(version).retry = self.begin_retry();
         self.propose(version);
     }
 
@@ -314,7 +321,9 @@ impl Replica {
             self.pop_unstamped();
         }
         if !self.writes.unstamped.is_empty() {
-            self.writes.query_is_due |= self.writes.query_retry.fire(now);
+            if self.writes.query_retry.fire(now) {
+                self.begin_query();
+            }
             self.wake_at(self.writes.query_retry.at());
         }
         self.drop_covered();

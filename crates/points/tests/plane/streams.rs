@@ -34,6 +34,26 @@ fn copies_converge_within_a_second_of_a_lossy_burst_in_which_every_sensor_change
 }
 
 #[test]
+fn loss_and_delay_add_little_traffic_because_leases_share_the_network() {
+    let bytes_sent = |is_congested| {
+        let mut plane = Plane::serving(line_of(3, 400, 11_500));
+        plane.changes_per_scan = 125;
+        if is_congested {
+            plane.network.congest();
+        }
+        plane.network.bytes = 0;
+        for nth in 0..1_000 {
+            let copy = plane.copies().nth(nth as usize % 3).unwrap();
+            plane.begin_write(copy, &[plane.recipe(nth % 400)], f64::from(nth) / 10.0).unwrap();
+            plane.run_for(ms(40));
+        }
+        plane.network.bytes
+    };
+    let (healthy, congested) = (bytes_sent(false), bytes_sent(true));
+    assert!(congested < healthy * 125 / 100, "{healthy} became {congested}");
+}
+
+#[test]
 fn a_copy_that_missed_a_dead_gateways_last_scans_gets_them_from_a_peer() {
     let mut plane = Plane::serving(small_line(3));
     plane.network.cut(G1, &[C]);

@@ -175,6 +175,22 @@ fn control_saves_a_value_as_a_client_would() {
 }
 
 #[test]
+fn controls_write_outlasts_a_cut_but_does_not_undo_a_later_one() {
+    let mut plane = Plane::serving(small_line(3));
+    let (latch, reset) = (plane.recipe(0), plane.recipe(1));
+    plane.network.cut(A, &[B, C]);
+    plane.request(A, Request::Save(vec![(latch, 1.0), (reset, 1.0)]));
+    plane.write(B, &[reset], 2.0).unwrap();
+    plane.run_for(ms(5_000));
+    plane.network.heal();
+    plane.run_for(ms(3_000));
+    assert_eq!(
+        [latch, reset].map(|point| plane.read(C, point).unwrap().value),
+        [Some(1.0), Some(2.0)]
+    );
+}
+
+#[test]
 fn a_watcher_hears_of_each_changed_point_once() {
     let mut plane = Plane::serving(small_line(3));
     plane.changes_per_scan = 0;

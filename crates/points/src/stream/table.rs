@@ -1,9 +1,4 @@
-//! One stream's values, at its origin or at a copy.
-//!
-//! Points lie in blocks, and each block is exactly what the origin held at one *tick*: a scan or
-//! a cycle. A page says "this is all that changed in these blocks since that tick". The live
-//! update, the repair of a lost one and a starting copy's first fetch are the same page with a
-//! different `since`.
+//! One stream's values, and the pages that move them from one table to another.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -11,6 +6,7 @@ use std::time::Duration;
 use baton_model::{LocalTime, PointId};
 use serde::{Deserialize, Serialize};
 
+use super::{Mark, PageId, Want};
 use crate::Version;
 use crate::outbox::{ROUTINE_BYTES, size_of_encoded};
 
@@ -19,18 +15,8 @@ const BLOCK: usize = 32;
 /// What a page's changes may take, leaving room for its other fields.
 const PAGE_BYTES: usize = ROUTINE_BYTES - 48;
 
-/// The most blocks to fetch whole at once, so that the answers fit in a socket's buffer.
-const WINDOW: usize = 64;
-
 /// The most runs of blocks to name in one message.
-const MAX_WANTS: usize = 48;
-
-/// A moment in a stream. The default is before any.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Mark {
-    pub era: u64,
-    pub tick: u64,
-}
+const MAX_WANTS: usize = 32;
 
 /// One point of a table.
 pub(crate) struct Sample {
@@ -40,22 +26,43 @@ pub(crate) struct Sample {
     pub age: Duration,
 }
 
-/// Asks for what has happened in some blocks after a mark.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Want {
-    pub blocks: Range<usize>,
-    pub after: Mark,
-}
-
 /// Every change in some blocks from after tick `since` to `mark`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Page {
     pub mark: Mark,
-    pub since: u64,
+    pub(super) since: u64,
     /// How long before it was sent the origin was at `mark`.
     age_ms: u32,
-    pub blocks: Range<usize>,
+    blocks: Range<usize>,
     changes: Vec<Change>,
+}
+
+impl Page {
+    pub(super) fn id(&self) -> PageId {
+        (self.mark.tick, self.blocks.start)
+    }
+
+    pub(super) fn overlaps(&self, blocks: &Range<usize>) -> bool {
+        self.blocks.start < blocks.end && blocks.start < self.blocks.end
+    }
+
+    pub(super) fn older_by(self, span: Duration) -> Self {
+        Self { age_ms: self.age_ms.saturating_add(millis(span)), ..self }
+    }
+
+    /// Each change's place in the table, its tick and its value.
+    fn placed_changes(&self) -> Vec<(usize, u64, f32)> {
+        let mut next = self.blocks.start * BLOCK;
+        let place = |change: &Change| {
+            next += change.skip as usize + 1;
+            (next - 1, self.mark.tick - change.ticks_ago, change.value)
+        };
+        self.changes.iter().map(place).collect()
+    }
+}
+
+fn millis(span: Duration) -> u32 {
+    span.as_millis().try_into().unwrap_or(u32::MAX)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -133,17 +140,14 @@ impl Table {
         }
     }
 
-    /// Everything after a mark.
-    pub fn pages_after(&self, now: LocalTime, after: Mark) -> Vec<Page> {
-        self.pages(now, &[Want { blocks: 0..self.blocks.len(), after }])
-    }
-
-    /// Answers as much of each want as we are ahead of it.
-    pub fn pages(&self, now: LocalTime, wants: &[Want]) -> Vec<Page> {
+    /// Answers as much of each want as we are ahead of it, in no more than `limit` pages.
+    pub(super) fn pages(&self, now: LocalTime, wants: &[Want], limit: usize) -> Vec<Page> {
         let mut pages = Vec::new();
         for want in wants {
             let mut rest = want.blocks.start..want.blocks.end.min(self.blocks.len());
-            while let Some(first) = rest.find(|&block| self.blocks[block].mark > want.after) {
+            while pages.len() < limit
+                && let Some(first) = rest.find(|&block| self.blocks[block].mark > want.after)
+            {
                 let page = self.page(now, first..rest.end, want.after);
                 rest.start = page.blocks.end;
                 pages.push(page);
@@ -157,7 +161,7 @@ impl Table {
         let first = &self.blocks[blocks.start];
         let mark = first.mark;
         let since = if after.era == mark.era { after.tick } else { 0 };
-        let age_ms = first.age(now).as_millis().try_into().unwrap_or(u32::MAX);
+        let age_ms = millis(first.age(now));
         let (mut changes, mut bytes) = (Vec::new(), 0);
         let (mut end, mut next) = (blocks.start, blocks.start * BLOCK);
         while end < blocks.end && self.blocks[end].mark == mark {
@@ -190,55 +194,56 @@ impl Table {
             && page.changes.iter().all(|change| change.ticks_ago < page.mark.tick)
     }
 
-    /// Takes a page into each block that it continues without a gap, and says whether any block
-    /// moved to a new era. A block that is empty takes only a page from the origin, because a
-    /// peer's may be older than what this copy showed in an earlier life.
-    pub fn apply(
+    /// Whether the page is later than any of our blocks that it covers.
+    pub fn is_behind(&self, page: &Page) -> bool {
+        self.blocks[page.blocks.clone()].iter().any(|block| block.mark < page.mark)
+    }
+
+    /// Takes a page into each block that it continues without a gap, or changes throughout, and
+    /// says whether any block moved to a new era. A block that is empty takes only a page from the
+    /// origin, because a peer's may be older than what this copy showed in an earlier life.
+    pub(super) fn apply(
         &mut self,
         now: LocalTime,
         page: &Page,
         relayed: bool,
         mut on_change: impl FnMut(PointId),
     ) -> bool {
-        let mut next = page.blocks.start * BLOCK;
-        let place = |change: &Change| {
-            next += change.skip as usize + 1;
-            (next - 1, page.mark.tick - change.ticks_ago, change.value)
-        };
-        let mut changes = page.changes.iter().map(place).peekable();
+        let changes = page.placed_changes();
+        let mut rest = changes.as_slice();
         let mut renewed = false;
         for block in page.blocks.clone() {
             let (span, ours) = (self.span(block), self.blocks[block].mark);
-            let have = if ours.era == page.mark.era { ours.tick } else { 0 };
-            let takes = ours < page.mark && page.since <= have && !(relayed && ours.era == 0);
-            if takes && have == 0 {
-                self.ticks[span.clone()].fill(0);
+            let changes;
+            (changes, rest) = rest.split_at(rest.iter().take_while(|c| c.0 < span.end).count());
+            let is_continued = match ours.era == page.mark.era {
+                true => page.since <= ours.tick || changes.len() == span.len(),
+                false => page.since == 0 && !(relayed && ours.era == 0),
+            };
+            if ours >= page.mark || !is_continued {
+                continue;
+            }
+            if ours.era < page.mark.era {
+                self.ticks[span].fill(0);
                 renewed = true;
             }
-            while let Some((at, tick, value)) = changes.next_if(|(at, ..)| span.contains(at)) {
-                if takes && tick > self.ticks[at] {
+            for &(at, tick, value) in changes {
+                if tick > self.ticks[at] {
                     (self.ticks[at], self.values[at]) = (tick, value);
                     on_change(PointId(self.ids.start + at as u32));
                 }
             }
-            if takes {
-                self.blocks[block] = Block { mark: page.mark, received: now, age_ms: page.age_ms };
-            }
+            self.blocks[block] = Block { mark: page.mark, received: now, age_ms: page.age_ms };
         }
         renewed
     }
 
-    /// What to ask of someone who is at `theirs`: the blocks that are behind, of those that
-    /// `filter` passes, given each one's mark and the id after its last.
-    pub fn wants(&self, theirs: Mark, filter: impl Fn(Mark, u32) -> bool) -> Vec<Want> {
-        let (mut wants, mut whole) = (Vec::<Want>::new(), 0);
+    /// The first runs of wanted blocks, judged by each one's place and mark.
+    pub(super) fn wants(&self, is_wanted: impl Fn(usize, Mark) -> bool) -> Vec<Want> {
+        let mut wants = Vec::<Want>::new();
         for (block, &Block { mark, .. }) in self.blocks.iter().enumerate() {
-            if mark >= theirs || !filter(mark, self.ids.start + self.span(block).end as u32) {
+            if !is_wanted(block, mark) {
                 continue;
-            }
-            whole += usize::from(mark.era < theirs.era);
-            if whole > WINDOW || wants.len() == MAX_WANTS {
-                break;
             }
             match wants.last_mut() {
                 Some(last) if last.blocks.end == block && last.after == mark => {
@@ -247,7 +252,12 @@ impl Table {
                 _ => wants.push(Want { blocks: block..block + 1, after: mark }),
             }
         }
+        wants.truncate(MAX_WANTS);
         wants
+    }
+
+    pub fn blocks(&self) -> Range<usize> {
+        0..self.blocks.len()
     }
 
     fn span(&self, block: usize) -> Range<usize> {

@@ -1,0 +1,51 @@
+//! What we tell the gateways: log positions to remember, and incarnations to stay above.
+
+use std::time::Duration;
+
+use baton_model::{BootId, GatewayId, LocalTime};
+
+use super::Replica;
+use crate::Standing;
+use crate::message::Part;
+
+/// How often gateways are told a position that has not changed, in case they missed it.
+const REPORT_AGAIN: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Reported {
+    at: LocalTime,
+    position: u64,
+}
+
+impl Replica {
+    pub(super) fn hear_gateway(&mut self, from: GatewayId, boot: BootId, is_for_us: bool) {
+        if self.outbox.meet(from.into(), boot) || !is_for_us {
+            self.report_to(from);
+        }
+    }
+
+    pub(super) fn take_remembered(&mut self, from: GatewayId, remembered: &[u64]) {
+        self.remember(remembered);
+        self.catch_up.vouching[from.index()] = true;
+    }
+
+    pub(super) fn tick_reports(&mut self) {
+        let position = self.log.synced_position();
+        if self.standing < Standing::Serving
+            || position != self.reported.position
+            || self.now.local - self.reported.at >= REPORT_AGAIN
+        {
+            self.reported = Reported { at: self.now.local, position };
+            self.roster.gateway_ids().for_each(|gateway| self.report_to(gateway));
+        }
+    }
+
+    pub(super) fn report_to(&mut self, gateway: GatewayId) {
+        let report = Part::Report {
+            remembered: self.log.label.remembered.clone(),
+            era: self.streams.era_of(gateway.index()),
+            wants_answer: !self.catch_up.vouching[gateway.index()],
+        };
+        self.outbox.greet(gateway, report);
+    }
+}

@@ -1,0 +1,120 @@
+//! A stream at a copy: what it shows, and what it still has to ask for.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use baton_model::{LocalTime, PointId};
+
+use super::table::{Page, Table};
+use super::{Fetch, Mark, PageId, RECENT_PAGES, Want};
+use crate::window::Window;
+
+/// How long an answer may take before we ask again.
+const PATIENCE: Duration = Duration::from_millis(150);
+
+#[derive(Clone, Debug)]
+pub(crate) struct Mirror {
+    pub table: Table,
+    /// Pages that came after a gap, and when.
+    early: BTreeMap<PageId, (LocalTime, Page)>,
+    /// The newest mark that we have had from the origin.
+    newest: Mark,
+    /// What that was at our last two ticks. A page from before the older one is lost, not late.
+    earlier: [Mark; 2],
+    heard: LocalTime,
+    window: Window,
+    asked: Option<LocalTime>,
+}
+
+impl Mirror {
+    pub fn new(ids: Range<u32>) -> Self {
+        Self {
+            table: Table::new(ids),
+            early: BTreeMap::new(),
+            newest: Mark::default(),
+            earlier: Default::default(),
+            heard: LocalTime::default(),
+            window: Window::default(),
+            asked: None,
+        }
+    }
+
+    /// The era in which we last heard the origin.
+    pub fn era(&self) -> u64 {
+        self.newest.era
+    }
+
+    pub fn silence(&self, now: LocalTime) -> Duration {
+        now - self.heard
+    }
+
+    pub fn hear_origin(&mut self, now: LocalTime, mark: Mark) {
+        if mark.era > self.newest.era {
+            self.early.clear();
+        }
+        (self.newest, self.heard) = (self.newest.max(mark), now);
+    }
+
+    pub fn tick(&mut self) {
+        self.earlier = [self.earlier[1], self.newest];
+    }
+
+    /// Takes a page and any that waited for it, and says whether a block moved to a new era.
+    pub fn take(
+        &mut self,
+        now: LocalTime,
+        page: Page,
+        relayed: bool,
+        mut on_change: impl FnMut(PointId),
+    ) -> bool {
+        let renewed = self.table.apply(now, &page, relayed, &mut on_change);
+        self.early.retain(|_, (received, early)| {
+            self.table.apply(*received, early, false, &mut on_change);
+            self.table.is_behind(early)
+        });
+        if !relayed && self.table.is_behind(&page) {
+            self.early.insert(page.id(), (now, page));
+            if self.early.len() > RECENT_PAGES {
+                self.early.pop_first();
+            }
+        }
+        renewed
+    }
+
+    /// Counts a page of an answer that has `of` pages.
+    pub fn count_answer(&mut self, of: usize) {
+        if self.window.receive(of) {
+            self.asked = None;
+        }
+    }
+
+    /// What to ask of the origin, within the first `share` of the stream.
+    pub fn fetch(&mut self, now: LocalTime, share: f64) -> Option<Fetch> {
+        let admitted = (self.table.blocks().len() as f64 * share) as usize;
+        let (era, overdue) = (self.newest.era, self.earlier[0]);
+        self.ask(now, |block, ours| block < admitted && (ours.era < era || ours < overdue))
+    }
+
+    /// What to ask of a peer that has come as far as `theirs`.
+    pub fn fetch_relayed(&mut self, now: LocalTime, theirs: Mark) -> Option<Fetch> {
+        self.ask(now, |_, ours| ours.era > 0 && ours < theirs)
+    }
+
+    fn ask(&mut self, now: LocalTime, is_wanted: impl Fn(usize, Mark) -> bool) -> Option<Fetch> {
+        if self.asked.is_some_and(|asked| now - asked < PATIENCE) {
+            return None;
+        }
+        let wants: Vec<Want> = self.table.wants(is_wanted);
+        (!wants.is_empty()).then(|| {
+            self.asked = Some(now);
+            let held = self.early.keys().copied().collect();
+            Fetch { wants, through: self.earlier[0].tick, held, limit: self.window.ask() }
+        })
+    }
+
+    /// Answers a peer for which the origin is dead or out of reach.
+    pub fn relay(&self, now: LocalTime, fetch: &Fetch) -> Vec<Page> {
+        self.table.pages(now, &fetch.wants, fetch.limit)
+    }
+}
