@@ -59,6 +59,7 @@ pub struct Elector {
     is_leaving: bool,
 
     survival: Option<Survival>,
+    token_used: Option<Epoch>,
     token_refusal: Option<TokenError>,
 }
 
@@ -92,6 +93,7 @@ impl Elector {
             invitation: None,
             is_leaving: false,
             survival: None,
+            token_used: None,
             token_refusal: None,
         }
     }

@@ -19,6 +19,8 @@ pub struct Status {
     pub holder: Option<CopyId>,
     /// Whether this copy drives under a token.
     pub is_survivor: bool,
+    /// The epoch of the last token under which it drove.
+    pub token_used: Option<Epoch>,
     /// Why its last token was refused, or ended.
     pub token_refusal: Option<TokenError>,
     /// What is left of this copy's own lease.
@@ -68,7 +70,8 @@ impl Elector {
             readiness: self.readiness(now),
             epoch: held.unwrap_or(self.watch.newest_fence()),
             holder: held.map(Epoch::owner),
-            is_survivor: self.survival.as_ref().is_some_and(|survival| survival.has_begun),
+            is_survivor: self.is_survivor(),
+            token_used: self.token_used,
             token_refusal: self.token_refusal,
             lease_left: leased_until.map(|until| until - now.local),
             present: self.present(now.local),

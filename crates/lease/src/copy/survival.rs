@@ -12,8 +12,6 @@ use crate::{Closure, Event, Petition, Terms, Token, TokenError};
 pub(super) struct Survival {
     pub term: Term,
     terms: Terms,
-    /// Whether the gateways have ever granted a lease under it.
-    pub has_begun: bool,
 }
 
 impl Elector {
@@ -43,10 +41,11 @@ impl Elector {
         match &self.survival {
             Some(held) if held.terms == terms => return Ok(()),
             Some(held) if held.terms.epoch >= terms.epoch => return Err(TokenError::Outranked),
+            _ if self.token_used >= Some(terms.epoch) => return Err(TokenError::Outranked),
             _ => self.end_survival(Closure::Fenced),
         }
         let term = Term::of_token(now.local, token, &self.out);
-        self.survival = Some(Survival { term, terms, has_begun: false });
+        self.survival = Some(Survival { term, terms });
         self.token_refusal = None;
         self.out.wake_at(now.local);
         Ok(())
@@ -85,21 +84,27 @@ impl Elector {
             self.token_refusal = Some(why);
             return self.end_survival(closure(why));
         }
-        let Some(Survival { term, terms, has_begun }) = &mut self.survival else { return };
+        let Some(Survival { term, terms }) = &mut self.survival else { return };
         // Our disk must remember the token, in case a gateway with no sibling loses its own.
         if self.ceiling.covers(terms.epoch, &mut self.out) {
             term.step(now, &self.watch, &mut self.rng, &mut self.out);
         }
-        if !*has_begun && term.is_leased(now, &self.out) {
-            *has_begun = true;
+        if self.token_used != Some(terms.epoch) && term.is_leased(now, &self.out) {
+            self.token_used = Some(terms.epoch);
             self.out.tell(Event::Surviving { epoch: terms.epoch, reseed: terms.reseed });
         }
     }
 
     fn end_survival(&mut self, why: Closure) {
-        if let Some(survival) = self.survival.take().filter(|survival| survival.has_begun) {
-            self.out.tell(Event::Lost(survival.terms.epoch, why));
+        if let Some(epoch) = self.token_used.filter(|_| self.is_survivor()) {
+            self.out.tell(Event::Lost(epoch, why));
         }
+        self.survival = None;
+    }
+
+    /// Whether we have a token under which the gateways have granted a lease.
+    pub(super) fn is_survivor(&self) -> bool {
+        self.survival.as_ref().is_some_and(|held| Some(held.terms.epoch) == self.token_used)
     }
 }
 

@@ -56,11 +56,22 @@ impl Service {
         taken.map_err(refusal)?;
         let survives = |status: &Status| status.state == State::Survivor && status.epoch == epoch.0;
         let drives = |status: &Status| survives(status) && all_heard_are_driven(status);
-        let refused = |thread: &PointThread| thread.view.lease.token_refusal;
-        self.until(timer, |thread, now| refused(thread).is_some() || drives(&thread.status(now)))
-            .await;
+        // A token that reseeds can have done its work, and given way to a majority, within a cycle.
+        let has_worked = |thread: &PointThread| {
+            let lease = &thread.view.lease;
+            lease.token_used == Some(epoch) && lease.epoch > epoch && lease.holder.is_some()
+        };
+        let refused = |thread: &PointThread| {
+            thread.view.lease.token_refusal.filter(|_| thread.view.lease.token_used != Some(epoch))
+        };
+        self.until(timer, |thread, now| {
+            refused(thread).is_some() || has_worked(thread) || drives(&thread.status(now))
+        })
+        .await;
         match self.look(|thread, now| (refused(thread), thread.status(now))) {
-            (_, status) if survives(&status) => Ok(status),
+            (_, status) if survives(&status) || self.look(|thread, _| has_worked(thread)) => {
+                Ok(status)
+            }
             (Some(why), _) => Err(refusal(why)),
             (None, _) => Err(Refusal::Unavailable(
                 "not every gateway has co-signed the token yet; it may still take effect".into(),
