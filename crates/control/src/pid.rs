@@ -3,6 +3,8 @@
 /// The derivative's filter has a time constant of the derivative time divided by this, which also
 /// bounds how much it amplifies noise.
 const DERIVATIVE_FILTER: f64 = 8.0;
+/// How many of its time constants that filter needs to come within 2% of a steady slope.
+const WARM_UP: f64 = 4.0;
 
 /// A controller's tuning.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -15,6 +17,22 @@ pub struct Tuning {
     pub derivative_s: Option<f64>,
 }
 
+/// The end against which something downstream of a controller is stuck.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stuck {
+    /// A lower output would change nothing.
+    Low,
+    /// A higher output would change nothing.
+    High,
+}
+
+impl Stuck {
+    /// The other end.
+    pub fn opposite(self) -> Self {
+        if self == Self::Low { Self::High } else { Self::Low }
+    }
+}
+
 /// A controller in automatic. For a bumpless transfer, start a new one from the present output.
 #[derive(Clone, Debug)]
 pub struct Pid {
@@ -23,14 +41,25 @@ pub struct Pid {
     integral: f64,
     /// The measurement's filtered rate of change, per second.
     slope: f64,
+    /// How long it has run, which says whether `slope` can be believed yet.
+    age_s: f64,
     setpoint: f64,
     measurement: f64,
+    stuck: Option<Stuck>,
 }
 
 impl Pid {
     /// A controller that would have given `output` for this setpoint and measurement.
     pub fn start(tuning: Tuning, setpoint: f64, measurement: f64, output: f64) -> Self {
-        let mut pid = Self { tuning, integral: 0.0, slope: 0.0, setpoint, measurement };
+        let mut pid = Self {
+            tuning,
+            integral: 0.0,
+            slope: 0.0,
+            age_s: 0.0,
+            setpoint,
+            measurement,
+            stuck: None,
+        };
         pid.integral = output - pid.fast_terms();
         pid
     }
@@ -42,6 +71,16 @@ impl Pid {
         self.integral += before - self.fast_terms();
     }
 
+    /// Moves the output from now on, as feedforward does.
+    pub fn shift(&mut self, change: f64) {
+        self.integral += change;
+    }
+
+    /// Keeps the integral from winding up against an inner loop's limit.
+    pub fn set_stuck(&mut self, stuck: Option<Stuck>) {
+        self.stuck = stuck;
+    }
+
     /// The output, `elapsed_s` after the last one, between the low and the high limit.
     pub fn step(
         &mut self,
@@ -50,11 +89,7 @@ impl Pid {
         elapsed_s: f64,
         limits: (f64, f64),
     ) -> f64 {
-        if let Some(derivative_s) = self.tuning.derivative_s {
-            let filter_s = derivative_s / DERIVATIVE_FILTER;
-            let rise = measurement - self.measurement;
-            self.slope = (filter_s * self.slope + rise) / (filter_s + elapsed_s);
-        }
+        self.follow_slope(measurement - self.measurement, elapsed_s);
         (self.setpoint, self.measurement) = (setpoint, measurement);
         let (low, high) = limits;
         let output = self.fast_terms() + self.integral;
@@ -62,9 +97,24 @@ impl Pid {
         let wanted =
             integral_s.map_or(0.0, |time| gain * (setpoint - measurement) * elapsed_s / time);
         // Anti-windup: the integral may carry the output up to a limit, but never beyond it.
-        let growth = wanted.clamp((low - output).min(0.0), (high - output).max(0.0));
+        let down = if self.stuck == Some(Stuck::Low) { 0.0 } else { (low - output).min(0.0) };
+        let up = if self.stuck == Some(Stuck::High) { 0.0 } else { (high - output).max(0.0) };
+        let growth = wanted.clamp(down, up);
         self.integral += growth;
-        (output + growth).clamp(low, high)
+        // Exactly at a limit when it is reached, since an outer loop looks for that.
+        (output + if growth == 0.0 { 0.0 } else { wanted }).clamp(low, high)
+    }
+
+    fn follow_slope(&mut self, rise: f64, elapsed_s: f64) {
+        let Tuning { gain, derivative_s: Some(derivative_s), .. } = self.tuning else { return };
+        let filter_s = derivative_s / DERIVATIVE_FILTER;
+        let slope = (filter_s * self.slope + rise) / (filter_s + elapsed_s);
+        // The output that we started from already answered whatever slope there was. While the
+        // filter is only finding that out, it must not be answered again.
+        if self.age_s < WARM_UP * (filter_s + elapsed_s) {
+            self.integral += gain * derivative_s * (slope - self.slope);
+        }
+        (self.slope, self.age_s) = (slope, self.age_s + elapsed_s);
     }
 
     /// The proportional and derivative terms.
@@ -104,13 +154,23 @@ mod tests {
     #[test]
     fn the_derivative_follows_a_ramp_but_bounds_a_spike() {
         let tuning = Tuning { integral_s: None, ..TUNING };
-        let spike = Pid::start(tuning, 0.0, 0.0, 50.0).step(0.0, 1.0, 0.001, LIMITS) - 50.0;
+        let mut steady = Pid::start(tuning, 0.0, 0.0, 50.0);
+        steady.step(0.0, 0.0, 60.0, LIMITS);
+        let spike = steady.clone().step(0.0, 1.0, 0.001, LIMITS) - 50.0;
         assert!((-2.0 * (1.0 + DERIVATIVE_FILTER)..-2.0 * DERIVATIVE_FILTER).contains(&spike));
+        assert!((after_a_ramp(steady) - (50.0 - 2.0 * 4.0)).abs() < 1e-3);
+    }
 
-        let mut pid = Pid::start(tuning, 0.0, 0.0, 50.0);
+    #[test]
+    fn started_on_a_ramp_it_does_not_answer_the_slope_a_second_time() {
+        let output = after_a_ramp(Pid::start(TUNING, 0.0, 0.0, 50.0));
+        assert!((output - 50.0).abs() < 0.15, "{output}");
+    }
+
+    /// The output after setpoint and measurement have risen together, by 1 a second.
+    fn after_a_ramp(mut pid: Pid) -> f64 {
         let ramp = (1..=100).map(|i| f64::from(i) * 0.1);
-        let outputs: Vec<_> = ramp.map(|both| pid.step(both, both, 0.1, LIMITS)).collect();
-        assert!((outputs[99] - (50.0 - 2.0 * 4.0)).abs() < 1e-3);
+        ramp.fold(0.0, |_, both| pid.step(both, both, 0.1, LIMITS))
     }
 
     #[test]

@@ -1,11 +1,16 @@
 //! All of a line's blocks, grouped by the gateway whose scans run them.
 
+use std::mem::take;
 use std::time::Duration;
 
-use baton_model::{ActuatorId, GatewayId, Line, PointId};
+use baton_model::{ActuatorId, GatewayId, Line, PointId, Remote};
 
+use crate::alarm::AlarmBlock;
+use crate::journal::Journal;
 use crate::motor::MotorBlock;
 use crate::pid_loop::LoopBlock;
+use crate::scan::{Cycle, Scan};
+use crate::station::Station;
 use crate::values::Values;
 
 /// After a longer silence than this many cycles, the error seen now says little of the time between.
@@ -16,51 +21,22 @@ const LONGEST_STEP_CYCLES: u32 = 5;
 pub struct Program {
     values: Values,
     sections: Vec<Section>,
+    journal: Option<Journal>,
     longest_step: Duration,
 }
 
-/// What one cycle decided for one gateway.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct Cycle {
-    /// Each actuator's output, in percent of span, in the gateway's order.
-    pub outputs: Vec<f32>,
-    /// The positions in `outputs` of actuators that take actions, and that an interlock is forcing.
-    pub interlocked: Vec<u16>,
-    /// The computed points that changed.
-    pub computed: Vec<(PointId, f32)>,
-    /// Written points that control wants saved.
-    pub saves: Vec<(PointId, f64)>,
-}
-
-/// The blocks whose actuators lie behind one gateway.
+/// The blocks that one gateway's scans run, in the order in which they run.
 #[derive(Debug)]
 struct Section {
-    first_actuator: usize,
+    first_actuator: u16,
     outputs: Vec<f32>,
-    /// Set until the first cycle after a resumption has run.
+    /// These two are set until the first cycle after a resumption has run.
     resumed: bool,
-    loops: Vec<LoopBlock>,
+    after_safe_state: bool,
     motors: Vec<MotorBlock>,
-    stations: Vec<(ActuatorId, Station)>,
-}
-
-/// What positions an actuator that has no block.
-#[derive(Debug)]
-enum Station {
-    /// Its rest position: the gateway moves it away for the length of an action.
-    Rest(f32),
-    /// A written point, across this span.
-    Follow(PointId, (f64, f64)),
-}
-
-/// What a block sees and does during one cycle.
-pub(crate) struct Scan<'a> {
-    pub values: &'a mut Values,
-    pub elapsed_s: f64,
-    /// Whether the outputs were just read back, and the computed points are an earlier holder's.
-    pub resumed: bool,
-    first_actuator: usize,
-    cycle: Cycle,
+    loops: Vec<LoopBlock>,
+    stations: Vec<Station>,
+    alarms: Vec<AlarmBlock>,
 }
 
 impl Program {
@@ -69,13 +45,21 @@ impl Program {
         Self {
             values: Values::new(line),
             sections: line.roster().gateway_ids().map(|id| Section::new(line, id)).collect(),
+            journal: Journal::of(line),
             longest_step: line.timing.cycle * LONGEST_STEP_CYCLES,
         }
     }
 
-    /// Takes a new version of a written point.
+    /// Takes a new version of a written point, even one with the same value as the last.
     pub fn set(&mut self, point: PointId, value: f64) {
         self.values.set(point, value);
+    }
+
+    /// Takes the time since 1970. It dates the alarm journal's entries, and decides nothing.
+    pub fn set_time_of_day(&mut self, time: Duration) {
+        if let Some(journal) = &mut self.journal {
+            journal.time_of_day = Some(time);
+        }
     }
 
     /// Takes a gateway's readings, in the order of its `inputs`. A bad reading is NaN.
@@ -89,16 +73,19 @@ impl Program {
     }
 
     /// Takes the computed points of earlier holders in place of our own. They may be out of date,
-    /// or missing. Call it once for each epoch, before any gateway is resumed.
+    /// or missing. Call it once for each epoch, after its settings and before any gateway is resumed.
     pub fn restore(&mut self, computed: &[(PointId, f32)]) {
         self.values.restore(computed);
+        if let Some(journal) = &mut self.journal {
+            journal.restore(&self.values);
+        }
     }
 
     /// Starts a gateway's blocks from the outputs that it reported, without a bump.
-    pub fn resume(&mut self, gateway: GatewayId, outputs: &[f32], _after_safe_state: bool) {
+    pub fn resume(&mut self, gateway: GatewayId, outputs: &[f32], after_safe_state: bool) {
         let section = &mut self.sections[gateway.index()];
         section.outputs.copy_from_slice(outputs);
-        section.resumed = true;
+        (section.resumed, section.after_safe_state) = (true, after_safe_state);
     }
 
     /// Runs a gateway's blocks once, `elapsed` after they last ran.
@@ -106,76 +93,40 @@ impl Program {
         let section = &mut self.sections[gateway.index()];
         let mut scan = Scan {
             values: &mut self.values,
-            elapsed_s: elapsed.min(self.longest_step).as_secs_f64(),
-            resumed: std::mem::take(&mut section.resumed),
+            gateway,
             first_actuator: section.first_actuator,
+            elapsed_s: elapsed.min(self.longest_step).as_secs_f64(),
+            resumed: take(&mut section.resumed),
+            after_safe_state: take(&mut section.after_safe_state),
             cycle: Cycle { outputs: section.outputs.clone(), ..Cycle::default() },
         };
+        section.motors.iter_mut().for_each(|block| block.run(&mut scan));
         section.loops.iter_mut().for_each(|block| block.run(&mut scan));
-        section.motors.iter().for_each(|block| block.run(&mut scan));
-        for (actuator, station) in &section.stations {
-            scan.drive(*actuator, station.output(scan.values));
+        section.stations.iter_mut().for_each(|block| block.run(&mut scan));
+        if let Some(journal) = &mut self.journal {
+            section.alarms.iter_mut().for_each(|block| block.run(&mut scan, journal));
         }
         section.outputs.copy_from_slice(&scan.cycle.outputs);
-        scan.cycle
+        Cycle { saves: scan.values.proposals_due(gateway, scan.elapsed_s), ..scan.cycle }
     }
 }
 
 impl Section {
     fn new(line: &Line, gateway: GatewayId) -> Self {
         let ids = line.gateways[gateway.index()].actuators.clone();
-        let loops = line.loops.iter().filter(|block| ids.contains(&block.actuator.0));
         let motors = line.motors.iter().filter(|block| ids.contains(&block.actuator.0));
-        let station = |id| Some((id, Station::of(line, id)?));
+        let loops = line.loops.iter().filter(|block| ids.contains(&block.actuator.0));
+        let outermost = loops.filter(|block| !matches!(block.remote, Some(Remote::Outer)));
+        let alarms = line.alarms.iter().zip(0..).filter(|(alarm, _)| alarm.gateway == gateway);
         Self {
-            first_actuator: ids.start.into(),
+            first_actuator: ids.start,
             outputs: line.actuators_of(gateway).iter().map(|actuator| actuator.rest).collect(),
             resumed: true,
-            loops: loops.map(|config| LoopBlock::new(line, config)).collect(),
-            motors: motors.map(MotorBlock::new).collect(),
-            stations: ids.clone().map(ActuatorId).filter_map(station).collect(),
-        }
-    }
-}
-
-impl Station {
-    fn of(line: &Line, id: ActuatorId) -> Option<Self> {
-        let actuator = &line.actuators[id.index()];
-        let follow = actuator.follows.map(|point| Self::Follow(point, line.catalog.span(point)));
-        follow.or(actuator.actions.then_some(Self::Rest(actuator.rest)))
-    }
-
-    fn output(&self, values: &Values) -> f64 {
-        match *self {
-            Self::Rest(rest) => rest.into(),
-            Self::Follow(point, (min, max)) => 100.0 * (values.setting(point) - min) / (max - min),
-        }
-    }
-}
-
-impl Scan<'_> {
-    /// Where an actuator of this gateway stands.
-    pub fn output(&self, actuator: ActuatorId) -> f64 {
-        self.cycle.outputs[actuator.index() - self.first_actuator].into()
-    }
-
-    pub fn drive(&mut self, actuator: ActuatorId, percent: f64) {
-        assert!(percent.is_finite(), "an output must be a number");
-        let position = actuator.index() - self.first_actuator;
-        self.cycle.outputs[position] = percent.clamp(0.0, 100.0) as f32;
-    }
-
-    /// Gives a computed point its value.
-    pub fn publish(&mut self, point: PointId, value: f64) {
-        self.publish_beyond(0.0, point, value);
-    }
-
-    /// Like [`Self::publish`], but does not spend the network on a change within `deadband`.
-    pub fn publish_beyond(&mut self, deadband: f32, point: PointId, value: f64) {
-        let (last, value) = (self.values.computed_mut(point), value as f32);
-        if self.resumed || last.is_nan() || (value - *last).abs() > deadband {
-            *last = value;
-            self.cycle.computed.push((point, value));
+            after_safe_state: false,
+            motors: motors.map(|config| MotorBlock::new(line, config)).collect(),
+            loops: outermost.map(|config| LoopBlock::new(line, config)).collect(),
+            stations: ids.clone().filter_map(|id| Station::of(line, ActuatorId(id))).collect(),
+            alarms: alarms.map(|(config, number)| AlarmBlock::new(number, config)).collect(),
         }
     }
 }

@@ -14,7 +14,10 @@ mod time;
 mod timing;
 
 pub use action::{Action, ActionId, Outcome};
-pub use blocks::{Command, Loop, LoopPoints, Mode, Motor, OnOff};
+pub use blocks::{
+    Alarm, Command, Comparison, Condition, Confirmation, Feedforward, Journal, Leg, Loop,
+    LoopPoints, Mode, Motor, OnOff, Priority, Remote, Target, Tracking,
+};
 pub use catalog::{Catalog, Point, PointKind};
 pub use config::{ConfigError, example};
 pub use epoch::Epoch;

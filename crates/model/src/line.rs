@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::fingerprint::fingerprint;
 use crate::{
-    ActuatorId, Catalog, GatewayId, Loop, Motor, NodeId, PointId, Roster, Simulation, Timing,
+    ActuatorId, Alarm, Catalog, Condition, GatewayId, Journal, Loop, Motor, NodeId, PointId,
+    Roster, Simulation, Timing,
 };
 
 /// Everything that the nodes of one line agree on.
@@ -35,6 +36,10 @@ pub struct Line {
     pub loops: Vec<Loop>,
     /// Its motors and on/off valves.
     pub motors: Vec<Motor>,
+    /// Its process alarms.
+    pub alarms: Vec<Alarm>,
+    /// Their journal, if there are any.
+    pub journal: Option<Journal>,
     /// The process behind its gateways, where no real one is.
     pub simulation: Simulation,
 }
@@ -106,6 +111,8 @@ pub struct Actuator {
     pub rest: f32,
     /// The written point that positions it, across that point's span: a hand station.
     pub follows: Option<PointId>,
+    /// While any of these holds it takes no action, and stands in its safe state.
+    pub interlocks: Vec<Condition>,
 }
 
 impl Line {

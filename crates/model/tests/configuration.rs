@@ -155,3 +155,39 @@ fn the_file_in_the_documentation_is_valid() {
     let text = page.split("```toml").nth(1).unwrap().split("```").next().unwrap();
     assert!(Line::parse("page", text).unwrap().catalog.find("T3-FIC1.SP").is_some());
 }
+
+#[test]
+fn a_loop_has_one_output_and_a_cascade_ends_at_an_actuator() {
+    let output = "actuator = \"FV2\"";
+    check_refused(output, "direct = true", 18, "exactly one of");
+    check_refused(output, "actuator = \"FV2\", cascade = \"FIC1\"", 18, "exactly one of");
+    check_refused(output, "cascade = \"FIC9\"", 18, "no loop `FIC9`");
+    check_refused(output, "cascade = \"FIC2\"", 18, "never reaches an actuator");
+    check_refused(output, "actuator = \"FV2\", mode = \"cascade\"", 18, "T1-FIC2.MODE would start");
+    let legs = "split = [{ actuator = \"FV2\", closed_at = 0, open_at = 50 }, \
+                { actuator = \"T2-FV2\", closed_at = 50, open_at = 100 }]";
+    check_refused(output, legs, 18, "different gateways");
+}
+
+#[test]
+fn the_inner_loop_of_a_cascade_takes_a_computed_setpoint() {
+    let line = edited("actuator = \"FV2\"", "cascade = \"FIC1\"").unwrap();
+    assert_eq!(line.catalog.point(line.loops[0].setpoint()).name, "T1-FIC1.WSP");
+    assert_eq!(line.loops[1].actuator, line.loops[0].actuator);
+}
+
+#[test]
+fn a_condition_that_could_never_work_is_refused() {
+    let alarm =
+        |when| format!("alarms = [{{ name = 'A', text = '', when = '{when}' }}]\nloops = [");
+    assert!(edited("loops = [", &alarm("FIC1.MODE != 1")).is_ok());
+    check_refused("loops = [", &alarm("FT1 >= 5"), 16, "not a condition");
+    check_refused("loops = [", &alarm("FT7 > 5"), 16, "no point `FT7`");
+    check_refused("loops = [", &alarm("FT1 > 500"), 16, "never reaches 500");
+    check_refused(
+        "safe = 0",
+        "safe = 0, interlocks = ['FT1 > 5']",
+        15,
+        "only an actuator that takes",
+    );
+}

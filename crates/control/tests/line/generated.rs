@@ -28,7 +28,7 @@ fn answering_a_step(rig: &mut Rig, percent: f64) -> usize {
 }
 
 fn assert_on_setpoint(rig: &Rig) {
-    for block in &rig.line.loops {
+    for block in rig.line.loops.iter().filter(|block| rig.value(block.points.mode) != 0.0) {
         let (min, max) = rig.line.catalog.span(block.pv);
         let error = rig.value(block.pv) - rig.value(block.points.working_setpoint);
         assert!(error.abs() < (max - min) / 500.0, "{} is off by {error}", block.name);
@@ -51,6 +51,7 @@ fn it_starts_steady_and_its_outputs_are_quiet() {
     }
     println!("the largest step was {worst}%");
     assert!(worst < 0.25);
+    assert_eq!(rig.batches, 0, "a healthy line has no trips or alarms");
 }
 
 #[test]

@@ -1,6 +1,9 @@
 //! One loop's modes, and what a successor makes of them. The feed flow's gain is 0.6, its span
 //! 80 L/min and its setpoint 40, so a step to 48 moves its valve from 50% to 56%.
 
+use baton_control::Program;
+use baton_model::{GatewayId, Mode};
+
 use crate::rig::{Rig, assert_near};
 
 const VALVE: &str = "R01-FV101";
@@ -74,4 +77,98 @@ fn a_bad_measurement_holds_the_output_until_it_is_good_again() {
     assert_near(rig.output(VALVE), before, 0.5);
     rig.run(30.0);
     assert_near(rig.get("R01-FT101"), 48.0, 0.1);
+}
+
+#[test]
+fn a_bad_measurement_sheds_the_actual_mode_but_not_the_target() {
+    let mut rig = Rig::new();
+    rig.force("R01-FT101", f32::NAN);
+    rig.run(10.0);
+    assert_eq!(rig.modes("R01-FIC101"), (Mode::Auto, Mode::Manual));
+    rig.set("R01-FIC101.MAN", 20.0);
+    rig.run(0.1);
+    assert_eq!(rig.output(VALVE), 20.0);
+}
+
+#[test]
+fn a_sensor_behind_another_gateway_counts_only_while_that_gateway_is_heard() {
+    let mut line = baton_model::example(3);
+    line.loops[0].pv = line.loops[1].pv;
+    let (near, far, cycle) = (GatewayId(0), GatewayId(1), line.timing.cycle);
+    let mut program = Program::new(&line);
+    program.observe(far, &[90.0]);
+    let first = program.run(near, cycle).outputs;
+    let second = program.run(near, cycle).outputs;
+    assert!(second[0] > first[0]);
+    program.lose(far);
+    let shed = program.run(near, cycle);
+    assert_eq!(shed.outputs, second);
+    assert!(shed.computed.contains(&(line.loops[0].points.actual_mode, 0.0)));
+}
+
+#[test]
+fn tuning_changes_online_without_a_bump() {
+    let mut rig = Rig::new();
+    rig.set("R01-TIC403.SP", 160.0);
+    rig.run(1.0);
+    let before = rig.output("R01-EH403");
+    rig.set("R01-TIC403.GAIN", 0.5);
+    rig.run(0.1);
+    assert_near(rig.output("R01-EH403"), before, 0.1);
+    rig.set("R01-TIC403.SP", 144.0);
+    rig.run(0.1);
+    assert_near(rig.output("R01-EH403"), before - 5.0, 0.2);
+}
+
+#[test]
+fn a_ramp_goes_on_through_a_takeover_and_from_the_measurement_after_a_restart() {
+    let mut rig = Rig::new();
+    rig.set("R01-TIC201.RAMP", 6.0);
+    rig.set("R01-TIC201.SP", 86.85);
+    rig.run(20.0);
+    rig.take_over();
+    rig.run(20.0);
+    assert_near(rig.get("R01-TIC201.WSP"), 80.85, 0.21);
+    let measurement = rig.get("R01-TT201");
+    rig.restart();
+    rig.run(10.0);
+    assert_near(rig.get("R01-TIC201.WSP"), measurement + 1.0, 0.11);
+    rig.run(60.0);
+    assert_near(rig.get("R01-TIC201.WSP"), 86.85, 1e-5);
+}
+
+#[test]
+fn tracking_overrides_every_mode_and_a_latched_loop_then_waits_for_an_operator() {
+    let mut rig = Rig::new();
+    rig.force("R01-TT201", 120.0);
+    rig.run(0.1);
+    rig.set("R01-FIC103.MAN", 40.0);
+    rig.run(1.0);
+    assert_eq!((rig.modes("R01-FIC103").1, rig.output("R01-SC103")), (Mode::Tracking, 0.0));
+    rig.release("R01-TT201");
+    rig.restart();
+    rig.run(10.0);
+    assert_eq!(
+        (rig.modes("R01-FIC103"), rig.output("R01-SC103")),
+        ((Mode::Manual, Mode::Manual), 0.0)
+    );
+    rig.set("R01-FIC103.MODE", Mode::Cascade.value());
+    rig.run(30.0);
+    assert_near(rig.get("R01-FT103"), 6.0, 0.05);
+}
+
+#[test]
+fn a_latched_loop_rides_out_a_blip_but_not_a_failed_sensor_or_the_safe_state() {
+    let mut rig = Rig::new();
+    for (bad_s, target) in [(1.0, Mode::Cascade), (3.0, Mode::Manual)] {
+        rig.force("R01-FT103", f32::NAN);
+        rig.run(bad_s);
+        rig.release("R01-FT103");
+        rig.run(0.1);
+        assert_eq!(rig.modes("R01-FIC103"), (target, target));
+    }
+    rig.coast(4.0);
+    rig.take_over();
+    rig.run(10.0);
+    assert_eq!((rig.modes("R02-FIC103").0, rig.output("R02-SC103")), (Mode::Manual, 0.0));
 }

@@ -1,6 +1,9 @@
 //! The program driving the simulated resin line, in virtual time.
 
+mod alarms;
 mod generated;
 mod loops;
 mod motors;
+mod reactor;
 mod rig;
+mod strategies;

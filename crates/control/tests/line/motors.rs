@@ -1,6 +1,28 @@
 //! Motors, and actuators that no block drives.
 
+use baton_control::MotorState::{self, Blocked, Running, Starting, Stopped, Stopping, Tripped};
+
 use crate::rig::Rig;
+
+/// The drumming valve. It needs a warm line to open, and a full sump or a tripped agitator trips it.
+const VALVE: &str = "R01-XV405";
+
+/// Its output, and its state and first-out as its faceplate shows them.
+fn shown<'a>(rig: &'a Rig, name: &str) -> (f32, MotorState, Option<&'a str>) {
+    let plate = rig.panel().motor(rig.line.motors.iter().find(|m| m.name == name).unwrap());
+    (rig.output(name), plate.state.unwrap(), plate.first_out)
+}
+
+fn order(rig: &mut Rig, suffix: &str, value: f64, then_s: f64) {
+    rig.set(&format!("{VALVE}.{suffix}"), value);
+    rig.run(then_s);
+}
+
+fn flood_the_sump(rig: &mut Rig, seconds: f64) {
+    rig.force("R01-LT404", 99.0);
+    rig.run(seconds);
+    rig.release("R01-LT404");
+}
 
 #[test]
 fn a_pump_keeps_its_sump_between_the_thresholds_through_takeovers() {
@@ -24,4 +46,128 @@ fn a_hand_station_follows_its_point() {
     rig.set(baton_plant::BURST, 10.0);
     rig.run(0.1);
     assert_eq!(rig.output("R07-HC900"), 100.0);
+}
+
+#[test]
+fn a_valve_shows_its_travel() {
+    let mut rig = Rig::new();
+    for (command, output, moving, settled) in
+        [(0.0, 0.0, Stopping, Stopped), (1.0, 100.0, Starting, Running)]
+    {
+        order(&mut rig, "CMD", command, 0.1);
+        assert_eq!(shown(&rig, VALVE), (output, moving, None));
+        rig.run(10.0);
+        assert_eq!(shown(&rig, VALVE), (output, settled, None));
+    }
+}
+
+#[test]
+fn a_trip_keeps_its_first_cause_through_restarts_and_needs_a_reset_and_then_an_order() {
+    let mut rig = Rig::new();
+    flood_the_sump(&mut rig, 0.1);
+    assert_eq!(shown(&rig, VALVE), (0.0, Tripped, Some("LT404 > 95")));
+    rig.set("R01-M206.TRIP", 1.0);
+    for succeed in [Rig::take_over, Rig::restart] {
+        succeed(&mut rig);
+        order(&mut rig, "CMD", 1.0, 5.0);
+        assert_eq!(shown(&rig, VALVE), (0.0, Tripped, Some("LT404 > 95")));
+    }
+    order(&mut rig, "TRIP", 0.0, 1.0);
+    assert_eq!(shown(&rig, VALVE), (0.0, Blocked, None));
+    rig.set("R01-M206.TRIP", 0.0);
+    rig.run(5.0);
+    assert_eq!(shown(&rig, VALVE), (0.0, Stopped, None));
+    order(&mut rig, "CMD", 1.0, 10.0);
+    assert_eq!(shown(&rig, VALVE), (100.0, Running, None));
+}
+
+#[test]
+fn a_permissive_refuses_a_start_for_good_but_stops_nothing() {
+    let mut rig = Rig::new();
+    rig.force("R01-TT403", 90.0);
+    rig.run(1.0);
+    assert_eq!(shown(&rig, VALVE), (100.0, Running, None));
+    order(&mut rig, "CMD", 0.0, 5.0);
+    order(&mut rig, "CMD", 1.0, 1.0);
+    assert_eq!(shown(&rig, VALVE), (0.0, Blocked, None));
+    assert_eq!(rig.panel().motor(&rig.line.motors[2]).blocked_by, ["TT403 > 100"]);
+    rig.release("R01-TT403");
+    rig.run(5.0);
+    assert_eq!(shown(&rig, VALVE), (0.0, Stopped, None));
+}
+
+#[test]
+fn a_device_that_does_not_obey_in_time_trips() {
+    for (command, stuck_at, cause) in
+        [(1.0, 0.0, "not confirmed running"), (0.0, 100.0, "not confirmed stopped")]
+    {
+        let mut rig = Rig::new();
+        rig.force("R01-ZT405", stuck_at);
+        order(&mut rig, "CMD", command, 7.5);
+        assert_eq!(shown(&rig, VALVE).2, None);
+        rig.run(1.0);
+        assert_eq!(shown(&rig, VALVE), (0.0, Tripped, Some(cause)));
+    }
+}
+
+#[test]
+fn an_interlocks_sensor_may_blink_but_not_fail() {
+    let mut rig = Rig::new();
+    rig.force("R01-LT404", f32::NAN);
+    rig.take_over();
+    rig.run(1.5);
+    assert_eq!(shown(&rig, VALVE), (100.0, Running, None));
+    rig.run(1.0);
+    assert_eq!(shown(&rig, VALVE), (0.0, Tripped, Some("LT404 > 95")));
+}
+
+#[test]
+fn nothing_that_the_safe_state_stopped_starts_again() {
+    let mut rig = Rig::new();
+    rig.coast(4.0);
+    rig.take_over();
+    rig.force("R01-LT404", 80.0);
+    rig.run(10.0);
+    for name in [VALVE, "R01-P404"] {
+        assert_eq!(shown(&rig, name), (0.0, Tripped, Some("stopped by the safe state")));
+    }
+    assert_eq!(shown(&rig, "R01-M206"), (100.0, Running, None));
+}
+
+#[test]
+fn a_trip_that_died_unsaved_with_its_holder_still_stands() {
+    let mut rig = Rig::new();
+    rig.loses_saves = true;
+    flood_the_sump(&mut rig, 0.1);
+    rig.loses_saves = false;
+    rig.restart();
+    rig.run(10.0);
+    assert_eq!(shown(&rig, VALVE), (0.0, Tripped, Some("found stopped by a new holder")));
+}
+
+#[test]
+fn a_trip_outlasts_lost_saves_and_an_older_order_that_arrives_late() {
+    let mut rig = Rig::new();
+    rig.loses_saves = true;
+    flood_the_sump(&mut rig, 0.1);
+    order(&mut rig, "TRIP", 0.0, 0.1);
+    order(&mut rig, "CMD", 1.0, 10.0);
+    assert_eq!(rig.output(VALVE), 0.0);
+    rig.loses_saves = false;
+    rig.run(3.0);
+    assert_eq!(shown(&rig, VALVE), (0.0, Tripped, Some("LT404 > 95")));
+    let batches = rig.batches;
+    rig.run(10.0);
+    assert_eq!(rig.batches, batches, "it went on asking for what was saved");
+}
+
+#[test]
+fn dosing_is_interlocked_while_the_agitator_is_still_or_in_doubt() {
+    let mut rig = Rig::new();
+    let pump = rig.line.actuator_named("R01-DP401").unwrap().0;
+    for (amperes, interlocked) in [(0.0, vec![pump]), (30.0, vec![]), (f32::NAN, vec![pump])] {
+        rig.force("R01-IT206", amperes);
+        rig.run(0.1);
+        assert_eq!(rig.interlocked, interlocked);
+    }
 }

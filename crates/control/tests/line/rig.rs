@@ -1,9 +1,11 @@
 //! A holder, its gateways and its points, reduced to what control can tell apart.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use baton_control::Program;
-use baton_model::{GatewayId, Io, Line, PointId, PointKind};
+use baton_control::panel::Panel;
+use baton_model::{GatewayId, Io, Line, Mode, PointId, PointKind};
 use baton_plant::{Options, Simulator, generate};
 
 #[derive(Clone)]
@@ -11,6 +13,13 @@ pub struct Hints(Vec<(PointId, f32)>);
 
 pub struct Rig {
     pub line: Line,
+    /// Whether what control asks to have saved is lost on the way.
+    pub loses_saves: bool,
+    /// How many batches control has asked to have saved.
+    pub batches: usize,
+    /// Which actuators of the first gateway were last reported as interlocked.
+    pub interlocked: Vec<u16>,
+    time_of_day: Duration,
     program: Program,
     gateways: Vec<Simulator>,
     saved: BTreeMap<PointId, f64>,
@@ -25,10 +34,23 @@ pub struct Rig {
 impl Rig {
     /// The generated line, with few monitoring sensors, after a second of control.
     pub fn new() -> Self {
+        Self::edited(&[])
+    }
+
+    /// The same, with parts of its file replaced.
+    pub fn edited(edits: &[(&str, &str)]) -> Self {
         let options = Options { points: 0, sensor_rate: 0, ..Options::default() };
-        let line = Line::parse("line.toml", &generate(&options)).unwrap();
+        let text = edits.iter().fold(generate(&options), |text, (from, to)| {
+            assert!(text.contains(from), "the line has no `{from}`");
+            text.replace(from, to)
+        });
+        let line = Line::parse("line.toml", &text).unwrap();
         let simulator = |id: GatewayId| Simulator::new(&line, id, id.0.into());
         let mut rig = Self {
+            loses_saves: false,
+            batches: 0,
+            interlocked: Vec::new(),
+            time_of_day: Duration::from_secs(1_800_000_000),
             program: Program::new(&line),
             gateways: line.roster().gateway_ids().map(simulator).collect(),
             saved: BTreeMap::new(),
@@ -51,12 +73,24 @@ impl Rig {
         match self.line.catalog.kind(id) {
             PointKind::Written => *self.saved.get(&id).unwrap_or(&self.line.catalog.initial(id)),
             PointKind::Computed => self.computed[&id].into(),
-            PointKind::Measured(_) => self.readings[id.index()].into(),
+            PointKind::Measured(_) => {
+                (*self.forced.get(&id).unwrap_or(&self.readings[id.index()])).into()
+            }
         }
     }
 
     pub fn get(&self, name: &str) -> f64 {
         self.value(self.id(name))
+    }
+
+    pub fn panel(&self) -> Panel<'_, impl Fn(PointId) -> Option<f64>> {
+        Panel::new(&self.line, |id| Some(self.value(id)))
+    }
+
+    /// A loop's target and actual modes, as its faceplate shows them.
+    pub fn modes(&self, name: &str) -> (Mode, Mode) {
+        let plate = self.panel().pid_loop(self.line.loops.iter().find(|l| l.name == name).unwrap());
+        (plate.target_mode, plate.actual_mode.unwrap())
     }
 
     pub fn write(&mut self, id: PointId, value: f64) {
@@ -93,6 +127,8 @@ impl Rig {
 
     pub fn run(&mut self, seconds: f64) {
         for _ in 0..cycles(seconds) {
+            self.time_of_day += self.line.timing.cycle;
+            self.program.set_time_of_day(self.time_of_day);
             self.line.roster().gateway_ids().for_each(|gateway| self.cycle(gateway));
         }
     }
@@ -135,13 +171,20 @@ impl Rig {
 
     fn cycle(&mut self, gateway: GatewayId) {
         self.scan(gateway);
-        let reading = |id: &PointId| *self.forced.get(id).unwrap_or(&self.readings[id.index()]);
+        let reading = |&id: &PointId| self.value(id) as f32;
         let inputs: Vec<_> =
             self.line.gateways[gateway.index()].inputs.iter().map(reading).collect();
         self.program.observe(gateway, &inputs);
         let cycle = self.program.run(gateway, self.line.timing.cycle);
         self.gateways[gateway.index()].write(&cycle.outputs);
         self.computed.extend(cycle.computed);
+        self.batches += usize::from(!cycle.saves.is_empty());
+        if !self.loses_saves {
+            cycle.saves.into_iter().for_each(|(id, value)| self.write(id, value));
+        }
+        if gateway == GatewayId(0) {
+            self.interlocked = cycle.interlocked;
+        }
     }
 
     fn scan(&mut self, gateway: GatewayId) {

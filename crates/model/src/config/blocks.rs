@@ -2,66 +2,75 @@
 
 use std::collections::BTreeMap;
 
-use super::error::{Checked, require};
+use toml::Spanned;
+
+use super::error::{Checked, Mistake, require};
 use super::file::{self, Name};
+use super::names::Pattern;
 use super::scope::Unit;
-use crate::{ActuatorId, Line, Loop, LoopPoints, Motor, OnOff, PointId, PointKind};
+use crate::{
+    ActuatorId, Alarm, Comparison, Condition, Confirmation, Journal, Line, Motor, OnOff, PointId,
+    PointKind, Priority,
+};
+
+/// Every change of an alarm is a saved write, so by default none follows noise cycle by cycle.
+const ON_DELAY_S: f64 = 1.0;
+const OFF_DELAY_S: f64 = 5.0;
 
 pub fn resolve(units: &[Unit<'_>], line: &mut Line) -> Checked<()> {
     let mut drivers = BTreeMap::new();
     for unit in units {
         let mut resolver = Resolver { unit, line, drivers: &mut drivers };
-        unit.table.loops.iter().try_for_each(|table| resolver.pid_loop(table))?;
+        resolver.loops()?;
         unit.table.motors.iter().try_for_each(|table| resolver.motor(table))?;
+        unit.table.alarms.iter().try_for_each(|table| resolver.alarm(table))?;
+        unit.table.actuators.iter().try_for_each(|table| resolver.action_interlocks(table))?;
     }
     for gateway in &mut line.gateways {
         gateway.inputs.sort();
         gateway.inputs.dedup();
     }
+    if let [Some(a), Some(b), Some(c)] = Journal::FAMILIES.map(|name| line.catalog.find(name)) {
+        line.journal = Some(Journal { first: [a, b, c] });
+    }
     Ok(())
 }
 
-struct Resolver<'a> {
-    unit: &'a Unit<'a>,
-    line: &'a mut Line,
+pub struct Resolver<'a> {
+    pub unit: &'a Unit<'a>,
+    pub line: &'a mut Line,
     /// The block that drives each actuator so far.
     drivers: &'a mut BTreeMap<ActuatorId, String>,
 }
 
 impl Resolver<'_> {
-    fn pid_loop(&mut self, table: &file::Loop) -> Checked<()> {
-        let name = self.unit.tag(&table.name);
-        let [low, high] =
-            table.output_limits.map_or([0.0, 100.0], |limits| limits.map(|end| end.0));
-        require!(
-            low < high,
-            &table.name,
-            "{name} has no room for its output",
-            "write the low limit first"
-        );
-        let points = LoopPoints {
-            setpoint: self.own(&name, "SP"),
-            mode: self.own(&name, "MODE"),
-            manual: self.own(&name, "MAN"),
-            gain: self.own(&name, "GAIN"),
-            integral: table.integral_s.map(|_| self.own(&name, "TI")),
-            derivative: table.derivative_s.map(|_| self.own(&name, "TD")),
-            output: self.own(&name, "OUT"),
-            working_setpoint: self.own(&name, "WSP"),
-            manual_seen: self.own(&name, "MANSEEN"),
-        };
-        let (pv, actuator) = (self.input(&table.pv)?, self.drive(&table.actuator, &name)?);
-        let (direct, output_limits) = (table.direct, (low, high));
-        self.line.loops.push(Loop { name, pv, actuator, direct, output_limits, points });
-        Ok(())
-    }
-
     fn motor(&mut self, table: &file::Motor) -> Checked<()> {
-        let name = self.unit.tag(&table.actuator);
-        let actuator = self.drive(&table.actuator, &name)?;
-        let auto = table.auto.as_ref().map(|auto| self.on_off(auto)).transpose()?;
-        let (command, state) = (self.own(&name, "CMD"), self.own(&name, "STATE"));
-        self.line.motors.push(Motor { name, actuator, auto, command, state });
+        let (at, name) = (&table.actuator, self.unit.tag(&table.actuator));
+        let actuator = self.drive(at, &name)?;
+        require!(
+            self.line.actuators[actuator.index()].safe.is_none_or(|safe| safe == 0.0),
+            at,
+            "the safe state would switch {name} on",
+            "give its actuator safe = 0 or safe = \"hold\""
+        );
+        let most = Motor::MAX_INTERLOCKS;
+        require!(table.interlocks.len() <= most, at, "too many interlocks", "keep to {most}");
+        let motor = Motor {
+            actuator,
+            auto: table.auto.as_ref().map(|auto| self.on_off(auto)).transpose()?,
+            permissives: self.conditions(&table.permissives)?,
+            interlocks: self.conditions(&table.interlocks)?,
+            confirmation: table
+                .confirm
+                .as_ref()
+                .map(|table| self.confirmation(table))
+                .transpose()?,
+            command: self.own(&name, "CMD"),
+            trip: self.own(&name, "TRIP"),
+            state: self.own(&name, "STATE"),
+            name,
+        };
+        self.line.motors.push(motor);
         Ok(())
     }
 
@@ -73,24 +82,89 @@ impl Resolver<'_> {
             "it would chatter at {start}",
             "set `start` and `stop` apart"
         );
-        Ok(OnOff { pv: self.input(&table.pv)?, start, stop })
+        Ok(OnOff { pv: self.sensor(&table.pv)?, start, stop })
     }
 
-    fn own(&self, block: &str, suffix: &str) -> PointId {
+    fn confirmation(&mut self, table: &file::Confirmation) -> Checked<Confirmation> {
+        Ok(Confirmation { when: self.condition(&table.when)?, within_s: table.within_s.0 })
+    }
+
+    fn alarm(&mut self, table: &file::Alarm) -> Checked<()> {
+        let (name, most) = (self.unit.tag(&table.name), Alarm::MAX);
+        require!(self.line.alarms.len() < most, &table.name, "too many alarms", "keep to {most}");
+        let alarm = Alarm {
+            text: table.text.clone(),
+            priority: table.priority.unwrap_or(Priority::Low),
+            gateway: self.unit.gateway,
+            when: self.condition(&table.when)?,
+            deadband: table.deadband.0,
+            on_delay_s: table.on_delay_s.map_or(ON_DELAY_S, |delay| delay.0),
+            off_delay_s: table.off_delay_s.map_or(OFF_DELAY_S, |delay| delay.0),
+            unless: table.unless.as_ref().map(|text| self.condition(text)).transpose()?,
+            active: self.own(&name, "ACTIVE"),
+            acknowledged: self.own(&name, "ACKED"),
+            shelve: self.own(&name, "SHELVE"),
+            shelved: self.own(&name, "SHELVED"),
+            name,
+        };
+        self.line.alarms.push(alarm);
+        Ok(())
+    }
+
+    fn action_interlocks(&mut self, table: &file::Actuator) -> Checked<()> {
+        let Some(first) = table.interlocks.first() else { return Ok(()) };
+        require!(
+            table.actions,
+            first,
+            "only an actuator that takes actions has interlocks of its own",
+            "put them on its motor, or give its loop `track`"
+        );
+        let interlocks = self.conditions(&table.interlocks)?;
+        for name in Pattern::parse(&table.name)?.names() {
+            let id = self.line.actuator_named(&self.unit.tag(name)).expect("it was declared");
+            self.line.actuators[id.index()].interlocks = interlocks.clone();
+        }
+        Ok(())
+    }
+
+    pub fn conditions(&mut self, texts: &[file::Condition]) -> Checked<Vec<Condition>> {
+        texts.iter().map(|text| self.condition(text)).collect()
+    }
+
+    fn condition(&mut self, text: &file::Condition) -> Checked<Condition> {
+        let (name, comparison, limit) = split_condition(text.get_ref()).ok_or_else(|| {
+            let remedy = "write a point, one of > < = !=, and a number, as in \"TT201 > 95\"";
+            Mistake::at(text, format!("`{text}` is not a condition"), remedy)
+        })?;
+        let point = self.unit.point(self.line, &Spanned::new(text.span(), name.into()))?;
+        let (min, max) = self.line.catalog.span(point);
+        require!(
+            (min..=max).contains(&limit),
+            text,
+            "{name} never reaches {limit}",
+            "compare it with a number from {min} to {max}"
+        );
+        self.need(point);
+        Ok(Condition { point, comparison, limit, text: text.get_ref().as_str().into() })
+    }
+
+    pub fn own(&self, block: &str, suffix: &str) -> PointId {
         self.line.catalog.find(&format!("{block}.{suffix}")).expect("the first pass declared it")
     }
 
-    /// Finds a sensor, and has its gateway send it with every scan.
-    fn input(&mut self, name: &Name) -> Checked<PointId> {
-        let id = self.unit.sensor(self.line, name)?;
+    pub fn sensor(&mut self, name: &Name) -> Checked<PointId> {
+        self.unit.sensor(self.line, name).inspect(|&id| self.need(id))
+    }
+
+    /// If the point is a sensor, has its gateway send it with every scan.
+    fn need(&mut self, id: PointId) {
         if let PointKind::Measured(gateway) = self.line.catalog.kind(id) {
             self.line.gateways[gateway.index()].inputs.push(id);
         }
-        Ok(id)
     }
 
     /// Finds an actuator, and makes `block` its only driver.
-    fn drive(&mut self, name: &Name, block: &str) -> Checked<ActuatorId> {
+    pub fn drive(&mut self, name: &Name, block: &str) -> Checked<ActuatorId> {
         let id = self.unit.actuator(self.line, name)?;
         let actuator = &self.line.actuators[id.index()];
         let tag = &actuator.name;
@@ -109,4 +183,13 @@ impl Resolver<'_> {
         );
         Ok(id)
     }
+}
+
+fn split_condition(text: &str) -> Option<(&str, Comparison, f64)> {
+    use Comparison::{Above, Below, Equal, Unequal};
+    let (name, rest) = text.split_at(text.find(['>', '<', '!', '='])?);
+    let mut signs = [(">", Above), ("<", Below), ("!=", Unequal), ("=", Equal)].into_iter();
+    signs.find_map(|(sign, comparison)| {
+        Some((name.trim(), comparison, rest.strip_prefix(sign)?.trim().parse().ok()?))
+    })
 }

@@ -1,26 +1,31 @@
 //! The first pass: every point and actuator gets its id.
 
-use super::error::{Checked, Mistake, require};
-use super::file::{self, Name, Number, Safe};
+use super::error::{Checked, require};
+use super::families::{self, Family, Scale};
+use super::file::{self, Name, Number, Positive, Safe};
 use super::names::{self, Pattern};
 use super::scope::Unit;
-use crate::{Actuator, Catalog, Command, Line, Mode, Point, PointId, PointKind};
+use crate::{Actuator, Alarm, Command, Journal, Line, Mode, Motor, PointKind};
 
-const MAX_POINTS: u64 = 5_000_000;
 /// A command for all of a gateway's actuators must fit in one message.
 const MAX_ACTUATORS: usize = 4_000;
 /// How far tuning may be moved online from what the file says, either way: a guard against slips.
 const TUNING_RANGE: f64 = 10.0;
+/// The largest whole number that a point holds exactly.
+const LARGEST_WHOLE: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
 
 pub fn declare(units: &[Unit<'_>], line: &mut Line) -> Checked<()> {
     let mut families = Vec::new();
     for unit in units {
-        Declarer { unit, families: &mut families }.points()?;
+        points(unit, &mut families)?;
     }
     for unit in units {
-        Declarer { unit, families: &mut families }.blocks()?;
+        blocks(unit, &mut families)?;
     }
-    line.catalog = number(families)?;
+    if let Some(alarm) = units.iter().find_map(|unit| unit.table.alarms.first()) {
+        families.extend(Journal::FAMILIES.map(|first| journal(&alarm.name, first)));
+    }
+    line.catalog = families::number(families)?;
     for gateway in line.roster().gateway_ids() {
         let start = line.actuators.len() as u16;
         for unit in units.iter().filter(|unit| unit.gateway == gateway) {
@@ -60,175 +65,133 @@ fn actuators(unit: &Unit<'_>, table: &file::Actuator, line: &mut Line) -> Checke
             "keep to {MAX_ACTUATORS}"
         );
         let (gateway, actions, rest) = (unit.gateway, table.actions, table.rest.0 as f32);
-        line.actuators.push(Actuator { name, gateway, safe, actions, rest, follows });
+        line.actuators.push(Actuator {
+            name,
+            gateway,
+            safe,
+            actions,
+            rest,
+            follows,
+            interlocks: Vec::new(),
+        });
     }
     Ok(())
 }
 
-/// One point or a numbered run of them, and the place in the file that declared it.
-struct Family<'a> {
+fn points<'a>(unit: &Unit<'a>, families: &mut Vec<Family<'a>>) -> Checked<()> {
+    let mut declare = |at: &'a Name, kind, scale: Scale<'a>, initial: Option<Number>| {
+        let pattern = Pattern::parse(at)?;
+        let (first, count) = (unit.tag(pattern.first()), pattern.count());
+        let initial = initial.map_or(scale.min, |number| number.0);
+        families.push(Family { at, first, count, kind, scale, initial });
+        Checked::Ok(())
+    };
+    for file::Point { name, unit, span, initial } in &unit.table.points {
+        declare(name, PointKind::Written, Scale::new(name, unit, *span)?, *initial)?;
+    }
+    let measured = PointKind::Measured(unit.gateway);
+    for file::Sensor { name, unit, span, .. } in &unit.table.sensors {
+        declare(name, measured, Scale::new(name, unit, *span)?, None)?;
+    }
+    Ok(())
+}
+
+fn blocks<'a>(unit: &Unit<'a>, families: &mut Vec<Family<'a>>) -> Checked<()> {
+    for table in &unit.table.loops {
+        // A loop's points take their scale from its sensor, before any point has an id.
+        let sensor = |tag: &str| families.iter().find(|f| f.has_sensor(tag)).map(|f| f.scale);
+        let measured = unit.look_up(&table.pv, "sensor", sensor)?;
+        let highest_mode = unit.table.highest_mode(table);
+        Block::new(unit, &table.name, families)?.pid_loop(table, measured, highest_mode)?;
+    }
+    for table in &unit.table.motors {
+        Block::new(unit, &table.actuator, families)?.motor(table);
+    }
+    for table in &unit.table.alarms {
+        Block::new(unit, &table.name, families)?.alarm();
+    }
+    Ok(())
+}
+
+fn journal<'a>(at: &'a Name, first: &str) -> Family<'a> {
+    let scale = Scale { unit: "", min: Journal::BLANK, max: LARGEST_WHOLE };
+    let (kind, count) = (PointKind::Written, Journal::LENGTH);
+    Family { at, first: first.into(), count, kind, scale, initial: Journal::BLANK }
+}
+
+/// Declares the points that one block brings with it.
+struct Block<'a, 'b> {
     at: &'a Name,
-    first: String,
-    count: u32,
-    kind: PointKind,
-    scale: Scale<'a>,
-    initial: f64,
-}
-
-/// An engineering unit and a span.
-#[derive(Clone, Copy)]
-struct Scale<'a>(&'a str, f64, f64);
-
-const PERCENT: Scale<'_> = Scale("%", 0.0, 100.0);
-
-impl<'a> Scale<'a> {
-    fn new(at: &Name, unit: &'a str, [Number(min), Number(max)]: [Number; 2]) -> Checked<Self> {
-        require!(min < max, at, "`{at}` runs from {min} to {max}", "write the low end first");
-        Ok(Self(unit, min, max))
-    }
-
-    /// For a point whose values stand for the variants of an enumeration.
-    fn up_to(last: u8) -> Self {
-        Self("", 0.0, last.into())
-    }
-}
-
-fn number(mut families: Vec<Family<'_>>) -> Checked<Catalog> {
-    families.sort_by_key(|family| family.kind);
-    let mut total = 0;
-    for family in &families {
-        total += u64::from(family.count);
-        require!(total <= MAX_POINTS, family.at, "too many points", "keep to {MAX_POINTS}");
-    }
-    let catalog = Catalog::of_families(families.iter().map(|family| {
-        let Family { kind, scale: Scale(unit, min, max), initial, .. } = *family;
-        (Point { name: &family.first, kind, unit, min, max, initial }, family.count)
-    }));
-    match catalog.duplicate() {
-        Some(id) => Err(duplicate(&catalog, &families, id)),
-        None => Ok(catalog),
-    }
-}
-
-fn duplicate(catalog: &Catalog, families: &[Family<'_>], id: PointId) -> Mistake {
-    let mut end = 0;
-    let family = families.iter().find(|family| {
-        end += family.count;
-        id.0 < end
-    });
-    let problem = format!("two points are `{}`", catalog.point(id).name);
-    Mistake::at(family.expect("every id has a family").at, problem, "rename one")
-}
-
-struct Declarer<'a, 'b> {
-    unit: &'b Unit<'a>,
+    tag: String,
     families: &'b mut Vec<Family<'a>>,
 }
 
-impl<'a> Declarer<'a, '_> {
-    fn points(&mut self) -> Checked<()> {
-        let table = self.unit.table;
-        for point in &table.points {
-            let scale = Scale::new(&point.name, &point.unit, point.span)?;
-            let initial = point.initial.map_or(scale.1, |number| number.0);
-            self.family(&point.name, PointKind::Written, scale, initial)?;
+impl<'a, 'b> Block<'a, 'b> {
+    fn new(unit: &Unit<'a>, at: &'a Name, families: &'b mut Vec<Family<'a>>) -> Checked<Self> {
+        Ok(Self { at, tag: unit.tag(names::plain(at)?), families })
+    }
+
+    fn pid_loop(mut self, table: &file::Loop, measured: Scale<'a>, highest: Mode) -> Checked<()> {
+        let at = self.at;
+        let limited = |scale: Scale<'a>, limits: Option<_>| {
+            limits.map_or(Ok(scale), |limits| Scale::new(at, scale.unit, limits))
+        };
+        let output_limits = table.output_limits.map(|limits| limits.map(|end| Number(end.0)));
+        let output = limited(Scale::PERCENT, output_limits)?;
+        self.written("SP", limited(measured, table.setpoint_limits)?, table.setpoint.0);
+        self.written("MODE", Scale::up_to(highest.value()), table.mode.unwrap_or(highest).value());
+        self.written("MAN", output, output.min);
+        self.tuning("GAIN", "", Some(table.gain));
+        self.tuning("TI", "s", table.integral_s);
+        self.tuning("TD", "s", table.derivative_s);
+        self.tuning("RAMP", "/min", table.ramp_per_min);
+        if let Some(ratio) = &table.ratio {
+            self.written("RATIO", Scale::new(at, "", ratio.limits)?, ratio.initial.0);
         }
-        for sensor in &table.sensors {
-            let scale = Scale::new(&sensor.name, &sensor.unit, sensor.span)?;
-            self.family(&sensor.name, PointKind::Measured(self.unit.gateway), scale, scale.1)?;
-        }
+        self.computed("OUT", Scale::PERCENT);
+        self.computed("WSP", measured);
+        self.computed("ACTUAL", Scale::up_to(Mode::Tracking.value()));
+        self.computed("MANSEEN", Scale::PERCENT);
         Ok(())
     }
 
-    fn blocks(&mut self) -> Checked<()> {
-        let table = self.unit.table;
-        table.loops.iter().try_for_each(|table| self.pid_loop(table))?;
-        table.motors.iter().try_for_each(|table| self.motor(table))
-    }
-
-    fn pid_loop(&mut self, table: &'a file::Loop) -> Checked<()> {
-        let name = &table.name;
-        let measured = self.scale_of(&table.pv)?;
-        let limits = table.setpoint_limits.map(|limits| Scale::new(name, measured.0, limits));
-        let mode = table.mode.unwrap_or(Mode::Auto);
-        self.written(name, "SP", limits.unwrap_or(Ok(measured))?, table.setpoint.0)?;
-        self.written(name, "MODE", Scale::up_to(Mode::Auto as u8), (mode as u8).into())?;
-        self.written(name, "MAN", PERCENT, 0.0)?;
-        let tuning = [
-            ("GAIN", "", Some(table.gain)),
-            ("TI", "s", table.integral_s),
-            ("TD", "s", table.derivative_s),
-        ];
-        for (suffix, unit, value) in tuning {
-            if let Some(file::Positive(value)) = value {
-                let scale = Scale(unit, value / TUNING_RANGE, value * TUNING_RANGE);
-                self.written(name, suffix, scale, value)?;
-            }
-        }
-        self.computed(name, "OUT", PERCENT)?;
-        self.computed(name, "WSP", measured)?;
-        self.computed(name, "MANSEEN", PERCENT)
-    }
-
-    fn motor(&mut self, table: &'a file::Motor) -> Checked<()> {
-        let last = if table.auto.is_some() { Command::Auto } else { Command::Run };
+    fn motor(mut self, table: &file::Motor) {
+        let highest = if table.auto.is_some() { Command::Auto } else { Command::Run };
         let command = table.command.unwrap_or(Command::Stop);
-        self.written(&table.actuator, "CMD", Scale::up_to(last as u8), (command as u8).into())?;
-        self.computed(&table.actuator, "STATE", Scale::up_to(1))
-    }
-
-    /// A loop's points take their scale from its sensor, before any point has an id.
-    fn scale_of(&self, sensor: &Name) -> Checked<Scale<'a>> {
-        self.unit.look_up(sensor, "sensor", |tag| {
-            self.families.iter().find(|family| family.has_sensor(tag)).map(|family| family.scale)
-        })
-    }
-
-    fn written(
-        &mut self,
-        block: &'a Name,
-        suffix: &str,
-        scale: Scale<'a>,
-        initial: f64,
-    ) -> Checked<()> {
-        let first = self.unit.tag(format_args!("{}.{suffix}", names::plain(block)?));
-        self.push(Family { at: block, first, count: 1, kind: PointKind::Written, scale, initial })
-    }
-
-    fn computed(&mut self, block: &'a Name, suffix: &str, scale: Scale<'a>) -> Checked<()> {
-        let first = self.unit.tag(format_args!("{block}.{suffix}"));
-        let (kind, initial) = (PointKind::Computed, scale.1);
-        self.push(Family { at: block, first, count: 1, kind, scale, initial })
-    }
-
-    fn family(
-        &mut self,
-        at: &'a Name,
-        kind: PointKind,
-        scale: Scale<'a>,
-        initial: f64,
-    ) -> Checked<()> {
-        let pattern = Pattern::parse(at)?;
-        let (first, count) = (self.unit.tag(pattern.first()), pattern.count());
-        self.push(Family { at, first, count, kind, scale, initial })
-    }
-
-    fn push(&mut self, family: Family<'a>) -> Checked<()> {
-        let Family { at, ref first, scale: Scale(_, min, max), initial, .. } = family;
-        require!(
-            (min..=max).contains(&initial),
-            at,
-            "{first} would start at {initial}",
-            "start it from {min} to {max}"
+        self.written("CMD", Scale::up_to(highest.value()), command.value());
+        self.written(
+            "TRIP",
+            Scale::up_to(Motor::FIRST_INTERLOCK + Motor::MAX_INTERLOCKS as u8),
+            0.0,
         );
-        self.families.push(family);
-        Ok(())
+        self.computed("STATE", Scale::up_to(Motor::LAST_STATE));
     }
-}
 
-impl Family<'_> {
-    fn has_sensor(&self, tag: &str) -> bool {
-        let measured = matches!(self.kind, PointKind::Measured(_));
-        measured && crate::catalog::position_in(&self.first, tag).is_some_and(|at| at < self.count)
+    fn alarm(mut self) {
+        let hours = Scale { unit: "h", min: 0.0, max: Alarm::LONGEST_SHELF_H };
+        self.written("ACTIVE", Scale::up_to(2), 0.0);
+        self.written("ACKED", Scale::up_to(1), 1.0);
+        self.written("SHELVE", hours, 0.0);
+        self.written("SHELVED", hours, 0.0);
+    }
+
+    fn tuning(&mut self, suffix: &str, unit: &'a str, value: Option<Positive>) {
+        if let Some(Positive(value)) = value {
+            let scale = Scale { unit, min: value / TUNING_RANGE, max: value * TUNING_RANGE };
+            self.written(suffix, scale, value);
+        }
+    }
+
+    fn written(&mut self, suffix: &str, scale: Scale<'a>, initial: f64) {
+        self.point(suffix, PointKind::Written, scale, initial);
+    }
+
+    fn computed(&mut self, suffix: &str, scale: Scale<'a>) {
+        self.point(suffix, PointKind::Computed, scale, scale.min);
+    }
+
+    fn point(&mut self, suffix: &str, kind: PointKind, scale: Scale<'a>, initial: f64) {
+        let first = format!("{}.{suffix}", self.tag);
+        self.families.push(Family { at: self.at, first, count: 1, kind, scale, initial });
     }
 }

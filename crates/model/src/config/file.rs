@@ -7,9 +7,11 @@ use std::num::{NonZeroU16, NonZeroU32};
 use serde::Deserialize;
 use toml::Spanned;
 
-use crate::{Command, Mode, Restart, Takeover};
+use crate::{Command, Mode, Priority, Restart, Takeover};
 
 pub type Name = Spanned<String>;
+/// Such as `"TT201 > 95"`.
+pub type Condition = Spanned<String>;
 
 /// A table of the file. A key that is not listed is a mistake.
 macro_rules! tables {
@@ -67,6 +69,7 @@ tables! {
         #[serde(default)] actuators: Vec<Actuator>,
         #[serde(default)] loops: Vec<Loop>,
         #[serde(default)] motors: Vec<Motor>,
+        #[serde(default)] alarms: Vec<Alarm>,
         simulate_reactor: Option<Reactor>,
     }
 
@@ -90,13 +93,16 @@ tables! {
         #[serde(default)] rest: Percent,
         #[serde(default)] actions: bool,
         follows: Option<Name>,
+        #[serde(default)] interlocks: Vec<Condition>,
         #[serde(default)] simulate_burst: bool,
     }
 
     Loop {
         name: Name,
         pv: Name,
-        actuator: Name,
+        actuator: Option<Name>,
+        #[serde(default)] split: Vec<Leg>,
+        cascade: Option<Name>,
         setpoint: Number,
         setpoint_limits: Option<[Number; 2]>,
         output_limits: Option<[Percent; 2]>,
@@ -105,12 +111,58 @@ tables! {
         gain: Positive,
         integral_s: Option<Positive>,
         derivative_s: Option<Positive>,
+        ramp_per_min: Option<Positive>,
+        ratio: Option<Ratio>,
+        feedforward: Option<Feedforward>,
+        track: Option<Tracking>,
+        #[serde(default)] latch: bool,
+    }
+
+    Leg {
+        actuator: Name,
+        closed_at: Percent,
+        open_at: Percent,
+    }
+
+    Ratio {
+        of: Name,
+        initial: Number,
+        limits: [Number; 2],
+    }
+
+    Feedforward {
+        from: Name,
+        gain: Number,
+    }
+
+    Tracking {
+        when: Vec<Condition>,
+        output: Percent,
     }
 
     Motor {
         actuator: Name,
         command: Option<Command>,
         auto: Option<OnOff>,
+        #[serde(default)] permissives: Vec<Condition>,
+        #[serde(default)] interlocks: Vec<Condition>,
+        confirm: Option<Confirmation>,
+    }
+
+    Confirmation {
+        when: Condition,
+        within_s: Positive,
+    }
+
+    Alarm {
+        name: Name,
+        when: Condition,
+        text: String,
+        priority: Option<Priority>,
+        #[serde(default)] deadband: NotNegative,
+        on_delay_s: Option<NotNegative>,
+        off_delay_s: Option<NotNegative>,
+        unless: Option<Condition>,
     }
 
     OnOff {
@@ -134,6 +186,24 @@ tables! {
     }
 }
 
+impl Unit {
+    /// The position of the loop that takes its setpoint from `outer`.
+    pub fn inner_of(&self, outer: &Loop) -> Option<usize> {
+        self.loops.iter().position(|inner| outer.cascade.as_ref() == Some(&inner.name))
+    }
+
+    /// How many sources of a remote setpoint a loop has.
+    pub fn remotes_of(&self, inner: &Loop) -> usize {
+        let outers = self.loops.iter().filter(|outer| outer.cascade.as_ref() == Some(&inner.name));
+        outers.count() + usize::from(inner.ratio.is_some())
+    }
+
+    /// The highest mode that a loop can be asked for, which is also its usual one.
+    pub fn highest_mode(&self, table: &Loop) -> Mode {
+        if self.remotes_of(table) > 0 { Mode::Cascade } else { Mode::Auto }
+    }
+}
+
 /// A number that is checked as it is read, so that the error points at it.
 macro_rules! numbers {
     ($($name:ident: $valid:expr, $expected:literal;)*) => {$(
@@ -154,6 +224,7 @@ macro_rules! numbers {
 numbers! {
     Number: -1e30..=1e30, "a finite number";
     Positive: 1e-30..=1e30, "a number above 0";
+    NotNegative: 0.0..=1e30, "0 or more";
     Percent: 0.0..=100.0, "a percentage from 0 to 100";
 }
 

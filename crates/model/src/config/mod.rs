@@ -6,7 +6,9 @@
 mod blocks;
 mod declare;
 mod error;
+mod families;
 mod file;
+mod loops;
 mod names;
 mod nodes;
 mod scope;
@@ -52,6 +54,8 @@ fn resolve(file: &file::File) -> Checked<Line> {
         catalog: Default::default(),
         loops: Vec::new(),
         motors: Vec::new(),
+        alarms: Vec::new(),
+        journal: None,
         simulation: Simulation { sensor_rate: file.simulation.sensor_rate, ..Default::default() },
     };
     let units = scope::units(file, &line)?;

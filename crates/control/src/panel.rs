@@ -1,0 +1,254 @@
+//! What an operator sees: faceplates, the alarm list and the journal, worked out from point values.
+//!
+//! Nothing here needs the holder, so any copy can answer. A [`Panel`] takes `read`, which gives
+//! a point's value or `None`. A written point that has none counts as having its initial value.
+//! To act, write the points that a view names; `docs/control.md` lists what each write does.
+
+use std::cmp::Reverse;
+
+use baton_model::{
+    Alarm, Command, Line, Loop, Mode, Motor, PointId, PointKind, Priority, Remote, Target,
+};
+use serde::Serialize;
+
+use crate::{AlarmState, MotorState, Trip};
+
+/// A line, and a way to read its points.
+pub struct Panel<'a, R> {
+    line: &'a Line,
+    read: R,
+}
+
+/// One point on a faceplate.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Field<'a> {
+    /// Its id, for looking up quality and age.
+    #[serde(skip)]
+    pub id: PointId,
+    /// Its tag, for writing or watching it.
+    pub point: &'a str,
+    /// Its engineering unit.
+    pub unit: &'a str,
+    /// The low end of its span.
+    pub min: f64,
+    /// The high end of its span.
+    pub max: f64,
+    /// Its value, if it has a good one.
+    pub value: Option<f64>,
+}
+
+/// A loop's faceplate.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct LoopPlate<'a> {
+    /// The loop's tag.
+    pub name: &'a str,
+    /// The measurement.
+    pub pv: Field<'a>,
+    /// The setpoint that an operator writes. It applies in automatic.
+    pub setpoint: Field<'a>,
+    /// The setpoint in force: on a ramp, from an outer loop or from a ratio.
+    pub working_setpoint: Field<'a>,
+    /// The output.
+    pub output: Field<'a>,
+    /// Write this to move the output while the actual mode is manual.
+    pub manual: Field<'a>,
+    /// Write a [`Mode::value`] here, up to its `max`, to ask for that mode.
+    pub mode: Field<'a>,
+    /// The mode that was asked for.
+    pub target_mode: Mode,
+    /// The mode that it is in. It is abnormal for this to differ from the target.
+    pub actual_mode: Option<Mode>,
+    /// Its gain, and whichever it has of integral time, derivative time, ramp and ratio.
+    pub tuning: Vec<Field<'a>>,
+    /// The tags of what its output moves: actuators, or an inner loop.
+    pub drives: Vec<&'a str>,
+}
+
+/// The faceplate of a motor or an on/off valve.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct MotorPlate<'a> {
+    /// Its tag.
+    pub name: &'a str,
+    /// Write a [`Command::value`] here, up to its `max`.
+    pub command: Field<'a>,
+    /// The command in force.
+    pub commanded: Command,
+    /// What it is doing.
+    pub state: Option<MotorState>,
+    /// Write 0 here to reset it.
+    pub trip: Field<'a>,
+    /// The first cause of its trip, in words.
+    pub first_out: Option<&'a str>,
+    /// The interlocks that hold and the permissives that do not, or whose points are bad.
+    pub blocked_by: Vec<&'a str>,
+}
+
+/// A row of the alarm list.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct AlarmRow<'a> {
+    /// The alarm's tag.
+    pub name: &'a str,
+    /// What it tells the operator.
+    pub text: &'a str,
+    /// How urgent it is.
+    pub priority: Priority,
+    /// Its state.
+    pub state: AlarmState,
+    /// What raises it, as written in the line's file.
+    pub condition: &'a str,
+    /// The point that it watches.
+    pub watched: Field<'a>,
+    /// Write 1 here to acknowledge it.
+    pub acknowledge: Field<'a>,
+    /// Write a number of hours here to shelve it, or 0 to bring it back.
+    pub shelve: Field<'a>,
+    /// How many hours of its shelf are left.
+    pub shelf_left_h: f64,
+}
+
+/// An entry of the alarm journal.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct JournalRow<'a> {
+    /// Its number. They rise by one over the line's life, so a reader can tell what it missed.
+    pub sequence: u64,
+    /// When, by the clock of the holder of the time.
+    pub unix_ms: Option<u64>,
+    /// The alarm's tag.
+    pub name: &'a str,
+    /// What the alarm tells the operator.
+    pub text: &'a str,
+    /// How urgent it is.
+    pub priority: Priority,
+    /// The state that it entered.
+    pub state: AlarmState,
+    /// The value of the point that it watches, if that was good.
+    pub value: Option<f32>,
+}
+
+impl<'a, R: Fn(PointId) -> Option<f64>> Panel<'a, R> {
+    /// A panel that reads points as they are needed.
+    pub fn new(line: &'a Line, read: R) -> Self {
+        Self { line, read }
+    }
+
+    /// The faceplate of one of [`Line::loops`].
+    pub fn pid_loop(&self, block: &'a Loop) -> LoopPlate<'a> {
+        let (line, points) = (self.line, block.points);
+        let ratio = match block.remote {
+            Some(Remote::Ratio { ratio, .. }) => Some(ratio),
+            _ => None,
+        };
+        let tuning = [Some(points.gain), points.integral, points.derivative, points.ramp, ratio];
+        let drives = match &block.target {
+            Target::Legs(legs) => {
+                legs.iter().map(|leg| &*line.actuators[leg.actuator.index()].name).collect()
+            }
+            Target::Inner(at) => vec![&*line.loops[*at].name],
+        };
+        LoopPlate {
+            name: &block.name,
+            pv: self.field(block.pv),
+            setpoint: self.field(points.setpoint),
+            working_setpoint: self.field(points.working_setpoint),
+            output: self.field(points.output),
+            manual: self.field(points.manual),
+            mode: self.field(points.mode),
+            target_mode: Mode::of(self.setting(points.mode)),
+            actual_mode: self.value(points.actual_mode).map(Mode::of),
+            tuning: tuning.into_iter().flatten().map(|id| self.field(id)).collect(),
+            drives,
+        }
+    }
+
+    /// The faceplate of one of [`Line::motors`].
+    pub fn motor(&self, motor: &'a Motor) -> MotorPlate<'a> {
+        let interlocks = motor.interlocks.iter().map(|condition| (condition, true));
+        let permissives = motor.permissives.iter().map(|condition| (condition, false));
+        let obstacles = interlocks.chain(permissives).filter(|(condition, adverse)| {
+            self.value(condition.point).is_none_or(|value| condition.holds(value, 0.0) == *adverse)
+        });
+        MotorPlate {
+            name: &motor.name,
+            command: self.field(motor.command),
+            commanded: Command::of(self.setting(motor.command)),
+            state: self.value(motor.state).and_then(MotorState::of),
+            trip: self.field(motor.trip),
+            first_out: Trip::of(self.setting(motor.trip)).map(|trip| in_words(motor, trip)),
+            blocked_by: obstacles.map(|(condition, _)| &*condition.text).collect(),
+        }
+    }
+
+    /// The row of one of [`Line::alarms`], whatever its state.
+    pub fn alarm(&self, alarm: &'a Alarm) -> AlarmRow<'a> {
+        AlarmRow {
+            name: &alarm.name,
+            text: &alarm.text,
+            priority: alarm.priority,
+            state: self.state(alarm),
+            condition: &alarm.when.text,
+            watched: self.field(alarm.when.point),
+            acknowledge: self.field(alarm.acknowledged),
+            shelve: self.field(alarm.shelve),
+            shelf_left_h: (self.setting(alarm.shelve) - self.setting(alarm.shelved)).max(0.0),
+        }
+    }
+
+    /// Every alarm that is not normal: by state, and then the most urgent first.
+    pub fn alarms(&self) -> Vec<AlarmRow<'a>> {
+        let abnormal =
+            self.line.alarms.iter().filter(|alarm| self.state(alarm) != AlarmState::Normal);
+        let mut rows: Vec<_> = abnormal.map(|alarm| self.alarm(alarm)).collect();
+        rows.sort_by_key(|row| (row.state, Reverse(row.priority)));
+        rows
+    }
+
+    /// The latest changes of alarm state, newest first.
+    pub fn journal(&self) -> Vec<JournalRow<'a>> {
+        let Some(ring) = self.line.journal else { return Vec::new() };
+        let entries = crate::journal::entries(ring, |id| self.setting(id));
+        let rows = entries.into_iter().rev().filter_map(|entry| {
+            let alarm = self.line.alarms.get(usize::from(entry.alarm))?;
+            Some(JournalRow {
+                sequence: entry.sequence,
+                unix_ms: entry.unix_ms,
+                name: &alarm.name,
+                text: &alarm.text,
+                priority: alarm.priority,
+                state: entry.state,
+                value: Some(entry.value).filter(|value| value.is_finite()),
+            })
+        });
+        rows.collect()
+    }
+
+    fn state(&self, alarm: &Alarm) -> AlarmState {
+        AlarmState::of(alarm, |id| self.setting(id))
+    }
+
+    fn field(&self, id: PointId) -> Field<'a> {
+        let baton_model::Point { name, unit, min, max, .. } = self.line.catalog.point(id);
+        Field { id, point: name, unit, min, max, value: self.value(id) }
+    }
+
+    fn value(&self, id: PointId) -> Option<f64> {
+        match self.line.catalog.kind(id) {
+            PointKind::Written => Some(self.setting(id)),
+            _ => (self.read)(id).filter(|value| value.is_finite()),
+        }
+    }
+
+    fn setting(&self, id: PointId) -> f64 {
+        (self.read)(id).unwrap_or_else(|| self.line.catalog.initial(id))
+    }
+}
+
+fn in_words(motor: &Motor, trip: Trip) -> &str {
+    match trip {
+        Trip::SafeState => "stopped by the safe state",
+        Trip::FoundStopped => "found stopped by a new holder",
+        Trip::NotRunning => "not confirmed running",
+        Trip::NotStopped => "not confirmed stopped",
+        Trip::Interlock(at) if at < motor.interlocks.len() => &motor.interlocks[at].text,
+        Trip::Interlock(_) | Trip::LockedOut => "locked out by hand",
+    }
+}

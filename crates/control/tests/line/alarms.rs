@@ -1,0 +1,182 @@
+//! Alarms. The one used here is raised after 1 s above 500 kPa, and clears after 5 s below 488.
+
+use baton_control::AlarmState::{
+    self, Acknowledged, Normal, Returned, Shelved, Suppressed, Unacknowledged,
+};
+use baton_model::{Journal, Priority};
+
+use crate::rig::{Rig, assert_near};
+
+const ALARM: &str = "R01-PAH204";
+const MINUTE_H: f64 = 1.0 / 60.0;
+
+fn state_of(rig: &Rig, name: &str) -> AlarmState {
+    rig.panel().alarms().iter().find(|row| row.name == name).map_or(Normal, |row| row.state)
+}
+
+fn after(rig: &mut Rig, seconds: f64, kpa: f32) -> AlarmState {
+    rig.force("R01-PT204", kpa);
+    rig.run(seconds);
+    state_of(rig, ALARM)
+}
+
+/// The journal's entries for the alarm, oldest first.
+fn history(rig: &Rig) -> Vec<AlarmState> {
+    rig.panel()
+        .journal()
+        .iter()
+        .rev()
+        .filter(|row| row.name == ALARM)
+        .map(|row| row.state)
+        .collect()
+}
+
+#[test]
+fn delays_and_the_deadband_keep_it_from_chattering() {
+    let mut rig = Rig::new();
+    for _ in 0..10 {
+        assert_eq!((after(&mut rig, 0.8, 510.0), after(&mut rig, 0.1, 499.0)), (Normal, Normal));
+    }
+    assert_eq!(after(&mut rig, 1.2, 510.0), Unacknowledged);
+    assert_eq!(after(&mut rig, 60.0, 490.0), Unacknowledged);
+    assert_eq!(after(&mut rig, 4.8, 480.0), Unacknowledged);
+    assert_eq!(after(&mut rig, 0.4, 480.0), Returned);
+}
+
+#[test]
+fn it_is_normal_only_once_it_has_both_cleared_and_been_acknowledged() {
+    let mut rig = Rig::new();
+    after(&mut rig, 2.0, 510.0);
+    rig.set("R01-PAH204.ACKED", 1.0);
+    after(&mut rig, 6.0, 300.0);
+    after(&mut rig, 2.0, 510.0);
+    after(&mut rig, 6.0, 300.0);
+    rig.set("R01-PAH204.ACKED", 1.0);
+    rig.run(0.1);
+    assert_eq!(
+        history(&rig),
+        [Unacknowledged, Acknowledged, Normal, Unacknowledged, Returned, Normal]
+    );
+}
+
+#[test]
+fn no_successor_raises_it_again_or_forgets_it() {
+    for succeed in [Rig::take_over, Rig::restart] {
+        let mut rig = Rig::new();
+        after(&mut rig, 2.0, 510.0);
+        succeed(&mut rig);
+        assert_eq!(after(&mut rig, 10.0, 510.0), Unacknowledged);
+        rig.set("R01-PAH204.ACKED", 1.0);
+        succeed(&mut rig);
+        assert_eq!(after(&mut rig, 10.0, 495.0), Acknowledged);
+        assert_eq!(history(&rig), [Unacknowledged, Acknowledged]);
+    }
+}
+
+#[test]
+fn a_shelf_expires_and_the_alarm_asks_for_attention_again() {
+    let mut rig = Rig::new();
+    after(&mut rig, 2.0, 510.0);
+    rig.set("R01-PAH204.SHELVE", MINUTE_H);
+    assert_eq!(after(&mut rig, 59.5, 510.0), Shelved);
+    assert_eq!(after(&mut rig, 1.0, 510.0), Unacknowledged);
+    rig.set("R01-PAH204.SHELVE", 1.0);
+    rig.run(1.0);
+    rig.set("R01-PAH204.SHELVE", 0.0);
+    rig.restart();
+    assert_eq!(after(&mut rig, 0.1, 510.0), Unacknowledged);
+}
+
+#[test]
+fn a_shelf_survives_successors_who_can_shorten_it_but_not_prolong_it() {
+    let mut rig = Rig::new();
+    rig.set("R01-PAH204.SHELVE", 5.0 * MINUTE_H);
+    for succeed in [Rig::take_over, Rig::restart, Rig::restart] {
+        rig.run(65.0);
+        succeed(&mut rig);
+    }
+    assert_near(rig.panel().alarms()[0].shelf_left_h * 3600.0, 90.0, 15.0);
+    assert_eq!(after(&mut rig, 75.0, 300.0), Shelved);
+    assert_eq!(after(&mut rig, 30.0, 300.0), Normal);
+}
+
+#[test]
+fn shelving_again_starts_the_time_again() {
+    let mut rig = Rig::new();
+    for _ in 0..3 {
+        rig.set("R01-PAH204.SHELVE", MINUTE_H);
+        assert_eq!(after(&mut rig, 55.0, 510.0), Shelved);
+    }
+    assert_eq!(history(&rig), [Shelved]);
+}
+
+#[test]
+fn an_alarm_that_means_nothing_now_is_suppressed() {
+    let mut rig = Rig::new();
+    rig.set("R01-FIC101.MODE", 0.0);
+    rig.force("R01-FT101", 0.0);
+    rig.run(20.0);
+    assert_eq!(state_of(&rig, "R01-FAL101"), Suppressed);
+    rig.set("R01-FIC101.MODE", 1.0);
+    rig.run(11.0);
+    assert_eq!(state_of(&rig, "R01-FAL101"), Unacknowledged);
+}
+
+#[test]
+fn a_failed_sensor_raises_its_alarm() {
+    let mut rig = Rig::new();
+    assert_eq!(after(&mut rig, 1.5, f32::NAN), Normal);
+    assert_eq!(after(&mut rig, 2.0, f32::NAN), Unacknowledged);
+    assert_eq!(rig.panel().journal()[0].value, None);
+}
+
+#[test]
+fn the_list_puts_the_unacknowledged_first_and_then_the_urgent() {
+    let mut rig = Rig::new();
+    for (sensor, reading) in [("R01-LT105", 1.0), ("R01-PT204", 510.0), ("R02-TT201", 99.0)] {
+        rig.force(sensor, reading);
+    }
+    rig.run(2.0);
+    rig.set("R02-TAH201.ACKED", 1.0);
+    let list: Vec<_> = rig.panel().alarms().iter().map(|row| (row.name, row.priority)).collect();
+    assert_eq!(
+        list,
+        [(ALARM, Priority::Medium), ("R01-LAL105", Priority::Low), ("R02-TAH201", Priority::High)]
+    );
+}
+
+#[test]
+fn the_journal_keeps_the_latest_entries_in_order_across_restarts() {
+    let mut rig = Rig::new();
+    for round in 0..300 {
+        after(&mut rig, 1.5, 501.0 + round as f32 / 4.0);
+        rig.restart();
+        after(&mut rig, 5.5, 300.0);
+    }
+    let journal = rig.panel().journal();
+    assert!(journal.iter().map(|row| row.sequence).eq((101..=600).rev()));
+    assert!(journal.is_sorted_by(|newer, older| newer.unix_ms > older.unix_ms));
+    assert_eq!((journal[1].state, journal[1].value), (Unacknowledged, Some(575.75)));
+    assert_eq!(journal.len(), Journal::LENGTH as usize);
+}
+
+#[test]
+fn no_value_that_a_client_may_write_upsets_control_or_the_panel() {
+    let mut rig = Rig::new();
+    let written = rig.line.catalog.range_of(baton_model::PointKind::Written);
+    let mut random = fastrand::Rng::with_seed(1);
+    for round in 0..300 {
+        for _ in 0..500 {
+            let id = baton_model::PointId(random.u32(written.clone()));
+            let (min, max) = rig.line.catalog.span(id);
+            rig.write(id, [min, max, min + (max - min) * random.f64()][random.usize(..3)]);
+        }
+        rig.run(0.3);
+        [Rig::take_over, Rig::restart][round % 2](&mut rig);
+        rig.run(0.3);
+        let panel = rig.panel();
+        assert!(rig.outputs().iter().all(|output| (0.0..=100.0).contains(output)));
+        assert!(rig.line.motors.iter().all(|motor| panel.motor(motor).state.is_some()));
+        assert!(panel.journal().len() <= Journal::LENGTH as usize);
+    }
+}

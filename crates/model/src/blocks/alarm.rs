@@ -1,0 +1,83 @@
+//! Process alarms and their journal.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Condition, GatewayId, PointId};
+
+/// An alarm. All of its state is in written points, so it is as durable as a setpoint.
+#[derive(Clone, Debug)]
+pub struct Alarm {
+    /// Its tag.
+    pub name: String,
+    /// What it tells the operator.
+    pub text: String,
+    /// How urgent it is.
+    pub priority: Priority,
+    /// The gateway whose scans run it.
+    pub gateway: GatewayId,
+    /// What raises it.
+    pub when: Condition,
+    /// How far the point must come back before it clears, in the point's unit.
+    pub deadband: f64,
+    /// How long the condition must last to raise it.
+    pub on_delay_s: f64,
+    /// How long the condition must be gone to clear it.
+    pub off_delay_s: f64,
+    /// While this holds it is suppressed by design.
+    pub unless: Option<Condition>,
+    /// `.ACTIVE`, written by control: 0 clear, 1 active, 2 suppressed.
+    pub active: PointId,
+    /// `.ACKED`, written: control writes 0 when it raises the alarm, and an operator writes 1.
+    pub acknowledged: PointId,
+    /// `.SHELVE`, written: for how many hours it is shelved. Control writes 0 when they are over.
+    pub shelve: PointId,
+    /// `.SHELVED`, written by control: how many of those hours are spent.
+    pub shelved: PointId,
+}
+
+impl Alarm {
+    /// The most alarms that a line can have. The journal has 16 bits to say which.
+    pub const MAX: usize = u16::MAX as usize;
+    /// The longest that an alarm can be shelved, in hours.
+    pub const LONGEST_SHELF_H: f64 = 24.0;
+}
+
+/// How urgent an alarm is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Priority {
+    /// It can wait.
+    Low,
+    /// It needs a prompt response.
+    Medium,
+    /// It needs a response now.
+    High,
+}
+
+/// A ring of the latest changes of alarm state, in three families of written points.
+#[derive(Clone, Copy, Debug)]
+pub struct Journal {
+    /// The first point of each of [`Self::FAMILIES`].
+    pub(crate) first: [PointId; 3],
+}
+
+impl Journal {
+    /// How many entries it keeps.
+    pub const LENGTH: u32 = 500;
+    /// The value of a point that has held no entry yet.
+    pub const BLANK: f64 = 1.0;
+    /// The first name of each family. No unit's tag can look like these.
+    pub(crate) const FAMILIES: [&str; 3] =
+        ["JOURNAL.SEQ001", "JOURNAL.TIME001", "JOURNAL.EVENT001"];
+
+    /// The points of the entry with this sequence number: that number, the time and the event.
+    pub fn slot(&self, sequence: u64) -> [PointId; 3] {
+        let offset = (sequence % u64::from(Self::LENGTH)) as u32;
+        self.first.map(|first| PointId(first.0 + offset))
+    }
+
+    /// Every slot.
+    pub fn slots(&self) -> impl Iterator<Item = [PointId; 3]> {
+        (0..Self::LENGTH).map(|sequence| self.slot(sequence.into()))
+    }
+}

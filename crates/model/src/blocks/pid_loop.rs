@@ -1,0 +1,159 @@
+//! PID loops.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ActuatorId, Condition, PointId};
+
+/// A PID loop.
+#[derive(Clone, Debug)]
+pub struct Loop {
+    /// Its tag.
+    pub name: String,
+    /// The sensor that it controls.
+    pub pv: PointId,
+    /// The actuator that it moves in the end, through any inner loop. Of a split range, the first.
+    pub actuator: ActuatorId,
+    /// Where its output goes.
+    pub target: Target,
+    /// Where its setpoint comes from in [`Mode::Cascade`].
+    pub remote: Option<Remote>,
+    /// Its mode until an operator chooses one.
+    pub normal_mode: Mode,
+    /// Whether the output rises with the measurement, as a cooling valve's does.
+    pub direct: bool,
+    /// The lowest and highest output, in percent.
+    pub output_limits: (f64, f64),
+    /// A disturbance that moves the output before the measurement shows it.
+    pub feedforward: Option<Feedforward>,
+    /// What overrides the output in any mode.
+    pub tracking: Option<Tracking>,
+    /// Whether it stays in manual after a bad measurement, tracking or the safe state.
+    pub latch: bool,
+    /// Its own points.
+    pub points: LoopPoints,
+}
+
+/// The points that a loop brings with it. Each is named after the loop, with the suffix shown.
+#[derive(Clone, Copy, Debug)]
+pub struct LoopPoints {
+    /// `.SP`, written: the setpoint in automatic. Its span also limits a remote setpoint.
+    pub setpoint: PointId,
+    /// `.MODE`, written: the [`Mode`] that the operator wants.
+    pub mode: PointId,
+    /// `.MAN`, written: each write made in manual moves the output there.
+    pub manual: PointId,
+    /// `.GAIN`, written: percent of output for each percent of the measurement's span.
+    pub gain: PointId,
+    /// `.TI`, written: the integral time in seconds, if it has integral action.
+    pub integral: Option<PointId>,
+    /// `.TD`, written: the derivative time in seconds, if it has derivative action.
+    pub derivative: Option<PointId>,
+    /// `.RAMP`, written: how far the working setpoint may move in a minute, if that is limited.
+    pub ramp: Option<PointId>,
+    /// `.OUT`, computed: the output in percent.
+    pub output: PointId,
+    /// `.WSP`, computed: the setpoint that it is working to.
+    pub working_setpoint: PointId,
+    /// `.ACTUAL`, computed: the [`Mode`] that it is in.
+    pub actual_mode: PointId,
+    /// `.MANSEEN`, computed: the last `.MAN` that a holder dealt with, for its successor.
+    pub manual_seen: PointId,
+}
+
+impl Loop {
+    /// The point that holds its setpoint in its normal mode. In cascade that is not a written one.
+    pub fn setpoint(&self) -> PointId {
+        match self.normal_mode {
+            Mode::Cascade => self.points.working_setpoint,
+            _ => self.points.setpoint,
+        }
+    }
+}
+
+/// Where a loop's output goes.
+#[derive(Clone, Debug)]
+pub enum Target {
+    /// To one actuator, or to several in a split range.
+    Legs(Vec<Leg>),
+    /// To the setpoint of the loop at this position in [`Line::loops`](crate::Line::loops).
+    Inner(usize),
+}
+
+/// An actuator, and the part of a loop's output that strokes it.
+#[derive(Clone, Copy, Debug)]
+pub struct Leg {
+    /// The actuator.
+    pub actuator: ActuatorId,
+    /// The output at which it is at 0%.
+    pub closed_at: f64,
+    /// The output at which it is at 100%, on either side of `closed_at`.
+    pub open_at: f64,
+}
+
+/// Where a loop's setpoint comes from in [`Mode::Cascade`].
+#[derive(Clone, Copy, Debug)]
+pub enum Remote {
+    /// From the loop whose [`Target::Inner`] it is.
+    Outer,
+    /// From a multiple of another sensor.
+    Ratio {
+        /// That sensor: the wild flow.
+        of: PointId,
+        /// `.RATIO`, written: the multiple.
+        ratio: PointId,
+    },
+}
+
+/// A disturbance that is added to a loop's output.
+#[derive(Clone, Copy, Debug)]
+pub struct Feedforward {
+    /// The sensor that measures it.
+    pub from: PointId,
+    /// Percent of output for each of the sensor's units.
+    pub gain: f64,
+}
+
+/// An override of a loop's output.
+#[derive(Clone, Debug)]
+pub struct Tracking {
+    /// It applies while any of these holds.
+    pub when: Vec<Condition>,
+    /// The output meanwhile, in percent.
+    pub output: f64,
+}
+
+/// Who sets a loop's output. An operator can ask for the first three.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Mode {
+    /// The operator.
+    Manual = 0,
+    /// The loop, from its written setpoint.
+    Auto = 1,
+    /// The loop, from its [`Remote`] setpoint.
+    Cascade = 2,
+    /// Nobody: its inner loop is not listening, so it follows that loop's setpoint.
+    #[serde(skip_deserializing)]
+    Initializing = 3,
+    /// Its [`Tracking`].
+    #[serde(skip_deserializing)]
+    Tracking = 4,
+}
+
+impl Mode {
+    /// The mode that a point's value stands for.
+    pub fn of(value: f64) -> Self {
+        match value.round() as u8 {
+            1 => Self::Auto,
+            2 => Self::Cascade,
+            3 => Self::Initializing,
+            4 => Self::Tracking,
+            _ => Self::Manual,
+        }
+    }
+
+    /// The value that stands for this mode.
+    pub fn value(self) -> f64 {
+        (self as u8).into()
+    }
+}

@@ -1,0 +1,79 @@
+//! Points as they are declared, and their numbering into a catalog.
+
+use super::error::{Checked, Mistake, require};
+use super::file::{Name, Number};
+use crate::{Catalog, Point, PointId, PointKind};
+
+const MAX_POINTS: u64 = 5_000_000;
+
+/// One point or a numbered run of them, and the place in the file that declared it.
+pub struct Family<'a> {
+    pub at: &'a Name,
+    pub first: String,
+    pub count: u32,
+    pub kind: PointKind,
+    pub scale: Scale<'a>,
+    pub initial: f64,
+}
+
+impl Family<'_> {
+    pub fn has_sensor(&self, tag: &str) -> bool {
+        let measured = matches!(self.kind, PointKind::Measured(_));
+        measured && crate::catalog::position_in(&self.first, tag).is_some_and(|at| at < self.count)
+    }
+}
+
+/// An engineering unit and a span.
+#[derive(Clone, Copy)]
+pub struct Scale<'a> {
+    pub unit: &'a str,
+    pub min: f64,
+    pub max: f64,
+}
+
+impl<'a> Scale<'a> {
+    pub const PERCENT: Self = Self { unit: "%", min: 0.0, max: 100.0 };
+
+    pub fn new(at: &Name, unit: &'a str, [Number(min), Number(max)]: [Number; 2]) -> Checked<Self> {
+        require!(min < max, at, "`{at}` runs from {min} to {max}", "write the low end first");
+        Ok(Self { unit, min, max })
+    }
+
+    /// For a point whose values stand for the variants of an enumeration.
+    pub fn up_to(last: impl Into<f64>) -> Self {
+        Self { unit: "", min: 0.0, max: last.into() }
+    }
+}
+
+pub fn number(mut families: Vec<Family<'_>>) -> Checked<Catalog> {
+    families.sort_by_key(|family| family.kind);
+    let mut total = 0;
+    for &Family { at, ref first, count, scale: Scale { min, max, .. }, initial, .. } in &families {
+        total += u64::from(count);
+        require!(total <= MAX_POINTS, at, "too many points", "keep to {MAX_POINTS}");
+        require!(
+            (min..=max).contains(&initial),
+            at,
+            "{first} would start at {initial}",
+            "start it from {min} to {max}"
+        );
+    }
+    let catalog = Catalog::of_families(families.iter().map(|family| {
+        let Family { kind, scale: Scale { unit, min, max }, initial, .. } = *family;
+        (Point { name: &family.first, kind, unit, min, max, initial }, family.count)
+    }));
+    match catalog.duplicate() {
+        Some(id) => Err(duplicate(&catalog, &families, id)),
+        None => Ok(catalog),
+    }
+}
+
+fn duplicate(catalog: &Catalog, families: &[Family<'_>], id: PointId) -> Mistake {
+    let mut end = 0;
+    let family = families.iter().find(|family| {
+        end += family.count;
+        id.0 < end
+    });
+    let problem = format!("two points are `{}`", catalog.point(id).name);
+    Mistake::at(family.expect("every id has a family").at, problem, "rename one")
+}
