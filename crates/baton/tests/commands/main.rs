@@ -2,8 +2,11 @@
 
 mod arbiter;
 mod bad_input;
+mod control;
+mod first_line;
 mod harness;
 mod hosts;
 mod nodes;
 mod operate;
+mod reactor;
 mod up;

@@ -1,6 +1,7 @@
 //! A copy's drive thread. Nothing here may block: no disk, no lock, not even a line of diagnostics.
 
 use std::os::fd::AsFd;
+use std::time::SystemTime;
 
 use baton_lease::{self as lease, Elector};
 use baton_line::{Driver, DriverEffect};
@@ -82,6 +83,7 @@ impl DriveThread {
             let replies = self.take_inputs();
             let now = self.clock.now();
             if self.driver.deadline() <= now.local {
+                self.driver.set_time_of_day(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
                 self.driver.handle_timeout(now);
             }
             self.perform_effects(now);

@@ -5,6 +5,7 @@ mod task;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use baton_control::{Cycle, Program};
 use baton_lease::{self as lease, Elector, Event, Notary};
@@ -75,6 +76,11 @@ impl Driver {
     /// For an operator's orders: a handover, a token, or leaving.
     pub fn elector_mut(&mut self) -> &mut Elector {
         &mut self.elector
+    }
+
+    /// Takes the time since 1970. It dates the alarm journal's entries, and decides nothing.
+    pub fn set_time_of_day(&mut self, time: Duration) {
+        self.program.set_time_of_day(time);
     }
 
     /// Takes a message from a node of this line.

@@ -1,0 +1,116 @@
+//! What operators and control have decided outlives the processes that knew it.
+
+use std::time::SystemTime;
+
+use baton_audit::LogEvent;
+use baton_control::AlarmState;
+use baton_control::panel::Panel;
+use baton_model::Line;
+use serde_json::Value;
+
+use crate::harness::{Plant, eventually};
+
+const COPIES: [&str; 3] = ["a", "b", "c"];
+
+/// Waits until a point has a value that satisfies `wanted`.
+#[track_caller]
+fn wait_until(plant: &Plant, point: &str, wanted: impl Fn(f64) -> bool) -> f64 {
+    eventually(|| {
+        let output = plant.site.output(&format!("get {point} --json"));
+        let answer: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+        let value = answer["points"][point]["value"].as_f64();
+        value.filter(|&value| wanted(value)).ok_or(format!("{point} to change: {answer}"))
+    })
+}
+
+#[track_caller]
+fn wait_for(plant: &Plant, values: &[(&str, f64)]) {
+    for &(point, wanted) in values {
+        wait_until(plant, point, |value| value == wanted);
+    }
+}
+
+fn line_of(plant: &Plant) -> Line {
+    Line::load(plant.site.path("plant/lines/line-01/line.toml")).unwrap()
+}
+
+/// Where the first gateway was told to put an actuator, in each command that it has accepted.
+fn positions(plant: &Plant, actuator: &str) -> Vec<f32> {
+    let at = line_of(plant).actuator_named(actuator).unwrap().index();
+    let position = |event| match event {
+        LogEvent::Cycle { values, .. } => Some(values[at] as f32),
+        _ => None,
+    };
+    plant.log("g1").into_iter().filter_map(position).collect()
+}
+
+/// Kills the holder, and starts it again once another has the line.
+pub fn kill_the_holder(plant: &Plant) {
+    let holder = plant.site.wait_for_health("healthy")["holder"].as_str().unwrap().to_owned();
+    plant.kill(&[&holder]);
+    eventually(|| match plant.site.status()["holder"].as_str() {
+        Some(successor) if successor != holder => Ok(()),
+        _ => Err(format!("a successor to {holder}")),
+    });
+    plant.restart(&[&holder]);
+    plant.site.wait_for_health("healthy");
+}
+
+fn black_out(plant: &Plant) {
+    let safe_states =
+        || plant.log("g1").iter().filter(|e| matches!(e, LogEvent::SafeState)).count();
+    let before = safe_states();
+    plant.kill(&COPIES);
+    eventually(|| if safe_states() > before { Ok(()) } else { Err("the safe state".into()) });
+    plant.restart(&COPIES);
+    plant.site.wait_for_health("healthy");
+}
+
+/// An alarm's entries in the journal, oldest first, as any client can work them out.
+fn history(plant: &Plant, alarm: &str) -> Vec<AlarmState> {
+    let (line, answer) = (line_of(plant), plant.site.json("get JOURNAL.*"));
+    let read = |id| answer["points"][line.catalog.point(id).name]["value"].as_f64();
+    let journal = Panel::new(&line, read).journal();
+    let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    assert!(journal.iter().all(|row| row.unix_ms.unwrap().abs_diff(now_ms) < 3_600_000));
+    journal.iter().rev().filter(|row| row.name == alarm).map(|row| row.state).collect()
+}
+
+#[test]
+fn modes_latches_ramps_acknowledgements_and_shelves_survive_a_takeover_and_a_restart() {
+    let plant = Plant::start("");
+    // Locking the agitator out trips the drumming valve, and cuts off the initiator.
+    plant.site.ok("set R01-XV405.TRIP=0 R01-XV405.CMD=1 R01-FIC205.MODE=0 R01-FIC205.MAN=33");
+    wait_for(&plant, &[("R01-XV405.STATE", 1.0)]);
+    plant.site.ok("set R01-M206.TRIP=1 R01-PAH204.SHELVE=1 R01-TIC201.RAMP=1.2 R01-TIC201.SP=88");
+    wait_for(
+        &plant,
+        &[("R01-XV405.TRIP", 11.0), ("R01-XA206.ACKED", 0.0), ("R01-FIC103.MODE", 0.0)],
+    );
+    plant.site.ok("set R01-XA405.ACKED=1 R01-M206.TRIP=0 R01-M206.CMD=1");
+    wait_for(&plant, &[("R01-M206.STATE", 1.0), ("R01-FIC103.ACTUAL", 0.0)]);
+    let settled = positions(&plant, "R01-XV405").len();
+
+    for upset in [kill_the_holder, black_out] {
+        upset(&plant);
+        let ramp = wait_until(&plant, "R01-TIC201.WSP", |_| true);
+        assert!(wait_until(&plant, "R01-TIC201.WSP", |later| later > ramp) < 88.0);
+        wait_for(&plant, &[("R01-FIC205.ACTUAL", 0.0), ("R01-FIC103.ACTUAL", 0.0)]);
+        wait_for(&plant, &[("R01-XV405.STATE", 5.0), ("R01-XV405.TRIP", 11.0)]);
+        wait_for(&plant, &[("R01-XA405.ACKED", 1.0), ("R01-XA206.ACKED", 0.0)]);
+        wait_for(&plant, &[("R01-PAH204.SHELVE", 1.0)]);
+    }
+
+    for (actuator, position) in [("R01-XV405", 0.0), ("R01-SC103", 0.0), ("R01-FV205", 33.0)] {
+        assert!(
+            positions(&plant, actuator)[settled..].iter().all(|&p| p == position),
+            "{actuator}"
+        );
+    }
+    let story = [AlarmState::Unacknowledged, AlarmState::Acknowledged];
+    assert!(history(&plant, "R01-XA405").ends_with(&story));
+    // The other trains' valves were open until the safe state closed them.
+    wait_for(&plant, &[("R03-XV405.TRIP", 2.0), ("R03-XV405.CMD", 0.0), ("R03-XA405.ACKED", 0.0)]);
+    assert_eq!(positions(&plant, "R03-XV405").last(), Some(&0.0));
+    plant.assert_audit_is_clean();
+}
