@@ -38,7 +38,7 @@ fn line_of(plant: &Plant) -> Line {
 fn positions(plant: &Plant, actuator: &str) -> Vec<f32> {
     let at = line_of(plant).actuator_named(actuator).unwrap().index();
     let position = |event| match event {
-        LogEvent::Cycle { values, .. } => Some(values[at] as f32),
+        LogEvent::Cycle { values, .. } => Some(values[at]),
         _ => None,
     };
     plant.log("g1").into_iter().filter_map(position).collect()
