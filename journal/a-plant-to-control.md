@@ -2,7 +2,7 @@
 
 **Problem.** Loops must really close, through a process that shows when control is lost, in each of 240 gateways on one machine.
 
-- **Two kinds of sensor.** Eighteen in each train have dynamics. The thousands of others only load the point plane, so they
+- **Two kinds of sensor.** Nineteen in each train have dynamics. The thousands of others only load the point plane, so they
   have no state at all: a fixed shuffle gives each a rank, and the busiest 2% make half of the changes. The process is read
   first and the rest make up the configured rate exactly. One gateway's scan takes 3 to 4 µs at 50,000 or 500,000 points
   (rough: a busy machine).

@@ -80,7 +80,7 @@ fn history(plant: &Plant, alarm: &str) -> Vec<AlarmState> {
 fn modes_latches_ramps_acknowledgements_and_shelves_survive_a_takeover_and_a_restart() {
     let plant = Plant::start("");
     // Locking the agitator out trips the drumming valve, and cuts off the initiator.
-    plant.site.ok("set R01-XV405.TRIP=0 R01-XV405.CMD=1 R01-FIC205.MODE=0 R01-FIC205.MAN=33");
+    plant.site.ok("set R01-XV405.TRIP=0 R01-XV405.CMD=1 R01-PIC304.MODE=0 R01-PIC304.MAN=33");
     wait_for(&plant, &[("R01-XV405.STATE", 1.0)]);
     plant.site.ok("set R01-M206.TRIP=1 R01-PAH204.SHELVE=1 R01-TIC201.RAMP=1.2 R01-TIC201.SP=88");
     wait_for(
@@ -95,13 +95,13 @@ fn modes_latches_ramps_acknowledgements_and_shelves_survive_a_takeover_and_a_res
         upset(&plant);
         let ramp = wait_until(&plant, "R01-TIC201.WSP", |_| true);
         assert!(wait_until(&plant, "R01-TIC201.WSP", |later| later > ramp) < 88.0);
-        wait_for(&plant, &[("R01-FIC205.ACTUAL", 0.0), ("R01-FIC103.ACTUAL", 0.0)]);
+        wait_for(&plant, &[("R01-PIC304.ACTUAL", 0.0), ("R01-FIC103.ACTUAL", 0.0)]);
         wait_for(&plant, &[("R01-XV405.STATE", 5.0), ("R01-XV405.TRIP", 11.0)]);
         wait_for(&plant, &[("R01-XA405.ACKED", 1.0), ("R01-XA206.ACKED", 0.0)]);
         wait_for(&plant, &[("R01-PAH204.SHELVE", 1.0)]);
     }
 
-    for (actuator, position) in [("R01-XV405", 0.0), ("R01-SC103", 0.0), ("R01-FV205", 33.0)] {
+    for (actuator, position) in [("R01-XV405", 0.0), ("R01-SC103", 0.0), ("R01-PV304", 33.0)] {
         assert!(
             positions(&plant, actuator)[settled..].iter().all(|&p| p == position),
             "{actuator}"

@@ -72,8 +72,10 @@ impl<'a> Loops<'a> {
                 let writes = writes.remove(block.sp.as_str())?;
                 Some(Loop { position, is_probe: Targets::is_probe(&block.sp), writes })
             };
-            gateways
-                .push(GatewayLoops { cycles, loops: loops.iter().filter_map(behind_it).collect() });
+            let mut loops: Vec<_> = loops.iter().filter_map(behind_it).collect();
+            // A cascade's inner loop follows its outer one, whose setpoint disturbs their actuator.
+            loops.dedup_by_key(|block| block.position);
+            gateways.push(GatewayLoops { cycles, loops });
         }
         Self { gateways }
     }
