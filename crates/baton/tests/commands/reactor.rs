@@ -18,7 +18,7 @@ const PICTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/reactor.s
 type Trace = Vec<(f64, f64)>;
 
 #[test]
-#[ignore = "takes ten minutes"]
+#[ignore = "takes five minutes"]
 fn the_reactor_is_held_at_its_middle_state_through_a_hundred_takeovers() {
     let plant = Plant::start("");
     plant.site.ok("set R02-TIC202.MODE=0");
