@@ -147,10 +147,12 @@ async fn announce(manifest: &Manifest, dir: &Path) {
         Some(DEFAULT_PLANT) => String::new(),
         _ => format!(" --plant {}", dir.display()),
     };
+    // After `cargo run` the program is on nobody's path, so it is named as it was called.
+    let baton = env::args().next().unwrap_or_default();
     let line = if manifest.lines().len() > 1 { " --line 1" } else { "" };
     say(format!(
         "{} after {:.1} s. Ctrl-C stops everything. In another terminal, try:\n  \
-         baton status{plant}\n  baton get{plant}{line}",
+         {baton} status{plant}\n  {baton} get{plant}{line}",
         styled(GOOD, "Under control"),
         started.elapsed().as_secs_f64()
     ));

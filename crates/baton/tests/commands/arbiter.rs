@@ -165,10 +165,33 @@ fn a_token_ends_with_its_duration_or_the_survivors_life() {
 }
 
 #[test]
-fn a_line_with_a_majority_gets_no_token() {
+fn a_line_with_a_majority_gets_no_token_and_obeys_none() {
     let plant = Plant::start("");
     plant.site.fails(&format!("{GRANT} --yes"), "needs no token");
     assert!(!plant.site.path("plant/arbiter/grants").exists());
+
+    // Safety does not rest on that check: here the request is fetched behind its back.
+    let petition = block_on(plant.client("c").petition()).unwrap();
+    files::write_json(&plant.site.path("request.json"), &petition).unwrap();
+    plant.site.ok("arbiter sign plant request.json --yes");
+    plant.site.fails("arbiter deliver plant token.json", "a majority has driven");
+    let status = plant.site.wait_for_health("healthy");
+    plant.wait_for_command("g1", status["holder"].as_str().unwrap());
+    assert!(plant.commands("g1").iter().all(|&(epoch, _)| !Epoch(epoch).is_token()));
+}
+
+#[test]
+fn a_second_token_ends_the_first() {
+    let plant = without_majority("--copies 4");
+    plant.site.ok(REQUEST);
+    plant.site.ok("arbiter sign plant request.json --yes");
+    plant.site.ok("arbiter deliver plant token.json");
+    let first = plant.wait_for_command("g1", "c");
+
+    plant.site.ok("arbiter grant --survivor d --yes");
+    plant.site.fails("arbiter deliver plant token.json", "later epoch");
+    assert!(plant.wait_for_command("g1", "d") > first && plant.wait_for_command("g2", "d") > first);
+    plant.assert_audit_is_clean();
 }
 
 #[test]

@@ -59,18 +59,21 @@ impl LineClient {
         join_all(self.copies.iter().map(prompt_status)).await
     }
 
-    /// Picks the copy to try first: the quickest that knows of a holder, or else any that answers.
+    /// Picks the copy to try first: the quickest to say that all is well, or else the least troubled.
     ///
     /// A request sent blindly to a frozen copy would wait in its socket, and take effect when it woke.
     pub async fn choose_copy(&self) {
         let ask = async |(at, copy)| (at, prompt_status(copy).await);
         let mut answers: FuturesUnordered<_> = self.copies.iter().enumerate().map(ask).collect();
+        let mut best = None;
         while let Some((at, answer)) = answers.next().await {
-            let Some(status) = answer.ok().filter(|s| s.state != State::CatchingUp) else {
-                continue;
-            };
-            self.current.store(at, Ordering::Relaxed);
-            if status.holder.is_some() {
+            let Ok(Status { state, holder, waiting, .. }) = answer else { continue };
+            let merit = Some((state != State::CatchingUp, holder.is_some(), waiting.is_empty()));
+            if merit > best {
+                best = merit;
+                self.current.store(at, Ordering::Relaxed);
+            }
+            if merit == Some((true, true, true)) {
                 return;
             }
         }
