@@ -181,6 +181,15 @@ fn a_line_with_a_majority_gets_no_token_and_obeys_none() {
 }
 
 #[test]
+fn a_grant_right_after_the_loss_works_for_the_copy_that_was_driving() {
+    let plant = Plant::start("");
+    plant.site.ok("handover --to c");
+    plant.kill(&["a", "b"]);
+    plant.site.ok(&format!("{GRANT} --yes"));
+    assert!(Epoch(plant.wait_for_command("g1", "c")).is_token());
+}
+
+#[test]
 fn a_second_token_ends_the_first() {
     let plant = without_majority("--copies 4");
     plant.site.ok(REQUEST);

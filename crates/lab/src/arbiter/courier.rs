@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use baton_lease::{Petition, Token};
+use baton_model::Epoch;
 use tokio::time::{Instant, sleep};
 
-use crate::client::{CopyClient, Error, LineClient, Link, State, Status};
+use crate::client::{CopyClient, Error, LineClient, Link, Status};
 
 /// Covers a last lease running out, or a node's silent start, with time to spare.
 const SETTLING: Duration = Duration::from_secs(5);
@@ -17,7 +18,8 @@ const POLL: Duration = Duration::from_millis(100);
 /// Asks `survivor` for a petition, once the line's majority has stopped driving.
 ///
 /// A gateway refuses a token if it has obeyed a majority since its stamp. A petition fetched in the
-/// last second of a dying majority's lease would therefore be signed in vain.
+/// last second of a dying majority's lease would therefore be signed in vain. The gateways'
+/// windows count, since a holder gives up its lease a little before they close.
 pub async fn request(line: &LineClient, survivor: &str, isolated: &[String]) -> Result<Petition> {
     let copy = line.copy(survivor)?;
     let deadline = Instant::now() + SETTLING;
@@ -25,7 +27,8 @@ pub async fn request(line: &LineClient, survivor: &str, isolated: &[String]) -> 
         let status = copy.status().await;
         let settled = status.as_ref().is_ok_and(|status| {
             let mut needed = status.gateways.iter().filter(|g| !isolated.contains(&g.name));
-            majority_holder(status).is_none() && needed.all(|gateway| gateway.link == Link::Up)
+            let is_dark = majority_holder(status).is_none() && status.driven.is_empty();
+            (is_dark || is_under_token(status)) && needed.all(|gateway| gateway.link == Link::Up)
         });
         if settled || Instant::now() >= deadline {
             let status = status.map_err(|error| unreachable(copy, &error))?;
@@ -51,9 +54,12 @@ pub async fn deliver(line: &LineClient, token: &Token) -> Result<Status> {
         status.holder.is_some() && status.epoch >= epoch.0 && covered
     };
     let deadline = Instant::now() + TAKING_OVER;
+    let mut is_taken = false;
     loop {
-        // Offering a token again changes nothing, and tells us if a gateway has refused it since.
-        let why_not = match copy.offer_token(token).await {
+        // Offered again after a quick return of the majority, it would be refused as a replay.
+        let answer = if is_taken { copy.status().await } else { copy.offer_token(token).await };
+        is_taken |= answer.is_ok();
+        let why_not = match answer {
             Ok(status) if is_driving(&status) => return Ok(status),
             Ok(status) => {
                 status.waiting.iter().map(|wait| format!("\n  {}", wait.reason)).collect()
@@ -69,9 +75,11 @@ pub async fn deliver(line: &LineClient, token: &Token) -> Result<Status> {
 }
 
 fn majority_holder(status: &Status) -> Option<&str> {
-    let under_token =
-        status.state == State::Survivor || baton_model::Epoch(status.epoch).is_token();
-    status.holder.as_deref().filter(|_| !under_token)
+    status.holder.as_deref().filter(|_| !is_under_token(status))
+}
+
+fn is_under_token(status: &Status) -> bool {
+    Epoch(status.epoch).is_token()
 }
 
 fn unreachable(copy: &CopyClient, error: &Error) -> anyhow::Error {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_lease::{Elector, HandoverError, TokenError};
-use baton_model::{NodeId, Now};
+use baton_model::{Epoch, NodeId, Now};
 use tokio::sync::oneshot;
 
 use super::{Refusal, Service};
@@ -54,7 +54,14 @@ impl Service {
         let taken =
             self.order(timer, |elector, now| elector.handle_token(now, delivery.token)).await?;
         taken.map_err(refusal)?;
-        let survives = |status: &Status| status.state == State::Survivor && status.epoch == epoch.0;
+        // A token that reseeds can bring the majority back between two looks, and has then worked.
+        let made_way = |status: &Status| {
+            let same_generation = Epoch(status.epoch).generation() == epoch.generation();
+            same_generation && status.epoch > epoch.0 && status.holder.is_some()
+        };
+        let survives = |status: &Status| {
+            (status.state == State::Survivor && status.epoch == epoch.0) || made_way(status)
+        };
         let drives = |status: &Status| survives(status) && all_heard_are_driven(status);
         // A token that reseeds can have done its work, and given way to a majority, within a cycle.
         let has_worked = |thread: &PointThread| {
