@@ -14,3 +14,4 @@ One entry for each key decision.
 - [Threads](threads.md): a drive thread that cannot block, what wakes each thread, and a gateway whose log is full.
 - [Latches and alarms are just points](latches-and-alarms-are-just-points.md): trips, acknowledgements, shelves and the journal as saved values, and which way each race falls.
 - [Holding an unstable reactor](holding-an-unstable-reactor.md): a cascade exposes a bump in the derivative; 0.04 K through 100 takeovers.
+- [Running a plant from one command](running-a-plant-from-one-command.md): no stray processes, no blind writes, shares without disks, and when to ask for a token.
