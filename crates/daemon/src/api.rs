@@ -209,7 +209,8 @@ pub struct ActionRequest {
     /// Where to, in percent of span.
     #[schema(minimum = 0, maximum = 100)]
     pub value: f64,
-    /// For how long.
+    /// For how long: an hour at most.
+    #[schema(minimum = 1, maximum = 3_600_000)]
     pub duration_ms: u64,
 }
 

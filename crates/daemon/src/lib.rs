@@ -29,5 +29,6 @@ mod traffic;
 mod transport;
 
 pub use copy::run_copy;
+pub use disk::EpochFile;
 pub use gateway::run_gateway;
 pub use node::NodeOptions;

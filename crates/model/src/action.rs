@@ -25,6 +25,17 @@ pub struct Action {
     pub stamp: Stamp,
 }
 
+impl Action {
+    /// The longest that one may run. Nothing but an interlock or the safe state ends an action early,
+    /// so a slip of the finger must not hold a valve for days.
+    pub const LONGEST: Duration = Duration::from_secs(3600);
+
+    /// Whether an action may have this value and this duration.
+    pub fn is_in_range(value: f32, duration: Duration) -> bool {
+        (0.0..=100.0).contains(&value) && !duration.is_zero() && duration <= Self::LONGEST
+    }
+}
+
 /// How an action ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Outcome {

@@ -93,7 +93,7 @@ pub enum Error {
     /// The action's id, actuator, value or duration is not allowed.
     #[error(
         "an action needs an id of 1 to {MAX_ACTION_ID} bytes, an actuator that takes actions, \
-         a value from 0 to 100 and a duration above zero"
+         a value from 0 to 100 and a duration above zero and of at most an hour"
     )]
     BadAction,
     /// The id belongs to a different action.

@@ -25,6 +25,8 @@ pub(crate) struct DataDir {
     points: Rc<RefCell<MemoryDisk>>,
     backups: Vec<(Option<Epoch>, MemoryDisk)>,
     store: Option<Store<Handle>>,
+    /// Whether the point log waits for the epoch's file to be removed.
+    pub epoch_is_condemned: bool,
     pub epoch_in_flight: Option<Epoch>,
     pub points_in_flight: Option<Save>,
 }
@@ -43,6 +45,7 @@ impl DataDir {
             points: Rc::default(),
             backups: Vec::new(),
             store: None,
+            epoch_is_condemned: false,
             epoch_in_flight: None,
             points_in_flight: None,
         };
@@ -69,6 +72,10 @@ impl DataDir {
         self.epoch_in_flight.take()
     }
 
+    pub fn forget_epoch(&mut self) {
+        (self.epoch, self.epoch_in_flight, self.epoch_is_condemned) = (None, None, false);
+    }
+
     pub fn finish_points(&mut self) -> Option<io::Result<()>> {
         let save = self.points_in_flight.take()?;
         Some(self.store.as_mut()?.save(&save))
@@ -84,6 +91,7 @@ impl DataDir {
             self.finish_points();
         }
         (self.store, self.epoch_in_flight, self.points_in_flight) = (None, None, None);
+        self.epoch_is_condemned = false;
     }
 
     pub fn lose_power(&mut self, rng: &mut Rng) {

@@ -122,6 +122,7 @@ impl DriveThread {
             match effect {
                 DriverEffect::Send(to, message) => self.transport.send(now.local, to, &message),
                 DriverEffect::SaveCeiling(ceiling) => self.ceiling_saver.save(ceiling),
+                DriverEffect::ForgetCeiling => self.ceiling_saver.forget(),
                 DriverEffect::Points(request) => self.outbox.send(FromDrive::Request(request)),
                 DriverEffect::Event(event) => self.outbox.send(FromDrive::Event(event)),
             }

@@ -76,6 +76,7 @@ fn start(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
         inbox,
         outbox,
     };
+    let log = PointLog::start(store, drive_thread.ceiling_saver.forgotten(), doorbell.clone())?;
     threads::spawn("drive", move || {
         // This thread lasts as long as the process, and so must the lock.
         let _locked = data;
@@ -87,7 +88,7 @@ fn start(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
         replica: Replica::new(node.line.clone(), me, boot, entropy::number(), recovered, now),
         transport,
         clock,
-        log: PointLog::start(store, doorbell.clone())?,
+        log,
         doorbell,
         to_drive,
         from_drive,

@@ -93,7 +93,12 @@ impl PointThread {
                 Effect::Notice(notice @ Notice::Settings(_)) => {
                     self.to_drive.post(ToDrive::Notice(notice));
                 }
-                Effect::Notice(notice) => self.to_drive.send(ToDrive::Notice(notice)),
+                Effect::Notice(notice) => {
+                    if notice == Notice::OldDisk {
+                        self.log.handle_old_disk();
+                    }
+                    self.to_drive.send(ToDrive::Notice(notice));
+                }
                 Effect::Written(ticket, result) => answer(&mut self.writes, ticket, result),
                 Effect::Acted(ticket, result) => answer(&mut self.actions, ticket, result),
                 Effect::Event(event) => events::report_points(&event, &self.line, &self.metrics),

@@ -18,6 +18,18 @@ pub fn replace(path: &Path, text: &str) -> io::Result<()> {
     file.write_all(with_checksum(text).as_bytes())?;
     file.sync_all()?;
     fs::rename(draft, path)?;
+    sync_directory_of(path)
+}
+
+/// On `Ok` the file is gone, and no power cut brings it back.
+pub fn remove(path: &Path) -> io::Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+        _ => sync_directory_of(path),
+    }
+}
+
+fn sync_directory_of(path: &Path) -> io::Result<()> {
     File::open(path.parent().expect("a file lies in a directory"))?.sync_all()
 }
 

@@ -18,6 +18,7 @@ pub struct EpochFile {
 }
 
 impl EpochFile {
+    /// The file of `node`, in its data directory.
     pub fn new(data: &Path, line: &Line, node: NodeId) -> Self {
         let name = match node {
             NodeId::Copy(_) => CEILING,
@@ -26,6 +27,7 @@ impl EpochFile {
         Self { path: data.join(name), owner: format!("{}/{}", line.name, line.name_of(node)) }
     }
 
+    /// Where it lies.
     pub fn path(&self) -> &Path {
         &self.path
     }
@@ -35,8 +37,14 @@ impl EpochFile {
         read(&self.path).filter(|(owner, _)| *owner == self.owner).map(|(_, epoch)| epoch)
     }
 
+    /// Replaces the epoch, and syncs it.
     pub fn save(&self, epoch: Epoch) -> io::Result<()> {
         checked::replace(&self.path, &format!("{} {epoch}", self.owner))
+    }
+
+    /// Removes the file, and syncs that.
+    pub fn remove(&self) -> io::Result<()> {
+        checked::remove(&self.path)
     }
 
     /// Another node, of either kind, that keeps its epoch in the same directory.

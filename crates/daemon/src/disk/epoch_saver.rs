@@ -1,8 +1,8 @@
 //! The thread that syncs a ceiling or a fence, so that the drive thread never waits for it.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::thread::{self, Thread};
 use std::time::Duration;
 
@@ -19,10 +19,14 @@ pub struct EpochSaver {
     thread: Thread,
 }
 
+/// Set once the file that this process found has been removed for good.
+pub type Forgotten = Arc<OnceLock<()>>;
+
 #[derive(Default)]
 struct Slots {
     wanted: Slot,
     saved: Slot,
+    forgotten: Forgotten,
 }
 
 impl EpochSaver {
@@ -40,51 +44,65 @@ impl EpochSaver {
         self.thread.unpark();
     }
 
+    /// Has the file removed, after any save that has begun and before any that is asked for later.
+    pub fn forget(&self) {
+        self.slots.wanted.0.store(Slot::FORGET, Ordering::SeqCst);
+        self.thread.unpark();
+    }
+
+    pub fn forgotten(&self) -> Forgotten {
+        self.slots.forgotten.clone()
+    }
+
     /// The highest epoch that has reached the disk since the last call.
     pub fn take_saved(&self) -> Option<Epoch> {
-        self.slots.saved.take()
+        self.slots.saved.take().1
     }
 }
 
 fn keep_saving(file: &EpochFile, slots: &Slots, doorbell: &Doorbell) {
-    let (mut highest, mut is_failing) = (Epoch::NONE, false);
+    let mut highest = Epoch::NONE;
     loop {
-        let Some(epoch) = slots.wanted.take() else {
-            thread::park();
-            continue;
-        };
-        // A gateway that begins a new life may not know of its last life's last save.
-        highest = highest.max(epoch);
-        let result = file.save(highest);
-        match (&result, is_failing) {
-            (Err(error), false) => {
-                tracing::error!("cannot save {}: {error}", file.path().display())
-            }
-            (Ok(()), true) => tracing::info!("{} is saved again", file.path().display()),
-            _ => {}
+        let (must_forget, wanted) = slots.wanted.take();
+        if must_forget {
+            insist(file, EpochFile::remove);
+            slots.forgotten.get_or_init(|| ());
         }
-        is_failing = result.is_err();
-        if is_failing {
-            slots.wanted.raise(epoch);
-            thread::sleep(RETRY);
-        } else {
+        if let Some(epoch) = wanted {
+            // A gateway that begins a new life may not know of its last life's last save.
+            highest = highest.max(epoch);
+            insist(file, |file| file.save(highest));
             slots.saved.raise(highest);
             doorbell.ring();
         }
+        thread::park();
     }
 }
 
-/// An `Option<Epoch>`, with zero for `None`.
+fn insist(file: &EpochFile, change: impl Fn(&EpochFile) -> io::Result<()>) {
+    let Err(error) = change(file) else { return };
+    tracing::error!("cannot save {}: {error}", file.path().display());
+    while change(file).is_err() {
+        thread::sleep(RETRY);
+    }
+    tracing::info!("{} is saved again", file.path().display());
+}
+
+/// An `Option<Epoch>`, with zero for `None`, and whether the file is to be removed first.
 #[derive(Default)]
 struct Slot(AtomicU64);
 
 impl Slot {
+    const FORGET: u64 = 1 << 63;
+
     fn raise(&self, epoch: Epoch) {
-        self.0.fetch_max(epoch.0 + 1, Ordering::SeqCst);
+        let raise = |word: u64| word.max(word & Self::FORGET | (epoch.0 + 1));
+        self.0.update(Ordering::SeqCst, Ordering::SeqCst, raise);
     }
 
-    fn take(&self) -> Option<Epoch> {
-        self.0.swap(0, Ordering::SeqCst).checked_sub(1).map(Epoch)
+    fn take(&self) -> (bool, Option<Epoch>) {
+        let word = self.0.swap(0, Ordering::SeqCst);
+        (word & Self::FORGET != 0, (word & !Self::FORGET).checked_sub(1).map(Epoch))
     }
 }
 
@@ -98,7 +116,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_failed_save_is_not_reported_and_is_tried_until_it_works() {
+    fn a_save_is_tried_until_it_works_and_stays_until_it_is_forgotten() {
         let root = tempfile::tempdir().unwrap();
         let data = root.path().join("not there yet");
         let file = EpochFile::new(&data, &baton_model::example(3), CopyId(0).into());
@@ -113,5 +131,11 @@ mod tests {
         std::fs::create_dir(data).unwrap();
         doorbell.wait(socket.as_fd(), Duration::from_secs(30));
         assert_eq!((saver.take_saved(), file.load()), (Some(Epoch(8)), Some(Epoch(8))));
+
+        saver.save(Epoch(16));
+        saver.forget();
+        saver.forgotten().wait();
+        doorbell.wait(socket.as_fd(), RETRY);
+        assert_eq!(file.load(), None, "a save from before brought the file back");
     }
 }

@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 
 pub use data_dir::DataDir;
 pub use epoch_file::EpochFile;
-pub use epoch_saver::EpochSaver;
+pub use epoch_saver::{EpochSaver, Forgotten};
 
 /// Reads and parses a text file, naming it in any error.
 pub fn read_text<T, E>(path: &Path, parse: impl FnOnce(&str) -> Result<T, E>) -> Result<T>

@@ -12,11 +12,14 @@ const HEADROOM_ROUNDS: u64 = 1024;
 pub(super) struct Ceiling {
     saved: Option<Epoch>,
     wanted: Epoch,
+    /// Whether its file is being removed. A missing file misleads nobody, so we may go on signing
+    /// below `saved` until it is written again.
+    is_forgotten: bool,
 }
 
 impl Ceiling {
     pub fn new(saved: Option<Epoch>) -> Self {
-        Self { saved, wanted: saved.unwrap_or_default() }
+        Self { saved, wanted: saved.unwrap_or_default(), is_forgotten: false }
     }
 
     pub fn saved(&self) -> Option<Epoch> {
@@ -27,10 +30,15 @@ impl Ceiling {
         self.saved = self.saved.max(Some(ceiling));
     }
 
+    pub fn forget(&mut self) {
+        self.is_forgotten = true;
+    }
+
     /// Whether `epoch` may be signed now. If it is near the ceiling or above, raises the ceiling.
     pub fn covers(&mut self, epoch: Epoch, out: &mut Outbox) -> bool {
-        if epoch.rounds_later(HEADROOM_ROUNDS / 2) > self.wanted {
-            self.wanted = epoch.rounds_later(HEADROOM_ROUNDS);
+        let is_near = epoch.rounds_later(HEADROOM_ROUNDS / 2) > self.wanted;
+        if std::mem::take(&mut self.is_forgotten) || is_near {
+            self.wanted = self.wanted.max(epoch.rounds_later(HEADROOM_ROUNDS));
             out.save(self.wanted);
         }
         self.is_above(epoch)

@@ -19,12 +19,18 @@ impl Elector {
         self.out.wake_at(now.local);
     }
 
-    /// The copy's disk has turned out to be old, so the ceiling on it bounds nothing.
+    /// The copy's disk has turned out to be old, so the ceiling on it bounds nothing. The caller
+    /// removes it, and it is saved again once the newest epoch is known for certain.
     pub fn handle_old_disk(&mut self, now: Now) {
         if self.recall.is_some() {
             self.start_again(now);
             self.ceiling_found = None;
         }
+        self.ceiling.forget();
+        if let Some(voter) = &self.voter {
+            self.ceiling.covers(voter.promised(), &mut self.out);
+        }
+        self.out.wake_at(now.local);
     }
 
     fn start_again(&mut self, now: Now) {

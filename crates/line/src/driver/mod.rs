@@ -23,6 +23,10 @@ pub enum DriverEffect {
     Send(NodeId, Message),
     /// Sync the ceiling to disk, then call [`Driver::handle_ceiling_saved`]. Nothing need wait for it.
     SaveCeiling(Epoch),
+    /// Remove the ceiling from the disk, with any save of it that has not been made. From
+    /// [`Notice::OldDisk`] until this is synced, the point plane's saves must wait: they may clear
+    /// the only evidence against the ceiling.
+    ForgetCeiling,
     /// Pass this to the point plane.
     Points(Request),
     /// Log or count this.
@@ -109,7 +113,11 @@ impl Driver {
             Notice::Standing(standing) => {
                 self.elector.handle_caught_up(now, standing != Standing::CatchingUp);
             }
-            Notice::OldDisk => self.elector.handle_old_disk(now),
+            Notice::OldDisk => {
+                self.drain_elector();
+                self.effects.push_back(DriverEffect::ForgetCeiling);
+                self.elector.handle_old_disk(now);
+            }
             Notice::Settings(settings) => {
                 settings.into_iter().for_each(|(point, value)| self.program.set(point, value));
             }

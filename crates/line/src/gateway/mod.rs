@@ -195,7 +195,7 @@ impl Gateway {
             return;
         };
         let is_fit = self.line.actuators[action.actuator.index()].actions
-            && (0.0..=100.0).contains(&action.value);
+            && Action::is_in_range(action.value, action.duration);
         let outcome = if is_free && is_fit { Outcome::Done } else { Outcome::Refused };
         self.verdicts.decide(now, &action, outcome);
         if outcome == Outcome::Done {

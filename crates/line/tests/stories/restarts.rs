@@ -88,3 +88,20 @@ fn a_restarted_gateway_is_driven_again_while_the_other_carries_on() {
     assert!(ms(1500) < stage.gap_at(G2) && stage.gap_at(G2) < ms(2000));
     assert_eq!((stage.gap_at(G1) < ms(120), stage.epoch()), (true, epoch));
 }
+
+#[test]
+fn an_old_ceiling_stays_off_the_disk_until_the_newest_epoch_is_certain() {
+    let mut line = Stage::held_by_a(3, baton_model::Takeover::Fence);
+    let (ceiling, epoch) = (line.disk(A), line.epoch());
+    line.cut(B, C);
+    line.start(B);
+    line.notify(&baton_points::Notice::OldDisk);
+    line.run(ms(5000));
+    assert_eq!(line.disk(B), None);
+    assert!(line.disk(A) >= ceiling, "A was certain, so it saves again at once");
+    assert_eq!((line.holder(), line.epoch()), (Some(A), epoch));
+
+    line.heal();
+    line.run(ms(1000));
+    assert!(line.disk(B) > Some(epoch));
+}

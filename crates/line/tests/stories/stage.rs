@@ -101,6 +101,10 @@ impl Stage {
         }
     }
 
+    pub fn disk(&self, node: impl Into<NodeId>) -> Option<Epoch> {
+        self.disks.get(&node.into()).copied()
+    }
+
     pub fn wipe(&mut self, node: impl Into<NodeId>) {
         self.disks.remove(&node.into());
     }
@@ -213,6 +217,7 @@ impl Stage {
                     self.disks.insert(id.into(), ceiling);
                     driver.handle_ceiling_saved(now, ceiling);
                 }
+                DriverEffect::ForgetCeiling => drop(self.disks.remove(&id.into())),
                 DriverEffect::Points(Request::Refresh(epoch)) if self.refreshes_are_answered => {
                     driver.handle_notice(now, Notice::Refreshed { epoch, computed: Vec::new() });
                 }

@@ -77,8 +77,7 @@ impl Replica {
         self.check_answering()?;
         let is_allowed = (1..=MAX_ACTION_ID).contains(&id.0.len())
             && self.line.actuators.get(actuator.index()).is_some_and(|actuator| actuator.actions)
-            && (0.0..=100.0).contains(&value)
-            && !duration.is_zero();
+            && Action::is_in_range(value, duration);
         if !is_allowed {
             return Err(Error::BadAction);
         }

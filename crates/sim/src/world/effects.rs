@@ -84,7 +84,11 @@ impl World {
         let host = &mut self.hosts[at];
         let (node, ailments) = (host.node, host.ailments);
         // A failed write of an epoch is tried again until it succeeds. The replica retries its own.
-        if ailments.disk_is_stalled || (ailments.disk_is_full && plane == Plane::Lease) {
+        let must_wait = match plane {
+            Plane::Lease => ailments.disk_is_full,
+            Plane::Points => host.disk.epoch_is_condemned,
+        };
+        if ailments.disk_is_stalled || must_wait {
             return self.sync_after(at, plane, SYNC_RETRY);
         }
         let done = match plane {
@@ -125,6 +129,7 @@ impl World {
                 self.send(at, to, Plane::Lease, message, Input::Lease)
             }
             DriverEffect::SaveCeiling(ceiling) => self.save_epoch(at, ceiling),
+            DriverEffect::ForgetCeiling => self.hosts[at].disk.forget_epoch(),
             DriverEffect::Points(request) => {
                 self.enqueue(at, Plane::Points, Input::Request(request));
             }
@@ -182,6 +187,7 @@ impl World {
                 self.begin_sync(at, Plane::Points);
             }
             Effect::Notice(notice) => {
+                self.hosts[at].disk.epoch_is_condemned |= notice == Notice::OldDisk;
                 if let (&Notice::Standing(standing), NodeId::Copy(copy), Some(process)) =
                     (&notice, node, &mut self.hosts[at].process)
                 {
@@ -218,6 +224,12 @@ impl World {
             let bytes = postcard::to_stdvec(&message).expect("a message can be encoded");
             assert!(bytes.len() <= LARGEST_MESSAGE, "a message of {} bytes", bytes.len());
             message = postcard::from_bytes(&bytes).expect("a message can be decoded");
+        }
+        if let Some(forge) = &mut self.forger {
+            let mut bytes = postcard::to_stdvec(&message).expect("a message can be encoded");
+            forge(plane, &mut bytes);
+            let Ok(forged) = postcard::from_bytes(&bytes) else { return };
+            message = forged;
         }
         let departures = self.network.departures(self.now, link, &mut self.rng);
         for message in std::iter::repeat_n(message, departures) {

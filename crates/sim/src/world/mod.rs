@@ -43,6 +43,7 @@ pub struct World {
     hosts: Vec<Host>,
     network: Network,
     clogged: Vec<(Link, Input)>,
+    forger: Option<Forger>,
     faults: BTreeMap<FaultId, Fault>,
     /// The arbiter's count of its tokens.
     generation: u32,
@@ -51,6 +52,8 @@ pub struct World {
     sprung: Option<Moment>,
     trace: Trace,
 }
+
+type Forger = Box<dyn FnMut(Plane, &mut Vec<u8>)>;
 
 /// A path that has just been reached. Its node has done nothing since.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -85,6 +88,7 @@ impl World {
             agenda: Agenda::new(),
             network: Network::default(),
             clogged: Vec::new(),
+            forger: None,
             faults: BTreeMap::new(),
             generation: 0,
             tally: Tally::default(),
@@ -123,6 +127,12 @@ impl World {
         }
         self.now = limit.max(self.now);
         None
+    }
+
+    /// From now on, lets `forger` alter the encoding of each message, as a node with a bug or a thief
+    /// with its key could. No promise survives that, but no node may crash of it.
+    pub fn forge(&mut self, forger: impl FnMut(Plane, &mut Vec<u8>) + 'static) {
+        self.forger = Some(Box::new(forger));
     }
 
     /// How often each path has been reached so far.
