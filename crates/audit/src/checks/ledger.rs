@@ -13,7 +13,8 @@ pub(super) struct Ledger<'a> {
 #[derive(Default)]
 pub(super) struct Page<'a> {
     pub attempts: Vec<Attempt<'a>>,
-    by_value: HashMap<u64, Vec<usize>>,
+    /// The attempts' positions, in the order of their values' bits.
+    by_value: Vec<usize>,
     by_version: HashMap<&'a str, usize>,
     /// The saved attempts that raised the highest saved version, in the order of their answers.
     highs: Vec<usize>,
@@ -41,6 +42,7 @@ impl<'a> Ledger<'a> {
                 pages.entry(written.point.as_str()).or_default().add(attempt);
             }
         }
+        pages.values_mut().for_each(Page::rank);
         let readings = records.reads.iter().flat_map(|read| &read.points);
         for reading in readings.filter(|reading| reading.origin == Origin::Written) {
             if let (Some(page), Some(value), Some(version)) =
@@ -49,7 +51,6 @@ impl<'a> Ledger<'a> {
                 page.resolve_doubt(value, version);
             }
         }
-        pages.values_mut().for_each(Page::rank);
         Self { pages }
     }
 
@@ -66,7 +67,7 @@ impl<'a> Page<'a> {
 
     /// The attempts that sent this value.
     pub fn with_value(&self, value: f64) -> impl Iterator<Item = &Attempt<'a>> {
-        self.by_value.get(&value.to_bits()).into_iter().flatten().map(|&i| &self.attempts[i])
+        self.positions_of(value).iter().map(|&i| &self.attempts[i])
     }
 
     /// This point's part in a write.
@@ -80,9 +81,14 @@ impl<'a> Page<'a> {
         self.highs[..count].last().map(|&index| &self.attempts[index])
     }
 
+    fn positions_of(&self, value: f64) -> &[usize] {
+        let bits = |&index: &usize| self.attempts[index].value.to_bits();
+        let rest = &self.by_value[self.by_value.partition_point(|i| bits(i) < value.to_bits())..];
+        &rest[..rest.iter().take_while(|i| bits(i) == value.to_bits()).count()]
+    }
+
     fn add(&mut self, attempt: Attempt<'a>) {
         let index = self.attempts.len();
-        self.by_value.entry(attempt.value.to_bits()).or_default().push(index);
         if let Some(version) = attempt.version {
             self.by_version.entry(version).or_insert(index);
             self.lowest_saved = Some(self.lowest_saved.map_or(version, |low| low.min(version)));
@@ -91,7 +97,7 @@ impl<'a> Page<'a> {
     }
 
     fn resolve_doubt(&mut self, value: f64, version: &'a Name) {
-        if let Some(&[index]) = self.by_value.get(&value.to_bits()).map(Vec::as_slice)
+        if let &[index] = self.positions_of(value)
             && self.attempts[index].write.answer == WriteAnswer::InDoubt
             && self.attempts[index].version.is_none()
             && !self.by_version.contains_key(version.as_str())
@@ -103,6 +109,8 @@ impl<'a> Page<'a> {
 
     fn rank(&mut self) {
         let attempts = &self.attempts;
+        self.by_value = (0..attempts.len()).collect();
+        self.by_value.sort_by_key(|&i| attempts[i].value.to_bits());
         self.highs = (0..attempts.len()).filter(|&i| attempts[i].write.is_saved()).collect();
         self.highs.sort_by_key(|&i| attempts[i].write.call.ended);
         self.highs.dedup_by(|next, kept| attempts[*next].version <= attempts[*kept].version);
