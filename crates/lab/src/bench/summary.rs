@@ -87,8 +87,9 @@ impl CaseReport {
                 let refused = writes.refused_ms.map_or(0, |refusals| refusals.count);
                 write!(
                     f,
-                    "; {} failed, {refused} refused in {}",
+                    "; {} failed: {} never sent, {refused} refused in {}",
                     writes.failed,
+                    writes.shed,
                     spread(writes.refused_ms)
                 )?;
             }

@@ -18,6 +18,8 @@ use crate::manifest::Process;
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(4);
 /// Long enough for TCP to repeat a lost SYN once.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The many connections that an outage leaves behind must not pile up as open files.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Why a request brought no answer to use.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -65,6 +67,7 @@ impl CopyClient {
             .no_proxy()
             .retry(reqwest::retry::never())
             .connect_timeout(CONNECT_TIMEOUT)
+            .pool_idle_timeout(IDLE_TIMEOUT)
             .build()
             .expect("a client without TLS has nothing that can fail to load");
         let root = copy.http.clone().unwrap_or_default();
@@ -172,7 +175,8 @@ fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Error> {
 impl From<reqwest::Error> for Error {
     fn from(error: reqwest::Error) -> Self {
         let was_sent = !error.is_connect() && !error.is_builder();
-        let cause = anyhow::Error::from(error).root_cause().to_string();
+        // Not through an `anyhow::Error`, which may capture a backtrace under a global lock.
+        let cause = anyhow::Chain::new(&error).last().unwrap_or(&error).to_string();
         if was_sent { Self::NoAnswer(cause) } else { Self::NotSent(cause) }
     }
 }

@@ -16,7 +16,7 @@ use super::targets::{Setting, Targets};
 use crate::client::{ActionRequest, ActionState, CopyClient, Error, Quality, State};
 use crate::clock;
 
-/// Each unanswered request holds a connection. Beyond this many on a line, new ones are shed.
+/// Each unanswered request holds a connection. Beyond this many in the plant, new ones are shed.
 pub(super) const MAX_IN_FLIGHT: usize = 8192;
 /// Enough to outlast an action's deadline, even if every copy refuses at once.
 const ACTION_ATTEMPTS: usize = 40;

@@ -49,7 +49,7 @@ impl Lookout {
 
     pub async fn watch(&self, clients: &Clients) -> ! {
         let client = self.client.clone().with_timeout(STATUS_TIMEOUT);
-        let mut recorded = None;
+        let (mut recorded, mut last_answer) = (None, None);
         loop {
             let begun = clock::now();
             let state = client.status().await.ok().map(|status| status.state);
@@ -59,7 +59,8 @@ impl Lookout {
             let is_news = std::mem::replace(&mut recorded, state) != state;
             if let Some(state) = state.filter(|_| is_news) {
                 clients.history.record(Record::Status(call, audited(state)));
-                if state != State::CatchingUp {
+                // A copy that was merely slow to answer is not helped by a large read.
+                if last_answer.replace(state) != Some(state) && state != State::CatchingUp {
                     clients.sweep(self, false).await;
                 }
             }

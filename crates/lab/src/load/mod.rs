@@ -75,13 +75,14 @@ impl Load {
         let targets = Arc::new(runtime.block_on(Targets::survey(&first))?);
         let (histories, recorder) = recorder::start(&plant.join("history"), &names)
             .context("cannot start the clients' history")?;
+        let in_flight = Arc::new(Semaphore::new(MAX_IN_FLIGHT));
         let clients = |(line, history): (&&str, _)| {
             Arc::new(Clients {
                 line: line.to_string(),
                 copies: manifest.copies(line).map(client).map(Lookout::new).collect(),
                 targets: targets.clone(),
                 history,
-                in_flight: Arc::new(Semaphore::new(MAX_IN_FLIGHT)),
+                in_flight: in_flight.clone(),
                 tally: Mutex::default(),
             })
         };
@@ -181,9 +182,7 @@ impl Load {
     /// Ends the workload, and waits for the last answers.
     fn drain(&self) {
         self.set_workload(Workload::default());
-        for line in &self.lines {
-            _ = self.block_on(line.in_flight.acquire_many(MAX_IN_FLIGHT as u32));
-        }
+        _ = self.block_on(self.lines[0].in_flight.acquire_many(MAX_IN_FLIGHT as u32));
     }
 
     fn line(&self, name: &str) -> &Arc<Clients> {
