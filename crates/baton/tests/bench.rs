@@ -1,0 +1,47 @@
+//! `baton bench` and `baton audit` on a real line. No speed is asserted, only that it is measured.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::Path;
+use std::process::Command;
+
+use serde_json::Value;
+
+/// Whether the command succeeded, and its report.
+fn baton(arguments: &str, dir: &Path) -> (bool, Value) {
+    let mut baton = Command::new(env!("CARGO_BIN_EXE_baton"));
+    let output = baton.args(arguments.split(' ')).current_dir(dir).output().unwrap();
+    let remarks = String::from_utf8_lossy(&output.stderr);
+    (output.status.success(), serde_json::from_slice(&output.stdout).expect(&remarks))
+}
+
+#[test]
+fn a_benchmark_measures_and_audits_one_run_and_a_forged_command_fails_that_audit() {
+    let dir = tempfile::tempdir().unwrap();
+    let (is_clean, report) = baton(
+        "bench --case steady,kill --seconds 5 --rounds 1 --json --dir plant --samples gaps.csv \
+         --base-address 127.35.0.0",
+        dir.path(),
+    );
+    assert!(is_clean, "{report:#}");
+    for promise in ["G1", "G2", "G4", "G5", "G6", "G7", "Windows"] {
+        assert_eq!(report["audit"]["verdicts"][promise]["status"], "held", "{promise}");
+    }
+    let (steady, kill) = (&report["cases"][0], &report["cases"][1]);
+    for figure in ["/input_age_ms/p50", "/writes/saved_ms/p50", "/cost/cores", "/cost/pss_mib"] {
+        assert!(steady.pointer(figure).and_then(Value::as_f64) > Some(0.0), "{figure}");
+    }
+    assert_eq!([&kill["gap_ms"]["count"], &kill["back_to_serving_ms"]["count"]], [1, 1]);
+    assert_eq!(fs::read_to_string(dir.path().join("gaps.csv")).unwrap().lines().count(), 2);
+
+    // The killed holder's first command comes once more, at the very end of a gateway's log.
+    assert!(baton("audit plant --json", dir.path()).0);
+    let files = fs::read_dir(dir.path().join("plant/lines/line-01/g1/log")).unwrap();
+    let log = files.map(|file| file.unwrap().path()).max().unwrap();
+    let text = fs::read_to_string(&log).unwrap();
+    let stale = text.lines().find(|record| record.contains(r#""cycle""#)).unwrap();
+    writeln!(File::options().append(true).open(log).unwrap(), "{stale}").unwrap();
+    let (is_clean, audit) = baton("audit plant --json", dir.path());
+    assert!(!is_clean);
+    assert_eq!(audit["verdicts"]["G1"]["status"], "broken");
+}
