@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use baton_model::{Epoch, GatewayId, Line, LocalTime, Takeover, Timing};
+use baton_model::{BootId, Epoch, GatewayId, Line, LocalTime, Takeover, Timing};
 
 use super::Cause;
 use crate::gateway::shortest_pace;
@@ -31,6 +31,7 @@ pub(super) struct Watch {
 pub(super) struct Heard {
     pub report: Report,
     pub at: LocalTime,
+    previous_life: Option<BootId>,
     complaints: u32,
     first_complaint_at: LocalTime,
 }
@@ -63,10 +64,17 @@ impl Watch {
         {
             return false;
         }
-        // A gateway's lives are a silence apart, so this one is a straggler from the last.
-        if last.is_none() && slot.is_some_and(|other| now - other.at < self.timing.cycle * 3) {
+        // A straggler from the life before. If we took the two in the wrong order, time will tell.
+        let is_superseded = |newer: Heard| {
+            newer.previous_life == Some(stamp.boot()) && now - newer.at < self.timing.cycle * 3
+        };
+        if slot.is_some_and(is_superseded) {
             return false;
         }
+        let previous_life = match last {
+            Some(last) => last.previous_life,
+            None => slot.map(|other| other.report.quote.stamp.boot()),
+        };
         let (complaints, first_complaint_at) = match last {
             _ if report.complaint.is_none() => (0, now),
             Some(last) if last.report.complaint == report.complaint => {
@@ -74,7 +82,7 @@ impl Watch {
             }
             _ => (1, now),
         };
-        *slot = Some(Heard { report, at: now, complaints, first_complaint_at });
+        *slot = Some(Heard { report, at: now, previous_life, complaints, first_complaint_at });
         self.newest_fence = self.newest_fence.max(report.quote.fence);
         if report.idle.is_some() {
             self.newest_obeyed = self.newest_obeyed.max(report.quote.fence);
@@ -160,14 +168,15 @@ impl Watch {
             Takeover::Fence => Duration::ZERO,
             Takeover::Wait => self.timing.lease / 5,
         });
-        let cause = if forsaken.len() * 2 <= reach.len() {
-            // One link alone fails far more often than several together, so it must fail for longer.
-            let long_forsaken = forsaken_for(self.timing.cycle * 8);
-            (!long_forsaken.is_empty()).then_some(Cause::GatewaysLost)?
-        } else if self.ready(now).all(|heard| heard.report.idle.is_none()) {
+        // One link alone fails far more often than several together, so it must fail for longer.
+        let long_forsaken = forsaken_for(self.timing.cycle * 8).len();
+        let most_are_forsaken = forsaken.len() * 2 > reach.len();
+        let cause = if most_are_forsaken && self.ready(now).all(|h| h.report.idle.is_none()) {
             Cause::Vacant
+        } else if (1..reach.len()).contains(&long_forsaken) {
+            Cause::GatewaysLost
         } else {
-            Cause::HolderFailed
+            most_are_forsaken.then_some(Cause::HolderFailed)?
         };
         Some(Grievance { accused, forsaken, cause })
     }
