@@ -113,9 +113,9 @@ fn is_no_older(read: &Read, shown: &Reading, floor: &Name, earlier: &Call, court
     let Call { copy, ended, .. } = &read.call;
     let is_exempt = match shown.origin {
         Origin::Unsaved => true,
-        Origin::Live => shown.version.is_none(),
+        Origin::Live if shown.version.is_none() => true,
         // A survivor need not have caught up since it started.
-        Origin::Written => {
+        Origin::Live | Origin::Written => {
             read.state == State::Survivor && court.conditions.was_down(copy, earlier.begun, *ended)
         }
     };
