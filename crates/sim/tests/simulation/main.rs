@@ -1,3 +1,4 @@
 //! Seeds, and stories that are too particular for a seed to come upon.
 
+mod removed_rules;
 mod seeds;
