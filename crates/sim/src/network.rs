@@ -10,7 +10,7 @@ use crate::{Plane, ms};
 /// More than any simulated line has.
 const MOST_NODES: usize = 10;
 const LONGEST_BURST: Duration = ms(400);
-const LONGEST_STRAGGLE: Duration = ms(6_000);
+pub(crate) const LONGEST_STRAGGLE: Duration = ms(6_000);
 
 /// How all links behave. Messages overtake one another whenever their delays differ.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]

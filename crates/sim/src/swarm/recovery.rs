@@ -3,11 +3,12 @@
 
 use std::time::Duration;
 
-use baton_audit::State;
+use baton_audit::{State, Time};
 use baton_model::{CopyId, GatewayId, NodeId, Outcome, PointId, PointKind, Restart};
 use baton_points::{Quality, Reading, Waiting};
 
 use super::dice::Dice;
+use crate::network::LONGEST_STRAGGLE;
 use crate::{Answer, CallId, Fault, Links, Path, World, ms};
 
 /// Far longer than any recovery should take. The audit holds takeovers to their 2 s.
@@ -24,6 +25,7 @@ pub(super) fn require(world: &mut World, dead: Option<GatewayId>, dice: &mut Dic
     let majority = dice.some(&copies, roster.majority());
     let living: Vec<_> = gateways.iter().copied().filter(|&g| Some(g) != dead).collect();
 
+    let storm_ended = world.now();
     heal(world, &majority, &living);
     if is_owed(world, &majority, &living) {
         works(world, &majority, &living)
@@ -33,7 +35,7 @@ pub(super) fn require(world: &mut World, dead: Option<GatewayId>, dice: &mut Dic
     heal(world, &copies, &gateways);
     serves(world, &copies)
         .and_then(|()| works(world, &copies, &gateways))
-        .and_then(|()| doses(world, dice.pick(&copies), dice.pick(&gateways)))
+        .and_then(|()| doses(world, dice.pick(&copies), dice.pick(&gateways), storm_ended))
         .and_then(|()| settles(world, &copies))
         .map_err(|what| format!("stuck with all healed: {what}"))
 }
@@ -151,8 +153,9 @@ fn reseed(world: &mut World, copies: &[CopyId]) -> bool {
     true
 }
 
-/// A new dose runs. One that meets a busy pump is followed by another.
-fn doses(world: &mut World, copy: CopyId, gateway: GatewayId) -> Progress {
+/// A new dose runs. Another follows one that meets a busy pump, or that a straggler from the storm
+/// may have bound to a gateway's earlier life.
+fn doses(world: &mut World, copy: CopyId, gateway: GatewayId, storm_ended: Time) -> Progress {
     let mut number = 1_000_000;
     let mut call = world.dose(copy, gateway, number);
     eventually(world, |world| {
@@ -160,6 +163,11 @@ fn doses(world: &mut World, copy: CopyId, gateway: GatewayId) -> Progress {
         match answer {
             Some(Answer::Acted(Some(Outcome::Done))) => return Ok(()),
             Some(Answer::Acted(Some(Outcome::Refused))) => number += 1,
+            Some(Answer::Acted(Some(Outcome::Unknown)))
+                if world.now() - storm_ended < LONGEST_STRAGGLE =>
+            {
+                number += 1
+            }
             _ => {}
         }
         if answer.is_some() {
