@@ -39,6 +39,8 @@ pub enum Message {
     Cosign { lease: Lease, token: Box<Token> },
     /// A signature on the lease of this epoch that was `asked` for at that stamp.
     Vote { epoch: Epoch, asked: Stamp, signature: Signature },
+    /// The voter's promises to an older epoch stand for these gateways, if for any.
+    Bound(Gateways),
     /// The voter has promised this later epoch.
     Outranked(Epoch),
     /// The gateway will not co-sign for the token of this epoch.

@@ -30,11 +30,6 @@ macro_rules! set_of {
                 self.0 == 0
             }
 
-            /// The members of either set.
-            pub fn with(self, other: Self) -> Self {
-                Self(self.0 | other.0)
-            }
-
             /// The members that `other` lacks.
             pub fn without(self, other: Self) -> Self {
                 Self(self.0 & !other.0)

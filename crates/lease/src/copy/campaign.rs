@@ -13,8 +13,8 @@ use crate::{Cause, Certificate, Copies, Event, Gateways, Message, Signature};
 pub(super) struct Campaign {
     me: CopyId,
     grievance: Grievance,
-    /// The gateways for which some backer has a promise standing.
-    bound: Gateways,
+    /// The gateways for which each copy last said that it has a promise standing.
+    bound: Vec<Gateways>,
     phase: Phase,
     phase_began: LocalTime,
     next_retry: LocalTime,
@@ -49,7 +49,8 @@ impl Campaign {
             echoes: Gateways::default(),
             newest,
         };
-        Self { me, grievance, bound: Gateways::default(), phase, phase_began: now, next_retry: now }
+        let bound = vec![Gateways::default(); out.roster.copies.into()];
+        Self { me, grievance, bound, phase, phase_began: now, next_retry: now }
     }
 
     /// The epoch that we have claimed. Until there is one, we can withdraw without a trace.
@@ -83,8 +84,12 @@ impl Campaign {
         {
             backers.insert(from);
             *newest = promised.max(*newest);
-            self.bound = self.bound.with(bound);
+            self.handle_bound(from, bound);
         }
+    }
+
+    pub fn handle_bound(&mut self, from: CopyId, bound: Gateways) {
+        self.bound[from.index()] = bound;
     }
 
     pub fn handle_echo(&mut self, from: GatewayId, answers: Stamp) {
@@ -190,7 +195,8 @@ impl Campaign {
     /// will follow at once.
     fn may_fence(&self, now: LocalTime, watch: &Watch, out: &Outbox) -> bool {
         let fences_release = self.release(out) == Release::Fence;
-        let all_in_reach = self.bound.without(watch.reach(now)).is_empty();
+        let reach = watch.reach(now);
+        let all_in_reach = self.bound.iter().all(|bound| bound.without(reach).is_empty());
         fences_release && all_in_reach || watch.served(now, |_| true).is_empty()
     }
 

@@ -239,6 +239,7 @@ impl Elector {
             (_, Some(campaign), Message::Backing { attempt, promised, bound }) => {
                 campaign.handle_backing(from, attempt, promised, bound);
             }
+            (_, Some(campaign), Message::Bound(bound)) => campaign.handle_bound(from, bound),
             (_, Some(campaign), Message::Promise { epoch, signature }) => {
                 campaign.handle_promise(from.into(), epoch, signature);
             }

@@ -111,7 +111,7 @@ impl Voter {
         }
     }
 
-    /// A lease that must still wait for older promises gets no answer: the claimant asks again.
+    /// A lease that must still wait for older promises gets no vote: the claimant asks again.
     pub fn handle_renew(
         &mut self,
         now: Now,
@@ -127,6 +127,9 @@ impl Voter {
         self.last_renewal = Some(renewal);
         let holder = lease.epoch.owner();
 
+        if self.first_signed_at.is_none() {
+            out.send(holder, Message::Bound(self.promises.bound(now.patient)));
+        }
         if !self.promises.forbid(now.patient, lease, release) {
             self.promises.make(now.patient, lease, out.timing.lease);
             self.first_signed_at.get_or_insert(now.local);
