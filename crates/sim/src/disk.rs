@@ -82,8 +82,8 @@ impl DataDir {
     }
 
     /// The process dies. Each write in flight has not begun, is written but not synced, or is done.
-    pub fn interrupt(&mut self, rng: &mut Rng) {
-        if rng.bool() {
+    pub fn interrupt(&mut self, is_full: bool, rng: &mut Rng) {
+        if rng.bool() && !is_full {
             self.finish_epoch();
         }
         if let Some(store) = self.store.as_mut().filter(|_| rng.u8(..3) > 0) {

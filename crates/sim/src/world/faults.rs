@@ -116,7 +116,7 @@ impl World {
     pub(super) fn stop(&mut self, at: usize) {
         let host = &mut self.hosts[at];
         if host.process.take().is_some() {
-            host.disk.interrupt(&mut self.rng);
+            host.disk.interrupt(host.ailments.disk_is_full, &mut self.rng);
             self.judge.node_stopped(self.now, host.node);
         }
     }

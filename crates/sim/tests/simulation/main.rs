@@ -2,3 +2,4 @@
 
 mod removed_rules;
 mod seeds;
+mod stories;

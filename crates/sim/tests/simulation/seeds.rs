@@ -1,4 +1,26 @@
-use baton_sim::{Detail, run};
+use baton_sim::{Detail, Summary, run, search};
+
+fn run_all(seeds: impl Iterator<Item = u64> + Send + 'static) -> Summary {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let summary = search(seeds, cores.min(8), 10);
+    assert!(summary.failures.is_empty(), "{summary}\nscripts/simulate --replay SEED tells more");
+    summary
+}
+
+#[test]
+fn a_fixed_set_of_seeds_breaks_no_promise_and_reaches_every_path() {
+    let summary = run_all(0..2_000);
+    assert_eq!(summary.reached.missed(), [], "{summary}");
+    assert!(summary.promises.values().all(|&(checked, _)| checked > 0), "{summary}");
+}
+
+#[test]
+fn every_seed_that_ever_failed_passes() {
+    let lines = include_str!("../../failed-seeds.txt").lines();
+    let numbers = lines.flat_map(|line| line.split('#').next().unwrap().split_whitespace());
+    let seeds: Vec<u64> = numbers.map(|number| number.parse().unwrap()).collect();
+    assert!(run_all(seeds.into_iter()).runs > 0);
+}
 
 #[test]
 fn a_seed_replays_exactly_however_closely_it_is_watched() {

@@ -1,0 +1,119 @@
+//! Each story brings about one interleaving on purpose, and ends with the audit's verdict.
+
+mod points;
+mod restarts;
+mod takeovers;
+mod tokens;
+
+use std::time::Duration;
+
+use baton_lease::Token;
+use baton_model::{CopyId, Epoch, GatewayId, NodeId};
+use baton_sim::{Damage, Detail, Fault, FaultId, Links, Path, Plane, Setup, World, ms};
+
+const A: NodeId = NodeId::Copy(CopyId(0));
+const B: NodeId = NodeId::Copy(CopyId(1));
+const C: NodeId = NodeId::Copy(CopyId(2));
+const D: NodeId = NodeId::Copy(CopyId(3));
+const E: NodeId = NodeId::Copy(CopyId(4));
+const G1: NodeId = NodeId::Gateway(GatewayId(0));
+const G2: NodeId = NodeId::Gateway(GatewayId(1));
+const G3: NodeId = NodeId::Gateway(GatewayId(2));
+
+struct Story {
+    world: World,
+    /// The plane whose links are cut and clogged, if not both.
+    plane: Option<Plane>,
+}
+
+impl Story {
+    /// A line whose nodes have only just started.
+    fn cold(setup: Setup) -> Self {
+        Self { world: World::new(setup, 0, Detail::Story), plane: None }
+    }
+
+    /// A line that A has been driving for a while.
+    fn driven(setup: Setup) -> Self {
+        let mut story = Self::cold(setup);
+        story.wait(2_500);
+        story.world.hand_over(copy(A), Some(copy(A)));
+        story.wait(500);
+        assert_eq!(story.holder_at(G1), Some(A));
+        story
+    }
+
+    fn wait(&mut self, millis: u64) {
+        self.world.run_for(ms(millis));
+    }
+
+    /// Runs until some node reaches the path, and stops it right there.
+    fn until(&mut self, path: Path) -> NodeId {
+        let moment = self.world.run_to(self.world.now() + ms(5_000), &[path]);
+        moment.unwrap_or_else(|| panic!("{path:?} never came")).node
+    }
+
+    fn inject(&mut self, fault: Fault) -> Vec<FaultId> {
+        vec![self.world.inject(fault)]
+    }
+
+    fn inject_at(&mut self, nodes: &[NodeId], fault: impl Fn(NodeId) -> Fault) -> Vec<FaultId> {
+        nodes.iter().map(|&node| self.world.inject(fault(node))).collect()
+    }
+
+    fn heal(&mut self, faults: Vec<FaultId>) {
+        faults.into_iter().for_each(|id| self.world.heal(id));
+    }
+
+    fn cut(&mut self, from: &[NodeId], to: &[NodeId]) -> Vec<FaultId> {
+        self.inject(Fault::Cut(Links { from: from.into(), to: to.into(), only: self.plane }))
+    }
+
+    fn clog(&mut self, from: &[NodeId], to: &[NodeId]) -> Vec<FaultId> {
+        self.inject(Fault::Clog(Links { from: from.into(), to: to.into(), only: self.plane }))
+    }
+
+    fn part(&mut self, these: &[NodeId], those: &[NodeId]) -> Vec<FaultId> {
+        [self.cut(these, those), self.cut(those, these)].concat()
+    }
+
+    fn restart(&mut self, nodes: &[NodeId]) {
+        let down = self.inject_at(nodes, Fault::PowerCut);
+        self.heal(down);
+    }
+
+    fn restart_with(&mut self, node: NodeId, damage: Damage) {
+        let down = self.inject(Fault::PowerCut(node));
+        self.world.damage(node, damage);
+        self.heal(down);
+    }
+
+    fn token_for(&mut self, survivor: NodeId, duration: Duration) -> Token {
+        let terms = self.world.petition(copy(survivor), duration, false).unwrap();
+        self.world.grant(terms)
+    }
+
+    /// The epoch that the gateway has obeyed within the last two cycles.
+    fn epoch_at(&self, gateway: NodeId) -> Option<Epoch> {
+        let NodeId::Gateway(gateway) = gateway else { panic!("{gateway:?} is no gateway") };
+        let last = self.world.last_accepted(gateway)?;
+        (self.world.now() - last.t < ms(200)).then_some(last.epoch)
+    }
+
+    fn holder_at(&self, gateway: NodeId) -> Option<NodeId> {
+        self.epoch_at(gateway).map(|epoch| epoch.owner().into())
+    }
+
+    fn times(&self, path: Path) -> u64 {
+        self.world.tally()[path]
+    }
+
+    fn end(self) {
+        let verdict = self.world.verdict();
+        assert!(verdict.violations.is_empty(), "{verdict}");
+    }
+}
+
+fn copy(node: NodeId) -> CopyId {
+    let NodeId::Copy(copy) = node else { panic!("{node:?} is no copy") };
+    copy
+}

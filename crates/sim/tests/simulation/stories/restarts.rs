@@ -1,0 +1,138 @@
+//! What a restart makes a node forget. The gateways are kept from most copies in these stories,
+//! since a gateway's fence would otherwise remind everyone of the newest epoch.
+
+use super::*;
+
+fn on_the_lease_plane(mut story: Story) -> Story {
+    story.plane = Some(Plane::Lease);
+    story
+}
+
+#[test]
+fn a_voter_that_restarts_at_once_still_keeps_its_promise() {
+    let mut story = on_the_lease_plane(Story::driven(Setup::default()));
+    // Only C's promise stands behind A's lease, and B has none left to wait for.
+    story.cut(&[A], &[B]);
+    story.part(&[B, C], &[G1]);
+    story.wait(2_000);
+    assert_eq!(story.until(Path::Voted), C);
+    story.cut(&[A], &[G2]);
+    story.restart(&[C]);
+    // C hears A out, and then no more.
+    story.until(Path::CaughtUpFromWitnesses);
+    story.wait(1);
+    story.part(&[A], &[C]);
+    story.wait(4_000);
+    assert!(story.holder_at(G2).is_some_and(|holder| holder != A));
+    story.end();
+}
+
+#[test]
+fn a_vote_that_completes_a_certificate_after_its_voter_restarted_is_not_forgotten() {
+    let mut story = on_the_lease_plane(Story::cold(Setup { copies: 5, ..Setup::default() }));
+    let nobody_has_g1 = story.part(&[A], &[G1]);
+    story.part(&[B, C, D, E], &[G1]);
+    story.part(&[A, C, D, E, G1], &[G2]);
+    let b_waits = story.part(&[B], &[G2]);
+    story.wait(4_000);
+    story.part(&[B], &[A, E]);
+    story.heal(b_waits);
+
+    // B claims an epoch, and its clock stops. C and then D promise it, restart and forget.
+    assert_eq!(story.until(Path::Claimed), B);
+    story.inject(Fault::ClockRate(B, -100));
+    let (promises, to_d) = (story.clog(&[C, D], &[B]), story.clog(&[B], &[D]));
+    story.wait(10);
+    let to_c = story.cut(&[B], &[C]);
+    story.restart(&[C]);
+    story.wait(2_000);
+    story.heal(to_d);
+    story.wait(10);
+    let to_d = story.cut(&[B], &[D]);
+    story.restart(&[D]);
+    story.wait(2_000);
+
+    // Their promises elect B. C signs its lease and restarts, while D has yet to hear of it.
+    story.heal(promises);
+    assert_eq!(story.until(Path::ElectedVacant), B);
+    story.heal([to_c, to_d].concat());
+    let to_d = story.clog(&[B], &[D]);
+    story.wait(10);
+    story.part(&[B], &[C]);
+    story.restart(&[C]);
+    story.wait(100);
+    story.heal(to_d);
+    story.wait(300);
+    assert_eq!(story.holder_at(G2), Some(B));
+
+    // C is now the only member of the next majority that can know of B's epoch.
+    story.wait(2_000);
+    story.part(&[B, D], &[A, C, E]);
+    story.heal(nobody_has_g1);
+    story.wait(2_000);
+    assert_eq!(story.holder_at(G1), Some(A));
+    story.end();
+}
+
+/// C may take the line at G2 alone. After a blackout, A takes it at G1 alone.
+fn two_reigns_with_a_blackout_between(disks_are_full: bool) {
+    let mut story = on_the_lease_plane(Story::cold(Setup::default()));
+    let first_reign = story.part(&[A], &[G1]);
+    story.part(&[B, C], &[G1]);
+    story.part(&[A, B, G1], &[G2]);
+    story.wait(1_000);
+    let full = story.inject_at(if disks_are_full { &[A, B, C] } else { &[] }, Fault::DiskFull);
+    story.wait(4_000);
+    assert_eq!(story.holder_at(G2), (!disks_are_full).then_some(C));
+
+    story.part(&[C], &[G2]);
+    story.restart(&[A, B, C]);
+    story.heal([first_reign, full].concat());
+    story.wait(3_000);
+    assert_eq!(story.holder_at(G1), Some(A));
+    story.end();
+}
+
+#[test]
+fn epochs_go_on_rising_after_a_blackout() {
+    two_reigns_with_a_blackout_between(false);
+}
+
+#[test]
+fn no_epoch_is_promised_that_a_blackout_could_make_the_voters_forget() {
+    two_reigns_with_a_blackout_between(true);
+}
+
+#[test]
+fn a_fence_from_a_gateways_last_life_releases_no_promise_made_for_this_one() {
+    let mut story = on_the_lease_plane(Story::driven(Setup::default()));
+    let no_majority = [story.part(&[A], &[B]), story.part(&[A, B], &[C])];
+    let [a_from_b, c_from_both] = no_majority;
+    story.wait(2_000);
+
+    // A token raises G1's fence, which it tells only C, who is asleep. Then G1 forgets it.
+    let token = story.token_for(C, ms(500));
+    let quiet =
+        [story.cut(&[G1], &[A, B]), story.part(&[C], &[G2]), story.inject(Fault::DiskFull(G1))];
+    let request = story.clog(&[C], &[G1]);
+    story.world.present(copy(C), token);
+    story.wait(10);
+    let asleep = story.inject(Fault::Stall(C, Some(Plane::Lease)));
+    story.heal(request);
+    story.wait(200);
+    story.part(&[C], &[G1]);
+    story.restart(&[G1]);
+    story.part(&[B], &[G1, G2]);
+    story.heal([quiet.concat(), a_from_b].concat());
+    story.wait(3_000);
+    assert_eq!(story.holder_at(G1), Some(A));
+
+    // C wakes and takes the line, quoting that old fence, while A still drives G1.
+    assert_eq!(story.until(Path::Voted), B);
+    story.wait(1);
+    story.part(&[A], &[B, C, G2]);
+    story.heal([asleep, c_from_both].concat());
+    story.wait(3_000);
+    assert_eq!(story.holder_at(G2), Some(C));
+    story.end();
+}

@@ -1,0 +1,106 @@
+use super::*;
+
+const MINUTE: Duration = ms(60_000);
+
+/// A line on which C alone hears the gateways, and nobody drives. Healing the faults returned brings
+/// A and B back to G1.
+fn outage() -> (Story, Vec<FaultId>) {
+    let mut story = Story::driven(Setup::default());
+    story.part(&[A, B], &[C, G2]);
+    let away = story.part(&[A, B], &[G1]);
+    story.wait(2_000);
+    assert_eq!(story.holder_at(G1), None);
+    (story, away)
+}
+
+fn survival(duration: Duration) -> (Story, Vec<FaultId>) {
+    let (mut story, away) = outage();
+    let token = story.token_for(C, duration);
+    story.world.present(copy(C), token);
+    story.wait(500);
+    assert_eq!([story.holder_at(G1), story.holder_at(G2)], [Some(C); 2]);
+    (story, away)
+}
+
+fn ends_with_the_majority_at_g1(mut story: Story) {
+    story.wait(5_000);
+    assert!(story.epoch_at(G1).is_some_and(|epoch| !epoch.is_token()));
+    assert_eq!(story.holder_at(G2), None);
+    story.end();
+}
+
+#[test]
+fn a_majority_that_returns_to_one_gateway_waits_until_the_survivor_has_lost_the_other() {
+    let (mut story, away) = survival(MINUTE);
+    story.part(&[C], &[G1]);
+    story.heal(away);
+    ends_with_the_majority_at_g1(story);
+}
+
+#[test]
+fn a_gateway_that_restarts_still_waits_out_its_co_signature() {
+    let (mut story, away) = survival(MINUTE);
+    story.part(&[C], &[G1]);
+    story.restart(&[G1]);
+    story.heal(away);
+    ends_with_the_majority_at_g1(story);
+}
+
+#[test]
+fn a_gateway_with_an_old_disk_learns_of_the_token_from_its_sibling() {
+    let (mut story, away) = survival(MINUTE);
+    story.inject(Fault::Kill(C));
+    story.restart_with(G1, Damage::Old);
+    story.heal(away);
+    ends_with_the_majority_at_g1(story);
+}
+
+#[test]
+fn a_gateway_obeys_no_token_that_a_blackout_could_make_it_forget() {
+    let (mut story, away) = outage();
+    let full = story.inject_at(&[G1, G2], Fault::DiskFull);
+    let token = story.token_for(C, MINUTE);
+    story.world.present(copy(C), token);
+    story.wait(500);
+    story.inject(Fault::Kill(C));
+    story.restart(&[G1, G2]);
+    story.heal([full, away].concat());
+    ends_with_the_majority_at_g1(story);
+}
+
+#[test]
+fn a_token_ends_on_time_however_slow_the_survivors_clock() {
+    let (mut story, _) = survival(ms(1_000));
+    story.inject(Fault::ClockRate(C, -50));
+    story.wait(800);
+    assert_eq!(story.holder_at(G1), None);
+    story.end();
+}
+
+#[test]
+fn a_token_does_not_cover_a_second_outage() {
+    let (mut story, away) = outage();
+    let token = story.token_for(C, MINUTE);
+    let deaf = story.cut(&[G1, G2], &[C]);
+    story.heal(away);
+    story.wait(2_000);
+    assert!(story.holder_at(G1).is_some());
+    story.inject_at(&[A, B], Fault::Kill);
+    story.wait(2_000);
+    story.heal(deaf);
+    story.world.present(copy(C), token);
+    story.wait(2_000);
+    assert_eq!([story.holder_at(G1), story.holder_at(G2)], [None; 2]);
+    story.end();
+}
+
+#[test]
+fn a_token_whose_terms_were_altered_does_nothing() {
+    let (mut story, _) = outage();
+    let mut token = story.token_for(C, ms(1_000));
+    token.terms.duration = MINUTE;
+    story.world.present(copy(C), token);
+    story.wait(500);
+    assert_eq!(story.holder_at(G1), None);
+    story.end();
+}
