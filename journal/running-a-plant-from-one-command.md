@@ -27,8 +27,9 @@ that is worse than slow: the request lies in its socket, and the copy makes the 
 | each write first asks all copies for their status, and uses the first that is well | write 2, in 5 of 5 |
 
 The first row breaks no promise, since write 1 was never answered, but no operator expects it. Asking
-first costs little: a whole `baton set` took 6 to 16 ms when healthy, and 6 to 12 ms with a copy frozen.
-It cannot cover a copy that freezes between the two requests, and `set` warns when that happens. Closing
+first costs little: a whole `baton set` took 6 to 16 ms when healthy, and 6 to 22 ms with a copy frozen.
+Once it took the full 1.5 s that a status may take, probably because the frozen copy was the holder, so
+that no other could say that all was well. It cannot cover a copy that freezes between the two requests, and `set` warns when that happens. Closing
 that window needs a write that is conditional on a version.
 
 ## A share that cannot make a lost disk look new
