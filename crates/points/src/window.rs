@@ -30,6 +30,11 @@ impl Window {
         self.size
     }
 
+    /// Makes the next question one for a single datagram.
+    pub fn close(&mut self) {
+        *self = Self { size: 0, answer: Some((0, 0)) };
+    }
+
     /// Counts one of an answer's `of` datagrams, and says whether they have all come.
     pub fn receive(&mut self, of: usize) -> bool {
         let received = self.answer.map_or(0, |(received, _)| received) + 1;

@@ -18,6 +18,10 @@ use crate::{Basis, Event, Loss, Notice, Standing, Waiting};
 /// then have no value until their source returns.
 const BULK_PATIENCE: Duration = Duration::from_millis(750);
 
+/// How long we wait for a bulk that only trickles in. The line needs our vote more than a reader
+/// needs every sensor.
+const BULK_LIMIT: Duration = Duration::from_secs(5);
+
 /// A log position that must pass all those remembered jumps by this much, to clear any that are
 /// remembered only by a node out of reach.
 const POSITION_LEAP: u64 = 1 << 32;
@@ -86,9 +90,11 @@ impl Replica {
     fn admitted_points(&self) -> u32 {
         let rate = self.line.catch_up_rate.filter(|_| !self.survivor.is_surviving());
         let (Stage::Fetching, Some(rate)) = (self.catch_up.stage, rate) else { return u32::MAX };
-        let elapsed =
-            self.catch_up.pacing_from.map_or(Duration::ZERO, |from| self.now.local - from);
-        (elapsed.as_secs_f64() * f64::from(rate)) as u32
+        (self.time_fetching().as_secs_f64() * f64::from(rate)) as u32
+    }
+
+    fn time_fetching(&self) -> Duration {
+        self.catch_up.pacing_from.map_or(Duration::ZERO, |from| self.now.local - from)
     }
 
     /// A new round has begun, or another copy has appeared.
@@ -147,7 +153,8 @@ impl Replica {
     }
 
     fn has_fetched_bulk(&self) -> bool {
-        let is_stuck = self.now.local - self.catch_up.progressed >= BULK_PATIENCE;
+        let is_stuck = self.now.local - self.catch_up.progressed >= BULK_PATIENCE
+            || (self.streams.congestion.is_present() && self.time_fetching() >= BULK_LIMIT);
         self.catch_up.has_merged
             && self.admitted_points() as usize >= self.line.catalog.len()
             && (is_stuck || self.streams.are_complete())

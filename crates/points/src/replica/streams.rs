@@ -14,7 +14,7 @@ use super::Replica;
 use crate::Version;
 use crate::message::Part;
 use crate::registers::Batch;
-use crate::stream::{Fetch, Mark, Mirror, Origin, Page, Sample};
+use crate::stream::{Congestion, Fetch, Mark, Mirror, Origin, Page, Sample};
 
 /// After this long without a word from an origin, we ask peers for its stream instead.
 const ORIGIN_SILENCE: Duration = Duration::from_millis(600);
@@ -26,6 +26,7 @@ pub(super) struct Streams {
     gateways: usize,
     /// Whether this life has caught up, so that no block is older than one shown in an earlier life.
     is_open: bool,
+    pub congestion: Congestion,
 }
 
 #[derive(Clone, Debug)]
@@ -46,7 +47,12 @@ impl Streams {
             era: 0,
             ours: None,
         });
-        Self { streams: streams.collect(), gateways: line.gateways.len(), is_open: false }
+        Self {
+            streams: streams.collect(),
+            gateways: line.gateways.len(),
+            is_open: false,
+            congestion: Congestion::default(),
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -103,6 +109,10 @@ impl Streams {
 
 impl Replica {
     pub(super) fn hear_origin(&mut self, index: usize, mark: Mark) {
+        let skipped = self.streams.streams[index].shown.ticks_skipped_by(mark);
+        if let Some(missed) = skipped.filter(|_| index < self.streams.gateways) {
+            self.streams.congestion.note_scan(missed);
+        }
         self.save_era(index, mark.era);
         if mark.era == self.streams.era_of(index) {
             self.streams.streams[index].shown.hear_origin(self.now.local, mark);
@@ -154,7 +164,8 @@ impl Replica {
         {
             return;
         }
-        let Some(fetch) = self.streams.streams[index].shown.fetch(now, admitted) else { return };
+        let Streams { streams, congestion, .. } = &mut self.streams;
+        let Some(fetch) = streams[index].shown.fetch(now, admitted, *congestion) else { return };
         let origin =
             self.streams.gateway_of(index).map_or(Epoch(era).owner().into(), NodeId::Gateway);
         if origin == self.me.into() {
@@ -169,10 +180,10 @@ impl Replica {
     /// Anti-entropy for a stream whose origin is dead or out of our reach. A peer's page is safe
     /// only as an advance on a block that is safe already.
     pub(super) fn compare_streams(&mut self, peer: CopyId, marks: &[Mark]) {
-        let Streams { streams, is_open: true, .. } = &mut self.streams else { return };
+        let Streams { streams, congestion, is_open: true, .. } = &mut self.streams else { return };
         for (index, (Stream { shown, .. }, &theirs)) in streams.iter_mut().zip(marks).enumerate() {
             if shown.silence(self.now.local) >= ORIGIN_SILENCE
-                && let Some(fetch) = shown.fetch_relayed(self.now.local, theirs)
+                && let Some(fetch) = shown.fetch_relayed(self.now.local, theirs, *congestion)
             {
                 self.outbox.send(peer, Part::Fetch { stream: index, relayed: true, fetch });
             }

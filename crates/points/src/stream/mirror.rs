@@ -7,11 +7,14 @@ use std::time::Duration;
 use baton_model::{LocalTime, PointId};
 
 use super::table::{Page, Table};
-use super::{Fetch, Mark, PageId, RECENT_PAGES, Want};
+use super::{Congestion, Fetch, Mark, PageId, RECENT_PAGES, Want};
 use crate::window::Window;
 
 /// How long an answer may take before we ask again.
 const PATIENCE: Duration = Duration::from_millis(150);
+
+/// Under congestion we ask for one page this often: just enough to gain on those that are lost.
+const TRICKLE: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Debug)]
 pub(crate) struct Mirror {
@@ -24,7 +27,8 @@ pub(crate) struct Mirror {
     earlier: [Mark; 2],
     heard: LocalTime,
     window: Window,
-    asked: Option<LocalTime>,
+    asked: LocalTime,
+    is_awaiting: bool,
 }
 
 impl Mirror {
@@ -36,7 +40,8 @@ impl Mirror {
             earlier: Default::default(),
             heard: LocalTime::default(),
             window: Window::default(),
-            asked: None,
+            asked: LocalTime::default(),
+            is_awaiting: false,
         }
     }
 
@@ -47,6 +52,11 @@ impl Mirror {
 
     pub fn silence(&self, now: LocalTime) -> Duration {
         now - self.heard
+    }
+
+    /// How many ticks lie between the newest and this one, if it is later in the same era.
+    pub fn ticks_skipped_by(&self, mark: Mark) -> Option<u64> {
+        (mark.era == self.newest.era).then_some(mark.tick)?.checked_sub(self.newest.tick + 1)
     }
 
     pub fn hear_origin(&mut self, now: LocalTime, mark: Mark) {
@@ -85,29 +95,46 @@ impl Mirror {
     /// Counts a page of an answer that has `of` pages.
     pub fn count_answer(&mut self, of: usize) {
         if self.window.receive(of) {
-            self.asked = None;
+            self.is_awaiting = false;
         }
     }
 
     /// What to ask of the origin, within the first `share` of the stream.
-    pub fn fetch(&mut self, now: LocalTime, share: f64) -> Option<Fetch> {
+    pub fn fetch(&mut self, now: LocalTime, share: f64, congestion: Congestion) -> Option<Fetch> {
         let admitted = (self.table.blocks().len() as f64 * share) as usize;
         let (era, overdue) = (self.newest.era, self.earlier[0]);
-        self.ask(now, |block, ours| block < admitted && (ours.era < era || ours < overdue))
+        self.ask(now, congestion, |block, ours| {
+            block < admitted && (ours.era < era || ours < overdue)
+        })
     }
 
     /// What to ask of a peer that has come as far as `theirs`.
-    pub fn fetch_relayed(&mut self, now: LocalTime, theirs: Mark) -> Option<Fetch> {
-        self.ask(now, |_, ours| ours.era > 0 && ours < theirs)
+    pub fn fetch_relayed(
+        &mut self,
+        now: LocalTime,
+        theirs: Mark,
+        congestion: Congestion,
+    ) -> Option<Fetch> {
+        self.ask(now, congestion, |_, ours| ours.era > 0 && ours < theirs)
     }
 
-    fn ask(&mut self, now: LocalTime, is_wanted: impl Fn(usize, Mark) -> bool) -> Option<Fetch> {
-        if self.asked.is_some_and(|asked| now - asked < PATIENCE) {
+    fn ask(
+        &mut self,
+        now: LocalTime,
+        congestion: Congestion,
+        is_wanted: impl Fn(usize, Mark) -> bool,
+    ) -> Option<Fetch> {
+        let waited = now - self.asked;
+        if (self.is_awaiting && waited < PATIENCE) || (congestion.is_present() && waited < TRICKLE)
+        {
             return None;
         }
         let wants: Vec<Want> = self.table.wants(is_wanted);
         (!wants.is_empty()).then(|| {
-            self.asked = Some(now);
+            (self.asked, self.is_awaiting) = (now, true);
+            if congestion.is_present() {
+                self.window.close();
+            }
             let held = self.early.keys().copied().collect();
             Fetch { wants, through: self.earlier[0].tick, held, limit: self.window.ask() }
         })

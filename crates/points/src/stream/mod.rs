@@ -6,8 +6,9 @@
 //!
 //! Loss must not multiply traffic, because leases share the network. So a mirror keeps pages that
 //! come after a gap, the origin sends again only those that were lost, and all that is asked for
-//! passes through a [`Window`](crate::window::Window).
+//! passes through a [`Window`](crate::window::Window), or under [`Congestion`], is a trickle.
 
+mod congestion;
 mod mirror;
 mod origin;
 mod table;
@@ -16,6 +17,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::congestion::Congestion;
 pub(crate) use self::mirror::Mirror;
 pub(crate) use self::origin::Origin;
 pub(crate) use self::table::{Page, Sample};

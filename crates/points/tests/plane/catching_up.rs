@@ -66,6 +66,23 @@ fn catching_up_finishes_on_a_congested_network() {
 }
 
 #[test]
+fn on_an_overloaded_network_a_copy_serves_first_and_fetches_sensors_at_a_trickle() {
+    let mut plane = Plane::serving(full_line(None));
+    plane.save(A, 1.0);
+    plane.network.congest();
+    plane.network.loss = 0.25;
+    plane.restart_with(C, MemoryDisk::default());
+    plane.expect(C, Standing::Serving);
+    assert_eq!(plane.shown(C).0, 1.0);
+    let last_sensor = plane.line.catalog.ids().last().unwrap();
+    assert_eq!(plane.read(C, last_sensor).unwrap().quality, Quality::Bad);
+
+    (plane.network.loss, plane.network.jitter) = (0.0, ms(0));
+    plane.run_for(ms(3_000));
+    assert_has_every_sensor(&mut plane, C);
+}
+
+#[test]
 fn catching_up_finishes_without_a_dead_gateways_points() {
     let mut plane = Plane::serving(small_line(3));
     plane.kill_gateway(G2);
