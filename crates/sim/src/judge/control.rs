@@ -28,7 +28,7 @@ pub struct Accepted {
 pub(super) struct Control {
     stations: Vec<PointId>,
     accepted: Vec<Option<Accepted>>,
-    /// Whether each gateway has gone to its safe state since the scan before its last.
+    /// When each gateway went to its safe state, if it has accepted nothing since.
     safe_state_at: Vec<Option<Time>>,
     elected_at: BTreeMap<Epoch, Time>,
     /// When each epoch first computed from each write of each hand station. Call 0 is its initial value.
@@ -93,7 +93,10 @@ impl Judge {
                 if last.is_none_or(|last| last.epoch != epoch) && !crossed && bump > MOST_BUMP {
                     self.accuse(
                         t,
-                        format!("bump: epoch {epoch} moved {gateway:?}'s valve by {bump}%"),
+                        format!(
+                            "bump: epoch {epoch} moved {}'s valve by {bump:.1}%",
+                            self.name(gateway)
+                        ),
                     );
                 }
             }
@@ -114,7 +117,7 @@ impl Judge {
             };
             let owed = self.saved_before(elected, self.control.stations[gateway.index()]);
             if let Some((used, owed)) = used.zip(owed).filter(|(used, owed)| used < owed) {
-                let what = format!("epoch {epoch} computed from {used} at {gateway:?}, not {owed}");
+                let what = format!("epoch {epoch} computed from {used}, not {owed}");
                 self.accuse(t, format!("old setpoint: {what}"));
             }
         }

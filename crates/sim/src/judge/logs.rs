@@ -2,7 +2,7 @@
 
 use baton_audit::{Closure, LogEvent, LogRecord, Name, Time};
 use baton_line::Record;
-use baton_model::{Action, BootId, GatewayId};
+use baton_model::{Action, BootId, Epoch, GatewayId};
 
 use super::Judge;
 
@@ -10,8 +10,13 @@ impl Judge {
     /// `outputs` are where the devices stand before the record takes effect.
     pub fn logged(&mut self, t: Time, gateway: GatewayId, record: Record, outputs: &[f32]) {
         self.watch_outputs(t, gateway, &record, outputs);
-        if let Record::Cycle { epoch, .. } = record {
-            self.lost_since_token.retain(|&token, _| epoch.is_token() || token > epoch);
+        match record {
+            Record::Cycle { epoch, .. } => {
+                self.lost_since_token.retain(|&token, _| epoch.is_token() || token > epoch);
+                self.windows.insert(gateway, epoch);
+            }
+            Record::WindowClosed { .. } => drop(self.windows.remove(&gateway)),
+            _ => {}
         }
         let event = match record {
             Record::Cycle { epoch, cycle, input_age, values } => LogEvent::Cycle {
@@ -45,7 +50,21 @@ impl Judge {
         self.records.push_log(self.line.name_of(gateway), LogRecord { t, event });
     }
 
+    /// When `epoch` is obeyed anywhere, no older one has a window left at any of these gateways.
+    /// The audit sees that only if the old holder happens to use it.
+    pub fn check_windows(&mut self, t: Time, epoch: Epoch, gateways: &[GatewayId]) {
+        let older = |gateway| Some((gateway, *self.windows.get(gateway).filter(|&&e| e < epoch)?));
+        if let Some((gateway, old)) = gateways.iter().find_map(older)
+            && !self.has_had_unsafe_clock
+            && !self.is_beyond_assumptions()
+        {
+            let gateway = self.name(*gateway);
+            self.accuse(t, format!("open window: {gateway} would obey epoch {old} during {epoch}"));
+        }
+    }
+
     pub(super) fn log_start(&mut self, t: Time, gateway: GatewayId, boot: BootId) {
+        self.windows.remove(&gateway);
         let event = LogEvent::Start {
             line: Name::new(&self.line.name),
             gateway: self.name(gateway),

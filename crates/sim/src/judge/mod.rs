@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use baton_audit::{Call, Fault, FaultKind, Name, Records, Report, Run, State, Time};
 use baton_lease::Terms;
-use baton_model::{BootId, CopyId, Epoch, Line, NodeId, PointId};
+use baton_model::{BootId, CopyId, Epoch, GatewayId, Line, NodeId, PointId};
 
 use self::calls::Exchange;
 pub use self::calls::{Answer, CallId};
@@ -55,6 +55,9 @@ pub(crate) struct Judge {
     exchanges: Vec<Exchange>,
     control: Control,
     outages: BTreeMap<NodeId, FaultId>,
+    windows: BTreeMap<GatewayId, Epoch>,
+    /// Whether a copy's clock has been too fast, or a gateway's too slow.
+    has_had_unsafe_clock: bool,
     /// Disks that have been damaged, and not yet been made good by their nodes.
     damaged: BTreeMap<NodeId, Damage>,
     /// The disks damaged since each token that no majority has followed yet.
@@ -78,6 +81,8 @@ impl Judge {
             exchanges: Vec::new(),
             control: Control::new(tanks),
             outages: BTreeMap::new(),
+            windows: BTreeMap::new(),
+            has_had_unsafe_clock: false,
             damaged: BTreeMap::new(),
             lost_since_token: BTreeMap::new(),
             beyond_assumptions: None,
@@ -224,6 +229,15 @@ impl Judge {
     }
 
     fn record_fault(&mut self, from: Time, until: Time, what: FaultKind) -> FaultId {
+        let is_copy = |node: &Name| self.line.copies.iter().any(|copy| copy.name == *node);
+        self.has_had_unsafe_clock |= match &what {
+            FaultKind::ClockStep { node, ms } => (*ms > 0) == is_copy(node),
+            FaultKind::ClockRate { node, percent } => {
+                let bound = f64::from(self.line.timing.drift_percent);
+                if is_copy(node) { *percent > bound } else { *percent < -bound }
+            }
+            _ => false,
+        };
         self.records.faults.push(Fault { from, until, slack_ms: 0, what });
         FaultId(self.records.faults.len() - 1)
     }

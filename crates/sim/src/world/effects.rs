@@ -170,6 +170,12 @@ impl World {
                     }
                     _ => trace!(self, Story, Some(node), "{record:?}"),
                 }
+                if let (Record::Cycle { epoch, .. }, true) = (&record, decided == self.now) {
+                    let others = self.line.roster().gateway_ids();
+                    let awake =
+                        others.filter(|&other| self.hosts[self.position(other)].is_up_to_date());
+                    self.judge.check_windows(self.now, *epoch, &awake.collect::<Vec<_>>());
+                }
                 self.judge.logged(decided, gateway, record, &self.hosts[at].outputs);
             }
         }

@@ -103,6 +103,13 @@ impl Host {
         standing > Some(Standing::CatchingUp)
     }
 
+    /// Whether the lease plane runs, and has done all that was due by now.
+    pub fn is_up_to_date(&self) -> bool {
+        let lease = Plane::Lease as usize;
+        let is_prompt = !self.ailments.is_stalled[lease] && self.ailments.lag[lease].is_zero();
+        is_prompt && self.process.as_ref().is_some_and(|p| p.threads[lease].outbox.is_empty())
+    }
+
     pub fn thread(&mut self, plane: Plane) -> Option<&mut Thread> {
         self.process.as_mut().map(|process| &mut process.threads[plane as usize])
     }
