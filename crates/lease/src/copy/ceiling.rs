@@ -12,6 +12,8 @@ const HEADROOM_ROUNDS: u64 = 1024;
 pub(super) struct Ceiling {
     saved: Option<Epoch>,
     wanted: Epoch,
+    /// The latest epoch that we have been asked to sign.
+    needed: Epoch,
     /// Whether its file is being removed. A missing file misleads nobody, so we may go on signing
     /// below `saved` until it is written again.
     is_forgotten: bool,
@@ -19,7 +21,7 @@ pub(super) struct Ceiling {
 
 impl Ceiling {
     pub fn new(saved: Option<Epoch>) -> Self {
-        Self { saved, wanted: saved.unwrap_or_default(), is_forgotten: false }
+        Self { saved, wanted: saved.unwrap_or_default(), needed: Epoch::NONE, is_forgotten: false }
     }
 
     pub fn saved(&self) -> Option<Epoch> {
@@ -41,10 +43,16 @@ impl Ceiling {
             self.wanted = self.wanted.max(epoch.rounds_later(HEADROOM_ROUNDS));
             out.save(self.wanted);
         }
+        self.needed = self.needed.max(epoch);
         self.is_above(epoch)
     }
 
-    pub fn is_above(&self, epoch: Epoch) -> bool {
+    /// Whether a vote of ours is waiting for the disk.
+    pub fn is_too_low(&self) -> bool {
+        !self.is_above(self.needed)
+    }
+
+    fn is_above(&self, epoch: Epoch) -> bool {
         self.saved.is_some_and(|ceiling| epoch < ceiling)
     }
 }
