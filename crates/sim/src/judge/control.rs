@@ -66,7 +66,10 @@ impl Judge {
     ) {
         let lease = &command.warrant.certificate.body;
         if lease.asked.age(boot, now.local).is_some_and(|age| age >= self.line.timing.lease) {
-            self.accuse(t, format!("epoch {} issued a command after its lease", lease.epoch));
+            self.accuse(
+                t,
+                format!("late command: epoch {} issued one after its lease", lease.epoch),
+            );
         }
         if let Some(outputs) = &command.outputs {
             let call = CallId(station_value(&outputs.values) as usize);

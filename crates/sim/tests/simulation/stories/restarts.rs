@@ -83,14 +83,15 @@ fn two_reigns_with_a_blackout_between(disks_are_full: bool) {
     story.wait(1_000);
     let full = story.inject_at(if disks_are_full { &[A, B, C] } else { &[] }, Fault::DiskFull);
     story.wait(4_000);
-    assert_eq!(story.holder_at(G2), (!disks_are_full).then_some(C));
+    let first = story.holder_at(G2);
 
     story.part(&[C], &[G2]);
     story.restart(&[A, B, C]);
     story.heal([first_reign, full].concat());
     story.wait(3_000);
-    assert_eq!(story.holder_at(G1), Some(A));
+    let second = story.holder_at(G1);
     story.end();
+    assert_eq!([first, second], [(!disks_are_full).then_some(C), Some(A)]);
 }
 
 #[test]

@@ -9,9 +9,9 @@ fn in_both_modes(gateways: u8, tell: impl Fn(Story)) {
 }
 
 fn ends_with_a_successor_at_g2_alone(story: Story) {
-    assert_eq!(story.holder_at(G1), None);
-    assert!(story.holder_at(G2).is_some_and(|holder| holder != A));
+    let holders = [story.holder_at(G1), story.holder_at(G2)];
     story.end();
+    assert!(matches!(holders, [None, Some(B | C)]), "{holders:?}");
 }
 
 #[test]

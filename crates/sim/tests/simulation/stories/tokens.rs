@@ -24,9 +24,9 @@ fn survival(duration: Duration) -> (Story, Vec<FaultId>) {
 
 fn ends_with_the_majority_at_g1(mut story: Story) {
     story.wait(5_000);
-    assert!(story.epoch_at(G1).is_some_and(|epoch| !epoch.is_token()));
-    assert_eq!(story.holder_at(G2), None);
+    let epochs = [story.epoch_at(G1), story.epoch_at(G2)];
     story.end();
+    assert!(matches!(epochs, [Some(epoch), None] if !epoch.is_token()), "{epochs:?}");
 }
 
 #[test]
