@@ -255,7 +255,10 @@ impl Replica {
 
     fn take_from_gateway(&mut self, from: GatewayId, part: Part) {
         match part {
-            Part::Live { stream, page } => self.take_page(stream, false, page, None),
+            Part::Live { stream, page } => {
+                self.streams.note_scan(from, page.mark);
+                self.take_page(stream, false, page, None);
+            }
             Part::Fetched { stream, page, of, .. } => self.take_page(stream, false, page, Some(of)),
             Part::Remembered { remembered, mark } => {
                 self.take_remembered(from, &remembered);

@@ -101,6 +101,12 @@ impl Streams {
         held.max_by_key(|(_, sample)| sample.version)
     }
 
+    pub fn note_scan(&mut self, gateway: GatewayId, mark: Mark) {
+        if let Some(missed) = self.streams[gateway.index()].shown.note_live(mark) {
+            self.congestion.note_scan(missed);
+        }
+    }
+
     /// The gateway that measures a stream, unless it is computed.
     fn gateway_of(&self, stream: usize) -> Option<GatewayId> {
         (stream < self.gateways).then_some(GatewayId(stream as u8))
@@ -109,10 +115,6 @@ impl Streams {
 
 impl Replica {
     pub(super) fn hear_origin(&mut self, index: usize, mark: Mark) {
-        let skipped = self.streams.streams[index].shown.ticks_skipped_by(mark);
-        if let Some(missed) = skipped.filter(|_| index < self.streams.gateways) {
-            self.streams.congestion.note_scan(missed);
-        }
         self.save_era(index, mark.era);
         if mark.era == self.streams.era_of(index) {
             self.streams.streams[index].shown.hear_origin(self.now.local, mark);

@@ -25,6 +25,8 @@ pub(crate) struct Mirror {
     newest: Mark,
     /// What that was at our last two ticks. A page from before the older one is lost, not late.
     earlier: [Mark; 2],
+    /// The newest mark that came unasked.
+    live: Mark,
     heard: LocalTime,
     window: Window,
     asked: LocalTime,
@@ -38,6 +40,7 @@ impl Mirror {
             early: BTreeMap::new(),
             newest: Mark::default(),
             earlier: Default::default(),
+            live: Mark::default(),
             heard: LocalTime::default(),
             window: Window::default(),
             asked: LocalTime::default(),
@@ -54,9 +57,11 @@ impl Mirror {
         now - self.heard
     }
 
-    /// How many ticks lie between the newest and this one, if it is later in the same era.
-    pub fn ticks_skipped_by(&self, mark: Mark) -> Option<u64> {
-        (mark.era == self.newest.era).then_some(mark.tick)?.checked_sub(self.newest.tick + 1)
+    /// Notes a live page, and if it begins a later tick, says how many ticks were skipped.
+    pub fn note_live(&mut self, mark: Mark) -> Option<u64> {
+        let before = self.live;
+        self.live = before.max(mark);
+        (mark.era == before.era).then_some(mark.tick)?.checked_sub(before.tick + 1)
     }
 
     pub fn hear_origin(&mut self, now: LocalTime, mark: Mark) {

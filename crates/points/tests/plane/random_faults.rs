@@ -9,8 +9,9 @@ use crate::harness::*;
 
 const STEPS: usize = 300;
 
-/// Seeds that have found a bug.
-const ONCE_FAILED: [u64; 5] = [6_342, 9_027, 12_407, 15_194, 25_189];
+/// Seeds that have found a bug. A change of timing makes a seed play differently, so each of
+/// those bugs also has a story.
+const ONCE_FAILED: [u64; 6] = [6_342, 9_027, 9_969, 12_407, 15_194, 25_189];
 
 #[test]
 fn promises_hold_under_random_faults_and_the_line_recovers() {

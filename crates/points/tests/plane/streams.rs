@@ -125,3 +125,33 @@ fn a_restarted_copy_does_not_show_a_deposed_holders_values() {
     plane.run_for(ms(1_000));
     assert_eq!(plane.read(C, plane.computed()).unwrap().value, None);
 }
+
+#[test]
+fn a_restarted_copy_does_not_reach_a_lagging_peers_values_by_way_of_a_deposed_holders() {
+    let mut plane = Plane::serving(small_line(5));
+    let first = Epoch::NONE.next_for(A);
+    plane.hosts[A.index()].holds = Some(first);
+    plane.run_for(ms(500));
+    let backup = plane.disk(C).clone();
+    plane.network.cut(A, &[B, C, D, E]);
+    plane.hosts[B.index()].holds = Some(first.next_for(B));
+    plane.run_for(ms(500));
+
+    // Only C sees the successor's last cycles.
+    plane.network.cut(B, &[D, E]);
+    plane.run_for(ms(300));
+    plane.kill(B);
+
+    // It restarts knowing only the first epoch, and at first hears only that epoch's holder.
+    plane.network.heal();
+    plane.network.cut(A, &[D, E]);
+    plane.network.cut(C, &[D, E]);
+    plane.restart_with(C, backup);
+    plane.run_for(ms(500));
+    plane.network.heal();
+    plane.network.cut(C, &[E]);
+    plane.run_for(ms(2_000));
+    plane.network.heal();
+    plane.expect(C, Standing::Serving);
+    assert_eq!(plane.read(C, plane.computed()).unwrap().value, None);
+}
