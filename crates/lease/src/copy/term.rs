@@ -149,7 +149,7 @@ impl Term {
         if is_starting && self.token.is_none() && !self.probe(now, watch, out) {
             return;
         }
-        let quotes = self.quotes(now, watch);
+        let quotes = self.quotes(now, watch, out);
         let newest = self.requests.back().or(self.granted.as_ref());
         let is_due = newest.is_none_or(|newest| {
             let lease = &newest.certificate.body;
@@ -203,12 +203,17 @@ impl Term {
         }
     }
 
-    fn quotes(&self, now: LocalTime, watch: &Watch) -> Vec<Quote> {
-        let is_ours = |gateway: GatewayId| match &self.token {
-            Some(token) => token.terms.stamp_of(gateway).is_some(),
-            None => watch.last_heard(gateway).is_some_and(|heard| heard.report.ready),
+    fn quotes(&self, now: LocalTime, watch: &Watch, out: &Outbox) -> Vec<Quote> {
+        let newest = self.requests.back().or(self.granted.as_ref());
+        let is_ours = |quote: &Quote| match &self.token {
+            Some(token) => token.terms.stamp_of(quote.gateway).is_some(),
+            // A promise for a gateway that has just died could only keep our successor waiting.
+            None => watch.last_heard(quote.gateway).is_some_and(|heard| {
+                let is_covered = newest.is_some_and(|r| covers(&r.certificate.body, quote));
+                heard.report.ready && (is_covered || now - heard.at < out.timing.cycle * 2)
+            }),
         };
-        watch.quotes(now).into_iter().filter(|quote| is_ours(quote.gateway)).collect()
+        watch.quotes(now).into_iter().filter(is_ours).collect()
     }
 
     fn ask(&self, now: LocalTime, watch: &Watch, out: &mut Outbox) {

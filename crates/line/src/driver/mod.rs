@@ -174,8 +174,11 @@ impl Driver {
     fn drive(&mut self, now: LocalTime, gateway: GatewayId) {
         let Some(certificate) = self.elector.permit(now, gateway) else { return };
         let epoch = certificate.body.epoch;
-        let task = &mut self.tasks[gateway.index()];
         let program = (self.refreshed >= epoch).then_some(&mut self.program);
+        if program.is_none() && self.tasks.iter().any(|task| task.has_held_for_too_long(epoch)) {
+            return;
+        }
+        let task = &mut self.tasks[gateway.index()];
         let computed = task.compute(epoch, self.line.timing.cycle, program);
         if let Some(command) = task.command(certificate) {
             self.effects.push_back(DriverEffect::Send(gateway.into(), Message::Command(command)));

@@ -9,7 +9,7 @@ use baton_model::{Epoch, GatewayId, LocalTime, Stamp, Timing};
 use crate::{Command, Outputs, Scan};
 
 /// A new holder that still lacks the saved setpoints after this many cycles falls silent, so that
-/// another copy may try.
+/// another copy may try. It does so at all gateways at once: any that it served would renew its lease.
 const MOST_CYCLES_HELD: u64 = 15;
 
 #[derive(Debug)]
@@ -55,6 +55,10 @@ impl Task {
         }
     }
 
+    pub fn has_held_for_too_long(&self, epoch: Epoch) -> bool {
+        self.last.as_ref().is_some_and(|last| last.epoch == epoch && last.cycle > MOST_CYCLES_HELD)
+    }
+
     /// Makes the command for the newest scan, if it needs one. Without a `program`, which a new
     /// holder may not use until it has every saved setpoint, the outputs stay where they are.
     /// Returns the cycle's number and what else control computed.
@@ -69,10 +73,7 @@ impl Task {
         let cycle = last.map_or(0, |last| last.cycle) + 1;
         let is_new = scan.awaits_command && last.is_none_or(|last| last.scan != scan.taken);
         // A scan from before our fence may show outputs that the old holder has since changed.
-        if !is_new
-            || scan.report.quote.fence != epoch
-            || program.is_none() && cycle > MOST_CYCLES_HELD
-        {
+        if !is_new || scan.report.quote.fence != epoch {
             return None;
         }
         let mut computed = program.map(|program| {
