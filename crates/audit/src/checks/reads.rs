@@ -88,16 +88,17 @@ fn never_go_backward(records: &Records, court: &mut Court<'_>) {
     by_beginning.sort_by_key(|read| read.call.begun);
     by_end.sort_by_key(|read| read.call.ended);
     let mut ended = by_end.into_iter().peekable();
-    let mut highest: HashMap<(&Name, &Name), (&Name, &Call)> = HashMap::new();
+    let mut highest: HashMap<(&Name, &Name), (&Name, &Read)> = HashMap::new();
     for read in by_beginning {
-        while let Some(Read { call, points, .. }) =
+        while let Some(earlier @ Read { call, points, .. }) =
             ended.next_if(|r| r.call.ended < read.call.begun)
         {
             for reading in points.iter().filter(|reading| reading.origin != Origin::Unsaved) {
                 let Some(version) = &reading.version else { continue };
-                let high = highest.entry((&call.copy, &reading.point)).or_insert((version, call));
+                let high =
+                    highest.entry((&call.copy, &reading.point)).or_insert((version, earlier));
                 if version >= high.0 {
-                    *high = (version, call);
+                    *high = (version, earlier);
                 }
             }
         }
@@ -109,20 +110,24 @@ fn never_go_backward(records: &Records, court: &mut Court<'_>) {
     }
 }
 
-fn is_no_older(read: &Read, shown: &Reading, floor: &Name, earlier: &Call, court: &mut Court<'_>) {
+fn is_no_older(read: &Read, shown: &Reading, floor: &Name, earlier: &Read, court: &mut Court<'_>) {
     let Call { copy, ended, .. } = &read.call;
+    let has_restarted = || court.conditions.was_down(copy, earlier.call.begun, *ended);
     let is_exempt = match shown.origin {
         Origin::Unsaved => true,
         Origin::Live if shown.version.is_none() => true,
+        // A survivor shows a gateway's new life without a majority to remember that it did.
+        Origin::Live if earlier.state == State::Survivor => has_restarted(),
         // A survivor need not have caught up since it started.
-        Origin::Live | Origin::Written => {
-            read.state == State::Survivor && court.conditions.was_down(copy, earlier.begun, *ended)
-        }
+        Origin::Live | Origin::Written => read.state == State::Survivor && has_restarted(),
     };
     if !is_exempt {
         court.test(Promise::G6, *ended, shown.version.as_ref() >= Some(floor), || {
             let (point, version) = (&shown.point, describe(shown.version.as_ref()));
-            format!("{copy} showed version {version} of {point} after {floor} at {}", earlier.ended)
+            format!(
+                "{copy} showed version {version} of {point} after {floor} at {}",
+                earlier.call.ended
+            )
         });
     }
 }
