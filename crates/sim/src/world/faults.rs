@@ -130,9 +130,10 @@ impl World {
         self.wake_host(at);
     }
 
+    /// Not at once, or a thread could run between two stalls that the records show to have touched.
     fn wake_host(&mut self, at: usize) {
         for plane in Plane::BOTH {
-            self.wake_after(at, plane, Duration::ZERO);
+            self.wake_after(at, plane, Duration::from_nanos(1));
         }
     }
 
