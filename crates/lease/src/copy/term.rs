@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use baton_model::{Epoch, GatewayId, LocalTime, NodeId, Stamp};
+use baton_model::{Epoch, LocalTime, NodeId, Stamp};
 
 use super::watch::Watch;
 use crate::certificate::Voters;
@@ -204,12 +204,12 @@ impl Term {
     }
 
     fn quotes(&self, now: LocalTime, watch: &Watch, out: &Outbox) -> Vec<Quote> {
-        let newest = self.requests.back().or(self.granted.as_ref());
+        let granted = self.granted.as_ref().map(|granted| &granted.certificate.body);
         let is_ours = |quote: &Quote| match &self.token {
             Some(token) => token.terms.stamp_of(quote.gateway).is_some(),
             // A promise for a gateway that has just died could only keep our successor waiting.
             None => watch.last_heard(quote.gateway).is_some_and(|heard| {
-                let is_covered = newest.is_some_and(|r| covers(&r.certificate.body, quote));
+                let is_covered = granted.is_some_and(|lease| covers(lease, quote));
                 heard.report.ready && (is_covered || now - heard.at < out.timing.cycle * 2)
             }),
         };
