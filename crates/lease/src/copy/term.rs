@@ -151,12 +151,13 @@ impl Term {
         }
         let quotes = self.quotes(now, watch, out);
         let newest = self.requests.back().or(self.granted.as_ref());
+        let is_serving = || !watch.served(now, |epoch| epoch == self.epoch).is_empty();
         let is_due = newest.is_none_or(|newest| {
             let lease = &newest.certificate.body;
             let age = now - newest.at;
             let meets_newcomer = quotes.iter().any(|quote| !covers(lease, quote));
             is_starting && (age >= timing.cycle || has_just_fenced(lease, &quotes))
-                || meets_newcomer && age >= timing.retry
+                || meets_newcomer && age >= timing.retry && (is_starting || is_serving())
         });
         let retry = if is_starting { watch.retry(now) } else { timing.retry };
         if (std::mem::take(&mut self.renewal_is_due) || is_due) && !quotes.is_empty() {
