@@ -57,7 +57,10 @@ struct Isolation {
 impl Isolation {
     fn of(copy: &Name, run: &Run, faults: &[Fault]) -> Self {
         let blocked = |sender: &Name, receiver: &Name| -> Spans {
-            faults.iter().filter(|f| f.what.blocks(sender, receiver)).map(Fault::surely).collect()
+            // What reaches a stalled node waits in its socket, and may be acted on when it wakes.
+            let waits = |f: &Fault| matches!(&f.what, FaultKind::Stalled(node) if node == receiver && node != sender);
+            let blocks = |fault: &&Fault| fault.what.blocks(sender, receiver) && !waits(fault);
+            faults.iter().filter(blocks).map(Fault::surely).collect()
         };
         let out_of_reach = |voter: &Name| {
             let (there, back) = (blocked(copy, voter), blocked(voter, copy));
