@@ -40,6 +40,7 @@ pub(crate) enum Output {
     Points(Effect),
     Readings(Vec<(PointId, f32)>),
     Answer(CallId, Answer),
+    TakenBySurvivor(CallId),
     TokenRefused(TokenError),
     Exit,
 }
@@ -113,6 +114,7 @@ impl Machine {
                     Ok(ticket) => assert_eq!(tickets.insert(ticket, call), None),
                     Err(error) => return Some(Output::Answer(call, Answer::Failed(error))),
                 }
+                return replica.status(now).surviving.then_some(Output::TakenBySurvivor(call));
             }
             (Self::Gateway { gateway, .. }, Input::Lease(from, message)) => {
                 gateway.handle_message(now, from, message);

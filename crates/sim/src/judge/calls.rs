@@ -42,6 +42,7 @@ pub(super) struct Exchange {
     copy: CopyId,
     begun: Time,
     pub asked: Asked,
+    is_with_survivor: bool,
     pub answer: Option<(Time, Answer)>,
 }
 
@@ -64,8 +65,13 @@ impl Answer {
 
 impl Judge {
     pub fn asked(&mut self, begun: Time, copy: CopyId, asked: Asked) -> CallId {
-        self.exchanges.push(Exchange { copy, begun, asked, answer: None });
+        self.exchanges.push(Exchange { copy, begun, asked, is_with_survivor: false, answer: None });
         CallId(self.exchanges.len())
+    }
+
+    /// A survivor's write has no promised place in the order, whether or not it gets an answer.
+    pub fn taken_by_survivor(&mut self, call: CallId) {
+        self.exchanges[call.0 - 1].is_with_survivor = true;
     }
 
     pub fn answered(&mut self, t: Time, call: CallId, answer: Answer) {
@@ -104,7 +110,11 @@ impl Judge {
             let (ended, answer) = exchange.answer.unzip();
             let call = self.call(exchange.copy, exchange.begun, ended.unwrap_or(end));
             let record = match exchange.asked {
-                Asked::Write(points) => self.write_record(call, CallId(number), &points, answer),
+                Asked::Write(points) => {
+                    let version = answer.and_then(Answer::saved);
+                    let answer = write_answer(answer, exchange.is_with_survivor);
+                    self.write_record(call, CallId(number), &points, version, answer)
+                }
                 Asked::Dose(dose) => self.dose_record(call, dose, answer),
             };
             self.records.push(record);
@@ -116,9 +126,10 @@ impl Judge {
         call: audit::Call,
         id: CallId,
         points: &[PointId],
-        answer: Option<Answer>,
+        version: Option<Version>,
+        answer: WriteAnswer,
     ) -> audit::Record {
-        let version = answer.and_then(Answer::saved).map(spell);
+        let version = version.map(spell);
         let written = |point: &Name| audit::Written {
             point: point.clone(),
             value: id.value(),
@@ -127,12 +138,7 @@ impl Judge {
         audit::Record::Write(audit::Write {
             call,
             points: points.iter().filter_map(|point| self.names.get(point)).map(written).collect(),
-            answer: match answer {
-                Some(Answer::Written(Written { saved: true, .. })) => WriteAnswer::Saved,
-                Some(Answer::Written(_)) => WriteAnswer::Unsaved,
-                None | Some(Answer::Failed(Error::NoMajority)) => WriteAnswer::InDoubt,
-                Some(_) => WriteAnswer::Refused,
-            },
+            answer,
         })
     }
 
@@ -152,6 +158,16 @@ impl Judge {
                 _ => None,
             },
         })
+    }
+}
+
+fn write_answer(answer: Option<Answer>, is_with_survivor: bool) -> WriteAnswer {
+    match answer {
+        Some(Answer::Written(Written { saved: true, .. })) => WriteAnswer::Saved,
+        Some(Answer::Written(_)) => WriteAnswer::Unsaved,
+        None | Some(Answer::Failed(Error::NoMajority)) if is_with_survivor => WriteAnswer::Unsaved,
+        None | Some(Answer::Failed(Error::NoMajority)) => WriteAnswer::InDoubt,
+        Some(_) => WriteAnswer::Refused,
     }
 }
 

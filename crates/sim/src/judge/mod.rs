@@ -106,6 +106,15 @@ impl Judge {
         self.records.faults[id.0].until = t;
     }
 
+    /// A clog passes for a cut, unless it delivers the words of a sender that has since been halted.
+    /// The audit would take that sender to have been unheard throughout.
+    pub fn was_only_a_delay(&mut self, clog: FaultId) {
+        let what = &mut self.records.faults[clog.0].what;
+        if matches!(what, FaultKind::Cut { .. }) {
+            *what = FaultKind::Network { severe: true };
+        }
+    }
+
     pub fn node_stopped(&mut self, t: Time, node: NodeId) {
         let outage = self.fault_begins(t, FaultKind::Down(self.name(node)));
         self.outages.insert(node, outage);

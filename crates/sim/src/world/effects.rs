@@ -68,6 +68,7 @@ impl World {
                 trace!(self, Story, Some(node), "answers {}: {answer:?}", call.0);
                 self.judge.answered(self.now, call, answer);
             }
+            (Output::TakenBySurvivor(call), _) => self.judge.taken_by_survivor(call),
             (Output::TokenRefused(why), _) => trace!(self, Story, Some(node), "refuses: {why}"),
             (Output::Exit, _) => {
                 trace!(self, Story, Some(node), "exits");

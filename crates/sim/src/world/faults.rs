@@ -36,6 +36,9 @@ impl World {
         trace!(self, Story, None, "healed {}: {fault:?}", id.0);
         match fault {
             Fault::Terminate(copy) => self.stop(copy.index()),
+            Fault::Clog(links) if links.from.iter().any(|&node| self.is_halted(node)) => {
+                self.judge.was_only_a_delay(id);
+            }
             Fault::Suspend(node @ NodeId::Gateway(_))
                 if !self.hosts[self.position(node)].is_ready() =>
             {
@@ -119,6 +122,11 @@ impl World {
             host.disk.interrupt(host.ailments.disk_is_full, &mut self.rng);
             self.judge.node_stopped(self.now, host.node);
         }
+    }
+
+    fn is_halted(&self, node: NodeId) -> bool {
+        let host = &self.hosts[self.position(node)];
+        host.process.is_none() || host.ailments.is_stalled[Plane::Lease as usize]
     }
 
     fn start(&mut self, at: usize) {

@@ -104,3 +104,37 @@ fn a_token_whose_terms_were_altered_does_nothing() {
     assert_eq!(story.holder_at(G1), None);
     story.end();
 }
+
+#[test]
+fn a_copy_whose_token_begins_just_after_its_election_still_gets_its_setpoints() {
+    let mut story = Story::driven(Setup { gateways: 1, ..Setup::default() });
+    let apart = [story.part(&[A], &[B, C]), story.part(&[B], &[C])].concat();
+    story.part(&[B, C], &[G1]);
+    story.wait(2_000);
+    let slow_disk = story.inject(Fault::DiskStall(G1));
+    let token = story.token_for(A, MINUTE);
+    story.world.present(copy(A), token);
+    story.wait(200);
+
+    // The majority returns while the gateway's signature is on its way.
+    story.heal(apart);
+    assert_eq!(story.until(Path::Claimed), A);
+    let (promises, signature) = (story.clog(&[B, C], &[A]), story.clog(&[G1], &[A]));
+    story.heal(slow_disk);
+    story.wait(80);
+    story.plane = Some(Plane::Points);
+    let setpoints = story.clog(&[B, C], &[A]);
+    story.plane = None;
+    let fence = story.cut(&[A], &[G1]);
+    story.heal(promises);
+    assert_eq!(story.until(Path::ElectedAfterToken), A);
+    story.heal(signature);
+    assert_eq!(story.until(Path::Surviving), A);
+    story.wait(1);
+    story.heal([setpoints, fence].concat());
+
+    let write = story.world.write(copy(B), &story.world.writable_points()[..1]);
+    story.wait(1_000);
+    assert_eq!(story.world.last_accepted(GatewayId(0)).unwrap().station, write.value());
+    story.end();
+}
