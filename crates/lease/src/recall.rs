@@ -16,7 +16,7 @@ use crate::outbox::Outbox;
 pub(crate) struct Recall {
     silent_until: PatientTime,
     next_ask: LocalTime,
-    answers: BTreeMap<NodeId, Memory>,
+    answers: BTreeMap<NodeId, (Memory, LocalTime)>,
 }
 
 impl Recall {
@@ -43,6 +43,10 @@ impl Recall {
         if self.is_silent(now) {
             return out.wake_at(now.local + self.silence_left(now).max(Duration::from_millis(1)));
         }
+        // Disks that were never all in that state together must not add up to a cold start.
+        let is_fresh = |at: LocalTime| now.local - at < out.timing.cycle * 5;
+        self.answers
+            .retain(|_, (memory, at)| !matches!(memory, Memory::Disk { .. }) || is_fresh(*at));
         if out.fires(now.local, &mut self.next_ask, out.timing.retry) {
             for source in sources {
                 out.send(source, Message::Recall { asker: out.boot });
@@ -53,12 +57,12 @@ impl Recall {
     pub fn hear(&mut self, now: Now, source: NodeId, memory: Memory) {
         let is_news = !self.is_live(source) || matches!(memory, Memory::Reseed(_));
         if is_news && !self.is_silent(now) {
-            self.answers.insert(source, memory);
+            self.answers.insert(source, (memory, now.local));
         }
     }
 
     pub fn answer_of(&self, source: impl Into<NodeId>) -> Option<Memory> {
-        self.answers.get(&source.into()).copied()
+        self.answers.get(&source.into()).map(|&(memory, _)| memory)
     }
 
     pub fn is_live(&self, source: impl Into<NodeId>) -> bool {
@@ -66,7 +70,7 @@ impl Recall {
     }
 
     pub fn answers(&self) -> impl Iterator<Item = Memory> + Clone {
-        self.answers.values().copied()
+        self.answers.values().map(|&(memory, _)| memory)
     }
 
     /// The newest epoch in any answer.

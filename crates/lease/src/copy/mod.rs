@@ -103,7 +103,7 @@ impl Elector {
         self.out.wake_at(now.local);
         match (from, message) {
             (_, Message::Recall { asker }) => {
-                if let Some(memory) = self.memory_for(now, from) {
+                if let Some(memory) = self.memory_for(now, from, asker) {
                     self.out.send(from, Message::Memory { asker, memory });
                 }
             }

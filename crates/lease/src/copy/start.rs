@@ -1,6 +1,6 @@
 //! When a starting copy knows enough to vote.
 
-use baton_model::{Epoch, NodeId, Now, Restart, Roster};
+use baton_model::{BootId, Epoch, NodeId, Now, Restart, Roster};
 
 use super::Elector;
 use super::voter::Voter;
@@ -43,7 +43,9 @@ impl Elector {
     }
 
     pub(super) fn step_start(&mut self, now: Now) {
-        let ours = self.reseed(now.local).unwrap_or(self.disk_memory());
+        let is_asking = self.recall.as_ref().is_some_and(|recall| !recall.is_silent(now));
+        let reseed = is_asking.then(|| self.reseed_for(self.me, self.out.boot)).flatten();
+        let ours = reseed.unwrap_or(self.disk_memory());
         let Some(recall) = &mut self.recall else { return };
         let roster = self.out.roster;
         let others = roster.copy_ids().filter(|&copy| copy != self.me);
@@ -54,7 +56,7 @@ impl Elector {
         let may_settle = self.voter.is_none()
             && self.restart == Restart::Provisional
             && recall.asked_for(now) >= self.out.timing.lease / 3;
-        let promised = match certain(recall, ours, roster).filter(|_| !recall.is_silent(now)) {
+        let promised = match certain(recall, ours, roster) {
             Some(promised) => {
                 self.recall = None;
                 promised
@@ -71,9 +73,13 @@ impl Elector {
     }
 
     /// Our answer to a starting node.
-    pub(super) fn memory_for(&self, now: Now, asker: NodeId) -> Option<Memory> {
+    pub(super) fn memory_for(&mut self, now: Now, asker: NodeId, boot: BootId) -> Option<Memory> {
+        if let NodeId::Copy(copy) = asker
+            && let Some(reseed) = self.reseed_for(copy, boot)
+        {
+            return Some(reseed);
+        }
         match (&self.voter, asker) {
-            (_, NodeId::Copy(_)) if let Some(reseed) = self.reseed(now.local) => Some(reseed),
             (Some(voter), NodeId::Copy(_)) => Some(Memory::Live(voter.promised())),
             (None, NodeId::Copy(_)) => {
                 self.recall.as_ref().filter(|r| !r.is_silent(now)).map(|_| self.disk_memory())

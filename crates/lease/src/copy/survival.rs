@@ -1,6 +1,8 @@
 //! Driving alone, under the arbiter's token.
 
-use baton_model::{Epoch, LocalTime, Now};
+use std::collections::BTreeMap;
+
+use baton_model::{BootId, CopyId, Epoch, LocalTime, Now};
 
 use super::Elector;
 use super::term::Term;
@@ -12,6 +14,8 @@ use crate::{Closure, Event, Petition, Terms, Token, TokenError};
 pub(super) struct Survival {
     pub term: Term,
     terms: Terms,
+    /// For each starting copy, its life, and how many leases we had asked for when it first asked.
+    questions: BTreeMap<CopyId, (BootId, u64)>,
 }
 
 impl Elector {
@@ -45,17 +49,24 @@ impl Elector {
             _ => self.end_survival(Closure::Fenced),
         }
         let term = Term::of_token(now.local, token, &self.out);
-        self.survival = Some(Survival { term, terms });
+        self.survival = Some(Survival { term, terms, questions: BTreeMap::new() });
         self.token_refusal = None;
         self.out.wake_at(now.local);
         Ok(())
     }
 
-    /// What we tell starting copies while we drive under a token that allows reseeding.
-    pub(super) fn reseed(&self, now: LocalTime) -> Option<Memory> {
-        let Survival { term, terms, .. } = self.survival.as_ref()?;
-        let newest = self.newest_epoch().max(terms.epoch);
-        (terms.reseed && term.is_leased(now, &self.out)).then_some(Memory::Reseed(newest))
+    /// What we tell a starting copy while we drive under a token that allows reseeding. It rests on
+    /// a lease asked for after that life's first question, and so on no clock of ours.
+    pub(super) fn reseed_for(&mut self, asker: CopyId, boot: BootId) -> Option<Memory> {
+        let newest = self.newest_epoch();
+        let survival = self.survival.as_mut().filter(|survival| survival.terms.reseed)?;
+        let question = (boot, survival.term.requests_made());
+        let first = survival.questions.entry(asker).or_insert(question);
+        if first.0 != boot {
+            *first = question;
+        }
+        let is_confirmed = survival.term.was_granted_since(first.1);
+        is_confirmed.then_some(Memory::Reseed(newest.max(survival.terms.epoch)))
     }
 
     fn check_terms(&self, now: LocalTime, terms: &Terms) -> Result<(), TokenError> {
@@ -84,7 +95,7 @@ impl Elector {
             self.token_refusal = Some(why);
             return self.end_survival(closure(why));
         }
-        let Some(Survival { term, terms }) = &mut self.survival else { return };
+        let Some(Survival { term, terms, .. }) = &mut self.survival else { return };
         // Our disk must remember the token, in case a gateway with no sibling loses its own.
         if self.ceiling.covers(terms.epoch, &mut self.out) {
             term.step(now, &self.watch, &mut self.rng, &mut self.out);

@@ -40,6 +40,7 @@ pub(super) struct Term {
 struct Request {
     certificate: Certificate<Lease>,
     at: LocalTime,
+    number: u64,
 }
 
 impl Term {
@@ -70,6 +71,15 @@ impl Term {
     /// From now on, every gateway that shows a lower fence is sent this claim.
     pub fn fence_with(&mut self, claim: &Certificate<Epoch>) {
         self.claim.get_or_insert_with(|| claim.clone());
+    }
+
+    pub fn requests_made(&self) -> u64 {
+        self.requests.back().or(self.granted.as_ref()).map_or(0, |request| request.number + 1)
+    }
+
+    /// Whether we were granted a lease that we asked for after making so many requests.
+    pub fn was_granted_since(&self, requests_made: u64) -> bool {
+        self.granted.as_ref().is_some_and(|granted| granted.number >= requests_made)
     }
 
     /// When our newest lease ends, counted from when we asked for it.
@@ -162,10 +172,15 @@ impl Term {
         let retry = if is_starting { watch.retry(now) } else { timing.retry };
         if (std::mem::take(&mut self.renewal_is_due) || is_due) && !quotes.is_empty() {
             let lease = Lease { epoch: self.epoch, asked: self.unused_stamp(now, out), quotes };
+            let number = self.requests_made();
             if self.requests.len() == MOST_REQUESTS {
                 self.requests.pop_front();
             }
-            self.requests.push_back(Request { certificate: Certificate::unsigned(lease), at: now });
+            self.requests.push_back(Request {
+                certificate: Certificate::unsigned(lease),
+                at: now,
+                number,
+            });
             // The next report after this time brings the renewal. The jitter keeps lines out of step.
             let early = timing.cycle.min(timing.renew).mul_f64(rng.f64());
             (self.next_renewal, self.next_retry) = (now + (timing.renew - early), now);
