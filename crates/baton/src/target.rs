@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use baton_lab::client::LineClient;
+use baton_lab::credentials::Keeper;
 use baton_lab::manifest::Manifest;
 
 /// Where `up` puts a plant unless told otherwise.
@@ -33,13 +34,40 @@ impl Target {
     }
 }
 
-/// The manifest in `dir`, for a client.
+/// The plant and the lines whose credentials are to change.
+#[derive(clap::Args)]
+pub struct KeeperTarget {
+    /// The directory in which `baton init` ran [default: ./plant, or this directory if it is a plant]
+    #[arg(short, long, global = true, value_name = "DIR", env = "BATON_PLANT")]
+    plant: Option<PathBuf>,
+    /// A line's name or number [default: all of them]
+    #[arg(short, long, global = true)]
+    line: Option<String>,
+    /// A shell command that copies the shares to their hosts, to be run after each change
+    #[arg(long, global = true, value_name = "COMMAND", env = "BATON_DISTRIBUTE")]
+    distribute: Option<String>,
+}
+
+impl KeeperTarget {
+    pub fn open(self) -> Result<(Keeper, Vec<String>)> {
+        let keeper = Keeper::open(plant_dir(self.plant.as_deref()), self.distribute)?;
+        let lines = match self.line {
+            Some(line) => vec![find_line(keeper.manifest(), Some(&line))?],
+            None => keeper.manifest().lines(),
+        };
+        let lines = lines.into_iter().map(String::from).collect();
+        Ok((keeper, lines))
+    }
+}
+
+/// The manifest in `dir`, for a client. `BATON_TOKEN` takes the place of its token.
 pub fn manifest_in(dir: &Path) -> Result<Manifest> {
-    let manifest = Manifest::load(dir)?;
+    let mut manifest = Manifest::load(dir)?;
+    manifest.token = std::env::var("BATON_TOKEN").unwrap_or(manifest.token);
     anyhow::ensure!(
         !manifest.is_share(),
         "a host's share holds no token: run this where `baton init` ran, \
-             or copy that directory's processes.json to a directory here"
+             or copy that directory's processes.json here, or set BATON_TOKEN"
     );
     Ok(manifest)
 }

@@ -6,6 +6,8 @@ use baton_lease::{Petition, Token};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::access::Role;
+
 /// How far a copy's answers can be trusted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -73,6 +75,15 @@ pub enum Link {
     Silent,
     /// It runs another configuration, so the two do not talk.
     OtherConfiguration,
+}
+
+/// The owner of a bearer token.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Identity {
+    /// The name under which its changes are recorded.
+    pub name: String,
+    /// What it may do.
+    pub role: Role,
 }
 
 /// All that a line has.

@@ -2,10 +2,14 @@
 //!
 //! ```text
 //! arbiter/arbiter.key           secret; belongs on no node's host
+//! authority.key                 secret; signs the copies' certificates, and belongs on no node's host
+//! authority.pem                 what clients must trust, if any copy speaks TLS
 //! lines/LINE/line.toml          these three are shared by the line's nodes, and hold no secret
 //! lines/LINE/public-keys.toml
 //! lines/LINE/api-tokens.toml
 //! lines/LINE/NODE/node.key      secret; only that node's host needs this directory
+//! lines/LINE/NODE/tls.pem       secret; a copy's key and certificate, if it speaks TLS
+//! lines/LINE/NODE/changes/      a copy's record of who changed what
 //! lines/LINE/NODE/data/         state, and nothing else
 //! lines/LINE/NODE/log/          a gateway's record of what it did
 //! ```
@@ -30,6 +34,16 @@ impl PlantDir {
     /// The arbiter's secret key.
     pub fn arbiter_key(&self) -> PathBuf {
         self.arbiter().join("arbiter.key")
+    }
+
+    /// The secret key of the plant's certificate authority.
+    pub fn authority_key(&self) -> PathBuf {
+        self.0.join("authority.key")
+    }
+
+    /// The certificate of the plant's authority.
+    pub fn authority(&self) -> PathBuf {
+        self.0.join("authority.pem")
     }
 
     /// The directory that holds every line's.
@@ -92,6 +106,16 @@ impl NodeDir {
     /// The node's secret key.
     pub fn key(&self) -> PathBuf {
         self.0.join("node.key")
+    }
+
+    /// A copy's secret TLS key and its certificate.
+    pub fn certificate(&self) -> PathBuf {
+        self.0.join("tls.pem")
+    }
+
+    /// A copy's record of who changed what.
+    pub fn changes(&self) -> PathBuf {
+        self.0.join("changes")
     }
 
     /// The node's state.

@@ -6,16 +6,20 @@
 //! | main, the *point thread* | the point socket, the replica and HTTP | the point socket and the publisher |
 //! | `epoch-file` | syncs the ceiling | syncs the fence |
 //! | `point-log` | syncs the point log | |
+//! | `changes` | syncs the record of who changed what | |
+//! | `chores` | takes up changed keys, tokens and certificates | takes up changed keys |
 //! | `diagnostics` | writes to standard error | the same |
 //!
 //! A copy's drive thread touches no disk and takes no lock. It meets the other threads only in
 //! wait-free queues and atomic words.
 
+pub mod access;
 pub mod api;
 pub mod layout;
 pub mod provision;
+pub mod tls;
 
-mod access;
+mod chores;
 mod clock;
 mod copy;
 mod disk;
@@ -28,6 +32,7 @@ mod threads;
 mod traffic;
 mod transport;
 
+pub use chores::EVERY as RELOAD_EVERY;
 pub use copy::run_copy;
 pub use disk::EpochFile;
 pub use gateway::run_gateway;

@@ -12,7 +12,8 @@ use baton_model::{Line, NodeId};
 use baton_wire::{Keyring, NodeKey, PublicKeys};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::disk::{DataDir, read_text};
+use crate::chores::Chores;
+use crate::disk::{DataDir, read_secret, read_text};
 use crate::layout::{LineDir, NodeDir};
 use crate::traffic::TrafficMetrics;
 
@@ -31,9 +32,23 @@ pub struct NodeOptions {
     /// Where its state is kept [default: DIR/data]
     #[arg(long, value_name = "PATH")]
     pub data: Option<PathBuf>,
-    /// Where a gateway's log is kept [default: DIR/log]
+    /// Where a gateway's log is kept [default: DIR/log], or a copy's record of changes
+    /// [default: DIR/changes]
     #[arg(long, value_name = "PATH")]
     pub log: Option<PathBuf>,
+    /// How to write diagnostics to standard error
+    #[arg(long, value_enum, default_value_t, value_name = "FORMAT", env = "BATON_DIAGNOSTICS")]
+    pub diagnostics: Diagnostics,
+}
+
+/// The format of diagnostics. Both give each event's fields by name.
+#[derive(Clone, Copy, Debug, Default, clap::ValueEnum)]
+pub enum Diagnostics {
+    /// For people
+    #[default]
+    Text,
+    /// One object a line, for log collectors
+    Json,
 }
 
 /// A node that has its configuration and its keys.
@@ -44,6 +59,7 @@ pub struct Node {
     pub line_dir: LineDir,
     pub dir: NodeDir,
     pub traffic: TrafficMetrics,
+    pub chores: Chores,
 }
 
 impl Node {
@@ -59,7 +75,7 @@ impl Node {
             bail!("{} has no node {name}; its nodes are {}", line.name, names.join(", "));
         };
         let dir = line_dir.node(&name);
-        let secret = read_text(&dir.key(), NodeKey::from_text)?;
+        let secret = read_secret(&dir.key(), NodeKey::from_text)?;
         let public = read_text(&line_dir.public_keys(), PublicKeys::from_text)?;
         let keys = Keyring::new(id, secret, nodes(), &public).with_context(|| {
             let (secret, public) = (dir.key(), line_dir.public_keys());
@@ -72,6 +88,7 @@ impl Node {
             line_dir,
             dir,
             traffic: TrafficMetrics::default(),
+            chores: Chores::start()?,
         })
     }
 
@@ -138,14 +155,17 @@ pub fn once_released<T>(taken: ErrorKind, take: impl Fn() -> io::Result<T>) -> i
 }
 
 /// Makes the calling thread the node's point thread, until `main` returns.
-pub fn run(main: impl Future<Output = Result<()>>) -> Result<()> {
+pub fn run(format: Diagnostics, main: impl Future<Output = Result<()>>) -> Result<()> {
     abort_on_panic();
     let (stderr, _flush_at_exit) = tracing_appender::non_blocking::NonBlockingBuilder::default()
         .buffered_lines_limit(DIAGNOSTICS_BUFFER)
         .thread_name("diagnostics")
         .finish(io::stderr());
-    let diagnostics = tracing_subscriber::fmt().with_writer(stderr).with_target(false).finish();
-    tracing::subscriber::set_global_default(diagnostics)?;
+    let diagnostics = tracing_subscriber::fmt().with_writer(stderr).with_target(false);
+    tracing::dispatcher::set_global_default(match format {
+        Diagnostics::Text => diagnostics.into(),
+        Diagnostics::Json => diagnostics.json().flatten_event(true).into(),
+    })?;
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(main)
 }
 

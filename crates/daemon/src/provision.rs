@@ -10,10 +10,11 @@ use anyhow::{Context, Result};
 use baton_model::Line;
 use baton_wire::{ArbiterKey, NodeKey, PublicKey, PublicKeys};
 
-use crate::access::ApiTokens;
+use crate::access::{ApiTokens, Grant, Role};
 use crate::disk::DataDir;
 use crate::entropy;
 use crate::layout::{LineDir, PlantDir};
+use crate::tls::Authority;
 
 const SECRET: u32 = 0o600;
 const PUBLIC: u32 = 0o644;
@@ -25,6 +26,16 @@ pub fn arbiter(plant: &PlantDir) -> Result<ArbiterKey> {
         create(&path, &ArbiterKey::from_seed(entropy::bytes()).to_text(), SECRET)?;
     }
     crate::disk::read_text(&path, ArbiterKey::from_text)
+}
+
+/// The plant's certificate authority, which is made if there is none yet.
+pub fn authority(plant: &PlantDir) -> Result<Authority> {
+    if !plant.authority_key().exists() {
+        let (key, certificate) = Authority::generate()?;
+        create(&plant.authority(), &certificate, PUBLIC)?;
+        create(&plant.authority_key(), &key, SECRET)?;
+    }
+    crate::disk::read_text(&plant.authority_key(), Authority::from_text)
 }
 
 /// A new bearer token for the HTTP API.
@@ -45,7 +56,8 @@ pub fn line(dir: &LineDir, line: &Line, arbiter: PublicKey, api_token: &str) -> 
         nodes.insert(name.to_owned(), key.public());
     }
     create(&dir.public_keys(), &PublicKeys { arbiter, nodes }.to_text(), PUBLIC)?;
-    create(&dir.api_tokens(), &ApiTokens::single("engineer", api_token).to_text(), PUBLIC)
+    let first = ("engineer".to_owned(), Grant::new(api_token, Role::Engineer, None));
+    create(&dir.api_tokens(), &ApiTokens([first].into()).to_text(), PUBLIC)
 }
 
 fn create(path: &Path, text: &str, mode: u32) -> Result<()> {

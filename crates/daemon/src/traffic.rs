@@ -1,16 +1,12 @@
 //! What has passed through one plane's socket.
 
-use std::time::Duration;
-
 use baton_wire::{Dropped, Plane};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::registry::Registry;
 
-use crate::threads::Timer;
-
-/// How often drops are summed up in the diagnostics. A flood must not become a flood of lines.
-const REPORT_EVERY: Duration = Duration::from_secs(10);
+/// Drops are summed up over this many rounds of chores. A flood must not become a flood of lines.
+const REPORT_EVERY: u64 = 10;
 
 type Counters = Family<Vec<(&'static str, &'static str)>, Counter>;
 
@@ -91,11 +87,14 @@ impl Traffic {
         self.dropped[why as usize].inc();
     }
 
-    /// Sums up new drops in the diagnostics, for as long as the node runs.
-    pub async fn report_drops(self, mut timer: Timer) {
-        let (mut reported, mut oversized) = ([0; Dropped::ALL.len()], 0);
-        loop {
-            timer.sleep(REPORT_EVERY).await;
+    /// A chore that sums up new drops in the diagnostics.
+    pub fn drop_reporter(self) -> impl FnMut() {
+        let (mut reported, mut oversized, mut rounds) = ([0; Dropped::ALL.len()], 0, 0);
+        move || {
+            rounds += 1;
+            if rounds % REPORT_EVERY != 0 {
+                return;
+            }
             if let count @ 1.. = rise(&self.oversized, &mut oversized) {
                 tracing::error!(plane = self.plane, count, "messages were too large to send");
             }

@@ -16,7 +16,6 @@ use serde::de::DeserializeOwned;
 
 use crate::entropy;
 use crate::node::{self, Node};
-use crate::threads::Timer;
 use crate::traffic::Traffic;
 
 /// The most datagrams read in one go, so that a flood cannot keep a thread from its timers.
@@ -42,7 +41,7 @@ impl Transport {
         socket.set_nonblocking(true)?;
         setsockopt(&socket, sockopt::RcvBuf, &SOCKET_BUFFER)?;
         setsockopt(&socket, sockopt::SndBuf, &SOCKET_BUFFER)?;
-        tokio::spawn(node.traffic.of(plane).report_drops(Timer::new()?));
+        node.chores.add(node.traffic.of(plane).drop_reporter());
         let boot = BootId(entropy::number());
         Ok(Self {
             socket,

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -11,11 +12,27 @@ use tempfile::NamedTempFile;
 
 /// Replaces the file at `path` whole or not at all. Only its owner can read it.
 pub fn write(path: &Path, bytes: &[u8]) -> Result<()> {
+    write_as(path, bytes, 0o600)
+}
+
+/// Like [`write()`], for a file that holds no secret.
+pub fn publish(path: &Path, bytes: &[u8]) -> Result<()> {
+    write_as(path, bytes, 0o644)
+}
+
+fn write_as(path: &Path, bytes: &[u8], mode: u32) -> Result<()> {
     let write = || -> Result<()> {
         let path = std::path::absolute(path)?;
         let dir = path.parent().context("it is not a file")?;
         create_dir(dir)?;
         let mut file = NamedTempFile::new_in(dir)?;
+        file.as_file().set_permissions(fs::Permissions::from_mode(mode))?;
+        // A node that runs as another user must still be able to read its files.
+        if let Ok(old) = fs::metadata(&path)
+            && old.uid() != file.as_file().metadata()?.uid()
+        {
+            fchown(&file, Some(old.uid()), Some(old.gid()))?;
+        }
         file.write_all(bytes)?;
         file.as_file().sync_all()?;
         file.persist(&path).map_err(|failure| failure.error)?;

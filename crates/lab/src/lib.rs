@@ -7,6 +7,7 @@ pub mod arbiter;
 pub mod bench;
 pub mod client;
 pub mod clock;
+pub mod credentials;
 pub mod drill;
 pub mod faults;
 pub mod files;

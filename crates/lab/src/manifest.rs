@@ -4,12 +4,13 @@ use std::fmt;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
-use baton_daemon::layout::PlantDir;
+use anyhow::{Context, Result, ensure};
+use baton_daemon::layout::{LineDir, NodeDir, PlantDir};
 use baton_model::Line;
 use serde::{Deserialize, Serialize};
 
 use crate::files;
+use crate::init::{is_split, share_dir};
 
 /// The manifest's name in a plant's directory.
 pub const FILE_NAME: &str = "processes.json";
@@ -43,6 +44,9 @@ pub struct Process {
     /// The root of a copy's HTTP API.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub http: Option<String>,
+    /// The certificate, in PEM, of the authority that vouches for a copy that speaks TLS.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub authority: Option<String>,
     /// The directory of a gateway's log.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub log: Option<PathBuf>,
@@ -103,6 +107,15 @@ impl Manifest {
         Ok(manifest)
     }
 
+    /// Makes `token` the one that commands and the console use.
+    pub(crate) fn sign_in(&mut self, token: String) -> Result<()> {
+        let first = self.processes.iter().find_map(|process| process.http.as_ref());
+        // A browser sends no fragment to the server, so the token stays out of every access log.
+        self.console = format!("{}/#token={token}", first.context("a plant needs a line")?);
+        self.token = token;
+        Ok(())
+    }
+
     /// Whether this is one host's share of a plant. A share has no token.
     pub fn is_share(&self) -> bool {
         self.token.is_empty()
@@ -145,6 +158,7 @@ impl Process {
                 argv: Vec::new(),
                 data: PathBuf::new(),
                 http: http.map(|socket| format!("http://{socket}")),
+                authority: None,
                 log: None,
             };
             process.locate(plant, binary);
@@ -163,6 +177,17 @@ impl Process {
         let text = |path: &Path| path.display().to_string();
         self.argv = vec![text(binary), command.into(), text(node.path())];
         (self.data, self.log) = (node.data(), log);
+    }
+
+    /// The directory of its keys, which in a split plant lies in its host's share.
+    pub fn node_dir(&self, plant: &Path) -> NodeDir {
+        self.line_dir(plant).node(&self.id)
+    }
+
+    /// The directory from which it reads its line's shared files.
+    pub fn line_dir(&self, plant: &Path) -> LineDir {
+        let root = if is_split(plant) { share_dir(plant, self.address) } else { plant.into() };
+        PlantDir::new(root).line(&self.line)
     }
 
     /// Its name in the whole plant.

@@ -16,6 +16,7 @@ fn supervise(script: &str, dir: &Path) -> (Supervisor, ProcessId) {
         argv: ["sh", "-c", script].map(String::from).into(),
         data: dir.into(),
         http: None,
+        authority: None,
         log: None,
     };
     let id = process.process_id();

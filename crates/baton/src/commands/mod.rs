@@ -14,6 +14,7 @@ mod handover;
 mod init;
 mod set;
 mod status;
+mod token;
 mod up;
 mod watch;
 
@@ -44,6 +45,8 @@ pub enum Command {
     Handover(handover::Args),
     /// Let one survivor drive a line that has lost its majority
     Arbiter(arbiter::Args),
+    /// Make, list and revoke the bearer tokens of people and programs
+    Token(token::Args),
     /// Measure a plant under load and faults, and audit the same run
     Bench(bench::Args),
     /// Check gateways' logs and clients' histories against the promises
@@ -71,6 +74,7 @@ impl Command {
             Self::Act(args) => act::run(args),
             Self::Handover(args) => handover::run(args),
             Self::Arbiter(args) => arbiter::run(args),
+            Self::Token(args) => token::run(args),
             Self::Bench(args) => bench::run(args),
             Self::Audit(args) => audit::run(args),
             Self::Copy(args) => copy::run(args),

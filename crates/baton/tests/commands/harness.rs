@@ -129,6 +129,7 @@ impl Site {
         let mut command = Command::new(env!("CARGO_BIN_EXE_baton"));
         command.args(arguments.split_whitespace()).current_dir(&self.dir).stdin(Stdio::null());
         command.env_remove("BATON_PLANT").env_remove("BATON_LINE").env("NO_COLOR", "1");
+        command.env_remove("BATON_TOKEN").env_remove("BATON_DISTRIBUTE");
         die_with_parent(&mut command);
         command
     }
@@ -199,6 +200,19 @@ impl Plant {
         CopyClient::new(self.process(copy), &self.supervisor.manifest().token)
     }
 
+    /// A client of `copy` with a new token, made by `baton token add` with these arguments.
+    pub fn client_as(&self, copy: &str, arguments: &str) -> CopyClient {
+        let token = self.site.ok(&format!("token add {arguments}"));
+        let client = CopyClient::new(self.process(copy), token.trim());
+        eventually(|| block_on(client.status()).map_err(|error| error.to_string()));
+        client
+    }
+
+    /// The address of a copy's HTTP API.
+    pub fn socket(&self, copy: &str) -> &str {
+        self.process(copy).http.as_ref().unwrap().split_once("//").unwrap().1
+    }
+
     pub fn kill(&self, nodes: &[&str]) {
         nodes.iter().for_each(|node| self.supervisor.kill(&id(node)).unwrap());
     }
@@ -254,7 +268,6 @@ impl Drop for Plant {
 }
 
 /// A program that `scripts/install-peers` provides: from its Python environment, or else the system's.
-#[allow(dead_code)]
 pub fn peer(program: &str) -> Command {
     let python = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../target/peers/bin");
     let dirs = [python.as_path(), Path::new("/usr/bin"), Path::new("/usr/sbin")];

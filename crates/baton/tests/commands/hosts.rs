@@ -41,8 +41,11 @@ fn a_share_holds_its_own_keys_and_no_other_secret_and_no_disk() {
         let (public, rest): (Vec<_>, Vec<_>) = files_under(&share)
             .into_iter()
             .partition(|f| public.iter().any(|name| f.ends_with(name)));
-        let keys = own.iter().map(|p| share.join(format!("lines/{}/{}/node.key", p.line, p.id)));
-        assert_eq!(rest, keys.collect::<Vec<_>>());
+        let secrets = own.iter().flat_map(|p| {
+            let node = p.node_dir(&site.path("plant").canonicalize().unwrap());
+            [Some(node.key()), p.http.as_ref().map(|_| node.certificate())]
+        });
+        assert_eq!(rest, secrets.flatten().collect::<Vec<_>>());
         assert!(
             public.iter().all(|file| !fs::read_to_string(file).unwrap().contains(&plant.token))
         );

@@ -1,5 +1,6 @@
 //! The commands, run as a user runs them, against real processes.
 
+mod access;
 mod arbiter;
 mod bad_input;
 mod control;

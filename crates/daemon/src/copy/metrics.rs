@@ -15,12 +15,29 @@ use crate::traffic::TrafficMetrics;
 
 type By<M> = Family<[(&'static str, String); 1], M>;
 
+/// Why a client was turned away.
+#[derive(Clone, Copy)]
+pub enum Turned {
+    Unauthenticated,
+    Forbidden,
+    Rate,
+    Connections,
+    NoTls,
+}
+
+impl Turned {
+    /// In the order of the variants.
+    const NAMES: [&str; 5] = ["unauthenticated", "forbidden", "rate", "connections", "no_tls"];
+}
+
 pub struct Metrics {
     registry: Registry,
     pub cycles: Counter,
     pub leases_lost: Counter,
     pub conflicts: Counter,
     pub misfits: Counter,
+    pub changes_lost: Counter,
+    refusals: [Counter; Turned::NAMES.len()],
     elections: By<Counter>,
     writes: By<Counter>,
     write_seconds: Histogram,
@@ -45,6 +62,8 @@ impl Metrics {
             leases_lost: add(r, "leases_lost", "Times that this copy has stopped holding the line"),
             conflicts: add(r, "conflicts", "Points written both to a survivor and to a majority"),
             misfits: add(r, "misfit_messages", "Authentic messages that did not fit this line"),
+            changes_lost: add(r, "change_records_lost", "Changes that could not be recorded"),
+            refusals: counters(r, "refused_clients", "Clients turned away", "why", Turned::NAMES),
             elections: add(r, "elections", "Epochs that this copy has won"),
             writes: add(r, "writes", "Writes that this copy has answered"),
             write_seconds,
@@ -61,6 +80,10 @@ impl Metrics {
 
     pub fn count_election(&self, cause: &str) {
         self.elections.get_or_create(&[("cause", cause.into())]).inc();
+    }
+
+    pub fn count_refusal(&self, why: Turned) {
+        self.refusals[why as usize].inc();
     }
 
     pub fn count_write(&self, result: &Result<Written, Error>, took: Duration) {
@@ -109,4 +132,16 @@ fn add<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &
     let metric = M::default();
     registry.register(name, help, metric.clone());
     metric
+}
+
+/// Counters that exist from the start, since Prometheus cannot see a series rise from nothing.
+fn counters<const N: usize>(
+    registry: &mut Registry,
+    name: &str,
+    help: &str,
+    label: &'static str,
+    values: [&str; N],
+) -> [Counter; N] {
+    let family: By<Counter> = add(registry, name, help);
+    values.map(|value| family.get_or_create_owned(&[(label, value.into())]))
 }

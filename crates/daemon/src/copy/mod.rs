@@ -1,5 +1,6 @@
 //! A copy's process.
 
+mod changes;
 mod drive_thread;
 mod events;
 mod metrics;
@@ -9,22 +10,22 @@ mod service;
 mod status;
 mod waits;
 
-use std::net::TcpListener;
-
 use anyhow::{Context, Result, bail};
 use baton_line::Driver;
 use baton_model::{BootId, CopyId, NodeId};
 use baton_points::{FileDisk, Replica, Store};
 use baton_wire::Plane;
 
+use self::changes::Changes;
 use self::drive_thread::{DriveThread, View};
 use self::metrics::Metrics;
+pub use self::metrics::Turned;
 use self::point_log::PointLog;
 use self::point_thread::PointThread;
 pub use self::service::{Refusal, Service};
-use crate::access::ApiTokens;
+use crate::access::Access;
 use crate::clock::SystemClock;
-use crate::disk::{self, DataDir, EpochSaver};
+use crate::disk::{DataDir, EpochSaver};
 use crate::node::{self, Node, NodeOptions};
 use crate::threads::{self, Doorbell};
 use crate::transport::Transport;
@@ -33,20 +34,22 @@ use crate::{entropy, http, queue};
 /// Runs a copy until SIGTERM or SIGINT, and then hands the line over if it has it. The process
 /// must then exit, which ends its threads.
 pub fn run_copy(options: NodeOptions) -> Result<()> {
-    node::run(async {
+    node::run(options.diagnostics, async {
         let stop = node::stop_signal()?;
         let node = Node::load(&options)?;
         let NodeId::Copy(me) = node.id else {
             bail!("{} is a gateway; start it with `baton gateway`", node.name());
         };
-        let tokens = disk::read_text(&node.line_dir.api_tokens(), ApiTokens::from_text)?;
+        let access = Access::watch(&node)?;
         let data = node.open_data(&options)?;
-        let listener = node::bind(node.line.copies[me.index()].http, TcpListener::bind)?;
-        listener.set_nonblocking(true)?;
-        let service = Service::new(start(&node, me, data)?);
+        let door = http::Door::open(&node, node.line.copies[me.index()].http)?;
+        let thread = start(&node, me, data)?;
+        let changes_dir = options.log.clone().unwrap_or_else(|| node.dir.changes());
+        let changes = Changes::start(changes_dir, thread.metrics.changes_lost.clone())?;
+        let service = Service::new(thread, access, changes);
         tokio::select! {
             result = service.keep_turning() => result,
-            result = http::serve(listener.try_into()?, service.clone(), tokens) => Ok(result?),
+            result = door.serve(service.clone()) => Ok(result?),
             () = async { stop.await; service.leave().await } => Ok(()),
         }
     })

@@ -6,6 +6,7 @@ mod epoch_file;
 mod epoch_saver;
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -21,4 +22,15 @@ where
 {
     let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()));
     parse(&text?).with_context(|| format!("cannot use {}", path.display()))
+}
+
+/// [`read_text`] for a secret. A node still starts if others can read it: a stopped line is worse.
+pub fn read_secret<T, E>(path: &Path, parse: impl FnOnce(&str) -> Result<T, E>) -> Result<T>
+where
+    E: std::error::Error + Send + Sync + 'static,
+{
+    if fs::metadata(path).is_ok_and(|file| file.permissions().mode() & 0o007 != 0) {
+        tracing::warn!("anyone can read {}; chmod it to 600, and rotate the keys", path.display());
+    }
+    read_text(path, parse)
 }

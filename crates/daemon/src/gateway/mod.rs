@@ -22,7 +22,7 @@ use crate::{entropy, queue};
 
 /// Runs a gateway until SIGTERM or SIGINT. The process must then exit, which ends its threads.
 pub fn run_gateway(options: NodeOptions) -> Result<()> {
-    node::run(async {
+    node::run(options.diagnostics, async {
         let stop = node::stop_signal()?;
         let point_thread = start(&options)?;
         tokio::select! {

@@ -1,11 +1,11 @@
 //! The calls of the API. Their comments and types are also its OpenAPI document.
 
-use axum::Json;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
+use axum::{Extension, Json};
 use prometheus_client::encoding::prometheus_text;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -15,9 +15,10 @@ use utoipa_axum::routes;
 
 use super::catalog;
 use super::problem::{JsonBody, PROBLEM_JSON};
+use crate::access::Caller;
 use crate::api::{
-    ActionAnswer, ActionRequest, Catalog, HandoverRequest, Problem, ReadRequest, Readings, Status,
-    TokenDelivery, TokenRequest, WriteRequest, Written,
+    ActionAnswer, ActionRequest, Catalog, HandoverRequest, Identity, Problem, ReadRequest,
+    Readings, Status, TokenDelivery, TokenRequest, WriteRequest, Written,
 };
 use crate::copy::Service;
 
@@ -34,6 +35,7 @@ struct Preamble;
 pub fn documented() -> OpenApiRouter<Service> {
     OpenApiRouter::with_openapi(Preamble::openapi())
         .routes(routes!(status))
+        .routes(routes!(me))
         .routes(routes!(catalog))
         .routes(routes!(read))
         .routes(routes!(write))
@@ -54,12 +56,25 @@ async fn status(State(service): State<Service>) -> Json<Status> {
     Json(service.status())
 }
 
+/// Whose token this is, and what it may do. It answers in every state.
+#[utoipa::path(
+    get, path = "/v1/me",
+    responses((status = OK, body = Identity, description = "The caller.")),
+)]
+async fn me(Extension(caller): Extension<Caller>) -> Json<Identity> {
+    Json(Identity { name: caller.name().to_owned(), role: caller.role() })
+}
+
 /// The line's points, loops and actuators.
 #[utoipa::path(
     get, path = "/v1/catalog",
     responses((status = OK, body = Catalog, description = "The catalog.")),
 )]
-async fn catalog(State(service): State<Service>) -> impl IntoResponse {
+async fn catalog(
+    State(service): State<Service>,
+    Extension(caller): Extension<Caller>,
+) -> impl IntoResponse {
+    caller.charge(service.line().catalog.ids().len());
     ([(CONTENT_TYPE, "application/json")], catalog::body(service.line().clone()))
 }
 
@@ -70,8 +85,10 @@ async fn catalog(State(service): State<Service>) -> impl IntoResponse {
 )]
 async fn read(
     State(service): State<Service>,
+    Extension(caller): Extension<Caller>,
     JsonBody(request): JsonBody<ReadRequest>,
 ) -> Answer<Readings> {
+    caller.charge(request.points.len());
     Ok(Json(service.read(request.points)?))
 }
 
@@ -85,9 +102,11 @@ async fn read(
 )]
 async fn write(
     State(service): State<Service>,
+    Extension(caller): Extension<Caller>,
     JsonBody(request): JsonBody<WriteRequest>,
 ) -> Result<(StatusCode, Json<Written>), Problem> {
-    let written = service.write(request.points).await?;
+    caller.charge(request.points.len());
+    let written = service.write(&caller, request.points).await?;
     Ok((if written.saved { StatusCode::OK } else { StatusCode::ACCEPTED }, Json(written)))
 }
 
@@ -99,11 +118,12 @@ async fn write(
 )]
 async fn act(
     State(service): State<Service>,
+    Extension(caller): Extension<Caller>,
     id: Result<Path<String>, PathRejection>,
     JsonBody(request): JsonBody<ActionRequest>,
 ) -> Answer<ActionAnswer> {
     let Path(id) = id.map_err(|error| Problem::new(error.status(), error.body_text()))?;
-    Ok(Json(ActionAnswer { state: service.act(id, request).await? }))
+    Ok(Json(ActionAnswer { state: service.act(&caller, &id, &request).await? }))
 }
 
 /// Moves the line to another copy, and answers once that copy drives.
@@ -113,9 +133,10 @@ async fn act(
 )]
 async fn handover(
     State(service): State<Service>,
+    Extension(caller): Extension<Caller>,
     JsonBody(request): JsonBody<HandoverRequest>,
 ) -> Answer<Status> {
-    Ok(Json(service.hand_over(&request.to).await?))
+    Ok(Json(service.hand_over(&caller, &request.to).await?))
 }
 
 /// What the arbiter must sign to let this copy drive alone. Asking changes nothing.
@@ -123,8 +144,11 @@ async fn handover(
     get, path = "/v1/arbiter/request",
     responses((status = OK, body = TokenRequest, description = "The petition.")),
 )]
-async fn token_request(State(service): State<Service>) -> Answer<TokenRequest> {
-    Ok(Json(service.token_request().await?))
+async fn token_request(
+    State(service): State<Service>,
+    Extension(caller): Extension<Caller>,
+) -> Answer<TokenRequest> {
+    Ok(Json(service.token_request(&caller).await?))
 }
 
 /// Hands this copy the arbiter's token, and answers once it drives as the survivor.
@@ -134,9 +158,10 @@ async fn token_request(State(service): State<Service>) -> Answer<TokenRequest> {
 )]
 async fn deliver_token(
     State(service): State<Service>,
+    Extension(caller): Extension<Caller>,
     JsonBody(delivery): JsonBody<TokenDelivery>,
 ) -> Answer<Status> {
-    Ok(Json(service.deliver_token(delivery).await?))
+    Ok(Json(service.deliver_token(&caller, delivery).await?))
 }
 
 /// This copy's metrics, for Prometheus.

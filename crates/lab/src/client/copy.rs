@@ -64,12 +64,15 @@ impl CopyClient {
     /// A client of the process `copy`, which must be a copy.
     pub fn new(copy: &Process, token: &str) -> Self {
         let http = reqwest::Client::builder()
+            .tls_backend_preconfigured(baton_daemon::tls::client(
+                copy.authority.as_deref().unwrap_or_default(),
+            ))
             .no_proxy()
             .retry(reqwest::retry::never())
             .connect_timeout(CONNECT_TIMEOUT)
             .pool_idle_timeout(IDLE_TIMEOUT)
             .build()
-            .expect("a client without TLS has nothing that can fail to load");
+            .expect("it loads nothing from the system");
         let root = copy.http.clone().unwrap_or_default();
         Self { http, id: copy.id.clone(), root, token: token.into(), timeout: DEFAULT_TIMEOUT }
     }

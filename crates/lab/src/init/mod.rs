@@ -6,7 +6,6 @@ mod shares;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -20,8 +19,8 @@ pub use baton_model::{Restart, Takeover};
 pub use options::{Copies, PlantOptions};
 pub use shares::{first_start_dir, install_first_disks, is_split, share_dir, split_by_host};
 
-use crate::files;
 use crate::manifest::{Manifest, Process};
+use crate::{credentials, files};
 
 /// The flags that a plant was generated from, so that `up` can tell when it is given others.
 const OPTIONS_FILE: &str = "options.json";
@@ -48,7 +47,8 @@ pub fn init_on_hosts(
 ) -> Result<Manifest> {
     let places = placement::place(options, hosts)?;
     let lines = places.into_par_iter().map(|place| generate(options, place));
-    let manifest = init_lines(dir, &lines.collect::<Result<Vec<_>>>()?, binary)?;
+    let lines = lines.collect::<Result<Vec<_>>>()?;
+    let manifest = init_secured(dir, &lines, binary, options.tls || !hosts.is_empty())?;
     files::write_json(&dir.join(OPTIONS_FILE), options)?;
     Ok(manifest)
 }
@@ -61,10 +61,15 @@ pub fn options_of(dir: &Path) -> Result<Option<PlantOptions>> {
 
 /// Makes a plant of these lines.
 pub fn init_lines(dir: &Path, lines: &[LineFile], binary: &Path) -> Result<Manifest> {
+    init_secured(dir, lines, binary, false)
+}
+
+/// Copies off loopback always speak TLS. With `all_tls`, the others do too.
+fn init_secured(dir: &Path, lines: &[LineFile], binary: &Path, all_tls: bool) -> Result<Manifest> {
     check_apart(lines)?;
     let lines_dir = claim(dir)?;
     // The manifest is written last, so none of these disks has been used.
-    write_plant(dir, lines, binary).inspect_err(|_| drop(fs::remove_dir_all(lines_dir)))
+    write_plant(dir, lines, binary, all_tls).inspect_err(|_| drop(fs::remove_dir_all(lines_dir)))
 }
 
 /// Checks that lines can run side by side.
@@ -134,23 +139,23 @@ fn claim(dir: &Path) -> Result<PathBuf> {
     }
 }
 
-fn write_plant(dir: &Path, lines: &[LineFile], binary: &Path) -> Result<Manifest> {
+fn write_plant(dir: &Path, lines: &[LineFile], binary: &Path, all_tls: bool) -> Result<Manifest> {
     let plant = PlantDir::new(dir.canonicalize()?);
     let binary = std::path::absolute(binary)?;
     let arbiter = provision::arbiter(&plant)?.public();
     let token = provision::new_api_token();
     lines.par_iter().try_for_each(|LineFile { text, line }| {
         let line_dir = plant.line(&line.name);
-        files::write(&line_dir.config(), text.as_bytes())?;
-        fs::set_permissions(line_dir.config(), fs::Permissions::from_mode(0o644))?;
+        files::publish(&line_dir.config(), text.as_bytes())?;
         provision::line(&line_dir, line, arbiter, &token)
     })?;
 
     let processes = lines.iter().flat_map(|file| Process::all_of(&file.line, &plant, &binary));
-    let first = lines.first().context("a plant needs a line")?;
-    // A browser sends no fragment to the server, so the token stays out of every access log.
-    let console = format!("http://{}/#token={token}", first.line.copies[0].http);
-    let manifest = Manifest { token, console, processes: processes.collect() };
+    let mut processes: Vec<_> = processes.collect();
+    let copies = processes.iter_mut().filter(|process| process.http.is_some());
+    credentials::certify(dir, copies.filter(|copy| all_tls || !copy.address.is_loopback()))?;
+    let mut manifest = Manifest { token: String::new(), console: String::new(), processes };
+    manifest.sign_in(token)?;
     manifest.save(dir)?;
     Ok(manifest)
 }

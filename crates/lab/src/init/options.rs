@@ -52,6 +52,10 @@ pub struct PlantOptions {
     /// Each process gets its own address, counted up from this one
     #[arg(long, value_name = "IP", default_value_t = Ipv4Addr::new(127, 20, 0, 0))]
     pub base_address: Ipv4Addr,
+    /// Speak TLS on loopback too, as copies always do elsewhere
+    #[arg(long)]
+    #[serde(default)]
+    pub tls: bool,
 }
 
 /// How many copies each line has.

@@ -1,5 +1,6 @@
 //! All that clients can ask of a copy, by name and whatever protocol they speak.
 
+mod changes;
 mod orders;
 mod points;
 
@@ -9,7 +10,10 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use baton_model::{Line, Now};
 use tokio::sync::Notify;
 
+use super::Turned;
+use super::changes::Changes;
 use super::point_thread::PointThread;
+use crate::access::Access;
 use crate::api::Status;
 use crate::threads::AsyncWaiter;
 
@@ -20,6 +24,8 @@ pub enum Refusal {
     Invalid(String),
     /// It does not fit the state of the line. Nothing has changed.
     Conflict(String),
+    /// The caller's role does not allow it. Nothing has changed.
+    Forbidden(String),
     /// There is too much to do. Nothing has changed.
     Busy(String),
     /// This copy cannot do it now. The words say whether it may still take effect.
@@ -32,15 +38,23 @@ pub struct Service(Arc<Shared>);
 
 struct Shared {
     line: Arc<Line>,
+    access: Access,
+    changes: Changes,
     /// Only one thread ever takes this lock, and never across an `await`.
     thread: Mutex<PointThread>,
     has_input: Notify,
 }
 
 impl Service {
-    pub(super) fn new(thread: PointThread) -> Self {
+    pub(super) fn new(thread: PointThread, access: Access, changes: Changes) -> Self {
         let line = thread.line.clone();
-        Self(Arc::new(Shared { line, thread: Mutex::new(thread), has_input: Notify::new() }))
+        Self(Arc::new(Shared {
+            line,
+            access,
+            changes,
+            thread: Mutex::new(thread),
+            has_input: Notify::new(),
+        }))
     }
 
     /// Runs the point plane. Requests that arrive together are all handed in before its next turn,
@@ -61,6 +75,14 @@ impl Service {
 
     pub fn line(&self) -> &Arc<Line> {
         &self.0.line
+    }
+
+    pub fn access(&self) -> &Access {
+        &self.0.access
+    }
+
+    pub fn count_refusal(&self, why: Turned) {
+        self.lock().metrics.count_refusal(why);
     }
 
     pub fn status(&self) -> Status {

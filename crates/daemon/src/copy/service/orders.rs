@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use baton_lease::{Elector, HandoverError, TokenError};
-use baton_model::{Epoch, NodeId, Now};
+use baton_model::{CopyId, Epoch, NodeId, Now};
 use tokio::sync::oneshot;
 
 use super::{Refusal, Service};
+use crate::access::{Caller, Role};
 use crate::api::{Link, State, Status, TokenDelivery, TokenRequest};
+use crate::copy::changes::{Change, Outcome};
 use crate::copy::drive_thread::{Order, ToDrive};
 use crate::copy::point_thread::PointThread;
 use crate::threads::Timer;
@@ -17,13 +19,19 @@ const POLL: Duration = Duration::from_millis(10);
 
 impl Service {
     /// Moves the line to the copy of that name, and waits until the gateways obey it.
-    pub async fn hand_over(&self, name: &str) -> Result<Status, Refusal> {
+    pub async fn hand_over(&self, caller: &Caller, name: &str) -> Result<Status, Refusal> {
         let line = self.line();
         let Some(NodeId::Copy(to)) = line.node_named(name) else {
             let copies: Vec<_> = line.copies.iter().map(|copy| &*copy.name).collect();
             let words = format!("there is no copy {name:.80}; choose from {}", copies.join(", "));
             return Err(Refusal::Invalid(words));
         };
+        let (change, work) = (Change::Handover { to: name }, self.move_line(to));
+        self.on_behalf_of(caller, Role::Engineer, change, work, |_| Outcome::Done).await
+    }
+
+    async fn move_line(&self, to: CopyId) -> Result<Status, Refusal> {
+        let name = self.line().name_of(to);
         let timer = &mut new_timer()?;
         let ordered =
             self.order(timer, move |elector, now| elector.hand_over(now, Some(to))).await?;
@@ -39,7 +47,8 @@ impl Service {
         })
     }
 
-    pub async fn token_request(&self) -> Result<TokenRequest, Refusal> {
+    pub async fn token_request(&self, caller: &Caller) -> Result<TokenRequest, Refusal> {
+        self.require(caller, Role::Engineer)?;
         let timer = &mut new_timer()?;
         Ok(TokenRequest {
             petition: self.order(timer, |elector, now| elector.petition(now)).await?,
@@ -47,7 +56,17 @@ impl Service {
     }
 
     /// Takes a token to the gateways, and waits until this copy drives under it.
-    pub async fn deliver_token(&self, delivery: TokenDelivery) -> Result<Status, Refusal> {
+    pub async fn deliver_token(
+        &self,
+        caller: &Caller,
+        delivery: TokenDelivery,
+    ) -> Result<Status, Refusal> {
+        let change = Change::ArbiterToken { epoch: delivery.token.terms.epoch.0 };
+        self.on_behalf_of(caller, Role::Engineer, change, self.survive(delivery), |_| Outcome::Done)
+            .await
+    }
+
+    async fn survive(&self, delivery: TokenDelivery) -> Result<Status, Refusal> {
         let refusal = |why: TokenError| Refusal::Conflict(why.to_string());
         let epoch = delivery.token.terms.epoch;
         let timer = &mut new_timer()?;
@@ -89,10 +108,12 @@ impl Service {
     /// Gives the line away if we have it, and waits until stopping would cost it nothing.
     pub(in crate::copy) async fn leave(&self) {
         tracing::info!("stopping");
-        let Ok(timer) = &mut new_timer() else { return };
-        if self.order(timer, Elector::leave).await.is_ok() {
+        if let Ok(timer) = &mut new_timer()
+            && self.order(timer, Elector::leave).await.is_ok()
+        {
             self.until(timer, |thread, _| thread.view.may_stop).await;
         }
+        self.0.changes.close();
     }
 
     async fn order<T: Send + 'static>(

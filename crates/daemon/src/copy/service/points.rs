@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use baton_model::{ActionId, Now, Outcome, PointId};
-use baton_points::{self as points, Error, Ticket};
+use baton_model::{ActionId, ActuatorId, Now, Outcome, PointId};
+use baton_points::{self as points, Error, MAX_ACTION_ID, Ticket};
 use tokio::sync::oneshot;
 
 use super::{Refusal, Service};
+use crate::access::{Caller, Role};
 use crate::api::{ActionRequest, ActionState, Quality, Reading, Readings, State, Written};
+use crate::copy::changes::{self, Change};
 use crate::copy::point_thread::{PointThread, Waiters};
 
 impl Service {
@@ -21,28 +23,59 @@ impl Service {
         Ok(Readings { state, points: names.into_iter().zip(readings).collect() })
     }
 
-    pub async fn write(&self, values: BTreeMap<String, f64>) -> Result<Written, Refusal> {
-        let began = Instant::now();
+    pub async fn write(
+        &self,
+        caller: &Caller,
+        values: BTreeMap<String, f64>,
+    ) -> Result<Written, Refusal> {
         let batch = values.iter().map(|(name, &value)| Ok((self.find(name)?, value)));
-        let batch = batch.collect::<Result<_, Refusal>>()?;
+        let batch: Vec<_> = batch.collect::<Result<_, Refusal>>()?;
+        let roles = batch.iter().map(|&(point, _)| self.access().role_to_write(point));
+        let needs = roles.fold(Role::Operator, Role::max);
+        let outcome = |written: &points::Written| match written.version.to_string() {
+            version if written.saved => changes::Outcome::Saved { version },
+            version => changes::Outcome::Unsaved { version },
+        };
+        let change = Change::Write { points: &values };
+        let points::Written { version, saved } =
+            self.on_behalf_of(caller, needs, change, self.save(batch), outcome).await?;
+        let version = version.to_string();
+        let versions = values.into_keys().map(|name| (name, version.clone()));
+        Ok(Written { saved, versions: versions.collect() })
+    }
+
+    async fn save(&self, batch: Vec<(PointId, f64)>) -> Result<points::Written, Refusal> {
+        let began = Instant::now();
         let answer = self.change(|thread, now| {
             open_state(thread, now)?;
             Ok(enlist(thread.replica.handle_write(now, batch)?, &mut thread.writes))
         });
         let result = wait_for(answer).await;
         self.lock().metrics.count_write(&result, began.elapsed());
-
-        let points::Written { version, saved } = result.map_err(|error| self.refusal(error))?;
-        let version = version.to_string();
-        let versions = values.into_keys().map(|name| (name, version.clone()));
-        Ok(Written { saved, versions: versions.collect() })
+        result.map_err(|error| self.refusal(error))
     }
 
-    pub async fn act(&self, id: String, request: ActionRequest) -> Result<ActionState, Refusal> {
+    pub async fn act(
+        &self,
+        caller: &Caller,
+        id: &str,
+        request: &ActionRequest,
+    ) -> Result<ActionState, Refusal> {
+        let actuator = self.line().actuator_named(&request.actuator);
+        let actuator = actuator.ok_or_else(|| unknown("actuator", &request.actuator))?;
+        let change = Change::Action { id: &id[..id.floor_char_boundary(MAX_ACTION_ID)], request };
+        let work = self.pursue(ActionId(id.into()), actuator, request);
+        let outcome = |&state: &_| changes::Outcome::Answered { state };
+        self.on_behalf_of(caller, Role::Operator, change, work, outcome).await
+    }
+
+    async fn pursue(
+        &self,
+        id: ActionId,
+        actuator: ActuatorId,
+        request: &ActionRequest,
+    ) -> Result<ActionState, Refusal> {
         let line = self.line();
-        let actuator = line
-            .actuator_named(&request.actuator)
-            .ok_or_else(|| unknown("actuator", &request.actuator))?;
         let (value, duration) = (request.value as f32, Duration::from_millis(request.duration_ms));
         let answer = self.change(|thread, now| {
             open_state(thread, now)?;
@@ -50,14 +83,7 @@ impl Service {
             let gateway = thread.gateway(line.actuators[actuator.index()].gateway, now);
             let heard = gateway.filter(|gateway| gateway.age < line.timing.lease);
             let stamp = heard.map(|gateway| gateway.report.quote.stamp);
-            let ticket = thread.replica.handle_action(
-                now,
-                ActionId(id),
-                actuator,
-                value,
-                duration,
-                stamp,
-            )?;
+            let ticket = thread.replica.handle_action(now, id, actuator, value, duration, stamp)?;
             Ok(enlist(ticket, &mut thread.actions))
         });
         Ok(match wait_for(answer).await.map_err(|error| self.refusal(error))? {

@@ -1,0 +1,157 @@
+//! The listener: it takes connections while there are seats, and insists on TLS off loopback.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use axum::Router;
+use axum::http::StatusCode;
+use futures_util::StreamExt;
+use hyper::server::conn::http1;
+use hyper_util::rt::TokioIo;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::ServerConfig;
+use tower_service::Service as _;
+
+use super::problem::PROBLEM_JSON;
+use super::seats::{SWEEP_EVERY, Seat, Seated, Seats};
+use crate::api::Problem;
+use crate::chores::Live;
+use crate::copy::{Service, Turned};
+use crate::disk::read_secret;
+use crate::node::{self, Node};
+use crate::threads::Timer;
+use crate::tls;
+
+const MAX_CONNECTIONS: usize = 16_384;
+/// Clients get at most this share of the files that we may open, so the disk never goes without.
+const SHARE_OF_FILES: (u64, u64) = (3, 4);
+/// The most that one connection buffers, and so the limit on a request's head.
+const MAX_BUFFER: usize = 64 << 10;
+/// While strangers fill their seats, an eighth go this often, so each has had a second.
+const CROWDED_PAUSE: Duration = Duration::from_millis(125);
+/// The first byte of a TLS handshake.
+const HANDSHAKE: u8 = 22;
+
+pub struct Door {
+    listener: TcpListener,
+    tls: Option<Live<ServerConfig>>,
+    most_connections: usize,
+}
+
+impl Door {
+    /// Listens with TLS if the copy has a certificate, which off loopback it must.
+    pub fn open(node: &Node, address: SocketAddr) -> Result<Self> {
+        let path = node.dir.certificate();
+        ensure!(
+            path.exists() || address.ip().is_loopback(),
+            "{address} is not on loopback, so it must speak TLS: put the copy's private key and \
+             certificate chain in {}, as `baton init` does",
+            path.display()
+        );
+        let watch = |path: PathBuf| {
+            node.chores.watch(vec![path.clone()], move || read_secret(&path, tls::server))
+        };
+        let tls = path.exists().then(|| watch(path)).transpose()?;
+        let listener = node::bind(address, std::net::TcpListener::bind)?;
+        listener.set_nonblocking(true)?;
+        let (_, files) = getrlimit(Resource::RLIMIT_NOFILE)?;
+        setrlimit(Resource::RLIMIT_NOFILE, files, files)?;
+        let most_connections =
+            MAX_CONNECTIONS.min((files / SHARE_OF_FILES.1 * SHARE_OF_FILES.0) as usize);
+        Ok(Self { listener: listener.try_into()?, tls, most_connections })
+    }
+
+    /// Answers requests until the node stops.
+    pub async fn serve(self, service: Service) -> io::Result<()> {
+        let router = super::router(service.clone());
+        let (mut seats, mut pause) = (Seats::default(), Timer::new()?);
+        let mut sweeps = pin!(futures_util::stream::unfold(Timer::new()?, async |mut timer| {
+            timer.sleep(SWEEP_EVERY).await;
+            Some(((), timer))
+        }));
+        loop {
+            let accepted = tokio::select! {
+                accepted = self.listener.accept() => accepted,
+                _ = sweeps.next(), if !seats.is_empty() => {
+                    seats.sweep(|caller| service.access().role_of(caller).is_some());
+                    continue;
+                }
+            };
+            let Ok((stream, from)) = accepted else {
+                pause.sleep(CROWDED_PAUSE).await;
+                continue;
+            };
+            if seats.is_full(self.most_connections) {
+                service.count_refusal(Turned::Connections);
+                continue;
+            }
+            // It fails only on a connection that has already ended.
+            drop(stream.set_nodelay(true));
+            let (seat, tls) = (Seat::new(from.ip()), self.tls.as_ref().map(|tls| tls.load_full()));
+            let visit = visit(Seated(stream, seat.clone()), tls, router.clone(), service.clone());
+            seats.add(&seat, tokio::spawn(visit).abort_handle());
+            self.make_room(&mut seats, &mut pause, &service).await;
+        }
+    }
+
+    /// Meanwhile new connections wait in the kernel's queue.
+    async fn make_room(&self, seats: &mut Seats, pause: &mut Timer, service: &Service) {
+        let is_crowded = |seats: &mut Seats| {
+            seats.has_too_many_strangers() || seats.is_full(self.most_connections)
+        };
+        if is_crowded(seats) {
+            pause.sleep(CROWDED_PAUSE).await;
+        }
+        if is_crowded(seats) {
+            (0..seats.push_out_strangers())
+                .for_each(|_| service.count_refusal(Turned::Connections));
+        }
+    }
+}
+
+async fn visit(stream: Seated, tls: Option<Arc<ServerConfig>>, router: Router, service: Service) {
+    let seat = stream.1.clone();
+    let Some(tls) = tls else { return converse(stream, seat, router).await };
+    let mut first = [0];
+    if stream.0.peek(&mut first).await.is_ok_and(|length| length > 0) && first != [HANDSHAKE] {
+        service.count_refusal(Turned::NoTls);
+        // A client that has gone needs no answer.
+        return drop(refuse_plain_text(stream.0).await);
+    }
+    // Boxed, or every plain connection would carry the memory of a TLS session.
+    Box::pin(async {
+        if let Ok(stream) = TlsAcceptor::from(tls).accept(stream).await {
+            converse(stream, seat, router).await;
+        }
+    })
+    .await;
+}
+
+async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, seat: Arc<Seat>, router: Router) {
+    let answer = hyper::service::service_fn(|mut request| {
+        request.extensions_mut().insert(seat.clone());
+        router.clone().call(request)
+    });
+    let mut http = http1::Builder::new();
+    // Whatever goes wrong is the client's doing, and hyper has told it so if it could.
+    drop(http.max_buf_size(MAX_BUFFER).serve_connection(TokioIo::new(stream), answer).await);
+}
+
+async fn refuse_plain_text(mut stream: TcpStream) -> io::Result<()> {
+    let detail = "this copy speaks only TLS: use https, and revoke any token that was just sent";
+    let body = serde_json::to_string(&Problem::new(StatusCode::BAD_REQUEST, detail))?;
+    let head = format!("content-type: {PROBLEM_JSON}\r\ncontent-length: {}", body.len());
+    let answer = format!("HTTP/1.1 400 Bad Request\r\nconnection: close\r\n{head}\r\n\r\n{body}");
+    stream.write_all(answer.as_bytes()).await?;
+    stream.shutdown().await?;
+    // Closing with its request unread would reset the connection, and the answer with it.
+    tokio::io::copy(&mut stream.take(MAX_BUFFER as u64), &mut tokio::io::sink()).await.map(drop)
+}

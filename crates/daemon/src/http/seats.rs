@@ -1,0 +1,215 @@
+//! The open connections, and which of them must go.
+//!
+//! A connection is a *stranger* until it has shown a token. Strangers have few seats and push out
+//! only each other, so no flood without a token can close a connection that has one.
+
+use std::collections::VecDeque;
+use std::io::{self, IoSlice};
+use std::net::IpAddr;
+use std::pin::Pin;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::task::AbortHandle;
+
+use crate::access::Caller;
+
+/// Age is counted in sweeps, which no step of a clock can hurry.
+pub const SWEEP_EVERY: Duration = Duration::from_secs(5);
+/// Half a minute to show a token.
+const STRANGER_SWEEPS: u32 = 6;
+/// Two minutes without a byte from us, which is longer than clients' pools keep a connection.
+const IDLE_SWEEPS: u32 = 24;
+
+const MAX_STRANGERS: usize = 1024;
+
+/// What is known of one connection.
+pub struct Seat {
+    pub from: IpAddr,
+    owner: OnceLock<(Caller, OwnedSemaphorePermit)>,
+    /// Only what we send counts as activity, so a request that trickles in buys no time.
+    quiet_sweeps: AtomicU32,
+}
+
+impl Seat {
+    pub fn new(from: IpAddr) -> Arc<Self> {
+        Arc::new(Self { from, owner: OnceLock::new(), quiet_sweeps: AtomicU32::new(0) })
+    }
+
+    /// Counts the connection as its first caller's, unless that one has too many.
+    pub fn take(&self, caller: &Caller) -> bool {
+        self.is_taken()
+            || caller.connect().is_some_and(|leave| self.owner.set((caller.clone(), leave)).is_ok())
+    }
+
+    fn is_taken(&self) -> bool {
+        self.owner.get().is_some()
+    }
+}
+
+struct Guest {
+    /// Weak, so that a token gets its connection back the moment that it closes.
+    seat: Weak<Seat>,
+    task: AbortHandle,
+    sweeps: u32,
+}
+
+#[derive(Default)]
+pub struct Seats {
+    /// The oldest first.
+    strangers: VecDeque<Guest>,
+    known: Vec<Guest>,
+}
+
+impl Seats {
+    pub fn add(&mut self, seat: &Arc<Seat>, task: AbortHandle) {
+        self.strangers.push_back(Guest { seat: Arc::downgrade(seat), task, sweeps: 0 });
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.strangers.is_empty() && self.known.is_empty()
+    }
+
+    /// Whether `most` connections are open.
+    pub fn is_full(&mut self, most: usize) -> bool {
+        let is_full = |seats: &Self| seats.strangers.len() + seats.known.len() >= most;
+        if is_full(self) {
+            self.sort_strangers();
+            self.known.retain(|guest| !guest.task.is_finished());
+        }
+        is_full(self)
+    }
+
+    pub fn has_too_many_strangers(&mut self) -> bool {
+        if self.strangers.len() >= MAX_STRANGERS {
+            self.sort_strangers();
+        }
+        self.strangers.len() >= MAX_STRANGERS
+    }
+
+    /// Closes the oldest eighth of the strangers, and says how many that was.
+    pub fn push_out_strangers(&mut self) -> usize {
+        self.sort_strangers();
+        let count = self.strangers.len().div_ceil(8);
+        self.strangers.drain(..count).for_each(|guest| guest.task.abort());
+        count
+    }
+
+    /// Closes the connections that have shown no token in time, are idle, or whose token is revoked.
+    pub fn sweep(&mut self, is_valid: impl Fn(&Caller) -> bool) {
+        self.sort_strangers();
+        self.strangers.retain_mut(|guest| {
+            guest.sweeps += 1;
+            guest.stays_if(guest.sweeps <= STRANGER_SWEEPS)
+        });
+        self.known.retain(|guest| {
+            guest.stays_if(guest.seat.upgrade().is_some_and(|seat| {
+                seat.quiet_sweeps.fetch_add(1, Ordering::Relaxed) < IDLE_SWEEPS
+                    && seat.owner.get().is_some_and(|(caller, _)| is_valid(caller))
+            }))
+        });
+    }
+
+    fn sort_strangers(&mut self) {
+        for guest in std::mem::take(&mut self.strangers) {
+            match guest.seat.upgrade() {
+                Some(seat) if seat.is_taken() => self.known.push(guest),
+                Some(_) => self.strangers.push_back(guest),
+                None => {}
+            }
+        }
+    }
+}
+
+impl Guest {
+    fn stays_if(&self, stays: bool) -> bool {
+        if !stays {
+            self.task.abort();
+        }
+        stays
+    }
+}
+
+/// A connection that tells its seat whenever we get a byte into it.
+pub struct Seated(pub TcpStream, pub Arc<Seat>);
+
+impl AsyncRead for Seated {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_read(context, buffer)
+    }
+}
+
+impl AsyncWrite for Seated {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        pieces: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let written = Pin::new(&mut self.0).poll_write_vectored(context, pieces);
+        if written.is_ready() {
+            self.1.quiet_sweeps.store(0, Ordering::Relaxed);
+        }
+        written
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::access::Role;
+
+    #[tokio::test]
+    async fn a_stranger_has_half_a_minute_an_idle_client_two_and_a_revoked_one_none() {
+        let mut seats = Seats::default();
+        let callers = [None, Some(Role::Operator), Some(Role::Viewer)];
+        let tasks = callers.map(|role| {
+            let seat = Seat::new([127, 0, 0, 1].into());
+            role.inspect(|&role| assert!(seat.take(&Caller::example(role))));
+            let held = seat.clone();
+            let task = tokio::spawn(async move {
+                let _held = held;
+                std::future::pending::<()>().await;
+            });
+            seats.add(&seat, task.abort_handle());
+            task
+        });
+        let mut lasted = [0; 3];
+        while !seats.is_empty() {
+            seats.sweep(|caller| caller.role() != Role::Viewer);
+            tokio::task::yield_now().await;
+            for (seconds, task) in lasted.iter_mut().zip(&tasks) {
+                *seconds += if task.is_finished() { 0 } else { SWEEP_EVERY.as_secs() };
+            }
+        }
+        assert_eq!(lasted, [30, 120, 0]);
+    }
+}

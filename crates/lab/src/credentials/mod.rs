@@ -1,0 +1,92 @@
+//! Changes the tokens, keys and certificates of a plant, which may be running.
+//!
+//! All of it is done to files, which nodes take up within a second. No credential can be changed
+//! over the network, so a stolen token cannot be used to make another.
+
+mod tokens;
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use baton_daemon::layout::{LineDir, PlantDir};
+use baton_daemon::provision;
+
+pub use baton_daemon::access::{Grant, Role};
+
+use crate::files;
+use crate::init::is_split;
+use crate::manifest::{Manifest, Process};
+
+/// The directory in which `baton init` ran, locked against other changes to its credentials.
+pub struct Keeper {
+    dir: PathBuf,
+    manifest: Manifest,
+    distribute: Option<String>,
+    _lock: File,
+}
+
+impl Keeper {
+    /// `distribute` is a shell command that copies the hosts' shares to them. It is run after each
+    /// change.
+    pub fn open(dir: &Path, distribute: Option<String>) -> Result<Self> {
+        ensure!(
+            !Manifest::load(dir)?.is_share(),
+            "{} is a host's share: run this where `baton init` ran",
+            dir.display()
+        );
+        let lock = File::open(PlantDir::new(dir).lines()).with_context(|| {
+            format!("{} has no lines: run this where `baton init` ran", dir.display())
+        })?;
+        lock.try_lock().context("another command is changing this plant's credentials")?;
+        Ok(Self { dir: dir.into(), manifest: Manifest::load(dir)?, distribute, _lock: lock })
+    }
+
+    /// The plant's processes.
+    pub fn manifest(&self) -> &Manifest {
+        &self.manifest
+    }
+
+    /// Whether changes stay in this directory until someone copies the shares to their hosts.
+    pub fn needs_carrying(&self) -> bool {
+        is_split(&self.dir) && self.distribute.is_none()
+    }
+
+    fn line_dir(&self, line: &str) -> LineDir {
+        PlantDir::new(&self.dir).line(line)
+    }
+
+    fn nodes<'a>(&'a self, line: &'a str) -> impl Iterator<Item = &'a Process> {
+        self.manifest.processes.iter().filter(move |process| process.line == line)
+    }
+
+    /// Replaces one of a line's shared files in every share, and last of all here.
+    fn publish(&self, line: &str, file: fn(&LineDir) -> PathBuf, text: &str) -> Result<()> {
+        let ours = file(&self.line_dir(line));
+        let theirs: BTreeSet<_> = self.nodes(line).map(|n| file(&n.line_dir(&self.dir))).collect();
+        let mut paths = theirs.iter().filter(|path| **path != ours).chain([&ours]);
+        paths.try_for_each(|path| files::publish(path, text.as_bytes()))
+    }
+
+    fn distribute(&self) -> Result<()> {
+        let Some(command) = &self.distribute else { return Ok(()) };
+        let status = Command::new("sh").args(["-c", command]).status()?;
+        ensure!(status.success(), "`{command}` failed ({status}): the hosts may lack the change");
+        Ok(())
+    }
+}
+
+/// Gives these copies new certificates from the plant's authority, and makes their clients use TLS.
+pub(crate) fn certify<'a>(dir: &Path, copies: impl Iterator<Item = &'a mut Process>) -> Result<()> {
+    let plant = PlantDir::new(dir);
+    for copy in copies {
+        let name = copy.process_id().to_string();
+        let pem = provision::authority(&plant)?.issue(&name, copy.address)?;
+        files::write(&copy.node_dir(dir).certificate(), pem.as_bytes())?;
+        copy.authority = Some(fs::read_to_string(plant.authority())?);
+        copy.http = copy.http.as_ref().map(|root| root.replacen("http:", "https:", 1));
+    }
+    Ok(())
+}
