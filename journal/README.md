@@ -15,3 +15,8 @@ One entry for each key decision.
 - [Latches and alarms are just points](latches-and-alarms-are-just-points.md): trips, acknowledgements, shelves and the journal as saved values, and which way each race falls.
 - [Holding an unstable reactor](holding-an-unstable-reactor.md): a cascade exposes a bump in the derivative; 0.04 K through 100 takeovers.
 - [Running a plant from one command](running-a-plant-from-one-command.md): no stray processes, no blind writes, shares without disks, and when to ask for a token.
+- [The order of updates](the-order-of-updates.md): counters, crash vectors without numbered lives, and sensors that do not go backward.
+- [Catching up](catching-up.md): seven holes in the first design, and 50,000 points in under 100 ms.
+- [Storing points](storing-points.md): a sealed log against redb, in cost and in 9,000 damaged files.
+- [One record for each action](one-record-for-each-action.md): why "look, then save" doses twice.
+- [Sharing a congested network](sharing-a-congested-network.md): the point plane starved the leases, and how it stopped.

@@ -155,3 +155,19 @@ fn a_restarted_copy_does_not_reach_a_lagging_peers_values_by_way_of_a_deposed_ho
     plane.expect(C, Standing::Serving);
     assert_eq!(plane.read(C, plane.computed()).unwrap().value, None);
 }
+
+#[test]
+fn an_incarnation_that_only_one_copy_knows_is_not_shown_because_it_could_be_forgotten() {
+    let mut plane = Plane::serving(small_line(3));
+    plane.network.cut(A, &[B, C]);
+    plane.network.cut(G1, &[B, C]);
+    plane.run_for(ms(10));
+    let before = plane.read(A, plane.sensor(G1)).unwrap().version;
+    plane.start_gateway(G1);
+    plane.run_for(ms(2_000));
+    assert_eq!(plane.read(A, plane.sensor(G1)).unwrap().version, before);
+
+    plane.network.heal();
+    plane.run_for(ms(1_000));
+    assert!(plane.read(A, plane.sensor(G1)).unwrap().version > before);
+}

@@ -1,0 +1,45 @@
+# Sharing a congested network
+
+**Problem.** The planes share no socket or thread, but they share the wire. The congested network loses 10%, adds delay, and caps all traffic at
+1.25 times the healthy rate. The first drill on it collapsed: a line offered 654 kB/s against 228 in health, and a third was dropped at the shared queue.
+Nearly all the excess was the point plane's, and the leases paid for it. Every test of the plane alone had passed, because none had a cap.
+
+## What multiplied the traffic
+- After one lost page a copy dropped every later one, and asked on each tick for everything since. One loss cost several scans, several times.
+- After 300 ms without its gateway a copy asked every peer for the same pages.
+- Writes retried after 40 ms, on round trips of about 100.
+
+## What changed
+A copy keeps pages that follow a gap, and the origin resends only the lost ones from its last 48. One question is outstanding for each stream, and its
+size follows what was just delivered. Writes wait two measured round trips. The query's number is the asker's clock, so measuring costs nothing.
+
+| One line, kB/s | Healthy | Congested, before | After |
+|---|---|---|---|
+| Gateways' pages | 104 | 332 | 125 |
+| Points between copies | 54 to 60 | 230 | 67 |
+| All traffic | 222 to 228 | 654 | 257 |
+| Dropped at the queue | | 34% | 4.8% |
+
+On four lines, lapses of a lease in 15 s fell from 86 to 1. In 20 s they lost 457 cycles, and 464 with the cap lifted: what is left is the links.
+
+Sending only every third scan was rejected on paper. Changes are spread over thousands of sensors, so three scans together are nearly as large as three apart.
+
+The window's growth was tried at one and two datagrams a question. Catching up at 10% loss took 5.2 and 3.4 s (one seed), with the same steady traffic. Two stayed.
+
+## Then restarts
+A scheme that slows down only on loss keeps the queue full for as long as it has work, and a restarted copy has 400 kB of it. So when over 15% of scans
+are lost, a copy asks for one page every 300 ms, and after 5 s serves without the remaining sensors. Control matters more than display.
+
+| Four lines, power cut to every holder, 12 failures a run | Back to serving | Needless takeovers |
+|---|---|---|
+| Window only, two runs | 18.3 s, 16.5 s | 8, 2 |
+| With the trickle | 5.8 s | 0 |
+| Window only, cap lifted | 4.4 s | 0 |
+
+The 15% is a judgement: above what a poor link loses by itself, below what the leases are known to stand. On a link that always loses more, a restarted copy
+would take about half a minute to show every sensor.
+
+The estimate at first counted every page from a gateway. Answers to fetches then hid the lost scans, just when the copy was fetching most; a story caught it.
+
+All of these ran on a machine busy with other work:
+`baton bench --lines 4 --copies mixed --case steady,power-cut --network congested --takeover fence`.
