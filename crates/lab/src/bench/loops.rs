@@ -19,6 +19,8 @@ const SETTLING: Duration = Duration::from_secs(2);
 const KICK: f32 = 1.0;
 /// A step changes a probe's setpoint by about a tenth of its value, and a trim by a hundredth.
 const SMALLEST_STEP: f64 = 0.04;
+/// Longer than any takeover: a gateway that has been silent for this long is dead.
+const SILENT: Duration = Duration::from_secs(3);
 /// A step with no kick within this time is counted as having taken this long.
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
 
@@ -132,7 +134,7 @@ impl GatewayLoops<'_> {
         self.loops.iter().filter(is_undisturbed).map(extra).fold(0.0, f32::max).into()
     }
 
-    /// `None` if the write was no step, or the gateway accepted nothing more.
+    /// `None` if the write was no step, or the gateway was dead.
     fn response(&self, probe: &Loop<'_>, old: &Write, new: &Write) -> Option<Duration> {
         let (from, to) = (old.points[0].value, new.points[0].value);
         // Two writes in a row go the same way if the one between them was shed.
@@ -140,6 +142,9 @@ impl GatewayLoops<'_> {
             return None;
         }
         let last_before = self.cycles.partition_point(|c| c.t < new.call.begun).checked_sub(1)?;
+        if new.call.begun - self.cycles[last_before].t > SILENT {
+            return None;
+        }
         let end = new.call.ended + LONGEST_WAIT;
         let direction = (to - from).signum() as f32;
         let mut steps = steps(&self.cycles[last_before..], probe);

@@ -65,7 +65,8 @@ pub fn run(
 }
 
 fn check(sandbox: &Sandbox, options: &Options, cases: &[Case]) -> Result<()> {
-    let cuts = cases.iter().any(|case| case.failure().is_some_and(|fault| fault.needs_sandbox()));
+    let cuts = options.dead_gateway
+        || cases.iter().any(|case| case.failure().is_some_and(|fault| fault.needs_sandbox()));
     if let Some(lack) = sandbox.lacks().filter(|_| cuts || options.network.conditions().is_some()) {
         bail!("{lack}; or leave the network alone, as `--case steady,kill,stall,handover` does");
     }

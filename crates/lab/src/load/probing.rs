@@ -89,8 +89,10 @@ async fn converge(clients: &Clients, patience: Duration) -> Result<Duration> {
         anyhow::Ok(versions)
     };
     let first = try_join_all(clients.copies.iter().map(&versions_at)).await?;
-    let is_behind =
-        |shown: &[_]| first.iter().any(|other| shown.iter().zip(other).any(|(a, b)| a < b));
+    // A copy that started after a gateway died rightly has no value for its sensors.
+    let is_behind = |shown: &[Option<Name>]| {
+        first.iter().any(|other| shown.iter().zip(other).any(|(a, b)| a.is_some() && a < b))
+    };
     for (copy, mut shown) in clients.copies.iter().zip(first.clone()) {
         while is_behind(&shown) {
             let is_patient = clock::now() - begun < patience;
