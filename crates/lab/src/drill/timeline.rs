@@ -84,13 +84,19 @@ impl Chart<'_> {
         };
         let failures: Vec<_> = self.outcome.failures().filter(|c| c.line == line.line).collect();
         let marks = failures.iter().map(|c| self.bar("failure", c.t, c.t, &c.to_string()));
-        let bars = line.tenures.iter().map(tenure).chain(line.gaps.iter().map(gap)).chain(marks);
+        let gaps_at = |gateway: &str| -> String {
+            line.gaps.iter().filter(|gap| gap.gateway == gateway).map(gap).collect()
+        };
+        // Each gateway has a stripe of the line's own row, so that one dark gateway hides little.
+        let stripes =
+            self.manifest.gateways(&line.line).map(|g| format!("<p>{}</p>", gaps_at(&g.id)));
+        let stripes = format!("<div class=stripes>{}</div>", stripes.collect::<String>());
+        let bars = line.tenures.iter().map(tenure).chain([stripes]).chain(marks);
         let mut rows = row("summary", &line.line, bars);
 
         for node in self.manifest.processes.iter().filter(|node| node.line == line.line) {
             let held = line.tenures.iter().filter(|t| t.holder == node.id).map(tenure);
-            let gaps = line.gaps.iter().filter(|gap| gap.gateway == node.id).map(gap);
-            rows += &row("div", &node.id, held.chain(gaps));
+            rows += &row("div", &node.id, held.chain([gaps_at(&node.id)]));
             rows += &self.faults_at(line, &node.id);
         }
         let open = if is_first || !failures.is_empty() { " open" } else { "" };
