@@ -40,6 +40,9 @@ pub struct Args {
     /// The network throughout [default: the scenario's; a random drill's varies]
     #[arg(long, value_enum)]
     network: Option<NamedNetwork>,
+    /// Multiply the clients' requests [default: the scenario's, or 1]
+    #[arg(long, value_name = "TIMES")]
+    load: Option<u8>,
     /// A new directory for the plant, its records and the timeline [default: drills/NAME-SEED]
     #[arg(long)]
     dir: Option<PathBuf>,
@@ -55,22 +58,30 @@ pub fn run(args: Args) -> Result<ExitCode> {
         print::line(Scenario::text(wanted)?.trim_end())?;
         return Ok(ExitCode::SUCCESS);
     }
-    let asked = args.network.map(Network::Named);
-    let (about, plant, network, script) = if wanted == "random" {
-        (RANDOM.into(), args.flags.options, asked, Script::Random(args.duration))
-    } else {
-        let scenario = Scenario::find(wanted)?;
-        let plant = args.flags.over(&scenario.plant_options()?)?;
-        (scenario.about, plant, asked.or(scenario.network), Script::Steps(scenario.steps))
-    };
+    let is_random = wanted == "random";
+    let random = || Scenario { about: RANDOM.into(), ..Scenario::default() };
+    let scenario = if is_random { random() } else { Scenario::find(wanted)? };
     let name = Path::new(wanted).file_stem().unwrap_or_default().to_string_lossy().into_owned();
     let seed = args.seed.unwrap_or_else(|| fastrand::u64(..1_000_000));
     let dir = args.dir.unwrap_or_else(|| format!("drills/{name}-{seed}").into());
     let is_new = dir.read_dir().map_or(true, |mut entries| entries.next().is_none());
     ensure!(is_new, "{} is in use: remove it, or name another with --dir", dir.display());
 
-    let binary = env::current_exe()?;
-    let drill = Drill { name, about, script, network, seed, plant, dir, binary };
+    let drill = Drill {
+        plant: args.flags.over(&scenario.plant_options()?)?,
+        network: args.network.map(Network::Named).or(scenario.network),
+        load: args.load.or(scenario.load).unwrap_or(1),
+        script: if is_random {
+            Script::Random(args.duration)
+        } else {
+            Script::Steps(scenario.steps)
+        },
+        about: scenario.about,
+        binary: env::current_exe()?,
+        name,
+        seed,
+        dir,
+    };
     let outcome = drill.run(&Sandbox::enter(), &|text| anstream::eprintln!("{text}"))?;
     args.format.report(&outcome, &outcome)?;
     Ok(if outcome.passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })

@@ -38,6 +38,8 @@ pub struct Drill {
     pub script: Script,
     /// The network throughout. With none, it is healthy for steps and varies for random episodes.
     pub network: Option<Network>,
+    /// The clients' requests, as a multiple of the standard load.
+    pub load: u8,
     /// The seed of all that is left to chance, except the machine's own timing.
     pub seed: u64,
     /// The plant.

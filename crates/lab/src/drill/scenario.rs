@@ -22,14 +22,15 @@ macro_rules! named {
 /// The scenarios that ship, by name, with their text.
 pub const NAMED: &[(&str, &str)] = &named! {
     "stalled-holder" "congested-network" "catch-up"
-    "kill" "power-cut" "partition" "no-majority" "frozen-holder" "stuck-drive" "rolling-restart"
+    "kill" "power-cut" "partition" "no-majority" "brief-stall" "frozen-holder"
+    "stuck-drive" "rolling-restart"
     "one-way-cuts" "lost-gateways" "deaf-copy" "flapping-copy" "dead-gateway" "two-of-four"
     "stalled-disks" "full-disk" "lost-copy-disk" "lost-gateway-disk" "unconfirmed-rollback"
     "blackout" "provisional" "strict" "arbiter" "two-tokens" "reseed" "actions" "clocks"
 };
 
 /// A drill.
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Scenario {
     /// What it shows, in a sentence.
@@ -39,6 +40,8 @@ pub struct Scenario {
     pub plant: String,
     /// The network, from the first step to the last.
     pub network: Option<Network>,
+    /// The clients' requests, as a multiple of the standard load.
+    pub load: Option<u8>,
     /// What every line goes through, each at its own pace.
     pub steps: Vec<Step>,
 }

@@ -53,7 +53,7 @@ impl<'a> Stage<'a> {
     ) -> Result<Self> {
         let rig = Rig::start(sandbox, &drill.dir, &drill.plant, &drill.binary, true)?;
         rig.injector.seed(drill.seed);
-        let workload = Workload::standard().with_actions();
+        let workload = Workload::standard().with_actions().times(drill.load.into());
         Ok(Self {
             follower: Follower::new(rig.manifest()),
             load: Load::start(
