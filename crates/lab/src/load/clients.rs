@@ -21,7 +21,8 @@ pub(super) const MAX_IN_FLIGHT: usize = 8192;
 /// Enough to outlast an action's deadline, even if every copy refuses at once.
 const ACTION_ATTEMPTS: usize = 40;
 const ACTION_PAUSE: Duration = Duration::from_millis(200);
-const DOSE_MS: u64 = 200;
+/// A short dose is over before its gateway is asked again, so that only its id can stop a repeat.
+const DOSES_MS: [u64; 2] = [20, 200];
 
 pub(super) struct Clients {
     pub line: String,
@@ -143,7 +144,8 @@ impl Clients {
         let id = format!("dose-{:016x}", rng.u64(..));
         let actuator = &self.targets.dosers[rng.usize(..self.targets.dosers.len())];
         let value = rng.u8(10..=100).into();
-        let request = ActionRequest { actuator: actuator.clone(), value, duration_ms: DOSE_MS };
+        let duration_ms = DOSES_MS[rng.usize(..DOSES_MS.len())];
+        let request = ActionRequest { actuator: actuator.clone(), value, duration_ms };
         let mut outcomes = 0;
         for copy in self.in_turn(rng).cycle().take(ACTION_ATTEMPTS) {
             let (call, answer) = self.ask(copy, async |c| c.act(&id, &request).await).await;
@@ -153,7 +155,7 @@ impl Clients {
                 id: id.as_str().into(),
                 actuator: actuator.into(),
                 value: value as f32,
-                duration_ms: DOSE_MS,
+                duration_ms,
                 answer,
             }));
             outcomes += u32::from(answer.is_some_and(|answer| answer != ActionAnswer::Pending));
