@@ -46,8 +46,10 @@ pub enum Message {
     /// The gateway will not co-sign for the token of this epoch.
     TokenRefused { epoch: Epoch, why: TokenError },
 
-    /// The holder of this epoch asks a copy to take the line.
-    Invite(Epoch),
+    /// A copy is asked to replace this epoch, perhaps only `if_in_touch` with the saved points.
+    Invite { epoch: Epoch, if_in_touch: bool },
+    /// A gateway's command is late on a quiet network. Its siblings are to ask for theirs again.
+    Doubt(Epoch),
 }
 
 /// What a node knows of past epochs.

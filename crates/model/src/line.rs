@@ -49,9 +49,9 @@ pub struct Line {
 #[serde(rename_all = "lowercase")]
 pub enum Takeover {
     /// By waiting until it has expired.
-    #[default]
     Wait,
     /// By revoking it at every gateway, and waiting only if one does not answer.
+    #[default]
     Fence,
 }
 

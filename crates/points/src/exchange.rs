@@ -22,6 +22,8 @@ pub enum Notice {
     /// The disk is known to be old, so nothing else on it is to be relied on. This comes before
     /// any standing that was reached without the disk.
     OldDisk,
+    /// The point plane is running and hears a majority, so settings are current. It says so at every tick.
+    InTouch,
     /// Newer values of written points, to take effect together.
     Settings(Vec<(PointId, f64)>),
     /// Every write saved before the [`Request::Refresh`] of this epoch has been sent as settings.

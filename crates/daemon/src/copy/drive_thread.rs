@@ -50,6 +50,8 @@ impl Merge for ToDrive {
             (Self::Notice(Notice::Settings(ours)), Self::Notice(Notice::Settings(next))) => {
                 ours.merge(next).map(|next| Self::Notice(Notice::Settings(next)))
             }
+            // Only a receiver that is stuck merges, and to that one this would be old news.
+            (_, Self::Notice(Notice::InTouch)) => None,
             (_, next) => Some(next),
         }
     }

@@ -90,7 +90,7 @@ impl PointThread {
                 Effect::Send { to, message } => self.transport.send(now.local, to, &message),
                 Effect::Save(save) => self.log.save(save),
                 // They matter only to the next cycle, and its scan will wake the drive thread.
-                Effect::Notice(notice @ Notice::Settings(_)) => {
+                Effect::Notice(notice @ (Notice::Settings(_) | Notice::InTouch)) => {
                     self.to_drive.post(ToDrive::Notice(notice));
                 }
                 Effect::Notice(notice) => {

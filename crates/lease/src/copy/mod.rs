@@ -26,6 +26,11 @@ use crate::outbox::Outbox;
 use crate::recall::Recall;
 use crate::{Certificate, Effect, Lease, Message, Notary, Report, TokenError};
 
+/// How lately its point plane must have been heard for a copy to relieve a holder, and for how long a
+/// holder's must have been silent for it to ask.
+const IN_TOUCH_CYCLES: u32 = 10;
+const OUT_OF_TOUCH_CYCLES: u32 = 25;
+
 /// Votes, stands for the line, and holds it.
 ///
 /// Questions are answered as they come, but the elector takes no step of its own until
@@ -57,6 +62,7 @@ pub struct Elector {
     /// The epoch that we were last asked to replace, and when.
     invitation: Option<(Epoch, LocalTime)>,
     is_leaving: bool,
+    points_in_touch_at: LocalTime,
 
     survival: Option<Survival>,
     token_used: Option<Epoch>,
@@ -92,6 +98,7 @@ impl Elector {
             handover: None,
             invitation: None,
             is_leaving: false,
+            points_in_touch_at: now.local,
             survival: None,
             token_used: None,
             token_refusal: None,
@@ -147,6 +154,12 @@ impl Elector {
     pub fn handle_saved(&mut self, now: Now, ceiling: Epoch) {
         self.ceiling.handle_saved(ceiling);
         self.out.wake_at(now.local);
+    }
+
+    /// The copy's point plane is working. A holder that goes long without this would miss new
+    /// setpoints, so it offers the line to the others; and only a copy that has it accepts.
+    pub fn handle_points_in_touch(&mut self, now: Now) {
+        self.points_in_touch_at = now.local;
     }
 
     /// Moves the line to another copy, or to any but its holder. Any voter can order this.
@@ -218,7 +231,13 @@ impl Elector {
         self.terms().find(|term| term.epoch == epoch)?.permit(now, quote, &self.out)
     }
 
+    fn is_out_of_touch(&self, now: LocalTime) -> bool {
+        now - self.points_in_touch_at >= self.out.timing.cycle * OUT_OF_TOUCH_CYCLES
+    }
+
     fn handle_peer(&mut self, now: Now, from: CopyId, message: Message) {
+        let is_in_touch =
+            now.local - self.points_in_touch_at < self.out.timing.cycle * IN_TOUCH_CYCLES;
         let (ceiling, out) = (&mut self.ceiling, &mut self.out);
         match (&mut self.voter, &mut self.campaign, message) {
             (_, _, Message::Memory { asker, memory }) if asker == out.boot => {
@@ -244,7 +263,9 @@ impl Elector {
                 campaign.handle_promise(from.into(), epoch, signature);
             }
             (_, _, Message::Outranked(epoch)) => self.outranked_by = self.outranked_by.max(epoch),
-            (_, _, Message::Invite(epoch)) => self.invitation = Some((epoch, now.local)),
+            (_, _, Message::Invite { epoch, if_in_touch }) if is_in_touch || !if_in_touch => {
+                self.invitation = Some((epoch, now.local))
+            }
             _ => {}
         }
     }

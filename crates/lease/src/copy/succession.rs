@@ -167,7 +167,8 @@ impl Elector {
     /// Invites the successor until the line has moved, or until it is clear that it will not.
     pub(super) fn step_handover(&mut self, now: LocalTime) {
         let timing = self.out.timing;
-        if let Some(term) = self.term.as_ref().filter(|_| self.is_leaving) {
+        let if_in_touch = !self.is_leaving && self.is_out_of_touch(now);
+        if let Some(term) = self.term.as_ref().filter(|_| self.is_leaving || if_in_touch) {
             let any = Handover { epoch: term.epoch, to: None, ordered_at: now, next_invite: now };
             self.handover.get_or_insert(any);
         }
@@ -182,7 +183,13 @@ impl Elector {
             let turn = (now - handover.ordered_at).div_duration_f32(timing.cycle * 3) as usize;
             let any = others.filter(|&copy| present.contains(copy)).cycle().nth(turn);
             if let Some(successor) = handover.to.or(any) {
-                self.out.send(successor, Message::Invite(handover.epoch));
+                self.out.send(
+                    successor,
+                    Message::Invite {
+                        epoch: handover.epoch,
+                        if_in_touch: if_in_touch && handover.to.is_none(),
+                    },
+                );
             }
         }
         self.handover = Some(handover);

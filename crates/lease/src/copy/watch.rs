@@ -9,7 +9,7 @@ use std::time::Duration;
 use baton_model::{BootId, Epoch, GatewayId, Line, LocalTime, Takeover, Timing};
 
 use super::Cause;
-use crate::gateway::shortest_pace;
+use crate::gateway::{is_quiet, shortest_pace};
 use crate::{Gateways, Quote, Report};
 
 /// Complaints in a row after which a gateway counts as forsaken.
@@ -155,7 +155,7 @@ impl Watch {
         if accused.is_token() {
             return Some(Grievance { accused, forsaken: reach, cause: Cause::MajorityReturned });
         }
-        let is_quiet = self.pace(now) <= shortest_pace(self.timing.cycle) * 3 / 2;
+        let is_quiet = is_quiet(self.pace(now), self.timing.cycle);
         let enough =
             if is_quiet || reach.len() > 3 { COMPLAINTS } else { COMPLAINTS_UNCORROBORATED };
         let forsaken_for = |span| {

@@ -9,7 +9,7 @@ use baton_model::{BootId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, Stamp,
 pub use self::admit::{Admission, Rejection, Warrant};
 use self::cosign::HeldToken;
 use self::pulse::Pulse;
-pub(crate) use self::pulse::shortest_pace;
+pub(crate) use self::pulse::{is_quiet, shortest_pace};
 use crate::certificate::Voters;
 use crate::message::Memory;
 use crate::outbox::Outbox;
@@ -101,6 +101,11 @@ impl Gate {
                     recall.hear(now, from, memory);
                 }
             }
+            (NodeId::Gateway(_), Message::Doubt(epoch))
+                if epoch == self.fence && self.window.is_some() =>
+            {
+                self.pulse.doubt(now.local)
+            }
             (NodeId::Copy(_), Message::Probe { attempt }) => {
                 self.out.send(from, Message::Echo { attempt, report: self.report(now.local) });
             }
@@ -134,6 +139,15 @@ impl Gate {
     pub fn handle_timeout(&mut self, now: Now) -> bool {
         self.expire(now.local);
         let repeats = self.pulse.repeats(now.local);
+        if repeats
+            && self.unanswered.is_some()
+            && self.window.is_some()
+            && self.pulse.is_surprised()
+        {
+            for sibling in self.out.roster.gateway_ids().filter(|&gateway| gateway != self.me) {
+                self.out.send(sibling, Message::Doubt(self.fence));
+            }
+        }
         let news = std::mem::take(&mut self.owes_news);
         self.schedule(now);
         repeats || news

@@ -13,6 +13,11 @@ pub(crate) fn shortest_pace(cycle: Duration) -> Duration {
     cycle * 4 / 25
 }
 
+/// Whether a network of this pace loses and delays next to nothing.
+pub(crate) fn is_quiet(pace: Duration, cycle: Duration) -> bool {
+    pace <= shortest_pace(cycle) * 3 / 2
+}
+
 #[derive(Debug)]
 pub(crate) struct Pulse {
     cycle: Duration,
@@ -66,6 +71,17 @@ impl Pulse {
             self.scanned(now, true);
         }
         due
+    }
+
+    /// Whether this is the first repeat on a network where a repeat is news.
+    pub fn is_surprised(&self) -> bool {
+        self.repeats == 1 && is_quiet(self.pace(), self.cycle)
+    }
+
+    /// A sibling's command is late. If ours came, the holder may have died just after sending it,
+    /// and we would not notice for a whole cycle unless we asked again.
+    pub fn doubt(&mut self, now: LocalTime) {
+        self.next_repeat.get_or_insert(now);
     }
 
     /// Learns from a command that came `took` after its scan.

@@ -118,6 +118,7 @@ impl Driver {
                 self.effects.push_back(DriverEffect::ForgetCeiling);
                 self.elector.handle_old_disk(now);
             }
+            Notice::InTouch => self.elector.handle_points_in_touch(now),
             Notice::Settings(settings) => {
                 settings.into_iter().for_each(|(point, value)| self.program.set(point, value));
             }

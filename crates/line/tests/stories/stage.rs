@@ -32,6 +32,7 @@ pub struct Stage {
     pub outputs: BTreeMap<GatewayId, Vec<f32>>,
     pub refreshes_are_answered: bool,
     pub disks_are_stalled: bool,
+    pub out_of_touch: BTreeSet<CopyId>,
     drivers: BTreeMap<CopyId, Driver>,
     gateways: BTreeMap<GatewayId, Gateway>,
     disks: BTreeMap<NodeId, Epoch>,
@@ -57,6 +58,7 @@ impl Stage {
             outputs: BTreeMap::new(),
             refreshes_are_answered: true,
             disks_are_stalled: false,
+            out_of_touch: BTreeSet::new(),
             drivers: BTreeMap::new(),
             gateways: BTreeMap::new(),
             disks: nodes.clone().map(|node| (node, Epoch::NONE)).collect(),
@@ -207,6 +209,9 @@ impl Stage {
     fn step_driver(&mut self, id: CopyId) {
         let now = self.now();
         let Some(driver) = self.drivers.get_mut(&id) else { return };
+        if !self.out_of_touch.contains(&id) {
+            driver.handle_notice(now, Notice::InTouch);
+        }
         if driver.deadline() <= now.local && !self.stalled.contains(&id.into()) {
             driver.handle_timeout(now);
         }

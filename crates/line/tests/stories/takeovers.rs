@@ -208,3 +208,27 @@ fn holders_that_never_learn_the_setpoints_do_not_keep_the_safe_state_away() {
     stage.run(ms(3100));
     assert_eq!(stage.outputs[&G1], [0.0, 0.0]);
 }
+
+#[test]
+fn a_holder_that_dies_between_two_gateways_commands_loses_no_cycle() {
+    let mut stage = Stage::held_by_a(3, Fence);
+    let (last, _) = stage.commands(G1).next_back().unwrap();
+    stage.run(last + ms(150) - stage.time);
+    stage.cut_one_way(A, G1);
+    stage.run(ms(51));
+    stage.kill(A);
+    stage.run(ms(1000));
+    assert!(stage.gap() < ms(200), "{:?}", stage.gap());
+}
+
+#[test]
+fn a_holder_whose_points_are_out_of_touch_gives_way_only_to_a_copy_that_is_in_touch() {
+    let mut stage = Stage::held_by_a(3, Fence);
+    stage.out_of_touch.extend([A, B, C]);
+    stage.run(ms(10_000));
+    assert_eq!(stage.epoch(), baton_model::Epoch::NONE.next_for(A));
+    stage.out_of_touch.remove(&C);
+    stage.run(ms(2000));
+    assert_eq!(stage.holder(), Some(C));
+    assert!(stage.gap() <= ms(110));
+}

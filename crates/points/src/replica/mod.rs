@@ -223,6 +223,9 @@ impl Replica {
         self.tick_streams();
         self.tick_reports();
         self.pull_for_surveys(true);
+        if !self.is_cut_off(self.now.local) {
+            self.effects.push_back(Effect::Notice(Notice::InTouch));
+        }
     }
 
     fn take_from_copy(&mut self, from: CopyId, part: Part) {
