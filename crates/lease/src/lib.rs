@@ -19,6 +19,7 @@
 
 mod certificate;
 mod copy;
+mod fit;
 mod gateway;
 mod message;
 mod outbox;

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::CopyId;
+use crate::{CopyId, Roster};
 
 const COPY_BITS: u32 = 3;
 const GENERATION_SHIFT: u32 = 36;
@@ -53,6 +53,13 @@ impl Epoch {
     /// Whether a token, and not a majority, stands behind this epoch.
     pub fn is_token(self) -> bool {
         self.generation() > 0 && self == Self::of_token(self.generation(), self.owner())
+    }
+}
+
+impl Roster {
+    /// Whether a copy of this line could have drawn `epoch`.
+    pub fn could_draw(self, epoch: Epoch) -> bool {
+        epoch.0 < 1 << 53 && epoch.owner().0 < self.copies
     }
 }
 

@@ -107,6 +107,9 @@ impl Elector {
 
     /// Takes a message from a node of this line.
     pub fn handle_message(&mut self, now: Now, from: NodeId, message: Message) {
+        if !message.fits(self.out.roster) {
+            return;
+        }
         self.out.wake_at(now.local);
         match (from, message) {
             (_, Message::Recall { asker }) => {
@@ -137,7 +140,7 @@ impl Elector {
     /// Takes the report that came with a gateway's scan.
     pub fn handle_report(&mut self, now: Now, from: GatewayId, report: Report) {
         self.out.wake_at(now.local);
-        if report.quote.gateway == from && self.watch.hear(now.local, report) {
+        if report.fits(self.out.roster, from) && self.watch.hear(now.local, report) {
             let survival = self.survival.as_mut().map(|survival| &mut survival.term);
             for term in self.term.iter_mut().chain(survival) {
                 term.handle_report(now.local, &report, &self.watch);

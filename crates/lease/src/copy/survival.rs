@@ -35,6 +35,9 @@ impl Elector {
     pub fn handle_token(&mut self, now: Now, token: Token) -> Result<(), TokenError> {
         token.authenticate(&self.out.line_name, &*self.out.notary)?;
         let terms = token.terms.clone();
+        if !terms.fits(self.out.roster) {
+            return Err(TokenError::Malformed);
+        }
         if terms.epoch.owner() != self.me {
             return Err(TokenError::WrongSurvivor);
         }

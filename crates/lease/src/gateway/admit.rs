@@ -52,6 +52,19 @@ pub enum Rejection {
 }
 
 impl Rejection {
+    /// Every reason, in the order of their discriminants.
+    pub const ALL: [Self; 9] = [
+        Self::Starting,
+        Self::StaleEpoch,
+        Self::WrongHolder,
+        Self::NotCovered,
+        Self::LeaseExpired,
+        Self::BadCertificate,
+        Self::TokenStands,
+        Self::StaleCycle,
+        Self::StaleInputs,
+    ];
+
     /// The word for it in the gateway's log.
     pub fn as_str(self) -> &'static str {
         match self {

@@ -84,6 +84,9 @@ impl Gate {
 
     /// Takes a message from a node of this line.
     pub fn handle_message(&mut self, now: Now, from: NodeId, message: Message) {
+        if !message.fits(self.out.roster) {
+            return;
+        }
         if self.is_silent(now) {
             return;
         }

@@ -174,7 +174,7 @@ impl Replica {
             let pages = self.pages_for(index, false, &fetch);
             let of = Some(pages.len());
             pages.into_iter().for_each(|page| self.take_page(index, false, page, of));
-        } else {
+        } else if self.roster.node_ids().any(|node| node == origin) {
             self.outbox.send(origin, Part::Fetch { stream: index, relayed: false, fetch });
         }
     }

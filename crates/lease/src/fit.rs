@@ -1,0 +1,66 @@
+//! Whether an authentic message names only nodes and epochs that this line can have. Those that do
+//! not are dropped, so that a bug in one node cannot crash the others.
+
+use baton_model::{GatewayId, Roster};
+
+use crate::{Gateways, Lease, Message, Quote, Report, Terms};
+
+impl Message {
+    pub(crate) fn fits(&self, roster: Roster) -> bool {
+        let has_all = |gateways: &Gateways| gateways.iter().all(|id| has(roster, id));
+        match self {
+            Self::Recall { .. } | Self::Probe { .. } => true,
+            Self::Memory { memory, .. } => memory.epoch().is_none_or(|e| roster.could_draw(e)),
+            Self::Canvass(canvass) => {
+                roster.could_draw(canvass.accused)
+                    && has_all(&canvass.reach)
+                    && has_all(&canvass.forsaken)
+            }
+            Self::Backing { promised, bound, .. } => roster.could_draw(*promised) && has_all(bound),
+            Self::Bound(bound) => has_all(bound),
+            Self::Echo { report, .. } => report.quote.fits(roster),
+            Self::Fence(certificate) => roster.could_draw(certificate.body),
+            Self::Renew { lease, serving, present, .. } => {
+                lease.fits(roster)
+                    && has_all(serving)
+                    && present.iter().all(|copy| copy.0 < roster.copies)
+            }
+            Self::Cosign { lease, token } => lease.fits(roster) && token.terms.fits(roster),
+            Self::Claim(epoch)
+            | Self::Doubt(epoch)
+            | Self::Promise { epoch, .. }
+            | Self::Vote { epoch, .. }
+            | Self::Outranked(epoch)
+            | Self::TokenRefused { epoch, .. }
+            | Self::Invite { epoch, .. } => roster.could_draw(*epoch),
+        }
+    }
+}
+
+impl Report {
+    pub(crate) fn fits(&self, roster: Roster, from: GatewayId) -> bool {
+        self.quote.gateway == from && self.quote.fits(roster)
+    }
+}
+
+impl Terms {
+    pub(crate) fn fits(&self, roster: Roster) -> bool {
+        roster.could_draw(self.epoch) && self.stamps.iter().all(|&(id, _)| has(roster, id))
+    }
+}
+
+impl Lease {
+    fn fits(&self, roster: Roster) -> bool {
+        roster.could_draw(self.epoch) && self.quotes.iter().all(|quote| quote.fits(roster))
+    }
+}
+
+impl Quote {
+    fn fits(&self, roster: Roster) -> bool {
+        has(roster, self.gateway) && roster.could_draw(self.fence)
+    }
+}
+
+fn has(roster: Roster, gateway: GatewayId) -> bool {
+    gateway.0 < roster.gateways
+}
