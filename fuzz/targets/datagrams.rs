@@ -12,11 +12,21 @@ use baton_wire::{ArbiterKey, Datagram, Endpoint, Keyring, NodeKey, Plane, Public
 const NODES: [(NodeId, &str); 2] =
     [(NodeId::Copy(CopyId(0)), "a"), (NodeId::Gateway(GatewayId(0)), "g")];
 
-static KEYS: LazyLock<[Keyring; 2]> = LazyLock::new(|| {
-    let secret = |end: usize| NodeKey::from_seed([end as u8; 32]);
-    let nodes = [0, 1].map(|end| (NODES[end].1.to_owned(), secret(end).public())).into();
-    let public = PublicKeys { arbiter: ArbiterKey::from_seed([9; 32]).public(), nodes };
-    [0, 1].map(|end| Keyring::new(NODES[end].0, secret(end), NODES, &public).unwrap())
+/// Each end's keys, at each step of a rotation.
+static KEYS: LazyLock<[[Keyring; 4]; 2]> = LazyLock::new(|| {
+    let secret = |end: usize, edition: u8| NodeKey::from_seed([2 * edition + end as u8; 32]);
+    let public = |edition: u8| {
+        let nodes = [0, 1].map(|end| (NODES[end].1.to_owned(), secret(end, edition).public()));
+        let first = PublicKeys::first(ArbiterKey::from_seed([9; 32]).public(), nodes.into());
+        PublicKeys { edition: edition.into(), ..first }
+    };
+    [0, 1].map(|end| {
+        [(0, None), (0, Some(1)), (1, Some(0)), (1, None)].map(|(used, also)| {
+            let public = PublicKeys { also: also.map(|also| public(also).into()), ..public(used) };
+            Keyring::new(NODES[end].0, vec![secret(end, 0), secret(end, 1)], NODES, &public)
+                .unwrap()
+        })
+    })
 });
 
 #[derive(Arbitrary, Debug)]
@@ -35,12 +45,16 @@ enum Step {
         end: bool,
         fingerprint: bool,
     },
+    Rotate {
+        end: bool,
+        step: u8,
+    },
     Wait,
 }
 
 libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
     let start = |end: usize, fingerprint, boot| {
-        Endpoint::new(&KEYS[end], Plane::Lease, fingerprint, BootId(boot))
+        Endpoint::new(&KEYS[end][0], Plane::Lease, fingerprint, BootId(boot))
     };
     let (mut ends, mut now) = ([start(0, 0, 0), start(1, 0, 0)], LocalTime::default());
     let (mut wiretap, mut undelivered) = (Vec::<Datagram>::new(), Vec::new());
@@ -65,6 +79,9 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
             }
             Step::Restart { end, fingerprint } => {
                 ends[usize::from(end)] = start(end.into(), fingerprint.into(), number);
+            }
+            Step::Rotate { end, step } => {
+                ends[usize::from(end)].handle_keys(&KEYS[usize::from(end)][usize::from(step % 4)]);
             }
             Step::Wait => {
                 now = now + Duration::from_millis(500);

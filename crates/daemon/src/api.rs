@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use baton_lease::{Petition, Token};
+use baton_wire::Editions;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -35,6 +36,9 @@ pub struct Status {
     pub epoch: u64,
     /// The copy that it believes is driving.
     pub holder: Option<String>,
+    /// The edition of keys that it has `used` for signing, and one that it trusts `also`.
+    #[schema(value_type = Object)]
+    pub keys: Editions,
     /// What it is waiting for. Empty when all is well.
     pub waiting: Vec<Wait>,
     /// The other copies, as it sees them.
@@ -63,6 +67,9 @@ pub struct Neighbour {
     pub link: Link,
     /// How long ago it was last heard, if ever.
     pub silent_ms: Option<u64>,
+    /// The keys that a gateway last said it had.
+    #[schema(value_type = Option<Object>)]
+    pub keys: Option<Editions>,
 }
 
 /// Whether another node is heard.
@@ -153,6 +160,7 @@ pub struct CatalogActuator {
 #[serde(deny_unknown_fields)]
 pub struct ReadRequest {
     /// The names of the points.
+    #[schema(example = json!(["R01-RCP001", "R01-FT101"]))]
     pub points: Vec<String>,
 }
 
@@ -199,6 +207,7 @@ pub enum Quality {
 #[serde(deny_unknown_fields)]
 pub struct WriteRequest {
     /// The new values, by name.
+    #[schema(example = json!({"R01-RCP001": 42}))]
     pub points: BTreeMap<String, f64>,
 }
 
@@ -216,6 +225,7 @@ pub struct Written {
 #[serde(deny_unknown_fields)]
 pub struct ActionRequest {
     /// What it moves.
+    #[schema(example = "R01-DP401")]
     pub actuator: String,
     /// Where to, in percent of span.
     #[schema(minimum = 0, maximum = 100)]
@@ -253,24 +263,23 @@ pub enum ActionState {
 #[serde(deny_unknown_fields)]
 pub struct HandoverRequest {
     /// The copy that is to drive.
+    #[schema(example = "b")]
     pub to: String,
 }
 
 /// What the arbiter must see before it signs a token.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct TokenRequest {
     /// This life of the copy, and a stamp from each gateway that it hears.
-    #[schema(value_type = Object)]
     pub petition: Petition,
 }
 
 /// The arbiter's answer.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct TokenDelivery {
     /// The signed token.
-    #[schema(value_type = Object)]
     pub token: Token,
 }
 

@@ -31,6 +31,7 @@ mod queue;
 mod threads;
 mod traffic;
 mod transport;
+mod vitals;
 
 pub use chores::EVERY as RELOAD_EVERY;
 pub use copy::run_copy;

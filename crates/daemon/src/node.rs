@@ -2,7 +2,7 @@
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use baton_model::{Line, NodeId};
 use baton_wire::{Keyring, NodeKey, PublicKeys};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::chores::Chores;
+use crate::chores::{Chores, Live};
 use crate::disk::{DataDir, read_secret, read_text};
 use crate::layout::{LineDir, NodeDir};
 use crate::traffic::TrafficMetrics;
@@ -55,7 +55,7 @@ pub enum Diagnostics {
 pub struct Node {
     pub id: NodeId,
     pub line: Arc<Line>,
-    pub keys: Arc<Keyring>,
+    pub keys: Live<Keyring>,
     pub line_dir: LineDir,
     pub dir: NodeDir,
     pub traffic: TrafficMetrics,
@@ -68,28 +68,16 @@ impl Node {
             let dir = options.dir.display();
             format!("{dir} is not a node's directory; `baton init` makes PLANT/lines/LINE/NODE")
         })?;
-        let line = Line::load(line_dir.config())?;
-        let nodes = || line.roster().node_ids().map(|node| (node, line.name_of(node)));
+        let line = Arc::new(Line::load(line_dir.config())?);
         let Some(id) = line.node_named(&name) else {
-            let names: Vec<_> = nodes().map(|(_, name)| name).collect();
+            let names: Vec<_> = line.roster().node_ids().map(|node| line.name_of(node)).collect();
             bail!("{} has no node {name}; its nodes are {}", line.name, names.join(", "));
         };
-        let dir = line_dir.node(&name);
-        let secret = read_secret(&dir.key(), NodeKey::from_text)?;
-        let public = read_text(&line_dir.public_keys(), PublicKeys::from_text)?;
-        let keys = Keyring::new(id, secret, nodes(), &public).with_context(|| {
-            let (secret, public) = (dir.key(), line_dir.public_keys());
-            format!("take {} and {} from the same `baton init`", secret.display(), public.display())
-        })?;
-        Ok(Self {
-            id,
-            line: Arc::new(line),
-            keys: Arc::new(keys),
-            line_dir,
-            dir,
-            traffic: TrafficMetrics::default(),
-            chores: Chores::start()?,
-        })
+        let (dir, chores) = (line_dir.node(&name), Chores::start()?);
+        let (public, secret, theirs) = (line_dir.public_keys(), dir.key(), line.clone());
+        let files = vec![public.clone(), secret.clone()];
+        let keys = chores.watch(files, move || load_keys(&theirs, id, &secret, &public))?;
+        Ok(Self { id, line, keys, line_dir, dir, traffic: TrafficMetrics::default(), chores })
     }
 
     pub fn name(&self) -> &str {
@@ -105,17 +93,27 @@ impl Node {
     }
 }
 
-struct KeyringNotary(Arc<Keyring>);
+fn load_keys(line: &Line, us: NodeId, secret: &Path, public: &Path) -> Result<Keyring> {
+    // A rotation writes a secret before its public half, so in this order none is missing.
+    let public_keys = read_text(public, PublicKeys::from_text)?;
+    let secrets = read_secret(secret, NodeKey::from_text)?;
+    let nodes = line.roster().node_ids().map(|node| (node, line.name_of(node)));
+    Keyring::new(us, secrets, nodes, &public_keys).with_context(|| {
+        format!("take {} and {} from the same `baton init`", secret.display(), public.display())
+    })
+}
+
+struct KeyringNotary(Live<Keyring>);
 
 impl Notary for KeyringNotary {
     fn sign(&self, text: &[u8]) -> Signature {
-        self.0.sign(text).into()
+        self.0.load().sign(text).into()
     }
 
     fn verify(&self, signer: Signer, text: &[u8], signature: &Signature) -> bool {
         match signer {
-            Signer::Node(node) => self.0.verify(node, text, &(*signature).into()),
-            Signer::Arbiter => self.0.verify_arbiter(text, &(*signature).into()),
+            Signer::Node(node) => self.0.load().verify(node, text, &(*signature).into()),
+            Signer::Arbiter => self.0.load().verify_arbiter(text, &(*signature).into()),
         }
     }
 }

@@ -23,7 +23,7 @@ const PUBLIC: u32 = 0o644;
 pub fn arbiter(plant: &PlantDir) -> Result<ArbiterKey> {
     let path = plant.arbiter_key();
     if !path.exists() {
-        create(&path, &ArbiterKey::from_seed(entropy::bytes()).to_text(), SECRET)?;
+        create(&path, &new_arbiter_key().to_text(), SECRET)?;
     }
     crate::disk::read_text(&path, ArbiterKey::from_text)
 }
@@ -38,6 +38,16 @@ pub fn authority(plant: &PlantDir) -> Result<Authority> {
     crate::disk::read_text(&plant.authority_key(), Authority::from_text)
 }
 
+/// A new key for the arbiter.
+pub fn new_arbiter_key() -> ArbiterKey {
+    ArbiterKey::from_seed(entropy::bytes())
+}
+
+/// A new key for a node.
+pub fn new_node_key() -> NodeKey {
+    NodeKey::from_seed(entropy::bytes())
+}
+
 /// A new bearer token for the HTTP API.
 pub fn new_api_token() -> String {
     hex::encode(entropy::bytes::<24>())
@@ -50,12 +60,12 @@ pub fn new_api_token() -> String {
 pub fn line(dir: &LineDir, line: &Line, arbiter: PublicKey, api_token: &str) -> Result<()> {
     let mut nodes = BTreeMap::new();
     for node in line.roster().node_ids() {
-        let (name, key) = (line.name_of(node), NodeKey::from_seed(entropy::bytes()));
+        let (name, key) = (line.name_of(node), new_node_key());
         create(&dir.node(name).key(), &key.to_text(), SECRET)?;
         DataDir::mark_as_member(&dir.node(name).data(), line, node)?;
         nodes.insert(name.to_owned(), key.public());
     }
-    create(&dir.public_keys(), &PublicKeys { arbiter, nodes }.to_text(), PUBLIC)?;
+    create(&dir.public_keys(), &PublicKeys::first(arbiter, nodes).to_text(), PUBLIC)?;
     let first = ("engineer".to_owned(), Grant::new(api_token, Role::Engineer, None));
     create(&dir.api_tokens(), &ApiTokens([first].into()).to_text(), PUBLIC)
 }

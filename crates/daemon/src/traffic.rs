@@ -87,6 +87,10 @@ impl Traffic {
         self.dropped[why as usize].inc();
     }
 
+    pub fn dropped(&self, why: Dropped) -> u64 {
+        self.dropped[why as usize].get()
+    }
+
     /// A chore that sums up new drops in the diagnostics.
     pub fn drop_reporter(self) -> impl FnMut() {
         let (mut reported, mut oversized, mut rounds) = ([0; Dropped::ALL.len()], 0, 0);

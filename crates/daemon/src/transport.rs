@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use anyhow::Result;
 use baton_model::{BootId, Line, LocalTime, NodeId};
-use baton_wire::{Datagram, Endpoint, LinkState, MAX_DATAGRAM, Plane};
+use baton_wire::{Datagram, Editions, Endpoint, Keyring, LinkState, MAX_DATAGRAM, Plane};
 use nix::sys::socket::{setsockopt, sockopt};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::chores::Live;
 use crate::entropy;
 use crate::node::{self, Node};
 use crate::traffic::Traffic;
@@ -28,6 +29,8 @@ const SOCKET_BUFFER: usize = 2 << 20;
 pub struct Transport {
     socket: UdpSocket,
     endpoint: Endpoint,
+    keys: Live<Keyring>,
+    keys_in_use: Arc<Keyring>,
     line: Arc<Line>,
     plane: Plane,
     traffic: Traffic,
@@ -42,10 +45,12 @@ impl Transport {
         setsockopt(&socket, sockopt::RcvBuf, &SOCKET_BUFFER)?;
         setsockopt(&socket, sockopt::SndBuf, &SOCKET_BUFFER)?;
         node.chores.add(node.traffic.of(plane).drop_reporter());
-        let boot = BootId(entropy::number());
+        let (boot, keys) = (BootId(entropy::number()), node.keys.load_full());
         Ok(Self {
             socket,
-            endpoint: Endpoint::new(&node.keys, plane, node.line.fingerprint(), boot),
+            endpoint: Endpoint::new(&keys, plane, node.line.fingerprint(), boot),
+            keys: node.keys.clone(),
+            keys_in_use: keys,
             line: node.line.clone(),
             plane,
             traffic: node.traffic.of(plane),
@@ -65,6 +70,10 @@ impl Transport {
 
     /// The messages that have arrived. It also keeps the sessions up, so call it at every wake-up.
     pub fn drain<M: DeserializeOwned>(&mut self, now: LocalTime) -> Vec<(NodeId, M)> {
+        if !Arc::ptr_eq(&self.keys.load(), &self.keys_in_use) {
+            self.keys_in_use = self.keys.load_full();
+            self.endpoint.handle_keys(&self.keys_in_use);
+        }
         // One byte more, so that an oversized datagram is not cut down to a valid size.
         let mut buffer = [0; MAX_DATAGRAM + 1];
         let mut messages = Vec::new();
@@ -108,6 +117,10 @@ impl Transport {
             return Duration::ZERO;
         }
         self.endpoint.deadline().map_or(deadline, |ours| ours.min(deadline)) - now
+    }
+
+    pub fn editions(&self) -> Editions {
+        self.keys_in_use.editions()
     }
 
     /// Each other node, the state of our link, and when its last message came.

@@ -47,8 +47,14 @@ impl Endpoint {
     /// `boot` must be freshly drawn: it is what keeps this process's keys from an earlier one's.
     pub fn new(keys: &Keyring, plane: Plane, fingerprint: u64, boot: BootId) -> Self {
         let us = Local { node: keys.owner(), boot, plane, fingerprint };
-        let links = keys.shared_secrets().map(|(peer, shared)| (peer, Link::new(us, peer, shared)));
+        let links = keys.peers().map(|peer| (peer, Link::new(us, peer, keys.shared_with(peer))));
         Self { links: links.collect(), outbox: VecDeque::new() }
+    }
+
+    /// Takes new keys for the same line. Sessions move to the newest edition that both ends have,
+    /// and lose no message on the way. Those of an edition that is gone end at once.
+    pub fn handle_keys(&mut self, keys: &Keyring) {
+        self.links.iter_mut().for_each(|(&peer, link)| link.handle_keys(keys.shared_with(peer)));
     }
 
     /// Seals a message for another node of the line.

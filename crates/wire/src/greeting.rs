@@ -28,12 +28,14 @@ pub(crate) struct Challenge {
 pub(crate) struct Terms {
     pub ours: Challenge,
     pub theirs: Challenge,
+    /// Of the keys from which the session's come.
+    pub edition: u32,
 }
 
 impl Terms {
     /// The same terms as the other end sees them.
     pub fn flipped(self) -> Self {
-        Self { ours: self.theirs, theirs: self.ours }
+        Self { ours: self.theirs, theirs: self.ours, ..self }
     }
 }
 
@@ -41,6 +43,8 @@ impl Terms {
 pub(crate) struct Greeting {
     /// Of the sender's configuration.
     pub fingerprint: u64,
+    /// The newest edition of keys that the sender has.
+    pub newest: u32,
     pub step: Step,
 }
 
@@ -67,9 +71,11 @@ impl Greeting {
         datagram
     }
 
-    pub fn open(datagram: &[u8], key: &hmac::Key) -> Result<Self, Dropped> {
+    pub fn open(datagram: &[u8], keys: &[hmac::Key]) -> Result<Self, Dropped> {
         let (signed, tag) = datagram.split_last_chunk::<TAG>().ok_or(Dropped::Malformed)?;
-        hmac::verify(key, signed, tag).map_err(|_| Dropped::Unauthentic)?;
+        keys.iter()
+            .find(|key| hmac::verify(key, signed, tag).is_ok())
+            .ok_or(Dropped::Unauthentic)?;
         let greeting = signed.get(HEADER..).ok_or(Dropped::Malformed)?;
         postcard::from_bytes(greeting).map_err(|_| Dropped::Undecodable)
     }

@@ -26,6 +26,9 @@ pub enum KeyError {
     /// A node's secret is not the one that the others expect of it.
     #[error("the secret key is not that of node {0} on this line")]
     SomeoneElses(String),
+    /// The file of public keys trusts two editions that no rotation would.
+    #[error("its two editions are not consecutive")]
+    Editions,
 }
 
 /// A node's secret. It signs leases and opens sessions with the other nodes of its line.
@@ -44,12 +47,14 @@ impl NodeKey {
         Self { signing: seed.signing_key(), exchange: seed.derive("exchange").into(), seed }
     }
 
-    /// Reads the text of a key file.
-    pub fn from_text(text: &str) -> Result<Self, KeyError> {
-        parse_seed(Self::LABEL, text).map(Self::from_seed).ok_or(KeyError::NotASecret("a node's"))
+    /// Reads the text of a key file, which during a rotation holds two keys.
+    pub fn from_text(text: &str) -> Result<Vec<Self>, KeyError> {
+        let keys =
+            text.trim().lines().map(|line| parse_seed(Self::LABEL, line).map(Self::from_seed));
+        keys.collect::<Option<_>>().ok_or(KeyError::NotASecret("a node's"))
     }
 
-    /// The text of a key file, which only its owner may read.
+    /// One line of a key file, which only its owner may read.
     pub fn to_text(&self) -> String {
         self.seed.to_text(Self::LABEL)
     }
@@ -148,16 +153,43 @@ pub struct NodePublic {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct PublicKeys {
+    /// How many rotations came before these keys.
+    #[serde(default)]
+    pub edition: u32,
     /// The plant's arbiter.
     pub arbiter: PublicKey,
     /// The line's nodes, by name.
     pub nodes: BTreeMap<String, NodePublic>,
+    /// During a rotation, the next edition or the last. Nodes trust it, and sign nothing with it.
+    pub also: Option<Box<PublicKeys>>,
+}
+
+/// Which keys a node has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Editions {
+    /// The one that it signs with.
+    pub used: u32,
+    /// Another that it trusts.
+    pub also: Option<u32>,
 }
 
 impl PublicKeys {
+    /// The keys of a new line.
+    pub fn first(arbiter: PublicKey, nodes: BTreeMap<String, NodePublic>) -> Self {
+        Self { edition: 0, arbiter, nodes, also: None }
+    }
+
+    /// The editions that these are.
+    pub fn editions(&self) -> Editions {
+        Editions { used: self.edition, also: self.also.as_ref().map(|also| also.edition) }
+    }
+
     /// Reads the text of a file of public keys.
     pub fn from_text(text: &str) -> Result<Self, KeyError> {
-        Ok(toml::from_str(text)?)
+        let keys: Self = toml::from_str(text)?;
+        let is_next_to =
+            |also: &Self| also.edition.abs_diff(keys.edition) == 1 && also.also.is_none();
+        if keys.also.as_deref().is_none_or(is_next_to) { Ok(keys) } else { Err(KeyError::Editions) }
     }
 
     /// The text of a file of public keys.
@@ -206,10 +238,10 @@ mod tests {
     #[test]
     fn keys_survive_their_files() {
         let (node, arbiter) = (NodeKey::from_seed([1; 32]), ArbiterKey::from_seed([2; 32]));
-        assert_eq!(NodeKey::from_text(&node.to_text()).unwrap().public(), node.public());
+        assert_eq!(NodeKey::from_text(&node.to_text()).unwrap()[0].public(), node.public());
         assert_eq!(ArbiterKey::from_text(&arbiter.to_text()).unwrap().public(), arbiter.public());
         let nodes = [("a".to_owned(), node.public())].into();
-        let public = PublicKeys { arbiter: arbiter.public(), nodes };
+        let public = PublicKeys::first(arbiter.public(), nodes);
         assert_eq!(PublicKeys::from_text(&public.to_text()), Ok(public));
     }
 

@@ -17,11 +17,13 @@ mod session;
 pub use dropped::Dropped;
 pub use endpoint::{Datagram, Endpoint, Plane, TooLarge};
 pub use keyring::Keyring;
-pub use keys::{ArbiterKey, KeyError, NodeKey, NodePublic, PublicKey, PublicKeys, Signature};
+pub use keys::{
+    ArbiterKey, Editions, KeyError, NodeKey, NodePublic, PublicKey, PublicKeys, Signature,
+};
 pub use link::LinkState;
 
 /// The first byte of every datagram. It changes whenever the encoding of any message does.
-pub const PROTOCOL_VERSION: u8 = 1;
+pub const PROTOCOL_VERSION: u8 = 2;
 
 /// The largest datagram, which crosses tunnels and VLANs without IP fragmentation.
 pub const MAX_DATAGRAM: usize = 1200;

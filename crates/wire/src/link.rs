@@ -6,7 +6,7 @@
 //! nor replay windows need a disk.
 //!
 //! Sessions are agreed when a process starts and never expire, so nobody waits for one at a
-//! takeover.
+//! takeover. They are agreed anew when both ends have a newer edition of keys.
 
 use std::borrow::Cow;
 use std::collections::VecDeque;
@@ -16,6 +16,7 @@ use baton_model::{BootId, LocalTime, NodeId};
 use ring::hmac;
 
 use crate::greeting::{Challenge, Greeting, Step, Terms};
+use crate::keyring::SharedSecrets;
 use crate::keys::derive;
 use crate::session::{Session, SessionKey};
 use crate::{Datagram, Dropped, Plane};
@@ -49,9 +50,13 @@ pub(crate) struct Local {
 pub(crate) struct Link {
     us: Local,
     peer: NodeId,
-    shared: hmac::Key,
+    shared: SharedSecrets,
+    /// For the peer's greetings, in each edition. Kept, so that a forged one costs one check each.
+    greeting_keys: Vec<hmac::Key>,
     challenge: Challenge,
     session: Option<(Terms, Session)>,
+    /// The session that one of a newer edition replaced, for the datagrams that were on their way.
+    replaced: Option<(Terms, Session)>,
     state: LinkState,
     last_hello: Option<LocalTime>,
 }
@@ -59,10 +64,31 @@ pub(crate) struct Link {
 type Outbox = VecDeque<Datagram>;
 
 impl Link {
-    pub fn new(us: Local, peer: NodeId, shared: hmac::Key) -> Self {
-        let challenge = Challenge { boot: us.boot, serial: 0 };
-        let state = LinkState::Greeting;
-        Self { us, peer, shared, challenge, session: None, state, last_hello: None }
+    pub fn new(us: Local, peer: NodeId, shared: SharedSecrets) -> Self {
+        let mut link = Self {
+            us,
+            peer,
+            shared: Vec::new(),
+            greeting_keys: Vec::new(),
+            challenge: Challenge { boot: us.boot, serial: 0 },
+            session: None,
+            replaced: None,
+            state: LinkState::Greeting,
+            last_hello: None,
+        };
+        link.handle_keys(shared);
+        link
+    }
+
+    pub fn handle_keys(&mut self, shared: SharedSecrets) {
+        let is_gone = |(terms, _): &mut (Terms, _)| shared.iter().all(|(e, _)| *e != terms.edition);
+        self.replaced.take_if(is_gone);
+        if self.session.take_if(is_gone).is_some() {
+            self.state = LinkState::Greeting;
+        }
+        self.greeting_keys =
+            shared.iter().map(|(_, key)| self.greeting_key(key, self.peer)).collect();
+        self.shared = shared;
     }
 
     pub fn state(&self) -> LinkState {
@@ -71,7 +97,8 @@ impl Link {
 
     pub fn deadline(&self) -> Option<LocalTime> {
         let due = self.last_hello.map_or_else(LocalTime::default, |last| last + HELLO_EVERY);
-        (self.state != LinkState::Open).then_some(due)
+        let is_outdated = self.terms().is_some_and(|terms| terms.edition < self.newest());
+        (self.state != LinkState::Open || is_outdated).then_some(due)
     }
 
     pub fn handle_timeout(&mut self, now: LocalTime, outbox: &mut Outbox) {
@@ -95,8 +122,14 @@ impl Link {
         outbox: &mut Outbox,
     ) -> Result<Option<Cow<'a, [u8]>>, Dropped> {
         if Greeting::is_one(datagram) {
-            let greeting = Greeting::open(datagram, &self.greeting_key(self.peer))?;
+            let greeting = Greeting::open(datagram, &self.greeting_keys)?;
             return self.handle_greeting(greeting, outbox).map(|()| None);
+        }
+        let is_named = |(_, session): &(Terms, Session)| session.is_named_in(datagram);
+        if !self.session.as_ref().is_some_and(is_named)
+            && let Some((_, replaced)) = self.replaced.as_mut().filter(|old| is_named(old))
+        {
+            return replaced.open(datagram);
         }
         let session = self.session.as_mut().ok_or(Dropped::OtherSession);
         let opened = session.and_then(|(_, session)| session.open(datagram));
@@ -110,15 +143,18 @@ impl Link {
     }
 
     fn handle_greeting(&mut self, greeting: Greeting, outbox: &mut Outbox) -> Result<(), Dropped> {
+        let edition = greeting.newest.min(self.newest());
         if greeting.fingerprint != self.us.fingerprint {
-            self.refuse(greeting.step, outbox);
+            self.refuse(greeting.step, edition, outbox);
             return Err(Dropped::OtherConfiguration);
         }
         match greeting.step {
-            Step::Hello { session: Some(terms), .. } if self.uses(terms.flipped()) => {
+            Step::Hello { session: Some(terms), .. }
+                if self.uses(terms.flipped()) && terms.edition >= edition =>
+            {
                 self.greet(Step::Agreed(terms.flipped()), outbox);
             }
-            Step::Hello { challenge, .. } => self.offer(challenge, outbox),
+            Step::Hello { challenge, .. } => self.offer(challenge, edition, outbox),
             Step::Offer(terms) if terms.theirs == self.challenge => {
                 self.begin(terms.flipped(), LinkState::Greeting, outbox);
             }
@@ -133,12 +169,12 @@ impl Link {
     }
 
     /// Lets both ends learn that their configurations differ, from greetings that cannot be old.
-    fn refuse(&mut self, step: Step, outbox: &mut Outbox) {
+    fn refuse(&mut self, step: Step, edition: u32, outbox: &mut Outbox) {
         match step {
-            Step::Hello { challenge, .. } => self.offer(challenge, outbox),
+            Step::Hello { challenge, .. } => self.offer(challenge, edition, outbox),
             Step::Offer(terms) if terms.theirs == self.challenge => {
                 self.challenge.serial += 1;
-                self.session = None;
+                (self.session, self.replaced) = (None, None);
                 self.state = LinkState::OtherConfiguration;
                 self.greet(Step::Offer(terms.flipped()), outbox);
             }
@@ -148,12 +184,23 @@ impl Link {
 
     fn begin(&mut self, terms: Terms, state: LinkState, outbox: &mut Outbox) {
         assert_eq!(terms.ours, self.challenge, "a spent challenge would bring back old keys");
+        let Some((_, shared)) = self.shared.iter().find(|(e, _)| *e == terms.edition) else {
+            return;
+        };
         self.challenge.serial += 1;
-        let sending = self.session_key(self.us.node, terms);
-        let receiving = self.session_key(self.peer, terms.flipped());
-        self.session = Some((terms, Session::new(sending, receiving)));
+        let sending = self.session_key(shared, self.us.node, terms);
+        let receiving = self.session_key(shared, self.peer, terms.flipped());
+        let old = self.session.replace((terms, Session::new(sending, receiving)));
+        let is_followed = |(old, _): &(Terms, _)| {
+            old.theirs.boot == terms.theirs.boot && old.edition < terms.edition
+        };
+        self.replaced = old.filter(is_followed).or(self.replaced.take().filter(is_followed));
         self.state = state;
         self.greet(Step::Agreed(terms), outbox);
+    }
+
+    fn newest(&self) -> u32 {
+        self.shared.iter().map(|&(edition, _)| edition).max().expect("a node has keys")
     }
 
     fn terms(&self) -> Option<Terms> {
@@ -171,24 +218,25 @@ impl Link {
         }
     }
 
-    fn offer(&self, theirs: Challenge, outbox: &mut Outbox) {
-        self.greet(Step::Offer(Terms { ours: self.challenge, theirs }), outbox);
+    fn offer(&self, theirs: Challenge, edition: u32, outbox: &mut Outbox) {
+        self.greet(Step::Offer(Terms { ours: self.challenge, theirs, edition }), outbox);
     }
 
     fn greet(&self, step: Step, outbox: &mut Outbox) {
-        let greeting = Greeting { fingerprint: self.us.fingerprint, step };
-        let bytes = greeting.seal(self.us.node, &self.greeting_key(self.us.node));
+        let greeting = Greeting { fingerprint: self.us.fingerprint, newest: self.newest(), step };
+        let (_, used) = &self.shared[0];
+        let bytes = greeting.seal(self.us.node, &self.greeting_key(used, self.us.node));
         outbox.push_back(Datagram { to: self.peer, bytes });
     }
 
-    fn greeting_key(&self, sender: NodeId) -> hmac::Key {
-        let key = derive(&self.shared, &("greeting", self.us.plane, sender));
+    fn greeting_key(&self, shared: &hmac::Key, sender: NodeId) -> hmac::Key {
+        let key = derive(shared, &("greeting", self.us.plane, sender));
         hmac::Key::new(hmac::HMAC_SHA256, &key)
     }
 
     /// The key of what `sender` seals, given the terms as `sender` sees them.
-    fn session_key(&self, sender: NodeId, terms: Terms) -> SessionKey {
-        let derive = |purpose| derive(&self.shared, &(purpose, self.us.plane, sender, terms));
+    fn session_key(&self, shared: &hmac::Key, sender: NodeId, terms: Terms) -> SessionKey {
+        let derive = |purpose| derive(shared, &(purpose, self.us.plane, sender, terms));
         let [high, low, ..] = derive("session name");
         SessionKey::new([high, low], derive("session key"))
     }

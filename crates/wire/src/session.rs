@@ -120,11 +120,16 @@ impl Session {
         datagram
     }
 
+    /// Whether a datagram bears this session's short name.
+    pub fn is_named_in(&self, datagram: &[u8]) -> bool {
+        datagram[4..6] == self.receiving.name
+    }
+
     /// Opens a datagram in place, and returns the message that it completes.
     pub fn open<'a>(&mut self, datagram: &'a mut [u8]) -> Result<Option<Cow<'a, [u8]>>, Dropped> {
         let (header, body) = datagram.split_at_mut(HEADER);
         let fragment = Fragment::parse(header, body.len() - TAG).ok_or(Dropped::Malformed)?;
-        if header[4..6] != self.receiving.name {
+        if !self.is_named_in(header) {
             return Err(Dropped::OtherSession);
         }
         let counter = counter(header);

@@ -19,11 +19,11 @@ fn secret(line: u8, node: NodeId) -> NodeKey {
 
 fn public_keys(line: u8) -> PublicKeys {
     let nodes = NAMES.map(|(node, name)| (name.to_owned(), secret(line, node).public())).into();
-    PublicKeys { arbiter: ArbiterKey::from_seed([99; 32]).public(), nodes }
+    PublicKeys::first(ArbiterKey::from_seed([99; 32]).public(), nodes)
 }
 
 fn keyring(line: u8, node: NodeId) -> Keyring {
-    Keyring::new(node, secret(line, node), NAMES, &public_keys(line)).unwrap()
+    Keyring::new(node, vec![secret(line, node)], NAMES, &public_keys(line)).unwrap()
 }
 
 fn other(node: NodeId) -> NodeId {
@@ -223,7 +223,7 @@ fn signatures_bind_the_signer_and_the_line() {
     assert!(!keys.verify_arbiter(b"lease", &signature));
     assert!(keys.verify_arbiter(b"token", &ArbiterKey::from_seed([99; 32]).sign(b"token")));
 
-    let stolen = Keyring::new(A, secret(1, A), NAMES, &public_keys(0));
+    let stolen = Keyring::new(A, vec![secret(1, A)], NAMES, &public_keys(0));
     assert_eq!(stolen.unwrap_err(), KeyError::SomeoneElses("a".into()));
 }
 
@@ -253,4 +253,53 @@ fn under_loss_replay_and_restarts_nothing_arrives_twice_and_the_link_heals() {
         pair.settle();
         assert!(pair.carries(A) && pair.carries(G), "seed {seed}: the link did not heal");
     }
+}
+
+/// The keys of line 0, on their way to becoming those that line 1 has in other tests.
+fn rotating(node: NodeId, step: usize) -> Keyring {
+    let edition = |number: u8| PublicKeys { edition: number.into(), ..public_keys(number) };
+    let (used, also) = [(0, None), (0, Some(1)), (1, Some(0)), (1, None)][step];
+    let public = PublicKeys { also: also.map(|also| edition(also).into()), ..edition(used) };
+    Keyring::new(node, vec![secret(0, node), secret(1, node)], NAMES, &public).unwrap()
+}
+
+#[test]
+fn a_rotation_loses_no_message_whichever_end_takes_each_step_first() {
+    for seed in 0..200 {
+        let (mut pair, mut random) = (Pair::connected(), fastrand::Rng::with_seed(seed));
+        let (mut in_flight, mut lost) = (std::collections::VecDeque::new(), 0);
+        for step in 1..=3 {
+            let loads_at = [A, G].map(|node| (node, random.usize(..20)));
+            for tick in 0..40 {
+                for (node, _) in loads_at.iter().filter(|(_, at)| *at == tick) {
+                    pair.end(*node).handle_keys(&rotating(*node, step));
+                }
+                pair.wait(Duration::from_millis(100));
+                in_flight.extend([pair.seal(A, b"scan"), pair.seal(G, b"command")].concat());
+                lost += 2;
+                let held_back = if tick == 39 { 0 } else { random.usize(..6) };
+                while in_flight.len() > held_back {
+                    let received = pair.deliver(&in_flight.pop_front().unwrap());
+                    lost -= i32::from(matches!(received, Ok(Some(_))));
+                    in_flight.extend(pair.sent());
+                }
+            }
+        }
+        assert_eq!(lost, 0, "seed {seed}");
+        assert_eq!(pair.ends.each_ref().map(Endpoint::deadline), [None; 2]);
+    }
+}
+
+#[test]
+fn a_retired_key_opens_no_session_keeps_none_and_signs_nothing() {
+    let mut pair = Pair::connected();
+    let signature = rotating(G, 0).sign(b"lease");
+    for step in 1..=3 {
+        pair.end(A).handle_keys(&rotating(A, step));
+        assert_eq!(pair.carries(G), step < 3);
+        assert_eq!(rotating(A, step).verify(G, b"lease", &signature), step < 3);
+    }
+    pair.restart(G, 7);
+    pair.settle();
+    assert!(!pair.carries(G) && !pair.carries(A));
 }

@@ -12,6 +12,8 @@ mod gateway;
 mod get;
 mod handover;
 mod init;
+mod monitor;
+mod rotate;
 mod set;
 mod status;
 mod token;
@@ -47,6 +49,10 @@ pub enum Command {
     Arbiter(arbiter::Args),
     /// Make, list and revoke the bearer tokens of people and programs
     Token(token::Args),
+    /// Give every node a new key, while the plant runs
+    Rotate(rotate::Args),
+    /// Write a Prometheus configuration, alerts and a Grafana dashboard for a plant
+    Monitor(monitor::Args),
     /// Measure a plant under load and faults, and audit the same run
     Bench(bench::Args),
     /// Check gateways' logs and clients' histories against the promises
@@ -75,6 +81,8 @@ impl Command {
             Self::Handover(args) => handover::run(args),
             Self::Arbiter(args) => arbiter::run(args),
             Self::Token(args) => token::run(args),
+            Self::Rotate(args) => rotate::run(args),
+            Self::Monitor(args) => monitor::run(args),
             Self::Bench(args) => bench::run(args),
             Self::Audit(args) => audit::run(args),
             Self::Copy(args) => copy::run(args),

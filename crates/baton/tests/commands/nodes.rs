@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::process::Command;
+use std::time::Duration;
 
 use baton_audit::LogEvent;
 use baton_lab::client::{ActionRequest, Error, Link, State, Status};
@@ -151,4 +152,42 @@ fn the_openapi_document_has_every_call_and_every_schema_that_it_mentions() {
         let name = mention.split('"').next().unwrap();
         assert!(document["components"]["schemas"][name].is_object(), "{name}");
     }
+}
+
+#[test]
+fn a_write_that_lay_at_a_frozen_copy_does_not_overwrite_a_later_one() {
+    let plant = Plant::start("");
+    let asleep = |timeout| plant.client("c").with_timeout(Duration::from_millis(timeout));
+    plant.supervisor.pause(&id("c")).unwrap();
+    let (impatient, patient) = (asleep(200), asleep(60_000));
+    let waiting = std::thread::spawn(move || block_on(patient.write(&[(RECIPE, 1.0)])));
+    assert!(block_on(impatient.write(&[(RECIPE, 2.0)])).is_err());
+    std::thread::sleep(Duration::from_secs(3));
+    assert!(block_on(plant.client("a").write(&[(RECIPE, 3.0)])).unwrap().saved);
+
+    plant.supervisor.resume(&id("c")).unwrap();
+    let Err(Error::Refused { status: 503, detail }) = waiting.join().unwrap() else { panic!() };
+    assert!(detail.contains("nothing has changed"), "{detail}");
+    plant.site.wait_for_health("healthy");
+    std::thread::sleep(Duration::from_secs(1));
+    assert_eq!(plant.site.value(RECIPE), 3.0);
+}
+
+#[test]
+fn diagnostics_can_be_one_json_object_a_line() {
+    let plant = Plant::start("");
+    let output = plant.site.path("diagnostics");
+    restart_after(
+        &plant,
+        "c",
+        &format!("export BATON_DIAGNOSTICS=json; exec 2>{}", output.display()),
+    );
+    eventually(|| {
+        let text = fs::read_to_string(&output).unwrap_or_default();
+        let whole = text.split_inclusive('\n').filter(|line| line.ends_with('\n'));
+        let mut events = whole.map(|line| serde_json::from_str::<Value>(line).unwrap());
+        let found =
+            events.any(|event| event["message"] == "caught up" && event["basis"].is_string());
+        if found { Ok(()) } else { Err(format!("a catch-up in {text}")) }
+    });
 }

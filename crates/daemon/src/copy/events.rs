@@ -1,18 +1,18 @@
 //! The turns in a copy's life, for its diagnostics and its metrics.
 
-use baton_lease::{self as lease, Cause};
+use baton_lease as lease;
 use baton_model::Line;
 use baton_points as points;
 use tracing::{error, info, warn};
 
-use super::metrics::Metrics;
+use super::metrics::{Metrics, cause_name};
 
 pub fn report_lease(event: lease::Event, metrics: &Metrics) {
     use lease::Event::*;
     match event {
         Recalled(epoch) => info!(%epoch, "learned the newest epoch, and votes from now on"),
         Elected(epoch, cause) => {
-            metrics.count_election(cause_name(cause));
+            metrics.count_election(cause);
             info!(%epoch, cause = cause_name(cause), "elected");
         }
         Leased(epoch) => info!(%epoch, "holds the line"),
@@ -42,16 +42,5 @@ pub fn report_points(event: &points::Event, line: &Line, metrics: &Metrics) {
         SaveRefused(why) => warn!("a value that control wanted saved was not: {why}"),
         Misfit(_) => drop(metrics.misfits.inc()),
         AcknowledgementsDiscarded | WroteBack => {}
-    }
-}
-
-fn cause_name(cause: Cause) -> &'static str {
-    match cause {
-        Cause::Vacant => "vacant",
-        Cause::HolderFailed => "holder_failed",
-        Cause::GatewaysLost => "gateways_lost",
-        Cause::Handover => "handover",
-        Cause::MajorityReturned => "majority_returned",
-        Cause::Outranked => "outranked",
     }
 }

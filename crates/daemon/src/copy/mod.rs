@@ -100,6 +100,6 @@ fn start(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
         has_started: false,
         writes: Default::default(),
         actions: Default::default(),
-        metrics: Metrics::new(&node.traffic),
+        metrics: Metrics::new(node),
     })
 }

@@ -17,6 +17,7 @@ use crate::clock::SystemClock;
 use crate::queue;
 use crate::threads::Doorbell;
 use crate::transport::Transport;
+use crate::vitals::Parcel;
 
 /// The clients that wait for an answer. The replica bounds their number.
 pub type Waiters<T> = BTreeMap<Ticket, oneshot::Sender<Result<T, Error>>>;
@@ -43,8 +44,13 @@ pub struct PointThread {
 impl PointThread {
     /// Takes every waiting input, does all that follows, and says how long nothing more is due.
     pub fn turn(&mut self) -> Duration {
-        for (from, message) in self.transport.drain(self.clock.now().local) {
-            self.replica.handle_message(self.clock.now(), from, message);
+        for (from, parcel) in self.transport.drain(self.clock.now().local) {
+            match parcel {
+                Parcel::Points(message) => {
+                    self.replica.handle_message(self.clock.now(), from, message)
+                }
+                Parcel::Vitals(vitals) => self.metrics.gateways.hear(from, *vitals),
+            }
         }
         if let Some(result) = self.log.take_result() {
             self.replica.handle_saved(self.clock.now(), result);
@@ -65,7 +71,9 @@ impl PointThread {
             match news {
                 FromDrive::Request(request) => {
                     if matches!(request, Request::Computed { .. }) {
-                        self.metrics.cycles.inc();
+                        let age = now.local - self.viewed_at;
+                        let left = self.view.lease.lease_left.map(|left| left.saturating_sub(age));
+                        self.metrics.count_cycle(left);
                     }
                     self.replica.handle_request(now, request);
                 }
@@ -87,7 +95,9 @@ impl PointThread {
     fn perform_effects(&mut self, now: Now) {
         while let Some(effect) = self.replica.poll_effect() {
             match effect {
-                Effect::Send { to, message } => self.transport.send(now.local, to, &message),
+                Effect::Send { to, message } => {
+                    self.transport.send(now.local, to, &Parcel::Points(message))
+                }
                 Effect::Save(save) => self.log.save(save),
                 // They matter only to the next cycle, and its scan will wake the drive thread.
                 Effect::Notice(notice @ (Notice::Settings(_) | Notice::InTouch)) => {

@@ -40,6 +40,7 @@ impl PointThread {
             state: self.state_given(&points),
             epoch: self.view.lease.epoch.0,
             holder: holder.map(|holder| line.name_of(holder).to_owned()),
+            keys: self.transport.editions(),
             waiting: Vec::new(),
             peers: Vec::new(),
             gateways: Vec::new(),
@@ -81,6 +82,7 @@ impl PointThread {
             _ => Link::Silent,
         };
         let silent_ms = silence.map(|silence| silence.as_millis() as u64);
-        Neighbour { name: self.line.name_of(node).to_owned(), link, silent_ms }
+        let keys = self.metrics.gateways.keys_of(node);
+        Neighbour { name: self.line.name_of(node).to_owned(), link, silent_ms, keys }
     }
 }

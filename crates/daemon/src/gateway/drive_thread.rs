@@ -11,12 +11,14 @@ use baton_line::{Gateway, GatewayEffect};
 use baton_model::{BootId, GatewayId, Io, Now, PointId};
 
 use super::log::Log;
+use super::meter::Meter;
 use super::point_thread::Scan;
 use crate::clock::{SystemClock, host_time};
 use crate::disk::{DataDir, EpochSaver};
 use crate::node::Node;
 use crate::threads::Doorbell;
 use crate::transport::Transport;
+use crate::vitals::Vitals;
 use crate::{entropy, queue};
 
 pub struct DriveThread {
@@ -30,6 +32,8 @@ pub struct DriveThread {
     pub fence_saver: EpochSaver,
     pub log_dir: PathBuf,
     pub scans: queue::Sender<Scan>,
+    pub meter: Meter,
+    pub vitals: queue::Sender<Vitals>,
     /// The latest readings of the sensors that control reads. A new life needs them all.
     pub inputs: BTreeMap<PointId, f32>,
 }
@@ -105,7 +109,10 @@ impl DriveThread {
         input(&mut life.gateway, now);
         while let Some(effect) = life.gateway.poll_effect() {
             match effect {
-                GatewayEffect::Log(record) => life.log.write(t, &record)?,
+                GatewayEffect::Log(record) => {
+                    life.log.write(t, &record)?;
+                    self.meter.count(now.local, &record);
+                }
                 GatewayEffect::Move(outputs) => self.io.write(&outputs),
                 GatewayEffect::Send(to, message) => self.transport.send(now.local, to, &message),
                 GatewayEffect::SaveFence(fence) => self.fence_saver.save(fence),
@@ -127,6 +134,10 @@ impl DriveThread {
     }
 
     fn publish(&mut self, changed: Scan) {
+        if let Some(vitals) = self.meter.report(self.clock.now().local, self.transport.editions()) {
+            self.vitals.post(vitals);
+            self.vitals.flush();
+        }
         self.scans.send(changed);
         self.scans.flush();
     }

@@ -3,6 +3,7 @@
 mod drive_thread;
 mod log;
 mod log_files;
+mod meter;
 mod point_thread;
 
 use anyhow::{Context, Result, bail};
@@ -12,6 +13,7 @@ use baton_points::Publisher;
 use baton_wire::Plane;
 
 use self::drive_thread::DriveThread;
+use self::meter::Meter;
 use self::point_thread::PointThread;
 use crate::clock::SystemClock;
 use crate::disk::EpochSaver;
@@ -44,7 +46,10 @@ fn start(options: &NodeOptions) -> Result<PointThread> {
 
     let (drive_bell, doorbell) = (Doorbell::new()?, Doorbell::new()?);
     let (scans_in, scans) = queue::to(&doorbell);
+    let (vitals_in, vitals) = queue::to(&doorbell);
     let point_thread = PointThread {
+        roster: node.line.roster(),
+        vitals,
         publisher: Publisher::new(node.line.clone(), me, BootId(entropy::number())),
         transport: Transport::bind(&node, Plane::Points)?,
         scans,
@@ -59,6 +64,8 @@ fn start(options: &NodeOptions) -> Result<PointThread> {
         fence_saver: EpochSaver::start(data.epoch_file.clone(), drive_bell.clone())?,
         doorbell: drive_bell,
         scans: scans_in,
+        meter: Meter::new(&node),
+        vitals: vitals_in,
         inputs: node.line.gateways[me.index()].inputs.iter().map(|&id| (id, f32::NAN)).collect(),
         data,
         log_dir,

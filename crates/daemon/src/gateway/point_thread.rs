@@ -4,13 +4,14 @@ use std::os::fd::AsFd;
 use std::time::Duration;
 
 use anyhow::Result;
-use baton_model::PointId;
+use baton_model::{PointId, Roster};
 use baton_points::Publisher;
 
 use crate::clock::SystemClock;
 use crate::queue;
 use crate::threads::{AsyncWaiter, Doorbell};
 use crate::transport::Transport;
+use crate::vitals::{Parcel, Vitals};
 
 /// The readings that changed in one scan.
 pub type Scan = Vec<(PointId, f32)>;
@@ -19,6 +20,8 @@ pub struct PointThread {
     pub publisher: Publisher,
     pub transport: Transport,
     pub scans: queue::Receiver<Scan>,
+    pub roster: Roster,
+    pub vitals: queue::Receiver<Vitals>,
     pub doorbell: Doorbell,
 }
 
@@ -27,15 +30,21 @@ impl PointThread {
         let mut waiter = AsyncWaiter::new(self.doorbell.clone(), self.transport.as_fd())?;
         let mut clock = SystemClock::start();
         loop {
-            for (from, message) in self.transport.drain(clock.now().local) {
-                self.publisher.handle_message(clock.now(), from, message);
+            for (from, parcel) in self.transport.drain(clock.now().local) {
+                if let Parcel::Points(message) = parcel {
+                    self.publisher.handle_message(clock.now(), from, message);
+                }
             }
             for scan in self.scans.drain() {
                 self.publisher.handle_scan(clock.now(), &scan);
             }
             let now = clock.now().local;
             while let Some((to, message)) = self.publisher.poll_effect() {
-                self.transport.send(now, to, &message);
+                self.transport.send(now, to, &Parcel::Points(message));
+            }
+            if let Some(vitals) = self.vitals.drain().last() {
+                let parcel = Parcel::Vitals(vitals.into());
+                self.roster.copy_ids().for_each(|to| self.transport.send(now, to.into(), &parcel));
             }
             waiter.wait(self.transport.patience(now, now + Duration::MAX)).await;
         }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
@@ -95,7 +96,10 @@ impl Door {
             }
             // It fails only on a connection that has already ended.
             drop(stream.set_nodelay(true));
-            let (seat, tls) = (Seat::new(from.ip()), self.tls.as_ref().map(|tls| tls.load_full()));
+            let (seat, tls) = (
+                Seat::new(from.ip(), stream.as_raw_fd()),
+                self.tls.as_ref().map(|tls| tls.load_full()),
+            );
             let visit = visit(Seated(stream, seat.clone()), tls, router.clone(), service.clone());
             seats.add(&seat, tokio::spawn(visit).abort_handle());
             self.make_room(&mut seats, &mut pause, &service).await;

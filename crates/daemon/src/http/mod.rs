@@ -2,6 +2,7 @@
 
 mod catalog;
 mod door;
+mod fresh;
 mod guard;
 mod problem;
 mod routes;

@@ -14,6 +14,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::catalog;
+use super::fresh::FreshBody;
 use super::problem::{JsonBody, PROBLEM_JSON};
 use crate::access::Caller;
 use crate::api::{
@@ -103,7 +104,7 @@ async fn read(
 async fn write(
     State(service): State<Service>,
     Extension(caller): Extension<Caller>,
-    JsonBody(request): JsonBody<WriteRequest>,
+    FreshBody(request): FreshBody<WriteRequest>,
 ) -> Result<(StatusCode, Json<Written>), Problem> {
     caller.charge(request.points.len());
     let written = service.write(&caller, request.points).await?;
@@ -120,7 +121,7 @@ async fn act(
     State(service): State<Service>,
     Extension(caller): Extension<Caller>,
     id: Result<Path<String>, PathRejection>,
-    JsonBody(request): JsonBody<ActionRequest>,
+    FreshBody(request): FreshBody<ActionRequest>,
 ) -> Answer<ActionAnswer> {
     let Path(id) = id.map_err(|error| Problem::new(error.status(), error.body_text()))?;
     Ok(Json(ActionAnswer { state: service.act(&caller, &id, &request).await? }))
@@ -134,7 +135,7 @@ async fn act(
 async fn handover(
     State(service): State<Service>,
     Extension(caller): Extension<Caller>,
-    JsonBody(request): JsonBody<HandoverRequest>,
+    FreshBody(request): FreshBody<HandoverRequest>,
 ) -> Answer<Status> {
     Ok(Json(service.hand_over(&caller, &request.to).await?))
 }
@@ -142,7 +143,7 @@ async fn handover(
 /// What the arbiter must sign to let this copy drive alone. Asking changes nothing.
 #[utoipa::path(
     get, path = "/v1/arbiter/request",
-    responses((status = OK, body = TokenRequest, description = "The petition.")),
+    responses((status = OK, body = Object, description = "The petition.")),
 )]
 async fn token_request(
     State(service): State<Service>,
@@ -153,7 +154,7 @@ async fn token_request(
 
 /// Hands this copy the arbiter's token, and answers once it drives as the survivor.
 #[utoipa::path(
-    post, path = "/v1/arbiter/token", request_body = TokenDelivery,
+    post, path = "/v1/arbiter/token", request_body = Object,
     responses((status = OK, body = Status, description = "The status.")),
 )]
 async fn deliver_token(

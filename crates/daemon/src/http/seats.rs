@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::io::{self, IoSlice};
 use std::net::IpAddr;
+use std::os::fd::RawFd;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
@@ -31,14 +32,16 @@ const MAX_STRANGERS: usize = 1024;
 /// What is known of one connection.
 pub struct Seat {
     pub from: IpAddr,
+    /// Open for as long as one of its requests is being answered.
+    pub socket: RawFd,
     owner: OnceLock<(Caller, OwnedSemaphorePermit)>,
     /// Only what we send counts as activity, so a request that trickles in buys no time.
     quiet_sweeps: AtomicU32,
 }
 
 impl Seat {
-    pub fn new(from: IpAddr) -> Arc<Self> {
-        Arc::new(Self { from, owner: OnceLock::new(), quiet_sweeps: AtomicU32::new(0) })
+    pub fn new(from: IpAddr, socket: RawFd) -> Arc<Self> {
+        Arc::new(Self { from, socket, owner: OnceLock::new(), quiet_sweeps: AtomicU32::new(0) })
     }
 
     /// Counts the connection as its first caller's, unless that one has too many.
@@ -192,7 +195,7 @@ mod tests {
         let mut seats = Seats::default();
         let callers = [None, Some(Role::Operator), Some(Role::Viewer)];
         let tasks = callers.map(|role| {
-            let seat = Seat::new([127, 0, 0, 1].into());
+            let seat = Seat::new([127, 0, 0, 1].into(), -1);
             role.inspect(|&role| assert!(seat.take(&Caller::example(role))));
             let held = seat.clone();
             let task = tokio::spawn(async move {

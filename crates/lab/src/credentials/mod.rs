@@ -3,6 +3,7 @@
 //! All of it is done to files, which nodes take up within a second. No credential can be changed
 //! over the network, so a stolen token cannot be used to make another.
 
+mod rotation;
 mod tokens;
 
 use std::collections::BTreeSet;
@@ -15,6 +16,7 @@ use baton_daemon::layout::{LineDir, PlantDir};
 use baton_daemon::provision;
 
 pub use baton_daemon::access::{Grant, Role};
+pub use rotation::Step;
 
 use crate::files;
 use crate::init::is_split;

@@ -90,7 +90,7 @@ impl Service {
     }
 
     pub fn metrics(&self) -> String {
-        self.look(|thread, now| thread.metrics.encode(&thread.status(now), thread.lease_left(now)))
+        self.look(|thread, now| thread.metrics.encode(thread, now))
     }
 
     fn look<T>(&self, look: impl FnOnce(&PointThread, Now) -> T) -> T {

@@ -1,0 +1,46 @@
+//! `baton rotate`.
+
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Result;
+use baton_lab::credentials::Step;
+use serde_json::{Map, json};
+
+use crate::block_on;
+use crate::print::{self, Format, count};
+use crate::target::KeeperTarget;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// How long to wait for every node to take each step
+    #[arg(long, value_name = "TIME", default_value = "1m", value_parser = humantime::parse_duration)]
+    patience: Duration,
+    #[command(flatten)]
+    target: KeeperTarget,
+    #[command(flatten)]
+    format: Format,
+}
+
+pub fn run(Args { patience, target, format }: Args) -> Result<ExitCode> {
+    let (mut keeper, lines) = target.open()?;
+    let lines: Vec<_> = lines.iter().map(String::as_str).collect();
+    if keeper.needs_carrying() {
+        print::warning("copy the shares to their hosts after each step, or give --distribute");
+    }
+    block_on(keeper.rotate(&lines, patience, |step| {
+        anstream::eprintln!(
+            "{}",
+            match step {
+                Step::Trust => "1/3 Every node gets a new key, and learns the others'.",
+                Step::Switch => "2/3 They sign with the new keys.",
+                Step::Retire => "3/3 They forget the old ones.",
+            }
+        );
+    }))?;
+    let edition = |&line: &&str| Ok((line.to_owned(), keeper.public_keys(line)?.edition.into()));
+    let editions: Map<_, _> = lines.iter().map(edition).collect::<Result<_>>()?;
+    let text = format!("Every node of {} has a new key.", count(lines.len(), "line", "lines"));
+    format.report(&json!({ "editions": editions }), text)?;
+    Ok(ExitCode::SUCCESS)
+}

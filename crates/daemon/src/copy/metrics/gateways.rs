@@ -1,0 +1,108 @@
+//! The gateways' vitals, as this copy last heard them.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use baton_lease::Rejection;
+use baton_model::{Line, NodeId};
+use baton_wire::{Dropped, Editions};
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, MetricEncoder, NoLabelSet};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::ConstCounter;
+
+use crate::vitals::{Spread, Vitals};
+
+type Labels<'a> = [(&'a str, &'a str)];
+
+#[derive(Clone)]
+pub struct Gateways {
+    line: Arc<Line>,
+    heard: Arc<Mutex<BTreeMap<NodeId, Vitals>>>,
+}
+
+impl Gateways {
+    pub fn new(line: Arc<Line>) -> Self {
+        Self { line, heard: Arc::default() }
+    }
+
+    pub fn hear(&self, from: NodeId, vitals: Vitals) {
+        self.heard().insert(from, vitals);
+    }
+
+    pub fn keys_of(&self, node: NodeId) -> Option<Editions> {
+        self.heard().get(&node).map(|vitals| vitals.keys)
+    }
+
+    fn heard(&self) -> MutexGuard<'_, BTreeMap<NodeId, Vitals>> {
+        self.heard.lock().expect("a panic ends the process")
+    }
+
+    fn family(
+        &self,
+        encoder: &mut DescriptorEncoder<'_>,
+        (name, kind, help): (&str, MetricType, &str),
+        encode: impl Fn(&mut MetricEncoder<'_>, &str, &Vitals) -> fmt::Result,
+    ) -> fmt::Result {
+        let mut family = encoder.encode_descriptor(name, help, None, kind)?;
+        let heard = self.heard();
+        heard
+            .iter()
+            .try_for_each(|(&node, vitals)| encode(&mut family, self.line.name_of(node), vitals))
+    }
+}
+
+impl Collector for Gateways {
+    fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
+        use MetricType::{Counter, Histogram};
+        let e = &mut encoder;
+        let about = ("gateway_gap_seconds", Histogram, "From one accepted command to the next.");
+        self.family(e, about, |family, gateway, vitals| spread(family, gateway, &vitals.gaps))?;
+        let about = ("gateway_lateness_seconds", Histogram, "From a scan to its command.");
+        self.family(e, about, |family, gateway, vitals| spread(family, gateway, &vitals.lateness))?;
+        let about = ("gateway_safe_states", Counter, "Times that outputs fell to the safe state.");
+        self.family(e, about, |family, gateway, vitals| {
+            count(family, &[("gateway", gateway)], vitals.safe_states)
+        })?;
+        let about = ("gateway_rejections", Counter, "Commands that were not obeyed.");
+        self.family(e, about, |family, gateway, vitals| {
+            by_reason(family, gateway, Rejection::ALL.map(Rejection::as_str), vitals.rejections)
+        })?;
+        let about = ("gateway_dropped_datagrams", Counter, "Datagrams that a gateway dropped.");
+        self.family(e, about, |family, gateway, vitals| {
+            by_reason(family, gateway, Dropped::ALL.map(Dropped::name), vitals.dropped)
+        })
+    }
+}
+
+impl fmt::Debug for Gateways {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Gateways").finish_non_exhaustive()
+    }
+}
+
+fn count(family: &mut MetricEncoder<'_>, labels: &Labels<'_>, count: u64) -> fmt::Result {
+    ConstCounter::new(count).encode(family.encode_family(&labels)?)
+}
+
+fn by_reason<const N: usize>(
+    family: &mut MetricEncoder<'_>,
+    gateway: &str,
+    reasons: [&str; N],
+    counts: [u64; N],
+) -> fmt::Result {
+    let mut pairs = reasons.into_iter().zip(counts);
+    pairs.try_for_each(|(why, number)| count(family, &[("gateway", gateway), ("why", why)], number))
+}
+
+fn spread(family: &mut MetricEncoder<'_>, gateway: &str, spread: &Spread) -> fmt::Result {
+    // The encoder adds them up, and they came from another process.
+    let counts = spread.counts.map(|count| count.min(1 << 53));
+    let bounds = Spread::BOUNDS_MS.iter().map(|&ms| ms as f64 / 1000.0).chain([f64::MAX]);
+    let buckets: Vec<_> = bounds.zip(counts).collect();
+    let (sum, count) = (spread.sum.as_secs_f64(), counts.iter().sum());
+    family
+        .encode_family(&[("gateway", gateway)])?
+        .encode_histogram::<NoLabelSet>(sum, count, &buckets, None)
+}

@@ -1,0 +1,222 @@
+//! A copy's metrics. Only the point thread touches them, apart from the traffic's atomic counters.
+
+mod gateways;
+
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use baton_lease::Cause;
+use baton_model::{Now, PointId};
+use baton_points::{Error, Written};
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::{Metric, Registry};
+
+use self::gateways::Gateways;
+use super::point_thread::PointThread;
+use crate::api::{Link, State, Status};
+use crate::node::Node;
+
+/// The causes of an election that alerts watch, which are counted from zero.
+const TAKEOVERS: [Cause; 2] = [Cause::HolderFailed, Cause::GatewaysLost];
+const WRITE_OUTCOMES: [&str; 4] = ["saved", "unsaved", "in_doubt", "refused"];
+
+type Seconds = Gauge<f64, AtomicU64>;
+type By<M> = Family<[(&'static str, String); 1], M>;
+
+/// Why a client was turned away.
+#[derive(Clone, Copy)]
+pub enum Turned {
+    Unauthenticated,
+    Forbidden,
+    Rate,
+    Connections,
+    NoTls,
+    Stale,
+}
+
+impl Turned {
+    /// In the order of the variants.
+    const NAMES: [&str; 6] =
+        ["unauthenticated", "forbidden", "rate", "connections", "no_tls", "stale"];
+}
+
+pub struct Metrics {
+    registry: Registry,
+    pub gateways: Gateways,
+    pub leases_lost: Counter,
+    pub conflicts: Counter,
+    pub misfits: Counter,
+    pub changes_lost: Counter,
+    cycles: Counter,
+    cycle_margin: Histogram,
+    refusals: [Counter; Turned::NAMES.len()],
+    elections: By<Counter>,
+    writes: [Counter; WRITE_OUTCOMES.len()],
+    write_seconds: Histogram,
+    state: By<Gauge>,
+    epoch: Gauge,
+    holder: Gauge,
+    lease_left: Seconds,
+    waits: Gauge,
+    heard: By<Gauge>,
+    driven: By<Gauge>,
+    key_edition: Gauge,
+    sensor_lag: By<Seconds>,
+    pending: Gauge,
+    unsaved: Gauge,
+    disk_failing: Gauge,
+}
+
+impl Metrics {
+    pub fn new(node: &Node) -> Self {
+        let mut registry = Registry::with_prefix("baton");
+        let gateways = Gateways::new(node.line.clone());
+        registry.register_collector(Box::new(gateways.clone()));
+        let r = &mut registry;
+        node.traffic.register(r);
+        let write_seconds = Histogram::new(exponential_buckets(0.00025, 2.0, 14));
+        r.register("write_seconds", "From a write's arrival to its answer", write_seconds.clone());
+        let cycle_margin = Histogram::new([0.1, 0.2, 0.4, 0.6, 0.8, 1.0, 1.2]);
+        let help = "What was left of this copy's lease at each cycle";
+        r.register("cycle_lease_margin_seconds", help, cycle_margin.clone());
+        let elections: By<Counter> = add(r, "elections", "Epochs that this copy has won");
+        for cause in TAKEOVERS {
+            elections.get_or_create_owned(&[("cause", cause_name(cause).into())]);
+        }
+        Self {
+            gateways,
+            leases_lost: add(r, "leases_lost", "Times that this copy has stopped holding the line"),
+            conflicts: add(r, "conflicts", "Points written both to a survivor and to a majority"),
+            misfits: add(r, "misfit_messages", "Authentic messages that did not fit this line"),
+            changes_lost: add(r, "change_records_lost", "Changes that could not be recorded"),
+            cycles: add(r, "cycles", "Scans for which this copy has run the control blocks"),
+            cycle_margin,
+            refusals: counters(r, "refused_clients", "Clients turned away", "why", Turned::NAMES),
+            elections,
+            writes: counters(r, "writes", "Writes that were answered", "outcome", WRITE_OUTCOMES),
+            write_seconds,
+            state: add(r, "state", "1 for the state that this copy is in"),
+            epoch: add(r, "epoch", "The newest epoch that this copy knows"),
+            holder: add(r, "holder", "1 while this copy holds the line"),
+            lease_left: add(r, "lease_margin_seconds", "What is left of this copy's lease"),
+            waits: add(r, "waits", "How many things this copy's status says it waits for"),
+            heard: add(r, "node_heard", "1 while this copy hears the node"),
+            driven: add(r, "gateway_driven", "1 while the gateway takes the holder's commands"),
+            key_edition: add(r, "key_edition", "The edition of keys with which this copy signs"),
+            sensor_lag: add(r, "sensor_lag_seconds", "The age of a gateway's readings here"),
+            pending: add(r, "pending_writes", "Writes held here and not known to be saved"),
+            unsaved: add(r, "unsaved_points", "Points written to this copy as a survivor"),
+            disk_failing: add(r, "disk_failing", "1 while the point log takes no writes"),
+            registry,
+        }
+    }
+
+    pub fn count_cycle(&self, lease_left: Option<Duration>) {
+        self.cycles.inc();
+        lease_left.inspect(|left| self.cycle_margin.observe(left.as_secs_f64()));
+    }
+
+    pub fn count_election(&self, cause: Cause) {
+        self.elections.get_or_create(&[("cause", cause_name(cause).into())]).inc();
+    }
+
+    pub fn count_refusal(&self, why: Turned) {
+        self.refusals[why as usize].inc();
+    }
+
+    pub fn count_write(&self, result: &Result<Written, Error>, took: Duration) {
+        let [saved, unsaved, in_doubt, refused] = &self.writes;
+        let outcome = match result {
+            Ok(Written { saved: true, .. }) => saved,
+            Ok(Written { saved: false, .. }) => unsaved,
+            Err(Error::NoMajority) => in_doubt,
+            Err(_) => refused,
+        };
+        outcome.inc();
+        self.write_seconds.observe(took.as_secs_f64());
+    }
+
+    /// The text of a scrape.
+    pub fn encode(&self, thread: &PointThread, now: Now) -> String {
+        self.show_status(&thread.status(now));
+        self.show_points(thread, now);
+        self.lease_left.set(thread.lease_left(now).as_secs_f64());
+        let mut text = String::new();
+        prometheus_client::encoding::prometheus_text::encode(&mut text, &self.registry)
+            .expect("a string takes any text");
+        text
+    }
+
+    fn show_status(&self, status: &Status) {
+        let set = |gauges: &By<Gauge>, label, value: &str, is_so: bool| {
+            gauges.get_or_create(&[(label, value.into())]).set(is_so.into());
+        };
+        for (state, name) in [
+            (State::CatchingUp, "catching_up"),
+            (State::Provisional, "provisional"),
+            (State::Serving, "serving"),
+            (State::Survivor, "survivor"),
+        ] {
+            set(&self.state, "state", name, state == status.state);
+        }
+        for node in status.peers.iter().chain(&status.gateways) {
+            set(&self.heard, "node", &node.name, node.link == Link::Up);
+        }
+        for gateway in &status.gateways {
+            set(&self.driven, "gateway", &gateway.name, status.driven.contains(&gateway.name));
+        }
+        self.epoch.set(status.epoch as i64);
+        self.holder.set((status.holder.as_ref() == Some(&status.copy)).into());
+        self.waits.set(status.waiting.len() as i64);
+        self.key_edition.set(status.keys.used.into());
+    }
+
+    fn show_points(&self, thread: &PointThread, now: Now) {
+        let points = thread.replica.status(now);
+        self.pending.set(points.pending as i64);
+        self.unsaved.set(points.unsaved as i64);
+        self.disk_failing.set(points.disk_error.is_some().into());
+        self.sensor_lag.clear();
+        for gateway in &thread.line.gateways {
+            let ends = [gateway.sensors.clone().next(), gateway.sensors.clone().next_back()];
+            let ends: Vec<_> = ends.into_iter().flatten().map(PointId).collect();
+            let readings = thread.replica.read(now, &ends).unwrap_or_default();
+            if let Some(age) = readings.iter().filter_map(|reading| reading.age).max() {
+                let labels = [("gateway", gateway.name.clone())];
+                self.sensor_lag.get_or_create(&labels).set(age.as_secs_f64());
+            }
+        }
+    }
+}
+
+pub fn cause_name(cause: Cause) -> &'static str {
+    match cause {
+        Cause::Vacant => "vacant",
+        Cause::HolderFailed => "holder_failed",
+        Cause::GatewaysLost => "gateways_lost",
+        Cause::Handover => "handover",
+        Cause::MajorityReturned => "majority_returned",
+        Cause::Outranked => "outranked",
+    }
+}
+
+fn add<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {
+    let metric = M::default();
+    registry.register(name, help, metric.clone());
+    metric
+}
+
+/// Counters that exist from the start, since Prometheus cannot see a series rise from nothing.
+fn counters<const N: usize>(
+    registry: &mut Registry,
+    name: &str,
+    help: &str,
+    label: &'static str,
+    values: [&str; N],
+) -> [Counter; N] {
+    let family: By<Counter> = add(registry, name, help);
+    values.map(|value| family.get_or_create_owned(&[(label, value.into())]))
+}

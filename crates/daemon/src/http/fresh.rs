@@ -1,0 +1,54 @@
+//! Refuses a change that nobody is waiting for any more.
+//!
+//! The kernel takes connections and requests for a copy that is frozen. By the time the copy wakes,
+//! the client has given up and written a newer value elsewhere, and the old one would overwrite it.
+
+use std::os::fd::RawFd;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{FromRequest, Request};
+use axum::http::StatusCode;
+use serde::de::DeserializeOwned;
+
+use super::problem::JsonBody;
+use super::seats::Seat;
+use crate::api::Problem;
+use crate::copy::{Service, Turned};
+
+/// The longest that a change may have lain in its socket.
+const STALE_AFTER: Duration = Duration::from_secs(1);
+
+const TCP_ESTABLISHED: u8 = 1;
+
+/// A [`JsonBody`] that arrived just now, from a client that is still there.
+pub struct FreshBody<T>(pub T);
+
+impl<T: DeserializeOwned> FromRequest<Service> for FreshBody<T> {
+    type Rejection = Problem;
+
+    async fn from_request(request: Request, service: &Service) -> Result<Self, Problem> {
+        let socket = request.extensions().get::<Arc<Seat>>().expect("the door seats all").socket;
+        let JsonBody(body) = JsonBody::from_request(request, service).await?;
+        if is_awaited(socket) {
+            return Ok(Self(body));
+        }
+        service.count_refusal(Turned::Stale);
+        let detail = "this copy was stalled and saw the request too late; nothing has changed";
+        Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, detail))
+    }
+}
+
+/// Asks the kernel, which saw the bytes arrive whatever this process and its clocks were doing.
+#[allow(unsafe_code)]
+fn is_awaited(socket: RawFd) -> bool {
+    // SAFETY: `tcp_info` is all integers, so zeros are a value of it.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let mut length = size_of_val(&info) as libc::socklen_t;
+    let place = (&raw mut info).cast();
+    // SAFETY: the kernel writes at most `length` bytes to `info`, which has that many.
+    unsafe { libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, place, &mut length) };
+    // After an error the state is still zero, which is none of TCP's.
+    info.tcpi_state == TCP_ESTABLISHED
+        && Duration::from_millis(info.tcpi_last_data_recv.into()) < STALE_AFTER
+}

@@ -1,0 +1,44 @@
+//! What a gateway says of itself. It serves no HTTP, so the copies publish this for it.
+
+use std::time::Duration;
+
+use baton_lease::Rejection;
+use baton_wire::{Dropped, Editions};
+use serde::{Deserialize, Serialize};
+
+/// What travels on the point plane's socket.
+#[derive(Serialize, Deserialize)]
+pub enum Parcel {
+    Points(baton_points::Message),
+    Vitals(Box<Vitals>),
+}
+
+/// Every count is since the gateway's process started, so a lost parcel loses nothing.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Vitals {
+    pub keys: Editions,
+    /// From one accepted command to the next.
+    pub gaps: Spread,
+    /// From a scan to the acceptance of its command.
+    pub lateness: Spread,
+    pub rejections: [u64; Rejection::ALL.len()],
+    pub safe_states: u64,
+    pub dropped: [u64; Dropped::ALL.len()],
+}
+
+/// A histogram.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Spread {
+    /// The last is for whatever is above every bound.
+    pub counts: [u64; Spread::BOUNDS_MS.len() + 1],
+    pub sum: Duration,
+}
+
+impl Spread {
+    pub const BOUNDS_MS: [u64; 11] = [1, 2, 5, 10, 25, 50, 110, 150, 500, 1000, 2000];
+
+    pub fn observe(&mut self, span: Duration) {
+        self.counts[Self::BOUNDS_MS.partition_point(|&ms| Duration::from_millis(ms) < span)] += 1;
+        self.sum += span;
+    }
+}

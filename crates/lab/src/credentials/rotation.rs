@@ -1,0 +1,215 @@
+//! Replacing the keys of a running plant.
+//!
+//! Nodes whose keys are one step apart work together, so no step begins until every node has taken
+//! the last. All progress is in the files, so a rotation that is interrupted can be run again.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use baton_daemon::layout::{LineDir, PlantDir};
+use baton_daemon::provision;
+use baton_wire::{ArbiterKey, Editions, NodeKey, PublicKey, PublicKeys};
+use futures_util::future::join_all;
+use tokio::time::sleep;
+
+use super::{Keeper, certify};
+use crate::client::{LineClient, Link};
+use crate::files;
+use crate::manifest::Process;
+
+const POLL: Duration = Duration::from_millis(250);
+/// Longer than any lease, so that none that an old key signed is still in use.
+const LEASES_RUN_OUT: Duration = Duration::from_secs(3);
+
+/// The steps of a rotation, in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Step {
+    /// Every node gets a new key, and trusts the others' new ones beside the old.
+    Trust,
+    /// Every node signs with its new key, and copies get new certificates.
+    Switch,
+    /// The old keys are trusted no more, and erased.
+    Retire,
+}
+
+impl Step {
+    fn after(Editions { used, also }: Editions) -> Self {
+        match also {
+            None => Self::Trust,
+            Some(next) if next > used => Self::Switch,
+            Some(_) => Self::Retire,
+        }
+    }
+}
+
+impl Keeper {
+    /// Gives every node of these lines a new key, and the arbiter too if they are the whole plant
+    /// and its key is here. It waits up to `patience` for the nodes to take each step.
+    pub async fn rotate(
+        &mut self,
+        lines: &[&str],
+        patience: Duration,
+        tell: impl Fn(Step),
+    ) -> Result<()> {
+        // A step that was cut short may have reached only some shares.
+        lines.iter().try_for_each(|line| self.publish_keys(line, &self.public_keys(line)?))?;
+        self.distribute()?;
+        self.wait_for_nodes(lines, patience).await?;
+        let next =
+            |keeper: &Self, line| anyhow::Ok(Step::after(keeper.public_keys(line)?.editions()));
+        let steps: Vec<_> = lines.iter().map(|line| next(self, line)).collect::<Result<_>>()?;
+        // Beside a line that is about to retire its old keys, one with only one edition is done.
+        let is_ending = steps.contains(&Step::Retire);
+        let unfinished = lines.iter().zip(steps).filter(|(_, s)| !is_ending || *s != Step::Trust);
+        let lines: Vec<_> = unfinished.map(|(&line, step)| (line, step)).collect();
+        let is_beginning = lines.iter().all(|&(_, step)| step == Step::Trust);
+        let arbiter =
+            self.next_arbiter(is_beginning && lines.len() == self.manifest.lines().len())?;
+
+        for step in [Step::Trust, Step::Switch, Step::Retire] {
+            let due: Vec<_> = lines.iter().filter(|(_, next)| *next <= step).map(|l| l.0).collect();
+            if due.is_empty() {
+                continue;
+            }
+            tell(step);
+            match step {
+                Step::Trust => due.iter().try_for_each(|line| self.trust(line, arbiter))?,
+                Step::Switch => self.switch(&due)?,
+                Step::Retire => {
+                    sleep(LEASES_RUN_OUT).await;
+                    due.iter().try_for_each(|line| self.retire(line))?;
+                }
+            }
+            self.distribute()?;
+            self.wait_for_nodes(&due, patience).await?;
+        }
+        Ok(())
+    }
+
+    /// The keys that a line's nodes should have.
+    pub fn public_keys(&self, line: &str) -> Result<PublicKeys> {
+        read(&self.line_dir(line).public_keys(), PublicKeys::from_text)
+    }
+
+    fn trust(&self, line: &str, arbiter: Option<PublicKey>) -> Result<()> {
+        let old = self.public_keys(line)?;
+        let mut nodes = BTreeMap::new();
+        for node in self.nodes(line) {
+            let new = provision::new_node_key();
+            self.keep_keys(node, &old, &new.to_text())?;
+            nodes.insert(node.id.clone(), new.public());
+        }
+        let edition = old.edition + 1;
+        let new =
+            PublicKeys { edition, arbiter: arbiter.unwrap_or(old.arbiter), nodes, also: None };
+        self.publish_keys(line, &PublicKeys { also: Some(new.into()), ..old })
+    }
+
+    fn switch(&mut self, lines: &[&str]) -> Result<()> {
+        self.switch_arbiter()?;
+        let copies = self.manifest.processes.iter_mut().filter(|copy| copy.authority.is_some());
+        // Without the authority's key, the certificates are someone else's to renew.
+        if PlantDir::new(&self.dir).authority_key().exists() {
+            certify(&self.dir, copies.filter(|copy| lines.contains(&&*copy.line)))?;
+        }
+        lines.iter().try_for_each(|line| {
+            let mut old = self.public_keys(line)?;
+            let new = old.also.take().context("another edition has gone from the public keys")?;
+            self.publish_keys(line, &PublicKeys { also: Some(old.into()), ..*new })
+        })
+    }
+
+    fn retire(&self, line: &str) -> Result<()> {
+        let new = PublicKeys { also: None, ..self.public_keys(line)? };
+        self.publish_keys(line, &new)?;
+        self.nodes(line).try_for_each(|node| self.keep_keys(node, &new, ""))
+    }
+
+    /// Leaves in a node's file only its secret of that edition, and `more`.
+    fn keep_keys(&self, node: &Process, edition: &PublicKeys, more: &str) -> Result<()> {
+        let path = node.node_dir(&self.dir).key();
+        let secrets = read(&path, NodeKey::from_text)?;
+        let kept = secrets.iter().find(|key| edition.nodes.get(&node.id) == Some(&key.public()));
+        let kept = kept.with_context(|| format!("{} is not this node's key", path.display()))?;
+        files::write(&path, (kept.to_text() + more).as_bytes())
+    }
+
+    fn publish_keys(&self, line: &str, keys: &PublicKeys) -> Result<()> {
+        self.publish(line, LineDir::public_keys, &keys.to_text())
+    }
+
+    fn next_arbiter_path(&self) -> PathBuf {
+        PlantDir::new(&self.dir).arbiter_key().with_extension("next")
+    }
+
+    /// The arbiter's next key, if it has one or `may_make` one.
+    fn next_arbiter(&self, may_make: bool) -> Result<Option<PublicKey>> {
+        let path = self.next_arbiter_path();
+        let is_here = PlantDir::new(&self.dir).arbiter_key().exists();
+        if may_make && is_here && !path.exists() {
+            files::write(&path, provision::new_arbiter_key().to_text().as_bytes())?;
+        }
+        path.exists().then(|| Ok(read(&path, ArbiterKey::from_text)?.public())).transpose()
+    }
+
+    /// Has the arbiter sign with its next key, provided that every line trusts that one.
+    fn switch_arbiter(&self) -> Result<()> {
+        let path = self.next_arbiter_path();
+        if !path.exists() {
+            return Ok(());
+        }
+        let next = read(&path, ArbiterKey::from_text)?;
+        for line in self.manifest.lines() {
+            let keys = self.public_keys(line)?;
+            let arbiters = [Some(keys.arbiter), keys.also.map(|also| also.arbiter)];
+            ensure!(
+                arbiters.contains(&Some(next.public())),
+                "{line} lacks the arbiter's next key: finish rotating the whole plant first"
+            );
+        }
+        files::write(&PlantDir::new(&self.dir).arbiter_key(), next.to_text().as_bytes())?;
+        Ok(fs::remove_file(path)?)
+    }
+
+    async fn wait_for_nodes(&self, lines: &[&str], patience: Duration) -> Result<()> {
+        let deadline = Instant::now() + patience;
+        let wait = async |line: &&str| {
+            let (client, wanted) = (LineClient::new(&self.manifest, line), self.public_keys(line)?);
+            loop {
+                let behind = self.nodes_without(&client, wanted.editions()).await;
+                if behind.is_empty() {
+                    return Ok(());
+                }
+                ensure!(
+                    Instant::now() < deadline,
+                    "on {line}, {} must be running with the files that are here; nothing is \
+                     broken, so see to that and run this again",
+                    behind.join(", ")
+                );
+                sleep(POLL).await;
+            }
+        };
+        join_all(lines.iter().map(wait)).await.into_iter().collect()
+    }
+
+    /// The nodes that are not known to have these keys.
+    async fn nodes_without(&self, client: &LineClient, wanted: Editions) -> Vec<String> {
+        let mut behind: Vec<_> = self.nodes(client.name()).map(|node| node.id.clone()).collect();
+        for status in client.statuses().await.into_iter().flatten() {
+            let gateways = status.gateways.into_iter().filter(|gateway| gateway.link == Link::Up);
+            let all = gateways.map(|g| (g.name, g.keys)).chain([(status.copy, Some(status.keys))]);
+            for (name, _) in all.filter(|(_, keys)| *keys == Some(wanted)) {
+                behind.retain(|node| *node != name);
+            }
+        }
+        behind
+    }
+}
+
+fn read<T>(path: &Path, parse: fn(&str) -> Result<T, baton_wire::KeyError>) -> Result<T> {
+    let read = || anyhow::Ok(parse(&fs::read_to_string(path)?)?);
+    read().with_context(|| format!("cannot use {}", path.display()))
+}
