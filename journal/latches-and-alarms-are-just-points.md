@@ -13,8 +13,11 @@ Registers have no compare-and-swap, so control and an operator can cross. Each c
 - **A trip cannot wait for its save.** Control acts on its own value at once, hides any other value of that point until it sees
   its own come back, and asks again every 2 s. A late "reset and run" from before the trip therefore starts nothing.
 - **The holder dies between the trip and the save.** The gateway is the witness: a motor that reads back as off under an order to
-  run is tripped, not started. The price is that a start ordered during a takeover needs a reset. A motor in automatic has no such
-  witness, and `docs/control.md` says so.
+  run is tripped, not started. The price is that a start ordered during a takeover needs a reset. 
+- **The same, for a motor in automatic.** Its output is no witness, because it is rightly off at times, and at first it could restart
+  unattended. Tripping every idle pump at each takeover was no cure, and nor was tripping only those that would start at once: the sump
+  fills later. A saved "was running" point misses a trip while idle, and trips falsely after an ordinary stop. Commands already told the
+  gateway which outputs an interlock forces, so tripped motors joined that list, and the gateway returns it with its read-back.
 - **Counting a shelf down in the operator's own point** could overwrite an "unshelve". So control counts in a second point, and only
   ever writes 0 to the first. It saves the time 10 s *before* spending it, so successors can shorten a shelf but never prolong it.
 - **A new holder may not have heard every gateway yet.** Treating an unknown interlock as tripped would stop motors at takeovers,

@@ -40,8 +40,8 @@ pub enum Trip {
     LockedOut,
     /// Commands stopped, and the gateway switched it off.
     SafeState,
-    /// A new holder found it off with an order to run. The last one may have tripped it, and died
-    /// before that was saved.
+    /// A new holder found it off with an order to run, or tripped in automatic. The last one may
+    /// have tripped it, and died before that was saved.
     FoundStopped,
     /// It was switched on, and did not confirm that in time, or ceased to.
     NotRunning,
@@ -111,6 +111,9 @@ impl MotorBlock {
         let feedback = self.feedback.as_mut().and_then(|watch| watch.check(scan, 0.0, !was_on));
         let cause = self.cause_to_trip(scan, was_on, interlocks, feedback);
         let tripped = self.latch(scan, cause);
+        if tripped {
+            scan.interlock(self.config.actuator);
+        }
 
         // An order to run that cannot be obeyed now must not lie in wait, and start it later.
         let refused = !was_on && matches!(permissives, Verdict::Obstacle(_));
@@ -149,6 +152,10 @@ impl MotorBlock {
                 Some(Trip::Interlock(first))
             }
             (Command::Run, _) if scan.resumed && !was_on => Some(Trip::FoundStopped),
+            // In automatic it is rightly off at times, so its output alone proves nothing.
+            (Command::Auto, _) if scan.was_left_interlocked(self.config.actuator) => {
+                Some(Trip::FoundStopped)
+            }
             _ if disobeys => Some(if was_on { Trip::NotRunning } else { Trip::NotStopped }),
             _ => None,
         }

@@ -30,9 +30,10 @@ pub struct Program {
 struct Section {
     first_actuator: u16,
     outputs: Vec<f32>,
-    /// These two are set until the first cycle after a resumption has run.
+    /// These three are set until the first cycle after a resumption has run.
     resumed: bool,
     after_safe_state: bool,
+    interlocked: Vec<u16>,
     motors: Vec<MotorBlock>,
     loops: Vec<LoopBlock>,
     stations: Vec<Station>,
@@ -82,9 +83,17 @@ impl Program {
     }
 
     /// Starts a gateway's blocks from the outputs that it reported, without a bump.
-    pub fn resume(&mut self, gateway: GatewayId, outputs: &[f32], after_safe_state: bool) {
+    /// `interlocked` is the [`Cycle::interlocked`] of the last cycle that it obeyed.
+    pub fn resume(
+        &mut self,
+        gateway: GatewayId,
+        outputs: &[f32],
+        interlocked: &[u16],
+        after_safe_state: bool,
+    ) {
         let section = &mut self.sections[gateway.index()];
         section.outputs.copy_from_slice(outputs);
+        section.interlocked = interlocked.to_vec();
         (section.resumed, section.after_safe_state) = (true, after_safe_state);
     }
 
@@ -98,6 +107,7 @@ impl Program {
             elapsed_s: elapsed.min(self.longest_step).as_secs_f64(),
             resumed: take(&mut section.resumed),
             after_safe_state: take(&mut section.after_safe_state),
+            found_interlocked: take(&mut section.interlocked),
             cycle: Cycle { outputs: section.outputs.clone(), ..Cycle::default() },
         };
         section.motors.iter_mut().for_each(|block| block.run(&mut scan));
@@ -123,6 +133,7 @@ impl Section {
             outputs: line.actuators_of(gateway).iter().map(|actuator| actuator.rest).collect(),
             resumed: true,
             after_safe_state: false,
+            interlocked: Vec::new(),
             motors: motors.map(|config| MotorBlock::new(line, config)).collect(),
             loops: outermost.map(|config| LoopBlock::new(line, config)).collect(),
             stations: ids.clone().filter_map(|id| Station::of(line, ActuatorId(id))).collect(),

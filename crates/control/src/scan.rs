@@ -9,7 +9,7 @@ use crate::values::Values;
 pub struct Cycle {
     /// Each actuator's output, in percent of span, in the gateway's order.
     pub outputs: Vec<f32>,
-    /// The positions in `outputs` of actuators that take actions, and that an interlock is forcing.
+    /// The positions in `outputs` that an interlock or a trip is forcing.
     pub interlocked: Vec<u16>,
     /// The computed points that changed.
     pub computed: Vec<(PointId, f32)>,
@@ -27,6 +27,8 @@ pub struct Scan<'a> {
     pub resumed: bool,
     /// Whether they were read back from the safe state.
     pub after_safe_state: bool,
+    /// The [`Cycle::interlocked`] that came back with them. Empty unless they were just read back.
+    pub found_interlocked: Vec<u16>,
     pub cycle: Cycle,
 }
 
@@ -34,6 +36,16 @@ impl Scan<'_> {
     /// Where an actuator of this gateway stands.
     pub fn output(&self, actuator: ActuatorId) -> f64 {
         self.cycle.outputs[usize::from(actuator.0 - self.first_actuator)].into()
+    }
+
+    /// Tells the gateway that this output is forced. It remembers that for the next holder.
+    pub fn interlock(&mut self, actuator: ActuatorId) {
+        self.cycle.interlocked.push(actuator.0 - self.first_actuator);
+    }
+
+    /// Whether we have just resumed, and the last holder left this output forced.
+    pub fn was_left_interlocked(&self, actuator: ActuatorId) -> bool {
+        self.found_interlocked.contains(&(actuator.0 - self.first_actuator))
     }
 
     pub fn drive(&mut self, actuator: ActuatorId, percent: f64) {

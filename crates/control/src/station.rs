@@ -40,7 +40,7 @@ impl Station {
             Duty::Actions { rest, safe, interlocks } => match interlocks.check(scan) {
                 Verdict::Clear => f64::from(*rest),
                 Verdict::Unknown | Verdict::Obstacle(_) => {
-                    scan.cycle.interlocked.push(self.actuator.0 - scan.first_actuator);
+                    scan.interlock(self.actuator);
                     f64::from(*safe)
                 }
             },

@@ -44,6 +44,8 @@ pub struct Scan {
 pub struct Readback {
     /// Their outputs, apart from any action that is running.
     pub outputs: Vec<f32>,
+    /// The last [`Outputs::interlocked`]. It is the only witness of a trip that was not saved.
+    pub interlocked: Vec<u16>,
     /// Whether they have gone to the safe state since control last computed them.
     pub after_safe_state: bool,
 }
@@ -63,6 +65,6 @@ pub struct Command {
 pub struct Outputs {
     /// In percent of span.
     pub values: Vec<f32>,
-    /// The positions at which an interlock overrules any action.
+    /// The positions that an interlock or a trip is forcing. They take no action.
     pub interlocked: Vec<u16>,
 }

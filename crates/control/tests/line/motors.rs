@@ -168,6 +168,32 @@ fn dosing_is_interlocked_while_the_agitator_is_still_or_in_doubt() {
     for (amperes, interlocked) in [(0.0, vec![pump]), (30.0, vec![]), (f32::NAN, vec![pump])] {
         rig.force("R01-IT206", amperes);
         rig.run(0.1);
-        assert_eq!(rig.interlocked, interlocked);
+        assert_eq!(rig.interlocked[0], interlocked);
+    }
+}
+
+#[test]
+fn a_pump_in_automatic_whose_trip_died_unsaved_does_not_start_again() {
+    for level_before in [75.0, 40.0] {
+        let mut rig = Rig::new();
+        rig.force("R01-LT404", level_before);
+        rig.run(1.0);
+        rig.loses_saves = true;
+        rig.force("R01-LT404", 2.0);
+        rig.run(0.1);
+        rig.loses_saves = false;
+        rig.force("R01-LT404", 40.0);
+        rig.restart();
+        rig.run(1.0);
+        rig.force("R01-LT404", 75.0);
+        rig.run(1.0);
+        assert_eq!(shown(&rig, "R01-P404"), (0.0, Tripped, Some("found stopped by a new holder")));
+
+        rig.set("R01-P404.TRIP", 0.0);
+        rig.set("R01-P404.CMD", 2.0);
+        rig.run(0.1);
+        rig.take_over();
+        rig.run(1.0);
+        assert_eq!(shown(&rig, "R01-P404"), (100.0, Running, None));
     }
 }

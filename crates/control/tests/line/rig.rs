@@ -17,8 +17,8 @@ pub struct Rig {
     pub loses_saves: bool,
     /// How many batches control has asked to have saved.
     pub batches: usize,
-    /// Which actuators of the first gateway were last reported as interlocked.
-    pub interlocked: Vec<u16>,
+    /// Which actuators of each gateway were last reported as interlocked.
+    pub interlocked: Vec<Vec<u16>>,
     time_of_day: Duration,
     program: Program,
     gateways: Vec<Simulator>,
@@ -49,7 +49,7 @@ impl Rig {
         let mut rig = Self {
             loses_saves: false,
             batches: 0,
-            interlocked: Vec::new(),
+            interlocked: vec![Vec::new(); line.gateways.len()],
             time_of_day: Duration::from_secs(1_800_000_000),
             program: Program::new(&line),
             gateways: line.roster().gateway_ids().map(simulator).collect(),
@@ -165,7 +165,8 @@ impl Rig {
         self.program.restore(&hints.0);
         self.computed.clear();
         for (id, gateway) in self.line.roster().gateway_ids().zip(&self.gateways) {
-            self.program.resume(id, gateway.outputs(), self.safe.remove(&id));
+            let interlocked = &self.interlocked[id.index()];
+            self.program.resume(id, gateway.outputs(), interlocked, self.safe.remove(&id));
         }
     }
 
@@ -182,9 +183,7 @@ impl Rig {
         if !self.loses_saves {
             cycle.saves.into_iter().for_each(|(id, value)| self.write(id, value));
         }
-        if gateway == GatewayId(0) {
-            self.interlocked = cycle.interlocked;
-        }
+        self.interlocked[gateway.index()] = cycle.interlocked;
     }
 
     fn scan(&mut self, gateway: GatewayId) {

@@ -6,7 +6,7 @@ use baton_control::{Cycle, Program};
 use baton_lease::{Certificate, Lease, Warrant};
 use baton_model::{Epoch, GatewayId, LocalTime, Stamp, Timing};
 
-use crate::{Command, Outputs, Scan};
+use crate::{Command, Outputs, Readback, Scan};
 
 /// A new holder that still lacks the saved setpoints after this many cycles falls silent, so that
 /// another copy may try. It does so at all gateways at once: any that it served would renew its lease.
@@ -78,8 +78,8 @@ impl Task {
         }
         let mut computed = program.map(|program| {
             let mut scans = last.map_or(1, |last| scan.number.saturating_sub(last.scan_number));
-            if let Some(readback) = &scan.readback {
-                program.resume(self.gateway, &readback.outputs, readback.after_safe_state);
+            if let Some(Readback { outputs, interlocked, after_safe_state }) = &scan.readback {
+                program.resume(self.gateway, outputs, interlocked, *after_safe_state);
                 scans = 1;
             }
             program.run(self.gateway, period * scans.clamp(1, 20) as u32)

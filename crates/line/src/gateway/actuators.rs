@@ -12,8 +12,10 @@ pub(super) struct Actuators {
     safe: Vec<Option<f32>>,
     hold: Duration,
     commanded: Vec<f32>,
-    /// As of the last command. `None` until control has had its say in the open window.
-    interlocked: Option<Vec<u16>>,
+    /// As of the last command.
+    interlocked: Vec<u16>,
+    /// Whether control has had its say in the open window.
+    is_controlled: bool,
     running: Vec<Running>,
     /// When the safe state comes, unless a command does first.
     hold_until: Option<LocalTime>,
@@ -38,7 +40,8 @@ impl Actuators {
             safe: actuators.iter().map(|actuator| actuator.safe).collect(),
             hold: line.timing.hold,
             commanded: commanded.collect(),
-            interlocked: None,
+            interlocked: Vec::new(),
+            is_controlled: false,
             running: Vec::new(),
             hold_until: Some(now + line.timing.hold),
             after_safe_state: false,
@@ -58,26 +61,28 @@ impl Actuators {
 
     /// Where the actuators were left, unless control is in charge of them.
     pub fn readback(&self) -> Option<Readback> {
-        let after_safe_state = self.after_safe_state;
-        self.interlocked
-            .is_none()
-            .then(|| Readback { outputs: self.commanded.clone(), after_safe_state })
+        (!self.is_controlled).then(|| Readback {
+            outputs: self.commanded.clone(),
+            interlocked: self.interlocked.clone(),
+            after_safe_state: self.after_safe_state,
+        })
     }
 
     pub fn command(&mut self, now: LocalTime, Outputs { values, interlocked }: Outputs) {
         self.running.retain(|action| !interlocked.contains(&(action.position as u16)));
-        (self.commanded, self.interlocked) = (values, Some(interlocked));
+        (self.commanded, self.interlocked, self.is_controlled) = (values, interlocked, true);
         (self.hold_until, self.after_safe_state) = (Some(now + self.hold), false);
     }
 
     pub fn window_closed(&mut self) {
-        self.interlocked = None;
+        self.is_controlled = false;
     }
 
     /// Whether an action may start at `position`, or `None` while the interlocks are unknown.
     pub fn is_free(&self, position: usize) -> Option<bool> {
-        let is_interlocked = self.interlocked.as_ref()?.contains(&(position as u16));
-        Some(!is_interlocked && self.running.iter().all(|action| action.position != position))
+        let is_interlocked = self.interlocked.contains(&(position as u16));
+        let is_busy = self.running.iter().any(|action| action.position == position);
+        self.is_controlled.then_some(!is_interlocked && !is_busy)
     }
 
     pub fn start_action(&mut self, position: usize, value: f32, until: LocalTime) {
@@ -98,7 +103,7 @@ impl Actuators {
             *output = safe.unwrap_or(*output);
         }
         self.running.clear();
-        (self.interlocked, self.after_safe_state) = (None, true);
+        (self.is_controlled, self.after_safe_state) = (false, true);
         true
     }
 
