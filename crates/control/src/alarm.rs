@@ -2,6 +2,7 @@
 
 use baton_model::{Alarm, PointId};
 use serde::Serialize;
+use utoipa::ToSchema;
 
 use crate::journal::Journal;
 use crate::scan::Scan;
@@ -16,7 +17,7 @@ const HOUR_S: f64 = 3600.0;
 const SHELF_INSTALMENT_H: f64 = 10.0 / HOUR_S;
 
 /// An alarm's state, from the one that most needs an operator to the one that least does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum AlarmState {
     /// Active, and nobody has acknowledged it.

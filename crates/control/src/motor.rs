@@ -2,12 +2,13 @@
 
 use baton_model::{Command, Line, Motor, OnOff};
 use serde::Serialize;
+use utoipa::ToSchema;
 
 use crate::scan::Scan;
 use crate::watch::{Guards, Timer, Verdict, Watch};
 
 /// What a motor is doing: the value of its `.STATE`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum MotorState {
     /// Off, and free to start.

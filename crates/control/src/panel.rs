@@ -10,6 +10,7 @@ use baton_model::{
     Alarm, Command, Line, Loop, Mode, Motor, PointId, PointKind, Priority, Remote, Target,
 };
 use serde::Serialize;
+use utoipa::ToSchema;
 
 use crate::{AlarmState, MotorState, Trip};
 
@@ -20,7 +21,7 @@ pub struct Panel<'a, R> {
 }
 
 /// One point on a faceplate.
-#[derive(Clone, Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, ToSchema)]
 pub struct Field<'a> {
     /// Its id, for looking up quality and age.
     #[serde(skip)]
@@ -38,7 +39,7 @@ pub struct Field<'a> {
 }
 
 /// A loop's faceplate.
-#[derive(Clone, Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, ToSchema)]
 pub struct LoopPlate<'a> {
     /// The loop's tag.
     pub name: &'a str,
@@ -55,8 +56,10 @@ pub struct LoopPlate<'a> {
     /// Write a [`Mode::value`] here, up to its `max`, to ask for that mode.
     pub mode: Field<'a>,
     /// The mode that was asked for.
+    #[schema(value_type = String)]
     pub target_mode: Mode,
     /// The mode that it is in. It is abnormal for this to differ from the target.
+    #[schema(value_type = Option<String>)]
     pub actual_mode: Option<Mode>,
     /// Its gain, and whichever it has of integral time, derivative time, ramp and ratio.
     pub tuning: Vec<Field<'a>>,
@@ -65,13 +68,14 @@ pub struct LoopPlate<'a> {
 }
 
 /// The faceplate of a motor or an on/off valve.
-#[derive(Clone, Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, ToSchema)]
 pub struct MotorPlate<'a> {
     /// Its tag.
     pub name: &'a str,
     /// Write a [`Command::value`] here, up to its `max`.
     pub command: Field<'a>,
     /// The command in force.
+    #[schema(value_type = String)]
     pub commanded: Command,
     /// What it is doing.
     pub state: Option<MotorState>,
@@ -84,13 +88,14 @@ pub struct MotorPlate<'a> {
 }
 
 /// A row of the alarm list.
-#[derive(Clone, Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, ToSchema)]
 pub struct AlarmRow<'a> {
     /// The alarm's tag.
     pub name: &'a str,
     /// What it tells the operator.
     pub text: &'a str,
     /// How urgent it is.
+    #[schema(value_type = String)]
     pub priority: Priority,
     /// Its state.
     pub state: AlarmState,
@@ -107,7 +112,7 @@ pub struct AlarmRow<'a> {
 }
 
 /// An entry of the alarm journal.
-#[derive(Clone, Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, ToSchema)]
 pub struct JournalRow<'a> {
     /// Its number. They rise by one over the line's life, so a reader can tell what it missed.
     pub sequence: u64,
@@ -118,6 +123,7 @@ pub struct JournalRow<'a> {
     /// What the alarm tells the operator.
     pub text: &'a str,
     /// How urgent it is.
+    #[schema(value_type = String)]
     pub priority: Priority,
     /// The state that it entered.
     pub state: AlarmState,
@@ -221,7 +227,8 @@ impl<'a, R: Fn(PointId) -> Option<f64>> Panel<'a, R> {
         rows.collect()
     }
 
-    fn state(&self, alarm: &Alarm) -> AlarmState {
+    /// The state of one of [`Line::alarms`].
+    pub fn state(&self, alarm: &Alarm) -> AlarmState {
         AlarmState::of(alarm, |id| self.setting(id))
     }
 

@@ -1,5 +1,7 @@
 //! The bodies of the HTTP API, for the server and its clients alike.
 
+mod operator;
+
 use std::collections::BTreeMap;
 
 use baton_lease::{Petition, Token};
@@ -7,6 +9,7 @@ use baton_wire::Editions;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+pub use self::operator::*;
 use crate::access::Role;
 
 /// How far a copy's answers can be trusted.

@@ -4,6 +4,7 @@
 //! arbiter/arbiter.key           secret; belongs on no node's host
 //! authority.key                 secret; signs the copies' certificates, and belongs on no node's host
 //! authority.pem                 what clients must trust, if any copy speaks TLS
+//! plant.json                    where every copy answers; the console's map of the plant
 //! lines/LINE/line.toml          these three are shared by the line's nodes, and hold no secret
 //! lines/LINE/public-keys.toml
 //! lines/LINE/api-tokens.toml
@@ -46,6 +47,11 @@ impl PlantDir {
         self.0.join("authority.pem")
     }
 
+    /// The list of every line's copies and their addresses.
+    pub fn directory(&self) -> PathBuf {
+        self.0.join("plant.json")
+    }
+
     /// The directory that holds every line's.
     pub fn lines(&self) -> PathBuf {
         self.0.join("lines")
@@ -70,6 +76,11 @@ impl LineDir {
     /// The directory itself.
     pub fn path(&self) -> &Path {
         &self.0
+    }
+
+    /// The plant that it lies in.
+    pub fn plant(&self) -> PlantDir {
+        PlantDir(self.0.join("../.."))
     }
 
     /// The line's configuration.

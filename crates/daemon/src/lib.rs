@@ -22,6 +22,7 @@ pub mod tls;
 mod chores;
 mod clock;
 mod copy;
+mod directory;
 mod disk;
 mod entropy;
 mod gateway;

@@ -5,6 +5,7 @@ use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use baton_daemon::api::Directory;
 use baton_daemon::layout::{LineDir, NodeDir, PlantDir};
 use baton_model::Line;
 use serde::{Deserialize, Serialize};
@@ -136,6 +137,13 @@ impl Manifest {
     /// The gateways of one line.
     pub fn gateways<'a>(&'a self, line: &'a str) -> impl Iterator<Item = &'a Process> + Clone {
         self.processes.iter().filter(move |p| p.line == line && p.kind == Kind::Gateway)
+    }
+
+    /// Where every copy answers.
+    pub fn directory(&self) -> Directory {
+        let root = |copy: &Process| Some((copy.id.clone(), copy.http.clone()?));
+        let copies = |line: &str| (line.to_owned(), self.copies(line).filter_map(root).collect());
+        Directory { lines: self.lines().into_iter().map(copies).collect() }
     }
 
     /// The process with this id.

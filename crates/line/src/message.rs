@@ -1,8 +1,10 @@
 //! Everything that travels on the lease plane's socket.
 
-use baton_lease::{Report, Warrant};
+use baton_lease::{Cause, Report, Warrant};
 use baton_model::{Action, ActionId, Epoch, Outcome, Stamp};
 use serde::{Deserialize, Serialize};
+
+use crate::Chronicle;
 
 /// A message between a line's drivers and gateways.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -20,6 +22,8 @@ pub enum Message {
     Pursue(Action, Option<Epoch>),
     /// From a gateway to a copy.
     Outcome(ActionId, Outcome),
+    /// From a gateway to every copy, for operators to see.
+    Chronicle(Chronicle),
 }
 
 /// One reading of a gateway's inputs. It is sent again until its command comes.
@@ -55,6 +59,8 @@ pub struct Readback {
 pub struct Command {
     /// Why it may be obeyed.
     pub warrant: Warrant,
+    /// Why its sender was elected, for the gateway's [`Chronicle`]. A survivor was not.
+    pub cause: Option<Cause>,
     /// `None` leaves the actuators where they are, while a new holder waits for the saved setpoints.
     /// No interlock is being watched meanwhile, so it does not put off the safe state.
     pub outputs: Option<Outputs>,

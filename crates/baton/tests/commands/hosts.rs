@@ -37,7 +37,8 @@ fn a_share_holds_its_own_keys_and_no_other_secret_and_no_disk() {
             plant.processes.iter().filter(|p| p.address.to_string() == host).collect();
         assert_eq!(Manifest::load(&share).unwrap().processes.iter().collect::<Vec<_>>(), own);
 
-        let public = ["line.toml", "public-keys.toml", "api-tokens.toml", "processes.json"];
+        let public =
+            ["line.toml", "public-keys.toml", "api-tokens.toml", "processes.json", "plant.json"];
         let (public, rest): (Vec<_>, Vec<_>) = files_under(&share)
             .into_iter()
             .partition(|f| public.iter().any(|name| f.ends_with(name)));

@@ -4,8 +4,8 @@ use std::os::fd::AsFd;
 use std::time::SystemTime;
 
 use baton_lease::{self as lease, Elector};
-use baton_line::{Driver, DriverEffect};
-use baton_model::Now;
+use baton_line::{Chronicle, Driver, DriverEffect};
+use baton_model::{GatewayId, Now};
 use baton_points::{Notice, Request};
 
 use crate::clock::SystemClock;
@@ -28,6 +28,7 @@ pub enum ToDrive {
 pub enum FromDrive {
     Request(Request),
     Event(lease::Event),
+    Chronicle(GatewayId, Chronicle),
     View(View),
     Reply(Reply),
 }
@@ -126,6 +127,9 @@ impl DriveThread {
                 DriverEffect::SaveCeiling(ceiling) => self.ceiling_saver.save(ceiling),
                 DriverEffect::ForgetCeiling => self.ceiling_saver.forget(),
                 DriverEffect::Points(request) => self.outbox.send(FromDrive::Request(request)),
+                DriverEffect::Chronicle(gateway, chronicle) => {
+                    self.outbox.post(FromDrive::Chronicle(gateway, chronicle));
+                }
                 DriverEffect::Event(event) => self.outbox.send(FromDrive::Event(event)),
             }
         }

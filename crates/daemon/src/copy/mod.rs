@@ -3,11 +3,13 @@
 mod changes;
 mod drive_thread;
 mod events;
+mod history;
 mod metrics;
 mod point_log;
 mod point_thread;
 mod service;
 mod status;
+mod system_alarms;
 mod waits;
 
 use anyhow::{Context, Result, bail};
@@ -25,6 +27,7 @@ use self::point_thread::PointThread;
 pub use self::service::{Refusal, Service};
 use crate::access::Access;
 use crate::clock::SystemClock;
+use crate::directory::DirectoryFile;
 use crate::disk::{DataDir, EpochSaver};
 use crate::node::{self, Node, NodeOptions};
 use crate::threads::{self, Doorbell};
@@ -46,9 +49,10 @@ pub fn run_copy(options: NodeOptions) -> Result<()> {
         let thread = start(&node, me, data)?;
         let changes_dir = options.log.clone().unwrap_or_else(|| node.dir.changes());
         let changes = Changes::start(changes_dir, thread.metrics.changes_lost.clone())?;
-        let service = Service::new(thread, access, changes);
+        let service = Service::new(thread, access, changes, DirectoryFile::of(&node));
         tokio::select! {
             result = service.keep_turning() => result,
+            result = service.keep_beat() => Ok(result?),
             result = door.serve(service.clone()) => Ok(result?),
             () = async { stop.await; service.leave().await } => Ok(()),
         }
@@ -98,6 +102,7 @@ fn start(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
         view,
         viewed_at: now.local,
         has_started: false,
+        history: Default::default(),
         writes: Default::default(),
         actions: Default::default(),
         metrics: Metrics::new(node),

@@ -11,6 +11,7 @@ use tokio::sync::oneshot;
 
 use super::drive_thread::{FromDrive, ToDrive, View};
 use super::events;
+use super::history::History;
 use super::metrics::Metrics;
 use super::point_log::PointLog;
 use crate::clock::SystemClock;
@@ -36,6 +37,7 @@ pub struct PointThread {
     pub viewed_at: LocalTime,
     /// Whether the lease side has got through its start, and could vote.
     pub has_started: bool,
+    pub history: History,
     pub writes: Waiters<Written>,
     pub actions: Waiters<Option<Outcome>>,
     pub metrics: Metrics,
@@ -78,6 +80,9 @@ impl PointThread {
                     self.replica.handle_request(now, request);
                 }
                 FromDrive::Event(event) => events::report_lease(event, &self.metrics),
+                FromDrive::Chronicle(gateway, chronicle) => {
+                    self.history.hear(now.local, gateway, chronicle);
+                }
                 FromDrive::View(view) => {
                     self.has_started = match view.lease.readiness {
                         Readiness::SavingCeiling => self.has_started,

@@ -4,6 +4,7 @@ mod catalog;
 mod door;
 mod fresh;
 mod guard;
+mod operator;
 mod problem;
 mod routes;
 mod seats;

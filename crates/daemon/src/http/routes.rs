@@ -44,6 +44,7 @@ pub fn documented() -> OpenApiRouter<Service> {
         .routes(routes!(handover))
         .routes(routes!(token_request))
         .routes(routes!(deliver_token))
+        .merge(super::operator::documented())
         .routes(routes!(metrics))
         .routes(routes!(document))
 }

@@ -156,6 +156,7 @@ fn write_plant(dir: &Path, lines: &[LineFile], binary: &Path, all_tls: bool) -> 
     credentials::certify(dir, copies.filter(|copy| all_tls || !copy.address.is_loopback()))?;
     let mut manifest = Manifest { token: String::new(), console: String::new(), processes };
     manifest.sign_in(token)?;
+    files::publish(&plant.directory(), &serde_json::to_vec_pretty(&manifest.directory())?)?;
     manifest.save(dir)?;
     Ok(manifest)
 }

@@ -50,6 +50,8 @@ pub fn split_by_host(dir: &Path, mut manifest: Manifest, binary: &Path) -> Resul
         shares.entry(process.address).or_default().push(process.clone());
     }
     for (host, processes) in shares {
+        let directory = |dir: &Path| PlantDir::new(dir).directory();
+        fs::copy(directory(&dir), directory(&share_dir(&dir, host)))?;
         let share = Manifest { token: String::new(), console: String::new(), processes };
         share.save(&share_dir(&dir, host))?;
     }

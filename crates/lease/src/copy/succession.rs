@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use baton_model::{CopyId, Epoch, LocalTime};
+use serde::{Deserialize, Serialize};
 
 use super::Elector;
 use super::campaign::{Campaign, Progress};
@@ -10,7 +11,7 @@ use super::watch::Grievance;
 use crate::{Closure, Copies, Event, Message};
 
 /// Why a copy took the line.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Cause {
     /// Nobody was driving.
     Vacant,

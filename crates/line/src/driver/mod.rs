@@ -8,13 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_control::{Cycle, Program};
-use baton_lease::{self as lease, Elector, Event, Notary};
+use baton_lease::{self as lease, Cause, Elector, Event, Notary};
 use baton_model::{BootId, CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, Now};
 use baton_points::{Notice, Request, Standing};
 
 use self::pursuits::Pursuits;
 use self::task::Task;
-use crate::{Message, Scan};
+use crate::{Chronicle, Message, Scan};
 
 /// Something that a driver needs done.
 #[derive(Clone, Debug, PartialEq)]
@@ -31,6 +31,8 @@ pub enum DriverEffect {
     Points(Request),
     /// Log or count this.
     Event(Event),
+    /// Keep this to show to operators.
+    Chronicle(GatewayId, Chronicle),
 }
 
 /// A copy's driving side, apart from its socket, clock and disk.
@@ -44,6 +46,8 @@ pub struct Driver {
     tasks: Vec<Task>,
     /// The newest epoch for which the point plane has delivered every saved setpoint.
     refreshed: Epoch,
+    /// Why we were last elected.
+    cause: Option<Cause>,
     pursuits: Pursuits,
     /// Whether the point plane has given us work since the last step.
     has_work: bool,
@@ -65,6 +69,7 @@ impl Driver {
             program: Program::new(&line),
             tasks: line.roster().gateway_ids().map(Task::new).collect(),
             refreshed: Epoch::NONE,
+            cause: None,
             pursuits: Pursuits::default(),
             has_work: false,
             effects: VecDeque::new(),
@@ -102,6 +107,9 @@ impl Driver {
             }
             (NodeId::Gateway(_), Message::Outcome(id, outcome)) if self.pursuits.end(&id) => {
                 self.request(Request::Outcome(id, outcome));
+            }
+            (NodeId::Gateway(gateway), Message::Chronicle(chronicle)) => {
+                self.effects.push_back(DriverEffect::Chronicle(gateway, chronicle));
             }
             _ => {}
         }
@@ -181,7 +189,7 @@ impl Driver {
         }
         let task = &mut self.tasks[gateway.index()];
         let computed = task.compute(epoch, self.line.timing.cycle, program);
-        if let Some(command) = task.command(certificate) {
+        if let Some(command) = task.command(certificate, self.cause.filter(|_| !epoch.is_token())) {
             self.effects.push_back(DriverEffect::Send(gateway.into(), Message::Command(command)));
         }
         if let Some((cycle, Cycle { computed: values, saves, .. })) = computed {
@@ -208,7 +216,10 @@ impl Driver {
 
     fn tell_points(&mut self, event: Event) {
         match event {
-            Event::Elected(epoch, _) => self.request(Request::Refresh(epoch)),
+            Event::Elected(epoch, cause) => {
+                self.cause = Some(cause);
+                self.request(Request::Refresh(epoch));
+            }
             Event::Surviving { epoch, reseed } => {
                 self.request(Request::Survive { epoch, reseed });
                 self.request(Request::Refresh(epoch));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_control::{Cycle, Program};
-use baton_lease::{Certificate, Lease, Warrant};
+use baton_lease::{Cause, Certificate, Lease, Warrant};
 use baton_model::{Epoch, GatewayId, LocalTime, Stamp, Timing};
 
 use crate::{Command, Outputs, Readback, Scan};
@@ -94,7 +94,11 @@ impl Task {
     }
 
     /// The command to send, once for each sending of a scan. A repeat carries the newest lease.
-    pub fn command(&mut self, certificate: &Certificate<Lease>) -> Option<Command> {
+    pub fn command(
+        &mut self,
+        certificate: &Certificate<Lease>,
+        cause: Option<Cause>,
+    ) -> Option<Command> {
         let (scan, _) = self.scan.as_ref().filter(|_| !self.is_answered)?;
         let is_current =
             |last: &&Answer| last.epoch == certificate.body.epoch && last.scan == scan.taken;
@@ -106,6 +110,7 @@ impl Task {
                 cycle: last.cycle,
                 scan: last.scan,
             },
+            cause,
             outputs: last.outputs.clone(),
         })
     }

@@ -1,6 +1,7 @@
 //! A gateway: it scans, and lets only the holder move its actuators.
 
 mod actuators;
+mod chronicler;
 mod metronome;
 mod record;
 mod verdicts;
@@ -15,6 +16,8 @@ use baton_model::{
 };
 
 use self::actuators::Actuators;
+use self::chronicler::Chronicler;
+pub use self::chronicler::{Chronicle, Tenure};
 use self::metronome::Metronome;
 pub use self::record::Record;
 use self::record::Rejections;
@@ -49,6 +52,7 @@ pub struct Gateway {
     actuators: Actuators,
     verdicts: Verdicts,
     rejections: Rejections,
+    chronicler: Chronicler,
     effects: VecDeque<GatewayEffect>,
 }
 
@@ -78,6 +82,7 @@ impl Gateway {
             actuators,
             verdicts: Verdicts::new(boot, line.timing.action_deadline),
             rejections: Rejections::default(),
+            chronicler: Chronicler::new(line.timing.cycle),
             effects: moved.map(GatewayEffect::Move).into_iter().collect(),
             line,
         }
@@ -99,6 +104,11 @@ impl Gateway {
         self.scanned = Some(self.gate.handle_scan(now));
         self.catch_up(now.local);
         self.tell_copies(now);
+        if let Some(chronicle) = self.chronicler.due(now.local) {
+            for copy in self.line.roster().copy_ids() {
+                self.send(copy, Message::Chronicle(chronicle.clone()));
+            }
+        }
     }
 
     /// Takes a message from a node of this line.
@@ -152,7 +162,7 @@ impl Gateway {
     }
 
     fn handle_command(&mut self, now: Now, from: CopyId, command: Command) {
-        let Command { warrant, outputs } = command;
+        let Command { warrant, cause, outputs } = command;
         if outputs.as_ref().is_some_and(|outputs| !self.actuators.fit(&outputs.values)) {
             return;
         }
@@ -161,6 +171,7 @@ impl Gateway {
         self.drain_gate();
         match admission {
             Ok(Admission::Obey(input_age)) => {
+                self.chronicler.obeyed(now.local, epoch, cause);
                 if let Some(outputs) = outputs {
                     self.actuators.command(now.local, outputs);
                 }
@@ -257,6 +268,7 @@ impl Gateway {
                 lease::Effect::Save(fence) => GatewayEffect::SaveFence(fence),
                 lease::Effect::Event(lease::Event::WindowClosed(epoch, why)) => {
                     self.actuators.window_closed();
+                    self.chronicler.window_closed();
                     GatewayEffect::Log(Record::WindowClosed { epoch, why })
                 }
                 lease::Effect::Event(lease::Event::Recalled(fence)) => GatewayEffect::Ready(fence),

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_lease::{Elector, Notary, Signature, Signer, Token};
-use baton_line::{Driver, DriverEffect, Gateway, GatewayEffect, Message, Record};
+use baton_line::{Chronicle, Driver, DriverEffect, Gateway, GatewayEffect, Message, Record};
 use baton_model::{BootId, CopyId, Epoch, GatewayId, Line, NodeId, Now, Takeover};
 use baton_points::{Notice, Request, Standing};
 
@@ -30,6 +30,8 @@ pub struct Stage {
     pub requests: Vec<Request>,
     /// Where each gateway's actuators stand.
     pub outputs: BTreeMap<GatewayId, Vec<f32>>,
+    /// What each gateway last told each copy of the past.
+    pub chronicles: BTreeMap<(GatewayId, CopyId), Chronicle>,
     pub refreshes_are_answered: bool,
     pub disks_are_stalled: bool,
     pub out_of_touch: BTreeSet<CopyId>,
@@ -56,6 +58,7 @@ impl Stage {
             log: Vec::new(),
             requests: Vec::new(),
             outputs: BTreeMap::new(),
+            chronicles: BTreeMap::new(),
             refreshes_are_answered: true,
             disks_are_stalled: false,
             out_of_touch: BTreeSet::new(),
@@ -225,6 +228,9 @@ impl Stage {
                 DriverEffect::ForgetCeiling => drop(self.disks.remove(&id.into())),
                 DriverEffect::Points(Request::Refresh(epoch)) if self.refreshes_are_answered => {
                     driver.handle_notice(now, Notice::Refreshed { epoch, computed: Vec::new() });
+                }
+                DriverEffect::Chronicle(from, chronicle) => {
+                    self.chronicles.insert((from, id), chronicle);
                 }
                 DriverEffect::Points(request) => self.requests.push(request),
                 DriverEffect::SaveCeiling(_) | DriverEffect::Event(_) => {}

@@ -131,6 +131,7 @@ impl World {
             }
             DriverEffect::SaveCeiling(ceiling) => self.save_epoch(at, ceiling),
             DriverEffect::ForgetCeiling => self.hosts[at].disk.forget_epoch(),
+            DriverEffect::Chronicle(..) => {}
             DriverEffect::Points(request) => {
                 self.enqueue(at, Plane::Points, Input::Request(request));
             }

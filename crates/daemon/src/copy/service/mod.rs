@@ -1,8 +1,10 @@
 //! All that clients can ask of a copy, by name and whatever protocol they speak.
 
 mod changes;
+mod operator;
 mod orders;
 mod points;
+mod watch;
 
 use std::os::fd::AsFd;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -10,11 +12,13 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use baton_model::{Line, Now};
 use tokio::sync::Notify;
 
+use self::watch::Gallery;
 use super::Turned;
 use super::changes::Changes;
 use super::point_thread::PointThread;
 use crate::access::Access;
 use crate::api::Status;
+use crate::directory::DirectoryFile;
 use crate::threads::AsyncWaiter;
 
 /// Why a request was not met, with the words for its client.
@@ -40,18 +44,27 @@ struct Shared {
     line: Arc<Line>,
     access: Access,
     changes: Changes,
+    directory: DirectoryFile,
+    gallery: Gallery,
     /// Only one thread ever takes this lock, and never across an `await`.
     thread: Mutex<PointThread>,
     has_input: Notify,
 }
 
 impl Service {
-    pub(super) fn new(thread: PointThread, access: Access, changes: Changes) -> Self {
+    pub(super) fn new(
+        thread: PointThread,
+        access: Access,
+        changes: Changes,
+        directory: DirectoryFile,
+    ) -> Self {
         let line = thread.line.clone();
         Self(Arc::new(Shared {
             line,
             access,
             changes,
+            directory,
+            gallery: Gallery::new(),
             thread: Mutex::new(thread),
             has_input: Notify::new(),
         }))
@@ -79,6 +92,10 @@ impl Service {
 
     pub fn access(&self) -> &Access {
         &self.0.access
+    }
+
+    pub fn directory(&self) -> &DirectoryFile {
+        &self.0.directory
     }
 
     pub fn count_refusal(&self, why: Turned) {

@@ -95,11 +95,11 @@ impl Service {
         })
     }
 
-    fn find(&self, name: &str) -> Result<PointId, Refusal> {
+    pub(super) fn find(&self, name: &str) -> Result<PointId, Refusal> {
         self.line().catalog.find(name).ok_or_else(|| unknown("point", name))
     }
 
-    fn refusal(&self, error: Error) -> Refusal {
+    pub(super) fn refusal(&self, error: Error) -> Refusal {
         let words = error.to_string();
         match error {
             Error::NotWritable(id) => {
@@ -120,7 +120,7 @@ impl Service {
 }
 
 /// The copy's state, unless it is one in which clients get no answers.
-fn open_state(thread: &PointThread, now: Now) -> Result<State, Error> {
+pub(super) fn open_state(thread: &PointThread, now: Now) -> Result<State, Error> {
     Some(thread.state(now)).filter(|&state| state != State::CatchingUp).ok_or(Error::CatchingUp)
 }
 

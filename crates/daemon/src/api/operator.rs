@@ -1,0 +1,111 @@
+//! The bodies of the calls that show a line to its operators.
+
+use std::collections::BTreeMap;
+
+use baton_control::panel::{AlarmRow, JournalRow, LoopPlate, MotorPlate};
+use baton_model::Priority;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{State, Status};
+
+/// Where every line of a plant answers.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Directory {
+    /// For each line, the root of each copy's API, by name.
+    pub lines: BTreeMap<String, BTreeMap<String, String>>,
+}
+
+/// What to watch.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct WatchRequest {
+    /// The names of the points.
+    pub points: Vec<String>,
+    /// How often to look: 200 if absent. It is rounded up to 100 ms, and to 20 ms a thousand points.
+    #[schema(maximum = 10_000)]
+    pub every_ms: Option<u64>,
+}
+
+/// A whole line, as one copy sees it.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Overview {
+    /// What the copy says of itself.
+    pub status: Status,
+    /// The state of each copy that it hears, itself included.
+    pub copies: BTreeMap<String, State>,
+    /// How many more copies may fail before the majority is gone. Below zero, it is gone.
+    pub spare: i64,
+    /// The share of the points that it has fetched, from 0 to 1, while it catches up.
+    pub fetched: Option<f64>,
+    /// The newest holder that a gateway has told it of.
+    pub latest: Option<Tenure>,
+    /// What is wrong with the controller itself, the most urgent first.
+    pub system_alarms: Vec<SystemAlarm>,
+    /// How many process alarms stand, unless the copy is catching up.
+    pub process_alarms: Option<AlarmCount>,
+}
+
+/// One holder's time at the head of the line, as the gateways saw it.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Tenure {
+    /// Its epoch.
+    pub epoch: u64,
+    /// The copy.
+    pub holder: String,
+    /// Why it took the line: `vacant`, `holder_failed`, `gateways_lost`, `handover`,
+    /// `majority_returned`, `outranked` or `token`.
+    pub cause: String,
+    /// How long ago its first command was obeyed.
+    pub began_ms_ago: u64,
+    /// How long ago its last was, if it drives no more.
+    pub ended_ms_ago: Option<u64>,
+    /// At each gateway that saw both, the time from its predecessor's last command to its first.
+    /// A gap of one cycle means that none was lost.
+    pub gaps_ms: BTreeMap<String, f64>,
+}
+
+/// Something that is wrong with the controller. It lasts as long as its cause.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct SystemAlarm {
+    /// Its tag, which begins with `SYS-`.
+    pub name: String,
+    /// `low`, `medium` or `high`.
+    #[schema(value_type = String)]
+    pub priority: Priority,
+    /// What is wrong.
+    pub text: String,
+    /// What an operator can do about it.
+    pub remedy: String,
+}
+
+/// The process alarms that are active or unacknowledged, and not set aside.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct AlarmCount {
+    /// Of high priority.
+    pub high: usize,
+    /// Of medium priority.
+    pub medium: usize,
+    /// Of low priority.
+    pub low: usize,
+    /// How many of them nobody has acknowledged.
+    pub unacknowledged: usize,
+}
+
+/// The process alarms.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Alarms<'a> {
+    /// Those that are not normal: by state, and then the most urgent first.
+    pub alarms: Vec<AlarmRow<'a>>,
+    /// The latest changes of state, newest first.
+    pub journal: Vec<JournalRow<'a>>,
+}
+
+/// Faceplates. Each field names the point to write or to watch.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Faceplates<'a> {
+    /// Of control loops.
+    pub loops: Vec<LoopPlate<'a>>,
+    /// Of motors and on/off valves.
+    pub motors: Vec<MotorPlate<'a>>,
+}

@@ -1,0 +1,139 @@
+//! Watching points.
+//!
+//! Nothing is queued for a watcher. When its connection has room, it is given whatever now differs
+//! from what it was last given. So a slow one misses values, and costs less than a quick one.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_model::PointId;
+use baton_points::Quality;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
+
+use super::points::open_state;
+use super::{Refusal, Service};
+use crate::api::{Readings, WatchRequest};
+use crate::threads::Timer;
+
+/// All watchers look on this beat, and so share their wake-ups.
+const BEAT_MS: u64 = 100;
+const USUAL_EVERY_MS: u64 = 200;
+const LONGEST_EVERY_MS: u64 = 10_000;
+/// A watcher with no news is told so after this many beats, so that it can tell quiet from death.
+const LONGEST_SILENCE: u64 = 10;
+
+/// The points that one watcher, and that all together, may have looked at in each beat.
+const SHARE: usize = 5_000;
+const BUDGET: usize = 20 * SHARE;
+/// What a watcher costs apart from its points.
+const OVERHEAD: usize = 100;
+
+/// What a copy's watchers share.
+pub(super) struct Gallery {
+    beat: watch::Sender<u64>,
+    arrival: Notify,
+    budget: Arc<Semaphore>,
+}
+
+/// One client's watch.
+pub struct Watcher {
+    service: Service,
+    beat: watch::Receiver<u64>,
+    /// In beats, as are the next two.
+    period: u64,
+    looked_at: u64,
+    spoke_at: u64,
+    points: Vec<PointId>,
+    /// What it was last given of each point.
+    given: Vec<Option<(Option<f64>, Quality)>>,
+    _share: OwnedSemaphorePermit,
+}
+
+impl Gallery {
+    pub fn new() -> Self {
+        let budget = Arc::new(Semaphore::new(BUDGET));
+        Self { beat: watch::Sender::new(0), arrival: Notify::new(), budget }
+    }
+}
+
+impl Service {
+    /// Beats while anyone watches, and otherwise sleeps.
+    pub(in crate::copy) async fn keep_beat(&self) -> io::Result<()> {
+        let (gallery, mut timer) = (&self.0.gallery, Timer::new()?);
+        loop {
+            gallery.arrival.notified().await;
+            while !gallery.beat.is_closed() {
+                timer.sleep(Duration::from_millis(BEAT_MS)).await;
+                gallery.beat.send_modify(|beat| *beat += 1);
+            }
+        }
+    }
+
+    /// Begins a watch, and gives every point's first reading with it.
+    pub fn watch(&self, request: &WatchRequest) -> Result<(Readings, Watcher), Refusal> {
+        let every_ms = request.every_ms.unwrap_or(USUAL_EVERY_MS);
+        if every_ms > LONGEST_EVERY_MS {
+            return Err(Refusal::Invalid(format!("every_ms is {LONGEST_EVERY_MS} at most")));
+        }
+        let points: Vec<_> =
+            request.points.iter().map(|name| self.find(name)).collect::<Result<_, _>>()?;
+        let period = (every_ms.div_ceil(BEAT_MS) as usize).max(points.len().div_ceil(SHARE)).max(1);
+        let (gallery, cost) = (&self.0.gallery, OVERHEAD + points.len() / period);
+        let share = gallery.budget.clone().try_acquire_many_owned(cost as u32).map_err(|_| {
+            Refusal::Busy("this copy has all the watchers that it can bear; ask another".into())
+        })?;
+        let beat = gallery.beat.subscribe();
+        gallery.arrival.notify_one();
+        let now = *beat.borrow();
+        let mut watcher = Watcher {
+            service: self.clone(),
+            beat,
+            period: period as u64,
+            looked_at: now,
+            spoke_at: now,
+            given: vec![None; points.len()],
+            points,
+            _share: share,
+        };
+        Ok((watcher.look()?, watcher))
+    }
+}
+
+impl Watcher {
+    /// Waits for the points whose value or quality has changed. After a second there may be none.
+    /// It fails once the copy answers no reads.
+    pub async fn next(&mut self) -> Result<Readings, Refusal> {
+        loop {
+            self.beat.changed().await.expect("we hold the service, which holds the beat");
+            let beat = *self.beat.borrow();
+            let must_speak = beat - self.spoke_at >= LONGEST_SILENCE;
+            // By multiples, so that watchers with one period look in the same wake-up.
+            let news = if beat / self.period > self.looked_at / self.period {
+                self.looked_at = beat;
+                self.look()?
+            } else if must_speak {
+                self.service.read(Vec::new())?
+            } else {
+                continue;
+            };
+            if must_speak || !news.points.is_empty() {
+                self.spoke_at = beat;
+                return Ok(news);
+            }
+        }
+    }
+
+    fn look(&mut self) -> Result<Readings, Refusal> {
+        let Self { service, points, given, .. } = self;
+        let read = service
+            .look(|thread, now| Ok((open_state(thread, now)?, thread.replica.read(now, points)?)));
+        let (state, readings) = read.map_err(|error| service.refusal(error))?;
+        let news = points.iter().zip(given).zip(readings).filter_map(|((&id, given), reading)| {
+            let shown = (reading.value, reading.quality);
+            let is_news = given.replace(shown) != Some(shown);
+            is_news.then(|| (service.line().catalog.point(id).name.to_owned(), reading.into()))
+        });
+        Ok(Readings { state, points: news.collect() })
+    }
+}

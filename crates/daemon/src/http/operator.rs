@@ -1,0 +1,124 @@
+//! The calls that show a line to its operators. The console uses no others than any client can.
+
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
+use axum::http::StatusCode;
+use axum::response::sse::{Event, Sse};
+use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
+use futures_util::{StreamExt, stream};
+use serde::Deserialize;
+use utoipa::IntoParams;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::problem::JsonBody;
+use crate::access::Caller;
+use crate::api::{Alarms, Directory, Faceplates, Overview, Problem, Tenure, WatchRequest};
+use crate::copy::Service;
+
+/// Roughly how many points lie behind a faceplate or a row.
+const POINTS_PER_ROW: usize = 5;
+
+pub fn documented() -> OpenApiRouter<Service> {
+    OpenApiRouter::new()
+        .routes(routes!(watch))
+        .routes(routes!(plant))
+        .routes(routes!(overview))
+        .routes(routes!(holders))
+        .routes(routes!(alarms))
+        .routes(routes!(faceplates))
+}
+
+/// Streams points as server-sent events, until the client hangs up or the copy answers no reads.
+///
+/// Each event's data is a `Readings`. The first has every point, and later ones those whose value
+/// or quality has changed. One comes at least every second, if need be with no points.
+#[utoipa::path(
+    post, path = "/v1/watch", request_body = WatchRequest,
+    responses((status = OK, body = String, content_type = "text/event-stream", description = "The events.")),
+)]
+async fn watch(
+    State(service): State<Service>,
+    Extension(caller): Extension<Caller>,
+    JsonBody(request): JsonBody<WatchRequest>,
+) -> Result<impl IntoResponse, Problem> {
+    caller.charge(request.points.len());
+    let (first, watcher) = service.watch(&request)?;
+    let later =
+        stream::unfold(watcher, async |mut watcher| Some((watcher.next().await.ok()?, watcher)));
+    Ok(Sse::new(stream::iter([first]).chain(later).map(|news| Event::default().json_data(news))))
+}
+
+/// Where every line of the plant answers. It answers in every state.
+#[utoipa::path(
+    get, path = "/v1/plant",
+    responses((status = OK, body = Directory, description = "The lines.")),
+)]
+async fn plant(
+    State(service): State<Service>,
+    Extension(caller): Extension<Caller>,
+) -> Result<Json<Directory>, Problem> {
+    let directory = service.directory().read().await;
+    let directory = directory
+        .map_err(|error| Problem::new(StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}")))?;
+    caller.charge(directory.lines.len() * POINTS_PER_ROW);
+    Ok(Json(directory))
+}
+
+/// The whole line as this copy sees it, with the system's own alarms. It answers in every state.
+#[utoipa::path(
+    get, path = "/v1/overview",
+    responses((status = OK, body = Overview, description = "The line.")),
+)]
+async fn overview(State(service): State<Service>) -> Json<Overview> {
+    Json(service.overview())
+}
+
+/// The latest holders, newest first, with each takeover's cause and gap. It answers in every state.
+#[utoipa::path(
+    get, path = "/v1/holders",
+    responses((status = OK, body = [Tenure], description = "As many as the gateways remember.")),
+)]
+async fn holders(State(service): State<Service>) -> Json<Vec<Tenure>> {
+    Json(service.holders())
+}
+
+/// The process alarms that are not normal, and the journal.
+#[utoipa::path(
+    get, path = "/v1/alarms",
+    responses((status = OK, body = Alarms, description = "The alarms.")),
+)]
+async fn alarms(
+    State(service): State<Service>,
+    Extension(caller): Extension<Caller>,
+) -> Result<Response, Problem> {
+    let alarms = service.alarms()?;
+    caller.charge(alarms.alarms.len() * POINTS_PER_ROW + alarms.journal.len());
+    Ok(Json(alarms).into_response())
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Selection {
+    /// Only the blocks whose tags begin with this.
+    #[serde(default)]
+    #[param(required = false)]
+    prefix: String,
+}
+
+/// The faceplates of loops and motors.
+#[utoipa::path(
+    get, path = "/v1/faceplates", params(Selection),
+    responses((status = OK, body = Faceplates, description = "The faceplates.")),
+)]
+async fn faceplates(
+    State(service): State<Service>,
+    Extension(caller): Extension<Caller>,
+    selection: Result<Query<Selection>, QueryRejection>,
+) -> Result<Response, Problem> {
+    let selection = selection.map_err(|error| Problem::new(error.status(), error.body_text()))?;
+    let plates = service.faceplates(&selection.prefix)?;
+    caller.charge((plates.loops.len() + plates.motors.len()) * POINTS_PER_ROW);
+    Ok(Json(plates).into_response())
+}

@@ -1,0 +1,92 @@
+//! A gateway's memory of who has driven it. Only a gateway sees both ends of a gap on one clock, so
+//! it keeps the record and tells the copies. Nothing is decided by it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use baton_lease::Cause;
+use baton_model::{Epoch, LocalTime};
+use serde::{Deserialize, Serialize};
+
+/// As many as fit in one datagram.
+const MOST_TENURES: usize = 24;
+/// A copy that has restarted, or lost a chronicle, has it again after this long.
+const RETELL_EVERY: Duration = Duration::from_secs(5);
+
+/// What a gateway has seen in this life.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Chronicle {
+    /// The latest holders, oldest first.
+    pub tenures: Vec<Tenure>,
+    /// How long ago a holder last missed a cycle and carried on, and the gap that it left.
+    pub late: Option<(Duration, Duration)>,
+}
+
+/// One epoch at one gateway. `T` is a time on the gateway's clock, or in a message an age.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Tenure<T = Duration> {
+    /// The epoch, which names its holder.
+    pub epoch: Epoch,
+    /// Why the holder says that it was elected. A survivor was not.
+    pub cause: Option<Cause>,
+    /// From the last command of the tenure before to the first of this, if this life saw both.
+    pub gap: Option<Duration>,
+    /// Its first command.
+    pub first: T,
+    /// Its last command so far.
+    pub last: T,
+}
+
+#[derive(Debug)]
+pub(super) struct Chronicler {
+    late_after: Duration,
+    tenures: VecDeque<Tenure<LocalTime>>,
+    late: Option<(LocalTime, Duration)>,
+    /// When the copies were last told, unless there is news that should not wait.
+    told_at: Option<LocalTime>,
+}
+
+impl Chronicler {
+    pub fn new(cycle: Duration) -> Self {
+        Self { late_after: cycle * 3 / 2, tenures: VecDeque::new(), late: None, told_at: None }
+    }
+
+    pub fn obeyed(&mut self, now: LocalTime, epoch: Epoch, cause: Option<Cause>) {
+        let gap = self.tenures.back().map(|tenure| now - tenure.last);
+        if let Some(tenure) = self.tenures.back_mut().filter(|tenure| tenure.epoch == epoch) {
+            tenure.last = now;
+            // This is not told early: cycles are late when the network has no room to spare.
+            self.late =
+                gap.filter(|&gap| gap > self.late_after).map(|gap| (now, gap)).or(self.late);
+            return;
+        }
+        if self.tenures.len() == MOST_TENURES {
+            self.tenures.pop_front();
+        }
+        self.tenures.push_back(Tenure { epoch, cause, gap, first: now, last: now });
+        self.told_at = None;
+    }
+
+    pub fn window_closed(&mut self) {
+        self.told_at = None;
+    }
+
+    /// The chronicle, if it is time to tell it.
+    pub fn due(&mut self, now: LocalTime) -> Option<Chronicle> {
+        if self.tenures.is_empty() || self.told_at.is_some_and(|at| now - at < RETELL_EVERY) {
+            return None;
+        }
+        self.told_at = Some(now);
+        let aged = self.tenures.iter().map(|&Tenure { epoch, cause, gap, first, last }| Tenure {
+            epoch,
+            cause,
+            gap,
+            first: now - first,
+            last: now - last,
+        });
+        Some(Chronicle {
+            tenures: aged.collect(),
+            late: self.late.map(|(at, gap)| (now - at, gap)),
+        })
+    }
+}
