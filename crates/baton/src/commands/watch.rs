@@ -2,19 +2,21 @@
 
 use std::collections::BTreeMap;
 use std::process::ExitCode;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
-use baton_lab::client::{CatalogPoint, Quality, Reading};
+use baton_lab::client::{
+    self, CatalogPoint, LineClient, Quality, Reading, Readings, Watch, WatchRequest,
+};
 use serde::Serialize;
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::sleep;
 
 use crate::print::{self, Format};
 use crate::target::Target;
 use crate::{block_on, points};
 
-/// A copy answers a read from memory, so one that takes this long is best left for another.
-const READ_TIMEOUT: Duration = Duration::from_secs(1);
+/// How soon to look for a copy again.
+const RETRY: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -22,7 +24,7 @@ pub struct Args {
     #[arg(value_name = "POINT", required = true)]
     points: Vec<String>,
     /// How often to look
-    #[arg(long, value_name = "MS", default_value_t = 200, value_parser = clap::value_parser!(u64).range(10..))]
+    #[arg(long, value_name = "MS", default_value_t = 200, value_parser = clap::value_parser!(u64).range(100..=10_000))]
     every_ms: u64,
     /// Stop after this many values [default: at Ctrl-C]
     #[arg(short = 'n', long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
@@ -40,37 +42,51 @@ pub fn run(args: Args) -> Result<ExitCode> {
 async fn watch(args: &Args) -> Result<()> {
     let line = args.target.connect().await?;
     let catalog = line.any(async |copy| copy.catalog().await).await?;
-    let line = line.with_timeout(READ_TIMEOUT);
     let selected = points::select(&catalog, &args.points)?;
-    let names: Vec<_> = selected.iter().map(|point| point.name.as_str()).collect();
-    let width = names.iter().map(|name| name.len()).max().unwrap_or_default();
+    let names = selected.iter().map(|point| point.name.clone()).collect();
+    let request = WatchRequest { points: names, every_ms: Some(args.every_ms) };
+    let width = request.points.iter().map(String::len).max().unwrap_or_default();
 
     let mut shown = BTreeMap::new();
     let mut printed = 0;
-    let mut answering = true;
-    let mut ticks = interval(Duration::from_millis(args.every_ms));
-    ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
     loop {
-        ticks.tick().await;
-        let answer = points::read(&line, &names).await;
-        if let (Err(error), true) = (&answer, answering) {
-            print::warning(format_args!("{error:#}\nstill trying"));
-        }
-        answering = answer.is_ok();
-        let mut fresh = answer.map(|readings| readings.points).unwrap_or_default();
-        if !answering || fresh.values().any(|reading| reading.quality == Quality::Stale) {
-            line.choose_copy().await;
-        }
-        for point in &selected {
-            let news = fresh.remove(&point.name).filter(|new| is_news(shown.get(&point.name), new));
-            let Some(reading) = news else { continue };
-            print_change(args.format, point, &reading, width)?;
-            shown.insert(&point.name, reading);
-            printed += 1;
-            if args.count == Some(printed) {
-                return Ok(());
+        let (mut stream, opened) = (open(&line, &request).await?, Instant::now());
+        while let Ok(Readings { points: mut fresh, .. }) = stream.next().await {
+            for point in &selected {
+                let news =
+                    fresh.remove(&point.name).filter(|new| is_news(shown.get(&point.name), new));
+                let Some(reading) = news else { continue };
+                print_change(args.format, point, &reading, width)?;
+                shown.insert(&point.name, reading);
+                printed += 1;
+                if args.count == Some(printed) {
+                    return Ok(());
+                }
+            }
+            // This copy may be cut off, and another not.
+            if opened.elapsed() > RETRY
+                && shown.values().any(|reading| reading.quality == Quality::Stale)
+            {
+                break;
             }
         }
+    }
+}
+
+/// Begins to watch at the best copy, however long it takes for one to answer.
+async fn open(line: &LineClient, request: &WatchRequest) -> Result<Watch> {
+    let mut has_warned = false;
+    loop {
+        line.choose_copy().await;
+        match line.any(async |copy| copy.watch(request).await).await {
+            Ok(stream) => return Ok(stream),
+            // The request itself was refused.
+            Err(error) if error.is::<client::Error>() => return Err(error),
+            Err(error) if !has_warned => print::warning(format_args!("{error:#}\nstill trying")),
+            Err(_) => {}
+        }
+        has_warned = true;
+        sleep(RETRY).await;
     }
 }
 

@@ -36,6 +36,9 @@ pub struct Options {
     /// Run every case in a burst: ten times the sensor changes, writes and reads
     #[arg(long)]
     pub burst: bool,
+    /// Keep this many consoles open on each line, each streaming 100 points five times a second
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub watchers: usize,
     /// Seeds the clients' choices and the moments of faults
     #[arg(long, value_name = "N", default_value_t = 1)]
     pub seed: u64,

@@ -30,6 +30,8 @@ pub struct Report {
     pub reads: u64,
     /// Reads that no copy answered.
     pub failed_reads: u64,
+    /// Values that were streamed to watchers.
+    pub watched: u64,
     /// What a bad network carried and lost.
     pub traffic: Option<Traffic>,
     /// The verdict on the same run.
@@ -147,6 +149,7 @@ impl Report {
             failure_gap_ms: Distribution::of(failures.flat_map(|c| &c.gaps).map(GapSample::ms)),
             cases,
             reads: run.tallies.values().map(|tally| tally.reads).sum(),
+            watched: run.tallies.values().map(|tally| tally.watched).sum(),
             failed_reads: run.tallies.values().map(|tally| tally.failed_reads).sum(),
             traffic: run.traffic,
             audit: Audit { clean: audit.is_clean(), verdicts: audit.verdicts, flaws: audit.flaws },

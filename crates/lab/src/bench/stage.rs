@@ -77,6 +77,7 @@ impl<'a> Stage<'a> {
     pub fn set(rig: &'a Rig, dir: &Path, options: &'a Options) -> Result<Self> {
         let (manifest, timing) = (rig.manifest(), options.plant.timing());
         let load = Load::start(manifest, dir, timing, Workload::standard(), options.seed)?;
+        load.add_watchers(options.watchers);
         Ok(Self { rig, load, follower: Follower::new(manifest), options })
     }
 

@@ -42,6 +42,9 @@ impl Report {
             (options.burst, "in a burst"),
         ];
         flags.iter().filter(|(is_on, _)| *is_on).try_for_each(|(_, flag)| write!(f, ", {flag}"))?;
+        if options.watchers > 0 {
+            write!(f, ", {} watchers a line (sent {} values)", options.watchers, self.watched)?;
+        }
         writeln!(f, "; times in ms, as p50/p99/max")
     }
 

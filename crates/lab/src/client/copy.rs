@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_lease::{Petition, Token};
-use reqwest::{Method, RequestBuilder};
+use reqwest::{Method, RequestBuilder, Response};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::json;
 
 use super::{
-    ActionAnswer, ActionRequest, ActionState, Catalog, Problem, Readings, Status, Written,
+    ActionAnswer, ActionRequest, ActionState, Catalog, Problem, Readings, Status, Watch,
+    WatchRequest, Written,
 };
 use crate::manifest::Process;
 
@@ -104,6 +105,13 @@ impl CopyClient {
         self.call(Method::POST, "/v1/read", &json!({ "points": names })).await
     }
 
+    /// Begins to watch points. The timeout covers only that beginning.
+    pub async fn watch(&self, request: &WatchRequest) -> Result<Watch, Error> {
+        let begin = answer(self.untimed(Method::POST, "/v1/watch").json(request));
+        let begun = tokio::time::timeout(self.timeout, begin).await;
+        begun.map_err(|elapsed| Error::NoAnswer(elapsed.to_string()))?.map(Watch::new)
+    }
+
     /// Writes points as one batch.
     pub async fn write(&self, values: &[(impl AsRef<str>, f64)]) -> Result<Written, Error> {
         let values: BTreeMap<_, _> = values.iter().map(|(name, v)| (name.as_ref(), v)).collect();
@@ -154,24 +162,32 @@ impl CopyClient {
     }
 
     fn request(&self, method: Method, path: &str) -> RequestBuilder {
-        let url = format!("{}{path}", self.root);
-        self.http.request(method, url).bearer_auth(&self.token).timeout(self.timeout)
+        self.untimed(method, path).timeout(self.timeout)
+    }
+
+    fn untimed(&self, method: Method, path: &str) -> RequestBuilder {
+        self.http.request(method, format!("{}{path}", self.root)).bearer_auth(&self.token)
     }
 }
 
 async fn send(request: RequestBuilder) -> Result<Vec<u8>, Error> {
+    Ok(answer(request).await?.bytes().await?.into())
+}
+
+/// A response that reports success, with its body still unread.
+async fn answer(request: RequestBuilder) -> Result<Response, Error> {
     let response = request.send().await?;
     let status = response.status();
-    let body = response.bytes().await?;
     if status.is_success() {
-        return Ok(body.into());
+        return Ok(response);
     }
+    let body = response.bytes().await?;
     let detail =
         parse(&body).map_or_else(|_| status.to_string(), |problem: Problem| problem.detail);
     Err(Error::Refused { status: status.as_u16(), detail })
 }
 
-fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Error> {
+pub(super) fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Error> {
     serde_json::from_slice(body).map_err(|error| Error::Malformed(error.to_string()))
 }
 

@@ -8,6 +8,7 @@ mod probing;
 mod recorder;
 mod tally;
 mod targets;
+mod watchers;
 mod workload;
 
 use std::collections::BTreeMap;

@@ -17,6 +17,8 @@ pub struct Tally {
     pub actions: u64,
     /// Actions whose outcome was not.
     pub failed_actions: u64,
+    /// Values that were streamed to watchers.
+    pub watched: u64,
     /// Requests that were never sent, because too many were unanswered.
     pub shed: u64,
     /// The first few answers that were not even of the right shape. Any of them fails a run.

@@ -1,0 +1,50 @@
+//! The client's end of `POST /v1/watch`.
+
+use std::time::Duration;
+
+use reqwest::Response;
+use tokio::time::timeout;
+
+use super::copy::parse;
+use super::{Error, Readings};
+
+/// A copy speaks every second, so one that is silent for this long is frozen or cut off.
+const LONGEST_SILENCE: Duration = Duration::from_millis(2500);
+
+/// A stream of changes from one copy.
+#[derive(Debug)]
+pub struct Watch {
+    response: Response,
+    unread: Vec<u8>,
+}
+
+impl Watch {
+    pub(super) fn new(response: Response) -> Self {
+        Self { response, unread: Vec::new() }
+    }
+
+    /// At first every point, and then those that have changed, which may be none.
+    pub async fn next(&mut self) -> Result<Readings, Error> {
+        let mut searched = 0;
+        loop {
+            let Some(length) = self.unread[searched..].iter().position(|&byte| byte == b'\n')
+            else {
+                searched = self.unread.len();
+                self.fetch().await?;
+                continue;
+            };
+            let line: Vec<_> = self.unread.drain(..=searched + length).collect();
+            searched = 0;
+            if let Some(data) = line.strip_prefix(b"data:") {
+                return parse(data);
+            }
+        }
+    }
+
+    async fn fetch(&mut self) -> Result<(), Error> {
+        let chunk = timeout(LONGEST_SILENCE, self.response.chunk()).await;
+        let chunk = chunk.map_err(|_| Error::NoAnswer("the copy has fallen silent".into()))??;
+        self.unread.extend(chunk.ok_or_else(|| Error::NoAnswer("the copy has hung up".into()))?);
+        Ok(())
+    }
+}
