@@ -88,11 +88,13 @@ fn never_go_backward(records: &Records, court: &mut Court<'_>) {
     by_beginning.sort_by_key(|read| read.call.begun);
     by_end.sort_by_key(|read| read.call.ended);
     let mut ended = by_end.into_iter().peekable();
-    let mut highest: HashMap<(&Name, &Name), (&Name, &Read)> = HashMap::new();
+    // What a survivor showed binds less, so it is kept apart: it must not hide what binds more.
+    let mut highest: [HashMap<(&Name, &Name), (&Name, &Read)>; 2] = Default::default();
     for read in by_beginning {
         while let Some(earlier @ Read { call, points, .. }) =
             ended.next_if(|r| r.call.ended < read.call.begun)
         {
+            let highest = &mut highest[usize::from(earlier.state == State::Survivor)];
             for reading in points.iter().filter(|reading| reading.origin != Origin::Unsaved) {
                 let Some(version) = &reading.version else { continue };
                 let high =
@@ -103,7 +105,8 @@ fn never_go_backward(records: &Records, court: &mut Court<'_>) {
             }
         }
         for reading in &read.points {
-            if let Some(&(version, earlier)) = highest.get(&(&read.call.copy, &reading.point)) {
+            let key = (&read.call.copy, &reading.point);
+            for &(version, earlier) in highest.iter().filter_map(|highest| highest.get(&key)) {
                 is_no_older(read, reading, version, earlier, court);
             }
         }

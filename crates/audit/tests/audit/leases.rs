@@ -203,3 +203,15 @@ fn a_takeover_is_needless_unless_a_fault_was_aimed_at_the_holder() {
     assert_eq!(with_cut(&["b", "c"], &["a"]), []);
     assert_eq!(with_cut(&["a", "b"], &["c"]), [at(1000)]);
 }
+
+#[test]
+fn a_stalled_voter_grants_nothing_until_it_wakes_and_then_may_answer_what_it_was_sent() {
+    let stalled_until = |ms| {
+        let mut story = Story::watched(3000);
+        story.drive("a", 1, 0..3000).fault(0..3000, FaultKind::Down("c".into()));
+        story.fault(1000..ms, FaultKind::Stalled("b".into())).cut(2000..3000, &["a"], &["b"]);
+        story
+    };
+    stalled_until(2100).keeps(G1);
+    stalled_until(3000).breaks(&[G3]);
+}

@@ -215,3 +215,17 @@ fn settled_copies_must_agree_on_a_write_in_doubt() {
     story.read("a", 5000..5001, &[NEW]).settled().read("b", 5000..5001, &[NEW]).settled().keeps(G7);
     story.read("c", 5000..5001, &[OLD]).settled().breaks(&[G7]);
 }
+
+#[test]
+fn a_sensor_may_fall_below_what_a_survivor_showed_but_not_below_what_came_before() {
+    let after_restart = |shown| {
+        let mut story = line();
+        story.read("b", 100..101, &[NEW]).read("b", 200..201, &[("p", 4.0, "v4")]);
+        story.but(|read| read.state = State::Survivor);
+        story.restart("b", 300..400).read("b", 500..501, &[shown]);
+        story.0.reads.iter_mut().for_each(|read| read.points[0].origin = Origin::Live);
+        story
+    };
+    after_restart(("p", 3.0, "v3")).keeps(G6);
+    after_restart(OLD).breaks(&[G6]);
+}
