@@ -109,6 +109,28 @@ fn size_mib(path: &Path) -> f64 {
     }
 }
 
+/// The time that all of the machine's cores have spent since it started, in ticks.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Ticks {
+    idle: u64,
+    total: u64,
+}
+
+impl Ticks {
+    pub fn now() -> Self {
+        let stat = fs::read_to_string("/proc/stat").unwrap_or_default();
+        let columns = stat.split_whitespace().skip(1).take(8).filter_map(|n| n.parse().ok());
+        let columns: Vec<u64> = columns.collect();
+        // The fourth column is idle, and the fifth is idle while a disk is awaited.
+        Self { idle: columns.iter().skip(3).take(2).sum(), total: columns.iter().sum() }
+    }
+
+    pub fn idle_percent_since(self, before: Self) -> f64 {
+        100.0 * self.idle.saturating_sub(before.idle) as f64
+            / (self.total - before.total).max(1) as f64
+    }
+}
+
 /// A thread that does nothing but sleep, and notes how late it is woken.
 pub(super) struct Metronome {
     stop: SyncSender<()>,

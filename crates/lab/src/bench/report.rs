@@ -98,6 +98,8 @@ pub struct CaseReport {
     pub cost: Option<Cost>,
     /// How late the machine woke a thread that did nothing but sleep.
     pub machine_lateness_ms: Option<Distribution>,
+    /// How much of the machine was idle. Near zero, the figures tell of a fight for its cores.
+    pub machine_idle_percent: f64,
     #[serde(skip)]
     gaps: Vec<GapSample>,
 }
@@ -223,6 +225,7 @@ impl CaseReport {
             pressure: (!pressed.is_empty()).then(|| Pressed::new(&pressed, phase, seconds)),
             cost: phase.cost.clone(),
             machine_lateness_ms: Distribution::of(lateness.map(|(_, late)| ms(*late))),
+            machine_idle_percent: phase.idle_percent,
             gaps,
         }
     }

@@ -11,7 +11,7 @@ use baton_audit::Time;
 use baton_plant::BURST;
 use fastrand::Rng;
 
-use super::machine::{Cost, Usage};
+use super::machine::{Cost, Ticks, Usage};
 use super::options::{Case, Options};
 use super::strikes::Strike;
 use crate::clock;
@@ -51,6 +51,7 @@ pub(super) struct Phase {
     /// Unless processes came and went.
     pub cost: Option<Cost>,
     pub convergence: Vec<Duration>,
+    pub idle_percent: f64,
 }
 
 pub(super) struct Stage<'a> {
@@ -61,6 +62,18 @@ pub(super) struct Stage<'a> {
 }
 
 impl Phase {
+    fn begin(case: Case) -> Self {
+        Self {
+            case,
+            from: clock::now(),
+            until: Time::NEVER,
+            strikes: Vec::new(),
+            cost: None,
+            convergence: Vec::new(),
+            idle_percent: 0.0,
+        }
+    }
+
     pub fn contains(&self, t: Time) -> bool {
         (self.from..self.until).contains(&t)
     }
@@ -89,12 +102,11 @@ impl<'a> Stage<'a> {
         let (mut phases, mut problems) = (Vec::new(), Vec::new());
         for &case in cases {
             progress(&case.to_string());
-            let (from, strikes, convergence) = (clock::now(), Vec::new(), Vec::new());
-            let mut phase =
-                Phase { case, from, until: Time::NEVER, strikes, cost: None, convergence };
+            let (mut phase, ticks) = (Phase::begin(case), Ticks::now());
             let outcome =
                 self.perform(&mut phase, &mut rng).and_then(|()| self.check_for_crashes());
             phase.until = phase.until.min(clock::now());
+            phase.idle_percent = Ticks::now().idle_percent_since(ticks);
             phases.push(phase);
             if let Err(error) = outcome {
                 problems.push(format!("{case}: {error:#}"));

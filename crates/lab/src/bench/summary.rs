@@ -8,6 +8,9 @@ use super::options::typed;
 use super::report::{CaseReport, Pressed, Report};
 use super::statistics::Distribution;
 
+/// With less of the machine idle than this, the plant has been waiting for cores.
+const CROWDED_PERCENT: f64 = 10.0;
+
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         self.write_heading(f)?;
@@ -24,6 +27,10 @@ impl fmt::Display for Report {
                 f,
                 "output gap of {count} failures: p50 {p50:.1} p99 {p99:.1} max {max:.1} ms"
             )?;
+        }
+        let crowded = self.cases.iter().filter(|case| case.machine_idle_percent < CROWDED_PERCENT);
+        if let count @ 1.. = crowded.count() {
+            writeln!(f, "warning: the machine had no core to spare in {count} of the cases")?;
         }
         self.write_verdict(f)
     }
