@@ -20,3 +20,5 @@ One entry for each key decision.
 - [Storing points](storing-points.md): a sealed log against redb, in cost and in 9,000 damaged files.
 - [One record for each action](one-record-for-each-action.md): why "look, then save" doses twice.
 - [Sharing a congested network](sharing-a-congested-network.md): the point plane starved the leases, and how it stopped.
+- [What records can prove](what-records-can-prove.md), and what they cannot: leases that nobody sees, and a promise that is mostly conditions.
+- [Measuring from outside](measuring-from-outside.md): a thousand failures in three minutes, a bump with no twin run, and four wrong guesses at a collapse.
