@@ -16,7 +16,7 @@ signed after that stamp. So if faults denied the holder a round trip with a majo
 lease. Packets in flight do not matter: one sent before the span quotes an older stamp. The price is that the bound is the whole
 1,500 ms, while a gateway should stop at 1,227 ms. *The audit cannot see a missing drift margin through G3.* That shows only as G2,
 under bent clocks. Our first version counted a stalled voter as out of reach in both directions. But what is sent to it waits in
-its socket, so a stall followed by a cut does not add up to a lease. The simulator found that false alarm.
+its socket, so a stall followed by a cut does not add up to a lease. That was a false alarm.
 
 **G4 is mostly its conditions.** The easy reading is "no gap over 2 s", which fails every honest drill that takes the majority away.
 The next is "no gap over 2 s after a fault", which forgives a line that stays stuck once its majority is back. We search each silence

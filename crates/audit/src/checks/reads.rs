@@ -89,7 +89,7 @@ fn never_go_backward(records: &Records, court: &mut Court<'_>) {
     by_end.sort_by_key(|read| read.call.ended);
     let mut ended = by_end.into_iter().peekable();
     // What a survivor showed binds less, so it is kept apart: it must not hide what binds more.
-    let mut highest: [HashMap<(&Name, &Name), (&Name, &Read)>; 2] = Default::default();
+    let mut highest = [HashMap::new(), HashMap::new()];
     for read in by_beginning {
         while let Some(earlier @ Read { call, points, .. }) =
             ended.next_if(|r| r.call.ended < read.call.begun)
