@@ -83,7 +83,7 @@ fn is_owed(world: &World, copies: &[CopyId], gateways: &[GatewayId]) -> bool {
         && gateways.iter().any(|&gateway| is_sound(gateway.into()))
 }
 
-/// A majority's epoch drives every gateway, and each copy can save a write.
+/// A majority's epoch drives every gateway from their setpoints, and each copy can save a write.
 fn works(world: &mut World, copies: &[CopyId], gateways: &[GatewayId]) -> Progress {
     let began = world.now();
     // One point takes all these writes, so that they hide no loss elsewhere.
@@ -104,24 +104,17 @@ fn works(world: &mut World, copies: &[CopyId], gateways: &[GatewayId]) -> Progre
             let last =
                 last.filter(|last| !last.epoch.is_token() && world.now() - last.t < POLL * 2);
             let last = last.ok_or(format!("no majority drives {gateway:?}"))?;
-            if copies.contains(&last.epoch.owner()) {
-                follows_setpoint(world, last.epoch.owner(), gateway, last.station)?;
-            }
+            follows_setpoint(world, copies[0], gateway, last.station)?;
         }
         progress
     })
 }
 
-fn follows_setpoint(
-    world: &mut World,
-    holder: CopyId,
-    gateway: GatewayId,
-    output: f64,
-) -> Progress {
+fn follows_setpoint(world: &mut World, copy: CopyId, gateway: GatewayId, output: f64) -> Progress {
     let station = world.tanks[gateway.index()].station;
-    let readings = world.read(holder).unwrap_or_default();
+    let readings = world.read(copy).unwrap_or_default();
     let shown = readings.iter().find(|(point, _)| *point == station).and_then(|(_, r)| r.value);
-    check(shown == Some(output), || format!("{holder:?} shows {shown:?} but drives {output}"))
+    check(shown == Some(output), || format!("{copy:?} shows {shown:?} but {output} is driven"))
 }
 
 /// Every copy is Serving. Where too many disks are gone, an operator reseeds when a copy asks for it.
