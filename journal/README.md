@@ -22,3 +22,4 @@ One entry for each key decision.
 - [Sharing a congested network](sharing-a-congested-network.md): the point plane starved the leases, and how it stopped.
 - [What records can prove](what-records-can-prove.md), and what they cannot: leases that nobody sees, and a promise that is mostly conditions.
 - [Measuring from outside](measuring-from-outside.md): a thousand failures in three minutes, a bump with no twin run, and four wrong guesses at a collapse.
+- [Bugs found by simulation](bugs-found-by-simulation.md): thirteen, nearly all in the time a takeover takes, and two places where the promises end.
