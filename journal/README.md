@@ -23,3 +23,4 @@ One entry for each key decision.
 - [What records can prove](what-records-can-prove.md), and what they cannot: leases that nobody sees, and a promise that is mostly conditions.
 - [Measuring from outside](measuring-from-outside.md): a thousand failures in three minutes, a bump with no twin run, and four wrong guesses at a collapse.
 - [Bugs found by simulation](bugs-found-by-simulation.md): thirteen, nearly all in the time a takeover takes, and two places where the promises end.
+- [Bugs found by simulation](bugs-found-by-simulation.md): fourteen, most in the time a takeover takes, and two places where the promises end.

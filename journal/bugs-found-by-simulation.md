@@ -14,8 +14,8 @@ and two readings beside the model check. Seed numbers are those of the commit at
 - **Small lines and short runs.** About 14 simulated seconds for 18 ms of one core, in the ordinary test profile. 100,000 seeds
   (395 simulated hours) took 130 s on 14 threads of a machine busy with other work.
 
-I expected the safety rules to break first, and was wrong. No seed broke G1, G2, G3, G5 or G8 inside their conditions. Nearly every
-bug was in G4, where the rules are timers and heuristics, which the model check leaves out.
+I expected the safety rules to break first, and was wrong. No seed broke G1, G2, G3, G5 or G8 inside their conditions. Most
+bugs were in G4, where the rules are timers and heuristics, which the model check leaves out.
 
 ## Bugs in Baton
 
@@ -34,6 +34,7 @@ bug was in G4, where the rules are timers and heuristics, which the model check 
 | 11 | seeds 18482, 21961, 36380, 65464: G4 under `wait` | A holder that cannot get its setpoints falls silent by design. It did so one gateway at a time, and also renewed for a gateway that restarted, so its lease outlived its output | It stops everywhere at once, and renews for a newcomer only while it serves someone. A holder that had long lost a gateway is fenced |
 | 12 | seed 9310: G4 | A copy said that it voted while its vote waited for a stalled disk to raise the ceiling | Its status says that it waits for the disk. The gap itself remains: a bare majority with one stalled disk, just after a restart has made the epoch jump |
 | 13 | a story, tried while deciding what a healed majority owes | A holder whose point thread stalled kept the line on old setpoints. A saved write had had no effect 30 s later | It offers the line to a copy that is in touch. Every seed now requires saved setpoints to take effect, whoever holds the line |
+| 14 | seeds 115063, 135619, 213121, 237717: G4 under `wait`, up to 2.5 s. All lay beyond the first 100,000, which were clean by then | A holder that had lost **most** gateways counted as failed, and was waited out while the rest renewed its lease | It is fenced if any gateway is seen to obey it |
 
 ## Where the design's promises end
 
@@ -42,6 +43,7 @@ Two kinds of failure cannot be mended, because nothing is left that remembers. T
 - **A token's epoch is on few disks** (seeds 1597, 3171, 13046: G1). A survivor drives a line's only gateway, and then both lose their
   disks. That is one copy and one gateway, so within G1's conditions as first written, and the majority goes on below the token's epoch.
   Only the arbiter remembers. The storm no longer takes both disks until a majority has driven after the token.
+  Nor does it give a gateway an old disk in that time (seed 137443): with no sibling and no survivor in reach, it cannot tell.
 - **A survivor's sensor versions** (seeds 1841, 20287, 53496: G6). A survivor has no majority to save a gateway's incarnation, so across
   its own restart a version can fall, although the value is fresh. Showing no version would have kept G6 to the letter, and broken
   clients that expect one. The audit now exempts these reads across a restart, as it did a survivor's written points.

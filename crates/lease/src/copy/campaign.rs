@@ -13,6 +13,7 @@ use crate::{Cause, Certificate, Copies, Event, Gateways, Message, Signature};
 pub(super) struct Campaign {
     me: CopyId,
     grievance: Grievance,
+    accused_still_drives: bool,
     /// The gateways for which each copy last said that it has a promise standing.
     bound: Vec<Gateways>,
     phase: Phase,
@@ -50,7 +51,15 @@ impl Campaign {
             newest,
         };
         let bound = vec![Gateways::default(); out.roster.copies.into()];
-        Self { me, grievance, bound, phase, phase_began: now, next_retry: now }
+        Self {
+            me,
+            grievance,
+            accused_still_drives: false,
+            bound,
+            phase,
+            phase_began: now,
+            next_retry: now,
+        }
     }
 
     /// The epoch that we have claimed. Until there is one, we can withdraw without a trace.
@@ -140,12 +149,15 @@ impl Campaign {
             _ if now - self.phase_began >= allowed => return Progress::Abandoned,
             _ => {}
         }
-        let may_fence = self.may_fence(now, watch, out);
+        // The accused may have lost most gateways and kept some, and been renewed for their sake.
+        self.accused_still_drives |= !watch.served(now, |_| true).is_empty();
+        let (may_fence, release) = (self.may_fence(now, watch, out), self.release(out));
         if let Phase::Elected { claim, fencing_since, term } = &mut self.phase {
             if may_fence {
                 fencing_since.get_or_insert(now);
                 term.fence_with(claim);
             }
+            term.release = release;
             term.step(now, watch, rng, out);
         }
         let retry = if overdue { out.timing.retry } else { watch.retry(now) };
@@ -183,7 +195,9 @@ impl Campaign {
     /// only be made to stop by the wait, and where no window is open there is nobody to wait for.
     fn release(&self, out: &Outbox) -> Release {
         let Grievance { accused, cause, .. } = self.grievance;
-        let has_failed = cause == Cause::HolderFailed && accused.owner() != self.me;
+        let has_failed = cause == Cause::HolderFailed
+            && accused.owner() != self.me
+            && !self.accused_still_drives;
         if out.takeover == Takeover::Wait && has_failed {
             Release::ExpiryOnly
         } else {

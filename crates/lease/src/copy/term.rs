@@ -17,7 +17,7 @@ const MOST_REQUESTS: usize = 4;
 pub(super) struct Term {
     pub epoch: Epoch,
     voters: Voters,
-    release: Release,
+    pub release: Release,
     token: Option<Token>,
     /// The majority's promises, once they may be shown to the gateways.
     claim: Option<Certificate<Epoch>>,

@@ -172,7 +172,7 @@ impl Judge {
 
     /// Returns whether this takes the run beyond the guarantees' assumptions.
     pub fn disk_damaged(&mut self, t: Time, node: NodeId, damage: Damage) -> bool {
-        let is_allowed = self.may_damage(node);
+        let is_allowed = self.may_damage(node, damage);
         let kind =
             if damage == Damage::Old { FaultKind::DiskRolledBack } else { FaultKind::DiskLost };
         self.record_fault(t, t, kind(self.name(node)));
@@ -193,15 +193,16 @@ impl Judge {
 
     /// The guarantees allow for a minority of the copies' disks, and one gateway's. But until a
     /// majority has driven after a token, only its survivor and the gateways remember its epoch,
-    /// so the survivor's disk and a gateway's must not both go.
-    pub fn may_damage(&self, node: NodeId) -> bool {
+    /// so the survivor's disk and a gateway's must not both go, and a gateway's must not be old.
+    pub fn may_damage(&self, node: NodeId, damage: Damage) -> bool {
         let is_copy = |node: &NodeId| matches!(node, NodeId::Copy(_));
         let others = self.damaged.keys().filter(|&n| *n != node && is_copy(n) == is_copy(&node));
         let roster = self.line.roster();
         let most = if is_copy(&node) { usize::from(roster.copies) - roster.majority() } else { 1 };
         let forgets = |(epoch, lost): (&Epoch, &BTreeSet<NodeId>)| {
             let mut lost = lost.iter().chain([&node]);
-            lost.clone().any(|&n| n == epoch.owner().into()) && !lost.all(is_copy)
+            (damage == Damage::Old && !is_copy(&node))
+                || (lost.clone().any(|&n| n == epoch.owner().into()) && !lost.all(is_copy))
         };
         others.count() < most && !self.lost_since_token.iter().any(forgets)
     }

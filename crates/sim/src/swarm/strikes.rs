@@ -223,7 +223,7 @@ impl Nemesis {
     fn damage(&mut self, world: &mut World, victim: NodeId, damage: Damage) {
         let span = if self.dice.one_in(2) { self.span() } else { self.dice.up_to(ms(50)) };
         self.inject(world, Fault::PowerCut(victim), span);
-        if world.judge.may_damage(victim) {
+        if world.judge.may_damage(victim, damage) {
             world.damage(victim, damage);
         }
     }

@@ -106,6 +106,16 @@ fn a_gateway_that_has_just_died_does_not_hold_up_the_rescue_of_another() {
 }
 
 #[test]
+fn a_holder_that_keeps_one_gateway_of_three_is_not_waited_out() {
+    in_both_modes(3, |mut story| {
+        story.part(&[A], &[G1, G2]);
+        story.wait(1_000);
+        assert!(story.holder_at(G1).is_some_and(|holder| holder != A));
+        story.end();
+    });
+}
+
+#[test]
 fn a_leaving_holder_carries_on_while_its_successor_is_slow_to_begin() {
     let mut story = Story::driven(Setup::default());
     story.inject(Fault::Terminate(copy(A)));
