@@ -1,4 +1,4 @@
-//! The largest bounds that finish in ten minutes each, on 8 cores and in 24 GB.
+//! The largest bounds known to finish in ten minutes each, on 8 cores and in 24 GB.
 //!
 //! `cargo run --release -p baton-modelcheck --example largest [PART OF A NAME]`
 
@@ -50,18 +50,16 @@ const POINTS: Points = Points {
 
 fn main() -> ExitCode {
     let no_blackout = Points { blackouts: false, restarts: AtMost(2), ..POINTS };
+    let strict = Leases { disks: Disks::Old, restart: Restart::Strict, ..LEASES };
     let verdicts = [
         check("lease-three-epochs", Leases { epochs: 3, ..LEASES }),
         check("lease-four-epochs", Leases { epochs: 4, copy_restarts: AtMost(0), ..LEASES }),
-        check("lease-three-requests", Leases { requests: 3, copy_restarts: AtMost(2), ..LEASES }),
+        check("lease-three-requests", Leases { requests: 3, ..LEASES }),
         check("lease-three-gateways", Leases { gateways: 3, ..LEASES }),
         check("lease-four-copies", Leases { copies: 4, ..LEASES }),
         check("lease-five-copies", Leases { copies: 5, copy_restarts: AtMost(3), ..LEASES }),
         check("lease-slow-answers", Leases { slow_answers: true, ..LEASES }),
-        check(
-            "lease-old-disks",
-            Leases { slow_answers: true, disks: Disks::Old, restart: Restart::Strict, ..LEASES },
-        ),
+        check("lease-old-disks", Leases { slow_answers: true, copy_restarts: AtMost(3), ..strict }),
         check("token-three-tokens", Tokens { tokens: 3, requests: 1, ..TOKENS }),
         check("token-three-gateways", Tokens { gateways: 3, tokens: 1, ..TOKENS }),
         check("token-four-gateways", Tokens { gateways: 4, tokens: 1, requests: 1, ..TOKENS }),
