@@ -30,8 +30,8 @@ mod token;
 
 pub use certificate::{Certificate, Lease, Notary, Quote, Signature, Signer};
 pub use copy::{Cause, Elector, GatewayView, HandoverError, Readiness, Status};
-pub use gateway::{Admission, Gate, Rejection, Warrant};
-pub use message::{Message, Report};
+pub use gateway::{Admission, Audience, Gate, Rejection, Warrant};
+pub use message::{Complaint, Message, Report};
 pub use outbox::{Closure, Effect, Event};
 pub use set::{Copies, Gateways};
 pub use token::{Petition, Terms, Token, TokenError};

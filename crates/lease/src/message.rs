@@ -48,7 +48,7 @@ pub enum Message {
 
     /// A copy is asked to replace this epoch, perhaps only `if_in_touch` with the saved points.
     Invite { epoch: Epoch, if_in_touch: bool },
-    /// A gateway's command is late on a quiet network. Its siblings are to ask for theirs again.
+    /// A gateway's command is surprisingly late. Its siblings are to ask for theirs again.
     Doubt(Epoch),
 }
 
@@ -101,8 +101,17 @@ pub struct Report {
     pub ready: bool,
     /// The time since the last command, if the window of the fence's epoch is open.
     pub idle: Option<Duration>,
-    /// Set while a command is overdue or the lease is nearly out. One outage keeps one number.
-    pub complaint: Option<u16>,
+    /// Present while a command is overdue or the lease is nearly out.
+    pub complaint: Option<Complaint>,
     /// How long it waits for a command before it asks again.
     pub pace: Duration,
+}
+
+/// One of a gateway's complaints. They come one pace apart, however often each is sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Complaint {
+    /// Names the outage.
+    pub outage: u16,
+    /// How many came before it in this outage.
+    pub number: u32,
 }

@@ -179,7 +179,7 @@ impl Campaign {
                         > reach.without(self.grievance.forsaken).len();
                 let is_heard = !reach.is_empty() && (unanswered.is_empty() || is_enough);
                 let epoch = watch.newest_fence().max(*newest).next_for(self.me);
-                (is_heard && backers.len() >= out.roster.majority())
+                (self.grievance.is_proven && is_heard && backers.len() >= out.roster.majority())
                     .then(|| Phase::Claiming(Certificate::unsigned(epoch)))
             }
             Phase::Claiming(claim) if claim.signature_count() >= out.roster.majority() => {

@@ -55,6 +55,7 @@ pub struct Elector {
     leased_at: LocalTime,
     campaign: Option<Campaign>,
     aggrieved_since: Option<LocalTime>,
+    proven_since: Option<LocalTime>,
     /// The newest epoch with which a voter has refused us.
     outranked_by: Epoch,
 
@@ -94,6 +95,7 @@ impl Elector {
             leased_at: now.local,
             campaign: None,
             aggrieved_since: None,
+            proven_since: None,
             outranked_by: Epoch::NONE,
             handover: None,
             invitation: None,
@@ -151,6 +153,11 @@ impl Elector {
     /// Whether this is the life of the gateway that we take for its present one.
     pub fn knows_life(&self, gateway: GatewayId, boot: BootId) -> bool {
         self.watch.last_heard(gateway).is_some_and(|heard| heard.report.quote.stamp.boot() == boot)
+    }
+
+    /// Whether the gateways find that the network loses and delays next to nothing.
+    pub fn network_is_quiet(&self, now: LocalTime) -> bool {
+        self.watch.is_quiet(now)
     }
 
     /// The ceiling of a [`Effect::Save`] is on disk.

@@ -82,6 +82,7 @@ impl Elector {
         let grievance = self.grievance(now, newest).filter(|_| !is_taken && !self.is_leaving);
         self.aggrieved_since = grievance.and(self.aggrieved_since.or(Some(now)));
         let since = self.aggrieved_since.unwrap_or(now);
+        let grievance = self.in_turn(now, grievance);
 
         let campaign = match (self.campaign.take(), grievance) {
             (Some(campaign), _) if campaign.epoch().is_some() => {
@@ -108,14 +109,26 @@ impl Elector {
             Progress::Won(term) => {
                 self.end_term(Closure::Fenced);
                 self.out.tell(Event::Leased(term.epoch));
-                (self.term, self.leased_at, self.aggrieved_since) = (Some(*term), now, None);
+                (self.term, self.leased_at) = (Some(*term), now);
+                (self.aggrieved_since, self.proven_since) = (None, None);
             }
         }
     }
 
+    /// A copy acts on proof only after those ahead of it have had their chance.
+    fn in_turn(&mut self, now: LocalTime, grievance: Option<Grievance>) -> Option<Grievance> {
+        let proof = grievance.filter(|grievance| grievance.is_proven);
+        self.proven_since = proof.and(self.proven_since.or(Some(now)));
+        let Some((proof, since)) = proof.zip(self.proven_since) else { return grievance };
+        let turn = since + self.wait_for_turn(now, proof);
+        if now < turn {
+            self.out.wake_at(turn);
+        }
+        Some(Grievance { is_proven: now >= turn, ..proof })
+    }
+
     fn grievance(&self, now: LocalTime, newest: Epoch) -> Option<Grievance> {
-        let for_all =
-            |accused, cause| Grievance { accused, forsaken: self.watch.reach(now), cause };
+        let for_all = |accused, cause| Grievance::proven(accused, self.watch.reach(now), cause);
         if let Some(term) = &self.term {
             return (newest > term.epoch).then(|| for_all(term.epoch, Cause::Outranked));
         }

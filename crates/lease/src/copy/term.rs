@@ -116,7 +116,11 @@ impl Term {
     /// or do not arrive, lets its lease run out; and the stamp that it quotes is a fresh one.
     pub fn handle_report(&mut self, now: LocalTime, report: &Report, watch: &Watch) {
         let confirms = report.quote.fence == self.epoch && watch.shows_service(report);
-        self.renewal_is_due |= confirms && now >= self.next_renewal;
+        // A gateway that went unheard was quoted with an old stamp, and cannot wait its turn.
+        let was_missed =
+            watch.last_heard(report.quote.gateway).is_some_and(|heard| heard.was_missed);
+        self.renewal_is_due |= confirms && now >= self.next_renewal
+            || was_missed && !watch.served(now, |epoch| epoch == self.epoch).is_empty();
     }
 
     pub fn handle_echo(&mut self, now: LocalTime) {

@@ -12,10 +12,13 @@ use super::Cause;
 use crate::gateway::{is_quiet, shortest_pace};
 use crate::{Gateways, Quote, Report};
 
-/// Complaints in a row after which a gateway counts as forsaken.
-const COMPLAINTS: u32 = 4;
-/// The same, where only one or two gateways bear witness over a network that is not quiet.
-const COMPLAINTS_UNCORROBORATED: u32 = 7;
+/// Complaints in a row after which a gateway counts as forsaken. On a quiet network the pace is
+/// short, and what must be outwaited is the holder's scheduler.
+const COMPLAINTS_WHEN_QUIET: u32 = 4;
+/// Otherwise it is loss, which seldom strikes three gateways' links together...
+const COMPLAINTS_CORROBORATED: u32 = 3;
+/// ...and often one or two.
+const COMPLAINTS_UNCORROBORATED: u32 = 6;
 
 #[derive(Debug)]
 pub(super) struct Watch {
@@ -31,6 +34,8 @@ pub(super) struct Watch {
 pub(super) struct Heard {
     pub report: Report,
     pub at: LocalTime,
+    /// Whether two scans or more were lost before this.
+    pub was_missed: bool,
     previous_life: Option<BootId>,
     complaints: u32,
     first_complaint_at: LocalTime,
@@ -42,6 +47,14 @@ pub(super) struct Grievance {
     pub accused: Epoch,
     pub forsaken: Gateways,
     pub cause: Cause,
+    /// If not, one more complaint would prove it. That is soon enough to canvass.
+    pub is_proven: bool,
+}
+
+impl Grievance {
+    pub fn proven(accused: Epoch, forsaken: Gateways, cause: Cause) -> Self {
+        Self { accused, forsaken, cause, is_proven: true }
+    }
 }
 
 impl Watch {
@@ -75,14 +88,23 @@ impl Watch {
             Some(last) => last.previous_life,
             None => slot.map(|other| other.report.quote.stamp.boot()),
         };
-        let (complaints, first_complaint_at) = match last {
-            _ if report.complaint.is_none() => (0, now),
-            Some(last) if last.report.complaint == report.complaint => {
-                (last.complaints.saturating_add(1), last.first_complaint_at)
+        let earlier = last.and_then(|last| Some((last, last.report.complaint?)));
+        let (complaints, first_complaint_at) = match (report.complaint, earlier) {
+            (None, _) => (0, now),
+            (Some(this), Some((last, that))) if this.outage == that.outage => {
+                (last.complaints + u32::from(this.number != that.number), last.first_complaint_at)
             }
             _ => (1, now),
         };
-        *slot = Some(Heard { report, at: now, previous_life, complaints, first_complaint_at });
+        let was_missed = last.is_some_and(|last| now - last.at > self.timing.cycle * 5 / 2);
+        *slot = Some(Heard {
+            report,
+            at: now,
+            was_missed,
+            previous_life,
+            complaints,
+            first_complaint_at,
+        });
         self.newest_fence = self.newest_fence.max(report.quote.fence);
         if report.idle.is_some() {
             self.newest_obeyed = self.newest_obeyed.max(report.quote.fence);
@@ -143,21 +165,36 @@ impl Watch {
         slowest.clamp(shortest_pace(self.timing.cycle), self.timing.cycle)
     }
 
-    /// How soon to repeat a question on which a takeover waits.
-    pub fn retry(&self, now: LocalTime) -> Duration {
-        self.pace(now).min(self.timing.retry)
+    pub fn is_quiet(&self, now: LocalTime) -> bool {
+        is_quiet(self.pace(now), self.timing.cycle)
     }
 
-    /// Why the line should change hands, if it should.
+    /// How soon to repeat a question on which a takeover waits.
+    pub fn retry(&self, now: LocalTime) -> Duration {
+        (self.pace(now) / 3).max(shortest_pace(self.timing.cycle)).min(self.timing.retry)
+    }
+
+    /// Why the line should change hands, if it should, or soon may.
     pub fn grievance(&self, now: LocalTime) -> Option<Grievance> {
+        let enough = match self.reach(now).len() {
+            _ if self.is_quiet(now) => COMPLAINTS_WHEN_QUIET,
+            4.. => COMPLAINTS_CORROBORATED,
+            _ => COMPLAINTS_UNCORROBORATED,
+        };
+        let suspicion = || {
+            let grievance = self.grievance_at(now, enough - 1)?;
+            Some(Grievance { is_proven: false, ..grievance })
+        };
+        self.grievance_at(now, enough).or_else(suspicion)
+    }
+
+    /// The grievance, if so many complaints in a row are `enough`.
+    fn grievance_at(&self, now: LocalTime, enough: u32) -> Option<Grievance> {
         let accused = self.ready(now).map(|heard| heard.report.quote.fence).max()?;
         let reach = self.reach(now);
         if accused.is_token() {
-            return Some(Grievance { accused, forsaken: reach, cause: Cause::MajorityReturned });
+            return Some(Grievance::proven(accused, reach, Cause::MajorityReturned));
         }
-        let is_quiet = is_quiet(self.pace(now), self.timing.cycle);
-        let enough =
-            if is_quiet || reach.len() > 3 { COMPLAINTS } else { COMPLAINTS_UNCORROBORATED };
         let forsaken_for = |span| {
             self.those(now, |heard| {
                 heard.complaints >= enough && heard.at - heard.first_complaint_at >= span
@@ -178,7 +215,7 @@ impl Watch {
         } else {
             most_are_forsaken.then_some(Cause::HolderFailed)?
         };
-        Some(Grievance { accused, forsaken, cause })
+        Some(Grievance::proven(accused, forsaken, cause))
     }
 
     fn those(&self, now: LocalTime, test: impl Fn(&Heard) -> bool) -> Gateways {

@@ -93,13 +93,15 @@ impl Gate {
         self.expire(now.local);
         let lease = &warrant.certificate.body;
         let until = self.check_lease(now, from, &warrant.certificate)?;
-        let admission = self.check_cycle(now.local, warrant)?;
 
         // A certificate is as good as a fence, and the fence is what releases a co-signature.
         self.raise_fence(lease.epoch);
         if self.cosigned.forbid(now.patient, lease, Release::Fence) {
             return Err(Rejection::TokenStands);
         }
+        // The lease is good even if the command that brought it is too late to obey.
+        self.window.iter_mut().for_each(|window| window.until = window.until.max(until));
+        let admission = self.check_cycle(now.local, warrant)?;
         if let Admission::Obey(input_age) = admission {
             if self.window.is_some() {
                 self.pulse.measure(input_age);
@@ -107,11 +109,9 @@ impl Gate {
             self.window.get_or_insert(Window { until });
             self.obeyed(now.local, warrant);
         }
-        if let Some(window) = &mut self.window {
-            window.until = window.until.max(until);
-            if !self.lease_is_failing(now.local) {
-                self.owes_news |= self.pulse.relieve(self.unanswered.is_some());
-            }
+        let is_answer = admission != Admission::Repeat || self.unanswered.is_none();
+        if is_answer && !self.lease_is_failing(now.local) {
+            self.owes_news |= self.pulse.relieve(self.unanswered.is_some());
         }
         self.schedule(now);
         Ok(admission)

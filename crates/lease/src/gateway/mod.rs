@@ -41,6 +41,15 @@ pub struct Gate {
     owes_news: bool,
 }
 
+/// Which copies are to hear from a gateway.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Audience {
+    /// The owner of its fence.
+    Holder,
+    /// All of them.
+    Everyone,
+}
+
 #[derive(Clone, Copy, Debug)]
 struct Window {
     until: LocalTime,
@@ -138,8 +147,8 @@ impl Gate {
         stamp
     }
 
-    /// Does what is due. Returns whether the copies should be sent a report now.
-    pub fn handle_timeout(&mut self, now: Now) -> bool {
+    /// Does what is due. Returns who should be sent a report now.
+    pub fn handle_timeout(&mut self, now: Now) -> Option<Audience> {
         self.expire(now.local);
         let repeats = self.pulse.repeats(now.local);
         if repeats
@@ -152,8 +161,9 @@ impl Gate {
             }
         }
         let news = std::mem::take(&mut self.owes_news);
+        let nudges = self.pulse.nudges(now.local);
         self.schedule(now);
-        repeats || news
+        if repeats || news { Some(Audience::Everyone) } else { nudges.then_some(Audience::Holder) }
     }
 
     /// The next thing to do.
@@ -256,7 +266,9 @@ impl Gate {
         self.continue_recall(now);
         let news = self.owes_news.then_some(now.local);
         let expiry = self.window.map(|window| window.until);
-        for time in [news, expiry, self.pulse.next_repeat()].into_iter().flatten() {
+        for time in
+            [news, expiry, self.pulse.next_repeat(), self.pulse.next_nudge()].into_iter().flatten()
+        {
             self.out.wake_at(time);
         }
     }

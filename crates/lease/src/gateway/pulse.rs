@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use baton_model::LocalTime;
 
+use crate::Complaint;
+
 /// After this many repeats the outage is no accident, and the scans alone carry the complaint.
 const MOST_REPEATS: u32 = 10;
 
@@ -27,6 +29,9 @@ pub(crate) struct Pulse {
     /// When to ask again, while a command is owed.
     next_repeat: Option<LocalTime>,
     repeats: u32,
+    /// How often the scan or its successors have gone out in this outage, and when one last did.
+    asked: u32,
+    sent_at: LocalTime,
     outage: u16,
     complaining: bool,
 }
@@ -39,6 +44,8 @@ impl Pulse {
             deviation: Duration::ZERO,
             next_repeat: None,
             repeats: 0,
+            asked: 0,
+            sent_at: LocalTime::default(),
             outage: 0,
             complaining: false,
         }
@@ -49,8 +56,8 @@ impl Pulse {
         (self.response + self.deviation * 2).clamp(shortest_pace(self.cycle), self.cycle)
     }
 
-    pub fn complaint(&self) -> Option<u16> {
-        self.complaining.then_some(self.outage)
+    pub fn complaint(&self) -> Option<Complaint> {
+        self.complaining.then_some(Complaint { outage: self.outage, number: self.asked })
     }
 
     pub fn next_repeat(&self) -> Option<LocalTime> {
@@ -61,6 +68,7 @@ impl Pulse {
     pub fn scanned(&mut self, now: LocalTime, lease_is_failing: bool) {
         self.complaining |= lease_is_failing || self.next_repeat.is_some();
         self.next_repeat = Some(now + self.pace());
+        (self.asked, self.sent_at) = (self.asked.wrapping_add(self.complaining.into()), now);
     }
 
     /// Whether to send the scan again now.
@@ -73,9 +81,27 @@ impl Pulse {
         due
     }
 
-    /// Whether this is the first repeat on a network where a repeat is news.
+    /// On a slow network, losses come in bursts shorter than the pace. So once two tries have failed,
+    /// the scan goes to the holder more often than that, without counting against it.
+    pub fn next_nudge(&self) -> Option<LocalTime> {
+        let is_due = self.complaining
+            && (2..MOST_REPEATS).contains(&self.asked)
+            && self.pace() > self.cycle / 2;
+        is_due.then(|| self.sent_at + self.cycle / 3)
+    }
+
+    /// Whether to send the scan to the holder alone now.
+    pub fn nudges(&mut self, now: LocalTime) -> bool {
+        let due = self.next_nudge().is_some_and(|at| now >= at);
+        if due {
+            self.sent_at = now;
+        }
+        due
+    }
+
+    /// Whether this is the first repeat that this network does not explain.
     pub fn is_surprised(&self) -> bool {
-        self.repeats == 1 && is_quiet(self.pace(), self.cycle)
+        self.repeats == if is_quiet(self.pace(), self.cycle) { 1 } else { 2 }
     }
 
     /// A sibling's command is late. If ours came, the holder may have died just after sending it,
@@ -99,7 +125,7 @@ impl Pulse {
         if self.complaining {
             self.outage = self.outage.wrapping_add(1);
         }
-        (self.complaining, self.repeats) = (false, 0);
+        (self.complaining, self.repeats, self.asked) = (false, 0, 0);
         self.next_repeat = self.next_repeat.filter(|_| command_is_owed);
         alarmed
     }
@@ -107,6 +133,6 @@ impl Pulse {
     /// A new fence begins a new outage: complaints about the last holder say nothing of the next.
     pub fn fenced(&mut self) {
         self.outage = self.outage.wrapping_add(1);
-        self.repeats = 0;
+        (self.repeats, self.asked) = (0, 0);
     }
 }

@@ -189,6 +189,9 @@ impl Driver {
         }
         let task = &mut self.tasks[gateway.index()];
         let computed = task.compute(epoch, self.line.timing.cycle, program);
+        if !self.elector.network_is_quiet(now) {
+            task.remind(now, &self.line.timing);
+        }
         if let Some(command) = task.command(certificate, self.cause.filter(|_| !epoch.is_token())) {
             self.effects.push_back(DriverEffect::Send(gateway.into(), Message::Command(command)));
         }

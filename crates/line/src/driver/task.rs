@@ -19,6 +19,7 @@ pub(super) struct Task {
     scan: Option<(Scan, LocalTime)>,
     is_stale: bool,
     is_answered: bool,
+    reminded_at: LocalTime,
     last: Option<Answer>,
 }
 
@@ -34,7 +35,14 @@ struct Answer {
 
 impl Task {
     pub fn new(gateway: GatewayId) -> Self {
-        Self { gateway, scan: None, is_stale: true, is_answered: true, last: None }
+        Self {
+            gateway,
+            scan: None,
+            is_stale: true,
+            is_answered: true,
+            reminded_at: LocalTime::default(),
+            last: None,
+        }
     }
 
     pub fn handle_scan(&mut self, now: LocalTime, scan: Scan, program: &mut Program) {
@@ -91,6 +99,16 @@ impl Task {
         self.last =
             Some(Answer { epoch, cycle, scan: scan.taken, scan_number: scan.number, outputs });
         Some((cycle, computed?))
+    }
+
+    /// A gateway whose scans are being lost may still hear us, and its lease is running down. So the
+    /// last command goes again, with the newest lease, for as long as that could help.
+    pub fn remind(&mut self, now: LocalTime, timing: &Timing) {
+        let Some((_, came)) = self.scan else { return };
+        let is_overdue = (timing.cycle * 3 / 2..timing.usable_lease()).contains(&(now - came));
+        if is_overdue && now - self.reminded_at >= timing.retry {
+            (self.is_answered, self.reminded_at) = (false, now);
+        }
     }
 
     /// The command to send, once for each sending of a scan. A repeat carries the newest lease.

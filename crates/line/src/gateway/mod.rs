@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_lease::{self as lease, Admission, Gate, Notary};
+use baton_lease::{self as lease, Admission, Audience, Gate, Notary};
 use baton_model::{
     Action, BootId, CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, Outcome, PointId, Stamp,
 };
@@ -103,7 +103,7 @@ impl Gateway {
         self.metronome.tick(now.local, wall, !self.gate.is_silent(now));
         self.scanned = Some(self.gate.handle_scan(now));
         self.catch_up(now.local);
-        self.tell_copies(now);
+        self.tell_copies(now, Audience::Everyone);
         if let Some(chronicle) = self.chronicler.due(now.local) {
             for copy in self.line.roster().copy_ids() {
                 self.send(copy, Message::Chronicle(chronicle.clone()));
@@ -143,10 +143,10 @@ impl Gateway {
 
     /// Does what is due, apart from scanning.
     pub fn handle_timeout(&mut self, now: Now) {
-        let has_news = self.gate.handle_timeout(now);
+        let audience = self.gate.handle_timeout(now);
         self.catch_up(now.local);
-        if has_news {
-            self.tell_copies(now);
+        if let Some(audience) = audience {
+            self.tell_copies(now, audience);
         }
     }
 
@@ -231,7 +231,7 @@ impl Gateway {
     }
 
     /// Sends the scan to the one copy that could answer it, and a beacon to the rest.
-    fn tell_copies(&mut self, now: Now) {
+    fn tell_copies(&mut self, now: Now, audience: Audience) {
         if self.gate.is_silent(now) {
             return;
         }
@@ -243,7 +243,7 @@ impl Gateway {
         if let Some((holder, scan)) = holder.zip(self.scan(now.local)) {
             self.send(holder, Message::Scan(scan));
         }
-        for copy in copies.filter(|&copy| Some(copy) != holder) {
+        for copy in copies.filter(|&copy| audience == Audience::Everyone && Some(copy) != holder) {
             self.send(copy, Message::Beacon(report));
         }
     }

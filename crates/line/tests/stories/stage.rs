@@ -1,4 +1,4 @@
-//! A line on virtual time, with a millisecond's delay on every link and a point plane that always
+//! A line on virtual time, with a point plane that always
 //! obliges. After every accepted command it checks that no two epochs have overlapped.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -6,10 +6,12 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_lease::{Elector, Notary, Signature, Signer, Token};
+use baton_lease::{Elector, Event, Notary, Signature, Signer, Token};
 use baton_line::{Chronicle, Driver, DriverEffect, Gateway, GatewayEffect, Message, Record};
 use baton_model::{BootId, CopyId, Epoch, GatewayId, Line, NodeId, Now, Takeover};
 use baton_points::{Notice, Request, Standing};
+
+use crate::network::Network;
 
 pub const A: CopyId = CopyId(0);
 pub const B: CopyId = CopyId(1);
@@ -38,7 +40,11 @@ pub struct Stage {
     drivers: BTreeMap<CopyId, Driver>,
     gateways: BTreeMap<GatewayId, Gateway>,
     disks: BTreeMap<NodeId, Epoch>,
-    in_flight: Vec<(NodeId, NodeId, Message)>,
+    pub network: Network,
+    /// Each message, with when it arrives.
+    in_flight: Vec<(Duration, NodeId, NodeId, Message)>,
+    /// What the drivers told of, and when.
+    pub events: Vec<(Duration, Event)>,
     /// Links that lose everything.
     cut: BTreeSet<(NodeId, NodeId)>,
     /// Nodes whose messages are kept back, as if they had stalled with each one half sent.
@@ -50,7 +56,12 @@ pub struct Stage {
 impl Stage {
     /// A line that copy A has been driving for a while.
     pub fn held_by_a(copies: u8, takeover: Takeover) -> Self {
-        let line = Arc::new(Line { takeover, ..baton_model::example(copies) });
+        Self::of(Line { takeover, ..baton_model::example(copies) })
+    }
+
+    /// The same, for any line of the example's units.
+    pub fn of(line: Line) -> Self {
+        let line = Arc::new(line);
         let nodes = line.roster().node_ids();
         let mut stage = Self {
             line,
@@ -65,7 +76,9 @@ impl Stage {
             drivers: BTreeMap::new(),
             gateways: BTreeMap::new(),
             disks: nodes.clone().map(|node| (node, Epoch::NONE)).collect(),
+            network: Network::quiet(),
             in_flight: Vec::new(),
+            events: Vec::new(),
             cut: BTreeSet::new(),
             stalled: BTreeSet::new(),
             boots: 0,
@@ -171,7 +184,8 @@ impl Stage {
 
     /// Whoever was obeyed in the last cycle or so.
     pub fn holder(&self) -> Option<CopyId> {
-        let last = [G1, G2].into_iter().filter_map(|g| self.commands(g).next_back()).max();
+        let last =
+            self.line.roster().gateway_ids().filter_map(|g| self.commands(g).next_back()).max();
         last.filter(|&(time, _)| self.time - time < ms(150)).map(|(_, epoch)| epoch.owner())
     }
 
@@ -183,7 +197,7 @@ impl Stage {
     }
 
     pub fn gap(&self) -> Duration {
-        self.gap_at(G1).max(self.gap_at(G2))
+        self.line.roster().gateway_ids().map(|gateway| self.gap_at(gateway)).max().unwrap()
     }
 
     pub fn count(&self, matches: impl Fn(&Record) -> bool) -> usize {
@@ -192,9 +206,9 @@ impl Stage {
 
     fn deliver(&mut self) {
         let now = self.now();
-        for (from, to, message) in std::mem::take(&mut self.in_flight) {
-            if self.stalled.contains(&from) || self.stalled.contains(&to) {
-                self.in_flight.push((from, to, message));
+        for (due, from, to, message) in std::mem::take(&mut self.in_flight) {
+            if self.time < due || self.stalled.contains(&from) || self.stalled.contains(&to) {
+                self.in_flight.push((due, from, to, message));
             } else if !self.cut.contains(&(from, to)) {
                 match to {
                     NodeId::Copy(id) if let Some(driver) = self.drivers.get_mut(&id) => {
@@ -220,7 +234,10 @@ impl Stage {
         }
         while let Some(effect) = driver.poll_effect() {
             match effect {
-                DriverEffect::Send(to, message) => self.in_flight.push((id.into(), to, message)),
+                DriverEffect::Send(to, message) => {
+                    let due = self.network.arrival(self.time, id.into(), to);
+                    self.in_flight.extend(due.map(|due| (due, id.into(), to, message)));
+                }
                 DriverEffect::SaveCeiling(ceiling) if !self.disks_are_stalled => {
                     self.disks.insert(id.into(), ceiling);
                     driver.handle_ceiling_saved(now, ceiling);
@@ -232,8 +249,9 @@ impl Stage {
                 DriverEffect::Chronicle(from, chronicle) => {
                     self.chronicles.insert((from, id), chronicle);
                 }
+                DriverEffect::Event(event) => self.events.push((self.time, event)),
                 DriverEffect::Points(request) => self.requests.push(request),
-                DriverEffect::SaveCeiling(_) | DriverEffect::Event(_) => {}
+                DriverEffect::SaveCeiling(_) => {}
             }
         }
     }
@@ -252,7 +270,10 @@ impl Stage {
         }
         while let Some(effect) = gateway.poll_effect() {
             match effect {
-                GatewayEffect::Send(to, message) => self.in_flight.push((id.into(), to, message)),
+                GatewayEffect::Send(to, message) => {
+                    let due = self.network.arrival(self.time, id.into(), to);
+                    self.in_flight.extend(due.map(|due| (due, id.into(), to, message)));
+                }
                 GatewayEffect::SaveFence(fence) if !self.disks_are_stalled => {
                     self.disks.insert(id.into(), fence);
                     gateway.handle_fence_saved(fence);

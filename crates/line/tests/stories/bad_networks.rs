@@ -1,0 +1,107 @@
+//! Takeovers, and their absence, over networks that lose and delay.
+//!
+//! `cargo test -p baton-line -- --ignored --nocapture` prints where the gap's milliseconds go.
+
+use std::time::Duration;
+
+use baton_lease::{Closure, Event};
+use baton_line::Record;
+use baton_model::{Line, Takeover};
+
+use crate::network::{Kind, Network};
+use crate::stage::{Stage, ms};
+
+const LINE: &str = "name = 'four'
+[[unit]]
+name = 'T{1..4}'
+gateways = ['n11', 'n12', 'n13', 'n14']
+actuators = [{ name = 'FV1', safe = 0 }, { name = 'DP1', safe = 0 }]
+";
+
+/// A line of four gateways that has had time to learn its network.
+fn stage(kind: Kind, takeover: Takeover, seed: u64) -> Stage {
+    let mut text = LINE.to_owned();
+    for (kind, n) in
+        (1..=3 + seed % 3).map(|n| ("copy", n)).chain((11..=14).map(|n| ("gateway", n)))
+    {
+        text += &format!("[[{kind}]]\nname = 'n{n}'\naddress = '127.20.0.{n}'\n");
+    }
+    let mut stage = Stage::of(Line { takeover, ..Line::parse("line.toml", &text).unwrap() });
+    stage.network = Network::new(kind, seed);
+    stage.run(ms(3000 + seed * 37 % 300));
+    stage.log.clear();
+    stage.events.clear();
+    stage
+}
+
+/// Kills the holder. Returns the gap, and how long after the kill a successor was elected and leased.
+fn kill(kind: Kind, takeover: Takeover, seed: u64) -> [Duration; 3] {
+    let mut stage = stage(kind, takeover, seed);
+    stage.run(ms(1000));
+    let killed = stage.time;
+    stage.events.clear();
+    stage.kill(stage.epoch().owner());
+    stage.run(ms(3000));
+    let first = |is: fn(&Event) -> bool| {
+        stage.events.iter().find(|(_, event)| is(event)).expect("a successor").0 - killed
+    };
+    [
+        stage.gap(),
+        first(|e| matches!(e, Event::Elected(..))),
+        first(|e| matches!(e, Event::Leased(_))),
+    ]
+}
+
+/// A minute without a fault. Returns the elections, the leases that lapsed, and the longest gap.
+fn minute(kind: Kind, takeover: Takeover, seed: u64) -> (usize, usize, Duration) {
+    let mut stage = stage(kind, takeover, seed);
+    stage.run(ms(60_000));
+    let elections = stage.events.iter().filter(|(_, e)| matches!(e, Event::Elected(..))).count();
+    let lapsed = |r: &Record| matches!(r, Record::WindowClosed { why: Closure::Expired, .. });
+    (elections, stage.count(lapsed), stage.gap())
+}
+
+#[test]
+fn output_is_back_within_two_seconds_on_a_congested_network() {
+    for seed in 0..300 {
+        let [gap, ..] = kill(Kind::Congested, Takeover::Fence, seed);
+        assert!(gap < ms(2000), "seed {seed}: {gap:?}");
+    }
+}
+
+#[test]
+fn a_bad_network_alone_neither_moves_the_line_nor_ends_its_lease() {
+    for (kind, seed) in (0..15).flat_map(|seed| [(Kind::Busy, seed), (Kind::Congested, seed)]) {
+        let (elections, lapses, _) = minute(kind, Takeover::Fence, seed);
+        assert_eq!((elections, lapses), (0, 0), "{kind:?}, seed {seed}");
+    }
+}
+
+#[test]
+#[ignore = "a measurement, which takes minutes"]
+fn survey() {
+    fn over_seeds<T: Send>(seeds: u64, run: impl Fn(u64) -> T + Sync) -> Vec<T> {
+        std::thread::scope(|scope| {
+            let run = &run;
+            let share =
+                |first| scope.spawn(move || (first..seeds).step_by(8).map(run).collect::<Vec<_>>());
+            let threads: Vec<_> = (0..8).map(share).collect();
+            threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+        })
+    }
+    for kind in [Kind::Quiet, Kind::Busy, Kind::Congested] {
+        let kills = over_seeds(4000, |seed| kill(kind, Takeover::Fence, seed));
+        for (column, name) in ["gap", "elected", "leased"].into_iter().enumerate() {
+            let mut times: Vec<_> = kills.iter().map(|kill| kill[column].as_millis()).collect();
+            times.sort_unstable();
+            let [p50, p99, most] = [2000, 3960, 3999].map(|rank| times[rank]);
+            println!("{kind:?}, 4,000 kills, {name}: p50 {p50}, p99 {p99}, worst {most} ms");
+        }
+        let minutes = over_seeds(600, |seed| minute(kind, Takeover::Fence, seed));
+        let (elections, lapses, gap) =
+            minutes.into_iter().reduce(|a, b| (a.0 + b.0, a.1 + b.1, a.2.max(b.2))).unwrap();
+        println!(
+            "{kind:?}, 10 line-hours: {elections} elections, {lapses} lapses, worst gap {gap:?}"
+        );
+    }
+}
