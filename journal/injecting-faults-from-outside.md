@@ -42,6 +42,9 @@ are, and cost must be measured on a healthy one.**
 Bursts of loss are timed in milliseconds and not counted in packets. A lease link carries a few datagrams a second, and a burst of
 "five packets" would last ten times as long there as on a busy link. Tests check each network's figures against its definition.
 
+The relay lives in the drill's own process, and that bit us once: see [what the drills found](what-the-drills-found.md). Every
+verdict now says how late the relay was.
+
 ## Clocks, disks and one thread: a preloaded library
 `libfaketime` hangs Rust's timed waits: they hand the kernel an absolute deadline on `CLOCK_MONOTONIC`, which it bends. A time
 namespace gives an offset but no rate. So we wrote our own, [`crates/preload`](../crates/preload/src/lib.rs). It bends

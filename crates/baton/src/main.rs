@@ -21,6 +21,9 @@ struct Cli {
 
 // No thread may start before the command runs: only a lone thread can enter a user namespace.
 fn main() -> ExitCode {
+    if baton_lab::supervisor::die_with_supervisor().is_err() {
+        return ExitCode::FAILURE;
+    }
     Cli::parse().command.run().unwrap_or_else(|error| {
         // Whoever read our output, `head` for example, has seen enough.
         if error.downcast_ref().is_some_and(|e: &io::Error| e.kind() == io::ErrorKind::BrokenPipe) {

@@ -23,10 +23,11 @@ fn drill(arguments: &str, lines: usize, promises: &str) {
     let outcome: Value = serde_json::from_slice(&output.stdout).expect(&progress);
     let (checks, audit) = (outcome["checks"].as_array().unwrap(), &outcome["audit"]);
     let failed: Value = checks.iter().filter(|check| check["held"] == false).cloned().collect();
-    let story = format!("{progress}\n{failed:#}\n{}\n{}", audit["verdicts"], audit["flaws"]);
+    let (verdicts, flaws, idle) = (&audit["verdicts"], &audit["flaws"], &outcome["idle_percent"]);
+    let story = format!("{progress}\n{failed:#}\n{verdicts}\n{flaws}\nmachine {idle}% idle");
     assert!(output.status.success(), "{story}");
     for promise in ["G1", "G5", "G6", "G7"].into_iter().chain(promises.split_whitespace()) {
-        assert_eq!(audit["verdicts"][promise]["status"], "held", "{promise}: {story}");
+        assert_eq!(verdicts[promise]["status"], "held", "{promise}: {story}");
     }
     assert!(fs::read_to_string(dir.join("timeline.html")).unwrap().contains("line-01"));
     fs::remove_dir_all(dir).unwrap();

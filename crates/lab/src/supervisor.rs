@@ -1,6 +1,7 @@
 //! Starts, signals and restarts a plant's processes. None of them outlives its supervisor.
 
 use std::collections::BTreeMap;
+use std::env;
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io;
@@ -17,6 +18,9 @@ use nix::sys::signal::{Signal, killpg};
 use nix::unistd::{Pid, getpid, getppid};
 
 use crate::manifest::{Manifest, ProcessId};
+
+/// Tells a node which process is its supervisor.
+const PARENT_VARIABLE: &str = "BATON_SUPERVISOR";
 
 /// What to add to a process's own command line when it is next started.
 #[derive(Clone, Debug, Default)]
@@ -171,7 +175,13 @@ impl Supervisor {
         command.stdout(output.try_clone()?).stderr(output);
         // In a group of its own, a node does not hear the terminal's Ctrl-C: we stop it in order.
         command.process_group(0);
-        die_with_parent(&mut command);
+        // Forking a large process stops all its threads for tens of milliseconds, a drill's network
+        // among them. Our own program can arm itself, and so can be spawned without a fork.
+        if env::current_exe().is_ok_and(|ours| ours == command.get_program()) {
+            command.env(PARENT_VARIABLE, getpid().to_string());
+        } else {
+            die_with_parent(&mut command);
+        }
         Ok(command)
     }
 
@@ -216,13 +226,20 @@ impl Spawner {
 #[allow(unsafe_code, reason = "only the child itself can ask for this, between fork and exec")]
 pub fn die_with_parent(command: &mut Command) {
     let parent = getpid();
-    let arm = move || {
-        prctl::set_pdeathsig(Signal::SIGKILL)?;
-        // The parent may have died just before that call, and then no signal will come.
-        if getppid() == parent { Ok(()) } else { Err(io::ErrorKind::BrokenPipe.into()) }
-    };
     // SAFETY: the closure makes two system calls, and neither allocates nor takes a lock.
-    unsafe { command.pre_exec(arm) };
+    unsafe { command.pre_exec(move || arm(parent)) };
+}
+
+/// Has the kernel kill this process when the supervisor that started it ends, if one did.
+pub fn die_with_supervisor() -> io::Result<()> {
+    let parent = env::var(PARENT_VARIABLE).ok().and_then(|pid| pid.parse().ok());
+    parent.map_or(Ok(()), |pid| arm(Pid::from_raw(pid)))
+}
+
+fn arm(parent: Pid) -> io::Result<()> {
+    prctl::set_pdeathsig(Signal::SIGKILL)?;
+    // The parent may have died just before that call, and then no signal will come.
+    if getppid() == parent { Ok(()) } else { Err(io::ErrorKind::BrokenPipe.into()) }
 }
 
 /// The child must not have been waited for, or its id could be another process's by now.

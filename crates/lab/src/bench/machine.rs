@@ -15,6 +15,8 @@ use crate::clock;
 use crate::manifest::{Kind, Process};
 use crate::supervisor::Supervisor;
 
+/// With less of the machine idle than this, the plant has been waiting for cores.
+pub(crate) const CROWDED_PERCENT: f64 = 10.0;
 const BEAT: Duration = Duration::from_millis(10);
 const MIB: f64 = (1 << 20) as f64;
 
@@ -111,7 +113,7 @@ fn size_mib(path: &Path) -> f64 {
 
 /// The time that all of the machine's cores have spent since it started, in ticks.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Ticks {
+pub(crate) struct Ticks {
     idle: u64,
     total: u64,
 }

@@ -4,7 +4,7 @@
 //! from the records that the audit judges, so that no figure can come from a run that was not.
 
 mod loops;
-mod machine;
+pub(crate) mod machine;
 mod measure;
 mod options;
 mod report;

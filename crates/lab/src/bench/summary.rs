@@ -4,12 +4,10 @@ use std::fmt::{self, Formatter};
 
 use baton_audit::Status;
 
+use super::machine::CROWDED_PERCENT;
 use super::options::typed;
 use super::report::{CaseReport, Pressed, Report};
 use super::statistics::Distribution;
-
-/// With less of the machine idle than this, the plant has been waiting for cores.
-const CROWDED_PERCENT: f64 = 10.0;
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {

@@ -80,7 +80,7 @@ impl Drill {
     }
 
     fn judge(&self, findings: Findings) -> Result<Outcome> {
-        let Findings { span: (from, until), mut checks, claims, traffic } = findings;
+        let Findings { span: (from, until), mut checks, claims, traffic, idle_percent } = findings;
         let judge_claims = |records: &Records, _: &_| -> Vec<_> {
             let of_line = claims.iter().filter(|(line, _)| *line == records.line);
             of_line.map(|(_, claim)| claim.check(records)).collect()
@@ -99,6 +99,7 @@ impl Drill {
             until,
             checks,
             traffic,
+            idle_percent,
             audit,
             timeline: self.dir.join("timeline.html"),
         })

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use baton_audit::{Report, Time};
 use serde::Serialize;
 
+use crate::bench::machine::CROWDED_PERCENT;
 use crate::faults::Traffic;
 use crate::init::PlantOptions;
 
@@ -33,6 +34,8 @@ pub struct Outcome {
     pub checks: Vec<Check>,
     /// What the scenario's network did to the plant's datagrams.
     pub traffic: Option<Traffic>,
+    /// The share of the machine's CPU time that nobody used meanwhile.
+    pub idle_percent: f64,
     /// The verdict on each promise.
     pub audit: Report,
     /// The page that shows it all.
@@ -70,14 +73,24 @@ impl fmt::Display for Check {
 impl fmt::Display for Outcome {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "{}", self.audit)?;
-        if let Some(Traffic { seconds, datagrams, overflowed, lost, .. }) = self.traffic {
+        if let Some(Traffic { seconds, datagrams, overflowed, lost, relay_late_ms, .. }) =
+            self.traffic
+        {
             let percent = |count| count as f64 * 100.0 / datagrams.max(1) as f64;
             writeln!(
                 f,
-                "network: {:.0} datagrams a second, {:.1}% lost on links, {:.1}% at the shared queue",
+                "network: {:.0} datagrams a second, {:.1}% lost on links, {:.1}% at the shared \
+                 queue; the relay was at most {relay_late_ms} ms late",
                 datagrams as f64 / seconds,
                 percent(lost),
                 percent(overflowed),
+            )?;
+        }
+        if self.idle_percent < CROWDED_PERCENT {
+            let idle = self.idle_percent;
+            writeln!(
+                f,
+                "machine: only {idle:.0}% idle, so nodes may have been late for lack of CPU"
             )?;
         }
         let held = self.checks.len() - self.failures().count();

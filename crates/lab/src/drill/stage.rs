@@ -13,6 +13,7 @@ use fastrand::Rng;
 use super::claims::Claim;
 use super::track::Track;
 use super::{Check, Drill, Network, Script, random};
+use crate::bench::machine::Ticks;
 use crate::clock;
 use crate::faults::{Crash, Fault, Injected, Sandbox, Traffic};
 use crate::follow::Follower;
@@ -43,6 +44,7 @@ pub struct Findings {
     /// With their lines.
     pub claims: Vec<(String, Claim)>,
     pub traffic: Option<Traffic>,
+    pub idle_percent: f64,
 }
 
 impl<'a> Stage<'a> {
@@ -74,7 +76,7 @@ impl<'a> Stage<'a> {
 
     /// Takes every line through the script, lets the copies converge, and stops the plant.
     pub fn play(self) -> Result<Findings> {
-        let over = AtomicBool::new(false);
+        let (over, ticks) = (AtomicBool::new(false), Ticks::now());
         thread::scope(|scope| {
             let watchdog = scope.spawn(|| self.watch(&over));
             let played = self.play_script();
@@ -98,7 +100,7 @@ impl<'a> Stage<'a> {
             let found = if held { "no others".into() } else { tally.nonsense.join("; ") };
             findings.checks.push(Check { line, t: span.1, expected, found, held });
         }
-        Ok(Findings { span, ..findings })
+        Ok(Findings { span, idle_percent: Ticks::now().idle_percent_since(ticks), ..findings })
     }
 
     pub fn say(&self, text: &str) {

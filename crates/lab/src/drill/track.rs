@@ -271,7 +271,13 @@ impl<'a> Track<'a> {
         }
         let statuses = self.runtime.block_on(self.client.statuses());
         let said = statuses.iter().map(|status| match status {
-            Ok(status) => format!("\n\t{}", serde_json::json!(status)),
+            Ok(Status { copy, state, epoch, holder, driven, waiting, .. }) => {
+                let waits: Vec<_> = waiting.iter().map(|wait| &wait.reason).collect();
+                let holder = holder.as_deref().unwrap_or("nobody");
+                format!(
+                    "\n\t{copy}: {state:?}, epoch {epoch}, {holder} drives {driven:?}, {waits:?}"
+                )
+            }
             Err(error) => format!("\n\t{error}"),
         });
         let found = format!("the line stuck after {PATIENCE:?}:{}", said.collect::<String>());

@@ -98,6 +98,8 @@ pub struct Traffic {
     pub overflowed: u64,
     /// How many were lost on their link.
     pub lost: u64,
+    /// The most by which the relay itself was late with one. It should be a few milliseconds.
+    pub relay_late_ms: u64,
 }
 
 /// One direction between two addresses.

@@ -30,13 +30,20 @@ pub struct Relay(Arc<Mutex<Spell>>);
 struct Spell {
     weather: Weather,
     began: Instant,
+    worst_lateness: Duration,
+}
+
+impl Spell {
+    fn of(weather: Weather) -> Self {
+        Self { weather, began: Instant::now(), worst_lateness: Duration::ZERO }
+    }
 }
 
 impl Relay {
     /// Starts a worker on each queue of the device.
     pub fn start(queues: Vec<File>) -> io::Result<Self> {
         let weather = Weather::new(Conditions::default(), Traffic::default(), 0);
-        let spell = Arc::new(Mutex::new(Spell { weather, began: Instant::now() }));
+        let spell = Arc::new(Mutex::new(Spell::of(weather)));
         for tun in queues {
             let worker = Worker { tun, held: BinaryHeap::new() };
             let spell = Arc::downgrade(&spell);
@@ -47,12 +54,13 @@ impl Relay {
 
     pub fn set(&self, conditions: Conditions, healthy: Traffic, seed: u64) {
         let weather = Weather::new(conditions, healthy, seed);
-        *lock(&self.0) = Spell { weather, began: Instant::now() };
+        *lock(&self.0) = Spell::of(weather);
     }
 
     pub fn traffic(&self) -> Traffic {
         let spell = lock(&self.0);
-        spell.weather.traffic(spell.began.elapsed())
+        let relay_late_ms = spell.worst_lateness.as_millis() as u64;
+        Traffic { relay_late_ms, ..spell.weather.traffic(spell.began.elapsed()) }
     }
 }
 
@@ -69,8 +77,8 @@ impl Worker {
     fn run(mut self, spell: &Weak<Mutex<Spell>>) {
         while let Some(spell) = spell.upgrade() {
             let taken = self.take_in(&spell);
+            self.hand_back(&spell);
             drop(spell);
-            self.hand_back();
             if taken == 0 && self.held.is_empty() {
                 // An interrupted wait only makes the next look earlier.
                 _ = poll(&mut [PollFd::new(self.tun.as_fd(), PollFlags::POLLIN)], IDLE_MS);
@@ -100,8 +108,12 @@ impl Worker {
         BATCH
     }
 
-    fn hand_back(&mut self) {
+    fn hand_back(&mut self, spell: &Mutex<Spell>) {
         let now = Instant::now();
+        if let Some(Reverse((due, _))) = self.held.peek() {
+            let worst = &mut lock(spell).worst_lateness;
+            *worst = now.saturating_duration_since(*due).max(*worst);
+        }
         while let Some(Reverse((_, packet))) = self.held.peek().filter(|next| next.0.0 <= now) {
             // What the kernel will not take is lost, as on any network.
             _ = self.tun.write(packet);

@@ -1,0 +1,67 @@
+# What the drills found
+
+The first run of the 33 drills with real processes failed five. Three were faults of the system and two of the drill. The runs at
+60 lines found two more things, both outside the nodes. The machine was shared throughout, so timings are rough.
+
+## In the system
+**Congestion collapse, caused by the point plane.** `congested-network` on one line gave 8 needless takeovers in 50 s and gaps of
+up to 4.6 s. On nine lines, gaps reached 7.7 s. It looked like a jumpy failure detector, since every takeover was for
+`gateways_lost`. But 34% of all datagrams were being dropped at the shared queue, on top of the links' own loss. Counting bytes
+in the relay showed whose they were:
+
+| kB a second, one line | Healthy | Congested |
+|---|---|---|
+| points, gateways to copies | 104 | 332 |
+| points, between copies | 60 | 231 |
+| the whole lease plane | 53 | 76 |
+| all, against a cap of 285 | 228 | 654 |
+
+The planes share no socket, thread or lock, but they do share the wire, and one plane's repeats starved the other's renewals. The
+point plane now resends only what was lost. With that, the same drill dropped 6% at the queue and had no needless takeover.
+
+**Reseeding never finished.** In `reseed`, the wiped copies' points caught up from the survivor, but each copy's lease side waited
+for the other to say what the newest epoch was. The line died with its token. Each plane had been tested alone, and only one had heard
+of reseeding.
+
+**A holder that lost one gateway was waited out.** With `takeover = "wait"`, `lost-gateways` left that gateway dark for 2,510 ms: 800 ms
+to be sure of the loss, and then a whole lease. A holder that is alive is now fenced at once in both modes.
+
+## In the drill
+**The wrong datagram was held.** `stalled-holder` demands that a gateway rejects the woken holder's command, and on one line none did.
+The history showed a dose begun at that very moment: we had caught the holder asking after the dose, and not with a command. Commands
+are now told by their size. The expectation is unchanged.
+
+**A line was called whole in mid-election.** In `clocks` the audit said that G4 had not been exercised. A copy had begun an election
+100 ms after a cut was healed, so the next fault hit a copy that was no longer the holder. A line now counts as whole only after one
+holder has had it for a usable lease. That late election is needless, and still happens: when a gateway that only an ex-holder could reach
+comes back, the ex-holder may take the line again before it hears that the gateway is served.
+
+**The drill's own fork stopped its network.** At 60 lines, `congested-network` had gaps of up to 5.1 s on nearly every line, just as the
+dead holders restarted. Our first guess was 60 catch-ups under the cap. But the plant accepted *no* command for 2 s, and congestion is
+never that thorough. The supervisor forked to start each node, about 28 ms a time, and a fork stalls the process's other threads,
+the relay's among them. Nodes are now spawned without a fork, and ask for their own death signal. The longest gap fell to 1,145 ms.
+
+**A crowded machine fails a drill.** With no core idle and a load of 200, `catch-up` on 60 lines found most restarted copies "stuck", though
+their own logs showed them serving after 3 s. With its share of the cores, it passed. The verdict now says when the machine had no core to spare.
+
+## Can the drills fail?
+Each rule was removed from a private build, and the scenario meant for it was run on one line.
+
+| Rule removed | Scenario | Broken | Caught at first? |
+|---|---|---|---|
+| the gateway's deadline | `no-majority`, `frozen-holder` | G2, G3 | yes |
+| sync before acknowledgement | `stalled-disks`, `full-disk` | G5, G6, G7 | yes |
+| the Serving gate | `catch-up` | G5, G6 | yes, once both gates were removed: the daemon has one of its own |
+| the epoch check | `brief-stall` | G1, G2, windows | **no** |
+| the drift margin | `clocks` | G2 | **no** |
+| action ids | `actions` | G8 | **no** |
+
+Three of six went unnoticed, each because another rule stood behind it.
+
+- After a stall of 3 s the lease has run out on the gateway's clock, so the epoch check is never the one that decides. It decides
+  alone only after a stall of some 300 ms that a successor has fenced: hence `brief-stall`.
+- Without the margin, two holders overlap only if the successor is already waiting when the voters forget. A holder cut from its peers
+  alone keeps the gateways content until too late for that. `clocks` now also cuts it from all gateways but one.
+- A repeated dose found its actuator still busy with the first, and any copy's knowledge of the outcome ended the asking. `actions` now
+  mutes the gateways, and half the doses are shorter than a retry.
+
