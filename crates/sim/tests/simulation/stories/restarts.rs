@@ -106,33 +106,34 @@ fn no_epoch_is_promised_that_a_blackout_could_make_the_voters_forget() {
 
 #[test]
 fn a_fence_from_a_gateways_last_life_releases_no_promise_made_for_this_one() {
+    // That life's last report is worth quoting only if C stopped soon after hearing it.
+    (110..210).step_by(20).for_each(a_claimant_quotes_a_forgotten_fence);
+}
+
+fn a_claimant_quotes_a_forgotten_fence(stops_after: u64) {
     let mut story = on_the_lease_plane(Story::driven(Setup::default()));
-    let no_majority = [story.part(&[A], &[B]), story.part(&[A, B], &[C])];
-    let [a_from_b, c_from_both] = no_majority;
+    let (a_from_b, c_from_both) = (story.part(&[A], &[B]), story.part(&[A, B], &[C]));
     story.wait(2_000);
 
-    // A token raises G1's fence, which it tells only C, who is asleep. Then G1 forgets it.
+    // A token raises G1's fence, which only C hears of. C's clock stops, and G1 forgets.
     let token = story.token_for(C, ms(500));
-    let quiet =
-        [story.cut(&[G1], &[A, B]), story.part(&[C], &[G2]), story.inject(Fault::DiskFull(G1))];
-    let request = story.clog(&[C], &[G1]);
+    let quiet = [story.cut(&[G1], &[A, B]), story.inject(Fault::DiskFull(G1))].concat();
+    let c_from_g2 = story.cut(&[C], &[G2]);
     story.world.present(copy(C), token);
-    story.wait(10);
-    let asleep = story.inject(Fault::Stall(C, Some(Plane::Lease)));
-    story.heal(request);
-    story.wait(200);
+    story.wait(stops_after);
+    let stopped = story.inject(Fault::ClockRate(C, -100));
     story.part(&[C], &[G1]);
     story.restart(&[G1]);
     story.part(&[B], &[G1, G2]);
-    story.heal([quiet.concat(), a_from_b].concat());
+    story.heal([quiet, a_from_b].concat());
     story.wait(3_000);
     assert_eq!(story.holder_at(G1), Some(A));
 
-    // C wakes and takes the line, quoting that old fence, while A still drives G1.
+    // C takes the line, quoting that old fence, while A still drives G1.
     assert_eq!(story.until(Path::Voted), B);
     story.wait(1);
     story.part(&[A], &[B, C, G2]);
-    story.heal([asleep, c_from_both].concat());
+    story.heal([stopped, c_from_both, c_from_g2].concat());
     story.wait(3_000);
     assert_eq!(story.holder_at(G2), Some(C));
     story.end();
