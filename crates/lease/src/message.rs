@@ -90,6 +90,8 @@ pub struct Canvass {
     pub forsaken: Gateways,
     /// Whether it has tried for so long that a better candidate would have come.
     pub overdue: bool,
+    /// Whether its points have long been out of touch, so that it could not get the setpoints.
+    pub out_of_touch: bool,
 }
 
 /// How a gateway is being served. It goes to every copy with every scan.

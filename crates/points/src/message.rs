@@ -66,6 +66,8 @@ pub(crate) enum Part {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Heartbeat {
     pub standing: Standing,
+    /// Whether the sender has heard the recipient lately.
+    pub hears_you: bool,
     pub counter: u64,
     pub cursor: Cursor,
     pub digest: u64,

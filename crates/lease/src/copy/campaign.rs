@@ -14,6 +14,8 @@ pub(super) struct Campaign {
     me: CopyId,
     grievance: Grievance,
     accused_still_drives: bool,
+    /// Whether our points have long been out of touch with a majority.
+    pub is_out_of_touch: bool,
     /// The gateways for which each copy last said that it has a promise standing.
     bound: Vec<Gateways>,
     phase: Phase,
@@ -55,6 +57,7 @@ impl Campaign {
             me,
             grievance,
             accused_still_drives: false,
+            is_out_of_touch: false,
             bound,
             phase,
             phase_began: now,
@@ -220,7 +223,14 @@ impl Campaign {
             &Phase::Canvassing { attempt, backers, echoes, .. } => {
                 let Grievance { accused, forsaken, .. } = self.grievance;
                 let reach = watch.reach(now);
-                let canvass = Canvass { attempt, accused, reach, forsaken, overdue };
+                let canvass = Canvass {
+                    attempt,
+                    accused,
+                    reach,
+                    forsaken,
+                    overdue,
+                    out_of_touch: self.is_out_of_touch,
+                };
                 for copy in copies.filter(|&copy| !backers.contains(copy)) {
                     out.send(copy, Message::Canvass(canvass));
                 }

@@ -248,11 +248,15 @@ impl Elector {
     fn handle_peer(&mut self, now: Now, from: CopyId, message: Message) {
         let is_in_touch =
             now.local - self.points_in_touch_at < self.out.timing.cycle * IN_TOUCH_CYCLES;
+        // A candidate without setpoints can only hold the outputs, so the rest of us try first.
+        let has_tried = |since| now.local - since >= self.out.timing.cycle * 4;
+        let may_do_better = is_in_touch && !self.aggrieved_since.is_some_and(has_tried);
         let (ceiling, out) = (&mut self.ceiling, &mut self.out);
         match (&mut self.voter, &mut self.campaign, message) {
             (_, _, Message::Memory { asker, memory }) if asker == out.boot => {
                 self.recall.iter_mut().for_each(|recall| recall.hear(now, from.into(), memory));
             }
+            (_, _, Message::Canvass(canvass)) if canvass.out_of_touch && may_do_better => {}
             (Some(voter), _, Message::Canvass(canvass)) => {
                 voter.handle_canvass(now, from, canvass, &self.watch, out);
             }

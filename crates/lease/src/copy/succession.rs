@@ -101,7 +101,8 @@ impl Elector {
             }
             (_, None) => None,
         };
-        let Some(campaign) = campaign else { return };
+        let Some(mut campaign) = campaign else { return };
+        campaign.is_out_of_touch = self.is_out_of_touch(now);
         let overdue = now - since >= self.out.timing.cycle * 8;
         match campaign.step(now, overdue, &self.watch, &mut self.rng, &mut self.out) {
             Progress::Running(campaign) => self.campaign = Some(campaign),

@@ -223,7 +223,7 @@ impl Replica {
         self.tick_streams();
         self.tick_reports();
         self.pull_for_surveys(true);
-        if !self.is_cut_off(self.now.local) {
+        if self.is_in_touch(self.now.local) {
             self.effects.push_back(Effect::Notice(Notice::InTouch));
         }
     }

@@ -32,6 +32,8 @@ const LAG_BEFORE_PULL: Duration = Duration::from_millis(250);
 pub(super) struct Peer {
     restarts_seen: u64,
     heard: Option<LocalTime>,
+    /// When it last said that it hears us.
+    heard_us: Option<LocalTime>,
     standing: Standing,
     /// When we last knew that we held everything that it shows.
     pub level: Option<LocalTime>,
@@ -56,6 +58,7 @@ impl Peer {
         Self {
             restarts_seen: 0,
             heard: None,
+            heard_us: None,
             standing: Standing::CatchingUp,
             level: None,
             query: 0,
@@ -113,6 +116,7 @@ impl Replica {
     pub(super) fn send_heartbeat(&mut self, to: CopyId) {
         let heartbeat = Heartbeat {
             standing: self.standing,
+            hears_you: self.peers_in_reach().any(|(peer, _)| peer == to),
             counter: self.writes.counter,
             cursor: self.cursor(),
             digest: self.digest(),
@@ -130,6 +134,9 @@ impl Replica {
         let agrees = heartbeat.digest == self.digest();
         let peer = &mut self.peers[from.index()];
         peer.standing = heartbeat.standing;
+        if heartbeat.hears_you {
+            peer.heard_us = Some(self.now.local);
+        }
         if agrees {
             peer.cursor = peer.cursor.max(heartbeat.cursor);
         }
@@ -162,6 +169,11 @@ impl Replica {
 
     pub(super) fn is_cut_off(&self, now: LocalTime) -> bool {
         now - self.last_with_majority(|peer| peer.heard) >= OUT_OF_REACH
+    }
+
+    /// A copy that hears a majority and is not heard can neither fetch what it missed nor save.
+    pub(super) fn is_in_touch(&self, now: LocalTime) -> bool {
+        now - self.last_with_majority(|peer| peer.heard_us) < OUT_OF_REACH
     }
 
     /// The latest time since which something has happened with enough peers to make a majority.
