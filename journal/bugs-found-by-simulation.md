@@ -35,6 +35,8 @@ bugs were in G4, where the rules are timers and heuristics, which the model chec
 | 12 | seed 9310: G4 | A copy said that it voted while its vote waited for a stalled disk to raise the ceiling | Its status says that it waits for the disk. The gap itself remains: a bare majority with one stalled disk, just after a restart has made the epoch jump |
 | 13 | a story, tried while deciding what a healed majority owes | A holder whose point thread stalled kept the line on old setpoints. A saved write had had no effect 30 s later | It offers the line to a copy that is in touch. Every seed now requires saved setpoints to take effect, whoever holds the line |
 | 14 | seeds 115063, 135619, 213121, 237717: G4 under `wait`, up to 2.5 s. All lay beyond the first 100,000, which were clean by then | A holder that had lost **most** gateways counted as failed, and was waited out while the rest renewed its lease | It is fenced if any gateway is seen to obey it |
+| 15 | seeds 5701, 13845, 25905, 40847, 84670, once 13's check was in | A holder that **heard** a majority on the point plane counted as in touch although nobody heard it, so it could never fetch a write that it had missed | Heartbeats say whether their sender hears the recipient |
+| 16 | seed 45382 | A copy whose points were cut off held the outputs, fell silent, and won the election again, every 2 s for ever | Voters that are in touch try for 400 ms before they back one that is not |
 
 ## Where the design's promises end
 
@@ -62,6 +64,7 @@ Two kinds of failure cannot be mended, because nothing is left that remembers. T
 ## What removing the rules taught
 
 Of the first 44 removals, 33 failed within 3,000 seeds. One more sharp check, that no older window is *open* anywhere whether or not it
-is used, caught two of the rest: half the drift margin, and the wait after a token. The other nine need more coincidences than chance
-supplies, and have stories. The order of the silent start took five copies, a stopped clock and three restarts. No rule proved redundant.
+is used, caught two of the rest: half the drift margin, and the wait after a token. The other nine were given stories, since they need more
+coincidences than chance reliably supplies. The order of the silent start took five copies, a stopped clock and three restarts. No rule proved redundant.
+Rerun the table after a change: fix 8 quietly stopped one story from reaching its rule, and only the table showed it.
 [The table](../docs/removed-rules.md) has them all.

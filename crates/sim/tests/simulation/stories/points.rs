@@ -119,6 +119,19 @@ fn a_successor_that_missed_a_setpoint_fetches_it_before_it_computes() {
 }
 
 #[test]
+fn a_holder_that_hears_of_a_setpoint_but_cannot_fetch_it_gives_way() {
+    let mut story = driven_with(3);
+    story.cut(&[A], &[B, C]);
+    let deaf = story.cut(&[B, C], &[A]);
+    let write = story.write_at(B);
+    story.wait(300);
+    story.heal(deaf);
+    story.wait(6_000);
+    assert_eq!(story.world.last_accepted(GatewayId(0)).unwrap().station, write.value());
+    story.end();
+}
+
+#[test]
 fn a_dose_that_is_retried_elsewhere_after_its_gateway_restarted_runs_once() {
     let mut story = driven_with(3);
     story.world.dose(copy(A), GatewayId(0), 1);
