@@ -53,7 +53,7 @@ fn main() -> ExitCode {
     let strict = Leases { disks: Disks::Old, restart: Restart::Strict, ..LEASES };
     let verdicts = [
         check("lease-three-epochs", Leases { epochs: 3, ..LEASES }),
-        check("lease-four-epochs", Leases { epochs: 4, copy_restarts: AtMost(0), ..LEASES }),
+        check("lease-four-epochs", Leases { epochs: 4, copy_restarts: AtMost(1), ..LEASES }),
         check("lease-three-requests", Leases { requests: 3, ..LEASES }),
         check("lease-three-gateways", Leases { gateways: 3, ..LEASES }),
         check("lease-four-copies", Leases { copies: 4, ..LEASES }),
@@ -61,7 +61,7 @@ fn main() -> ExitCode {
         check("lease-slow-answers", Leases { slow_answers: true, ..LEASES }),
         check("lease-old-disks", Leases { slow_answers: true, copy_restarts: AtMost(3), ..strict }),
         check("token-three-tokens", Tokens { tokens: 3, requests: 1, ..TOKENS }),
-        check("token-three-gateways", Tokens { gateways: 3, tokens: 1, ..TOKENS }),
+        check("token-three-gateways", Tokens { gateways: 3, requests: 1, ..TOKENS }),
         check("token-four-gateways", Tokens { gateways: 4, tokens: 1, requests: 1, ..TOKENS }),
         check("points-old-disks", Points { disks: Disks::Old, restart: Restart::Strict, ..POINTS }),
         check("points-two-writes", Points { writes: 2, ..no_blackout }),
