@@ -1,4 +1,4 @@
-//! One plane's socket.
+//! One plane's socket, and for the point plane a second, quiet one that wakes nobody.
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
@@ -18,6 +18,7 @@ use crate::chores::Live;
 use crate::entropy;
 use crate::node::{self, Node};
 use crate::traffic::Traffic;
+use crate::vitals::Parcel;
 
 /// The most datagrams read in one go, so that a flood cannot keep a thread from its timers.
 const MAX_DRAIN: usize = 512;
@@ -28,6 +29,8 @@ const SOCKET_BUFFER: usize = 2 << 20;
 /// A non-blocking socket on the node's own address, with the sessions of one plane.
 pub struct Transport {
     socket: UdpSocket,
+    /// Read whenever the thread is awake anyway.
+    quiet: Option<UdpSocket>,
     endpoint: Endpoint,
     keys: Live<Keyring>,
     keys_in_use: Arc<Keyring>,
@@ -40,14 +43,15 @@ pub struct Transport {
 
 impl Transport {
     pub fn bind(node: &Node, plane: Plane) -> Result<Self> {
-        let socket = node::bind(address(&node.line, plane, node.id), UdpSocket::bind)?;
-        socket.set_nonblocking(true)?;
-        setsockopt(&socket, sockopt::RcvBuf, &SOCKET_BUFFER)?;
-        setsockopt(&socket, sockopt::SndBuf, &SOCKET_BUFFER)?;
+        let socket = bind(address(&node.line, plane, node.id))?;
+        let quiet = (plane == Plane::Points)
+            .then(|| bind(quiet_address(&node.line, node.id)))
+            .transpose()?;
         node.chores.add(node.traffic.of(plane).drop_reporter());
         let (boot, keys) = (BootId(entropy::number()), node.keys.load_full());
         Ok(Self {
             socket,
+            quiet,
             endpoint: Endpoint::new(&keys, plane, node.line.fingerprint(), boot),
             keys: node.keys.clone(),
             keys_in_use: keys,
@@ -61,11 +65,29 @@ impl Transport {
 
     /// Sends `message`, or loses it.
     pub fn send(&mut self, now: LocalTime, to: NodeId, message: &impl Serialize) {
+        self.seal(now, to, message);
+        self.flush();
+    }
+
+    /// Sends `message` to a node's quiet socket, where it lies until that node next wakes.
+    pub fn post(&mut self, now: LocalTime, to: NodeId, message: &impl Serialize) {
+        self.seal(now, to, message);
+        self.flush_to(quiet_address);
+    }
+
+    /// Sends or posts a message of the point plane, as it asks.
+    pub fn send_points(&mut self, now: LocalTime, to: NodeId, message: baton_points::Message) {
+        match message.is_quiet() {
+            true => self.post(now, to, &Parcel::Points(message)),
+            false => self.send(now, to, &Parcel::Points(message)),
+        }
+    }
+
+    fn seal(&mut self, now: LocalTime, to: NodeId, message: &impl Serialize) {
         // It would be our own bug, but not one for which every copy of a line should stop at once.
         if self.endpoint.send(now, to, message).is_err() {
             self.traffic.count_oversized();
         }
-        self.flush();
     }
 
     /// The messages that have arrived. It also keeps the sessions up, so call it at every wake-up.
@@ -77,13 +99,21 @@ impl Transport {
         // One byte more, so that an oversized datagram is not cut down to a valid size.
         let mut buffer = [0; MAX_DATAGRAM + 1];
         let mut messages = Vec::new();
-        self.is_drained = (0..MAX_DRAIN).any(|_| match self.socket.recv(&mut buffer) {
-            Ok(length) => {
-                messages.extend(self.open(now, &mut buffer[..length]));
-                false
-            }
-            Err(error) => error.kind() == ErrorKind::WouldBlock,
-        });
+        // The quiet socket goes first, since what lies in it is the older.
+        let sockets: [fn(&Self) -> Option<&UdpSocket>; 2] =
+            [|this| this.quiet.as_ref(), |this| Some(&this.socket)];
+        self.is_drained = true;
+        for socket in sockets {
+            self.is_drained &=
+                (0..MAX_DRAIN).any(|_| match socket(self).map(|s| s.recv(&mut buffer)) {
+                    Some(Ok(length)) => {
+                        messages.extend(self.open(now, &mut buffer[..length]));
+                        false
+                    }
+                    Some(Err(error)) => error.kind() == ErrorKind::WouldBlock,
+                    None => true,
+                });
+        }
         self.endpoint.handle_timeout(now);
         self.flush();
         messages
@@ -102,9 +132,14 @@ impl Transport {
     }
 
     fn flush(&mut self) {
+        let plane = self.plane;
+        self.flush_to(|line, to| address(line, plane, to));
+    }
+
+    fn flush_to(&mut self, address: impl Fn(&Line, NodeId) -> SocketAddr) {
         while let Some(Datagram { to, bytes }) = self.endpoint.poll_datagram() {
             // A firewall's refusal or a full buffer is a loss like any other.
-            match self.socket.send_to(&bytes, address(&self.line, self.plane, to)) {
+            match self.socket.send_to(&bytes, address(&self.line, to)) {
                 Ok(length) => self.traffic.count_sent(length),
                 Err(_) => self.traffic.count_unsent(),
             }
@@ -132,6 +167,21 @@ impl Transport {
 impl AsFd for Transport {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.socket.as_fd()
+    }
+}
+
+fn bind(address: SocketAddr) -> Result<UdpSocket> {
+    let socket = node::bind(address, UdpSocket::bind)?;
+    socket.set_nonblocking(true)?;
+    setsockopt(&socket, sockopt::RcvBuf, &SOCKET_BUFFER)?;
+    setsockopt(&socket, sockopt::SndBuf, &SOCKET_BUFFER)?;
+    Ok(socket)
+}
+
+fn quiet_address(line: &Line, node: NodeId) -> SocketAddr {
+    match node {
+        NodeId::Copy(copy) => line.copies[copy.index()].quiet,
+        NodeId::Gateway(gateway) => line.gateways[gateway.index()].quiet,
     }
 }
 

@@ -75,6 +75,8 @@ pub struct CopyConfig {
     pub lease: SocketAddr,
     /// The point plane's address.
     pub points: SocketAddr,
+    /// The point plane's address for what is not worth waking the node.
+    pub quiet: SocketAddr,
     /// The HTTP API's address.
     pub http: SocketAddr,
 }
@@ -88,6 +90,8 @@ pub struct GatewayConfig {
     pub lease: SocketAddr,
     /// The point plane's address.
     pub points: SocketAddr,
+    /// The point plane's address for what is not worth waking the node.
+    pub quiet: SocketAddr,
     /// The ids of its sensors.
     pub sensors: Range<u32>,
     /// The sensors that control reads, in the order in which a scan carries them.

@@ -22,7 +22,7 @@ const FAMILIES: u32 = 4;
 pub struct Options {
     /// The line's name.
     pub name: String,
-    /// The address and first port of each copy: HTTP's, and then the lease and point planes'.
+    /// The address and first port of each copy: HTTP's, the lease plane's, and the point plane's two.
     /// They are named `a`, `b` and so on.
     pub copies: Vec<SocketAddr>,
     /// The same for each gateway, which leaves its first port unused. They are `g1`, `g2` and so on.
@@ -84,7 +84,8 @@ fn gateway_names() -> impl Iterator<Item = String> {
 
 fn nodes(table: &str, names: impl Iterator<Item = String>, addresses: &[SocketAddr]) -> String {
     let node = |(name, address): (String, &SocketAddr)| {
-        let ports = ["http", "lease", "points"].into_iter().zip(u32::from(address.port())..);
+        let ports =
+            ["http", "lease", "points", "quiet"].into_iter().zip(u32::from(address.port())..);
         let ports = ports.skip(usize::from(table == "gateway"));
         let ports: String = ports.map(|(plane, port)| format!("{plane}_port = {port}\n")).collect();
         format!("[[{table}]]\nname = \"{name}\"\naddress = \"{}\"\n{ports}\n", address.ip())

@@ -41,7 +41,7 @@ fn changes(line: &Line, burst: f32) -> BTreeMap<PointId, usize> {
 fn it_is_full_size_on_any_number_of_gateways() {
     for count in 1..=16 {
         let gateways =
-            (0..count).map(|host| SocketAddr::from(([127, 20, 1, 1], 7400 + 3 * host))).collect();
+            (0..count).map(|host| SocketAddr::from(([127, 20, 1, 1], 7400 + 4 * host))).collect();
         let line = line(Options { gateways, ..Options::default() });
         assert_eq!(
             (line.loops.len(), line.actuators.len(), line.catalog.len()),

@@ -7,6 +7,9 @@ use crate::record::{Label, Record, Save};
 /// The log is replaced by an image once it is this many times heavier.
 const GROWTH: usize = 8;
 
+/// How long a deferred record waits for another's sync before it gets its own.
+const DEFERRED_TICKS: u32 = 3;
+
 /// A save's place in this life's sequence of saves.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct SaveNumber(u64);
@@ -19,6 +22,8 @@ pub(crate) struct Log {
     records: Vec<Record>,
     /// Whether anything waits for a save that has not begun.
     dirty: bool,
+    /// How many more ticks deferred records may wait, if there are any.
+    deferred: Option<u32>,
     /// The weight that may yet be appended. Without any, the next save is an image.
     room: Option<usize>,
     least_room: usize,
@@ -39,6 +44,7 @@ impl Log {
             label,
             records: Vec::new(),
             dirty: true,
+            deferred: None,
             room: None,
             least_room: 2 * GROWTH * registers,
             begun: SaveNumber(0),
@@ -56,7 +62,7 @@ impl Log {
         self.touch();
     }
 
-    /// Records something that is not worth a sync of its own.
+    /// Records something that is never worth a sync of its own.
     pub fn note(&mut self, record: Record) {
         self.room = self.room.and_then(|room| room.checked_sub(record.weight()));
         match self.room {
@@ -64,6 +70,17 @@ impl Log {
             // The image will hold all of it, which also bounds memory while the disk is stalled.
             None => self.records.clear(),
         }
+    }
+
+    /// Records something that a majority has already, and that can wait for another's sync.
+    pub fn defer(&mut self, record: Record) {
+        self.note(record);
+        self.deferred.get_or_insert(DEFERRED_TICKS);
+    }
+
+    /// Lets the next barrier cover what was deferred.
+    pub fn hasten_deferred(&mut self) {
+        self.dirty |= self.deferred.is_some();
     }
 
     /// Asks for a save, if only of the label.
@@ -104,7 +121,7 @@ impl Log {
             self.room = Some(self.least_room.max(GROWTH * weight));
         }
         self.begun = self.barrier();
-        self.dirty = false;
+        (self.dirty, self.deferred) = (false, None);
         self.in_flight = Some(self.label.position);
         let appended = mem::take(&mut self.records);
         let is_image = image.is_some();
@@ -124,8 +141,10 @@ impl Log {
         self.error = error;
     }
 
-    /// Lets a failed disk be tried again.
-    pub fn wake(&mut self) {
+    /// Lets a failed disk be tried again, and deferred records grow due.
+    pub fn tick(&mut self) {
+        self.deferred = self.deferred.map(|ticks| ticks.saturating_sub(1));
+        self.dirty |= self.deferred == Some(0);
         self.resting = false;
     }
 }

@@ -20,6 +20,16 @@ pub struct Message {
     /// a greeting, so whatever it acts on was said after it started.
     pub(crate) to: Option<BootId>,
     pub(crate) parts: Vec<Part>,
+    #[serde(skip)]
+    pub(crate) is_quiet: bool,
+}
+
+impl Message {
+    /// Whether it may lie unread until its recipient next wakes, or is read from. Waking a thread
+    /// costs far more than handling a message.
+    pub fn is_quiet(&self) -> bool {
+        self.is_quiet
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -37,6 +47,9 @@ pub(crate) enum Part {
     Synced { round: u64, version: Version },
     /// That batch is saved: show it.
     Saved(Version),
+
+    /// A saved batch, for a copy that has not acknowledged it.
+    Learn(Batch),
 
     /// Asks for a snapshot, or for more of one.
     Pull(Pull),

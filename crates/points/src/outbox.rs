@@ -11,6 +11,9 @@ use crate::stream::Page;
 /// What the parts of one message may take if it is to fit in one datagram.
 pub(crate) const ROUTINE_BYTES: usize = 1_060;
 
+/// After this many datagrams in a row have been quiet, the recipient is woken, lest its buffer fill.
+const MOST_QUIET: usize = 24;
+
 pub(crate) fn size_of_encoded(value: &impl Serialize) -> usize {
     postcard::experimental::serialized_size(value).expect("our types encode")
 }
@@ -31,6 +34,9 @@ struct Mailbox {
     node: NodeId,
     boot: Option<BootId>,
     parts: VecDeque<Part>,
+    is_urgent: bool,
+    /// Roughly how many datagrams have gone since the last that woke it.
+    unread: usize,
 }
 
 #[derive(Clone, Debug)]
@@ -42,7 +48,13 @@ pub(crate) struct Outbox {
 
 impl Outbox {
     pub fn new(roster: Roster, boot: BootId) -> Self {
-        let mailbox = |node| Mailbox { node, boot: None, parts: VecDeque::new() };
+        let mailbox = |node| Mailbox {
+            node,
+            boot: None,
+            parts: VecDeque::new(),
+            is_urgent: false,
+            unread: 0,
+        };
         Self {
             boot,
             copies: roster.copies.into(),
@@ -73,6 +85,15 @@ impl Outbox {
         }
     }
 
+    /// Like [`Self::send`], for a part that is not worth waking the node.
+    pub fn post(&mut self, node: impl Into<NodeId>, part: Part) {
+        let at = self.index(node.into());
+        let mailbox = &mut self.mailboxes[at];
+        if mailbox.boot.is_some() {
+            mailbox.parts.push_back(part);
+        }
+    }
+
     /// Queues the answer to a fetch.
     pub fn send_fetched(&mut self, node: NodeId, stream: usize, relayed: bool, pages: Vec<Page>) {
         let of = pages.len();
@@ -85,12 +106,22 @@ impl Outbox {
     pub fn greet(&mut self, node: impl Into<NodeId>, part: Part) {
         let at = self.index(node.into());
         self.mailboxes[at].parts.push_back(part);
+        self.mailboxes[at].is_urgent = true;
     }
 
     pub fn poll(&mut self, restarts_seen: u64) -> Option<(NodeId, Message)> {
         let mailbox = self.mailboxes.iter_mut().find(|mailbox| !mailbox.parts.is_empty())?;
         let parts = take_fitting(&mut mailbox.parts, ROUTINE_BYTES);
-        Some((mailbox.node, Message { from: self.boot, restarts_seen, to: mailbox.boot, parts }))
+        let is_quiet = !mailbox.is_urgent && {
+            mailbox.unread += size_of_encoded(&parts).div_ceil(ROUTINE_BYTES);
+            mailbox.unread <= MOST_QUIET
+        };
+        mailbox.unread = if is_quiet { mailbox.unread } else { 0 };
+        mailbox.is_urgent &= !mailbox.parts.is_empty();
+        Some((
+            mailbox.node,
+            Message { from: self.boot, restarts_seen, to: mailbox.boot, parts, is_quiet },
+        ))
     }
 
     fn index(&self, node: NodeId) -> usize {

@@ -54,7 +54,7 @@ impl Publisher {
                 self.introduce(copy.into());
             }
             for page in pages.iter().cloned() {
-                self.outbox.send(copy, Part::Live { stream: self.stream, page });
+                self.outbox.post(copy, Part::Live { stream: self.stream, page });
             }
         }
     }

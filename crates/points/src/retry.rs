@@ -11,6 +11,9 @@ const LONGEST_BACKOFF: Duration = Duration::from_millis(200);
 /// of tries.
 const PATIENCE: (Duration, Duration) = (Duration::from_millis(40), Duration::from_millis(350));
 
+/// The least that we wait for the first copies asked. Less would mostly catch the scheduler.
+const LEAST_HEDGE: Duration = Duration::from_millis(5);
+
 /// A timer that backs off: quick after one lost message, cheap when nobody is there.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Retry {
@@ -42,7 +45,7 @@ impl Retry {
     }
 }
 
-/// The smoothed round trip to the other copies. To ask again before an answer can have come adds
+/// The smoothed time that other copies take to answer. To ask again before an answer can have come adds
 /// load just when the network is slow.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct RoundTrip(Duration);
@@ -52,6 +55,12 @@ impl RoundTrip {
         self.0 = (self.0 * 7 + round_trip.min(PATIENCE.1)) / 8;
     }
 
+    /// When to ask the other copies too.
+    pub fn hedge(self) -> Duration {
+        (self.0 * 2).clamp(LEAST_HEDGE, PATIENCE.1)
+    }
+
+    /// When to ask the same copy again.
     pub fn patience(self) -> Duration {
         (self.0 * 2).clamp(PATIENCE.0, PATIENCE.1)
     }

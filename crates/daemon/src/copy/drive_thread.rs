@@ -126,6 +126,10 @@ impl DriveThread {
                 DriverEffect::Send(to, message) => self.transport.send(now.local, to, &message),
                 DriverEffect::SaveCeiling(ceiling) => self.ceiling_saver.save(ceiling),
                 DriverEffect::ForgetCeiling => self.ceiling_saver.forget(),
+                // The point thread publishes these on its own tick.
+                DriverEffect::Points(request @ Request::Computed { .. }) => {
+                    self.outbox.post(FromDrive::Request(request));
+                }
                 DriverEffect::Points(request) => self.outbox.send(FromDrive::Request(request)),
                 DriverEffect::Chronicle(gateway, chronicle) => {
                     self.outbox.post(FromDrive::Chronicle(gateway, chronicle));

@@ -100,9 +100,7 @@ impl PointThread {
     fn perform_effects(&mut self, now: Now) {
         while let Some(effect) = self.replica.poll_effect() {
             match effect {
-                Effect::Send { to, message } => {
-                    self.transport.send(now.local, to, &Parcel::Points(message))
-                }
+                Effect::Send { to, message } => self.transport.send_points(now.local, to, message),
                 Effect::Save(save) => self.log.save(save),
                 // They matter only to the next cycle, and its scan will wake the drive thread.
                 Effect::Notice(notice @ (Notice::Settings(_) | Notice::InTouch)) => {

@@ -40,11 +40,11 @@ impl PointThread {
             }
             let now = clock.now().local;
             while let Some((to, message)) = self.publisher.poll_effect() {
-                self.transport.send(now, to, &Parcel::Points(message));
+                self.transport.send_points(now, to, message);
             }
             if let Some(vitals) = self.vitals.drain().last() {
                 let parcel = Parcel::Vitals(vitals.into());
-                self.roster.copy_ids().for_each(|to| self.transport.send(now, to.into(), &parcel));
+                self.roster.copy_ids().for_each(|to| self.transport.post(now, to.into(), &parcel));
             }
             waiter.wait(self.transport.patience(now, now + Duration::MAX)).await;
         }

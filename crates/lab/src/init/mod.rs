@@ -79,8 +79,10 @@ pub fn check_apart(lines: &[LineFile]) -> Result<()> {
     for LineFile { line, .. } in lines {
         let name = line.name.as_str();
         ensure!(names.insert(name), "two lines are called {name}: rename one");
-        let of_copies = line.copies.iter().flat_map(|c| [c.http, c.lease, c.points]);
-        for socket in of_copies.chain(line.gateways.iter().flat_map(|g| [g.lease, g.points])) {
+        let of_copies = line.copies.iter().flat_map(|c| [c.http, c.lease, c.points, c.quiet]);
+        for socket in
+            of_copies.chain(line.gateways.iter().flat_map(|g| [g.lease, g.points, g.quiet]))
+        {
             if let Some(other) = sockets.insert(socket, name) {
                 bail!("{other} and {name} both use {socket}: give one another address or port");
             }

@@ -8,7 +8,7 @@ use baton_plant::FIRST_PORT;
 
 use super::PlantOptions;
 
-const PORTS_PER_PROCESS: u16 = 3;
+const PORTS_PER_PROCESS: u16 = 4;
 /// From here up, some systems lend ports to outgoing connections, and one could take a node's.
 const PORT_LIMIT: u16 = 16_384;
 
@@ -117,9 +117,9 @@ mod tests {
     #[test]
     fn processes_on_one_host_share_no_port() {
         let sockets = sockets(&place(&site(600), &hosts(5)).unwrap());
-        let all = sockets.iter().flat_map(|s| (0..3).map(|next| (s.ip(), s.port() + next)));
+        let all = sockets.iter().flat_map(|s| (0..4).map(|next| (s.ip(), s.port() + next)));
         let distinct: BTreeSet<_> = all.collect();
-        assert_eq!(distinct.len(), 3 * sockets.len());
+        assert_eq!(distinct.len(), 4 * sockets.len());
         assert!(distinct.iter().all(|&(_, port)| port < 16_384));
     }
 

@@ -58,6 +58,7 @@ tables! {
         address: Spanned<IpAddr>,
         lease_port: Option<NonZeroU16>,
         points_port: Option<NonZeroU16>,
+        quiet_port: Option<NonZeroU16>,
         http_port: Option<NonZeroU16>,
     }
 

@@ -12,6 +12,7 @@ use crate::{CopyConfig, GatewayConfig};
 const HTTP_PORT: u16 = 7400;
 const LEASE_PORT: u16 = 7401;
 const POINTS_PORT: u16 = 7402;
+const QUIET_PORT: u16 = 7403;
 const MAX_GATEWAYS: usize = 16;
 
 pub fn resolve(file: &File) -> Checked<(Vec<CopyConfig>, Vec<GatewayConfig>)> {
@@ -47,6 +48,7 @@ impl Taken {
             name: self.name(node)?,
             lease: self.socket(node, node.lease_port, LEASE_PORT)?,
             points: self.socket(node, node.points_port, POINTS_PORT)?,
+            quiet: self.socket(node, node.quiet_port, QUIET_PORT)?,
             http: self.socket(node, node.http_port, HTTP_PORT)?,
         })
     }
@@ -62,6 +64,7 @@ impl Taken {
             name: self.name(node)?,
             lease: self.socket(node, node.lease_port, LEASE_PORT)?,
             points: self.socket(node, node.points_port, POINTS_PORT)?,
+            quiet: self.socket(node, node.quiet_port, QUIET_PORT)?,
             sensors: 0..0,
             inputs: Vec::new(),
             actuators: 0..0,

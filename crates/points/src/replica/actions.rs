@@ -107,7 +107,7 @@ impl Replica {
         let is_proposing = action.is_some();
         let proposal = action.map(|action| (ballot, action));
         self.learn_entry(id, &Entry::Open { promised: ballot, proposal }, Duration::ZERO);
-        let (save, retry) = (self.log.barrier(), self.begin_retry());
+        let (save, retry) = (self.log.barrier(), self.begin_retry(self.round_trip.patience()));
         let attempt = Attempt { ballot, is_proposing, agreed: Copies::default(), save, retry };
         self.actions.attempts.insert(id.clone(), attempt);
         self.ask_to_consider(id);

@@ -134,11 +134,11 @@ impl Replica {
         if let Stage::Merging(survey) = self.catch_up.stage
             && let Some(basis) = self.basis(survey).filter(|basis| basis.standing() > self.standing)
         {
-            self.catch_up.stage = Stage::WritingBack { basis, arrivals: self.writes.arrivals };
+            self.catch_up.stage = Stage::WritingBack { basis, arrivals: self.pending.arrivals };
             self.write_back_all();
         }
         if let Stage::WritingBack { basis, arrivals } = self.catch_up.stage
-            && !self.writes.has_pending_among(arrivals)
+            && !self.pending.has_any_among(arrivals)
         {
             self.vouch_for_disk();
             self.catch_up.stage = Stage::Syncing { basis, save: self.log.barrier() };

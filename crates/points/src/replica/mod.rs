@@ -4,6 +4,7 @@ mod actions;
 mod catch_up;
 mod latches;
 mod peers;
+mod pending;
 mod pulls;
 mod reads;
 mod reports;
@@ -26,6 +27,7 @@ use self::actions::Actions;
 use self::catch_up::CatchUp;
 use self::latches::Latches;
 use self::peers::Peer;
+use self::pending::Pending;
 use self::pulls::Pulls;
 use self::reads::Watch;
 use self::reports::Reported;
@@ -74,6 +76,7 @@ pub struct Replica {
 
     tickets: Tickets,
     writes: Writes,
+    pending: Pending,
     latches: Latches,
     actions: Actions,
     pulls: Pulls,
@@ -121,6 +124,7 @@ impl Replica {
             registers,
             tickets: Tickets::default(),
             writes: Writes::default(),
+            pending: Pending::default(),
             latches: Latches::default(),
             actions: Actions::default(),
             pulls: Pulls::default(),
@@ -186,7 +190,8 @@ impl Replica {
         }
         if ticks || self.next_retry.is_some_and(|at| now.local >= at) {
             self.next_retry = None;
-            self.retry_writes();
+            self.retry_query();
+            self.retry_proposals();
             self.retry_actions();
             self.retry_pulls();
         }
@@ -202,7 +207,11 @@ impl Replica {
     pub fn poll_effect(&mut self) -> Option<Effect> {
         self.flush_settings();
         self.flush_query();
-        if self.writes.is_idle() && self.actions.is_idle() && !self.is_pulling() {
+        if self.writes.is_idle()
+            && self.pending.is_empty()
+            && self.actions.is_idle()
+            && !self.is_pulling()
+        {
             // A wake-up costs more than a whole write, so work that is done leaves no timer.
             self.next_retry = None;
         }
@@ -213,13 +222,13 @@ impl Replica {
     }
 
     fn tick(&mut self) {
-        self.log.wake();
+        self.log.tick();
         self.expire_tickets();
         self.sweep_ledger();
         self.drop_idle_snapshots();
         self.tick_survivor();
         self.tick_latches();
-        self.others().for_each(|peer| self.send_heartbeat(peer));
+        self.tick_heartbeats();
         self.tick_streams();
         self.tick_reports();
         self.pull_for_surveys(true);
@@ -238,6 +247,7 @@ impl Replica {
             }
             Part::Synced { round, version } => self.take_synced(from, round, version),
             Part::Saved(version) => self.show_pending(version),
+            Part::Learn(batch) => self.learn(batch),
             Part::Pull(pull) => self.answer_pull(from, &pull),
             Part::Chunk(chunk) => self.take_chunk(from, *chunk),
             Part::Consider { round, id, entry } => self.consider(from, round, id, &entry),
@@ -275,7 +285,7 @@ impl Replica {
     /// Whether every id in a part exists here. Nodes do not lie, but one may be misconfigured.
     fn fits(&self, part: &Part) -> bool {
         match part {
-            Part::Propose { batch, .. } => self.batch_fits(batch),
+            Part::Propose { batch, .. } | Part::Learn(batch) => self.batch_fits(batch),
             Part::Chunk(chunk) => {
                 chunk.index < chunk.count && chunk.records.iter().all(|r| self.record_fits(r))
             }
@@ -309,8 +319,8 @@ impl Replica {
     }
 
     /// A timer for a question that we are about to ask.
-    fn begin_retry(&mut self) -> Retry {
-        let retry = Retry::after(self.now.local, self.round_trip.patience());
+    fn begin_retry(&mut self, delay: Duration) -> Retry {
+        let retry = Retry::after(self.now.local, delay);
         self.wake_at(retry.at());
         retry
     }

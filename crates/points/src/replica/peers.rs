@@ -10,6 +10,7 @@
 //! knew of when they answered. If one of them later loses its disk, it recovers from at least one
 //! of the rest, whose snapshot comes after its answer and so holds the write.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use baton_model::{CopyId, LocalTime};
@@ -39,6 +40,8 @@ pub(super) struct Peer {
     pub level: Option<LocalTime>,
     /// The last of our queries that it has answered.
     pub query: u64,
+    /// When it last helped to complete a majority for a write of ours.
+    pub helped: Option<LocalTime>,
     /// We hold all that it knew to be saved up to here.
     pub cursor: Cursor,
     /// And the open entries of its ledger up to this count of changes.
@@ -62,6 +65,7 @@ impl Peer {
             standing: Standing::CatchingUp,
             level: None,
             query: 0,
+            helped: None,
             cursor: Cursor::default(),
             open_cursor: 0,
             transfer: None,
@@ -90,6 +94,12 @@ impl Copies {
     }
 }
 
+impl FromIterator<CopyId> for Copies {
+    fn from_iter<I: IntoIterator<Item = CopyId>>(copies: I) -> Self {
+        Self(copies.into_iter().fold(0, |set, copy| set | 1 << copy.0))
+    }
+}
+
 impl Replica {
     pub(super) fn hear_copy(&mut self, from: CopyId, message: &Message, is_for_us: bool) {
         let is_new_life = self.outbox.meet(from.into(), message.from);
@@ -114,7 +124,21 @@ impl Replica {
     }
 
     pub(super) fn send_heartbeat(&mut self, to: CopyId) {
-        let heartbeat = Heartbeat {
+        self.outbox.greet(to, self.heartbeat(to));
+    }
+
+    pub(super) fn tick_heartbeats(&mut self) {
+        for peer in self.others() {
+            if self.outbox.has_met(peer) {
+                self.outbox.post(peer, self.heartbeat(peer));
+            } else {
+                self.send_heartbeat(peer);
+            }
+        }
+    }
+
+    fn heartbeat(&self, to: CopyId) -> Part {
+        Part::Heartbeat(Heartbeat {
             standing: self.standing,
             hears_you: self.peers_in_reach().any(|(peer, _)| peer == to),
             counter: self.writes.counter,
@@ -122,8 +146,7 @@ impl Replica {
             digest: self.digest(),
             remembered: self.log.label.remembered.clone(),
             marks: self.streams.marks(),
-        };
-        self.outbox.greet(to, Part::Heartbeat(heartbeat));
+        })
     }
 
     /// Anti-entropy. While digests agree it costs nothing more than the heartbeat.
@@ -153,6 +176,19 @@ impl Replica {
 
     pub(super) fn digest(&self) -> u64 {
         self.registers.digest() ^ self.ledger.digest()
+    }
+
+    /// The fewest peers that make a majority with us, of those that answered soonest last time.
+    pub(super) fn helpers(&self) -> Copies {
+        let able = self.peers_in_reach().filter(|&(_, standing)| standing > Standing::CatchingUp);
+        let mut able: Vec<_> = able.map(|(copy, _)| copy).collect();
+        let needed = self.roster.majority() - 1;
+        if able.len() < needed || self.log.error().is_some() {
+            return self.others().collect();
+        }
+        // Until one has proved quicker, each copy leans on those after it, which spreads the work.
+        able.sort_by_key(|&copy| (Reverse(self.peers[copy.index()].helped), copy < self.me));
+        able.into_iter().take(needed).collect()
     }
 
     pub(super) fn peers_in_reach(&self) -> impl Iterator<Item = (CopyId, Standing)> {

@@ -90,7 +90,7 @@ impl Replica {
         }
         self.pulls.refresh = None;
         // Any of these may have been answered as saved, and there is no time to make sure.
-        let pending: Vec<_> = self.writes.pending().cloned().collect();
+        let pending: Vec<_> = self.pending.batches().cloned().collect();
         for batch in pending {
             for (register, value) in batch.values {
                 self.set_early(register, batch.version, value);

@@ -114,7 +114,7 @@ impl Replica {
             loss: self.log.label.loss,
             disk_error: self.log.error().map(str::to_owned),
             position: self.log.synced_position(),
-            pending: self.writes.pending().len(),
+            pending: self.pending.batches().len(),
             unsaved: self.survivor.unsaved_points(),
             actions: self.ledger.len(),
         }

@@ -36,16 +36,25 @@ impl Replica {
             || self.now.local - self.reported.at >= REPORT_AGAIN
         {
             self.reported = Reported { at: self.now.local, position };
-            self.roster.gateway_ids().for_each(|gateway| self.report_to(gateway));
+            for gateway in self.roster.gateway_ids() {
+                if self.catch_up.vouching[gateway.index()] {
+                    self.outbox.post(gateway, self.report_for(gateway));
+                } else {
+                    self.report_to(gateway);
+                }
+            }
         }
     }
 
     pub(super) fn report_to(&mut self, gateway: GatewayId) {
-        let report = Part::Report {
+        self.outbox.greet(gateway, self.report_for(gateway));
+    }
+
+    fn report_for(&self, gateway: GatewayId) -> Part {
+        Part::Report {
             remembered: self.log.label.remembered.clone(),
             era: self.streams.era_of(gateway.index()),
             wants_answer: !self.catch_up.vouching[gateway.index()],
-        };
-        self.outbox.greet(gateway, report);
+        }
     }
 }

@@ -72,7 +72,7 @@ impl Replica {
         let changed = self.registers.changed_since(since.values);
         let shown =
             changed.map(|(register, version, value)| Record::Shown(register, version, value));
-        let pending = self.writes.pending().filter(|_| scope >= Scope::Pending);
+        let pending = self.pending.batches().filter(|_| scope >= Scope::Pending);
         let open_since = if let Scope::All { open_since } = scope { open_since } else { u64::MAX };
         let actions = self.ledger.records(self.now.patient, since.actions, open_since);
         shown.chain(pending.cloned().map(Record::Pending)).chain(actions).collect()

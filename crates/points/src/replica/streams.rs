@@ -107,6 +107,12 @@ impl Streams {
         }
     }
 
+    /// The copy whose computed values are the latest that we know of.
+    pub fn holder(&self) -> Option<CopyId> {
+        let eras = self.streams[self.gateways..].iter().map(|stream| Epoch(stream.era));
+        eras.max().filter(|&epoch| epoch > Epoch::NONE).map(Epoch::owner)
+    }
+
     /// The gateway that measures a stream, unless it is computed.
     fn gateway_of(&self, stream: usize) -> Option<GatewayId> {
         (stream < self.gateways).then_some(GatewayId(stream as u8))
@@ -240,7 +246,9 @@ impl Replica {
     fn publish(&mut self, index: usize) {
         let Some(ours) = &mut self.streams.streams[index].ours else { return };
         for page in ours.publish(self.now.local) {
-            self.broadcast(&Part::Live { stream: index, page: page.clone() });
+            for peer in self.others() {
+                self.outbox.post(peer, Part::Live { stream: index, page: page.clone() });
+            }
             self.take_page(index, false, page, None);
         }
     }

@@ -21,6 +21,9 @@ const SYNC_RETRY: Duration = ms(20);
 /// The most that the transport carries as one message.
 const LARGEST_MESSAGE: usize = 64 * 1024;
 
+/// How long a quiet message may lie unread.
+const QUIET_LAG: Duration = Duration::from_millis(100);
+
 impl World {
     /// Looks at what a step has decided, before any of it is done.
     pub(super) fn inspect_step(&mut self, at: usize, plane: Plane) {
@@ -241,8 +244,12 @@ impl World {
         }
         let departures = self.network.departures(self.now, link, &mut self.rng);
         for message in std::iter::repeat_n(message, departures) {
-            let time = self.now + self.network.delay(&mut self.rng);
-            self.agenda.push(time, Event::Arrive(link, wrap(sender, message)));
+            let input = wrap(sender, message);
+            let mut time = self.now + self.network.delay(&mut self.rng);
+            if matches!(&input, Input::Points(_, message) if message.is_quiet()) {
+                time = time + up_to(QUIET_LAG, &mut self.rng);
+            }
+            self.agenda.push(time, Event::Arrive(link, input));
         }
     }
 

@@ -110,8 +110,11 @@ impl Service {
         self.look(|thread, now| thread.metrics.encode(thread, now))
     }
 
+    /// Takes a turn first, so that whoever looks sees what has come quietly.
     fn look<T>(&self, look: impl FnOnce(&PointThread, Now) -> T) -> T {
         let mut thread = self.lock();
+        thread.turn();
+        self.0.has_input.notify_one();
         let now = thread.hear_drive_thread();
         look(&thread, now)
     }

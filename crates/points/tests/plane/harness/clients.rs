@@ -117,6 +117,7 @@ impl Plane {
     }
 
     pub fn read(&mut self, copy: CopyId, point: PointId) -> Result<Reading, Error> {
+        self.wake(copy);
         let now = self.now;
         Ok(self.replica(copy).read(now, &[point])?[0])
     }
@@ -168,6 +169,7 @@ impl Plane {
 
     /// Whether all running copies show the same version and value of every point.
     pub fn has_converged(&mut self) -> bool {
+        self.copies().for_each(|copy| self.wake(copy));
         let (now, ids) = (self.now, self.line.catalog.ids().collect::<Vec<_>>());
         let views =
             self.hosts.iter().filter_map(|host| host.running.as_ref()).map(|(replica, _)| {

@@ -61,6 +61,8 @@ pub struct Host {
     pub disk: MemoryDisk,
     saving: Option<(LocalTime, Save)>,
     pub is_disk_stalled: bool,
+    /// Quiet messages, which lie here until the copy wakes or is read from.
+    unread: Vec<(NodeId, Message)>,
     /// What its present life has told the side that drives.
     pub notices: Vec<Notice>,
     pub events: Vec<Event>,
@@ -158,6 +160,7 @@ impl Plane {
             host.disk = std::mem::take(store.disk_mut());
             host.disk.set_failing(false);
         }
+        host.unread.clear();
         self.answers.retain(|&(at, _), _| at != copy);
         &mut host.disk
     }
@@ -240,7 +243,8 @@ impl Plane {
             if let Some((_, save)) = host.saving.take_if(|_| is_saved) {
                 replica.handle_saved(now, store.save(&save));
             } else if replica.deadline() <= now.local {
-                replica.handle_timeout(now);
+                self.wake(copy);
+                self.replica(copy).handle_timeout(now);
             } else {
                 continue;
             }
@@ -259,9 +263,11 @@ impl Plane {
     fn deliver(&mut self, from: NodeId, to: NodeId, message: Message) {
         match to {
             NodeId::Copy(copy) if self.is_running(copy) => {
-                let now = self.now;
-                self.replica(copy).handle_message(now, from, message);
-                self.drain(copy);
+                let is_quiet = message.is_quiet();
+                self.hosts[copy.index()].unread.push((from, message));
+                if !is_quiet {
+                    self.wake(copy);
+                }
             }
             NodeId::Copy(_) => {}
             NodeId::Gateway(gateway) => {
@@ -270,6 +276,14 @@ impl Plane {
                     self.drain_gateway(gateway);
                 }
             }
+        }
+    }
+
+    fn wake(&mut self, copy: CopyId) {
+        for (from, message) in std::mem::take(&mut self.hosts[copy.index()].unread) {
+            let now = self.now;
+            self.replica(copy).handle_message(now, from, message);
+            self.drain(copy);
         }
     }
 

@@ -1,0 +1,283 @@
+//! The second step of a write: have a majority sync it, and then show it.
+//!
+//! A client's write goes first to just enough *helpers*, and to the rest only if those are slow.
+//! The rest otherwise learn of it once it is saved, which costs them no wake-up and no sync. Any
+//! copy that holds a batch can finish saving it, and does so if the batch stays pending.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::time::Duration;
+
+use baton_model::{CopyId, LocalTime};
+
+use super::Replica;
+use super::peers::Copies;
+use crate::log::SaveNumber;
+use crate::message::Part;
+use crate::record::Record;
+use crate::registers::Batch;
+use crate::retry::{Retry, RoundTrip};
+use crate::{Event, Ticket, Version, Written};
+
+/// How long another copy's batch stays pending before we write it back, on top of the time for
+/// which its own copy waits for answers.
+const WRITE_BACK_AFTER: Duration = Duration::from_millis(300);
+
+/// The batches that we hold and do not know to be saved.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Pending {
+    held: BTreeMap<Version, Held>,
+    /// How many batches have become pending in this life.
+    pub arrivals: u64,
+    weight: usize,
+    /// From a proposal to a helper's acknowledgement, so its sync included.
+    round_trip: RoundTrip,
+}
+
+#[derive(Clone, Debug)]
+struct Held {
+    batch: Batch,
+    arrival: u64,
+    /// The save that puts it on our own disk.
+    save: SaveNumber,
+    /// The others that have synced it, as of this round. `None` until we propose it.
+    synced: Option<Copies>,
+    ticket: Option<Ticket>,
+    first_try: Option<FirstTry>,
+    retry: Retry,
+}
+
+/// A client's write, until any copy has been asked twice.
+#[derive(Clone, Copy, Debug)]
+struct FirstTry {
+    helpers: Copies,
+    began: LocalTime,
+    has_asked_the_rest: bool,
+}
+
+impl Pending {
+    pub fn is_empty(&self) -> bool {
+        self.held.is_empty()
+    }
+
+    pub fn weight(&self) -> usize {
+        self.weight
+    }
+
+    pub fn batches(&self) -> impl ExactSizeIterator<Item = &Batch> {
+        self.held.values().map(|held| &held.batch)
+    }
+
+    /// Whether any of the first so many batches to arrive is still pending.
+    pub fn has_any_among(&self, arrivals: u64) -> bool {
+        self.held.values().any(|held| held.arrival <= arrivals)
+    }
+
+    fn get_mut(&mut self, version: Version) -> &mut Held {
+        self.held.get_mut(&version).expect("the batch is pending")
+    }
+
+    fn versions_where(&mut self, mut test: impl FnMut(&mut Held) -> bool) -> Vec<Version> {
+        self.held.iter_mut().filter_map(|(&version, held)| test(held).then_some(version)).collect()
+    }
+}
+
+impl Replica {
+    /// Keeps a batch that may be saved, unless it adds nothing.
+    pub(super) fn hold(&mut self, batch: Batch) {
+        if self.registers.cover(&batch) || self.pending.held.contains_key(&batch.version) {
+            return;
+        }
+        batch.values.iter().for_each(|&(register, _)| self.note_version(register, batch.version));
+        self.log.record(Record::Pending(batch.clone()));
+        self.pending.arrivals += 1;
+        self.pending.weight += batch.weight();
+        let held = Held {
+            arrival: self.pending.arrivals,
+            save: self.log.barrier(),
+            synced: None,
+            ticket: None,
+            first_try: None,
+            retry: Retry::after(self.now.local, WRITE_BACK_AFTER + self.round_trip.patience()),
+            batch,
+        };
+        self.pending.held.insert(held.batch.version, held);
+    }
+
+    /// Begins to save a write that has just been stamped.
+    pub(super) fn propose_write(&mut self, batch: Batch, ticket: Ticket, helpers: Copies) {
+        let version = batch.version;
+        self.hold(batch);
+        let retry = self.begin_retry(self.pending.round_trip.hedge());
+        let first_try = FirstTry { helpers, began: self.now.local, has_asked_the_rest: false };
+        let held = self.pending.get_mut(version);
+        (held.ticket, held.first_try, held.retry) = (Some(ticket), Some(first_try), retry);
+        self.propose(version, |peer| helpers.contains(peer));
+    }
+
+    /// Holds a batch, and has a majority sync it without delay.
+    pub(super) fn write_back(&mut self, batch: Batch) {
+        let version = batch.version;
+        self.hold(batch);
+        if self.pending.held.contains_key(&version) {
+            self.propose_anew(version, |_| true);
+        }
+    }
+
+    pub(super) fn write_back_all(&mut self) {
+        for version in self.pending.versions_where(|held| held.synced.is_none()) {
+            self.propose_anew(version, |_| true);
+        }
+    }
+
+    fn propose_anew(&mut self, version: Version, is_asked: impl Fn(CopyId) -> bool) {
+        let delay = self.round_trip.patience().max(self.pending.round_trip.patience());
+        self.pending.get_mut(version).retry = self.begin_retry(delay);
+        self.propose(version, is_asked);
+    }
+
+    fn propose(&mut self, version: Version, is_asked: impl Fn(CopyId) -> bool) {
+        let synced = *self.pending.get_mut(version).synced.get_or_insert_default();
+        let Held { batch, ticket, .. } = &self.pending.held[&version];
+        let write_back = !ticket.is_some_and(|ticket| self.tickets.is_open(ticket));
+        for peer in self.others().filter(|&peer| is_asked(peer) && !synced.contains(peer)) {
+            let batch = batch.clone();
+            self.outbox.send(peer, Part::Propose { round: self.round, batch, write_back });
+        }
+    }
+
+    /// A new round has begun, so every acknowledgement must be given again.
+    pub(super) fn restart_proposals(&mut self) {
+        let mut discarded = false;
+        for held in self.pending.held.values_mut() {
+            if let Some(synced) = &mut held.synced {
+                discarded |= mem::take(synced).len() > 0;
+                held.first_try = None;
+                // Rounds can end in quick succession, and one retry serves them all.
+                held.retry.hasten();
+            }
+        }
+        self.wake_at(self.now.local);
+        if discarded {
+            self.report(Event::AcknowledgementsDiscarded);
+        }
+    }
+
+    pub(super) fn take_proposal(
+        &mut self,
+        from: CopyId,
+        round: u64,
+        batch: Batch,
+        write_back: bool,
+    ) {
+        let version = batch.version;
+        self.hold(batch);
+        if write_back || self.is_caught_up() {
+            // If we show it or a later value already, that may not be on our disk yet.
+            self.log.hasten_deferred();
+            self.send_once_synced(from, Part::Synced { round, version });
+        }
+    }
+
+    pub(super) fn take_synced(&mut self, from: CopyId, round: u64, version: Version) {
+        let held = self.pending.held.get_mut(&version).filter(|_| round == self.round);
+        let Some(Held { synced: Some(synced), first_try, ticket, .. }) = held else { return };
+        synced.insert(from);
+        if let Some(first_try) = first_try.filter(|first_try| first_try.helpers.contains(from)) {
+            self.pending.round_trip.sample(self.now.local - first_try.began);
+        }
+        if ticket.is_some() {
+            self.peers[from.index()].helped = Some(self.now.local);
+        }
+        self.finish_if_saved(version);
+    }
+
+    /// Our own disk has synced, which may complete some majorities.
+    pub(super) fn finish_saved_writes(&mut self) {
+        for version in self.pending.versions_where(|held| held.synced.is_some()) {
+            self.finish_if_saved(version);
+        }
+    }
+
+    fn finish_if_saved(&mut self, version: Version) {
+        let Held { synced, save, ticket, ref batch, .. } = self.pending.held[&version];
+        let synced = synced.unwrap_or_default();
+        if !self.is_majority(synced.len(), self.log.has_synced(save)) {
+            return;
+        }
+        let holder = self.streams.holder();
+        for peer in self.others() {
+            let news = if synced.contains(peer) {
+                Part::Saved(version)
+            } else {
+                Part::Learn(batch.clone())
+            };
+            // Only the holder must know before somebody asks it.
+            if Some(peer) == holder {
+                self.outbox.send(peer, news)
+            } else {
+                self.outbox.post(peer, news)
+            }
+        }
+        if ticket.is_none() {
+            self.report(Event::WroteBack);
+        }
+        self.show_pending(version);
+    }
+
+    /// Takes a batch that was saved without us.
+    pub(super) fn learn(&mut self, batch: Batch) {
+        let version = batch.version;
+        if self.pending.held.contains_key(&version) {
+            self.show_pending(version);
+        } else if !self.registers.cover(&batch) {
+            self.show_batch(&batch);
+            self.log.defer(Record::Pending(batch));
+            self.log.note(Record::Saved(version));
+        }
+    }
+
+    /// A batch that we hold is saved.
+    pub(super) fn show_pending(&mut self, version: Version) {
+        let Some(Held { batch, ticket, .. }) = self.pending.held.remove(&version) else { return };
+        self.pending.weight -= batch.weight();
+        self.log.note(Record::Saved(version));
+        self.show_batch(&batch);
+        if let Some(ticket) = ticket {
+            self.answer_write(ticket, Ok(Written { version, saved: true }));
+        }
+    }
+
+    fn show_batch(&mut self, batch: &Batch) {
+        for &(register, value) in &batch.values {
+            self.show(register, batch.version, value);
+        }
+    }
+
+    /// A batch with a saved successor for every point needs no majority of its own.
+    pub(super) fn drop_covered(&mut self) {
+        for version in self.pending.versions_where(|held| self.registers.cover(&held.batch)) {
+            self.show_pending(version);
+        }
+    }
+
+    pub(super) fn retry_proposals(&mut self) {
+        self.drop_covered();
+        for version in self.pending.versions_where(|held| held.retry.fire(self.now.local)) {
+            match &mut self.pending.get_mut(version).first_try {
+                Some(FirstTry { helpers, has_asked_the_rest: asked @ false, .. }) => {
+                    *asked = true;
+                    let helpers = *helpers;
+                    self.propose_anew(version, |peer| !helpers.contains(peer));
+                }
+                first_try => {
+                    *first_try = None;
+                    self.propose(version, |_| true);
+                }
+            }
+        }
+        if let Some(at) = self.pending.held.values().map(|held| held.retry.at()).min() {
+            self.wake_at(at);
+        }
+    }
+}
