@@ -263,6 +263,9 @@ impl Elector {
             (Some(voter), _, Message::Claim(epoch)) if epoch.owner() == from => {
                 voter.handle_claim(now, epoch, ceiling, out);
             }
+            // A straggler. No gateway would obey it, and no fence could release our promise.
+            (_, _, Message::Renew { lease, .. })
+                if lease.quotes.iter().all(|quote| self.watch.has_outlived(now.local, quote)) => {}
             (Some(voter), _, Message::Renew { lease, release, serving, present })
                 if lease.epoch.owner() == from =>
             {

@@ -149,6 +149,12 @@ impl Watch {
         self.those(now, |heard| self.shows_service(&heard.report) && by(heard.report.quote.fence))
     }
 
+    /// Whether we hear another life of the quoted gateway now.
+    pub fn has_outlived(&self, now: LocalTime, quote: &Quote) -> bool {
+        let mut ours = self.audible(now).map(|heard| heard.report.quote);
+        ours.any(|ours| ours.gateway == quote.gateway && ours.stamp.boot() != quote.stamp.boot())
+    }
+
     pub fn shows_service(&self, report: &Report) -> bool {
         report.idle.is_some_and(|idle| idle < self.timing.cycle * 2)
     }
