@@ -23,6 +23,6 @@ One entry for each key decision.
 - [What records can prove](what-records-can-prove.md), and what they cannot: leases that nobody sees, and a promise that is mostly conditions.
 - [Measuring from outside](measuring-from-outside.md): a thousand failures in three minutes, a bump with no twin run, and four wrong guesses at a collapse.
 - [Bugs found by simulation](bugs-found-by-simulation.md): thirteen, nearly all in the time a takeover takes, and two places where the promises end.
-- [Bugs found by simulation](bugs-found-by-simulation.md): sixteen, most in the time a takeover takes, and two places where the promises end.
+- [Bugs found by simulation](bugs-found-by-simulation.md): seventeen, most in the time a takeover takes, and two places where the promises end.
 - [Model checking, and a hostile reading](model-check.md): where the guarantees end, three rules wrongly thought needed, and the bugs that only reading found.
 - [What the drills found](what-the-drills-found.md): a congestion collapse, a reseed that never ended, and three missing rules that the first drills did not notice.

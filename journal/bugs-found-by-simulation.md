@@ -10,11 +10,12 @@ and two readings beside the model check. Seed numbers are those of the commit at
 - **Faults are a set, not toggles.** After each change, the state of every link and host is worked out afresh from the faults in force,
   so they overlap in any way, and "heal a majority and leave the rest" is a filter.
 - **The audit judges.** A second checker would have been faster to write around the simulator's own state, but this way 100,000 runs
-  also test the audit. It had two false alarms (below).
+  also test the audit. Its false alarms are below.
 - **Small lines and short runs.** About 14 simulated seconds for 18 ms of one core, in the ordinary test profile. 100,000 seeds
   (395 simulated hours) took 130 s on 14 threads of a machine busy with other work.
 
-I expected the safety rules to break first, and was wrong. No seed broke G1, G2, G3, G5 or G8 inside their conditions. Most
+I expected the safety rules to break first, and was wrong. No seed broke G2, G3, G5 or G8 inside their conditions, and G1 and G6
+broke only where nothing is left that could remember. Most
 bugs were in G4, where the rules are timers and heuristics, which the model check leaves out.
 
 ## Bugs in Baton
@@ -37,6 +38,7 @@ bugs were in G4, where the rules are timers and heuristics, which the model chec
 | 14 | seeds 115063, 135619, 213121, 237717: G4 under `wait`, up to 2.5 s. All lay beyond the first 100,000, which were clean by then | A holder that had lost **most** gateways counted as failed, and was waited out while the rest renewed its lease | It is fenced if any gateway is seen to obey it |
 | 15 | seeds 5701, 13845, 25905, 40847, 84670, once 13's check was in | A holder that **heard** a majority on the point plane counted as in touch although nobody heard it, so it could never fetch a write that it had missed | Heartbeats say whether their sender hears the recipient |
 | 16 | seed 45382 | A copy whose points were cut off held the outputs, fell silent, and won the election again, every 2 s for ever | Voters that are in touch try for 400 ms before they back one that is not |
+| 17 | seed 8682: G4, by 2 ms | Renewals that had been 4 s in the network bound three voters to a life of the gateway that had long ended, which no fence can release | A voter ignores a lease if it hears another life of every gateway quoted |
 
 ## Where the design's promises end
 
@@ -60,6 +62,7 @@ Two kinds of failure cannot be mended, because nothing is left that remembers. T
 | 3206 | G4. A gateway was suspended during its silent start, which rightly does not run meanwhile | Its two leases count from waking |
 | 87270 | G7. A survivor's write got no answer, and was recorded as one that a majority might have ordered | It is recorded as a survivor's. A drill cannot know this, so the same false alarm is possible there |
 | 1724 | The last dose of a run had to be done, but a straggler from a life that the copy had never heard still made it `unknown`, which G8 allows | Another id may follow, only while stragglers can still arrive |
+| 28488 | An open window. A gateway that a token had left out was reconnected, and obeyed a majority while the token stood elsewhere. G2 and the audit exclude that, and the simulator's own check did not | The same exclusion, for that token and that gateway |
 
 ## What removing the rules taught
 

@@ -51,10 +51,11 @@ impl Judge {
     }
 
     /// When `epoch` is obeyed anywhere, no older one has a window left at any of these gateways.
-    /// The audit sees that only if the old holder happens to use it.
-    pub fn check_windows(&mut self, t: Time, epoch: Epoch, gateways: &[GatewayId]) {
+    /// The audit sees that only if the old holder happens to use it. A token does not bind a gateway that it left out.
+    pub fn check_windows(&mut self, t: Time, at: GatewayId, epoch: Epoch, gateways: &[GatewayId]) {
         let older = |gateway| Some((gateway, *self.windows.get(gateway).filter(|&&e| e < epoch)?));
         if let Some((gateway, old)) = gateways.iter().find_map(older)
+            && !self.left_out.contains(&(old, at))
             && !self.has_had_unsafe_clock
             && !self.is_beyond_assumptions()
         {

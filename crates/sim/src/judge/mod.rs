@@ -56,6 +56,8 @@ pub(crate) struct Judge {
     control: Control,
     outages: BTreeMap<NodeId, FaultId>,
     windows: BTreeMap<GatewayId, Epoch>,
+    /// Each token's epoch, with each gateway that it leaves out.
+    left_out: BTreeSet<(Epoch, GatewayId)>,
     /// Whether a copy's clock has been too fast, or a gateway's too slow.
     has_had_unsafe_clock: bool,
     /// Disks that have been damaged, and not yet been made good by their nodes.
@@ -82,6 +84,7 @@ impl Judge {
             control: Control::new(tanks),
             outages: BTreeMap::new(),
             windows: BTreeMap::new(),
+            left_out: BTreeSet::new(),
             has_had_unsafe_clock: false,
             damaged: BTreeMap::new(),
             lost_since_token: BTreeMap::new(),
@@ -160,6 +163,7 @@ impl Judge {
     pub fn token_granted(&mut self, t: Time, terms: &Terms) -> bool {
         let named = |gateway| terms.stamps.iter().any(|&(named, _)| named == gateway);
         let left_out = self.line.roster().gateway_ids().filter(|&gateway| !named(gateway));
+        self.left_out.extend(left_out.clone().map(|gateway| (terms.epoch, gateway)));
         let token = FaultKind::Token {
             survivor: self.name(terms.epoch.owner()),
             without: left_out.map(|gateway| self.name(gateway)).collect(),

@@ -179,7 +179,7 @@ impl World {
                     let others = self.line.roster().gateway_ids();
                     let awake =
                         others.filter(|&other| self.hosts[self.position(other)].is_up_to_date());
-                    self.judge.check_windows(self.now, *epoch, &awake.collect::<Vec<_>>());
+                    self.judge.check_windows(self.now, gateway, *epoch, &awake.collect::<Vec<_>>());
                 }
                 self.judge.logged(decided, gateway, record, &self.hosts[at].outputs);
             }
