@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_model::{Clock, Now};
+use baton_model::{Clock, Deadline, LocalTime, Now};
 use nix::time::{ClockId, clock_gettime};
 
 /// The clock that the protocols run by. Each thread has its own, and none is compared with another.
@@ -19,6 +19,19 @@ impl SystemClock {
     pub fn now(&mut self) -> Now {
         self.0.advance(readings())
     }
+
+    pub fn deadline(&self, time: LocalTime) -> Deadline {
+        self.0.deadline(time)
+    }
+}
+
+/// The deadline that is `span` from now.
+pub fn deadline_in(span: Duration) -> Deadline {
+    SystemClock::start().deadline(LocalTime::default() + span)
+}
+
+pub fn left_until(deadline: Deadline) -> Duration {
+    deadline.left(readings())
 }
 
 fn readings() -> [Duration; 2] {

@@ -5,6 +5,7 @@
 //! | `drive` | the lease socket and the driver | the lease socket, the gateway, its log and its I/O |
 //! | main, the *point thread* | the point socket, the replica and HTTP | the point socket and the publisher |
 //! | `epoch-file` | syncs the ceiling | syncs the fence |
+//! | `modbus` | | talks to the devices, if it has any |
 //! | `point-log` | syncs the point log | |
 //! | `changes` | syncs the record of who changed what | |
 //! | `chores` | takes up changed keys, tokens and certificates | takes up changed keys |

@@ -51,18 +51,37 @@ impl Doorbell {
     }
 }
 
-/// [`Doorbell::wait`], for a thread that also runs other tasks.
-pub struct AsyncWaiter {
+/// Lets a task wait for a doorbell.
+pub struct Listener {
     doorbell: Doorbell,
     rung: AsyncFd<OwnedFd>,
+}
+
+impl Listener {
+    pub fn new(doorbell: Doorbell) -> io::Result<Self> {
+        Ok(Self { rung: watch(doorbell.0.as_fd())?, doorbell })
+    }
+
+    pub async fn wait(&self) {
+        self.rung.readable().await.expect(OPEN).clear_ready();
+        self.doorbell.silence();
+    }
+}
+
+/// [`Doorbell::wait`], for a thread that also runs other tasks.
+pub struct AsyncWaiter {
+    doorbell: Listener,
     readable: AsyncFd<OwnedFd>,
     timer: Timer,
 }
 
 impl AsyncWaiter {
     pub fn new(doorbell: Doorbell, socket: BorrowedFd<'_>) -> io::Result<Self> {
-        let (rung, readable) = (watch(doorbell.0.as_fd())?, watch(socket)?);
-        Ok(Self { doorbell, rung, readable, timer: Timer::new()? })
+        Ok(Self {
+            doorbell: Listener::new(doorbell)?,
+            readable: watch(socket)?,
+            timer: Timer::new()?,
+        })
     }
 
     /// Returns when there may be something new. A zero timeout only lets the other tasks run.
@@ -74,10 +93,7 @@ impl AsyncWaiter {
         }
         tokio::select! {
             ready = self.readable.readable() => ready.expect(OPEN).clear_ready(),
-            ready = self.rung.readable() => {
-                ready.expect(OPEN).clear_ready();
-                self.doorbell.silence();
-            }
+            () = self.doorbell.wait() => {}
             () = self.timer.sleep(timeout) => {}
         }
     }

@@ -1,23 +1,50 @@
 //! The one interface between a gateway and its devices.
 
-use crate::PointId;
+use crate::{Deadline, PointId};
 
 /// A gateway's sensors and actuators: the simulated plant, or real I/O.
 ///
-/// The gateway calls these on the thread that accepts commands, so none of them may block.
+/// The gateway calls these on the thread that accepts commands, so none of them may block. The
+/// defaults suit devices that are always in reach, and have moved by the time `write` returns.
+/// An actuator's *position* is its place in the gateway's order.
 pub trait Io {
     /// Takes the readings of a new cycle, and appends those that changed since the last scan.
     /// The first scan appends them all. A reading of bad quality is NaN.
     fn scan(&mut self, changed: &mut Vec<(PointId, f32)>);
 
-    /// Where the actuators stand, in percent of span, in the gateway's order.
+    /// Where the actuators stand, in percent of span, by position.
     fn outputs(&self) -> &[f32];
 
-    /// Moves the actuators.
+    /// Moves the actuators for the holder, as far as the permit allows.
     fn write(&mut self, outputs: &[f32]);
 
-    /// Whether nothing that was written can still reach a device. A fence is answered only then.
+    /// Says by when the holder's writes must have left. `None` withdraws those that have not.
+    fn permit(&mut self, _until: Option<Deadline>) {}
+
+    /// Moves some actuators on the gateway's own account, which takes no permit: to their safe
+    /// state, or back from an action.
+    fn retreat(&mut self, moves: &[(usize, f32)]) {
+        let mut outputs = self.outputs().to_vec();
+        moves.iter().for_each(|&(position, value)| outputs[position] = value);
+        self.write(&outputs);
+    }
+
+    /// Whether nothing more of the holder's writes can be sent to a device.
     fn is_settled(&self) -> bool {
         true
     }
+
+    /// The devices that the last scan found to have come or gone.
+    fn take_findings(&mut self) -> Vec<Finding> {
+        Vec::new()
+    }
+}
+
+/// News of one device's actuators.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Finding {
+    /// Those at these positions are out of reach.
+    Lost(Vec<usize>),
+    /// They are in reach, and this is where they stand.
+    Found(Vec<(usize, f32)>),
 }

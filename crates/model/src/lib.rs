@@ -1,5 +1,7 @@
 //! The words that every part of Baton shares: ids, epochs, time and a line's configuration.
 
+pub mod modbus;
+
 mod action;
 mod blocks;
 mod catalog;
@@ -22,8 +24,8 @@ pub use catalog::{Catalog, Point, PointKind};
 pub use config::{ConfigError, example};
 pub use epoch::Epoch;
 pub use ids::{ActuatorId, BootId, CopyId, GatewayId, NodeId, PointId, Roster};
-pub use io::Io;
+pub use io::{Finding, Io};
 pub use line::{Actuator, CopyConfig, GatewayConfig, Line, Restart, Takeover};
 pub use simulation::{Influence, Reactor, Response, Simulation};
-pub use time::{Clock, LocalTime, Now, PatientTime, Stamp};
+pub use time::{Clock, Deadline, LocalTime, Now, PatientTime, Stamp};
 pub use timing::Timing;

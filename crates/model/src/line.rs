@@ -6,6 +6,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::fingerprint::fingerprint;
+use crate::modbus::Device;
 use crate::{
     ActuatorId, Alarm, Catalog, Condition, GatewayId, Journal, Loop, Motor, NodeId, PointId,
     Roster, Simulation, Timing,
@@ -98,6 +99,8 @@ pub struct GatewayConfig {
     pub inputs: Vec<PointId>,
     /// The ids of its actuators, in the order in which a command carries them.
     pub actuators: Range<u16>,
+    /// Its devices. If it has none, it simulates them.
+    pub devices: Vec<Device>,
 }
 
 /// A valve, pump or heater. Its output is in percent of span.

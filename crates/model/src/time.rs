@@ -82,6 +82,23 @@ impl Clock {
         self.now = Now { local: self.now.local + a.max(b), patient: self.now.patient + a.min(b) };
         self.now
     }
+
+    /// One of this clock's times, for another thread to keep to.
+    pub fn deadline(&self, time: LocalTime) -> Deadline {
+        Deadline(self.last.map(|reading| reading + (time - self.now.local)))
+    }
+}
+
+/// A [`LocalTime`] in terms of the system's two clocks, so that it means the same on every thread
+/// of the process. It has come when either clock says so.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Deadline([Duration; 2]);
+
+impl Deadline {
+    /// How long is left, given the two clocks' present readings.
+    pub fn left(self, readings: [Duration; 2]) -> Duration {
+        self.0[0].saturating_sub(readings[0]).min(self.0[1].saturating_sub(readings[1]))
+    }
 }
 
 /// A clock reading inside a message. Others can only echo it back to the process that issued it.
@@ -131,6 +148,14 @@ mod tests {
         let now = Clock::new(secs([5, 70])).advance(secs([6, 100]));
         assert_eq!(now.local - LocalTime::default(), Duration::from_secs(30));
         assert_eq!(now.patient - PatientTime::default(), Duration::from_secs(1));
+    }
+
+    #[test]
+    fn a_suspend_ends_a_deadline() {
+        let deadline =
+            Clock::new(secs([5, 70])).deadline(LocalTime::default() + Duration::from_secs(3));
+        assert_eq!(deadline.left(secs([6, 71])), Duration::from_secs(2));
+        assert_eq!(deadline.left(secs([6, 100])), Duration::ZERO);
     }
 
     #[test]

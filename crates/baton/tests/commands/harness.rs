@@ -87,9 +87,14 @@ impl Site {
 
     /// Starts a command that runs until it is stopped.
     pub fn spawn(&self, arguments: &str) -> Running {
+        self.background(&mut self.command(arguments))
+    }
+
+    /// The same for any program.
+    pub fn background(&self, command: &mut Command) -> Running {
         let output = self.path(&format!("output-{}", fastrand::u64(..)));
         let file = File::create(&output).unwrap();
-        let child = self.command(arguments).stdout(file.try_clone().unwrap()).stderr(file).spawn();
+        let child = command.stdout(file.try_clone().unwrap()).stderr(file).spawn();
         Running { child: child.unwrap(), output }
     }
 
@@ -160,8 +165,12 @@ impl Running {
         });
     }
 
-    pub fn stop(&mut self, signal: Signal) -> ExitStatus {
+    pub fn signal(&self, signal: Signal) {
         send(signal, self.child.id());
+    }
+
+    pub fn stop(&mut self, signal: Signal) -> ExitStatus {
+        self.signal(signal);
         eventually(|| self.child.try_wait().unwrap().ok_or("an exit".into()))
     }
 }
@@ -182,6 +191,11 @@ impl Plant {
     pub fn start(flags: &str) -> Self {
         let site = Site::new();
         site.ok(&format!("init plant {SMALL} {} {flags}", site.base()));
+        Self::run(site)
+    }
+
+    /// Starts the plant that has been made at a site.
+    pub fn run(site: Site) -> Self {
         let supervisor = Supervisor::new(site.manifest(), &site.path("plant/output"));
         supervisor.start_all().unwrap();
         eventually(|| {

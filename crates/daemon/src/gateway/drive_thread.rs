@@ -89,11 +89,14 @@ impl DriveThread {
             }
             if life.gateway.scan_is_due(self.clock.now()) {
                 let changed = self.read_sensors();
+                self.io.take_findings().into_iter().for_each(|f| life.gateway.handle_finding(f));
                 let inputs: Scan = self.inputs.iter().map(|(&id, &value)| (id, value)).collect();
                 let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
                 self.decide(life, |gateway, now| gateway.handle_scan(now, wall, &inputs))?;
                 self.publish(changed);
             }
+            // The I/O may have settled, if only because a closing window withdrew its writes.
+            self.decide(life, |_, _| {})?;
             if life.gateway.deadline() <= self.clock.now().local {
                 self.decide(life, Gateway::handle_timeout)?;
             }
@@ -106,6 +109,7 @@ impl DriveThread {
     fn decide(&mut self, life: &mut Life, input: impl FnOnce(&mut Gateway, Now)) -> io::Result<()> {
         // In this order, a stall between the two cannot make a timely command look late.
         let (t, now) = (host_time(), self.clock.now());
+        life.gateway.handle_settled(now, self.io.is_settled());
         input(&mut life.gateway, now);
         while let Some(effect) = life.gateway.poll_effect() {
             match effect {
@@ -113,7 +117,11 @@ impl DriveThread {
                     life.log.write(t, &record)?;
                     self.meter.count(now.local, &record);
                 }
+                GatewayEffect::Permit(until) => {
+                    self.io.permit(until.map(|until| self.clock.deadline(until)));
+                }
                 GatewayEffect::Move(outputs) => self.io.write(&outputs),
+                GatewayEffect::Retreat(moves) => self.io.retreat(&moves),
                 GatewayEffect::Send(to, message) => self.transport.send(now.local, to, &message),
                 GatewayEffect::SaveFence(fence) => self.fence_saver.save(fence),
                 GatewayEffect::Ready(fence) => tracing::info!(%fence, "taking commands"),
@@ -143,9 +151,10 @@ impl DriveThread {
     }
 
     fn fall_safe(&mut self) {
-        let actuators = self.node.line.actuators_of(self.me).iter().zip(self.io.outputs());
-        let outputs: Vec<_> =
-            actuators.map(|(actuator, &at)| actuator.safe.unwrap_or(at)).collect();
-        self.io.write(&outputs);
+        let actuators = self.node.line.actuators_of(self.me).iter().enumerate();
+        let moves: Vec<_> =
+            actuators.filter_map(|(position, actuator)| Some((position, actuator.safe?))).collect();
+        self.io.permit(None);
+        self.io.retreat(&moves);
     }
 }

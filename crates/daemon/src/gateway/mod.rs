@@ -4,16 +4,18 @@ mod drive_thread;
 mod log;
 mod log_files;
 mod meter;
+mod modbus;
 mod point_thread;
 
 use anyhow::{Context, Result, bail};
-use baton_model::{BootId, NodeId};
+use baton_model::{BootId, GatewayId, Io, Line, NodeId};
 use baton_plant::Simulator;
 use baton_points::Publisher;
 use baton_wire::Plane;
 
 use self::drive_thread::DriveThread;
 use self::meter::Meter;
+use self::modbus::Modbus;
 use self::point_thread::PointThread;
 use crate::clock::SystemClock;
 use crate::disk::EpochSaver;
@@ -57,8 +59,7 @@ fn start(options: &NodeOptions) -> Result<PointThread> {
     };
     let drive_thread = DriveThread {
         me,
-        // The same noise in every run, so that a run with a fault can be compared with one without.
-        io: Box::new(Simulator::new(&node.line, me, me.0.into())),
+        io: open_io(&node.line, me, &drive_bell)?,
         transport: Transport::bind(&node, Plane::Lease)?,
         clock: SystemClock::start(),
         fence_saver: EpochSaver::start(data.epoch_file.clone(), drive_bell.clone())?,
@@ -73,4 +74,13 @@ fn start(options: &NodeOptions) -> Result<PointThread> {
     };
     threads::spawn("drive", move || drive_thread.run())?;
     Ok(point_thread)
+}
+
+fn open_io(line: &Line, me: GatewayId, drive_bell: &Doorbell) -> Result<Box<dyn Io + Send>> {
+    Ok(if line.gateways[me.index()].devices.is_empty() {
+        // The same noise in every run, so that a run with a fault can be compared with one without.
+        Box::new(Simulator::new(line, me, me.0.into()))
+    } else {
+        Box::new(Modbus::start(line, me, drive_bell)?)
+    })
 }

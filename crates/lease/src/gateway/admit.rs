@@ -49,11 +49,13 @@ pub enum Rejection {
     StaleCycle,
     /// It was computed from a scan that is too old.
     StaleInputs,
+    /// An older epoch's write may still be sent to a device.
+    Unsettled,
 }
 
 impl Rejection {
     /// Every reason, in the order of their discriminants.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Starting,
         Self::StaleEpoch,
         Self::WrongHolder,
@@ -63,6 +65,7 @@ impl Rejection {
         Self::TokenStands,
         Self::StaleCycle,
         Self::StaleInputs,
+        Self::Unsettled,
     ];
 
     /// The word for it in the gateway's log.
@@ -77,6 +80,7 @@ impl Rejection {
             Self::TokenStands => "token_stands",
             Self::StaleCycle => "stale_cycle",
             Self::StaleInputs => "stale_inputs",
+            Self::Unsettled => "unsettled",
         }
     }
 }
@@ -96,6 +100,9 @@ impl Gate {
 
         // A certificate is as good as a fence, and the fence is what releases a co-signature.
         self.raise_fence(lease.epoch);
+        if self.hides_fence() {
+            return Err(Rejection::Unsettled);
+        }
         if self.cosigned.forbid(now.patient, lease, Release::Fence) {
             return Err(Rejection::TokenStands);
         }

@@ -30,7 +30,10 @@ impl Gate {
         self.raise_fence(epoch);
         // A majority may never hear of this epoch, so only gateways' disks will remember it.
         let is_saved = self.saved_fence.is_some_and(|saved| saved >= epoch);
-        if is_saved && !self.cosigned.forbid(now.patient, lease, Release::Fence) {
+        if is_saved
+            && !self.hides_fence()
+            && !self.cosigned.forbid(now.patient, lease, Release::Fence)
+        {
             self.cosigned.make(now.patient, lease, self.out.timing.lease);
             let signature = self.out.sign(lease);
             self.out.send(from, Message::Vote { epoch, asked: lease.asked, signature });

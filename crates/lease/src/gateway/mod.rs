@@ -26,6 +26,8 @@ pub struct Gate {
     /// The newest epoch seen. Nothing older is obeyed.
     fence: Epoch,
     saved_fence: Option<Epoch>,
+    /// While a write may still be sent to a device: what the fence was when it was accepted.
+    unsettled: Option<Epoch>,
     /// The open window, which is always the fence's epoch's.
     window: Option<Window>,
     last_command: Option<LastCommand>,
@@ -79,6 +81,7 @@ impl Gate {
             recall: Some(Recall::new(now, line.timing.lease)),
             fence: saved_fence.unwrap_or_default(),
             saved_fence,
+            unsettled: None,
             window: None,
             last_command: None,
             obeyed_majority_at: None,
@@ -133,6 +136,23 @@ impl Gate {
     /// The fence of a [`Effect::Save`] is on disk.
     pub fn handle_saved(&mut self, fence: Epoch) {
         self.saved_fence = self.saved_fence.max(Some(fence));
+    }
+
+    /// Says whether all that was obeyed has either reached the devices or been given up. Unless
+    /// writes take no time, call this between each command and the next input.
+    pub fn handle_settled(&mut self, now: Now, is_settled: bool) {
+        let was_hiding = self.hides_fence();
+        self.unsettled = (!is_settled).then_some(self.shown_fence());
+        if was_hiding && is_settled {
+            self.pulse.fenced();
+            self.owes_news = true;
+            self.schedule(now);
+        }
+    }
+
+    /// When the open window ends, unless its lease is renewed.
+    pub fn open_until(&self) -> Option<LocalTime> {
+        self.window.map(|window| window.until)
     }
 
     /// The gateway has scanned its inputs. Returns the scan's stamp.
@@ -190,12 +210,26 @@ impl Gate {
     pub fn report(&self, now: LocalTime) -> Report {
         let is_open = self.window.is_some_and(|window| now < window.until);
         Report {
-            quote: Quote { gateway: self.me, stamp: self.out.stamp(now), fence: self.fence },
+            quote: Quote {
+                gateway: self.me,
+                stamp: self.out.stamp(now),
+                fence: self.shown_fence(),
+            },
             ready: self.recall.is_none(),
             idle: self.last_command.filter(|_| is_open).map(|last| now - last.at),
             complaint: self.pulse.complaint(),
             pace: self.pulse.pace(),
         }
+    }
+
+    /// Showing a fence releases the promises to every epoch below it, and a successor may then move
+    /// valves at any gateway. So it waits until nothing more of those epochs can leave this one.
+    fn shown_fence(&self) -> Epoch {
+        self.unsettled.unwrap_or(self.fence)
+    }
+
+    fn hides_fence(&self) -> bool {
+        self.shown_fence() < self.fence
     }
 
     fn handle_fence(&mut self, claim: &Certificate<Epoch>) {

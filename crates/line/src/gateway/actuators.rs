@@ -7,8 +7,14 @@ use baton_model::{GatewayId, Line, LocalTime};
 
 use crate::{Outputs, Readback};
 
+/// Two outputs this close, in percent, are the same but for a device's rounding.
+const ROUNDING: f32 = 0.5;
+
 #[derive(Debug)]
 pub(super) struct Actuators {
+    takes_actions: Vec<bool>,
+    is_lost: Vec<bool>,
+    was_found: Vec<bool>,
     safe: Vec<Option<f32>>,
     hold: Duration,
     commanded: Vec<f32>,
@@ -20,6 +26,8 @@ pub(super) struct Actuators {
     /// When the safe state comes, unless a command does first.
     hold_until: Option<LocalTime>,
     after_safe_state: bool,
+    /// Whether a device has gone to the safe state by itself since the last command.
+    has_fallen: bool,
 }
 
 #[derive(Debug)]
@@ -37,6 +45,10 @@ impl Actuators {
         let commanded = (actuators.iter().zip(found))
             .map(|(actuator, &found)| actuator.safe.filter(|_| actuator.actions).unwrap_or(found));
         Self {
+            takes_actions: actuators.iter().map(|actuator| actuator.actions).collect(),
+            is_lost: vec![false; found.len()],
+            was_found: vec![false; found.len()],
+            has_fallen: false,
             safe: actuators.iter().map(|actuator| actuator.safe).collect(),
             hold: line.timing.hold,
             commanded: commanded.collect(),
@@ -64,14 +76,46 @@ impl Actuators {
         (!self.is_controlled).then(|| Readback {
             outputs: self.commanded.clone(),
             interlocked: self.interlocked.clone(),
-            after_safe_state: self.after_safe_state,
+            after_safe_state: self.after_safe_state || self.has_fallen,
         })
     }
 
     pub fn command(&mut self, now: LocalTime, Outputs { values, interlocked }: Outputs) {
         self.running.retain(|action| !interlocked.contains(&(action.position as u16)));
         (self.commanded, self.interlocked, self.is_controlled) = (values, interlocked, true);
-        (self.hold_until, self.after_safe_state) = (Some(now + self.hold), false);
+        self.hold_until = Some(now + self.hold);
+        (self.after_safe_state, self.has_fallen) = (false, false);
+    }
+
+    pub fn lose(&mut self, positions: &[usize]) {
+        positions.iter().for_each(|&position| self.is_lost[position] = true);
+    }
+
+    /// Control is to go on from where a device has its actuators. If its watchdog has put them in
+    /// their safe state, that counts as ours would: motors must not start again unasked.
+    pub fn find(&mut self, found: &[(usize, f32)]) {
+        let safe = found.iter().filter_map(|&(at, value)| Some((at, value, self.safe[at]?)));
+        let is_near = |one: f32, other: f32| (one - other).abs() <= ROUNDING;
+        let was_elsewhere =
+            |at: usize, safe| !self.was_found[at] || !is_near(self.commanded[at], safe);
+        self.has_fallen |= safe.clone().all(|(_, value, safe)| is_near(value, safe))
+            && safe.clone().any(|(at, _, safe)| was_elsewhere(at, safe));
+        for &(at, value) in found {
+            (self.is_lost[at], self.was_found[at]) = (false, true);
+            let is_kept_safe = self.after_safe_state || self.takes_actions[at];
+            if !(is_kept_safe && self.safe[at].is_some()) {
+                self.commanded[at] = value;
+            }
+        }
+        self.is_controlled = false;
+    }
+
+    /// The moves for those that were found where they must not stay, such as a dose left running.
+    pub fn corrections(&self, found: impl IntoIterator<Item = (usize, f32)>) -> Vec<(usize, f32)> {
+        let is_idle = |at| self.running.iter().all(|action| action.position != at);
+        let astray =
+            found.into_iter().filter(|&(at, value)| value != self.commanded[at] && is_idle(at));
+        astray.map(|(at, _)| (at, self.commanded[at])).collect()
     }
 
     pub fn window_closed(&mut self) {
@@ -82,29 +126,29 @@ impl Actuators {
     pub fn is_free(&self, position: usize) -> Option<bool> {
         let is_interlocked = self.interlocked.contains(&(position as u16));
         let is_busy = self.running.iter().any(|action| action.position == position);
-        self.is_controlled.then_some(!is_interlocked && !is_busy)
+        self.is_controlled.then_some(!is_interlocked && !is_busy && !self.is_lost[position])
     }
 
     pub fn start_action(&mut self, position: usize, value: f32, until: LocalTime) {
         self.running.push(Running { position, value, until });
     }
 
-    /// Returns whether any action has ended.
-    pub fn end_actions(&mut self, now: LocalTime) -> bool {
-        self.running.extract_if(.., |action| now >= action.until).count() > 0
+    /// Returns the moves back from the actions that have ended.
+    pub fn end_actions(&mut self, now: LocalTime) -> Vec<(usize, f32)> {
+        let ended = self.running.extract_if(.., |action| now >= action.until);
+        ended.map(|action| (action.position, self.commanded[action.position])).collect()
     }
 
-    /// Returns whether the outputs have just gone to their safe state.
-    pub fn fall_safe(&mut self, now: LocalTime) -> bool {
-        if self.hold_until.take_if(|until| now >= *until).is_none() {
-            return false;
-        }
+    /// Returns the moves to the safe state, if its time has just come.
+    pub fn fall_safe(&mut self, now: LocalTime) -> Option<Vec<(usize, f32)>> {
+        self.hold_until.take_if(|until| now >= *until)?;
         for (output, safe) in self.commanded.iter_mut().zip(&self.safe) {
             *output = safe.unwrap_or(*output);
         }
-        self.running.clear();
         (self.is_controlled, self.after_safe_state) = (false, true);
-        true
+        let ended = std::mem::take(&mut self.running);
+        let moves = |at: usize| self.safe[at].is_some() || ended.iter().any(|a| a.position == at);
+        Some(self.commanded.iter().copied().enumerate().filter(|&(at, _)| moves(at)).collect())
     }
 
     pub fn deadline(&self) -> Option<LocalTime> {

@@ -12,7 +12,8 @@ use std::time::Duration;
 
 use baton_lease::{self as lease, Admission, Audience, Gate, Notary};
 use baton_model::{
-    Action, BootId, CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, Outcome, PointId, Stamp,
+    Action, BootId, CopyId, Epoch, Finding, GatewayId, Line, LocalTime, NodeId, Now, Outcome,
+    PointId, Stamp,
 };
 
 use self::actuators::Actuators;
@@ -33,8 +34,12 @@ pub enum GatewayEffect {
     SaveFence(Epoch),
     /// Hand a line of the log to the operating system.
     Log(Record),
-    /// Give the actuators these outputs.
+    /// The holder's moves must have left by this time. With `None`, drop those that have not.
+    Permit(Option<LocalTime>),
+    /// Give the actuators these outputs, for the holder.
     Move(Vec<f32>),
+    /// Move the actuators at these positions, on the gateway's own account.
+    Retreat(Vec<(usize, f32)>),
     /// The gateway has learned the newest epoch, and takes commands from now on.
     Ready(Epoch),
 }
@@ -49,6 +54,8 @@ pub struct Gateway {
     positions: Vec<(PointId, usize)>,
     inputs: Vec<f32>,
     scanned: Option<Stamp>,
+    /// The last scan before a device was found. Outputs computed from it would bump that device.
+    outdated: Option<Stamp>,
     actuators: Actuators,
     verdicts: Verdicts,
     rejections: Rejections,
@@ -71,21 +78,24 @@ impl Gateway {
         let mut positions: Vec<_> = inputs.iter().copied().zip(0..).collect();
         positions.sort_unstable();
         let actuators = Actuators::new(&line, me, outputs, now.local);
-        let moved = Some(actuators.outputs()).filter(|start| start != outputs);
-        Self {
+        let moves = actuators.corrections(outputs.iter().copied().enumerate());
+        let mut gateway = Self {
             me,
             gate: Gate::new(&line, me, boot, fence, notary, now),
             metronome: Metronome::new(&line, now.local),
             positions,
             inputs: vec![f32::NAN; inputs.len()],
             scanned: None,
+            outdated: None,
             actuators,
             verdicts: Verdicts::new(boot, line.timing.action_deadline),
             rejections: Rejections::default(),
             chronicler: Chronicler::new(line.timing.cycle),
-            effects: moved.map(GatewayEffect::Move).into_iter().collect(),
+            effects: VecDeque::new(),
             line,
-        }
+        };
+        gateway.retreat(moves);
+        gateway
     }
 
     /// Whether it is time to scan the I/O and call [`Self::handle_scan`].
@@ -141,6 +151,25 @@ impl Gateway {
         self.gate.handle_saved(fence);
     }
 
+    /// Takes the I/O's word on whether it is settled. Unless it always is, call this before every
+    /// other input, and when it becomes so.
+    pub fn handle_settled(&mut self, now: Now, is_settled: bool) {
+        self.gate.handle_settled(now, is_settled);
+        self.drain_gate();
+    }
+
+    /// Takes news of a device, just before the scan that brought it.
+    pub fn handle_finding(&mut self, finding: Finding) {
+        match finding {
+            Finding::Lost(positions) => self.actuators.lose(&positions),
+            Finding::Found(found) => {
+                self.outdated = self.scanned;
+                self.actuators.find(&found);
+                self.retreat(self.actuators.corrections(found));
+            }
+        }
+    }
+
     /// Does what is due, apart from scanning.
     pub fn handle_timeout(&mut self, now: Now) {
         let audience = self.gate.handle_timeout(now);
@@ -172,7 +201,8 @@ impl Gateway {
         match admission {
             Ok(Admission::Obey(input_age)) => {
                 self.chronicler.obeyed(now.local, epoch, cause);
-                if let Some(outputs) = outputs {
+                let is_current = self.outdated.is_none_or(|scan| scan.precedes(warrant.scan));
+                if let Some(outputs) = outputs.filter(|_| is_current) {
                     self.actuators.command(now.local, outputs);
                 }
                 let values = self.actuators.outputs();
@@ -222,11 +252,12 @@ impl Gateway {
     fn catch_up(&mut self, now: LocalTime) {
         self.gate.expire(now);
         self.drain_gate();
-        if self.actuators.fall_safe(now) {
-            self.log_and_move(Record::SafeState);
-        } else if self.actuators.end_actions(now) {
-            self.effects.push_back(GatewayEffect::Move(self.actuators.outputs()));
+        if let Some(moves) = self.actuators.fall_safe(now) {
+            self.effects.push_back(GatewayEffect::Log(Record::SafeState));
+            self.retreat(moves);
         }
+        let moves = self.actuators.end_actions(now);
+        self.retreat(moves);
         self.effects.extend(self.rejections.sums(now).map(GatewayEffect::Log));
     }
 
@@ -261,25 +292,33 @@ impl Gateway {
 
     fn drain_gate(&mut self) {
         while let Some(effect) = self.gate.poll_effect() {
-            self.effects.push_back(match effect {
+            let effect = match effect {
                 lease::Effect::Send(to, message) => {
                     GatewayEffect::Send(to, Message::Lease(message))
                 }
                 lease::Effect::Save(fence) => GatewayEffect::SaveFence(fence),
                 lease::Effect::Event(lease::Event::WindowClosed(epoch, why)) => {
+                    self.effects.push_back(GatewayEffect::Permit(None));
                     self.actuators.window_closed();
                     self.chronicler.window_closed();
                     GatewayEffect::Log(Record::WindowClosed { epoch, why })
                 }
                 lease::Effect::Event(lease::Event::Recalled(fence)) => GatewayEffect::Ready(fence),
                 lease::Effect::Event(event) => unreachable!("{event:?} happens only to a copy"),
-            });
+            };
+            self.effects.push_back(effect);
         }
     }
 
     fn log_and_move(&mut self, record: Record) {
         self.effects.push_back(GatewayEffect::Log(record));
+        self.effects.push_back(GatewayEffect::Permit(self.gate.open_until()));
         self.effects.push_back(GatewayEffect::Move(self.actuators.outputs()));
+    }
+
+    /// Only these actuators move: the others' values may be a command that never left.
+    fn retreat(&mut self, moves: Vec<(usize, f32)>) {
+        self.effects.extend((!moves.is_empty()).then_some(GatewayEffect::Retreat(moves)));
     }
 
     fn send(&mut self, to: impl Into<NodeId>, message: Message) {

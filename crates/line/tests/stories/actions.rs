@@ -7,18 +7,18 @@ use baton_points::{Notice, Request};
 
 use crate::stage::{A, B, C, G1, Stage, ms};
 
-fn dose(stage: &mut Stage, id: &str) -> Notice {
+pub fn dose(stage: &mut Stage, id: &str) -> Notice {
     let now = stage.now();
     let stamp = stage.elector(B).status(now).gateways[0].unwrap().report.quote.stamp;
     let (id, actuator) = (ActionId(id.into()), ActuatorId(1));
     Notice::Action(Action { id, actuator, value: 80.0, duration: ms(1000), stamp })
 }
 
-fn doses(stage: &Stage) -> usize {
+pub fn doses(stage: &Stage) -> usize {
     stage.count(|record| matches!(record, Record::Action { .. }))
 }
 
-fn last_outcome(stage: &Stage) -> Option<Outcome> {
+pub fn last_outcome(stage: &Stage) -> Option<Outcome> {
     stage.requests.iter().rev().find_map(|request| match request {
         Request::Outcome(_, outcome) => Some(*outcome),
         _ => None,

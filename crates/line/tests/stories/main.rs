@@ -3,6 +3,7 @@
 mod actions;
 mod bad_networks;
 mod chronicles;
+mod devices;
 mod network;
 mod restarts;
 mod stage;

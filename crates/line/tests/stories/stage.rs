@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use baton_lease::{Elector, Event, Notary, Signature, Signer, Token};
 use baton_line::{Chronicle, Driver, DriverEffect, Gateway, GatewayEffect, Message, Record};
-use baton_model::{BootId, CopyId, Epoch, GatewayId, Line, NodeId, Now, Takeover};
+use baton_model::{BootId, CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, Takeover};
 use baton_points::{Notice, Request, Standing};
 
 use crate::network::Network;
@@ -34,6 +34,10 @@ pub struct Stage {
     pub outputs: BTreeMap<GatewayId, Vec<f32>>,
     /// What each gateway last told each copy of the past.
     pub chronicles: BTreeMap<(GatewayId, CopyId), Chronicle>,
+    /// Until when each gateway lets the holder's writes leave.
+    pub permits: BTreeMap<GatewayId, Option<LocalTime>>,
+    /// Gateways with a write that a device has not answered.
+    pub unsettled: BTreeSet<GatewayId>,
     pub refreshes_are_answered: bool,
     pub disks_are_stalled: bool,
     pub out_of_touch: BTreeSet<CopyId>,
@@ -70,6 +74,8 @@ impl Stage {
             requests: Vec::new(),
             outputs: BTreeMap::new(),
             chronicles: BTreeMap::new(),
+            permits: BTreeMap::new(),
+            unsettled: BTreeSet::new(),
             refreshes_are_answered: true,
             disks_are_stalled: false,
             out_of_touch: BTreeSet::new(),
@@ -147,6 +153,10 @@ impl Stage {
 
     pub fn elector(&mut self, copy: CopyId) -> &mut Elector {
         self.drivers.get_mut(&copy).unwrap().elector_mut()
+    }
+
+    pub fn gateway(&mut self, gateway: GatewayId) -> &mut Gateway {
+        self.gateways.get_mut(&gateway).unwrap()
     }
 
     pub fn notify(&mut self, notice: &Notice) {
@@ -259,6 +269,7 @@ impl Stage {
     fn step_gateway(&mut self, id: GatewayId) {
         let now = self.now();
         let Some(gateway) = self.gateways.get_mut(&id) else { return };
+        gateway.handle_settled(now, !self.unsettled.contains(&id));
         if gateway.deadline() <= now.local {
             if gateway.scan_is_due(now) {
                 // Every flow reads its setpoint, so that outputs stay where they are.
@@ -286,6 +297,11 @@ impl Stage {
                     self.log.push((self.time, id, record));
                 }
                 GatewayEffect::Move(outputs) => drop(self.outputs.insert(id, outputs)),
+                GatewayEffect::Retreat(moves) => {
+                    let outputs = self.outputs.entry(id).or_default();
+                    moves.into_iter().for_each(|(position, value)| outputs[position] = value);
+                }
+                GatewayEffect::Permit(until) => drop(self.permits.insert(id, until)),
                 GatewayEffect::SaveFence(_) | GatewayEffect::Ready(_) => {}
             }
         }

@@ -8,7 +8,7 @@ use baton_points::Request;
 use crate::stage::{A, B, C, G1, G2, Stage, ms};
 
 /// A line whose copies all reach the gateways but not each other, so that output has stopped.
-fn without_a_majority() -> Stage {
+pub fn without_a_majority() -> Stage {
     let mut stage = Stage::held_by_a(3, Fence);
     [(A, B), (A, C), (B, C)].into_iter().for_each(|(one, other)| stage.cut(one, other));
     stage.run(ms(2000));
@@ -16,7 +16,7 @@ fn without_a_majority() -> Stage {
     stage
 }
 
-fn grant(stage: &mut Stage, survivor: CopyId, counted: u32) {
+pub fn grant(stage: &mut Stage, survivor: CopyId, counted: u32) {
     let (token, now) = (stage.token_for(survivor, counted), stage.now());
     stage.elector(survivor).handle_token(now, token).unwrap();
 }

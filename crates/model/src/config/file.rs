@@ -7,6 +7,7 @@ use std::num::{NonZeroU16, NonZeroU32};
 use serde::Deserialize;
 use toml::Spanned;
 
+use crate::modbus::{Format, Table, WordOrder};
 use crate::{Command, Mode, Priority, Restart, Takeover};
 
 pub type Name = Spanned<String>;
@@ -34,6 +35,7 @@ tables! {
         copy: Vec<Node>,
         gateway: Vec<Node>,
         unit: Vec<Unit>,
+        #[serde(default)] modbus: Vec<Device>,
     }
 
     #[derive(Default)]
@@ -60,6 +62,27 @@ tables! {
         points_port: Option<NonZeroU16>,
         quiet_port: Option<NonZeroU16>,
         http_port: Option<NonZeroU16>,
+    }
+
+    Device {
+        name: Name,
+        gateway: Name,
+        address: IpAddr,
+        port: Option<NonZeroU16>,
+        unit_id: Option<u8>,
+        timeout_ms: Option<NonZeroU32>,
+        #[serde(default)] word_order: WordOrder,
+        heartbeat: Option<u16>,
+        #[serde(default)] inputs: Vec<Channel>,
+        #[serde(default)] outputs: Vec<Channel>,
+    }
+
+    Channel {
+        tag: Name,
+        table: Table,
+        address: u16,
+        format: Option<Format>,
+        raw: Option<[Number; 2]>,
     }
 
     Unit {

@@ -5,6 +5,7 @@
 
 mod blocks;
 mod declare;
+mod devices;
 mod error;
 mod families;
 mod file;
@@ -62,6 +63,7 @@ fn resolve(file: &file::File) -> Checked<Line> {
     declare::declare(&units, &mut line)?;
     blocks::resolve(&units, &mut line)?;
     simulation::resolve(&units, &mut line)?;
+    devices::resolve(file, &mut line)?;
     Ok(line)
 }
 

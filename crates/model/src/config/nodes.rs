@@ -68,6 +68,7 @@ impl Taken {
             sensors: 0..0,
             inputs: Vec::new(),
             actuators: 0..0,
+            devices: Vec::new(),
         })
     }
 

@@ -30,7 +30,7 @@ pub fn units<'a>(file: &'a file::File, line: &Line) -> Checked<Vec<Unit<'a>>> {
     Ok(units)
 }
 
-fn gateway(line: &Line, name: &Name) -> Checked<GatewayId> {
+pub fn gateway(line: &Line, name: &Name) -> Checked<GatewayId> {
     if let Some(NodeId::Gateway(gateway)) = line.node_named(name.get_ref()) {
         return Ok(gateway);
     }

@@ -158,6 +158,10 @@ impl World {
             }
             GatewayEffect::SaveFence(fence) => self.save_epoch(at, fence),
             GatewayEffect::Move(outputs) => self.hosts[at].outputs = outputs,
+            GatewayEffect::Retreat(moves) => {
+                moves.into_iter().for_each(|(of, value)| self.hosts[at].outputs[of] = value);
+            }
+            GatewayEffect::Permit(_) => {}
             GatewayEffect::Ready(fence) => {
                 trace!(self, Story, Some(node), "is ready, with fence {fence}");
                 if let Some(process) = &mut self.hosts[at].process {

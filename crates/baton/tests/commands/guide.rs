@@ -1,0 +1,30 @@
+//! Reads the documents that tests follow to the letter.
+
+use crate::harness::Site;
+
+/// The text of each fenced block in this language.
+pub fn blocks<'a>(guide: &'a str, language: &'a str) -> impl Iterator<Item = &'a str> {
+    guide.split("```").filter_map(move |block| block.strip_prefix(language))
+}
+
+/// Each command of the `console` blocks, with what it is shown to print.
+pub fn steps(guide: &str) -> impl Iterator<Item = (&str, &str)> {
+    let steps = blocks(guide, "console").flat_map(|block| block.split("\n$ ").skip(1));
+    steps.map(|step| step.split_once('\n').unwrap_or((step, "")))
+}
+
+/// The guide's line file, on the site's own addresses.
+pub fn line_file(guide: &str, site: &Site) -> String {
+    let file = blocks(guide, "toml").next().unwrap().to_owned();
+    (1..=9).fold(file, |file, host| file.replace(&format!("127.21.0.{host}"), &site.address(host)))
+}
+
+/// Whether every line of `shown` was printed. Spacing is free, and `…` stands for anything.
+pub fn check(printed: String, shown: &str) -> Result<(), String> {
+    let words = |line: &str| line.split_whitespace().collect::<Vec<_>>().join(" ");
+    let was_printed = |line| {
+        let pattern = wildmatch::WildMatch::new(&words(line).replace('…', "*"));
+        printed.lines().any(|line| pattern.matches(&words(line)))
+    };
+    if shown.lines().all(was_printed) { Ok(()) } else { Err(format!("{shown}\nin:\n{printed}")) }
+}

@@ -1,0 +1,149 @@
+//! The line of `docs/modbus.md`, against a pymodbus device that records what it is told.
+
+use std::fs;
+use std::time::Duration;
+
+use baton_audit::LogEvent;
+use nix::sys::signal::Signal;
+use serde_json::Value;
+
+use crate::guide;
+use crate::harness::{Plant, Running, Site, eventually, peer};
+
+const GUIDE: &str = include_str!("../../../../docs/modbus.md");
+const DEVICE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../peers/modbus_tank.py");
+/// Where the device starts its heater.
+const BALANCE: f64 = 37.0;
+
+fn start_device(site: &Site) -> Running {
+    let device = site.background(peer("python").args([DEVICE, &site.address(5), "5020"]));
+    device.wait_for("listening");
+    device
+}
+
+fn start_line(site: Site) -> Plant {
+    fs::write(site.path("tank.toml"), guide::line_file(GUIDE, &site)).unwrap();
+    site.ok("init plant --from tank.toml");
+    Plant::run(site)
+}
+
+fn tank() -> (Plant, Running) {
+    let site = Site::new();
+    let device = start_device(&site);
+    (start_line(site), device)
+}
+
+/// Every value that the device has been given for one output.
+fn writes(device: &Running, output: &str) -> Vec<Value> {
+    let printed = device.printed();
+    let records = printed.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
+    records.filter_map(|record| record.get(output).cloned()).collect()
+}
+
+fn heater(device: &Running) -> Vec<f64> {
+    writes(device, "heater").iter().map(|value| value.as_f64().unwrap()).collect()
+}
+
+fn wait_for_writes(device: &Running, more: usize) {
+    let wanted = heater(device).len() + more;
+    eventually(|| (heater(device).len() >= wanted).then_some(()).ok_or("more writes".into()));
+}
+
+fn wait_for_value(site: &Site, point: &str, wanted: f64) {
+    eventually(|| {
+        let value = site.value(point);
+        let is_there = value.as_f64().is_some_and(|value| (value - wanted).abs() < 0.3);
+        is_there.then_some(()).ok_or(format!("{point} to go from {value} to {wanted}"))
+    });
+}
+
+fn wait_for_quality(site: &Site, point: &str, wanted: &str) {
+    eventually(|| {
+        let quality = site.json(&format!("get {point}"))["points"][point]["quality"].clone();
+        (quality == wanted).then_some(()).ok_or(format!("{point} to go from {quality} to {wanted}"))
+    });
+}
+
+#[test]
+fn a_loop_closes_through_a_real_device_and_survives_its_holder() {
+    let (plant, device) = tank();
+    let site = &plant.site;
+    wait_for_writes(&device, 10);
+    assert!(heater(&device).iter().all(|value| (value - BALANCE).abs() < 0.1), "a bump at start");
+    for (point, value) in [("T1-PT1", 2.0), ("T1-PT2", 4.0), ("T1-RUNS", 1.0)] {
+        assert_eq!(site.value(point), value, "{point}");
+    }
+    wait_for_quality(site, "T1-PT3", "bad");
+
+    site.ok("set T1-TIC.SP=75");
+    wait_for_writes(&device, 5);
+    let before = heater(&device).len();
+    let holder = site.status()["holder"].as_str().unwrap().to_owned();
+    plant.kill(&[&holder]);
+    wait_for_value(site, "T1-TEMP", 75.0);
+
+    let written = heater(&device);
+    let steps = written[before..].windows(2).map(|pair| (pair[1] - pair[0]).abs());
+    assert!(steps.fold(0.0, f64::max) < 10.0, "a bump at the takeover: {written:?}");
+    assert!(writes(&device, "pump").iter().all(|is_on| is_on == true));
+    assert_ne!(plant.commands("g1").last().unwrap().1, holder);
+    let mut accepted = plant.log("g1").into_iter().filter_map(|event| match event {
+        LogEvent::Cycle { values, .. } => Some(f64::from(values[0])),
+        _ => None,
+    });
+    for value in written {
+        assert!(accepted.any(|it| (it - value).abs() < 0.01), "{value} is out of the log's order");
+    }
+    plant.assert_audit_is_clean();
+}
+
+#[test]
+fn a_frozen_device_has_bad_readings_and_stops_neither_cycles_nor_a_takeover() {
+    let (plant, device) = tank();
+    wait_for_writes(&device, 1);
+    device.signal(Signal::SIGSTOP);
+    wait_for_quality(&plant.site, "T1-TEMP", "bad");
+    plant.site.ok("handover --to c");
+    plant.wait_for_command("g1", "c");
+
+    device.signal(Signal::SIGCONT);
+    wait_for_quality(&plant.site, "T1-TEMP", "good");
+    plant.site.ok("set T1-TIC.SP=65");
+    wait_for_value(&plant.site, "T1-TEMP", 65.0);
+    plant.assert_audit_is_clean();
+}
+
+#[test]
+fn a_device_that_comes_late_is_taken_as_it_stands() {
+    let plant = start_line(Site::new());
+    wait_for_quality(&plant.site, "T1-TEMP", "bad");
+    let device = start_device(&plant.site);
+    wait_for_writes(&device, 10);
+    assert!(heater(&device).iter().all(|value| (value - BALANCE).abs() < 0.1), "a bump");
+}
+
+#[test]
+fn a_dead_gateway_starves_the_devices_watchdog_and_the_pump_then_stays_off() {
+    let (plant, device) = tank();
+    wait_for_writes(&device, 5);
+    plant.kill(&["g1"]);
+    device.wait_for("watchdog");
+    let before = writes(&device, "pump").len();
+    plant.restart(&["g1"]);
+    wait_for_writes(&device, 10);
+    assert!(writes(&device, "pump")[before..].iter().all(|is_on| is_on == false));
+    assert_ne!(plant.site.value("T1-PUMP.TRIP"), 0.0);
+}
+
+#[test]
+fn without_a_holder_the_safe_state_is_written_until_one_comes() {
+    let (plant, device) = tank();
+    wait_for_writes(&device, 1);
+    plant.kill(&["a", "b", "c"]);
+    eventually(|| (heater(&device).last() == Some(&0.0)).then_some(()).ok_or("safety".into()));
+    let before = heater(&device).len();
+    std::thread::sleep(Duration::from_secs(6));
+    wait_for_writes(&device, 10);
+    assert!(heater(&device)[before..].iter().all(|&value| value == 0.0));
+    assert!(writes(&device, "watchdog").is_empty());
+}
