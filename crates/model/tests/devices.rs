@@ -25,7 +25,7 @@ fn a_channel_that_could_not_work_is_refused_where_it_is() {
         "[[modbus]]\nname = 'x'\ngateway = 'g1'\naddress = '127.21.0.5'\nport = 5020\n[[modbus]]";
     for (from, to, line, words) in [
         ("\"T1-TEMP\", table", "\"TEMP\", table", 29, "no sensor `TEMP` behind g1"),
-        ("\"T1-RUNS\", table", "\"T1-TIC.SP\", table", 31, "no sensor `T1-TIC.SP`"),
+        ("\"T1-RUNS\", table", "\"T1-PUMP\", table", 31, "no sensor `T1-PUMP`"),
         ("\"T1-RUNS\", table", "\"T1-PT2\", table", 31, "T1-PT2 has two channels"),
         ("T1-PT{1..3}", "T1-PT{1..2}", 23, "T1-PT3 is behind g1, but on none"),
         ("address = 2,", "address = 65534,", 30, "past address 65535"),
