@@ -63,6 +63,7 @@ Two kinds of failure cannot be mended, because nothing is left that remembers. T
 | 87270 | G7. A survivor's write got no answer, and was recorded as one that a majority might have ordered | It is recorded as a survivor's. A drill cannot know this, so the same false alarm is possible there |
 | 1724 | The last dose of a run had to be done, but a straggler from a life that the copy had never heard still made it `unknown`, which G8 allows | Another id may follow, only while stragglers can still arrive |
 | 28488 | An open window. A gateway that a token had left out was reconnected, and obeyed a majority while the token stood elsewhere. G2 and the audit exclude that, and the simulator's own check did not | The same exclusion, for that token and that gateway |
+| 44164 | G6. After its token ended, a copy showed a sensor from an incarnation that no majority had saved, and rightly marked it `unsaved`. The recorders passed that mark on only for written points | They pass it on for all |
 
 ## What removing the rules taught
 

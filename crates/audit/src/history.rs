@@ -118,7 +118,7 @@ pub struct Reading {
 pub enum Origin {
     /// A written point.
     Written,
-    /// A written point, marked as a survivor's unsaved value.
+    /// A point of any kind, marked as a value that a survivor took and no majority has.
     Unsaved,
     /// A measured or computed point, which has no value for a while after a start.
     Live,

@@ -128,8 +128,8 @@ impl Clients {
                 continue;
             };
             let origin = match shown.quality {
-                _ if index >= written.len() => Origin::Live,
                 Quality::Unsaved => Origin::Unsaved,
+                _ if index >= written.len() => Origin::Live,
                 _ => Origin::Written,
             };
             let (point, version) = (point.clone(), shown.version.as_ref().map(Name::from));

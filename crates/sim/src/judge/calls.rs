@@ -93,7 +93,7 @@ impl Judge {
         let points = readings.iter().map(|(point, reading)| audit::Reading {
             point: self.names[point].clone(),
             origin: match (self.line.catalog.kind(*point), reading.quality) {
-                (PointKind::Written, Quality::Unsaved) => Origin::Unsaved,
+                (_, Quality::Unsaved) => Origin::Unsaved,
                 (PointKind::Written, _) => Origin::Written,
                 _ => Origin::Live,
             },
