@@ -144,8 +144,8 @@ impl LoopBlock {
     fn publish(&self, scan: &mut Scan<'_>) {
         let points = self.config.points;
         let deadband = |is_chosen| if is_chosen { 0.0 } else { DEADBAND };
-        let arrived = self.working_setpoint == scan.values.setting(points.setpoint);
-        let setpoint_deadband = deadband(arrived) * self.span / 100.0;
+        // That includes a ramp, or each new holder would take it up from a deadband behind.
+        let setpoint_deadband = deadband(self.mode == Mode::Auto) * self.span / 100.0;
         scan.publish_beyond(setpoint_deadband, points.working_setpoint, self.working_setpoint);
         let is_placed = matches!(self.mode, Mode::Manual | Mode::Tracking);
         scan.publish_beyond(deadband(is_placed), points.output, self.output);

@@ -125,10 +125,12 @@ fn a_ramp_goes_on_through_a_takeover_and_from_the_measurement_after_a_restart() 
     let mut rig = Rig::new();
     rig.set("R01-TIC201.RAMP", 6.0);
     rig.set("R01-TIC201.SP", 86.85);
-    rig.run(20.0);
-    rig.take_over();
-    rig.run(20.0);
-    assert_near(rig.get("R01-TIC201.WSP"), 80.85, 0.21);
+    for _ in 0..50 {
+        rig.run(0.8);
+        rig.take_over();
+    }
+    rig.run(0.1);
+    assert_near(rig.get("R01-TIC201.WSP"), 80.86, 0.01);
     let measurement = rig.get("R01-TT201");
     rig.restart();
     rig.run(10.0);

@@ -155,3 +155,19 @@ impl Actuators {
         self.running.iter().map(|action| action.until).chain(self.hold_until).min()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_next_holder_is_told_which_outputs_the_last_one_left_forced() {
+        let (line, now) = (baton_model::example(3), LocalTime::default());
+        let mut actuators = Actuators::new(&line, GatewayId(0), &[0.0, 0.0], now);
+        actuators.command(now, Outputs { values: vec![0.0, 0.0], interlocked: vec![1] });
+        assert_eq!(actuators.readback(), None);
+        actuators.window_closed();
+        assert_eq!(actuators.readback().unwrap().interlocked, [1]);
+        assert_eq!(actuators.is_free(0), None);
+    }
+}
