@@ -6,6 +6,7 @@
 mod cast;
 mod claims;
 mod outcome;
+mod points;
 mod random;
 mod scenario;
 mod stage;

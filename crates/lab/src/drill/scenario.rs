@@ -1,5 +1,6 @@
 //! Scenario files: what is done to each line, and what must follow.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use clap::{Args, FromArgMatches};
 use serde::Deserialize;
 
 use super::cast::Who;
+use super::points::Wanted;
 use crate::client::State;
 use crate::faults::{Conditions, NamedNetwork, NodeFault};
 use crate::init::PlantOptions;
@@ -27,6 +29,7 @@ pub const NAMED: &[(&str, &str)] = &named! {
     "one-way-cuts" "lost-gateways" "deaf-copy" "flapping-copy" "dead-gateway" "two-of-four"
     "stalled-disks" "full-disk" "lost-copy-disk" "lost-gateway-disk" "unconfirmed-rollback"
     "blackout" "provisional" "strict" "arbiter" "two-tokens" "reseed" "actions" "clocks"
+    "control-state"
 };
 
 /// A drill.
@@ -102,6 +105,21 @@ pub enum Step {
     /// Watches for a while, and claims something about the time since the last fault, grant or
     /// handover began.
     Expect(Expectation),
+    /// Saves these values, as one write. They must be points that the load leaves alone.
+    Set(BTreeMap<String, f64>),
+    /// Waits until every copy shows these values.
+    Reach(Wanted),
+    /// The same, and claims that every copy still shows them at the end of each later recovery.
+    Keep(Wanted),
+    /// Claims that a point keeps to its ramp while the line goes through some steps.
+    Ramp {
+        /// The point.
+        point: String,
+        /// How fast it rises.
+        per_min: f64,
+        /// The steps.
+        through: Vec<Step>,
+    },
 }
 
 /// A token.
@@ -171,7 +189,9 @@ impl Step {
     pub(super) fn needs_sandbox(&self) -> bool {
         match self {
             Self::Inject { fault, .. } => fault.needs_sandbox(),
-            Self::Repeat { steps, .. } => steps.iter().any(Self::needs_sandbox),
+            Self::Repeat { steps, .. } | Self::Ramp { through: steps, .. } => {
+                steps.iter().any(Self::needs_sandbox)
+            }
             _ => false,
         }
     }

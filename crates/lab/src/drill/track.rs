@@ -4,13 +4,14 @@ use std::process::Command;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use baton_audit::{FaultKind, Time};
 use fastrand::Rng;
 use tokio::runtime::Runtime;
 
 use super::cast::{Cast, Who};
 use super::claims::{Claim, That};
+use super::points::Wanted;
 use super::random::Dice;
 use super::stage::Stage;
 use super::{Expectation, Grant, Step};
@@ -36,6 +37,8 @@ pub struct Track<'a> {
     in_force: Vec<(String, Injected)>,
     /// When the latest fault, grant or handover began, and when it had been applied.
     last_blow: (Time, Time),
+    /// What the points must show after every recovery.
+    kept: Wanted,
 }
 
 /// The line did not get where the next step needs it. That is a finding, and ends only its track.
@@ -51,6 +54,7 @@ impl<'a> Track<'a> {
             cast: Cast::default(),
             in_force: Vec::new(),
             last_blow: (clock::now(), clock::now()),
+            kept: Wanted::default(),
             stage,
             line,
             rng,
@@ -104,6 +108,16 @@ impl<'a> Track<'a> {
             }
             Step::Probe(who) => self.probe(who)?,
             Step::Expect(expectation) => self.expect(expectation)?,
+            Step::Set(values) => {
+                let values: Vec<_> = values.iter().map(|(name, &value)| (name, value)).collect();
+                self.runtime.block_on(self.client.any(async |copy| copy.write(&values).await))?;
+            }
+            Step::Reach(wanted) => self.reach(wanted)?,
+            Step::Keep(wanted) => {
+                self.reach(wanted)?;
+                self.kept.0.extend(wanted.0.clone());
+            }
+            Step::Ramp { point, per_min, through } => self.ramp(point, *per_min, through)?,
         }
         Ok(())
     }
@@ -150,6 +164,9 @@ impl<'a> Track<'a> {
         self.stage.load.wait_until_serving(self.line, PATIENCE)?;
         self.say(&format!("whole, and held by {holder}"));
         self.cast = Cast::new(copies, gateways, &holder);
+        if !self.kept.0.is_empty() {
+            self.check_points(&self.kept);
+        }
         // The next fault lands at any phase of the cycle and of the renewals.
         thread::sleep(timing.renew.mul_f64(self.rng.f64()));
         Ok(())
@@ -213,6 +230,32 @@ impl<'a> Track<'a> {
         states.dedup();
         let expected = format!("{} to stay catching up", names.join(" "));
         self.stage.check(self.line, expected, states == [State::CatchingUp], format!("{states:?}"));
+    }
+
+    fn reach(&self, wanted: &Wanted) -> Result<()> {
+        self.wait_for(wanted.to_string(), POLL, || self.misses(wanted).is_empty().then_some(()))
+    }
+
+    fn ramp(&mut self, point: &str, per_min: f64, through: &[Step]) -> Result<()> {
+        let began = clock::now();
+        let read =
+            self.runtime.block_on(self.client.any(async |copy| copy.read(&[point]).await))?;
+        let from = read.points.get(point).and_then(|reading| reading.value);
+        let from = from.with_context(|| format!("{point} has no value to ramp from"))?;
+        self.follow(through)?;
+        self.check_points(&Wanted::along_ramp(point, from, per_min, clock::now() - began));
+        Ok(())
+    }
+
+    fn check_points(&self, wanted: &Wanted) {
+        let misses = self.misses(wanted);
+        let found = if misses.is_empty() { "that at every copy".into() } else { misses.join("; ") };
+        self.stage.check(self.line, wanted.to_string(), misses.is_empty(), found);
+    }
+
+    fn misses(&self, wanted: &Wanted) -> Vec<String> {
+        let copies = self.client.copies().iter();
+        copies.flat_map(|copy| self.runtime.block_on(wanted.misses_at(copy))).collect()
     }
 
     fn hand_over(&mut self, to: &Who) -> Result<()> {
