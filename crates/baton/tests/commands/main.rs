@@ -3,6 +3,7 @@
 mod access;
 mod arbiter;
 mod bad_input;
+mod console;
 mod control;
 mod first_line;
 mod guide;

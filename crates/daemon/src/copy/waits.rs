@@ -21,13 +21,14 @@ pub fn all(
     let disk = points.disk_error.as_ref().map(|error| {
         wait(format!("its disk takes no writes: {error}"), "make room on the disk, or replace it")
     });
-    let catching_up = points.waiting.as_ref().map(|waiting| for_points(line, points, waiting));
+    let catching_up =
+        points.waiting.as_ref().map(|waiting| for_points(line, status, points, waiting));
     let starting = for_vote(line, lease.readiness);
-    let own = [stuck, disk, catching_up, starting, for_majority(line, status, points, lease)];
+    let own = [stuck, disk, catching_up, starting, for_majority(status, points, lease)];
     own.into_iter().flatten().chain(for_neighbours(status)).collect()
 }
 
-fn for_points(line: &Line, points: &points::Status, waiting: &Waiting) -> Wait {
+fn for_points(line: &Line, status: &Status, points: &points::Status, waiting: &Waiting) -> Wait {
     match waiting {
         Waiting::Fetching => {
             wait(format!("fetching points: {} of {}", points.fetched, points.points), NOTHING)
@@ -45,7 +46,7 @@ fn for_points(line: &Line, points: &points::Status, waiting: &Waiting) -> Wait {
         ),
         Waiting::Reseed(copies) => wait(
             format!("too many disks have lost data: those of {}", names(line, copies)),
-            "run `baton arbiter grant --reseed`, with the copy that has the best disk as survivor",
+            format!("run `{} --reseed`, if this copy has the best disk", grant(status)),
         ),
         Waiting::WriteBack => wait(
             "a majority has yet to save the unfinished writes that it found",
@@ -70,12 +71,7 @@ fn for_vote(line: &Line, readiness: Readiness) -> Option<Wait> {
     }
 }
 
-fn for_majority(
-    line: &Line,
-    status: &Status,
-    points: &points::Status,
-    lease: &lease::Status,
-) -> Option<Wait> {
+fn for_majority(status: &Status, points: &points::Status, lease: &lease::Status) -> Option<Wait> {
     if status.state == State::Survivor {
         return Some(wait(
             "it drives alone under a token, and writes to it are not saved",
@@ -94,11 +90,9 @@ fn for_majority(
         (true, None) if matches!(lease.readiness, Readiness::Silent(_)) => None,
         (true, None) => {
             let token = lease.token_refusal.map(|why| format!("; {why}")).unwrap_or_default();
-            let grant =
-                format!("baton arbiter grant --line {} --survivor {}", line.name, status.copy);
             Some(wait(
                 format!("it hears no majority, and nobody that it hears drives the line{token}"),
-                format!("start or reconnect the other copies, or run `{grant}`"),
+                format!("start or reconnect the other copies, or run `{}`", grant(status)),
             ))
         }
     }
@@ -121,6 +115,10 @@ fn for_neighbours(status: &Status) -> impl Iterator<Item = Wait> {
             "if this lasts, check that it runs, is connected and has room for its log",
         )
     }))
+}
+
+fn grant(status: &Status) -> String {
+    format!("baton arbiter grant --line {} --survivor {}", status.line, status.copy)
 }
 
 fn wait(reason: impl Into<String>, remedy: impl Into<String>) -> Wait {

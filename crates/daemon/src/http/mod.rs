@@ -1,6 +1,7 @@
 //! The HTTP API. It runs on the point thread, so no client can delay a cycle.
 
 mod catalog;
+mod console;
 mod door;
 mod fresh;
 mod guard;
@@ -27,6 +28,8 @@ fn router(service: Service) -> Router {
         .layer(DefaultBodyLimit::max(MAX_BODY))
         .layer(middleware::from_fn_with_state(service.clone(), guard::authorize))
         .with_state(service)
+        .merge(console::files().method_not_allowed_fallback(no_such_method))
+        .layer(middleware::from_fn(console::allow_other_origins))
 }
 
 async fn no_such_path(uri: Uri) -> Problem {

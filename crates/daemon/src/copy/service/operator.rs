@@ -13,6 +13,9 @@ use crate::api::{AlarmCount, Alarms, Faceplates, Overview, State, Tenure};
 use crate::copy::point_thread::PointThread;
 use crate::copy::system_alarms;
 
+/// A peer that has stopped voting and has been silent for this long is dead, and not catching up.
+const GONE_AFTER_MS: u64 = 250;
+
 type Reader<'a> = &'a dyn Fn(PointId) -> Option<f64>;
 
 impl Service {
@@ -21,9 +24,11 @@ impl Service {
         let process_alarms = self.at_panel(|panel| count_alarms(line, panel)).ok();
         self.look(|thread, now| {
             let (status, points) = (thread.status(now), thread.replica.status(now));
-            let peers = points.peers.iter().map(|&(copy, standing)| {
+            let peers = points.peers.iter().filter_map(|&(copy, standing)| {
+                let peer = status.peers.iter().find(|peer| peer.name == line.name_of(copy))?;
                 let votes = status.holder.is_none() || thread.view.lease.present.contains(copy);
-                (line.name_of(copy).to_owned(), state_of_peer(standing, votes))
+                let is_gone = !votes && peer.silent_ms.is_none_or(|ms| ms > GONE_AFTER_MS);
+                (!is_gone).then(|| (peer.name.clone(), state_of_peer(standing, votes)))
             });
             let copies: BTreeMap<_, _> =
                 peers.chain([(status.copy.clone(), status.state)]).collect();

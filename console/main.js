@@ -1,0 +1,90 @@
+// Signs in, shows the page that the address names, and redraws it when there is news.
+
+import { draw } from "./dom.js";
+import { hasToken, signIn } from "./model/api.js";
+import { openPlant } from "./model/plant.js";
+import { announce, news, sleep } from "./model/tasks.js";
+import { alarmsPage } from "./views/alarms.js";
+import { frame, notice, signInForm } from "./views/frame.js";
+import { linePage } from "./views/line.js";
+import { loopsPage } from "./views/loops.js";
+import { plantPage } from "./views/plant.js";
+import { pointsPage } from "./views/points.js";
+import { link } from "./views/widgets.js";
+
+/** A page takes its line and a signal that ends its work, and returns the function that draws it. */
+const PAGES = { redundancy: linePage, loops: loopsPage, points: pointsPage, alarms: alarmsPage };
+/** Ages and trends move on even when there is no news. */
+const REDRAW_EVERY_MS = 500;
+
+let view = () => notice("Connecting…");
+let visit = { place: null, end: new AbortController() };
+let isDrawPending = false;
+
+function redraw() {
+  if (isDrawPending) return;
+  isDrawPending = true;
+  requestAnimationFrame(() => {
+    isDrawPending = false;
+    draw(document.getElementById("console"), [view()]);
+  });
+}
+
+/** The address is `#/LINE/PAGE/TAG`. A change of tag alone keeps the page, and so its trends. */
+function route() {
+  const [, name, page, tag] = location.hash.split("/").map(decodeURIComponent);
+  return { name, page: Object.hasOwn(PAGES, page) ? page : "redundancy", tag };
+}
+
+function show(plant) {
+  const { name, page } = route();
+  const line = plant.lines.find((line) => line.name === name);
+  const place = line ? `${name} ${page}` : "plant";
+  if (place !== visit.place) {
+    visit.end.abort();
+    visit = { place, end: new AbortController() };
+    const { signal } = visit.end;
+    plant.lines.forEach((other) => other !== line && other.forgetCatalog());
+    line?.follow(signal);
+    const body = line ? PAGES[page](line, signal) : plantPage(plant.lines, signal);
+    view = () => frame({ plant, line, page, pages: Object.keys(PAGES) }, body(route().tag));
+    document.title = `${line?.name ?? "Plant"} · Baton`;
+  }
+  announce();
+}
+
+function takeTokenFromAddress() {
+  const token = new URLSearchParams(location.hash.slice(1)).get("token");
+  if (token) signIn(token);
+  return token;
+}
+
+async function connect() {
+  while (hasToken()) {
+    try {
+      return await openPlant();
+    } catch (error) {
+      if (error.status === 401) break;
+      view = () => notice(`No copy answers: ${error.message}. Still trying…`);
+      await sleep(1000);
+    }
+  }
+  view = () => signInForm(hasToken());
+}
+
+async function keepFiles() {
+  const files = performance.getEntriesByType("resource").map(({ name }) => name);
+  const ours = files.filter((name) => /\.(js|css)$/.test(name));
+  await navigator.serviceWorker.register("worker.js");
+  (await navigator.serviceWorker.ready).active.postMessage(["/", "/icon.svg", ...ours]);
+}
+
+news.addEventListener("change", redraw);
+setInterval(redraw, REDRAW_EVERY_MS);
+takeTokenFromAddress();
+// Some browsers allow no worker, and then only a reload needs the copy that served the page.
+keepFiles().catch(() => {});
+const plant = await connect();
+addEventListener("hashchange", () => (takeTokenFromAddress() ? location.reload() : plant && show(plant)));
+if (plant?.lines.length === 1 && !location.hash) history.replaceState(null, "", link(plant.lines[0].name));
+if (plant) show(plant);

@@ -1,0 +1,61 @@
+// The system's alarms and the process's, as one list.
+//
+// A system alarm stands just when nothing may be saveable, so it is acknowledged in this browser
+// and not on the line. The acknowledgement lapses when the alarm clears or changes priority.
+
+import { announce } from "./tasks.js";
+
+export const PRIORITIES = ["high", "medium", "low"];
+const STATES = ["unacknowledged", "returned", "acknowledged", "shelved", "suppressed"];
+
+/** For each line, when each standing system alarm was first seen, and whether it is acknowledged. */
+const notes = JSON.parse(localStorage.getItem("system alarms")) ?? {};
+const keepNotes = () => localStorage.setItem("system alarms", JSON.stringify(notes));
+
+export function systemAlarms(line) {
+  const standing = line.overview?.system_alarms;
+  if (!standing) return [];
+  const before = notes[line.name] ?? {};
+  const keys = standing.map(({ name, priority }) => `${name} ${priority}`);
+  if (String(keys) !== String(Object.keys(before))) {
+    notes[line.name] = Object.fromEntries(keys.map((key) => [key, before[key] ?? { since: Date.now() }]));
+    keepNotes();
+  }
+  return standing.map((alarm, at) => {
+    const note = notes[line.name][keys[at]];
+    return { ...alarm, note, since: note.since, state: note.isAcknowledged ? "acknowledged" : "unacknowledged" };
+  });
+}
+
+export function acknowledgeHere(alarm) {
+  alarm.note.isAcknowledged = true;
+  keepNotes();
+  announce();
+}
+
+/** `process` is the answer of `/v1/alarms`. */
+export function allAlarms(line, process) {
+  const raised = ({ name }) => process.journal.find((entry) => entry.name === name && entry.state === "unacknowledged");
+  const rows = (process?.alarms ?? []).map((alarm) => ({ ...alarm, since: raised(alarm)?.unix_ms }));
+  return [...systemAlarms(line), ...rows].sort(
+    (a, b) =>
+      STATES.indexOf(a.state) - STATES.indexOf(b.state) ||
+      PRIORITIES.indexOf(a.priority) - PRIORITIES.indexOf(b.priority) ||
+      Math.floor((b.since ?? 0) / 1000) - Math.floor((a.since ?? 0) / 1000),
+  );
+}
+
+/** How many alarms of each priority stand on these lines, and how many are unacknowledged. */
+export function tally(lines) {
+  const total = { high: 0, medium: 0, low: 0, unacknowledged: 0 };
+  for (const line of lines) {
+    for (const [kind, count] of Object.entries(line.overview?.process_alarms ?? {})) total[kind] += count;
+    for (const { priority, state } of systemAlarms(line)) {
+      total[priority] += 1;
+      total.unacknowledged += state === "unacknowledged";
+    }
+  }
+  return total;
+}
+
+export const isStopped = (overview) => overview.system_alarms.some(({ name }) => name === "SYS-STOPPED");

@@ -1,0 +1,55 @@
+// Calls to one copy. Nothing here repeats a call.
+
+/** A copy answers from memory, so one that takes this long is frozen or cut off. */
+export const PROMPTLY_MS = 1500;
+/** A stream speaks every second. */
+const LONGEST_SILENCE_MS = 2500;
+
+/** The copy answered, and said no. */
+export class Refusal extends Error {
+  constructor(status, detail) {
+    super(detail);
+    this.status = status;
+  }
+}
+
+/** The token lasts as long as the tab, and is kept out of the address bar and its history. */
+export function signIn(token) {
+  sessionStorage.setItem("token", token.trim());
+  history.replaceState(null, "", "/");
+}
+
+export const hasToken = () => Boolean(sessionStorage.getItem("token"));
+
+export async function call(root, path, { body, patience = PROMPTLY_MS } = {}) {
+  return (await send(root, path, body, AbortSignal.timeout(patience))).json();
+}
+
+/** Yields the data of each server-sent event. It throws if the copy falls silent. */
+export async function* stream(root, path, body, signal) {
+  const ended = new AbortController();
+  const watchdog = () => setTimeout(() => ended.abort(), LONGEST_SILENCE_MS);
+  let [timer, unread] = [watchdog(), ""];
+  try {
+    const response = await send(root, path, body, AbortSignal.any([signal, ended.signal]));
+    const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+    for (let piece; !(piece = await reader.read()).done;) {
+      clearTimeout(timer);
+      timer = watchdog();
+      const lines = (unread + piece.value).split("\n");
+      unread = lines.pop();
+      for (const line of lines) if (line.startsWith("data:")) yield JSON.parse(line.slice(5));
+    }
+  } finally {
+    clearTimeout(timer);
+    ended.abort();
+  }
+}
+
+async function send(root, path, body, signal) {
+  const headers = { Authorization: `Bearer ${sessionStorage.getItem("token")}` };
+  const post = body && { method: "POST", body: JSON.stringify(body) };
+  const response = await fetch(root + path, { headers, signal, ...post });
+  if (!response.ok) throw new Refusal(response.status, (await response.json()).detail);
+  return response;
+}

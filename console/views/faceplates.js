@@ -1,0 +1,141 @@
+// Loops and motors: a tile to watch each by, and a faceplate to operate it.
+
+import { h } from "../dom.js";
+import { percent } from "../format.js";
+import { write } from "../model/orders.js";
+import { sparkline, trend } from "./trend.js";
+import { choice, entry, flag, guarded, meter, panel, receipt, symbol, value } from "./widgets.js";
+
+const MODES = ["MAN", "AUTO", "CAS", "INIT", "TRACK"];
+const [MANUAL, AUTOMATIC] = [0, 1];
+const COMMANDS = ["Stop", "Run", "Auto"];
+const STATES = ["Stopped", "Running", "Starting", "Stopping", "Blocked", "Tripped"];
+const TUNING = { GAIN: "Gain", TI: "Integral", TD: "Derivative", RAMP: "Ramp", RATIO: "Ratio" };
+
+const pens = (loop) => [
+  { label: "SP", field: loop.working_setpoint, style: "sp" },
+  { label: "PV", field: loop.pv, style: "pv" },
+];
+
+export const LOOP = {
+  points: ({ name, pv, setpoint, working_setpoint, output, mode, tuning }) =>
+    [pv, setpoint, working_setpoint, output, mode, ...tuning].map(({ point }) => point).concat(`${name}.ACTUAL`),
+  tile: (live, loop) => [
+    h("header", h("b", loop.name), mode(live, loop)),
+    h(".reading", value(live, loop.pv), sparkline(live, pens(loop))),
+    h(
+      "footer",
+      h("span", "SP ", value(live, loop.working_setpoint, { showsUnit: false })),
+      h("span", "OUT ", value(live, loop.output)),
+    ),
+  ],
+  detail: (line, live, loop) => [
+    loopPlate(line, live, loop),
+    trend(line, live, "Trend", [pens(loop), [{ label: "OUT", field: loop.output, style: "out" }]]),
+  ],
+};
+
+export const MOTOR = {
+  points: (motor) => [`${motor.name}.STATE`, motor.command.point],
+  tile: (live, motor) => [
+    h("header", h("b", motor.name), h("span.mode", COMMANDS[whole(live, motor.command.point)]?.toUpperCase())),
+    h(".reading", motorState(live, motor)),
+  ],
+  detail: (line, live, motor) => {
+    const field = { point: `${motor.name}.STATE`, unit: "", min: 0, max: STATES.length - 1 };
+    const title = `State: ${STATES.map((state, at) => `${at} ${state.toLowerCase()}`).join(", ")}`;
+    return [motorPlate(line, live, motor), trend(line, live, title, [[{ label: "State", field, style: "pv" }]])];
+  },
+};
+
+function whole(live, point) {
+  const { value } = live.reading(point);
+  return value === null ? null : Math.round(value);
+}
+
+/** The actual mode. Manual stands out, and so does any mode that is not the one asked for. */
+function mode(live, loop) {
+  const [target, actual] = [whole(live, loop.mode.point), whole(live, `${loop.name}.ACTUAL`)];
+  const isShed = actual !== null && target !== actual;
+  const kind =
+    live.reading(`${loop.name}.ACTUAL`).quality === "stale" ? "stale" : isShed ? "shed" : actual === MANUAL && "manual";
+  return h("span.mode", { class: kind }, MODES[actual] ?? "–", isShed && ` ≠ ${MODES[target]}`);
+}
+
+function loopPlate(line, live, loop) {
+  const [target, actual] = [whole(live, loop.mode.point), whole(live, `${loop.name}.ACTUAL`)];
+  const subject = loop.name;
+  const modes = MODES.slice(0, loop.mode.max + 1).map((label, at) => [at, label]);
+  const row = (label, field, box) => h(".row", h("label", label), value(live, field), box);
+  const tuning = (field) => row(TUNING[field.point.split(".").at(-1)], field, entry(line, field, { subject }));
+  return panel(
+    loop.name,
+    [h("span.muted", `moves ${loop.drives.join(", ")}`), mode(live, loop)],
+    h(
+      ".faceplate",
+      gauge(live, loop),
+      h(
+        ".rows",
+        h(".row.main", h("label", "PV"), value(live, loop.pv)),
+        row(target === AUTOMATIC ? "SP" : "Auto SP", loop.setpoint, entry(line, loop.setpoint, { subject })),
+        row("Working SP", loop.working_setpoint),
+        row("OUT", loop.output, entry(line, loop.manual, { subject, disabled: actual !== MANUAL })),
+        meter(live.reading(loop.output.point).value / 100),
+        h(
+          ".row.modes",
+          h("label", "Mode"),
+          choice(modes, target, (wanted) => write(line, subject, { [loop.mode.point]: wanted })),
+        ),
+        h(".tuning", loop.tuning.map(tuning)),
+      ),
+    ),
+    receipt(line, subject),
+  );
+}
+
+/** The measurement across its whole span, with a pointer at the setpoint in force. */
+function gauge(live, { pv, working_setpoint }) {
+  const [measured, wanted] = [pv, working_setpoint].map(({ point }) => live.reading(point));
+  const tick = (share) =>
+    h("span", { style: `bottom:${100 * share}%` }, +(pv.min + share * (pv.max - pv.min)).toPrecision(4));
+  return h(
+    ".gauge",
+    { class: measured.quality },
+    [0, 0.25, 0.5, 0.75, 1].map(tick),
+    measured.value !== null && h("i", { style: `height:${percent(measured.value, pv)}%` }),
+    wanted.value !== null && h("b", { style: `bottom:${percent(wanted.value, pv)}%` }),
+  );
+}
+
+function motorState(live, motor) {
+  const point = `${motor.name}.STATE`;
+  const [state, { quality }] = [STATES[whole(live, point)], live.reading(point)];
+  const lamp = state === "Tripped" ? symbol("medium") : h("i.lamp", { class: state === "Running" && "on" });
+  return h("span.value.motor", { class: quality, "data-point": point }, lamp, h("b", state ?? "–"), flag(quality));
+}
+
+function motorPlate(line, live, motor) {
+  const give = (point, value) => () => write(line, motor.name, { [point]: value });
+  const button = (label, at) => {
+    const attributes = { "aria-pressed": String(at === whole(live, motor.command.point)) };
+    const act = give(motor.command.point, at);
+    // Stopping must never wait for a second click.
+    return at === 0
+      ? h("button", { ...attributes, onclick: act }, label)
+      : guarded(`${motor.name} ${label}`, label, act, attributes);
+  };
+  const reset = motor.first_out && h("button", { onclick: give(motor.trip.point, 0) }, "Reset");
+  return panel(
+    motor.name,
+    null,
+    h(
+      ".rows",
+      h(".row.main", h("label", "State"), motorState(live, motor)),
+      h(".row.modes", h("label", "Command"), h(".choice", COMMANDS.slice(0, motor.command.max + 1).map(button))),
+      h(".row", h("label", "First out"), h("span", motor.first_out ?? "–"), reset),
+      h(".row", h("label", "Blocked by"), h("span", motor.blocked_by.join(", ") || "–")),
+      h("p.muted", "After a trip it needs a reset, and then a new command."),
+    ),
+    receipt(line, motor.name),
+  );
+}

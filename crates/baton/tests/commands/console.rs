@@ -1,0 +1,133 @@
+//! The console in Chromium, whose stories are in `tests/console`, and the stream behind it.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use baton_lab::client::{Error, Overview, WatchRequest};
+
+use crate::harness::{Plant, RECIPE, SMALL, Site, block_on, eventually, id, peer, text};
+
+const STORIES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/console/stories.py");
+
+fn in_chromium(story: &str) {
+    // A browser takes as much of a small machine as several plants do.
+    static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+    let (_turn, site) = (ONE_AT_A_TIME.lock(), Site::new());
+    site.ok(&format!("init plant {SMALL} {}", site.base()));
+    let output = peer("python").args(["-B", STORIES, story]).arg(site.path("plant")).output();
+    let output = output.expect("scripts/install-peers provides Python");
+    assert!(output.status.success(), "{}", text(output.stderr));
+}
+
+#[test]
+fn a_setpoint_is_saved_and_its_trend_follows() {
+    in_chromium("setpoint");
+}
+
+#[test]
+fn alarms_of_the_process_and_of_the_system_are_acknowledged_in_one_list() {
+    in_chromium("alarms");
+}
+
+#[test]
+fn the_console_shows_the_takeover_when_the_holder_that_served_it_dies() {
+    in_chromium("takeover");
+}
+
+#[test]
+fn a_stopped_line_shows_the_command_that_starts_it_and_no_write_passes_for_saved() {
+    in_chromium("outage");
+}
+
+#[test]
+fn six_hundred_lines_fit_one_screen_with_the_worst_listed_first() {
+    in_chromium("crowd");
+}
+
+#[test]
+fn a_stranger_sees_nothing_and_a_viewer_changes_nothing() {
+    in_chromium("stranger");
+}
+
+#[test]
+fn a_watcher_that_reads_nothing_holds_back_nobody_and_is_owed_no_backlog() {
+    let plant = Plant::start("--sensor-rate 20000");
+    let (copy, manifest) = (plant.client("a"), plant.site.manifest());
+    let names = block_on(copy.catalog()).unwrap().points.into_iter().map(|point| point.name);
+    let body =
+        serde_json::to_string(&WatchRequest { points: names.collect(), every_ms: None }).unwrap();
+    let address = plant.process("a").http.as_ref().unwrap().trim_start_matches("http://");
+    let mut idler = TcpStream::connect(address).unwrap();
+    let head =
+        format!("Authorization: Bearer {}\r\nContent-Length: {}", manifest.token, body.len());
+    write!(idler, "POST /v1/watch HTTP/1.1\r\n{head}\r\n\r\n{body}").unwrap();
+
+    // The idler is offered about 2 MB a second, so its socket is full long before this ends.
+    const LAST: u8 = 100;
+    block_on(async {
+        let request = WatchRequest { points: vec![RECIPE.into()], every_ms: None };
+        let mut watch = copy.watch(&request).await.unwrap();
+        for value in (1..=LAST).map(f64::from) {
+            assert!(copy.write(&[(RECIPE, value)]).await.unwrap().saved);
+            while watch
+                .next()
+                .await
+                .unwrap()
+                .points
+                .get(RECIPE)
+                .is_none_or(|r| r.value != Some(value))
+            {}
+        }
+    });
+
+    idler.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    let mut seen = String::new();
+    while !seen.contains(&format!(r#""{RECIPE}":{{"value":{LAST}"#)) {
+        assert!((&mut idler).take(1 << 20).read_to_string(&mut seen).unwrap() > 0);
+    }
+    let told = seen.matches(RECIPE).count();
+    assert!(told < usize::from(LAST) / 2, "it was told of {told} values");
+}
+
+#[test]
+fn a_copy_turns_away_watchers_beyond_its_budget_until_one_leaves() {
+    let plant = Plant::start("");
+    let copy = plant.client("a");
+    block_on(async {
+        let request = WatchRequest { points: vec![RECIPE.into(); 4_900], every_ms: Some(100) };
+        let mut watches = Vec::new();
+        for _ in 0..20 {
+            watches.push(copy.watch(&request).await.unwrap());
+        }
+        assert!(matches!(copy.watch(&request).await, Err(Error::Refused { status: 429, .. })));
+        watches.pop();
+        let again = async {
+            while copy.watch(&request).await.is_err() {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(60), again).await.unwrap();
+    });
+}
+
+#[test]
+fn the_system_raises_alarms_of_its_own() {
+    let plant = Plant::start("");
+    let raises = |wanted: &[&str]| {
+        eventually(|| {
+            let seen = block_on(plant.client("a").get::<Overview>("/v1/overview"));
+            let alarms = seen.map_err(|error| error.to_string())?.system_alarms;
+            let is_raised = |name: &&str| alarms.iter().any(|alarm| alarm.name == *name);
+            wanted.iter().all(is_raised).then_some(()).ok_or(format!("{wanted:?} in {alarms:?}"))
+        });
+    };
+    plant.supervisor.pause(&id("g1")).unwrap();
+    std::thread::sleep(Duration::from_millis(300));
+    plant.supervisor.resume(&id("g1")).unwrap();
+    raises(&["SYS-LATE-CYCLE"]);
+    plant.kill(&["a", "b", "c"]);
+    plant.restart(&["a", "b"]);
+    raises(&["SYS-PROVISIONAL", "SYS-REDUNDANCY"]);
+}

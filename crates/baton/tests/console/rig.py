@@ -1,0 +1,128 @@
+"""Runs the processes of a plant, and opens its console in Chromium."""
+
+import ctypes
+import json
+import shutil
+import signal
+import subprocess
+import time
+import urllib.request
+from contextlib import contextmanager
+from pathlib import Path
+
+from playwright.sync_api import expect, sync_playwright
+
+# Only a test that fails waits this long.
+PATIENCE_S = 60
+PR_SET_PDEATHSIG = 1
+
+expect.set_options(timeout=PATIENCE_S * 1000)
+
+
+def eventually(attempt, wanted):
+    """Repeats an attempt until it gives something true."""
+    deadline = time.monotonic() + PATIENCE_S
+    while not (result := attempt()):
+        assert time.monotonic() < deadline, f"gave up waiting for {wanted}"
+        time.sleep(0.1)
+    return result
+
+
+class Plant:
+    """The plant that `baton init` made in a directory. Names mean nodes of its first line."""
+
+    def __init__(self, directory):
+        self.directory = Path(directory).resolve()
+        self.manifest = json.loads((self.directory / "processes.json").read_text())
+        self.nodes = {p["id"]: p for p in self.manifest["processes"] if p["line"] == "line-01"}
+        self.copies = [name for name, node in self.nodes.items() if node["kind"] == "copy"]
+        self.running = {}
+
+    def __enter__(self):
+        self.start(*self.nodes)
+        self.wait_until_whole()
+        return self
+
+    def __exit__(self, *_):
+        self.kill(*self.running)
+
+    def start(self, *names):
+        def die_with_parent():
+            ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
+
+        for name in names:
+            self.running[name] = subprocess.Popen(self.nodes[name]["argv"], preexec_fn=die_with_parent)
+
+    def kill(self, *names):
+        for name in names:
+            process = self.running.pop(name)
+            process.kill()
+            process.wait()
+
+    def signal(self, number, *names):
+        for name in names:
+            self.running[name].send_signal(number)
+
+    def baton(self, *words):
+        """Runs a command as an operator would, beside the plant's directory."""
+        binary = self.nodes["a"]["argv"][0]
+        return subprocess.run([binary, *words], cwd=self.directory.parent, check=True, stdout=subprocess.PIPE).stdout
+
+    def call(self, path, body=None):
+        """Asks a copy that runs, without the console."""
+        copy = next(name for name in self.copies if name in self.running)
+        headers = {"Authorization": f"Bearer {self.manifest['token']}"}
+        request = urllib.request.Request(self.nodes[copy]["http"] + path, body and json.dumps(body).encode(), headers)
+        return json.load(urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=5))
+
+    def value(self, point):
+        return self.call("/v1/read", {"points": [point]})["points"][point]["value"]
+
+    def wait_until_whole(self):
+        """Waits until every copy serves and every gateway is driven, and gives the holder."""
+
+        def holder():
+            try:
+                seen = self.call("/v1/overview")
+            except OSError:
+                return None
+            serve = list(seen["copies"].values()) == ["serving"] * len(self.copies)
+            driven = len(seen["status"]["driven"]) == len(seen["status"]["gateways"])
+            return serve and driven and seen["status"]["holder"]
+
+        return eventually(holder, "a whole line")
+
+
+@contextmanager
+def browser(address, width=1600, height=940):
+    """A page at this address. A script's error, or a breach of the page's policy, fails the test."""
+    with sync_playwright() as playwright:
+        chromium = playwright.chromium.launch(executable_path=shutil.which("chromium"), args=["--no-proxy-server"])
+        page = chromium.new_page(viewport={"width": width, "height": height})
+        page.set_default_timeout(PATIENCE_S * 1000)
+        errors = []
+        page.on("pageerror", lambda error: errors.append(error.stack))
+        page.on("console", lambda said: "Content Security Policy" in said.text and errors.append(said.text))
+        try:
+            page.goto(address)
+            yield page
+        finally:
+            chromium.close()
+            assert not errors, "\n".join(errors[:3])
+
+
+def go(page, place):
+    page.evaluate("place => location.hash = place", f"#/{place}")
+
+
+def enter(page, point, value):
+    box = page.get_by_role("spinbutton", name=point, exact=True)
+    box.fill(str(value))
+    box.press("Enter")
+
+
+def confirm(page, button):
+    """Clicks a button that asks for a second click, and gives it, more slowly than a double click."""
+    button.click()
+    page.wait_for_timeout(400)
+    page.get_by_role("button", name="Confirm").click()

@@ -1,0 +1,178 @@
+"""An operator at the console, in Chromium: `stories.py STORY PLANT`. `cargo test` runs each story."""
+
+import re
+import signal
+import sys
+
+from crowd import Crowd
+from playwright.sync_api import expect
+from rig import Plant, browser, confirm, enter, eventually, go
+
+
+def shown(page, point):
+    """A point's value, wherever the faceplate or its trend shows it."""
+    return page.locator(f'.detail [data-point="{point}"]').first
+
+
+def wait_until_near(page, point, wanted):
+    def is_near():
+        text = shown(page, point).locator("b").inner_text()
+        return text != "–" and abs(float(text) - wanted) < 0.2
+
+    eventually(is_near, f"{point} to show {wanted}")
+
+
+def heights(page, point):
+    """Of a pen of the trend, in percent of its pane, from the oldest."""
+    path = page.locator(f'.trend [data-pen="{point}"]').get_attribute("d")
+    return [100 - float(y) for y in re.findall(r" ([\d.]+)", path)]
+
+
+def figure(page, label):
+    return page.locator(".figure").filter(has=page.get_by_text(label, exact=True)).locator("b")
+
+
+def setpoint(plant, page):
+    go(page, "line-01/loops/R01-FIC305")
+    wait_until_near(page, "R01-FT305", 25)
+    assert "token" not in page.url
+    enter(page, "R01-FIC305.SP", 35)
+    expect(page.get_by_role("status")).to_contain_text("✓ Saved")
+    assert plant.value("R01-FIC305.SP") == 35
+    wait_until_near(page, "R01-FT305", 35)
+    measured, wanted = heights(page, "R01-FT305"), heights(page, "R01-FIC305.WSP")
+    assert measured[-1] - measured[0] > 40 and abs(measured[-1] - wanted[-1]) < 3, (measured, wanted)
+
+    expect(page.get_by_label("R01-FIC305.MAN")).to_be_disabled()
+    page.get_by_role("button", name="MAN").click()
+    enter(page, "R01-FIC305.MAN", 12)
+    wait_until_near(page, "R01-FIC305.OUT", 12)
+
+    go(page, "line-01/points")
+    page.get_by_role("searchbox").fill("r07 rcp11?")
+    expect(page.locator("tbody tr")).to_have_count(10)
+    page.get_by_role("link", name="R07-RCP113").click()
+    enter(page, "R07-RCP113", 61.5)
+    expect(page.locator('td [data-point="R07-RCP113"] b')).to_have_text("61.50")
+
+
+def alarms(plant, page):
+    go(page, "line-01/alarms")
+    plant.baton("set", "R02-M206.TRIP=1")
+    agitator, valve = (page.locator(f'[data-alarm="R02-XA{tag}"]') for tag in (206, 405))
+    expect(agitator).to_contain_text("Unacknowledged")
+    agitator.get_by_role("button", name="Acknowledge").click()
+    expect(agitator).to_have_class("acknowledged")
+    assert plant.value("R02-XA206.ACKED") == 1
+    expect(page.get_by_role("region", name="Journal").locator("tr", has_text="R02-XA206").first).to_contain_text(
+        "Acknowledged"
+    )
+    valve.get_by_role("combobox").select_option("8")
+    expect(valve).to_contain_text("Shelved, 8.0 h left")
+
+    plant.kill("g2")
+    gateway = page.locator('[data-alarm="SYS-GATEWAY-g2"]')
+    expect(gateway).to_contain_text("Gateway g2 is silent")
+    gateway.get_by_role("button", name="Acknowledge").click()
+    expect(gateway).to_contain_text("Acknowledged here")
+    plant.start("g2")
+    expect(gateway).to_have_count(0)
+
+    go(page, "line-01/loops/R02-XV405")
+    expect(page.locator(".detail")).to_contain_text("M206.TRIP != 0")
+
+
+def takeover(plant, page):
+    go(page, "line-01")
+    # The page came from copy a. Make that the holder too, by way of another.
+    for to in ("b", "a"):
+        if plant.wait_until_whole() != to:
+            confirm(page, page.locator(f'[data-copy="{to}"]').get_by_role("button"))
+        expect(figure(page, "Holder")).to_have_text(f"Copy {to}")
+    newest = page.get_by_role("region", name="Holders").locator("tbody tr").first
+    expect(newest).to_contain_text("Planned handover")
+    plant.wait_until_whole()
+    page.evaluate("navigator.serviceWorker.ready")
+
+    plant.kill("a")
+    expect(figure(page, "Holder")).to_have_text(re.compile("Copy [bc]"))
+    expect(newest).to_contain_text(re.compile(r"The holder failed.*\d ms"))
+    expect(figure(page, "Redundancy")).to_have_text("No spare")
+    expect(page.locator('[data-copy="a"]')).to_contain_text("Silent")
+
+    go(page, "line-01/loops/R01-FIC305")
+    page.reload()
+    wait_until_near(page, "R01-FT305", 25)
+    plant.start("a")
+    plant.wait_until_whole()
+    # A frozen copy sends no reset, so only its silence can tell the console to move on.
+    source = page.locator(".source").inner_text()[-1]
+    plant.signal(signal.SIGSTOP, source)
+    expect(page.locator(".source")).to_have_text(re.compile(f"Live from copy [^{source}]"))
+    enter(page, "R01-FIC305.SP", 30)
+    expect(page.get_by_role("status")).to_contain_text("✓ Saved")
+    wait_until_near(page, "R01-FT305", 30)
+
+
+def outage(plant, page):
+    go(page, "line-01/loops/R01-FIC305")
+    wait_until_near(page, "R01-FT305", 25)
+    plant.kill("a", "b")
+    expect(page.get_by_role("alert")).to_contain_text("Output has stopped")
+    expect(shown(page, "R01-FIC305.SP")).to_contain_text("stale")
+    enter(page, "R01-FIC305.SP", 30)
+    expect(page.get_by_role("status")).to_contain_text("Outcome unknown")
+
+    baton, *words = page.locator(".command code").inner_text().split()
+    assert baton == "baton"
+    plant.baton(*words, "--yes")
+    expect(page.get_by_role("alert")).to_contain_text("drives alone")
+    expect(shown(page, "R01-FIC305.GAIN")).to_contain_text("unconfirmed")
+    enter(page, "R01-FIC305.SP", 32)
+    expect(page.get_by_role("status")).to_contain_text("Not saved")
+    expect(shown(page, "R01-FIC305.SP")).to_contain_text("unsaved")
+
+    plant.start("a", "b")
+    expect(shown(page, "R01-FIC305.SP")).to_have_class("value good")
+    wait_until_near(page, "R01-FIC305.SP", 32)
+    plant.kill(*plant.copies)
+    expect(page.get_by_role("alert")).to_contain_text("No copy of line-01 answers")
+    expect(shown(page, "R01-FT305")).to_contain_text("stale")
+
+
+def crowd(plant, page):
+    others = Crowd(plant, 600)
+    go(page, "")
+    page.reload()
+    expect(figure(page, "Driven")).to_have_text("600 of 600")
+    others.dead = {"line-042": "b", "line-213": "ab", "line-388": "abcd"}
+    troubles = page.locator(".troubles a")
+    expect(troubles).to_contain_text(["Output has stopped", "No copy answers", "Redundancy is lost"])
+    expect(troubles.locator("> b")).to_have_text(["line-213", "line-388", "line-042"])
+    expect(figure(page, "Driven")).to_have_text("598 of 600")
+    expect(page.locator(".tile").last).to_be_in_viewport(ratio=1)
+    page.get_by_role("searchbox").fill("-21")
+    expect(page.locator(".tile")).to_have_count(10)
+
+
+def stranger(plant, page):
+    page.goto(plant.nodes["b"]["http"] + "/#token=wrong")
+    expect(page.get_by_text("That token is not accepted")).to_be_visible()
+    token = re.search(rb"[0-9a-f]{32,}", plant.baton("token", "add", "guest", "--role", "viewer"))[0].decode()
+    eventually(
+        lambda: page.request.get(plant.nodes["b"]["http"] + "/v1/me", headers={"Authorization": f"Bearer {token}"}).ok,
+        "the token",
+    )
+    page.get_by_label("Token").fill(token)
+    page.get_by_role("button", name="Sign in").click()
+    expect(page.get_by_text("guest (viewer)")).to_be_visible()
+    go(page, "line-01/loops/R01-FIC305")
+    wait_until_near(page, "R01-FT305", 25)
+    enter(page, "R01-FIC305.SP", 35)
+    expect(page.get_by_role("status")).to_contain_text("Refused")
+    assert plant.value("R01-FIC305.SP") == 25
+
+
+with Plant(sys.argv[2]) as plant, browser(plant.manifest["console"]) as page:
+    expect(figure(page, "Redundancy")).to_have_text("1 spare copy")
+    globals()[sys.argv[1]](plant, page)

@@ -1,0 +1,77 @@
+//! What a browser needs: the console's files, and leave to call one copy from another's page.
+
+use axum::Router;
+use axum::extract::Request;
+use axum::http::header::{
+    ACCESS_CONTROL_ALLOW_HEADERS, ACCESS_CONTROL_ALLOW_METHODS, ACCESS_CONTROL_ALLOW_ORIGIN,
+    ACCESS_CONTROL_MAX_AGE, ACCESS_CONTROL_REQUEST_METHOD, CACHE_CONTROL, CONTENT_SECURITY_POLICY,
+    CONTENT_TYPE, ORIGIN, X_CONTENT_TYPE_OPTIONS,
+};
+use axum::http::{HeaderValue, Method, StatusCode};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+
+macro_rules! embedded {
+    ($($name:literal)*) => {
+        [$(($name, include_str!(concat!("../../../../console/", $name)))),*]
+    };
+}
+
+const FILES: &[(&str, &str)] = &embedded! {
+    "dom.js" "format.js" "icon.svg" "index.html" "main.js" "worker.js"
+    "style/base.css" "style/line.css" "style/loops.css" "style/plant.css"
+    "model/alarms.js" "model/api.js" "model/line.js" "model/live.js"
+    "model/orders.js" "model/plant.js" "model/tasks.js"
+    "views/alarms.js" "views/faceplates.js" "views/frame.js" "views/holders.js"
+    "views/line.js" "views/loops.js" "views/outage.js" "views/plant.js"
+    "views/points.js" "views/trend.js" "views/widgets.js"
+};
+
+/// The page holds a token, so it runs no script but its own, and shows in nobody's frame.
+const POLICY: &str = "default-src 'self'; connect-src *; base-uri 'none'; frame-ancestors 'none'";
+
+/// The files hold no secret, and a browser must have them before it can show a token.
+pub fn files() -> Router {
+    FILES.iter().fold(Router::new(), |router, &(name, text)| {
+        let headers = [
+            (CONTENT_TYPE, content_type(name)),
+            (CONTENT_SECURITY_POLICY, POLICY),
+            (X_CONTENT_TYPE_OPTIONS, "nosniff"),
+            (CACHE_CONTROL, "no-cache"),
+        ];
+        let path = format!("/{}", name.trim_end_matches("index.html"));
+        router.route(&path, get(async move || (headers, text)))
+    })
+}
+
+/// Lets any page call the API. No cookie is ever accepted, so a page gains nothing without a token.
+pub async fn allow_other_origins(request: Request, next: Next) -> Response {
+    let headers = request.headers();
+    if !headers.contains_key(ORIGIN) {
+        return next.run(request).await;
+    }
+    let asks_leave =
+        request.method() == Method::OPTIONS && headers.contains_key(ACCESS_CONTROL_REQUEST_METHOD);
+    let leave = [
+        (ACCESS_CONTROL_ALLOW_METHODS, "GET, POST, PUT"),
+        (ACCESS_CONTROL_ALLOW_HEADERS, "authorization, content-type"),
+        (ACCESS_CONTROL_MAX_AGE, "7200"),
+    ];
+    let mut response = match asks_leave {
+        true => (StatusCode::NO_CONTENT, leave).into_response(),
+        false => next.run(request).await,
+    };
+    response.headers_mut().insert(ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"));
+    response
+}
+
+fn content_type(name: &str) -> &'static str {
+    match name.rsplit('.').next() {
+        Some("html") => "text/html; charset=utf-8",
+        Some("css") => "text/css; charset=utf-8",
+        Some("js") => "text/javascript; charset=utf-8",
+        Some("svg") => "image/svg+xml",
+        _ => unreachable!("{name} is of no kind that the console has"),
+    }
+}
