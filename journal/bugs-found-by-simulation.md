@@ -12,7 +12,7 @@ and two readings beside the model check. Seed numbers are those of the commit at
 - **The audit judges.** A second checker would have been faster to write around the simulator's own state, but this way 100,000 runs
   also test the audit. Its false alarms are below.
 - **Small lines and short runs.** About 14 simulated seconds for 18 ms of one core, in the ordinary test profile. 100,000 seeds
-  (395 simulated hours) took 130 s on 14 threads of a machine busy with other work.
+  (395 simulated hours) took 111 s on 16 threads of a machine busy with other work, and none failed at commit `d7382bf`.
 
 I expected the safety rules to break first, and was wrong. No seed broke G2, G3, G5 or G8 inside their conditions, and G1 and G6
 broke only where nothing is left that could remember. Most
@@ -39,6 +39,9 @@ bugs were in G4, where the rules are timers and heuristics, which the model chec
 | 15 | seeds 5701, 13845, 25905, 40847, 84670, once 13's check was in | A holder that **heard** a majority on the point plane counted as in touch although nobody heard it, so it could never fetch a write that it had missed | Heartbeats say whether their sender hears the recipient |
 | 16 | seed 45382 | A copy whose points were cut off held the outputs, fell silent, and won the election again, every 2 s for ever | Voters that are in touch try for 400 ms before they back one that is not |
 | 17 | seed 8682: G4, by 2 ms | Renewals that had been 4 s in the network bound three voters to a life of the gateway that had long ended, which no fence can release | A voter ignores a lease if it hears another life of every gateway quoted |
+
+The last several were each found only after an earlier 100,000 had been all but clean, and most need `wait`, a partial partition and
+slow clocks together. So expect a few more failures of G4, by tens or hundreds of milliseconds, in each further million seeds.
 
 ## Where the design's promises end
 
