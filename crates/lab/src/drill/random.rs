@@ -9,7 +9,7 @@ use std::time::Duration;
 use fastrand::Rng;
 
 use super::cast::Who;
-use super::scenario::Step;
+use super::scenario::{Grant, Step};
 use crate::faults::{Conditions, Direction, Far, NodeFault};
 
 /// The source of one line's episodes.
@@ -31,10 +31,11 @@ impl Dice {
 
     /// The next episode. It begins and ends with a healthy line.
     pub fn episode(&mut self) -> Vec<Step> {
-        let mut steps = match self.rng.u8(..10) {
+        let mut steps = match self.rng.u8(..12) {
             0 => self.blackout(),
             1 => self.old_disk(),
             2 => self.flapping(),
+            3 => self.survival(),
             _ => self.overlapping(),
         };
         steps.extend([Step::Recover, self.wait(1500)]);
@@ -94,6 +95,25 @@ impl Dice {
             self.wait(2500),
             inject(damage, &victims[0]),
         ];
+        self.heal_in_any_order(steps, victims)
+    }
+
+    /// One copy is left and given a token. Then it or a gateway fails too, as the others return.
+    fn survival(&mut self) -> Vec<Step> {
+        let mut victims = self.copies.clone();
+        let survivor = victims.swap_remove(self.rng.usize(..victims.len()));
+        let mut steps = Vec::new();
+        for victim in &victims {
+            steps.push(inject(self.pick(&[NodeFault::Kill, NodeFault::Stall]), victim));
+        }
+        let lasting = Duration::from_secs(self.rng.u64(5..20));
+        let grant = Grant { survivor: Who(survivor.clone()), lasting, reseed: false };
+        // No token is accepted until the last lease has run out.
+        steps.extend([Step::Wait(Duration::from_secs(3)), Step::Grant(grant), self.wait(3000)]);
+        let is_gateway = self.rng.bool();
+        let next = if is_gateway { self.gateways[0].clone() } else { survivor };
+        steps.push(inject(self.fault(is_gateway), &next));
+        victims.push(next);
         self.heal_in_any_order(steps, victims)
     }
 
