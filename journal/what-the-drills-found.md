@@ -65,3 +65,19 @@ Three of six went unnoticed, each because another rule stood behind it.
 - A repeated dose found its actuator still busy with the first, and any copy's knowledge of the outcome ended the asking. `actions` now
   mutes the gateways, and half the doses are shorter than a retry.
 
+## Random drills
+Seven runs, 2.2 line-hours in all, broke no promise and left no line stuck.
+
+| Seed | Lines | Seconds | Network | Plant | Changes of holder |
+|---|---|---|---|---|---|
+| 1 | 10 | 150 | healthy | | 125 |
+| 2 | 3 | 200 | busy | `wait` | 39 |
+| 3 | 3 | 200 | busy | two gateways, catch-up at 18,000 points a second | 39 |
+| 4 | 2 | 200 | healthy | one gateway | 33 |
+| 5 | 2 | 200 | healthy | `strict` | 34 |
+| 6 | 10 | 240 | varying | | 169 |
+| 7 | 10 | 200 | varying | 15 tokens | 155 |
+
+Tokens were added to the episodes before the last run, so the first six seeds now draw other faults. Random episodes try G4 less
+than one might think: it was judged 31 times in that last run, because a second fault or a lost majority voids it. The named scenarios and the
+benchmarks are its better test.
