@@ -9,6 +9,7 @@
 //! | `point-log` | syncs the point log | |
 //! | `changes` | syncs the record of who changed what | |
 //! | `chores` | takes up changed keys, tokens and certificates | takes up changed keys |
+//! | `opc-ua`, `sparkplug` | the doors, if the line has them | |
 //! | `diagnostics` | writes to standard error | the same |
 //!
 //! A copy's drive thread touches no disk and takes no lock. It meets the other threads only in
@@ -25,6 +26,7 @@ mod clock;
 mod copy;
 mod directory;
 mod disk;
+mod doors;
 mod entropy;
 mod gateway;
 mod http;

@@ -11,9 +11,12 @@ use baton_lease::{Notary, Signature, Signer};
 use baton_model::{Line, NodeId};
 use baton_wire::{Keyring, NodeKey, PublicKeys};
 use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::filter::{LevelFilter, Targets};
+use tracing_subscriber::layer::SubscriberExt;
 
 use crate::chores::{Chores, Live};
 use crate::disk::{DataDir, read_secret, read_text};
+use crate::doors;
 use crate::layout::{LineDir, NodeDir};
 use crate::traffic::TrafficMetrics;
 
@@ -160,18 +163,23 @@ pub fn run(format: Diagnostics, main: impl Future<Output = Result<()>>) -> Resul
         .thread_name("diagnostics")
         .finish(io::stderr());
     let diagnostics = tracing_subscriber::fmt().with_writer(stderr).with_target(false);
+    // The OPC UA library has a line for every bad packet, and may quote it.
+    let ours =
+        Targets::new().with_default(LevelFilter::INFO).with_target("opcua", LevelFilter::OFF);
     tracing::dispatcher::set_global_default(match format {
-        Diagnostics::Text => diagnostics.into(),
-        Diagnostics::Json => diagnostics.json().flatten_event(true).into(),
+        Diagnostics::Text => diagnostics.finish().with(ours).into(),
+        Diagnostics::Json => diagnostics.json().flatten_event(true).finish().with(ours).into(),
     })?;
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(main)
 }
 
-/// A node that has lost one of its threads must not live on, however it was compiled.
+/// A node that has lost one of its threads must not live on, however it was compiled. Only a
+/// door's can be done without.
 fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
+        doors::contain_panic();
         std::process::abort();
     }));
 }

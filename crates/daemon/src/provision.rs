@@ -12,12 +12,13 @@ use baton_wire::{ArbiterKey, NodeKey, PublicKey, PublicKeys};
 
 use crate::access::{ApiTokens, Grant, Role};
 use crate::disk::DataDir;
+use crate::doors::opc_ua::certificates;
 use crate::entropy;
 use crate::layout::{LineDir, PlantDir};
 use crate::tls::Authority;
 
-const SECRET: u32 = 0o600;
-const PUBLIC: u32 = 0o644;
+pub(crate) const SECRET: u32 = 0o600;
+pub(crate) const PUBLIC: u32 = 0o644;
 
 /// The key of the plant's arbiter, which is made if there is none yet.
 pub fn arbiter(plant: &PlantDir) -> Result<ArbiterKey> {
@@ -66,11 +67,14 @@ pub fn line(dir: &LineDir, line: &Line, arbiter: PublicKey, api_token: &str) -> 
         nodes.insert(name.to_owned(), key.public());
     }
     create(&dir.public_keys(), &PublicKeys::first(arbiter, nodes).to_text(), PUBLIC)?;
+    for copy in line.roster().copy_ids() {
+        certificates::provide(&dir.node(line.name_of(copy)), line, copy)?;
+    }
     let first = ("engineer".to_owned(), Grant::new(api_token, Role::Engineer, None));
     create(&dir.api_tokens(), &ApiTokens([first].into()).to_text(), PUBLIC)
 }
 
-fn create(path: &Path, text: &str, mode: u32) -> Result<()> {
+pub(crate) fn create(path: &Path, text: &str, mode: u32) -> Result<()> {
     let write = || {
         let parent = path.parent().expect("the layout's files lie in directories");
         fs::create_dir_all(parent)?;

@@ -45,6 +45,9 @@ pub struct Process {
     /// The root of a copy's HTTP API.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub http: Option<String>,
+    /// A copy's OPC UA endpoint, if its line has them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub opcua: Option<String>,
     /// The certificate, in PEM, of the authority that vouches for a copy that speaks TLS.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub authority: Option<String>,
@@ -155,9 +158,9 @@ impl Manifest {
 impl Process {
     /// The processes of a line of `plant`, which run the program `binary`.
     pub(crate) fn all_of(line: &Line, plant: &PlantDir, binary: &Path) -> Vec<Self> {
-        let copies = line.copies.iter().map(|c| (Kind::Copy, &c.name, c.lease, Some(c.http)));
+        let copies = line.copies.iter().map(|c| (Kind::Copy, &c.name, c.lease, Some(c)));
         let gateways = line.gateways.iter().map(|g| (Kind::Gateway, &g.name, g.lease, None));
-        let processes = copies.chain(gateways).map(|(kind, id, socket, http)| {
+        let processes = copies.chain(gateways).map(|(kind, id, socket, copy)| {
             let mut process = Self {
                 line: line.name.clone(),
                 kind,
@@ -165,7 +168,8 @@ impl Process {
                 address: socket.ip(),
                 argv: Vec::new(),
                 data: PathBuf::new(),
-                http: http.map(|socket| format!("http://{socket}")),
+                http: copy.map(|copy| format!("http://{}", copy.http)),
+                opcua: copy.and_then(|copy| Some(copy.opcua?.url())),
                 authority: None,
                 log: None,
             };

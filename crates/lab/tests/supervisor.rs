@@ -16,6 +16,7 @@ fn supervise(script: &str, dir: &Path) -> (Supervisor, ProcessId) {
         argv: ["sh", "-c", script].map(String::from).into(),
         data: dir.into(),
         http: None,
+        opcua: None,
         authority: None,
         log: None,
     };

@@ -6,6 +6,7 @@ mod action;
 mod blocks;
 mod catalog;
 mod config;
+mod doors;
 mod epoch;
 mod fingerprint;
 mod ids;
@@ -22,6 +23,7 @@ pub use blocks::{
 };
 pub use catalog::{Catalog, Point, PointKind};
 pub use config::{ConfigError, example};
+pub use doors::{Broker, ClientCertificates, Mqtt, OpcUa};
 pub use epoch::Epoch;
 pub use ids::{ActuatorId, BootId, CopyId, GatewayId, NodeId, PointId, Roster};
 pub use io::{Finding, Io};

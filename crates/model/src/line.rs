@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::fingerprint::fingerprint;
 use crate::modbus::Device;
 use crate::{
-    ActuatorId, Alarm, Catalog, Condition, GatewayId, Journal, Loop, Motor, NodeId, PointId,
-    Roster, Simulation, Timing,
+    ActuatorId, Alarm, Catalog, Condition, GatewayId, Journal, Loop, Motor, Mqtt, NodeId, OpcUa,
+    PointId, Roster, Simulation, Timing,
 };
 
 /// Everything that the nodes of one line agree on.
@@ -41,6 +41,8 @@ pub struct Line {
     pub alarms: Vec<Alarm>,
     /// Their journal, if there are any.
     pub journal: Option<Journal>,
+    /// Where its points are published, if anywhere.
+    pub mqtt: Option<Mqtt>,
     /// The process behind its gateways, where no real one is.
     pub simulation: Simulation,
 }
@@ -80,6 +82,8 @@ pub struct CopyConfig {
     pub quiet: SocketAddr,
     /// The HTTP API's address.
     pub http: SocketAddr,
+    /// Its OPC UA server, if the line has them.
+    pub opcua: Option<OpcUa>,
 }
 
 /// Where a gateway listens, and what lies behind it.

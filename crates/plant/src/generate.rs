@@ -1,6 +1,7 @@
 //! Writes the file of a full-size line: 20 reactor trains, with 300 loops and 400 actuators.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 
 use baton_model::{Line, Restart, Takeover, Timing};
 
@@ -16,6 +17,9 @@ pub const FIRST_PORT: u16 = 7400;
 const TRAINS: u32 = 20;
 /// The families of monitoring sensors that `resin.toml` has in each train, in equal numbers.
 const FAMILIES: u32 = 4;
+
+/// A node's ports, counted up from its first.
+const PORTS: [&str; 5] = ["http", "lease", "points", "quiet", "opcua"];
 
 /// What may differ from one generated line to another.
 #[derive(Clone, Debug)]
@@ -39,6 +43,10 @@ pub struct Options {
     pub points: u32,
     /// The line's timing.
     pub timing: Timing,
+    /// Whether each copy serves OPC UA, on the port after its other four.
+    pub opcua: bool,
+    /// The URL of the MQTT broker to which the line is published.
+    pub mqtt: Option<String>,
 }
 
 impl Default for Options {
@@ -54,6 +62,8 @@ impl Default for Options {
             restart: Restart::default(),
             points: 50_000,
             timing: Timing::default(),
+            opcua: false,
+            mqtt: None,
         }
     }
 }
@@ -73,20 +83,24 @@ fn render(options: &Options, extra: u32) -> String {
         .replace("$GATEWAYS", &format!("{gateways:?}"))
         .replace("$MONITORS", &numbers(1 + extra / (TRAINS * FAMILIES)))
         .replace("$METERS", &numbers(1 + extra % (TRAINS * FAMILIES)));
-    let copies = nodes("copy", ('a'..='z').map(String::from), &options.copies);
-    let gateways = nodes("gateway", gateway_names(), &options.gateways);
-    [heading(options), timing(&options.timing), copies, gateways, units].concat()
+    let ports = if options.opcua { 0..5 } else { 0..4 };
+    let copies = nodes("copy", ('a'..='z').map(String::from), &options.copies, ports);
+    let gateways = nodes("gateway", gateway_names(), &options.gateways, 1..4);
+    [heading(options), timing(&options.timing), doors(options), copies, gateways, units].concat()
 }
 
 fn gateway_names() -> impl Iterator<Item = String> {
     (1..).map(|number| format!("g{number}"))
 }
 
-fn nodes(table: &str, names: impl Iterator<Item = String>, addresses: &[SocketAddr]) -> String {
+fn nodes(
+    table: &str,
+    names: impl Iterator<Item = String>,
+    addresses: &[SocketAddr],
+    ports: Range<usize>,
+) -> String {
     let node = |(name, address): (String, &SocketAddr)| {
-        let ports =
-            ["http", "lease", "points", "quiet"].into_iter().zip(u32::from(address.port())..);
-        let ports = ports.skip(usize::from(table == "gateway"));
+        let ports = ports.clone().map(|at| (PORTS[at], usize::from(address.port()) + at));
         let ports: String = ports.map(|(plane, port)| format!("{plane}_port = {port}\n")).collect();
         format!("[[{table}]]\nname = \"{name}\"\naddress = \"{}\"\n{ports}\n", address.ip())
     };
@@ -104,6 +118,12 @@ fn heading(options: &Options) -> String {
          name = {name:?}\ntakeover = \"{takeover}\"\nrestart = \"{restart}\"\n{limit}\n\
          [simulation]\nsensor_rate = {sensor_rate}\n\n"
     )
+}
+
+fn doors(options: &Options) -> String {
+    let opcua = options.opcua.then(|| "[opcua]\n\n".to_owned());
+    let mqtt = options.mqtt.as_ref().map(|broker| format!("[mqtt]\nbroker = {broker:?}\n\n"));
+    opcua.into_iter().chain(mqtt).collect()
 }
 
 fn timing(timing: &Timing) -> String {

@@ -24,7 +24,7 @@ use self::metrics::Metrics;
 pub use self::metrics::Turned;
 use self::point_log::PointLog;
 use self::point_thread::PointThread;
-pub use self::service::{Refusal, Service};
+pub use self::service::{Footing, Refusal, Service};
 use crate::access::Access;
 use crate::clock::SystemClock;
 use crate::directory::DirectoryFile;
@@ -32,7 +32,7 @@ use crate::disk::{DataDir, EpochSaver};
 use crate::node::{self, Node, NodeOptions};
 use crate::threads::{self, Doorbell};
 use crate::transport::Transport;
-use crate::{entropy, http, queue};
+use crate::{doors, entropy, http, queue};
 
 /// Runs a copy until SIGTERM or SIGINT, and then hands the line over if it has it. The process
 /// must then exit, which ends its threads.
@@ -50,6 +50,7 @@ pub fn run_copy(options: NodeOptions) -> Result<()> {
         let changes_dir = options.log.clone().unwrap_or_else(|| node.dir.changes());
         let changes = Changes::start(changes_dir, thread.metrics.changes_lost.clone())?;
         let service = Service::new(thread, access, changes, DirectoryFile::of(&node));
+        doors::open(&node, me, &service)?;
         tokio::select! {
             result = service.keep_turning() => result,
             result = service.keep_beat() => Ok(result?),

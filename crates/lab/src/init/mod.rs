@@ -80,9 +80,8 @@ pub fn check_apart(lines: &[LineFile]) -> Result<()> {
         let name = line.name.as_str();
         ensure!(names.insert(name), "two lines are called {name}: rename one");
         let of_copies = line.copies.iter().flat_map(|c| [c.http, c.lease, c.points, c.quiet]);
-        for socket in
-            of_copies.chain(line.gateways.iter().flat_map(|g| [g.lease, g.points, g.quiet]))
-        {
+        let of_copies = of_copies.chain(line.copies.iter().filter_map(|c| Some(c.opcua?.socket)));
+        for socket in of_copies.chain(line.gateways.iter().flat_map(|g| [g.lease, g.points, g.quiet])) {
             if let Some(other) = sockets.insert(socket, name) {
                 bail!("{other} and {name} both use {socket}: give one another address or port");
             }
@@ -113,6 +112,8 @@ fn generate(options: &PlantOptions, place: placement::Place) -> Result<LineFile>
         takeover: options.takeover,
         restart: options.restart,
         timing: options.timing(),
+        opcua: options.opcua,
+        mqtt: options.mqtt.clone(),
     });
     match Line::parse("", &text) {
         Ok(line) => Ok(LineFile { text, line }),

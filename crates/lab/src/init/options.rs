@@ -56,6 +56,13 @@ pub struct PlantOptions {
     #[arg(long)]
     #[serde(default)]
     pub tls: bool,
+    /// Serve OPC UA at every copy
+    #[arg(long)]
+    #[serde(default)]
+    pub opcua: bool,
+    /// Publish every line as Sparkplug B to this broker: mqtts://HOST:PORT, or mqtt:// on loopback
+    #[arg(long, value_name = "URL")]
+    pub mqtt: Option<String>,
 }
 
 /// How many copies each line has.

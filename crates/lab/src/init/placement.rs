@@ -49,7 +49,7 @@ fn spread(options: &PlantOptions, hosts: &[IpAddr]) -> Result<Vec<Place>> {
         let offset = if position == 0 { 0 } else { 1 + (position - 1) % (hosts.len() - 1) };
         let host = (line + offset) % hosts.len();
         let port = next_ports[host];
-        next_ports[host] += PORTS_PER_PROCESS;
+        next_ports[host] += PORTS_PER_PROCESS + u16::from(options.opcua);
         ensure!(next_ports[host] <= PORT_LIMIT, "the hosts run out of ports: add more to --hosts");
         Ok(SocketAddr::new(hosts[host], port))
     })

@@ -8,7 +8,7 @@ use serde::Deserialize;
 use toml::Spanned;
 
 use crate::modbus::{Format, Table, WordOrder};
-use crate::{Command, Mode, Priority, Restart, Takeover};
+use crate::{ClientCertificates, Command, Mode, Priority, Restart, Takeover};
 
 pub type Name = Spanned<String>;
 /// Such as `"TT201 > 95"`.
@@ -32,6 +32,8 @@ tables! {
         catch_up_rate: Option<NonZeroU32>,
         #[serde(default)] timing: Timing,
         #[serde(default)] simulation: Simulation,
+        opcua: Option<OpcUa>,
+        mqtt: Option<Mqtt>,
         copy: Vec<Node>,
         gateway: Vec<Node>,
         unit: Vec<Unit>,
@@ -55,6 +57,16 @@ tables! {
         sensor_rate: u32,
     }
 
+    OpcUa {
+        client_certificates: Option<ClientCertificates>,
+    }
+
+    Mqtt {
+        broker: Spanned<String>,
+        group: Option<Name>,
+        interval_ms: Option<Spanned<u32>>,
+    }
+
     Node {
         name: Name,
         address: Spanned<IpAddr>,
@@ -62,6 +74,7 @@ tables! {
         points_port: Option<NonZeroU16>,
         quiet_port: Option<NonZeroU16>,
         http_port: Option<NonZeroU16>,
+        opcua_port: Option<NonZeroU16>,
     }
 
     Device {

@@ -10,6 +10,7 @@ mod error;
 mod families;
 mod file;
 mod loops;
+mod mqtt;
 mod names;
 mod nodes;
 mod scope;
@@ -57,6 +58,7 @@ fn resolve(file: &file::File) -> Checked<Line> {
         motors: Vec::new(),
         alarms: Vec::new(),
         journal: None,
+        mqtt: file.mqtt.as_ref().map(mqtt::resolve).transpose()?,
         simulation: Simulation { sensor_rate: file.simulation.sensor_rate, ..Default::default() },
     };
     let units = scope::units(file, &line)?;

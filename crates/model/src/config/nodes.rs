@@ -5,14 +5,15 @@ use std::net::SocketAddr;
 use std::num::NonZeroU16;
 
 use super::error::{Checked, require};
-use super::file::{File, Node};
+use super::file::{self, File, Node};
 use super::names;
-use crate::{CopyConfig, GatewayConfig};
+use crate::{ClientCertificates, CopyConfig, GatewayConfig, OpcUa};
 
 const HTTP_PORT: u16 = 7400;
 const LEASE_PORT: u16 = 7401;
 const POINTS_PORT: u16 = 7402;
 const QUIET_PORT: u16 = 7403;
+const OPCUA_PORT: u16 = 4840;
 const MAX_GATEWAYS: usize = 16;
 
 pub fn resolve(file: &File) -> Checked<(Vec<CopyConfig>, Vec<GatewayConfig>)> {
@@ -30,7 +31,7 @@ pub fn resolve(file: &File) -> Checked<(Vec<CopyConfig>, Vec<GatewayConfig>)> {
         "give it 1 to {MAX_GATEWAYS} [[gateway]] tables"
     );
     let mut taken = Taken::default();
-    let copies = file.copy.iter().map(|node| taken.copy(node)).collect::<Checked<_>>()?;
+    let copies = file.copy.iter().map(|node| taken.copy(node, file)).collect::<Checked<_>>()?;
     let gateways = file.gateway.iter().map(|node| taken.gateway(node)).collect::<Checked<_>>()?;
     Ok((copies, gateways))
 }
@@ -43,22 +44,33 @@ struct Taken {
 }
 
 impl Taken {
-    fn copy(&mut self, node: &Node) -> Checked<CopyConfig> {
+    fn copy(&mut self, node: &Node, file: &File) -> Checked<CopyConfig> {
         Ok(CopyConfig {
             name: self.name(node)?,
             lease: self.socket(node, node.lease_port, LEASE_PORT)?,
             points: self.socket(node, node.points_port, POINTS_PORT)?,
             quiet: self.socket(node, node.quiet_port, QUIET_PORT)?,
             http: self.socket(node, node.http_port, HTTP_PORT)?,
+            opcua: file.opcua.as_ref().map(|opcua| self.opcua(node, opcua)).transpose()?,
         })
+    }
+
+    fn opcua(&mut self, node: &Node, opcua: &file::OpcUa) -> Checked<OpcUa> {
+        let socket = self.socket(node, node.opcua_port, OPCUA_PORT)?;
+        // On loopback a client could do without a certificate altogether.
+        let usual = match socket.ip().is_loopback() {
+            true => ClientCertificates::Any,
+            false => ClientCertificates::Trusted,
+        };
+        Ok(OpcUa { socket, client_certificates: opcua.client_certificates.unwrap_or(usual) })
     }
 
     fn gateway(&mut self, node: &Node) -> Checked<GatewayConfig> {
         require!(
-            node.http_port.is_none(),
+            node.http_port.is_none() && node.opcua_port.is_none(),
             &node.name,
             "a gateway has no API",
-            "remove `http_port`"
+            "remove `http_port` and `opcua_port`"
         );
         Ok(GatewayConfig {
             name: self.name(node)?,

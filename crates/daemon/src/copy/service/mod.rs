@@ -1,6 +1,7 @@
 //! All that clients can ask of a copy, by name and whatever protocol they speak.
 
 mod changes;
+mod doors;
 mod operator;
 mod orders;
 mod points;
@@ -12,6 +13,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use baton_model::{Line, Now};
 use tokio::sync::Notify;
 
+pub use self::doors::Footing;
 use self::watch::Gallery;
 use super::Turned;
 use super::changes::Changes;
