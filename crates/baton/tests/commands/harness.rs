@@ -189,8 +189,13 @@ pub struct Plant {
 
 impl Plant {
     pub fn start(flags: &str) -> Self {
+        Self::start_whole(|_| format!("{SMALL} {flags}"))
+    }
+
+    /// A plant of the usual size, unless the flags say otherwise.
+    pub fn start_whole(flags: impl FnOnce(&Site) -> String) -> Self {
         let site = Site::new();
-        site.ok(&format!("init plant {SMALL} {} {flags}", site.base()));
+        site.ok(&format!("init plant {} {}", site.base(), flags(&site)));
         Self::run(site)
     }
 

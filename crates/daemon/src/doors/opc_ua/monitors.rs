@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use baton_model::PointId;
 use opcua::server::{CreateMonitoredItem, Subscription, SubscriptionCache};
@@ -101,13 +100,11 @@ impl Item {
             }
             // The library sets aside a value whose timestamp is too soon after the last, and can
             // then forget it. So we keep the sampling interval ourselves.
-            let interval =
-                theirs.sampling_interval_as_time_delta().to_std().unwrap_or(Duration::ZERO);
-            let due = DateTime::from(last.source_time.as_chrono() + interval);
-            if now < due {
+            let interval = theirs.sampling_interval_as_time_delta();
+            if now - last.source_time < interval {
                 return true;
             }
-            shown.source_time = shown.source_time.max(due);
+            shown.source_time = shown.source_time.max(last.source_time + interval);
         }
         if last.is_none_or(|last| last.value == shown.value) {
             subscription.notify_data_value(&self.id, gap(), &now);

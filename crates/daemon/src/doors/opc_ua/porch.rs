@@ -132,8 +132,10 @@ impl Porch {
             (client.split(), library.split());
         let requests = async {
             let end = self.relay_requests(id, BufReader::new(from_client), &mut to_library).await;
-            drop(to_library.shutdown().await);
-            sleep(if matches!(end, End::Closed) { PARTING } else { Duration::ZERO }).await;
+            if matches!(end, End::Closed) {
+                drop(to_library.shutdown().await);
+                sleep(PARTING).await;
+            }
             end
         };
         let end = tokio::select! {

@@ -1,0 +1,35 @@
+//! The Sparkplug B door, against Mosquitto.
+
+use crate::harness::{Plant, SMALL, Site};
+
+const STORIES: &str = "sparkplug.py";
+
+/// The stories start their brokers at copy a's address.
+fn broker(site: &Site) -> String {
+    format!("--mqtt mqtt://{}:1883", site.address(1))
+}
+
+fn small(flags: &str) -> Plant {
+    Plant::start_whole(|site| format!("{SMALL} {} {flags}", broker(site)))
+}
+
+#[test]
+fn the_holder_announces_all_fifty_thousand_points_and_then_their_changes() {
+    Plant::start_whole(broker).play(STORIES, "birth_and_data");
+}
+
+#[test]
+fn each_takeover_is_a_death_and_a_new_birth_and_the_old_holder_stays_away() {
+    small("").play(STORIES, "takeovers");
+}
+
+#[test]
+fn a_bad_broker_or_host_costs_nothing_but_its_data() {
+    small("").play_without_losing_a_cycle(STORIES, "bad_broker");
+}
+
+#[test]
+fn a_broker_may_ask_for_tls_and_a_password_and_off_loopback_it_must_have_tls() {
+    small("--tls").play(STORIES, "tls_and_password");
+    Site::new().fails("init plant --mqtt mqtt://192.0.2.1", "must speak TLS");
+}

@@ -1,0 +1,205 @@
+"""Stories of a historian, told with Mosquitto, the paho client and pysparkplug's decoder."""
+
+import asyncio
+import json
+import os
+import random
+import signal
+import socket
+import subprocess
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from paho.mqtt import client as mqtt
+from pysparkplug._protobuf import Payload
+
+import plant
+from plant import COPIES, RECIPE, SENSOR, eventually, order
+
+BROKER = urlsplit(json.loads(Path("plant/options.json").read_text())["mqtt"])
+GOOD, STALE = 192, 500
+
+
+async def start_broker(more="allow_anonymous true"):
+    Path("broker.conf").write_text(f"listener {BROKER.port} {BROKER.hostname}\nuser {user()}\nlog_dest none\n{more}\n")
+    command = ["setpriv", "--pdeathsig", "KILL", os.environ["MOSQUITTO"], "-c", "broker.conf"]
+    broker = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL)
+    await eventually(lambda: socket.socket().connect_ex((BROKER.hostname, BROKER.port)) == 0)
+    return broker
+
+
+def user():
+    """Mosquitto would otherwise give up root, and with it our files."""
+    return subprocess.check_output(["id", "-un"], text=True).strip()
+
+
+class Historian:
+    """A Sparkplug host, which holds the edge node to the rules as it listens."""
+
+    def __init__(self, prepare=lambda client: None):
+        self.births, self.deaths, self.faults, self.heard = [], [], [], 0
+        self.session = self.sequence = None
+        self.names, self.points = {}, {}
+        self.client = mqtt.Client()
+        prepare(self.client)
+        self.client.on_connect = lambda *_: self.client.subscribe("spBv1.0/baton/+/line-01", 1)
+        self.client.on_subscribe = lambda *_: self.ask_for_birth()
+        self.client.on_message = lambda _, __, message: self.hear(message)
+        self.client.connect(BROKER.hostname, BROKER.port)
+        self.client.loop_start()
+
+    def command(self, payload):
+        self.client.publish("spBv1.0/baton/NCMD/line-01", payload)
+
+    def ask_for_birth(self):
+        metric = {"name": "Node Control/Rebirth", "datatype": 11, "boolean_value": True}
+        self.command(Payload(metrics=[metric]).SerializeToString())
+
+    def hear(self, message):
+        handlers = {"NBIRTH": self.birth, "NDATA": self.data, "NDEATH": self.death}
+        if handle := handlers.get(message.topic.split("/")[2]):
+            try:
+                assert (message.qos, message.retain) == (int(handle == self.death), False)
+                handle(Payload.FromString(message.payload))
+            except Exception as fault:
+                self.faults.append(fault)
+
+    def birth(self, payload):
+        metrics = {metric.name: metric for metric in payload.metrics}
+        session = metrics["bdSeq"].long_value
+        assert self.session in (None, session), "two publishers at once"
+        assert payload.HasField("seq") and payload.seq == 0 and payload.timestamp
+        assert not metrics["Node Control/Rebirth"].HasField("alias")
+        points = [metric for metric in payload.metrics if metric.HasField("alias")]
+        self.names = {metric.alias: metric.name for metric in points}
+        self.points = {metric.name: reading(metric) for metric in points}
+        self.session, self.sequence = session, 0
+        self.births.append((session, metrics["Properties/Holder"].string_value))
+
+    def data(self, payload):
+        if not self.births:
+            return
+        assert self.session is not None, "data from the dead"
+        self.sequence = (self.sequence + 1) % 256
+        assert payload.seq == self.sequence, "a message is missing, or another's"
+        self.points.update((self.names[metric.alias], reading(metric)) for metric in payload.metrics)
+        self.heard += 1
+
+    def death(self, payload):
+        [metric] = payload.metrics
+        assert metric.name == "bdSeq" and not payload.HasField("seq")
+        self.deaths.append(metric.long_value)
+        if metric.long_value == self.session:
+            self.session = None
+
+    async def sees(self, condition):
+        await eventually(lambda: self.faults or condition())
+        assert not self.faults, self.faults
+
+    async def follows_a_write(self, copy, value):
+        plant.http(copy, "/v1/write", {"points": {RECIPE: value}})
+        await self.sees(lambda: self.points.get(RECIPE) == (value, GOOD))
+
+
+def reading(metric):
+    properties = dict(zip(metric.properties.keys, metric.properties.values))
+    quality = properties["Quality"].int_value if "Quality" in properties else GOOD
+    return (None if metric.is_null else metric.double_value, quality)
+
+
+async def birth_and_data():
+    await start_broker()
+    historian = Historian()
+    await historian.follows_a_write("b", 42.5)
+    names = [entry["name"] for entry in plant.http("a", "/v1/catalog")["points"]]
+    assert len(names) == 50_000 and sorted(historian.names.values()) == sorted(names)
+
+    births = len(historian.births)
+    historian.ask_for_birth()
+    await historian.sees(lambda: len(historian.births) > births)
+    assert len(set(historian.births)) == 1 and historian.births[0][1] == plant.holder()
+    await historian.follows_a_write("c", 43.5)
+
+    order("pause", plant.GATEWAYS[0])
+    await historian.sees(lambda: historian.points[SENSOR][1] == STALE)
+    order("resume", plant.GATEWAYS[0])
+    await historian.sees(lambda: historian.points[SENSOR][1] == GOOD)
+
+
+async def takeovers():
+    await start_broker()
+    historian = Historian()
+    await historian.follows_a_write("a", 1.0)
+    for value, (fault, cure) in enumerate([("kill", "restart"), ("pause", "resume")], start=2):
+        session, old = historian.births[-1]
+        order(fault, old)
+        await historian.sees(lambda: historian.births[-1][1] != old)
+        assert session in historian.deaths and historian.births[-1][0] != session
+        successor = historian.births[-1]
+        order(cure, old)
+        await eventually(lambda: plant.state(old) == "serving")
+        await historian.follows_a_write(old, float(value))
+        heard = historian.heard
+        await historian.sees(lambda: historian.heard > heard + 3)
+        assert historian.births[-1] == successor, "the old holder came back to the broker"
+
+    order("kill", *plant.others(historian.births[-1][1]))
+    await historian.sees(lambda: historian.session is None)
+
+
+async def bad_broker():
+    """It is absent, frozen, killed, and then not a broker at all. A host sends nonsense."""
+    rng = random.Random(1)
+    plant.http("a", "/v1/write", {"points": {RECIPE: 1.0}})
+    broker, historian = await start_broker(), Historian()
+    await historian.sees(lambda: historian.points.get(RECIPE) == (1.0, GOOD))
+
+    write = Payload(metrics=[{"name": RECIPE, "datatype": 10, "double_value": 99}])
+    for _ in range(10_000):
+        historian.command(rng.choice([rng.randbytes(200), write.SerializeToString()]))
+        historian.ask_for_birth()
+    heard = historian.heard
+    await historian.sees(lambda: historian.heard > heard + 3)
+    assert plant.value("a") == 1.0 and not historian.deaths
+
+    broker.send_signal(signal.SIGSTOP)
+    plant.http("a", "/v1/write", {"points": {RECIPE: 2.0}})
+    await asyncio.sleep(3)
+    historian.client.on_connect = None
+    broker.kill()
+    broker.wait()
+
+    callers = []
+
+    async def babble(_, writer):
+        callers.append(writer.get_extra_info("peername")[0])
+        writer.write(rng.randbytes(100_000))
+        writer.close()
+
+    async with await asyncio.start_server(babble, BROKER.hostname, BROKER.port):
+        await eventually(lambda: plant.NODES[plant.holder()]["address"] in callers)
+    await start_broker()
+    historian = Historian()
+    await historian.sees(lambda: historian.points.get(RECIPE) == (2.0, GOOD))
+
+
+async def tls_and_password():
+    """The broker borrows a certificate of the plant's own authority: that of the copy at its address."""
+    pem = plant.node_dir("a") / "tls.pem"
+    subprocess.run(["mosquitto_passwd", "-c", "-b", "passwords", "baton", "open sesame"], check=True)
+    await start_broker(f"certfile {pem}\nkeyfile {pem}\npassword_file passwords")
+    Path("plant/lines/line-01/mqtt-authority.pem").write_text(Path("plant/authority.pem").read_text())
+    for copy in COPIES:
+        login = plant.node_dir(copy) / "mqtt-login"
+        login.touch(0o600)
+        login.write_text("baton\nopen sesame\n")
+    plant.reconfigure("mqtt://", "mqtts://")
+
+    def prepare(client):
+        client.tls_set("plant/authority.pem")
+        client.username_pw_set("baton", "open sesame")
+
+    await Historian(prepare).follows_a_write("a", 5.0)
+
+
+plant.tell(globals())
