@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_lease::{GatewayView, Readiness};
-use baton_model::{GatewayId, NodeId, Now};
+use baton_model::{Epoch, GatewayId, NodeId, Now};
 use baton_points::{self as points, Standing};
 use baton_wire::LinkState;
 
@@ -11,7 +11,22 @@ use super::point_thread::PointThread;
 use super::waits;
 use crate::api::{Link, Neighbour, State, Status};
 
+/// Where a copy stands in its line: as much of its status as a door needs, ten times a second.
+#[derive(Clone, Copy, Debug)]
+pub struct Footing {
+    pub state: State,
+    pub is_cut_off: bool,
+    /// The epoch under which it holds a lease, if it does.
+    pub holds: Option<Epoch>,
+}
+
 impl PointThread {
+    pub fn footing(&self, now: Now) -> Footing {
+        let points = self.replica.status(now);
+        let holds = (!self.lease_left(now).is_zero()).then_some(self.view.lease.epoch);
+        Footing { state: self.state_given(&points), is_cut_off: points.cut_off, holds }
+    }
+
     pub fn state(&self, now: Now) -> State {
         self.state_given(&self.replica.status(now))
     }

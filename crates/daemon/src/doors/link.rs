@@ -54,7 +54,8 @@ impl Link {
     pub async fn read(&self, points: &[PointId]) -> Option<Vec<Reading>> {
         let mut readings = Vec::with_capacity(points.len());
         for slice in points.chunks(SLICE).map(<[_]>::to_vec) {
-            readings.extend(self.ask(|service| async move { service.sample(&slice) }).await?);
+            let (_, read) = self.ask(|service| async move { service.sample(&slice) }).await.ok()?;
+            readings.extend(read);
         }
         Some(readings)
     }

@@ -1,7 +1,6 @@
 //! All that clients can ask of a copy, by name and whatever protocol they speak.
 
 mod changes;
-mod doors;
 mod operator;
 mod orders;
 mod points;
@@ -13,11 +12,10 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use baton_model::{Line, Now};
 use tokio::sync::Notify;
 
-pub use self::doors::Footing;
 use self::watch::Gallery;
-use super::Turned;
 use super::changes::Changes;
 use super::point_thread::PointThread;
+use super::{Footing, Turned};
 use crate::access::Access;
 use crate::api::Status;
 use crate::directory::DirectoryFile;
@@ -106,6 +104,10 @@ impl Service {
 
     pub fn status(&self) -> Status {
         self.look(|thread, now| thread.status(now))
+    }
+
+    pub fn footing(&self) -> Footing {
+        self.look(PointThread::footing)
     }
 
     pub fn metrics(&self) -> String {

@@ -16,11 +16,15 @@ use crate::copy::point_thread::{PointThread, Waiters};
 impl Service {
     pub fn read(&self, names: Vec<String>) -> Result<Readings, Refusal> {
         let ids: Vec<_> = names.iter().map(|name| self.find(name)).collect::<Result<_, _>>()?;
-        let read = self
-            .look(|thread, now| Ok((open_state(thread, now)?, thread.replica.read(now, &ids)?)));
-        let (state, readings) = read.map_err(|error| self.refusal(error))?;
+        let (state, readings) = self.sample(&ids)?;
         let readings = readings.into_iter().map(Reading::from);
         Ok(Readings { state, points: names.into_iter().zip(readings).collect() })
+    }
+
+    /// The copy's state and the readings of these points, all at one moment.
+    pub fn sample(&self, points: &[PointId]) -> Result<(State, Vec<points::Reading>), Refusal> {
+        self.look(|thread, now| Ok((open_state(thread, now)?, thread.replica.read(now, points)?)))
+            .map_err(|error| self.refusal(error))
     }
 
     pub async fn write(

@@ -11,7 +11,6 @@ use baton_model::PointId;
 use baton_points::Quality;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
 
-use super::points::open_state;
 use super::{Refusal, Service};
 use crate::api::{Readings, WatchRequest};
 use crate::threads::Timer;
@@ -126,9 +125,7 @@ impl Watcher {
 
     fn look(&mut self) -> Result<Readings, Refusal> {
         let Self { service, points, given, .. } = self;
-        let read = service
-            .look(|thread, now| Ok((open_state(thread, now)?, thread.replica.read(now, points)?)));
-        let (state, readings) = read.map_err(|error| service.refusal(error))?;
+        let (state, readings) = service.sample(points)?;
         let news = points.iter().zip(given).zip(readings).filter_map(|((&id, given), reading)| {
             let shown = (reading.value, reading.quality);
             let is_news = given.replace(shown) != Some(shown);

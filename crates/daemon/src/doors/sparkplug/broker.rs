@@ -4,6 +4,8 @@
 
 use std::io;
 use std::net::IpAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -36,8 +38,8 @@ pub struct Dialler {
     broker: Broker,
     /// The copy's own address.
     from: IpAddr,
-    tls: Option<Live<ClientConfig>>,
-    login: Option<Live<Login>>,
+    tls: Live<Option<Arc<ClientConfig>>>,
+    login: Live<Option<Login>>,
 }
 
 trait Stream: AsyncRead + AsyncWrite + Unpin {}
@@ -55,23 +57,12 @@ pub struct Connection {
 
 impl Dialler {
     pub fn new(node: &Node, me: CopyId, broker: &Broker) -> Result<Self> {
-        let (authority, login) = (node.line_dir.mqtt_authority(), node.dir.mqtt_login());
-        let tls = broker.tls.then(|| {
-            let load = {
-                let path = authority.clone();
-                move || read_text(&path, |pem| io::Result::Ok(tls::client(pem)))
-            };
-            let watched = node.chores.watch(vec![authority], load);
-            watched.context("the MQTT broker speaks TLS, so its authority's certificate is needed")
-        });
-        let login = login.exists().then(|| {
-            node.chores.watch(vec![login.clone()], move || read_secret(&login, parse_login))
-        });
+        let trust = |path: &Path| read_text(path, |pem| io::Result::Ok(Arc::new(tls::client(pem))));
         Ok(Self {
             broker: broker.clone(),
             from: node.line.copies[me.index()].points.ip(),
-            tls: tls.transpose()?,
-            login: login.transpose()?,
+            tls: watch(node, node.line_dir.mqtt_authority(), trust)?,
+            login: watch(node, node.dir.mqtt_login(), |path| read_secret(path, parse_login))?,
         })
     }
 
@@ -80,7 +71,7 @@ impl Dialler {
         let stream = timeout(PATIENCE, self.open()).await.context("it does not answer").flatten();
         Ok(Connection {
             stream: stream.with_context(|| format!("cannot reach {host}:{port}"))?,
-            login: self.login.as_ref().map(|login| Login::clone(&login.load())),
+            login: Option::clone(&self.login.load()),
             unread: BytesMut::new(),
             owed: Vec::new(),
             pinged: Instant::now(),
@@ -91,8 +82,13 @@ impl Dialler {
     async fn open(&self) -> Result<Box<dyn Stream>> {
         let stream = self.connect().await?;
         stream.set_nodelay(true)?;
-        let Some(tls) = &self.tls else { return Ok(Box::new(stream)) };
-        let (tls, name) = (tls.load_full(), self.broker.host.clone().try_into()?);
+        if !self.broker.tls {
+            return Ok(Box::new(stream));
+        }
+        let tls = Option::clone(&self.tls.load());
+        let tls =
+            tls.context("put its authority's certificate in the line's mqtt-authority.pem")?;
+        let name = self.broker.host.clone().try_into()?;
         Ok(Box::new(TlsConnector::from(tls).connect(name, stream).await?))
     }
 
@@ -194,6 +190,15 @@ impl Connection {
             ensure!(count > 0, "the broker has closed the connection");
         }
     }
+}
+
+/// A file that may be put there later. The line does not wait for its historian's papers.
+fn watch<T: Send + Sync + 'static>(
+    node: &Node,
+    path: PathBuf,
+    load: impl Fn(&Path) -> Result<T> + Send + 'static,
+) -> Result<Live<Option<T>>> {
+    node.chores.watch(vec![path.clone()], move || path.exists().then(|| load(&path)).transpose())
 }
 
 fn parse_login(text: &str) -> io::Result<Login> {
