@@ -85,29 +85,23 @@ fn make_way() {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::HashSet;
     use std::sync::mpsc::channel;
+    use std::time::Duration;
 
     use super::*;
 
     #[test]
     fn a_door_that_panics_starts_afresh_until_its_lives_are_spent() {
         let (started, starts) = channel();
-        let (spent, last_words) = channel();
-        let report = std::panic::take_hook();
-        std::panic::set_hook(Box::new(move |panic| {
-            if thread::current().name() == Some("frail") {
-                spent.send(()).unwrap();
-            }
-            contain_panic();
-            report(panic);
-        }));
         let serve = async move || {
             started.send(thread::current().id()).unwrap();
-            panic!("a decoder has met its match");
+            // As the hook does. A real one that never returned would hang the test harness.
+            contain_panic();
+            unreachable!("the thread has outlived its panic");
         };
         spawn("frail", Arc::new(serve), 3).unwrap();
-        assert_eq!(last_words.iter().take(3).count(), 3);
-        thread::sleep(std::time::Duration::from_millis(100));
-        assert_eq!(starts.try_iter().collect::<std::collections::HashSet<_>>().len(), 3);
+        assert_eq!(starts.iter().take(3).collect::<HashSet<_>>().len(), 3);
+        assert!(starts.recv_timeout(Duration::from_millis(100)).is_err());
     }
 }

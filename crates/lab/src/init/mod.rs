@@ -81,7 +81,9 @@ pub fn check_apart(lines: &[LineFile]) -> Result<()> {
         ensure!(names.insert(name), "two lines are called {name}: rename one");
         let of_copies = line.copies.iter().flat_map(|c| [c.http, c.lease, c.points, c.quiet]);
         let of_copies = of_copies.chain(line.copies.iter().filter_map(|c| Some(c.opcua?.socket)));
-        for socket in of_copies.chain(line.gateways.iter().flat_map(|g| [g.lease, g.points, g.quiet])) {
+        for socket in
+            of_copies.chain(line.gateways.iter().flat_map(|g| [g.lease, g.points, g.quiet]))
+        {
             if let Some(other) = sockets.insert(socket, name) {
                 bail!("{other} and {name} both use {socket}: give one another address or port");
             }
