@@ -1,5 +1,6 @@
 //! Baton's command line.
 
+mod backup;
 mod commands;
 mod plant_flags;
 mod points;

@@ -12,6 +12,8 @@ use utoipa::ToSchema;
 pub use self::operator::*;
 use crate::access::Role;
 
+pub use baton_points::MAX_BATCH;
+
 /// How far a copy's answers can be trusted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]

@@ -32,6 +32,7 @@ mod gateway;
 mod http;
 mod node;
 mod queue;
+mod systemd;
 mod threads;
 mod traffic;
 mod transport;

@@ -18,6 +18,7 @@ use crate::chores::{Chores, Live};
 use crate::disk::{DataDir, read_secret, read_text};
 use crate::doors;
 use crate::layout::{LineDir, NodeDir};
+use crate::systemd::Heart;
 use crate::traffic::TrafficMetrics;
 
 /// A killed process keeps its ports and locks until the kernel has torn it down.
@@ -30,7 +31,7 @@ const DIAGNOSTICS_BUFFER: usize = 256;
 /// Which node to run.
 #[derive(Clone, Debug, clap::Args)]
 pub struct NodeOptions {
-    /// The node's directory, such as PLANT/lines/line-01/a
+    /// The node's directory, such as PLANT/lines/line-01/a. PLANT/lines/line-01.a means the same
     pub dir: PathBuf,
     /// Where its state is kept [default: DIR/data]
     #[arg(long, value_name = "PATH")]
@@ -42,6 +43,10 @@ pub struct NodeOptions {
     /// How to write diagnostics to standard error
     #[arg(long, value_enum, default_value_t, value_name = "FORMAT", env = "BATON_DIAGNOSTICS")]
     pub diagnostics: Diagnostics,
+    /// Run the threads that drive under SCHED_FIFO, at this priority
+    #[arg(long, value_name = "1-99", env = "BATON_REALTIME_PRIORITY")]
+    #[arg(value_parser = clap::value_parser!(u8).range(1..=99))]
+    pub realtime_priority: Option<u8>,
 }
 
 /// The format of diagnostics. Both give each event's fields by name.
@@ -63,6 +68,8 @@ pub struct Node {
     pub dir: NodeDir,
     pub traffic: TrafficMetrics,
     pub chores: Chores,
+    pub heart: Heart,
+    pub priority: Option<u8>,
 }
 
 impl Node {
@@ -80,7 +87,17 @@ impl Node {
         let (public, secret, theirs) = (line_dir.public_keys(), dir.key(), line.clone());
         let files = vec![public.clone(), secret.clone()];
         let keys = chores.watch(files, move || load_keys(&theirs, id, &secret, &public))?;
-        Ok(Self { id, line, keys, line_dir, dir, traffic: TrafficMetrics::default(), chores })
+        Ok(Self {
+            id,
+            line,
+            keys,
+            line_dir,
+            dir,
+            traffic: TrafficMetrics::default(),
+            chores,
+            heart: Heart::default(),
+            priority: options.realtime_priority,
+        })
     }
 
     pub fn name(&self) -> &str {
@@ -122,7 +139,12 @@ impl Notary for KeyringNotary {
 }
 
 fn locate(options: &NodeOptions) -> Result<(LineDir, String)> {
-    let dir = options.dir.canonicalize()?;
+    // The name of a systemd instance cannot hold a slash, and that of a line or a node has no dot.
+    let dir = match options.dir.extension() {
+        Some(node) if !options.dir.exists() => options.dir.with_extension("").join(node),
+        _ => options.dir.clone(),
+    };
+    let dir = dir.canonicalize()?;
     let name = dir.file_name().and_then(|name| name.to_str()).context("it has no name")?;
     let line_dir = LineDir::new(dir.parent().context("it has no parent")?);
     anyhow::ensure!(line_dir.config().exists(), "there is no {}", line_dir.config().display());

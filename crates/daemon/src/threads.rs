@@ -20,6 +20,33 @@ pub fn spawn(name: &str, run: impl FnOnce() + Send + 'static) -> io::Result<Join
     thread::Builder::new().name(name.into()).spawn(run)
 }
 
+/// [`spawn`], at a real-time priority if one is given. A stopped line is worse than a late cycle, so
+/// a thread that is refused the priority runs without it.
+pub fn spawn_urgent(
+    name: &'static str,
+    priority: Option<u8>,
+    run: impl FnOnce() + Send + 'static,
+) -> io::Result<JoinHandle<()>> {
+    spawn(name, move || {
+        if let Some(Err(error)) = priority.map(take_priority) {
+            tracing::warn!(
+                "the {name} thread runs without a real-time priority: {error}; raise RLIMIT_RTPRIO"
+            );
+        }
+        run();
+    })
+}
+
+/// Threads that this one starts, to compress logs for example, do not inherit it.
+#[allow(unsafe_code)]
+fn take_priority(priority: u8) -> nix::Result<()> {
+    let (policy, priority) =
+        (libc::SCHED_FIFO | libc::SCHED_RESET_ON_FORK, libc::c_int::from(priority));
+    // SAFETY: the kernel reads one `sched_param`, which is one `int`, and `priority` outlives the call.
+    Errno::result(unsafe { libc::syscall(libc::SYS_sched_setscheduler, 0, policy, &priority) })
+        .map(drop)
+}
+
 /// Wakes one thread. Ringing never blocks.
 #[derive(Clone)]
 pub struct Doorbell(Arc<EventFd>);

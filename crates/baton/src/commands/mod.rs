@@ -3,6 +3,7 @@
 mod act;
 mod arbiter;
 mod audit;
+mod backup;
 mod bench;
 mod check;
 mod completions;
@@ -13,6 +14,7 @@ mod get;
 mod handover;
 mod init;
 mod monitor;
+mod restore;
 mod rotate;
 mod set;
 mod status;
@@ -45,6 +47,10 @@ pub enum Command {
     Act(act::Args),
     /// Move a line to another copy without a gap
     Handover(handover::Args),
+    /// Write a line's setpoints, tuning and modes to a file
+    Backup(backup::Args),
+    /// Give a line the setpoints and tuning of a backup
+    Restore(restore::Args),
     /// Let one survivor drive a line that has lost its majority
     Arbiter(arbiter::Args),
     /// Make, list and revoke the bearer tokens of people and programs
@@ -79,6 +85,8 @@ impl Command {
             Self::Watch(args) => watch::run(args),
             Self::Act(args) => act::run(args),
             Self::Handover(args) => handover::run(args),
+            Self::Backup(args) => backup::run(args),
+            Self::Restore(args) => restore::run(args),
             Self::Arbiter(args) => arbiter::run(args),
             Self::Token(args) => token::run(args),
             Self::Rotate(args) => rotate::run(args),

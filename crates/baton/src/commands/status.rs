@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use baton_lab::client::State;
 use baton_lab::manifest::Manifest;
 use baton_lab::survey::{CopySurvey, GatewaySurvey, Health, LineSurvey, survey};
@@ -16,25 +17,32 @@ use crate::target::{Target, find_line, plant_dir};
 
 /// When a whole plant is in trouble, more advice than this would bury the table.
 const LINES_ADVISED: usize = 3;
+/// A gateway that has just been stopped counts as driven for one more lease, which is less than this.
+const STEADY: Duration = Duration::from_secs(2);
+const POLL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct Args {
     /// The same as --plant
     dir: Option<PathBuf>,
+    /// Wait up to this long for every line to be healthy, and fail if one is not
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    wait: Option<Duration>,
     #[command(flatten)]
     target: Target,
     #[command(flatten)]
     format: Format,
 }
 
-pub fn run(Args { dir, mut target, format }: Args) -> Result<ExitCode> {
+pub fn run(Args { dir, wait, mut target, format }: Args) -> Result<ExitCode> {
     target.plant = dir.or(target.plant);
     let manifest = target.manifest()?;
     let names = match target.line.as_deref() {
         None => manifest.lines(),
         line => vec![find_line(&manifest, line)?],
     };
-    let lines = block_on(async { Ok(survey(&manifest, &names).await) })?;
+    let (lines, is_steady) =
+        block_on(async { Ok(survey_until_steady(&manifest, &names, wait).await) })?;
 
     let text = match lines.as_slice() {
         [line] => one_line(&manifest, line),
@@ -49,7 +57,27 @@ pub fn run(Args { dir, mut target, format }: Args) -> Result<ExitCode> {
         let (why, dir) = (why.unwrap_or_default(), plant_dir(target.plant.as_deref()).display());
         bail!("no copy answers ({why}): if the plant is down, start it with `baton up {dir}`");
     }
+    ensure!(is_steady || wait.is_none(), "not every line has become healthy, and stayed so");
     Ok(ExitCode::SUCCESS)
+}
+
+/// Returns the last survey, and whether all lines had been healthy for [`STEADY`] by then.
+async fn survey_until_steady(
+    manifest: &Manifest,
+    names: &[&str],
+    patience: Option<Duration>,
+) -> (Vec<LineSurvey>, bool) {
+    let (began, mut healthy_since) = (Instant::now(), None);
+    loop {
+        let lines = survey(manifest, names).await;
+        let is_healthy = lines.iter().all(|line| line.health == Health::Healthy);
+        healthy_since = is_healthy.then(|| healthy_since.unwrap_or_else(Instant::now));
+        let is_steady = healthy_since.is_some_and(|since| since.elapsed() >= STEADY);
+        if is_steady || patience.is_none_or(|patience| !is_healthy && began.elapsed() >= patience) {
+            return (lines, is_steady);
+        }
+        tokio::time::sleep(POLL).await;
+    }
 }
 
 fn one_line(manifest: &Manifest, line: &LineSurvey) -> String {

@@ -15,8 +15,14 @@ pub fn steps(guide: &str) -> impl Iterator<Item = (&str, &str)> {
 
 /// The guide's line file, on the site's own addresses.
 pub fn line_file(guide: &str, site: &Site) -> String {
-    let file = blocks(guide, "toml").next().unwrap().to_owned();
-    (1..=9).fold(file, |file, host| file.replace(&format!("127.21.0.{host}"), &site.address(host)))
+    on_site(blocks(guide, "toml").next().unwrap(), site)
+}
+
+/// Puts the site's addresses in place of those that documents use.
+pub fn on_site(text: &str, site: &Site) -> String {
+    let block = site.address(0);
+    let block = block.strip_suffix('0').unwrap();
+    text.replace("127.21.0.", block).replace("10.0.1.", block)
 }
 
 /// Whether every line of `shown` was printed. Spacing is free, and `…` stands for anything.

@@ -165,8 +165,12 @@ impl Running {
         });
     }
 
+    pub fn pid(&self) -> u32 {
+        self.child.id()
+    }
+
     pub fn signal(&self, signal: Signal) {
-        send(signal, self.child.id());
+        send(signal, self.pid());
     }
 
     pub fn stop(&mut self, signal: Signal) -> ExitStatus {

@@ -5,6 +5,7 @@ mod arbiter;
 mod bad_input;
 mod console;
 mod control;
+mod deployment;
 mod first_line;
 mod guide;
 mod harness;

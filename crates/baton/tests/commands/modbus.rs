@@ -4,6 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use baton_audit::LogEvent;
+use baton_control::Trip;
 use nix::sys::signal::Signal;
 use serde_json::Value;
 
@@ -15,7 +16,7 @@ const DEVICE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../peers/modbus_ta
 /// Where the device starts its heater.
 const BALANCE: f64 = 37.0;
 
-fn start_device(site: &Site) -> Running {
+pub fn start_device(site: &Site) -> Running {
     let device = site.background(peer("python").args([DEVICE, &site.address(5), "5020"]));
     device.wait_for("listening");
     device
@@ -132,7 +133,7 @@ fn a_dead_gateway_starves_the_devices_watchdog_and_the_pump_then_stays_off() {
     plant.restart(&["g1"]);
     wait_for_writes(&device, 10);
     assert!(writes(&device, "pump")[before..].iter().all(|is_on| is_on == false));
-    assert_ne!(plant.site.value("T1-PUMP.TRIP"), 0.0);
+    assert_eq!(Trip::of(plant.site.value("T1-PUMP.TRIP").as_f64().unwrap()), Some(Trip::SafeState));
 }
 
 #[test]

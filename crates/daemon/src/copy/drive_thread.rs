@@ -11,6 +11,7 @@ use baton_points::{Notice, Request};
 use crate::clock::SystemClock;
 use crate::disk::EpochSaver;
 use crate::queue::{self, Merge};
+use crate::systemd::Heart;
 use crate::threads::Doorbell;
 use crate::transport::Transport;
 
@@ -76,6 +77,7 @@ pub struct DriveThread {
     pub clock: SystemClock,
     pub ceiling_saver: EpochSaver,
     pub doorbell: Doorbell,
+    pub heart: Heart,
     pub inbox: queue::Receiver<ToDrive>,
     pub outbox: queue::Sender<FromDrive>,
 }
@@ -95,6 +97,7 @@ impl DriveThread {
             self.outbox.post(FromDrive::View(View::of(&self.driver, now)));
             replies.into_iter().for_each(|reply| self.outbox.send(FromDrive::Reply(reply)));
             self.outbox.flush();
+            self.heart.beat();
 
             let patience = self.transport.patience(self.clock.now().local, self.driver.deadline());
             self.doorbell.wait(self.transport.as_fd(), patience);

@@ -26,11 +26,13 @@ use self::point_log::PointLog;
 use self::point_thread::PointThread;
 pub use self::service::{Refusal, Service};
 pub use self::status::Footing;
+use self::status::summary;
 use crate::access::Access;
 use crate::clock::SystemClock;
 use crate::directory::DirectoryFile;
 use crate::disk::{DataDir, EpochSaver};
 use crate::node::{self, Node, NodeOptions};
+use crate::systemd::Manager;
 use crate::threads::{self, Doorbell};
 use crate::transport::Transport;
 use crate::{doors, entropy, http, queue};
@@ -40,7 +42,7 @@ use crate::{doors, entropy, http, queue};
 pub fn run_copy(options: NodeOptions) -> Result<()> {
     node::run(options.diagnostics, async {
         let stop = node::stop_signal()?;
-        let node = Node::load(&options)?;
+        let (node, manager) = (Node::load(&options)?, Manager::find()?);
         let NodeId::Copy(me) = node.id else {
             bail!("{} is a gateway; start it with `baton gateway`", node.name());
         };
@@ -56,7 +58,8 @@ pub fn run_copy(options: NodeOptions) -> Result<()> {
             result = service.keep_turning() => result,
             result = service.keep_beat() => Ok(result?),
             result = door.serve(service.clone()) => Ok(result?),
-            () = async { stop.await; service.leave().await } => Ok(()),
+            Err(error) = manager.keep_told(&node.heart, || summary(&service.status())) => Err(error),
+            () = async { stop.await; manager.tell_of_stopping(); service.leave().await } => Ok(()),
         }
     })
 }
@@ -82,11 +85,12 @@ fn start(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
         clock: clock.clone(),
         ceiling_saver: EpochSaver::start(data.epoch_file.clone(), drive_bell.clone())?,
         doorbell: drive_bell,
+        heart: node.heart.clone(),
         inbox,
         outbox,
     };
     let log = PointLog::start(store, drive_thread.ceiling_saver.forgotten(), doorbell.clone())?;
-    threads::spawn("drive", move || {
+    threads::spawn_urgent("drive", node.priority, move || {
         // This thread lasts as long as the process, and so must the lock.
         let _locked = data;
         drive_thread.run();

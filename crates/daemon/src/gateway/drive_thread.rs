@@ -141,7 +141,9 @@ impl DriveThread {
         changed
     }
 
+    /// Ends a scan.
     fn publish(&mut self, changed: Scan) {
+        self.node.heart.beat();
         if let Some(vitals) = self.meter.report(self.clock.now().local, self.transport.editions()) {
             self.vitals.post(vitals);
             self.vitals.flush();

@@ -8,7 +8,7 @@ mod modbus;
 mod point_thread;
 
 use anyhow::{Context, Result, bail};
-use baton_model::{BootId, GatewayId, Io, Line, NodeId};
+use baton_model::{BootId, GatewayId, Io, NodeId};
 use baton_plant::Simulator;
 use baton_points::Publisher;
 use baton_wire::Plane;
@@ -20,6 +20,7 @@ use self::point_thread::PointThread;
 use crate::clock::SystemClock;
 use crate::disk::EpochSaver;
 use crate::node::{self, Node, NodeOptions};
+use crate::systemd::Manager;
 use crate::threads::{self, Doorbell};
 use crate::transport::Transport;
 use crate::{entropy, queue};
@@ -28,16 +29,18 @@ use crate::{entropy, queue};
 pub fn run_gateway(options: NodeOptions) -> Result<()> {
     node::run(options.diagnostics, async {
         let stop = node::stop_signal()?;
-        let point_thread = start(&options)?;
+        let (node, manager) = (Node::load(&options)?, Manager::find()?);
+        let heart = node.heart.clone();
+        let point_thread = start(node, &options)?;
         tokio::select! {
             result = point_thread.run() => result,
-            () = stop => Ok(()),
+            Err(error) = manager.keep_told(&heart, || "running".into()) => Err(error),
+            () = async { stop.await; manager.tell_of_stopping() } => Ok(()),
         }
     })
 }
 
-fn start(options: &NodeOptions) -> Result<PointThread> {
-    let node = Node::load(options)?;
+fn start(node: Node, options: &NodeOptions) -> Result<PointThread> {
     let NodeId::Gateway(me) = node.id else {
         bail!("{} is a copy; start it with `baton copy`", node.name());
     };
@@ -59,7 +62,7 @@ fn start(options: &NodeOptions) -> Result<PointThread> {
     };
     let drive_thread = DriveThread {
         me,
-        io: open_io(&node.line, me, &drive_bell)?,
+        io: open_io(&node, me, &drive_bell)?,
         transport: Transport::bind(&node, Plane::Lease)?,
         clock: SystemClock::start(),
         fence_saver: EpochSaver::start(data.epoch_file.clone(), drive_bell.clone())?,
@@ -72,15 +75,16 @@ fn start(options: &NodeOptions) -> Result<PointThread> {
         log_dir,
         node,
     };
-    threads::spawn("drive", move || drive_thread.run())?;
+    threads::spawn_urgent("drive", options.realtime_priority, move || drive_thread.run())?;
     Ok(point_thread)
 }
 
-fn open_io(line: &Line, me: GatewayId, drive_bell: &Doorbell) -> Result<Box<dyn Io + Send>> {
+fn open_io(node: &Node, me: GatewayId, drive_bell: &Doorbell) -> Result<Box<dyn Io + Send>> {
+    let line = &node.line;
     Ok(if line.gateways[me.index()].devices.is_empty() {
         // The same noise in every run, so that a run with a fault can be compared with one without.
         Box::new(Simulator::new(line, me, me.0.into()))
     } else {
-        Box::new(Modbus::start(line, me, drive_bell)?)
+        Box::new(Modbus::start(line, me, drive_bell, node.priority)?)
     })
 }

@@ -45,7 +45,12 @@ struct Remote {
 
 impl Modbus {
     /// `drive_bell` rings when a write that outlasted its permit has ended.
-    pub fn start(line: &Line, gateway: GatewayId, drive_bell: &Doorbell) -> io::Result<Self> {
+    pub fn start(
+        line: &Line,
+        gateway: GatewayId,
+        drive_bell: &Doorbell,
+        priority: Option<u8>,
+    ) -> io::Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
         let mut devices = Vec::new();
         for config in &line.gateways[gateway.index()].devices {
@@ -61,7 +66,9 @@ impl Modbus {
                 readings,
             });
         }
-        threads::spawn("modbus", move || runtime.block_on(std::future::pending()))?;
+        threads::spawn_urgent("modbus", priority, move || {
+            runtime.block_on(std::future::pending())
+        })?;
         Ok(Self {
             findings: Vec::new(),
             devices,

@@ -1,0 +1,45 @@
+//! `baton backup`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::SystemTime;
+
+use anyhow::Result;
+use baton_lab::files;
+use serde_json::json;
+
+use crate::backup::{self, Backup, Purpose};
+use crate::block_on;
+use crate::print::{Format, count};
+use crate::target::Target;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The JSON file to write. One that is there already is replaced only by a whole backup
+    file: PathBuf,
+    #[command(flatten)]
+    target: Target,
+    #[command(flatten)]
+    format: Format,
+}
+
+pub fn run(Args { file, target, format }: Args) -> Result<ExitCode> {
+    let backup = block_on(async {
+        let line = target.connect().await?;
+        let catalog = line.any(async |copy| copy.catalog().await).await?;
+        let is_kept = |point: &&_| backup::purpose(point).is_some_and(|it| it != Purpose::Record);
+        let names: Vec<_> = catalog.points.iter().filter(is_kept).map(|it| &*it.name).collect();
+        let taken = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
+        Ok(Backup { line: line.name().into(), taken, points: backup::read(&line, &names).await? })
+    })?;
+    files::write_json(&file, &backup)?;
+
+    let Backup { line, points, .. } = backup;
+    let text = format!(
+        "Wrote {} of {line} to {}.",
+        count(points.len(), "point", "points"),
+        file.display()
+    );
+    format.report(&json!({ "line": line, "points": points.len(), "file": file }), text)?;
+    Ok(ExitCode::SUCCESS)
+}

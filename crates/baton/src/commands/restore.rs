@@ -1,0 +1,109 @@
+//! `baton restore`.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, bail, ensure};
+use baton_lab::client::{Catalog, LineClient, MAX_BATCH};
+use baton_lab::files;
+use serde::Serialize;
+use serde_json::json;
+
+use crate::backup::{self, Backup, Purpose};
+use crate::block_on;
+use crate::print::{self, Format, count};
+use crate::target::Target;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// What `baton backup` wrote
+    file: PathBuf,
+    /// Show what would change, and write nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// Also restore loops' modes and manual outputs, and motors' commands. This can start machinery
+    #[arg(long)]
+    with_modes: bool,
+    /// Leave out points that the line no longer has, or that no longer take their values
+    #[arg(long)]
+    skip_unfit: bool,
+    #[command(flatten)]
+    target: Target,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(Serialize)]
+struct Change<'a> {
+    point: &'a str,
+    from: Option<f64>,
+    to: f64,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let backup: Backup = files::read_json(&args.file, "a backup")?;
+    let (changes, saved) = block_on(async {
+        let line = args.target.connect().await?;
+        let (ours, theirs) = (line.name(), &backup.line);
+        ensure!(
+            ours == theirs,
+            "this backup is of {theirs}; to give it to {ours}, edit its `line`"
+        );
+        let catalog = line.any(async |copy| copy.catalog().await).await?;
+        let names = choose(&args, &backup, &catalog)?;
+        let present = backup::read(&line, &names).await?;
+        let change =
+            |point| Change { point, from: present.get(point).copied(), to: backup.points[point] };
+        let changes: Vec<_> =
+            names.into_iter().map(change).filter(|it| it.from != Some(it.to)).collect();
+        let saved = !args.dry_run && write(&line, &changes).await?;
+        Ok((changes, saved))
+    })?;
+
+    let outcome = match (args.dry_run, saved) {
+        (true, _) => "would change",
+        (false, true) => "restored and saved",
+        (false, false) => "restored, NOT SAVED until a majority returns",
+    };
+    let rows = changes.iter().map(|Change { point, from, to }| {
+        format!("{point}\t{}\t{to}", from.map_or("-".into(), |from| from.to_string()))
+    });
+    let (table, points) =
+        (print::table("POINT\tFROM\tTO", rows), count(changes.len(), "point", "points"));
+    let text = match changes.len() {
+        0 => format!("Nothing differs from the backup of {}.", backup.taken),
+        _ => format!("{table}\n\n{points} {outcome}, from the backup of {}.", backup.taken),
+    };
+    args.format.report(&json!({ "changes": changes, "saved": saved }), text)?;
+    Ok(ExitCode::SUCCESS)
+}
+
+/// The points to restore. The whole file is checked here, so that a bad one changes nothing.
+fn choose<'a>(args: &Args, backup: &'a Backup, catalog: &Catalog) -> Result<Vec<&'a str>> {
+    let known: BTreeMap<_, _> = catalog.points.iter().map(|point| (&point.name, point)).collect();
+    let mut names = Vec::new();
+    for (name, value) in &backup.points {
+        let point = known.get(name).filter(|point| (point.min..=point.max).contains(value));
+        match point.and_then(|point| backup::purpose(point)) {
+            Some(Purpose::Mode) if !args.with_modes => {}
+            Some(Purpose::Setting | Purpose::Mode) => names.push(name.as_str()),
+            _ if args.skip_unfit => print::warning(format!("leaving out {name} = {value}")),
+            _ => bail!(
+                "the line cannot be given {name} = {value}: correct the file, or add --skip-unfit"
+            ),
+        }
+    }
+    Ok(names)
+}
+
+/// Returns whether a majority has it all.
+async fn write(line: &LineClient, changes: &[Change<'_>]) -> Result<bool> {
+    let mut saved = true;
+    for batch in changes.chunks(MAX_BATCH) {
+        let values: Vec<_> = batch.iter().map(|change| (change.point, change.to)).collect();
+        let written = line.any(async |copy| copy.write(&values).await).await;
+        saved &= written.context("the restore may be incomplete: run it again")?.saved;
+    }
+    Ok(saved)
+}

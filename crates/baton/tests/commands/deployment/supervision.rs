@@ -1,0 +1,138 @@
+//! What a node tells systemd, and what it needs of its sandbox.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::thread::sleep;
+use std::time::Duration;
+
+use nix::sys::ptrace;
+use nix::sys::signal::Signal;
+use nix::sys::wait::{WaitPidFlag, waitpid};
+use nix::unistd::Pid;
+
+use super::hosts::{Hosts, UNITS};
+use super::package::succeed;
+use super::service::{Service, command_line, setting};
+use crate::harness::{eventually, peer};
+
+/// The id of each of a node's threads, by name. The point thread has the program's.
+fn threads(service: &Service) -> Vec<(String, Pid)> {
+    let tasks = fs::read_dir(format!("/proc/{}/task", service.process.pid())).unwrap().flatten();
+    let thread = |task: fs::DirEntry| {
+        let name = fs::read_to_string(task.path().join("comm")).ok()?;
+        Some((name.trim().to_owned(), Pid::from_raw(task.file_name().to_str()?.parse().ok()?)))
+    };
+    tasks.filter_map(thread).collect()
+}
+
+#[test]
+fn the_watchdog_starves_while_either_thread_of_any_node_is_stuck() {
+    let hosts = Hosts::deployed();
+    for (unit, stuck) in [UNITS[0], UNITS[3]].into_iter().flat_map(|u| [(u, "drive"), (u, "baton")])
+    {
+        let service = &hosts.services[unit];
+        let (_, thread) = threads(service).into_iter().find(|(name, _)| name == stuck).unwrap();
+        ptrace::seize(thread, ptrace::Options::empty()).unwrap();
+        ptrace::interrupt(thread).unwrap();
+        waitpid(thread, Some(WaitPidFlag::__WALL)).unwrap();
+        // Its last turn may still be reported.
+        sleep(Duration::from_secs(2));
+        service.news();
+        sleep(Duration::from_secs(3));
+        let news = service.news();
+        ptrace::detach(thread, None).unwrap();
+        assert_eq!(news, "", "{unit} with {stuck} stuck");
+        service.wait_for("WATCHDOG=1");
+    }
+}
+
+#[test]
+fn a_node_that_only_lacks_the_others_is_ready_and_stays_fed() {
+    let mut hosts = Hosts::deployed();
+    hosts.services[UNITS[2]].wait_for("STATUS=serving");
+    for (host, status) in [(3, "STATUS=catching up; it needs"), (4, "STATUS=running")] {
+        (1..=4).for_each(|host| hosts.cut_power(host));
+        hosts.boot(host);
+        let service = hosts.services.values_mut().next().unwrap();
+        service.wait_for(status);
+        (0..5).for_each(|_| service.wait_for("WATCHDOG=1"));
+        assert!(service.process.stop(Signal::SIGTERM).success());
+        service.wait_for("STOPPING=1");
+    }
+}
+
+#[test]
+fn only_the_drive_thread_gets_a_real_time_priority_and_a_refusal_stops_nothing() {
+    let mut hosts = Hosts::deployed();
+    hosts.cut_power(2);
+    let words = command_line(&hosts.root(2), UNITS[1]);
+    let mut command = peer(&words[0]);
+    command.args(&words[1..]).env("BATON_REALTIME_PRIORITY", "7");
+    let service = Service::start(&hosts.site, &mut command);
+    hosts.site.wait_for_health("healthy");
+
+    let is_urgent = |(_, thread): &(String, Pid)| {
+        succeed(peer("chrt").args(["-p", &thread.to_string()])).contains("priority: 7")
+    };
+    let urgent: Vec<_> = threads(&service).into_iter().filter(is_urgent).map(|it| it.0).collect();
+    if peer("chrt").args(["-f", "7", "true"]).output().unwrap().status.success() {
+        assert_eq!(urgent, ["drive"]);
+    } else {
+        service.process.wait_for("runs without a real-time priority");
+    }
+}
+
+/// The system calls that a word of `SystemCallFilter` stands for.
+fn system_calls(word: &str) -> BTreeSet<String> {
+    if !word.starts_with('@') {
+        return [word.to_owned()].into();
+    }
+    let group = succeed(peer("systemd-analyze").args(["syscall-filter", word]));
+    let members = group.lines().filter(|line| line.starts_with(' ')).map(str::trim);
+    members.filter(|member| !member.starts_with('#')).flat_map(system_calls).collect()
+}
+
+#[test]
+fn a_node_at_work_does_nothing_that_its_unit_forbids() {
+    let mut hosts = Hosts::deployed();
+    for (host, unit) in [(1, UNITS[0]), (4, UNITS[3])] {
+        let (root, trace) = (hosts.root(host), hosts.site.path("trace"));
+        hosts.cut_power(host);
+        let mut command = peer("strace");
+        // With -D the node is our own child, and ends with us.
+        command.args(["-Df", "-o"]).arg(&trace).args(command_line(&root, unit));
+        let mut service = Service::start(&hosts.site, &mut command);
+        hosts.site.ok("status --wait 1m");
+        hosts.site.ok("set T1-RCP1=1");
+        assert!(service.process.stop(Signal::SIGTERM).success());
+        let trace = eventually(|| {
+            let trace = fs::read_to_string(&trace).unwrap();
+            if trace.contains("exit_group") { Ok(trace) } else { Err("the trace's end".into()) }
+        });
+
+        let filter = setting(&root, unit, "SystemCallFilter");
+        let allowed = &system_calls(&filter[0]) - &system_calls(&filter[1][1..]);
+        let families = setting(&root, unit, "RestrictAddressFamilies").concat();
+        let writable = [("lib", "StateDirectory"), ("log", "LogsDirectory")].map(|(under, key)| {
+            format!("{}/var/{under}/{}", root.display(), setting(&root, unit, key)[0])
+        });
+        for line in trace.lines() {
+            let call = line.trim_start_matches(|c: char| c.is_ascii_digit() || c == ' ');
+            let Some((name, rest)) = call.split_once('(').filter(|_| !call.starts_with(['<', '-']))
+            else {
+                continue;
+            };
+            let is_allowed = match name {
+                "socket" => families.contains(rest.split(',').next().unwrap()),
+                "openat" if rest.contains("O_RDONLY") => !rest.contains("\"/proc/sys"),
+                "openat" | "mkdir" | "rename" | "unlink" => {
+                    writable.iter().any(|dir| rest.contains(dir))
+                }
+                "mmap" | "mprotect" => !rest.contains("PROT_WRITE|PROT_EXEC"),
+                _ => allowed.contains(name),
+            };
+            assert!(is_allowed, "{unit} forbids: {line}");
+        }
+        hosts.boot(host);
+    }
+}
