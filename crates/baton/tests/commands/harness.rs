@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use baton_audit::{LogEvent, LogRecord};
 use baton_lab::client::CopyClient;
+use baton_lab::load::{Fate, Load, Workload};
 use baton_lab::manifest::{Manifest, Process, ProcessId};
 use baton_lab::supervisor::{Supervisor, die_with_parent};
 use nix::sys::signal::{Signal, kill};
@@ -31,17 +32,29 @@ static PLANTS: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
 pub struct Site {
     dir: TempDir,
     block: u8,
+    /// How many of the places for plants it takes.
+    places: usize,
     /// While we listen here, no test of this checkout or another takes our addresses.
     _claim: TcpListener,
 }
 
 impl Site {
     pub fn new() -> Self {
-        *PLANTS.1.wait_while(PLANTS.0.lock().unwrap(), |n| *n == PLANTS_AT_ONCE).unwrap() += 1;
+        Self::taking(1)
+    }
+
+    /// For a test that counts cycles, beside which no other runs.
+    pub fn alone() -> Self {
+        Self::taking(PLANTS_AT_ONCE)
+    }
+
+    fn taking(places: usize) -> Self {
+        let is_full = |taken: &mut usize| *taken + places > PLANTS_AT_ONCE;
+        *PLANTS.1.wait_while(PLANTS.0.lock().unwrap(), is_full).unwrap() += places;
         let claim =
             |block| Some((block, TcpListener::bind(format!("127.34.{block}.0:7399")).ok()?));
         let (block, _claim) = (1..=255).find_map(claim).expect("a block of addresses is free");
-        Self { dir: tempfile::tempdir().unwrap(), block, _claim }
+        Self { dir: tempfile::tempdir().unwrap(), block, places, _claim }
     }
 
     pub fn address(&self, host: u8) -> String {
@@ -142,8 +155,8 @@ impl Site {
 
 impl Drop for Site {
     fn drop(&mut self) {
-        *PLANTS.0.lock().unwrap() -= 1;
-        PLANTS.1.notify_one();
+        *PLANTS.0.lock().unwrap() -= self.places;
+        PLANTS.1.notify_all();
     }
 }
 
@@ -200,6 +213,12 @@ impl Plant {
     pub fn start_whole(flags: impl FnOnce(&Site) -> String) -> Self {
         let site = Site::new();
         site.ok(&format!("init plant {} {}", site.base(), flags(&site)));
+        Self::run(site)
+    }
+
+    /// A small plant, at a site of the caller's choice.
+    pub fn start_at(site: Site, flags: &str) -> Self {
+        site.ok(&format!("init plant {SMALL} {} {flags}", site.base()));
         Self::run(site)
     }
 
@@ -269,6 +288,31 @@ impl Plant {
             Some((epoch, sender)) if sender == holder => Ok(*epoch),
             other => Err(format!("a command from {holder} at {gateway}; the last is {other:?}")),
         })
+    }
+
+    /// Runs `during` under twice the standard load, and checks that it costs no cycle, no takeover,
+    /// no write and no promise.
+    pub fn assert_undisturbed_by(&self, during: impl FnOnce()) {
+        let (dir, workload) = (self.site.path("plant"), Workload::standard().with_actions());
+        let manifest = self.supervisor.manifest();
+        let load = Load::start(manifest, &dir, Default::default(), workload.times(2.0), 1).unwrap();
+        let from = baton_lab::clock::now();
+        during();
+        let until = baton_lab::clock::now();
+        load.settle().unwrap();
+        for tally in load.finish().unwrap().values() {
+            assert!(tally.nonsense.is_empty(), "{:?}", tally.nonsense);
+            let unsaved = tally.writes.iter().filter(|write| write.fate != Fate::Saved).count();
+            assert!(unsaved == 0 && !tally.writes.is_empty(), "{unsaved} writes were not saved");
+        }
+        let report = baton_audit::audit_paths(&[dir], &Default::default()).unwrap();
+        assert!(report.is_clean(), "{report}");
+        for line in &report.lines {
+            let gaps = line.gaps.iter().filter(|gap| gap.until > from && gap.from < until);
+            let gaps: Vec<_> = gaps.collect();
+            assert!(gaps.is_empty(), "cycles were lost: {gaps:?}");
+            assert_eq!(line.needless_takeovers, []);
+        }
     }
 
     /// Ends the plant, and has the audit judge its gateways' logs.

@@ -1,0 +1,92 @@
+//! New keys for a plant that is running.
+
+use std::fs;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use baton_lab::client::Link;
+use nix::sys::signal::Signal;
+
+use crate::harness::{Plant, SMALL, Site, block_on, copy_tree, eventually, files_under};
+
+/// The plant's keys and certificates, apart from the authority's.
+fn secrets(site: &Site) -> Vec<String> {
+    let files = [files_under(&site.path("plant/arbiter")), files_under(&site.path("plant/lines"))];
+    let files = files.concat().into_iter();
+    let files =
+        files.filter(|f| f.extension().is_some_and(|ending| ending == "key" || ending == "pem"));
+    files.map(|file| fs::read_to_string(file).unwrap()).collect()
+}
+
+#[test]
+fn under_load_every_key_is_replaced_twice_and_no_cycle_is_lost() {
+    let plant = Plant::start_at(Site::alone(), "--lines 2 --copies mixed --tls");
+    let before = secrets(&plant.site);
+    plant.assert_undisturbed_by(|| {
+        assert_eq!(plant.site.json("rotate")["editions"]["line-02"], 1);
+        assert_eq!(plant.site.json("rotate")["editions"]["line-02"], 2);
+    });
+    let after = secrets(&plant.site);
+    assert_eq!((before.len(), after.len()), (19, 19));
+    assert!(before.iter().all(|old| !after.concat().contains(old)));
+
+    plant.kill(&["a", "b"]);
+    plant.site.ok("arbiter grant plant --line 1 --survivor c --yes");
+    plant.wait_for_command("g1", "c");
+}
+
+#[test]
+fn a_thief_with_the_old_keys_is_a_stranger_after_a_rotation() {
+    let plant = Plant::start("");
+    copy_tree(&plant.site.path("plant/lines/line-01"), &plant.site.path("stolen"));
+    plant.site.ok("rotate");
+    plant.kill(&["c"]);
+    let killed = Instant::now();
+    let _thief = plant.site.spawn("copy stolen/c");
+    let forged = r#"baton_dropped_datagrams_total{plane="points",why="unauthentic"} "#;
+    eventually(|| {
+        let metrics = block_on(plant.client("a").metrics()).unwrap();
+        let count = metrics.lines().find_map(|line| line.strip_prefix(forged)).unwrap();
+        if count.parse::<u64>().unwrap() > 5 { Ok(()) } else { Err(format!("more than {count}")) }
+    });
+    sleep(Duration::from_secs(3));
+    // The real c's last datagram may have been read a moment after it died.
+    let since = killed.elapsed() - Duration::from_millis(500);
+    let c = block_on(plant.client("a").status()).unwrap().peers.remove(1);
+    assert!(c.link == Link::Silent && c.silent_ms >= Some(since.as_millis() as u64), "{c:?}");
+}
+
+#[test]
+fn a_rotation_waits_for_a_node_that_is_down_and_goes_on_after_an_interruption() {
+    let plant = Plant::start("");
+    plant.kill(&["c"]);
+    plant.site.fails("rotate --patience 3s", "c must be running");
+    plant.restart(&["c"]);
+
+    for step in ["2/3", "3/3"] {
+        let mut rotation = plant.site.spawn("rotate");
+        rotation.wait_for(step);
+        rotation.stop(Signal::SIGKILL);
+        plant.restart(&["b", "g1"]);
+        plant.site.wait_for_health("healthy");
+    }
+    assert_eq!(plant.site.json("rotate")["editions"]["line-01"], 1);
+    plant.assert_audit_is_clean();
+}
+
+#[test]
+fn across_hosts_each_step_is_carried_by_the_command_that_is_given() {
+    let site = Site::new();
+    let hosts = [1, 2, 3].map(|host| site.address(host));
+    site.ok(&format!("init plant {SMALL} --hosts {}", hosts.join(",")));
+    copy_tree(&site.path("plant/hosts"), &site.path("far"));
+    let _running =
+        hosts.map(|h| site.spawn(&format!("up far/{h} --first-start plant/first-start/{h}")));
+    site.wait_for_health("healthy");
+
+    site.fails("rotate --patience 3s", "with the files that are here");
+    fs::write(site.path("carry"), "for h in far/*; do cp -r plant/hosts/${h#far/}/lines $h; done")
+        .unwrap();
+    assert_eq!(site.json("rotate --distribute sh<carry")["editions"]["line-01"], 1);
+    site.wait_for_health("healthy");
+}
