@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
+use std::iter::repeat_n;
 use std::rc::Rc;
 
 use arbitrary::Arbitrary;
@@ -9,7 +10,7 @@ use baton_model::{CopyId, GatewayId, NodeId, Takeover};
 use baton_sim::{Damage, Detail, Fault, Plane, Setup, World, ms};
 
 /// A change to genuine bytes. Made-up ones would rarely get past a boot id or a stamp.
-#[derive(Arbitrary, Debug)]
+#[derive(Arbitrary, Clone, Debug)]
 pub enum Edit {
     Set {
         at: u16,
@@ -28,7 +29,7 @@ pub enum Edit {
     Replace(Vec<u8>),
 }
 
-#[derive(Arbitrary, Debug)]
+#[derive(Arbitrary, Clone, Debug)]
 pub enum Number {
     Small(u8),
     /// At the edge of some width.
@@ -67,13 +68,33 @@ impl Number {
 /// Something that happens to a line, so that every kind of message comes to be sent.
 #[derive(Arbitrary, Debug)]
 pub enum Step {
-    Forge { skipped: u8, edits: Vec<Edit> },
-    Wait { centiseconds: u8 },
-    Write { copy: u8 },
-    Dose { copy: u8, number: u8 },
-    HandOver { copy: u8 },
-    Kill { node: u8, wipe: bool },
-    Grant { copy: u8, reseed: bool },
+    /// Makes the same edits to many messages in a row, of whatever kinds they are.
+    Forge {
+        skipped: u8,
+        count: u8,
+        edits: Vec<Edit>,
+    },
+    Wait {
+        centiseconds: u8,
+    },
+    Write {
+        copy: u8,
+    },
+    Dose {
+        copy: u8,
+        number: u8,
+    },
+    HandOver {
+        copy: u8,
+    },
+    Kill {
+        node: u8,
+        wipe: bool,
+    },
+    Grant {
+        copy: u8,
+        reseed: bool,
+    },
     Heal,
 }
 
@@ -93,8 +114,9 @@ pub fn run_line(plane: Plane, fences: bool, steps: Vec<Step>) {
     });
     for step in steps.into_iter().take(MOST_STEPS) {
         match step {
-            Step::Forge { skipped, edits } => {
-                forgeries.borrow_mut().extend((0..skipped).map(|_| Vec::new()).chain([edits]));
+            Step::Forge { skipped, count, edits } => {
+                let forged = repeat_n(edits, count.into());
+                forgeries.borrow_mut().extend(repeat_n(Vec::new(), skipped.into()).chain(forged));
             }
             Step::Wait { centiseconds } => world.run_for(ms(10 * u64::from(centiseconds))),
             Step::Write { copy } => drop(world.write(copy_at(copy), &world.writable_points())),

@@ -23,7 +23,9 @@ libfuzzer_sys::fuzz_target!(|input: (bool, Vec<Edit>)| {
     let terms = world.petition(SURVIVOR, ms(60_000), false).unwrap();
     if is_signed_afterwards {
         let terms = postcard::from_bytes::<Terms>(&edited(postcard::to_stdvec(&terms).unwrap()));
-        let Ok(token) = terms.map(|terms| world.grant(terms)) else { return };
+        // The simulator's judge has no name for a survivor that the line lacks.
+        let terms = terms.ok().filter(|terms| terms.epoch.owner() <= SURVIVOR);
+        let Some(token) = terms.map(|terms| world.grant(terms)) else { return };
         world.present(SURVIVOR, token);
         world.run_for(ms(3000));
     } else {

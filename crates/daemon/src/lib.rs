@@ -32,6 +32,7 @@ mod gateway;
 mod http;
 mod node;
 mod queue;
+mod shield;
 mod systemd;
 mod threads;
 mod traffic;

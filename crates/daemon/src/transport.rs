@@ -17,6 +17,7 @@ use serde::de::DeserializeOwned;
 use crate::chores::Live;
 use crate::entropy;
 use crate::node::{self, Node};
+use crate::shield::Shield;
 use crate::traffic::Traffic;
 use crate::vitals::Parcel;
 
@@ -37,6 +38,7 @@ pub struct Transport {
     line: Arc<Line>,
     plane: Plane,
     traffic: Traffic,
+    shield: Shield,
     heard: BTreeMap<NodeId, LocalTime>,
     is_drained: bool,
 }
@@ -58,6 +60,9 @@ impl Transport {
             line: node.line.clone(),
             plane,
             traffic: node.traffic.of(plane),
+            shield: Shield::new(
+                node.line.roster().node_ids().map(|id| address(&node.line, plane, id)),
+            ),
             heard: BTreeMap::new(),
             is_drained: true,
         })
@@ -115,6 +120,7 @@ impl Transport {
                 });
         }
         self.endpoint.handle_timeout(now);
+        self.shield.handle_timeout(now, &self.socket);
         self.flush();
         messages
     }
@@ -126,7 +132,11 @@ impl Transport {
     ) -> Option<(NodeId, M)> {
         self.traffic.count_received(bytes.len());
         let opened = self.endpoint.receive(now, bytes);
-        let (from, message) = opened.inspect_err(|&why| self.traffic.count_dropped(why)).ok()??;
+        if let Err(why) = opened {
+            self.traffic.count_dropped(why);
+            self.shield.handle_rubbish(now, &self.socket);
+        }
+        let (from, message) = opened.ok()??;
         self.heard.insert(from, now);
         Some((from, message))
     }
