@@ -36,7 +36,7 @@ pub fn documented() -> OpenApiRouter<Service> {
 /// or quality has changed. One comes at least every second, if need be with no points.
 #[utoipa::path(
     post, path = "/v1/watch", request_body = WatchRequest,
-    responses((status = OK, body = String, content_type = "text/event-stream", description = "The events.")),
+    responses((status = OK, body = Object, content_type = "text/event-stream", description = "Each event.")),
 )]
 async fn watch(
     State(service): State<Service>,
