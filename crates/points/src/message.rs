@@ -144,5 +144,7 @@ pub(crate) struct Source {
 
 /// Raises each remembered log position to what another node remembers.
 pub(crate) fn remember(ours: &mut [u64], theirs: &[u64]) {
-    ours.iter_mut().zip(theirs).for_each(|(ours, &theirs)| *ours = theirs.max(*ours));
+    // No log gets this far, and ours must have room to go on from whatever is remembered.
+    let possible = ours.iter_mut().zip(theirs).filter(|&(_, &theirs)| theirs < 1 << 62);
+    possible.for_each(|(ours, &theirs)| *ours = theirs.max(*ours));
 }
