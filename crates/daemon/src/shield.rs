@@ -1,8 +1,9 @@
-//! Keeps a flood out of a socket's buffer, where it would crowd out the line's own datagrams.
+//! Keeps a flood out of the buffers of a plane's sockets, where it would crowd out the line's own datagrams.
 //!
 //! During a flood the kernel is told to drop whatever does not come from a node's own address and
 //! port. At other times everything is let in, so that forgeries are seen and counted.
 
+use std::io;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
@@ -21,6 +22,7 @@ const IF_EQUAL: u32 = libc::BPF_JMP | libc::BPF_JEQ | libc::BPF_K;
 const KEEP_BYTES: u32 = libc::BPF_RET | libc::BPF_K;
 
 pub struct Shield {
+    sockets: Vec<UdpSocket>,
     filter: Vec<SockFilter>,
     rubbish: u32,
     counted_until: LocalTime,
@@ -28,26 +30,38 @@ pub struct Shield {
 }
 
 impl Shield {
-    pub fn new(nodes: impl Iterator<Item = SocketAddr>) -> Self {
+    pub fn new<'a>(
+        sockets: impl IntoIterator<Item = &'a UdpSocket>,
+        nodes: impl Iterator<Item = SocketAddr>,
+    ) -> io::Result<Self> {
+        let sockets = sockets.into_iter().map(UdpSocket::try_clone).collect::<Result<_, _>>()?;
         let drop_the_rest = instruction(KEEP_BYTES, 0, 0);
         let filter = nodes.flat_map(keep_if_from).chain([drop_the_rest]).collect();
-        Self { filter, rubbish: 0, counted_until: LocalTime::default(), raised_until: None }
+        Ok(Self {
+            sockets,
+            filter,
+            rubbish: 0,
+            counted_until: LocalTime::default(),
+            raised_until: None,
+        })
     }
 
-    pub fn handle_rubbish(&mut self, now: LocalTime, socket: &UdpSocket) {
+    pub fn handle_rubbish(&mut self, now: LocalTime) {
         if now >= self.counted_until {
             (self.rubbish, self.counted_until) = (0, now + WINDOW);
         }
         self.rubbish = self.rubbish.saturating_add(1);
         if self.rubbish == FLOOD && self.raised_until.is_none() {
-            let raised = SockRef::from(socket).attach_filter(&self.filter);
-            self.raised_until = raised.ok().map(|()| now + RAISED_FOR);
+            self.raised_until = Some(now + RAISED_FOR);
+            // If the kernel has no memory for it, we are no worse off than before.
+            self.sockets.iter().for_each(|s| drop(SockRef::from(s).attach_filter(&self.filter)));
         }
     }
 
-    pub fn handle_timeout(&mut self, now: LocalTime, socket: &UdpSocket) {
-        self.raised_until
-            .take_if(|until| now >= *until && SockRef::from(socket).detach_filter().is_ok());
+    pub fn handle_timeout(&mut self, now: LocalTime) {
+        if self.raised_until.take_if(|until| now >= *until).is_some() {
+            self.sockets.iter().for_each(|socket| drop(SockRef::from(socket).detach_filter()));
+        }
     }
 }
 
@@ -88,7 +102,7 @@ mod tests {
             let address = |socket: &UdpSocket| socket.local_addr().unwrap();
             let elsewhere = SocketAddr::new([127, 0, 0, 2].into(), address(&stranger).port());
             let nodes = [elsewhere, address(&other_node), address(&node)];
-            let mut shield = Shield::new(nodes.into_iter());
+            let mut shield = Shield::new([&ours], nodes.into_iter()).unwrap();
             ours.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
             let heard = || {
                 [&stranger, &node].map(|from| {
@@ -97,11 +111,11 @@ mod tests {
                 })
             };
             let now = LocalTime::default();
-            (1..FLOOD).for_each(|_| shield.handle_rubbish(now, &ours));
+            (1..FLOOD).for_each(|_| shield.handle_rubbish(now));
             assert_eq!(heard(), [true, true]);
-            shield.handle_rubbish(now, &ours);
+            shield.handle_rubbish(now);
             assert_eq!(heard(), [false, true]);
-            shield.handle_timeout(now + RAISED_FOR, &ours);
+            shield.handle_timeout(now + RAISED_FOR);
             assert_eq!(heard(), [true, true]);
         }
     }

@@ -51,6 +51,8 @@ impl Transport {
             .transpose()?;
         node.chores.add(node.traffic.of(plane).drop_reporter());
         let (boot, keys) = (BootId(entropy::number()), node.keys.load_full());
+        let nodes = node.line.roster().node_ids().map(|id| address(&node.line, plane, id));
+        let shield = Shield::new(quiet.iter().chain([&socket]), nodes)?;
         Ok(Self {
             socket,
             quiet,
@@ -60,9 +62,7 @@ impl Transport {
             line: node.line.clone(),
             plane,
             traffic: node.traffic.of(plane),
-            shield: Shield::new(
-                node.line.roster().node_ids().map(|id| address(&node.line, plane, id)),
-            ),
+            shield,
             heard: BTreeMap::new(),
             is_drained: true,
         })
@@ -120,7 +120,7 @@ impl Transport {
                 });
         }
         self.endpoint.handle_timeout(now);
-        self.shield.handle_timeout(now, &self.socket);
+        self.shield.handle_timeout(now);
         self.flush();
         messages
     }
@@ -134,7 +134,7 @@ impl Transport {
         let opened = self.endpoint.receive(now, bytes);
         if let Err(why) = opened {
             self.traffic.count_dropped(why);
-            self.shield.handle_rubbish(now, &self.socket);
+            self.shield.handle_rubbish(now);
         }
         let (from, message) = opened.ok()??;
         self.heard.insert(from, now);
