@@ -26,3 +26,4 @@ One entry for each key decision.
 - [Bugs found by simulation](bugs-found-by-simulation.md): seventeen, most in the time a takeover takes, and two places where the promises end.
 - [Model checking, and a hostile reading](model-check.md): where the guarantees end, three rules wrongly thought needed, and the bugs that only reading found.
 - [What the drills found](what-the-drills-found.md): a congestion collapse, a reseed that never ended, and three missing rules that the first drills did not notice.
+- [Guarding the doors](guarding-the-doors.md): new keys without a restart, a flood that took a line, and what fuzzing a live line found.
