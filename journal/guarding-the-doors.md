@@ -28,8 +28,8 @@ record is made by a destructor. And a viewer's forbidden batches could have fill
 their points and cost a hundred requests each.
 
 ## Floods
-Dropping a forgery is cheap, and we first thought that enough. The flood test passed, but the kernel counted 544,000 overflows
-of receive buffers while it ran: the line's own datagrams were being lost too, and retries were hiding it. With twelve senders at one
+Dropping a forgery is cheap, and we first thought that enough. The flood test passed, but the machine counted 544,000 overflows
+of receive buffers while it ran: a full buffer loses the line's own datagrams too, and retries would hide that. With twelve senders at one
 holder's lease socket for 15 s:
 
 | | Datagrams a second | Longest gap | Holder |
