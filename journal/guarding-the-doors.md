@@ -60,8 +60,8 @@ That is slow, at 25 to 100 runs a second, and it is the only thing that found an
 
 | Target | Found |
 |---|---|
-| lease messages | a gateway numbered 64 or more overflowed a shift, and aborted a copy |
-| point messages | an era owned by a copy that the line lacks indexed past the mailboxes; a remembered log position near 2^64 overflowed |
+| lease messages | a gateway numbered 64 or more overflowed a shift, and aborted a copy; so did a read-back output that was not a number |
+| point messages | an era owned by a copy that the line lacks indexed past the mailboxes; a remembered log position near 2^64 overflowed; so did an era, which sent a gateway's stream backward |
 | tokens | signed terms that name a gateway which the line lacks |
 | datagrams (370,000 runs), disks (840,000), configuration (1.9 million), keys (12 million) | nothing, in ten minutes each |
 

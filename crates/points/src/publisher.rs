@@ -69,8 +69,9 @@ impl Publisher {
             match part {
                 Part::Report { remembered, era, wants_answer } => {
                     remember(&mut self.remembered, &remembered);
+                    // Above an era that no gateway can have reached, the next would wrap round.
                     if era > self.era {
-                        self.era = incarnation_above(era, self.boot);
+                        self.era = incarnation_above(era, self.boot).max(self.era);
                     }
                     introduce |= wants_answer;
                 }

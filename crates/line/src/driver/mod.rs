@@ -239,9 +239,9 @@ impl Driver {
     fn fits(&self, gateway: GatewayId, scan: &Scan) -> bool {
         let config = &self.line.gateways[gateway.index()];
         scan.inputs.len() == config.inputs.len()
-            && scan
-                .readback
-                .as_ref()
-                .is_none_or(|back| back.outputs.len() == config.actuators.len())
+            && scan.readback.as_ref().is_none_or(|back| {
+                back.outputs.len() == config.actuators.len()
+                    && back.outputs.iter().all(|output| output.is_finite())
+            })
     }
 }
