@@ -90,6 +90,7 @@ fn requests_rubbish_and_silent_connections_at_a_holder() {
     let mut attacks = vec![squatters(to), requests(to, "\0\r\n\r\n".into())];
     for _ in 0..4 {
         attacks.extend([get("/metrics", &viewer), get("/v1/catalog", &viewer), get("/", "guess")]);
+        attacks.push(get("/v1/status", "guess"));
     }
     flood(&plant, attacks);
 
