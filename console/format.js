@@ -2,9 +2,10 @@
 
 const UNITS = { degC: "°C", degF: "°F" };
 
-/** To about a five-thousandth of the span, so that a value keeps its width as it moves. */
-export function number(value, { min, max }) {
+/** The name of one of a field's `states`, or else as many decimals as suit its span, so that it keeps its width. */
+export function number(value, { min, max, states }) {
   if (value == null) return "–";
+  if (states) return states[value];
   const decimals = Math.ceil(Math.log10(1000 / (max - min || 1)) + 0.5);
   return value.toFixed(clamp(decimals, 0, 6));
 }

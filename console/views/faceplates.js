@@ -42,9 +42,8 @@ export const MOTOR = {
     h(".reading", motorState(live, motor)),
   ],
   detail: (line, live, motor) => {
-    const field = { point: `${motor.name}.STATE`, unit: "", min: 0, max: STATES.length - 1 };
-    const title = `State: ${STATES.map((state, at) => `${at} ${state.toLowerCase()}`).join(", ")}`;
-    return [motorPlate(line, live, motor), trend(line, live, title, [[{ label: "State", field, style: "pv" }]])];
+    const field = { point: `${motor.name}.STATE`, unit: "", min: 0, max: STATES.length - 1, states: STATES };
+    return [motorPlate(line, live, motor), trend(line, live, "Trend", [[{ label: "State", field, style: "out" }]])];
   },
 };
 
@@ -86,10 +85,10 @@ function loopPlate(line, live, loop) {
           h("label", "Mode"),
           choice(modes, target, (wanted) => write(line, subject, { [loop.mode.point]: wanted })),
         ),
+        receipt(line, subject),
         h(".tuning", loop.tuning.map(tuning)),
       ),
     ),
-    receipt(line, subject),
   );
 }
 

@@ -57,7 +57,11 @@ function pane(live, pens, times) {
     (_, at) => scale.min + at * scale.step,
   );
   const level = (value) =>
-    h(".level", { style: `bottom:${percent(value, scale)}%` }, h("span", value.toFixed(decimals)));
+    h(
+      ".level",
+      { style: `bottom:${percent(value, scale)}%` },
+      h("span", pens[0].field.states?.[value] ?? value.toFixed(decimals)),
+    );
   return h(
     ".pane",
     levels.map(level),
@@ -84,9 +88,10 @@ function within(past, times) {
 function scaleFor(live, pens, times) {
   const values = pens.flatMap(({ field }) => within(live.past(field.point), times).map(([, value]) => value));
   const known = values.filter((value) => value !== null);
-  const { min, max } = pens[0].field;
+  const { min, max, states } = pens[0].field;
+  if (states) return { min, max, step: 1 };
   const [low, high] = known.length ? [Math.min(...known), Math.max(...known)] : [min, max];
-  const range = Math.max((high - low) * 1.1, (max - min) * LEAST_SHARE) || 1;
+  const range = Math.max((high - low) * (known.length ? 1.1 : 1), (max - min) * LEAST_SHARE) || 1;
   const decade = 10 ** Math.floor(Math.log10(range / 4));
   const step = decade * [1, 2, 5, 10].find((times) => decade * times >= range / 5);
   const middle = (low + high) / 2;

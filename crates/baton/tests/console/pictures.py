@@ -1,4 +1,7 @@
-"""Takes the pictures of docs/console.md: `pictures.py PLANT DIR`, on a plant that does not run."""
+"""Takes the pictures of docs/console.md: `pictures.py PLANT docs`.
+
+It needs a plant to use up, from `baton init PLANT --catch-up-rate 18000`.
+"""
 
 import sys
 from pathlib import Path
@@ -7,7 +10,8 @@ from crowd import Crowd
 from rig import Plant, browser, confirm, enter, go
 
 
-def shoot(page, name):
+def shoot(page, name, height):
+    page.set_viewport_size({"width": 1600, "height": height})
     page.screenshot(path=Path(sys.argv[2]) / f"console-{name}.png", animations="disabled")
 
 
@@ -31,7 +35,7 @@ def loops(plant, page):
     enter(page, "R01-TIC104.SP", 80)
     plant.baton("set", "R01-FIC101.SP=44")
     page.wait_for_timeout(8500)
-    shoot(page, "loops")
+    shoot(page, "loops", 880)
 
 
 def redundancy(plant, page):
@@ -45,59 +49,19 @@ def redundancy(plant, page):
     page.wait_for_timeout(7000)
     plant.start(holder)
     page.wait_for_timeout(2000)
-    shoot(page, "line")
+    shoot(page, "line", 720)
 
 
-def others(plant, page):
-    go(page, "line-01/points")
-    page.get_by_role("searchbox").fill("r0? ft10")
-    page.wait_for_timeout(4000)
-    shoot(page, "points")
-    go(page, "")
-    page.wait_for_timeout(1500)
-    shoot(page, "one")
-    plant.wait_until_whole()
-    plant.kill("a", "b")
-    go(page, "line-01")
-    page.wait_for_timeout(6000)
-    shoot(page, "stopped")
-    go(page, "line-01/loops")
-    page.wait_for_timeout(2000)
-    shoot(page, "stale")
-    plant.start("a")
-    page.wait_for_timeout(8000)
-    go(page, "line-01/alarms")
-    page.get_by_role("button", name="Acknowledge", exact=True).nth(2).click()
-    page.wait_for_timeout(1500)
-    shoot(page, "alarms")
-
-
-def plant_of(size, plant, page):
-    crowd = Crowd(plant, size)
-    crowd.dead = {
-        "line-017": "a",
-        "line-042": "b",
-        "line-213": "ab",
-        "line-388": "abcd",
-        "line-459": "c",
-        "line-530": "e",
-    }
-    crowd.process_alarms = {
-        "line-033": {"high": 1, "low": 2, "unacknowledged": 2},
-        "line-156": {"low": 1},
-        "line-301": {"medium": 1},
-        "line-574": {"low": 3},
-    }
+def crowd(plant, page):
+    others = Crowd(plant, 600)
+    others.dead = {"line-017": "a", "line-042": "b", "line-213": "ab", "line-388": "abcd", "line-459": "c"}
+    others.process_alarms = {"line-033": {"high": 1, "unacknowledged": 1}, "line-156": {"low": 2}}
     go(page, "")
     page.reload()
     page.wait_for_timeout(14_000)
-    shoot(page, f"plant-{size}")
+    shoot(page, "plant", 920)
 
 
 with Plant(sys.argv[1]) as plant, browser(plant.manifest["console"]) as page:
-    for size in (600,):
-        plant_of(size, plant, page)
-    (plant.directory / "plant.json").unlink()
-    page.reload()
-    for scene in (loops, redundancy, others):
+    for scene in (loops, redundancy, crowd):
         scene(plant, page)

@@ -92,7 +92,7 @@ def takeover(plant, page):
     newest = page.get_by_role("region", name="Holders").locator("tbody tr").first
     expect(newest).to_contain_text("Planned handover")
     plant.wait_until_whole()
-    page.evaluate("navigator.serviceWorker.ready")
+    eventually(lambda: page.evaluate("caches.match('/main.js').then(Boolean)"), "the console to keep its files")
 
     plant.kill("a")
     expect(figure(page, "Holder")).to_have_text(re.compile("Copy [bc]"))

@@ -65,7 +65,7 @@ fn redundancy(line: &Line, Overview { copies, spare, .. }: &Overview) -> Option<
         0 => (Priority::Medium, "Redundancy is lost"),
         _ => (Priority::Medium, "The majority is lost"),
     };
-    let remedy = "start or reconnect the silent copies, and stop no other meanwhile";
+    let remedy = "start or reconnect any copy that is silent, and stop no other meanwhile";
     Some(alarm("REDUNDANCY", priority, format!("{loss}: {trouble}"), remedy))
 }
 
