@@ -27,3 +27,4 @@ One entry for each key decision.
 - [Model checking, and a hostile reading](model-check.md): where the guarantees end, three rules wrongly thought needed, and the bugs that only reading found.
 - [What the drills found](what-the-drills-found.md): a congestion collapse, a reseed that never ended, and three missing rules that the first drills did not notice.
 - [Guarding the doors](guarding-the-doors.md): new keys without a restart, a flood that took a line, and what fuzzing a live line found.
+- [A console with no server of its own](a-console-with-no-server.md): a collapse at 600 lines, a stream that queues nothing, and a ramp that takeovers set back.

@@ -63,5 +63,5 @@ class Crowd:
             )
         seen = copy.deepcopy(self.model)
         seen["status"].update(line=line, copy=name, holder=holder)
-        seen["process_alarms"].update(self.process_alarms.get(line, {}))
+        seen["process_alarms"] = dict.fromkeys(seen["process_alarms"], 0) | self.process_alarms.get(line, {})
         return seen | {"copies": dict.fromkeys(alive, "serving"), "spare": spare, "system_alarms": alarms}

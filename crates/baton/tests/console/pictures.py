@@ -59,7 +59,7 @@ def crowd(plant, page):
     go(page, "")
     page.reload()
     page.wait_for_timeout(14_000)
-    shoot(page, "plant", 920)
+    shoot(page, "plant", 940)
 
 
 with Plant(sys.argv[1]) as plant, browser(plant.manifest["console"]) as page:
