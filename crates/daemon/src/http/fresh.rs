@@ -1,4 +1,4 @@
-//! Refuses a change that nobody is waiting for any more.
+//! Refuses a change that nobody is waiting for any more, or that has waited in a standing queue.
 //!
 //! The kernel takes connections and requests for a copy that is frozen. By the time the copy wakes,
 //! the client has given up and written a newer value elsewhere, and the old one would overwrite it.
@@ -11,7 +11,7 @@ use axum::extract::{FromRequest, Request};
 use axum::http::StatusCode;
 use serde::de::DeserializeOwned;
 
-use super::problem::JsonBody;
+use super::problem::{parse, read_body};
 use super::seats::Seat;
 use crate::api::Problem;
 use crate::copy::{Service, Turned};
@@ -21,7 +21,7 @@ const STALE_AFTER: Duration = Duration::from_secs(1);
 
 const TCP_ESTABLISHED: u8 = 1;
 
-/// A [`JsonBody`] that arrived just now, from a client that is still there.
+/// A JSON body that arrived just now, from a client that is still there.
 pub struct FreshBody<T>(pub T);
 
 impl<T: DeserializeOwned> FromRequest<Service> for FreshBody<T> {
@@ -29,19 +29,27 @@ impl<T: DeserializeOwned> FromRequest<Service> for FreshBody<T> {
 
     async fn from_request(request: Request, service: &Service) -> Result<Self, Problem> {
         let socket = request.extensions().get::<Arc<Seat>>().expect("the door seats all").socket;
-        let JsonBody(body) = JsonBody::from_request(request, service).await?;
-        if is_awaited(socket) {
-            return Ok(Self(body));
+        let bytes = read_body(request, service).await?;
+        let Some(waited) = client_has_waited(socket).filter(|&waited| waited < STALE_AFTER) else {
+            service.count_refusal(Turned::Stale);
+            let detail = "this copy was stalled and saw the request too late; nothing has changed";
+            return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, detail));
+        };
+        // Before parsing, so that a refusal costs far less than the change would have.
+        if service.is_overloaded(waited) {
+            service.count_refusal(Turned::Overload);
+            let detail = "more changes are coming than this copy can take; nothing has changed";
+            return Err(Problem::new(StatusCode::TOO_MANY_REQUESTS, detail));
         }
-        service.count_refusal(Turned::Stale);
-        let detail = "this copy was stalled and saw the request too late; nothing has changed";
-        Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, detail))
+        parse(&bytes).map(Self)
     }
 }
 
+/// How long ago the client last sent anything, unless it has hung up.
+///
 /// Asks the kernel, which saw the bytes arrive whatever this process and its clocks were doing.
 #[allow(unsafe_code)]
-fn is_awaited(socket: RawFd) -> bool {
+fn client_has_waited(socket: RawFd) -> Option<Duration> {
     // SAFETY: `tcp_info` is all integers, so zeros are a value of it.
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
     let mut length = size_of_val(&info) as libc::socklen_t;
@@ -49,6 +57,6 @@ fn is_awaited(socket: RawFd) -> bool {
     // SAFETY: the kernel writes at most `length` bytes to `info`, which has that many.
     unsafe { libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, place, &mut length) };
     // After an error the state is still zero, which is none of TCP's.
-    info.tcpi_state == TCP_ESTABLISHED
-        && Duration::from_millis(info.tcpi_last_data_recv.into()) < STALE_AFTER
+    (info.tcpi_state == TCP_ESTABLISHED)
+        .then(|| Duration::from_millis(info.tcpi_last_data_recv.into()))
 }

@@ -46,11 +46,18 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for JsonBody<T> {
     type Rejection = Problem;
 
     async fn from_request(request: Request, state: &S) -> Result<Self, Problem> {
-        let bytes = Bytes::from_request(request, state).await;
-        let bytes = bytes.map_err(|error| Problem::new(error.status(), error.body_text()))?;
-        match Json::from_bytes(&bytes) {
-            Ok(Json(body)) => Ok(Self(body)),
-            Err(error) => Err(Problem::new(error.status(), error.body_text())),
-        }
+        parse(&read_body(request, state).await?).map(Self)
+    }
+}
+
+pub async fn read_body(request: Request, state: &(impl Send + Sync)) -> Result<Bytes, Problem> {
+    let bytes = Bytes::from_request(request, state).await;
+    bytes.map_err(|error| Problem::new(error.status(), error.body_text()))
+}
+
+pub fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Problem> {
+    match Json::from_bytes(bytes) {
+        Ok(Json(body)) => Ok(body),
+        Err(error) => Err(Problem::new(error.status(), error.body_text())),
     }
 }

@@ -35,12 +35,13 @@ pub enum Turned {
     Connections,
     NoTls,
     Stale,
+    Overload,
 }
 
 impl Turned {
     /// In the order of the variants.
-    const NAMES: [&str; 6] =
-        ["unauthenticated", "forbidden", "rate", "connections", "no_tls", "stale"];
+    const NAMES: [&str; 7] =
+        ["unauthenticated", "forbidden", "rate", "connections", "no_tls", "stale", "overload"];
 }
 
 pub struct Metrics {

@@ -1,5 +1,6 @@
 //! All that clients can ask of a copy, by name and whatever protocol they speak.
 
+mod backlog;
 mod changes;
 mod operator;
 mod orders;
@@ -8,10 +9,12 @@ mod watch;
 
 use std::os::fd::AsFd;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use baton_model::{Line, Now};
 use tokio::sync::Notify;
 
+use self::backlog::Backlog;
 use self::watch::Gallery;
 use super::changes::Changes;
 use super::point_thread::PointThread;
@@ -49,6 +52,7 @@ struct Shared {
     /// Only one thread ever takes this lock, and never across an `await`.
     thread: Mutex<PointThread>,
     has_input: Notify,
+    backlog: Mutex<Backlog>,
 }
 
 impl Service {
@@ -67,6 +71,7 @@ impl Service {
             gallery: Gallery::new(),
             thread: Mutex::new(thread),
             has_input: Notify::new(),
+            backlog: Mutex::default(),
         }))
     }
 
@@ -96,6 +101,12 @@ impl Service {
 
     pub fn directory(&self) -> &DirectoryFile {
         &self.0.directory
+    }
+
+    /// Whether to refuse a change that has `waited` to be read, because more come than we can take.
+    pub fn is_overloaded(&self, waited: Duration) -> bool {
+        let now = self.lock().clock.now().local;
+        self.0.backlog.lock().expect("a panic ends the process").sheds(now, waited)
     }
 
     pub fn count_refusal(&self, why: Turned) {
