@@ -2,12 +2,11 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 /// One file.
 pub trait Disk {
-    /// All of it, perhaps followed by zeros. A missing file is an empty one.
+    /// All of it. A missing file is an empty one.
     fn read(&mut self) -> io::Result<Vec<u8>>;
 
     /// Gives it new contents, and syncs them. A crash leaves either the old or the new.
@@ -20,24 +19,17 @@ pub trait Disk {
     fn sync(&mut self) -> io::Result<()>;
 }
 
-/// The file grows by this many zeros at a time. A sync that does not change its length has only
-/// data to write, which spares the disk a write and the thread a wake-up.
-const GROWTH: usize = 16 << 10;
-
 /// The file `points.log` in a data directory.
 #[derive(Debug)]
 pub struct FileDisk {
     directory: PathBuf,
     file: Option<File>,
-    /// Where what we wrote ends, and where the zeros after it do.
-    end: u64,
-    length: u64,
 }
 
 impl FileDisk {
     /// Opens nothing yet.
     pub fn new(directory: impl Into<PathBuf>) -> Self {
-        Self { directory: directory.into(), file: None, end: 0, length: 0 }
+        Self { directory: directory.into(), file: None }
     }
 
     fn path(&self) -> PathBuf {
@@ -65,19 +57,11 @@ impl Disk for FileDisk {
         fs::rename(&draft, self.path())?;
         File::open(&self.directory)?.sync_all()?;
         self.file = Some(file);
-        (self.end, self.length) = (contents.len() as u64, contents.len() as u64);
         Ok(())
     }
 
     fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
-        let (start, end) = (self.end, self.end + bytes.len() as u64);
-        self.file()?.write_all_at(bytes, start)?;
-        if end > self.length {
-            self.file()?.write_all_at(&[0; GROWTH], end)?;
-            self.length = end + GROWTH as u64;
-        }
-        self.end = end;
-        Ok(())
+        self.file()?.write_all(bytes)
     }
 
     fn sync(&mut self) -> io::Result<()> {

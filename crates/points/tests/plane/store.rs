@@ -72,9 +72,7 @@ fn a_real_file_holds_what_was_last_replaced_and_appended() {
     disk.replace(b"image").unwrap();
     disk.append(b", record").unwrap();
     disk.sync().unwrap();
-    disk.append(b", another").unwrap();
-    let file = String::from_utf8(FileDisk::new(directory.path()).read().unwrap()).unwrap();
-    assert_eq!(file.trim_end_matches('\0'), "image, record, another");
+    assert_eq!(FileDisk::new(directory.path()).read().unwrap(), b"image, record");
 }
 
 #[test]
