@@ -29,7 +29,7 @@ const SOCKET_BUFFER: usize = 2 << 20;
 
 /// A non-blocking socket on the node's own address, with the sessions of one plane.
 pub struct Transport {
-    socket: UdpSocket,
+    socket: Arc<UdpSocket>,
     /// Read whenever the thread is awake anyway.
     quiet: Option<UdpSocket>,
     endpoint: Endpoint,
@@ -37,7 +37,7 @@ pub struct Transport {
     keys_in_use: Arc<Keyring>,
     line: Arc<Line>,
     plane: Plane,
-    traffic: Traffic,
+    traffic: Arc<Traffic>,
     shield: Shield,
     heard: BTreeMap<NodeId, LocalTime>,
     is_drained: bool,
@@ -45,14 +45,14 @@ pub struct Transport {
 
 impl Transport {
     pub fn bind(node: &Node, plane: Plane) -> Result<Self> {
-        let socket = bind(address(&node.line, plane, node.id))?;
+        let socket = Arc::new(bind(address(&node.line, plane, node.id))?);
         let quiet = (plane == Plane::Points)
             .then(|| bind(quiet_address(&node.line, node.id)))
             .transpose()?;
         node.chores.add(node.traffic.of(plane).drop_reporter());
         let (boot, keys) = (BootId(entropy::number()), node.keys.load_full());
         let nodes = node.line.roster().node_ids().map(|id| address(&node.line, plane, id));
-        let shield = Shield::new(quiet.iter().chain([&socket]), nodes)?;
+        let shield = Shield::new(quiet.iter().chain([&*socket]), nodes)?;
         Ok(Self {
             socket,
             quiet,
@@ -61,7 +61,7 @@ impl Transport {
             keys_in_use: keys,
             line: node.line.clone(),
             plane,
-            traffic: node.traffic.of(plane),
+            traffic: Arc::new(node.traffic.of(plane)),
             shield,
             heard: BTreeMap::new(),
             is_drained: true,
@@ -85,6 +85,22 @@ impl Transport {
         match message.is_quiet() {
             true => self.post(now, to, &Parcel::Points(message)),
             false => self.send(now, to, &Parcel::Points(message)),
+        }
+    }
+
+    /// Seals messages now, for another thread to send later.
+    pub fn prepare(
+        &mut self,
+        now: LocalTime,
+        messages: Vec<(NodeId, baton_points::Message)>,
+    ) -> Prepared {
+        messages.into_iter().for_each(|(to, message)| self.seal(now, to, &Parcel::Points(message)));
+        let datagrams = std::iter::from_fn(|| self.endpoint.poll_datagram());
+        let addressed = |Datagram { to, bytes }| (address(&self.line, self.plane, to), bytes);
+        Prepared {
+            datagrams: datagrams.map(addressed).collect(),
+            socket: self.socket.clone(),
+            traffic: self.traffic.clone(),
         }
     }
 
@@ -148,11 +164,7 @@ impl Transport {
 
     fn flush_to(&mut self, address: impl Fn(&Line, NodeId) -> SocketAddr) {
         while let Some(Datagram { to, bytes }) = self.endpoint.poll_datagram() {
-            // A firewall's refusal or a full buffer is a loss like any other.
-            match self.socket.send_to(&bytes, address(&self.line, to)) {
-                Ok(length) => self.traffic.count_sent(length),
-                Err(_) => self.traffic.count_unsent(),
-            }
+            transmit(&self.socket, &self.traffic, address(&self.line, to), &bytes);
         }
     }
 
@@ -177,6 +189,29 @@ impl Transport {
 impl AsFd for Transport {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.socket.as_fd()
+    }
+}
+
+/// Sealed datagrams, and the means to send them.
+pub struct Prepared {
+    datagrams: Vec<(SocketAddr, Vec<u8>)>,
+    socket: Arc<UdpSocket>,
+    traffic: Arc<Traffic>,
+}
+
+impl Prepared {
+    pub fn send(self) {
+        for (to, bytes) in &self.datagrams {
+            transmit(&self.socket, &self.traffic, *to, bytes);
+        }
+    }
+}
+
+/// A firewall's refusal or a full buffer is a loss like any other.
+fn transmit(socket: &UdpSocket, traffic: &Traffic, to: SocketAddr, bytes: &[u8]) {
+    match socket.send_to(bytes, to) {
+        Ok(length) => traffic.count_sent(length),
+        Err(_) => traffic.count_unsent(),
     }
 }
 

@@ -16,6 +16,7 @@ pub enum Effect {
     },
     /// Pass this to [`Store::save`](crate::Store::save), and its result to
     /// [`Replica::handle_saved`](crate::Replica::handle_saved). No other comes until then.
+    /// If it succeeds, also send its [`Save::then_send`].
     Save(Save),
     /// Pass this to the side of the copy that drives.
     Notice(Notice),

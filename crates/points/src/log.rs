@@ -105,6 +105,11 @@ impl Log {
         self.error.as_deref()
     }
 
+    /// Whether something waits for a save that has not begun.
+    pub fn is_dirty(&self) -> bool {
+        self.dirty
+    }
+
     pub fn wants_save(&self) -> bool {
         self.dirty && self.in_flight.is_none() && !self.resting
     }
@@ -125,7 +130,12 @@ impl Log {
         self.in_flight = Some(self.label.position);
         let appended = mem::take(&mut self.records);
         let is_image = image.is_some();
-        Save { is_image, label: self.label.clone(), records: image.unwrap_or(appended) }
+        Save {
+            is_image,
+            label: self.label.clone(),
+            records: image.unwrap_or(appended),
+            then_send: Vec::new(),
+        }
     }
 
     /// Ends the save in flight. After an error nobody can say what the file holds, even if a

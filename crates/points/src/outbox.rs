@@ -109,6 +109,12 @@ impl Outbox {
         self.mailboxes[at].is_urgent = true;
     }
 
+    /// An outbox for the same lives, with nothing in it.
+    pub fn sibling(&self) -> Self {
+        let empty = |mailbox: &Mailbox| Mailbox { parts: VecDeque::new(), ..*mailbox };
+        Self { mailboxes: self.mailboxes.iter().map(empty).collect(), ..*self }
+    }
+
     pub fn poll(&mut self, restarts_seen: u64) -> Option<(NodeId, Message)> {
         let mailbox = self.mailboxes.iter_mut().find(|mailbox| !mailbox.parts.is_empty())?;
         let parts = take_fitting(&mut mailbox.parts, ROUTINE_BYTES);

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use baton_model::ActionId;
+use baton_model::{ActionId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::Version;
 use crate::ledger::Entry;
 use crate::registers::{Batch, Register};
+use crate::{Message, Version};
 
 /// One fact. Facts only add to one another, so repeating one does no harm.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -64,6 +64,9 @@ pub struct Save {
     pub(crate) is_image: bool,
     pub(crate) label: Label,
     pub(crate) records: Vec<Record>,
+    /// To be sent if and when the save has succeeded. Whoever synced it is awake, and the replica
+    /// need not be.
+    pub then_send: Vec<(NodeId, Message)>,
 }
 
 /// What a disk held when it was opened.

@@ -107,7 +107,11 @@ impl Copies {
                 Effect::Send { to: NodeId::Copy(to), message } => {
                     self.replicas[to.index()].handle_message(self.now, from.into(), message);
                 }
-                Effect::Save(save) => {
+                Effect::Save(mut save) => {
+                    for (to, message) in save.then_send.drain(..) {
+                        let NodeId::Copy(to) = to else { continue };
+                        self.replicas[to.index()].handle_message(self.now, from.into(), message);
+                    }
                     self.saves.extend((from == CopyId(0)).then_some(save));
                     self.replicas[from.index()].handle_saved(self.now, Ok(()));
                 }

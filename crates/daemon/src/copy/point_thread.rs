@@ -63,6 +63,9 @@ impl PointThread {
         }
         self.perform_effects(now);
         self.to_drive.flush();
+        if self.log.set_awaited(self.replica.awaits_save()) {
+            return Duration::ZERO;
+        }
         self.transport.patience(self.clock.now().local, self.replica.deadline())
     }
 
@@ -101,7 +104,10 @@ impl PointThread {
         while let Some(effect) = self.replica.poll_effect() {
             match effect {
                 Effect::Send { to, message } => self.transport.send_points(now.local, to, message),
-                Effect::Save(save) => self.log.save(save),
+                Effect::Save(mut save) => {
+                    let then_send = std::mem::take(&mut save.then_send);
+                    self.log.save(save, self.transport.prepare(now.local, then_send));
+                }
                 // They matter only to the next cycle, and its scan will wake the drive thread.
                 Effect::Notice(notice @ (Notice::Settings(_) | Notice::InTouch)) => {
                     self.to_drive.post(ToDrive::Notice(notice));

@@ -73,6 +73,10 @@ impl Pending {
         self.held.values().any(|held| held.arrival <= arrivals)
     }
 
+    pub fn has_any_synced_by(&self, others: usize) -> bool {
+        self.held.values().any(|held| held.synced.is_some_and(|synced| synced.len() >= others))
+    }
+
     fn get_mut(&mut self, version: Version) -> &mut Held {
         self.held.get_mut(&version).expect("the batch is pending")
     }

@@ -1,6 +1,6 @@
 //! Save, then speak: whatever vouches for our disk is withheld until the disk has synced.
 
-use std::io;
+use std::{io, iter};
 
 use baton_model::{CopyId, Now};
 
@@ -8,7 +8,7 @@ use super::Replica;
 use crate::log::SaveNumber;
 use crate::message::{Cursor, Part, Scope};
 use crate::record::Record;
-use crate::{Event, Save};
+use crate::{Event, Save, Standing};
 
 /// While the disk is stalled, answers beyond this many are dropped. Their askers ask again.
 const MAX_WITHHELD: usize = 8_192;
@@ -41,6 +41,17 @@ impl Replica {
         self.advance_catch_up();
     }
 
+    /// Whether anything waits for the result of the save in flight. If not, a success may be handed
+    /// in with the next input.
+    pub fn awaits_save(&self) -> bool {
+        self.log.is_dirty()
+            || self.standing < Standing::Serving
+            || self.survivor.is_syncing()
+            || !self.withheld.is_empty()
+            || !self.actions.is_idle()
+            || self.pending.has_any_synced_by(self.roster.majority() - 1)
+    }
+
     /// Sends a part once everything recorded so far is on our disk.
     pub(super) fn send_once_synced(&mut self, to: CopyId, part: Part) {
         let until = self.log.barrier();
@@ -62,6 +73,9 @@ impl Replica {
             records.extend(self.survivor.batches().cloned().map(Record::Unsaved));
             records
         });
-        Some(self.log.begin(image))
+        let mut later = self.outbox.sibling();
+        self.withheld.drain(..).for_each(|withheld| later.send(withheld.to, withheld.part));
+        let then_send = iter::from_fn(|| later.poll(self.restarts_seen)).collect();
+        Some(Save { then_send, ..self.log.begin(image) })
     }
 }

@@ -56,6 +56,10 @@ impl Survivor {
         self.token.is_some_and(|token| token.reseed)
     }
 
+    pub fn is_syncing(&self) -> bool {
+        !self.syncing.is_empty()
+    }
+
     pub fn stop(&mut self) {
         self.token = None;
     }

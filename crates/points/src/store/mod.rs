@@ -58,7 +58,12 @@ impl<D: Disk> Store<D> {
         if !disk.read()?.is_empty() {
             return Err(io::Error::new(io::ErrorKind::AlreadyExists, "it already has a point log"));
         }
-        let save = Save { is_image: true, label: Label::default(), records: Vec::new() };
+        let save = Save {
+            is_image: true,
+            label: Label::default(),
+            records: Vec::new(),
+            then_send: Vec::new(),
+        };
         Self::new(disk, &Names::of(line, copy)).save(&save)
     }
 

@@ -241,7 +241,11 @@ impl Plane {
             let is_saved = host.save_due().is_some_and(|due| due <= now.local);
             let Some((replica, store)) = &mut host.running else { continue };
             if let Some((_, save)) = host.saving.take_if(|_| is_saved) {
-                replica.handle_saved(now, store.save(&save));
+                let result = store.save(&save);
+                for (to, message) in save.then_send.into_iter().filter(|_| result.is_ok()) {
+                    self.network.send(now.local, copy.into(), to, message);
+                }
+                replica.handle_saved(now, result);
             } else if replica.deadline() <= now.local {
                 self.wake(copy);
                 self.replica(copy).handle_timeout(now);
