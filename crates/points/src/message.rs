@@ -71,9 +71,9 @@ pub(crate) enum Part {
     Fetched { stream: usize, relayed: bool, page: Page, of: usize },
 
     /// From a copy to a gateway: log positions, and the gateway's highest known incarnation.
-    Report { remembered: Vec<u64>, era: u64, wants_answer: bool },
+    Report { remembered: Vec<u64>, era: u64, wants_answer: bool, is_congested: bool },
     /// From a gateway: log positions, and how far its stream has come.
-    Remembered { remembered: Vec<u64>, mark: Mark },
+    Remembered { remembered: Vec<u64>, mark: Mark, others_are_congested: bool },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,8 +1,9 @@
 //! The point plane in a gateway.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use baton_model::{BootId, GatewayId, Line, NodeId, Now, PointId, Roster};
+use baton_model::{BootId, CopyId, GatewayId, Line, NodeId, Now, PointId, Roster};
 
 use crate::message::{Message, Part, remember};
 use crate::outbox::Outbox;
@@ -24,6 +25,8 @@ pub struct Publisher {
     /// The incarnation that the next scan will carry.
     era: u64,
     origin: Origin,
+    /// The copies that get no live pages, and fetch what they have room for.
+    congested: BTreeSet<CopyId>,
     remembered: Vec<u64>,
     outbox: Outbox,
 }
@@ -38,6 +41,7 @@ impl Publisher {
             boot,
             era: incarnation_above(0, boot),
             origin: Origin::new(line.gateways[gateway.index()].sensors.clone()),
+            congested: BTreeSet::new(),
             remembered: vec![0; roster.copies.into()],
             outbox: Outbox::new(roster, boot),
         }
@@ -50,6 +54,7 @@ impl Publisher {
         self.origin.record(now.local, mark, changed);
         let pages = self.origin.publish(now.local);
         for copy in self.roster.copy_ids() {
+            let pages = if self.congested.contains(&copy) { &[][..] } else { &pages };
             if pages.is_empty() || !self.outbox.has_met(copy) {
                 self.introduce(copy.into());
             }
@@ -61,13 +66,16 @@ impl Publisher {
 
     /// Takes a message from a copy.
     pub fn handle_message(&mut self, now: Now, from: NodeId, message: Message) {
-        if !self.roster.copy_ids().any(|copy| from == copy.into()) {
-            return;
-        }
+        let Some(copy) = self.roster.copy_ids().find(|&copy| from == copy.into()) else { return };
         let mut introduce = self.outbox.meet(from, message.from);
         for part in message.parts {
             match part {
-                Part::Report { remembered, era, wants_answer } => {
+                Part::Report { remembered, era, wants_answer, is_congested } => {
+                    if is_congested {
+                        self.congested.insert(copy);
+                    } else {
+                        self.congested.remove(&copy);
+                    }
                     remember(&mut self.remembered, &remembered);
                     // Above an era that no gateway can have reached, the next would wrap round.
                     if era > self.era {
@@ -94,7 +102,10 @@ impl Publisher {
 
     fn introduce(&mut self, to: NodeId) {
         let remembered = self.remembered.clone();
-        self.outbox.greet(to, Part::Remembered { remembered, mark: self.origin.newest() });
+        let others = self.congested.iter().filter(|&&copy| to != copy.into());
+        let others_are_congested = others.count() + 1 >= self.roster.majority();
+        let mark = self.origin.newest();
+        self.outbox.greet(to, Part::Remembered { remembered, mark, others_are_congested });
     }
 }
 

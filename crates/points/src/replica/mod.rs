@@ -273,7 +273,11 @@ impl Replica {
                 self.take_page(stream, false, page, None);
             }
             Part::Fetched { stream, page, of, .. } => self.take_page(stream, false, page, Some(of)),
-            Part::Remembered { remembered, mark } => {
+            Part::Remembered { remembered, mark, others_are_congested } => {
+                if others_are_congested {
+                    self.streams.congestion.note_others_have_it();
+                }
+                self.streams.note_scan(from, mark);
                 self.take_remembered(from, &remembered);
                 self.hear_origin(from.index(), mark);
                 self.fetch(from.index());

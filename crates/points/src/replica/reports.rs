@@ -54,6 +54,7 @@ impl Replica {
         Part::Report {
             remembered: self.log.label.remembered.clone(),
             era: self.streams.era_of(gateway.index()),
+            is_congested: self.streams.congestion.is_present(),
             wants_answer: !self.catch_up.vouching[gateway.index()],
         }
     }

@@ -19,6 +19,9 @@ use crate::stream::{Congestion, Fetch, Mark, Mirror, Origin, Page, Sample};
 /// After this long without a word from an origin, we ask peers for its stream instead.
 const ORIGIN_SILENCE: Duration = Duration::from_millis(600);
 
+/// Under congestion, so many ticks' computed values travel together. Most change in every one.
+const CONGESTED_TICKS: usize = 3;
+
 /// First each gateway's sensors, then what each gateway's cycles compute.
 #[derive(Clone, Debug)]
 pub(super) struct Streams {
@@ -27,6 +30,7 @@ pub(super) struct Streams {
     /// Whether this life has caught up, so that no block is older than one shown in an earlier life.
     is_open: bool,
     pub congestion: Congestion,
+    ticks: usize,
 }
 
 #[derive(Clone, Debug)]
@@ -52,6 +56,7 @@ impl Streams {
             gateways: line.gateways.len(),
             is_open: false,
             congestion: Congestion::default(),
+            ticks: 0,
         }
     }
 
@@ -236,8 +241,13 @@ impl Replica {
     }
 
     pub(super) fn tick_streams(&mut self) {
+        self.streams.ticks = self.streams.ticks.wrapping_add(1);
         for index in 0..self.streams.len() {
-            self.publish(index);
+            let is_its_turn =
+                self.streams.ticks.wrapping_add(index).is_multiple_of(CONGESTED_TICKS);
+            if is_its_turn || !self.streams.congestion.is_present() {
+                self.publish(index);
+            }
             self.streams.streams[index].shown.tick();
             self.fetch(index);
         }

@@ -7,14 +7,14 @@ use std::time::Duration;
 use baton_model::{LocalTime, PointId};
 
 use super::table::{Page, Table};
-use super::{Congestion, Fetch, Mark, PageId, RECENT_PAGES, Want};
+use super::{Congestion, Fetch, Lost, Mark, PageId, RECENT_PAGES, Want};
 use crate::window::Window;
 
 /// How long an answer may take before we ask again.
 const PATIENCE: Duration = Duration::from_millis(150);
 
-/// Under congestion we ask for one page this often: just enough to gain on those that are lost.
-const TRICKLE: Duration = Duration::from_millis(300);
+/// Under congestion we ask for one page this often, of whatever is most out of date.
+const TRICKLE: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug)]
 pub(crate) struct Mirror {
@@ -134,14 +134,21 @@ impl Mirror {
         {
             return None;
         }
-        let wants: Vec<Want> = self.table.wants(is_wanted);
+        let mut wants: Vec<Want> = self.table.wants(is_wanted);
         (!wants.is_empty()).then(|| {
             (self.asked, self.is_awaiting) = (now, true);
             if congestion.is_present() {
                 self.window.close();
+                wants.sort_by_key(|want| want.after);
+                wants.truncate(2);
+                return Fetch { wants, lost: None, limit: 1 };
             }
             let held = self.early.keys().copied().collect();
-            Fetch { wants, through: self.earlier[0].tick, held, limit: self.window.ask() }
+            Fetch {
+                wants,
+                lost: Some(Lost { through: self.earlier[0].tick, held }),
+                limit: self.window.ask(),
+            }
         })
     }
 

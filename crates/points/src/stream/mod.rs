@@ -6,7 +6,8 @@
 //!
 //! Loss must not multiply traffic, because leases share the network. So a mirror keeps pages that
 //! come after a gap, the origin sends again only those that were lost, and all that is asked for
-//! passes through a [`Window`](crate::window::Window), or under [`Congestion`], is a trickle.
+//! passes through a [`Window`](crate::window::Window). Under [`Congestion`] a gateway sends no live pages at all,
+//! and the copy fetches a trickle.
 
 mod congestion;
 mod mirror;
@@ -36,12 +37,19 @@ pub(crate) struct Mark {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Fetch {
     wants: Vec<Want>,
+    /// Present if the asker has been getting live pages, so that only the lost ones need be sent.
+    lost: Option<Lost>,
+    /// The most pages to answer with.
+    limit: usize,
+}
+
+/// Which live pages an asker lacks.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Lost {
     /// Pages after this tick may still be on their way.
     through: u64,
     /// Pages that have come, but wait for an earlier one.
     held: Vec<PageId>,
-    /// The most pages to answer with.
-    limit: usize,
 }
 
 /// Some blocks, and how far they have come.

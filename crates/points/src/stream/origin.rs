@@ -6,7 +6,7 @@ use std::ops::Range;
 use baton_model::{LocalTime, PointId};
 
 use super::table::{Page, Table};
-use super::{Fetch, Mark, RECENT_PAGES, Want};
+use super::{Fetch, Lost, Mark, RECENT_PAGES, Want};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Origin {
@@ -54,6 +54,9 @@ impl Origin {
 
     /// First the recent pages that were lost, then new ones for blocks that are further behind.
     pub fn answer(&self, now: LocalTime, fetch: &Fetch) -> Vec<Page> {
+        let Some(Lost { through, held }) = &fetch.lost else {
+            return self.table.pages(now, &fetch.wants, fetch.limit);
+        };
         let is_recent = |want: &Want| {
             let oldest = self.recent.front();
             oldest.is_some_and(|(_, page)| {
@@ -62,8 +65,8 @@ impl Origin {
         };
         let (near, far): (Vec<_>, Vec<_>) = fetch.wants.iter().cloned().partition(is_recent);
         let lost = self.recent.iter().filter(|(_, page)| {
-            page.mark.tick <= fetch.through
-                && !fetch.held.contains(&page.id())
+            page.mark.tick <= *through
+                && !held.contains(&page.id())
                 && near.iter().any(|want| want.after < page.mark && page.overlaps(&want.blocks))
         });
         let aged = lost.map(|(made, page)| page.clone().older_by(now - *made));
