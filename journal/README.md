@@ -28,3 +28,5 @@ One entry for each key decision.
 - [What the drills found](what-the-drills-found.md): a congestion collapse, a reseed that never ended, and three missing rules that the first drills did not notice.
 - [Guarding the doors](guarding-the-doors.md): new keys without a restart, a flood that took a line, and what fuzzing a live line found.
 - [A console with no server of its own](a-console-with-no-server.md): a collapse at 600 lines, a stream that queues nothing, and a ramp that takeovers set back.
+- [A fence and a write in flight](a-fence-and-a-write-in-flight.md): what Modbus does to the one rule, why the safe state is not a command, and the limit that remains.
+- [What a watchdog should watch](what-a-watchdog-should-watch.md): never restart a node for what a restart cannot mend, and testing units where systemd does not run.

@@ -40,6 +40,9 @@ pub struct NodeOptions {
     /// [default: DIR/changes]
     #[arg(long, value_name = "PATH")]
     pub log: Option<PathBuf>,
+    /// Where a copy that serves OPC UA files its clients' certificates [default: DIR/opcua]
+    #[arg(long, value_name = "PATH")]
+    pub opcua_state: Option<PathBuf>,
     /// How to write diagnostics to standard error
     #[arg(long, value_enum, default_value_t, value_name = "FORMAT", env = "BATON_DIAGNOSTICS")]
     pub diagnostics: Diagnostics,
@@ -66,6 +69,7 @@ pub struct Node {
     pub keys: Live<Keyring>,
     pub line_dir: LineDir,
     pub dir: NodeDir,
+    pub opcua_state: PathBuf,
     pub traffic: TrafficMetrics,
     pub chores: Chores,
     pub heart: Heart,
@@ -92,6 +96,7 @@ impl Node {
             line,
             keys,
             line_dir,
+            opcua_state: options.opcua_state.clone().unwrap_or_else(|| dir.opcua()),
             dir,
             traffic: TrafficMetrics::default(),
             chores,

@@ -3,5 +3,6 @@
 mod hosts;
 mod package;
 mod runbooks;
+mod sandbox;
 mod service;
 mod supervision;

@@ -1,6 +1,5 @@
 //! What a node tells systemd, and what it needs of its sandbox.
 
-use std::collections::BTreeSet;
 use std::fs;
 use std::thread::sleep;
 use std::time::Duration;
@@ -12,7 +11,8 @@ use nix::unistd::Pid;
 
 use super::hosts::{Hosts, UNITS};
 use super::package::succeed;
-use super::service::{Service, command_line, setting};
+use super::sandbox::{Sandbox, call_in};
+use super::service::{Service, command_line};
 use crate::harness::{eventually, peer};
 
 /// The id of each of a node's threads, by name. The point thread has the program's.
@@ -82,22 +82,15 @@ fn only_the_drive_thread_gets_a_real_time_priority_and_a_refusal_stops_nothing()
     }
 }
 
-/// The system calls that a word of `SystemCallFilter` stands for.
-fn system_calls(word: &str) -> BTreeSet<String> {
-    if !word.starts_with('@') {
-        return [word.to_owned()].into();
-    }
-    let group = succeed(peer("systemd-analyze").args(["syscall-filter", word]));
-    let members = group.lines().filter(|line| line.starts_with(' ')).map(str::trim);
-    members.filter(|member| !member.starts_with('#')).flat_map(system_calls).collect()
-}
-
 #[test]
 fn a_node_at_work_does_nothing_that_its_unit_forbids() {
     let mut hosts = Hosts::deployed();
     for (host, unit) in [(1, UNITS[0]), (4, UNITS[3])] {
         let (root, trace) = (hosts.root(host), hosts.site.path("trace"));
         hosts.cut_power(host);
+        let file = root.join("etc/baton/lines/line-01/line.toml");
+        let doors = format!("[opcua]\n[mqtt]\nbroker = 'mqtt://{}'\n", hosts.site.address(9));
+        fs::write(&file, fs::read_to_string(&file).unwrap() + &doors).unwrap();
         let mut command = peer("strace");
         // With -D the node is our own child, and ends with us.
         command.args(["-Df", "-o"]).arg(&trace).args(command_line(&root, unit));
@@ -110,28 +103,11 @@ fn a_node_at_work_does_nothing_that_its_unit_forbids() {
             if trace.contains("exit_group") { Ok(trace) } else { Err("the trace's end".into()) }
         });
 
-        let filter = setting(&root, unit, "SystemCallFilter");
-        let allowed = &system_calls(&filter[0]) - &system_calls(&filter[1][1..]);
-        let families = setting(&root, unit, "RestrictAddressFamilies").concat();
-        let writable = [("lib", "StateDirectory"), ("log", "LogsDirectory")].map(|(under, key)| {
-            format!("{}/var/{under}/{}", root.display(), setting(&root, unit, key)[0])
-        });
-        for line in trace.lines() {
-            let call = line.trim_start_matches(|c: char| c.is_ascii_digit() || c == ' ');
-            let Some((name, rest)) = call.split_once('(').filter(|_| !call.starts_with(['<', '-']))
-            else {
-                continue;
-            };
-            let is_allowed = match name {
-                "socket" => families.contains(rest.split(',').next().unwrap()),
-                "openat" if rest.contains("O_RDONLY") => !rest.contains("\"/proc/sys"),
-                "openat" | "mkdir" | "rename" | "unlink" => {
-                    writable.iter().any(|dir| rest.contains(dir))
-                }
-                "mmap" | "mprotect" => !rest.contains("PROT_WRITE|PROT_EXEC"),
-                _ => allowed.contains(name),
-            };
-            assert!(is_allowed, "{unit} forbids: {line}");
+        let sandbox = Sandbox::of(&root, unit);
+        let calls: Vec<_> = trace.lines().filter_map(call_in).collect();
+        assert!(calls.iter().any(|&(name, _)| name == "socket"), "nothing was traced");
+        for (name, arguments) in calls {
+            assert!(sandbox.allows(name, arguments), "{unit} forbids {name}({arguments}");
         }
         hosts.boot(host);
     }

@@ -27,11 +27,15 @@ pub(super) struct Certificates {
 
 impl Certificates {
     pub fn open(node: &Node, me: CopyId, config: OpcUa) -> Result<Self> {
-        provide(&node.dir, &node.line, me)?;
-        let (own, key) = (own_path(&node.dir), key_path(&node.dir));
+        // The node's own directory may be read-only, and then has a certificate only if `init` made one.
+        let home = Some(node.dir.opcua()).filter(|dir| own_path(dir).exists());
+        let home = home.as_ref().unwrap_or(&node.opcua_state);
+        provide_clients(&node.opcua_state, config)?;
+        provide_own(home, &node.line, me, config)?;
+        let (own, key) = (own_path(home), key_path(home));
         read_secret(&key, |text| PrivateKey::from_pem(text.as_bytes()))?;
         read_text(&own, |text| X509::from_pem(text.as_bytes()))?;
-        let clients = clients_path(&node.dir, config);
+        let clients = clients_path(&node.opcua_state, config);
         let unknown = clients.join(match config.client_certificates {
             ClientCertificates::Trusted => "rejected",
             ClientCertificates::Any => "trusted",
@@ -44,10 +48,19 @@ impl Certificates {
 /// Makes what a copy lacks to serve OPC UA, if its line has it.
 pub fn provide(dir: &NodeDir, line: &Line, copy: CopyId) -> Result<()> {
     let Some(config) = line.copies[copy.index()].opcua else { return Ok(()) };
+    provide_clients(&dir.opcua(), config)?;
+    provide_own(&dir.opcua(), line, copy, config)
+}
+
+fn provide_clients(dir: &Path, config: OpcUa) -> Result<()> {
     for name in ["trusted", "rejected"] {
         let path = clients_path(dir, config).join(name);
         fs::create_dir_all(&path).with_context(|| format!("cannot create {}", path.display()))?;
     }
+    Ok(())
+}
+
+fn provide_own(dir: &Path, line: &Line, copy: CopyId, config: OpcUa) -> Result<()> {
     if own_path(dir).exists() {
         return Ok(());
     }
@@ -81,19 +94,19 @@ pub(super) fn application_name(line: &Line, copy: CopyId) -> String {
     format!("Baton {} {}", line.name, line.name_of(copy))
 }
 
-fn own_path(dir: &NodeDir) -> PathBuf {
-    dir.opcua().join("certificate.pem")
+fn own_path(dir: &Path) -> PathBuf {
+    dir.join("certificate.pem")
 }
 
-fn key_path(dir: &NodeDir) -> PathBuf {
-    dir.opcua().join("key.pem")
+fn key_path(dir: &Path) -> PathBuf {
+    dir.join("key.pem")
 }
 
 /// Those let in unseen are kept apart, or they would still be trusted under a stricter rule.
-fn clients_path(dir: &NodeDir, config: OpcUa) -> PathBuf {
+fn clients_path(dir: &Path, config: OpcUa) -> PathBuf {
     match config.client_certificates {
-        ClientCertificates::Trusted => dir.opcua(),
-        ClientCertificates::Any => dir.opcua().join("any"),
+        ClientCertificates::Trusted => dir.into(),
+        ClientCertificates::Any => dir.join("any"),
     }
 }
 

@@ -31,7 +31,7 @@ impl Connection {
         };
         stream.set_nodelay(true)?;
         // After an ordinary close the kernel would go on sending a lost write for minutes. With
-        // these it forgets the write when we close or die, and at the timeout if we are frozen.
+        // these it forgets the write when we close or die, and soon after the timeout if we are frozen.
         setsockopt(&stream, sockopt::Linger, &libc::linger { l_onoff: 1, l_linger: 0 })?;
         setsockopt(&stream, sockopt::TcpUserTimeout, &(timeout.as_millis() as u32))?;
         Ok(Self { client: Some(tcp::attach_slave(stream, Slave(device.unit_id))), timeout, timer })

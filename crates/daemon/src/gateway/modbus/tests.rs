@@ -34,16 +34,22 @@ fn gateway(timeout: Duration) -> (Modbus, TcpListener) {
 
 fn connected(timeout: Duration) -> (Modbus, TcpStream) {
     let (mut io, listener) = gateway(timeout);
+    let device = accept(&mut io, &listener, 37);
+    (io, device)
+}
+
+/// Takes a connection, and lets the gateway find the valve where it stands.
+fn accept(io: &mut Modbus, listener: &TcpListener, valve: u8) -> TcpStream {
     let mut device = listener.accept().unwrap().0;
-    for value in [37, 0] {
+    for value in [valve, 0] {
         let request = request(&mut device);
         answer(&mut device, &request, &[READ_HOLDING, 2, 0, value]);
     }
     until(|| {
         io.scan(&mut Vec::new());
-        io.take_findings().contains(&Finding::Found(vec![(0, 37.0), (1, 0.0)]))
+        io.take_findings().contains(&Finding::Found(vec![(0, valve.into()), (1, 0.0)]))
     });
-    (io, device)
+    device
 }
 
 fn request(device: &mut TcpStream) -> Vec<u8> {
@@ -107,6 +113,21 @@ fn an_unanswered_write_is_settled_by_resetting_its_connection() {
     assert_eq!(written(&mut device).0, (0, 40));
     until(|| io.is_settled());
     assert_eq!(device.read(&mut [0]).unwrap_err().kind(), ErrorKind::ConnectionReset);
+}
+
+#[test]
+fn a_write_that_lands_after_its_timeout_is_found_and_the_safe_state_still_follows() {
+    let (mut io, listener) = gateway(Duration::from_secs(1));
+    let mut device = accept(&mut io, &listener, 37);
+    io.permit(Some(deadline_in(AMPLE)));
+    io.write(&[40.0, 0.0]);
+    let ((_, late), _never) = written(&mut device);
+    io.permit(None);
+    io.retreat(&[(0, 0.0)]);
+    until(|| io.is_settled());
+
+    let mut device = accept(&mut io, &listener, late);
+    assert_eq!(written(&mut device).0, (0, 0));
 }
 
 #[test]
