@@ -43,3 +43,25 @@ The estimate at first counted every page from a gateway. Answers to fetches then
 
 All of these ran on a machine busy with other work:
 `baton bench --lines 4 --copies mixed --case steady,power-cut --network congested --takeover fence`.
+
+## Sixty lines: not growing is not enough
+All of the above was tried on four lines. On sixty, with every holder killed and restarted at once, gaps reached 15 s. Part of that was the
+harness (see [injecting faults](injecting-faults-from-outside.md)), but counting bytes by kind on twelve lines showed a plant with no slack: it sat
+just under the cap when steady, and far over it for eight seconds after the restarts. The lease plane needs a fifth more under loss, and
+a takeover needs more again, so somebody has to send *less* than in health.
+
+| kB/s a line, 12 lines; healthy 288, cap 360 | Steady | Worst second after the restarts | Back to serving |
+|---|---|---|---|
+| Trickle above 15% loss, live pages always | 314 to 334 | 479 | 7.9 s |
+| Four scans' changes sent together | 286 (one second seen) | 570 | 7.0 s |
+| **No live pages above 5.5% loss: the copy fetches its stalest page four times a second** | 233 to 237 | 282 | 5.5 s |
+
+We built the second row hoping that the paper argument above was wrong, since control's inputs change in every scan. It was right. The saving was
+small, each lost page was larger, and a restarted copy still began with full windows, having no estimate of its own yet. So a gateway now also tells a
+new copy that the others find the network congested.
+
+The price is that on a network that loses a tenth of its packets, displayed sensors can be old enough to read `stale`. Control's inputs travel apart
+and are not affected. The first version stayed in the trickle for seconds after the network had healed, which two tests caught; now 32 scans
+in a row without a loss bring the live pages back.
+
+Still there: when congestion *begins*, both planes take about two seconds to learn it, and offer up to 460 kB/s meanwhile.
