@@ -1,0 +1,85 @@
+# Revoking a lease instead of outliving it
+
+## The problem
+
+With `takeover = "wait"`, a successor lets the old lease's promises expire. At the baseline that gave
+a median gap of 1,402 ms on 60 lines: inside the 2 s promise, and 13 cycles lost. Nearly all of it is
+the wait. There are two ways to be rid of it.
+
+- **A short lease.** No new protocol, but the lease must also outlast the network's bad moments.
+- **A fence.** Each gateway closes the old window on being shown a majority's claim, and says so. A
+  promise is void once the gateway that it was made for, in the same life, shows a higher fence.
+
+We wrote the second half of that rule together with the first, since it is four lines in
+`Promises::forbid`, and left it switched off until the model check, the simulator and the table of
+removed rules covered it. The safety is the easy part. The rest of this entry is about *noticing*.
+
+## Noticing, without being fooled
+
+A takeover by fence costs nothing on a healthy network, so detection can be quick. But the same
+configuration must sit through a 200 ms blackout of the whole network every minute, and through 10% loss.
+
+| Idea | Why not, or why |
+|---|---|
+| Copies time the holder's heartbeats | Needs a heartbeat every 15 ms, at 50 µs a wake-up. Misses a holder that has lost only its gateways. After a blackout, everyone accuses everyone |
+| A gateway reports *how long* its command is overdue | After a blackout every gateway reports 200 ms at once |
+| The holder may veto a canvass | The candidate must wait for the veto, which is the same time-out again |
+| **Copies count the complaints that they *receive*, from most gateways** | After a blackout the holder hears the first complaint too, and answers it. A deaf copy hears none. One bad link convinces nobody |
+
+Complaints come one *pace* apart. The pace is the gateway's measured response time plus two mean
+deviations, between 16 and 100 ms, so nothing is configured for a network.
+
+A holder cut from its peers alone still answers every scan. There the gateway complains that the
+*lease* is running low, and the line moves before it lapses, with no gap at all.
+
+## Where the milliseconds go
+
+On a healthy network the gap is 167 ms: 100 for the cycle itself, 64 for four complaints, and about 3
+for the four round trips, the signatures and the first cycle's computing. The 64 ms outwaits a holder's
+scheduler, not the network. An idle thread on the test machine was woken up to 35 ms late while
+60 nodes were being restarted, so we left it.
+
+**The 268 ms samples.** About one failure in a hundred lost a cycle, and always by exactly 100 ms more. The
+holder had died *between* answering one gateway and the next. One gateway complained at once, but
+"most gateways" agreed only a cycle later. We first thought of letting one gateway suffice on a quiet
+network, and dropped it: a link that loses packets without delaying them looks quiet, and would move the line
+all day. Now a gateway that is surprised by a late command tells its siblings (`Doubt`), and they ask
+the holder again too. The evidence is as strong as before, and a cycle earlier.
+
+## Bad networks
+
+Real runs take minutes for a hundred failures, so we put the same three networks on virtual time
+(`cargo test -p baton-line -- --ignored --nocapture`), without their shared queue. Before any change it gave
+medians of 362 and 1,066 ms, where nine real lines gave 375 and 1,162 over all kinds of failure. Each row is 4,000 kills, and 10
+line-hours without a fault, and includes the rows above.
+
+| Change | Busy: p50 / p99 / worst | Congested: p50 / p99 / worst | Congested, no fault: lapses, needless elections |
+|---|---|---|---|
+| As first written | 362 / 476 / 551 | 1,066 / 1,546 / 2,091 | 61, 6 |
+| The holder keeps sending its newest lease to a gateway that it no longer hears | the same | 1,061 / 1,526 / 1,897 | 18, 1 |
+| ...and renews at once on hearing it again | not noted | not noted | 9, 0 |
+| After two failed tries, a gateway asks every 33 ms, without counting it as a complaint | 362 / 475 / 551 | 1,053 / 1,485 / 2,231 | 2, 0 |
+| Canvass one complaint early; three complaints suffice when four gateways bear witness | 300 / 420 / 479 | 843 / 1,273 / 1,705 | 0, 0 |
+| Retry a takeover's questions at a third of the pace; `Doubt` on noisy networks too | 294 / 349 / 414 | 801 / 1,201 / 1,646 | 0, 0 |
+
+**Our wrong guess was about lapses.** We had reckoned only with renewals between copies, which retry every
+50 ms and practically never fail. But the gateway times the lease, so a fresh stamp must get *from* it and
+the certificate *to* it, and both rode on one exchange a cycle. Seven bad cycles on one link were enough.
+Zero in ten line-hours is not never: the row before had two with the same renewal rules.
+
+What virtual time could not show was the shared queue. See
+[sharing a congested network](sharing-a-congested-network.md).
+
+## Not built
+
+- **Moving outputs at a fixed point of the cycle,** say 70 ms after the scan. A takeover would then fit inside
+  the slack and score exactly 100 ms. But the plant would be no better controlled: the same 67 ms would be
+  added to every loop's dead time, always, to hide it once.
+- **Voters answering gateways directly,** for five one-way hops instead of seven. Worth about 20 ms when busy, for
+  a second path through the code that must never be wrong.
+- **Driving the gateways that did answer the fence** while a dead one's lease runs out. It would cut the 1.5 s that follows the
+  loss of a holder and a gateway together, but a gateway that seems dead may still be obeying the old
+  holder, and then two copies would drive one line.
+
+The three designs are measured against each other, and against etcd, in
+[the gap, measured](the-gap-measured.md).
