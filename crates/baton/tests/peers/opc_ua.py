@@ -20,6 +20,8 @@ from plant import COPIES, NODES, RECIPE, SENSOR, TOKEN, eventually, order
 logging.getLogger("asyncua").setLevel(logging.CRITICAL)
 SERVICE_LEVEL, REDUNDANCY_SUPPORT, SERVER_URI_ARRAY = 2267, 3709, 11314
 STALE = "UncertainNoCommunicationLastUsableValue"
+# The bytes of a request up to the end of its session's token.
+HEADERS = 67
 BROKEN = (OSError, asyncio.TimeoutError, asyncio.IncompleteReadError, ua.UaError)
 
 
@@ -315,7 +317,7 @@ async def bad_input():
     assert plant.value("a") == 5.0
 
 
-async def mangle(copy, token, rng):
+async def mangle(copy, token, rng, until):
     """Sends requests with a few bytes changed behind their headers, until the server hangs up."""
     async with client(copy, token) as session:
         subscription = await session.create_subscription(100, Screen())
@@ -325,7 +327,8 @@ async def mangle(copy, token, rng):
         def mangled(data):
             data = bytearray(data)
             for _ in range(rng.randint(1, 3)):
-                data[rng.randrange(min(67, len(data) - 1), len(data))] = rng.choice([0, 1, 127, 255, rng.randrange(256)])
+                at = rng.randrange(min(HEADERS, len(data) - 1), len(data))
+                data[at] = rng.choice([0, 1, 127, 255, rng.randrange(256)])
             write(data)
 
         transport.write = mangled
@@ -341,7 +344,7 @@ async def mangle(copy, token, rng):
             lambda: subscription.subscribe_data_change(session.get_node(2258)),
         ]
         try:
-            while not transport.is_closing():
+            while not transport.is_closing() and time.monotonic() < until:
                 with contextlib.suppress(ua.UaError):
                     await asyncio.wait_for(rng.choice(requests)(), 1)
         finally:
@@ -371,7 +374,7 @@ async def flood():
                 await asyncio.wait_for(attack(), 2)
 
     attacks = [idle, noise, lambda: session.read_values(nodes)] * 4
-    attacks += [lambda: mangle(copy, TOKEN, rng), lambda: mangle(copy, None, rng)] * 2
+    attacks += [lambda: mangle(copy, TOKEN, rng, until), lambda: mangle(copy, None, rng, until)] * 2
     flooding = asyncio.gather(*map(repeat, attacks))
     writes = 0
     while not flooding.done():

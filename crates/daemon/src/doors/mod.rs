@@ -8,12 +8,15 @@ pub mod opc_ua;
 mod sparkplug;
 
 use std::cell::Cell;
+use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::thread;
+use std::time::Duration;
 
 use anyhow::Result;
 use baton_model::CopyId;
+use tokio::time::{Interval, MissedTickBehavior};
 
 use self::link::Link;
 use crate::copy::Service;
@@ -69,12 +72,24 @@ where
             }
         })));
         make_way();
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-        if let Err(error) = runtime.map_err(Into::into).and_then(|own| own.block_on(serve())) {
-            tracing::error!("{name} is shut until the copy restarts: {error:#}");
-        }
+        let Err(error) = keep_serving(&*serve);
+        tracing::error!("{name} is shut until the copy restarts: {error:#}");
     };
     threads::spawn(name, run).map(drop)
+}
+
+/// A door returns in order to start afresh. All that it has spawned ends with its runtime.
+fn keep_serving(serve: impl AsyncFn() -> Result<()>) -> Result<Infallible> {
+    loop {
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve())?;
+    }
+}
+
+/// A beat that does not make up for ticks that were missed.
+fn ticks(period: Duration) -> Interval {
+    let mut ticks = tokio::time::interval(period);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    ticks
 }
 
 #[allow(unsafe_code)]
@@ -87,7 +102,6 @@ fn make_way() {
 mod tests {
     use std::collections::HashSet;
     use std::sync::mpsc::channel;
-    use std::time::Duration;
 
     use super::*;
 

@@ -24,18 +24,19 @@ use baton_model::{CopyId, OpcUa};
 use opcua::server::ServerHandle;
 use opcua::server::node_manager::ServerContext;
 use tokio::net::TcpListener;
-use tokio::time::{MissedTickBehavior, interval};
 
 use self::certificates::Certificates;
 use self::monitors::Monitors;
 use self::nodes::Nodes;
 use self::porch::Porch;
 use self::users::Users;
-use super::Link;
+use super::{Link, ticks};
 use crate::node::{self, Node};
 
 /// How often the copy is sampled, for subscribers and for the service level.
 const TICK: Duration = Duration::from_millis(100);
+/// The library keeps a record for ever of each item that ends together with its subscription.
+const MOST_ORPHANS: usize = 1_000_000;
 
 pub(super) struct Door {
     me: CopyId,
@@ -89,15 +90,15 @@ impl Door {
     }
 }
 
+/// Returns when the server is due to be replaced.
 async fn keep_sampling(handle: &ServerHandle, monitors: &Monitors, porch: &Porch) {
-    every_tick(async || monitors.sample(handle.subscriptions(), &porch.sessions()).await).await;
-}
-
-async fn every_tick(mut work: impl AsyncFnMut()) {
-    let mut ticks = interval(TICK);
-    ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
-    loop {
+    let (mut ticks, mut turn, mut orphans) = (ticks(TICK), 0_u32, 0);
+    while orphans < MOST_ORPHANS {
         ticks.tick().await;
-        work().await;
+        turn = turn.wrapping_add(1);
+        orphans += monitors.sample(handle.subscriptions(), &porch.sessions(), turn).await;
     }
+    tracing::warn!(
+        "OPC UA starts afresh to free the memory of old subscriptions; clients must reconnect"
+    );
 }

@@ -4,7 +4,6 @@
 //! waited for. The library's own lists say which items still exist: it does not always tell us.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use baton_model::PointId;
 use opcua::server::{CreateMonitoredItem, Subscription, SubscriptionCache};
@@ -16,6 +15,8 @@ use super::values::Shown;
 
 /// At one copy. Each takes over a kilobyte in the library.
 const MOST_ITEMS: usize = 250_000;
+/// In so many turns, an item that was deleted or disabled is noticed even if its point is steady.
+const LOOK_UP_EVERY: u32 = 20;
 
 pub struct Monitors {
     link: Link,
@@ -59,8 +60,10 @@ impl Monitors {
         }
     }
 
-    /// A subscription may have been transferred to any of `sessions`.
-    pub async fn sample(&self, library: &Arc<SubscriptionCache>, sessions: &[u32]) {
+    /// A subscription may have been transferred to any of `sessions`. It gives the number of items
+    /// whose subscription has ended since the last turn.
+    pub async fn sample(&self, library: &SubscriptionCache, sessions: &[u32], turn: u32) -> usize {
+        let mut orphans = 0;
         let mut subscriptions = self.subscriptions.lock().await;
         for (&id, Monitored { session, items }) in subscriptions.iter_mut() {
             let points: Vec<_> = items.iter().map(|item| item.point).collect();
@@ -71,16 +74,23 @@ impl Monitors {
                 has_it.then_some((owner, theirs))
             });
             let Some((owner, theirs)) = owner else {
-                items.clear();
+                orphans += std::mem::take(items).len();
                 continue;
             };
             *session = owner;
             let mut theirs = theirs.lock();
             let subscription = theirs.get_mut(id).expect("it was there a moment ago");
             let mut readings = readings.iter().flatten();
-            items.retain_mut(|item| item.show(subscription, Shown::new(readings.next(), now), now));
+            items.retain_mut(|item| {
+                let reading = readings.next();
+                let is_news = item.last.is_none_or(|last| !last.says_the_same_as(reading));
+                // Looking an item up in the library is what costs, so steady ones take turns.
+                let is_due = is_news || item.id % LOOK_UP_EVERY == turn % LOOK_UP_EVERY;
+                !is_due || item.show(subscription, Shown::new(reading, now), now)
+            });
         }
         subscriptions.retain(|_, monitored| !monitored.items.is_empty());
+        orphans
     }
 }
 

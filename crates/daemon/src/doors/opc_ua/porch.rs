@@ -16,7 +16,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
-use super::every_tick;
+use super::{TICK, ticks};
 use crate::access::{Access, Caller};
 use crate::doors::link::ABANDONED_AFTER;
 
@@ -89,7 +89,11 @@ impl Porch {
         let is_revoked = |visit: &Visit| {
             visit.known.as_ref().is_some_and(|(caller, _)| access.role_of(caller).is_none())
         };
-        every_tick(async || self.awake().close_if(is_revoked)).await;
+        let mut ticks = ticks(TICK);
+        loop {
+            ticks.tick().await;
+            self.awake().close_if(is_revoked);
+        }
     }
 
     /// Notes that a channel is a known user's. Beyond [`MOST_KNOWN`] it remains a stranger's.

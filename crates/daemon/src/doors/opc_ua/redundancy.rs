@@ -11,7 +11,7 @@ use opcua::types::{DataValue, RedundancySupport, VariableId, Variant};
 use tokio::time::timeout;
 
 use super::certificates::application_uri;
-use super::{Link, every_tick};
+use super::{Link, TICK, ticks};
 use crate::api::State;
 use crate::copy::Footing;
 
@@ -45,7 +45,9 @@ pub fn declare(server: &ServerHandle, line: &Line) -> Result<()> {
 }
 
 pub async fn keep_level(server: &ServerHandle, link: &Link) {
-    every_tick(async || {
+    let mut ticks = ticks(TICK);
+    loop {
+        ticks.tick().await;
         let mut footing = pin!(link.footing());
         let footing = match timeout(STALLED_AFTER, &mut footing).await {
             Ok(footing) => footing,
@@ -55,8 +57,7 @@ pub async fn keep_level(server: &ServerHandle, link: &Link) {
             }
         };
         server.set_service_level(level(footing));
-    })
-    .await;
+    }
 }
 
 fn level(footing: Footing) -> u8 {

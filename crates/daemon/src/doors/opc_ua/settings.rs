@@ -1,5 +1,7 @@
 //! What the library is told: who we are, our endpoints and our limits.
 
+use std::net::IpAddr;
+
 use baton_model::ClientCertificates;
 use baton_points::MAX_BATCH;
 use opcua::crypto::SecurityPolicy;
@@ -27,7 +29,7 @@ pub fn of(door: &Door) -> ServerBuilder {
     let (line, Door { me, config, certificates, .. }) = (door.link.line(), door);
     let socket = config.socket.to_string();
     let (host, _port) = socket.rsplit_once(':').expect("a socket's address ends in its port");
-    let mut builder = ServerBuilder::new()
+    let builder = ServerBuilder::new()
         .application_name(application_name(line, *me))
         .application_uri(application_uri(line, *me))
         .product_uri(PRODUCT_URI)
@@ -46,15 +48,16 @@ pub fn of(door: &Door) -> ServerBuilder {
         .trust_client_certs(config.client_certificates == ClientCertificates::Any)
         .check_cert_time(true)
         .limits(limits());
-    for policy in POLICIES {
-        let endpoint = ServerEndpoint::new("/", policy, MessageSecurityMode::SignAndEncrypt, &[]);
-        builder = builder.add_endpoint(policy.to_str(), endpoint);
-    }
-    if config.socket.ip().is_loopback() {
-        let users = [ANONYMOUS_USER_TOKEN_ID.into()];
-        builder = builder.add_endpoint("None", ServerEndpoint::new_none("/", &users));
-    }
-    builder
+    endpoints(config.socket.ip()).fold(builder, |builder, endpoint| {
+        builder.add_endpoint(endpoint.security_policy.clone(), endpoint)
+    })
+}
+
+fn endpoints(address: IpAddr) -> impl Iterator<Item = ServerEndpoint> {
+    let secure =
+        |policy| ServerEndpoint::new("/", policy, MessageSecurityMode::SignAndEncrypt, &[]);
+    let plain = || ServerEndpoint::new_none("/", &[ANONYMOUS_USER_TOKEN_ID.into()]);
+    POLICIES.map(secure).into_iter().chain(address.is_loopback().then(plain))
 }
 
 fn limits() -> Limits {
@@ -83,5 +86,20 @@ fn limits() -> Limits {
             ..OperationalLimits::default()
         },
         ..Limits::default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_on_loopback_is_there_an_endpoint_without_encryption_or_a_token() {
+        let is_lax = |endpoint: &ServerEndpoint| {
+            endpoint.message_security_mode() != MessageSecurityMode::SignAndEncrypt
+                || !endpoint.user_token_ids.is_empty()
+        };
+        assert_eq!(endpoints([10, 0, 0, 1].into()).filter(is_lax).count(), 0);
+        assert_eq!(endpoints([127, 0, 0, 1].into()).filter(is_lax).count(), 1);
     }
 }

@@ -25,11 +25,12 @@ impl Shown {
     /// There is no reading while the copy is catching up.
     pub fn new(reading: Option<&Reading>, now: DateTime) -> Self {
         let age = reading.and_then(|reading| reading.age).unwrap_or(Duration::ZERO);
-        Self {
-            value: reading.and_then(|reading| reading.value),
-            status: reading.map_or(StatusCode::BadOutOfService, status_of),
-            source_time: (now.as_chrono() - age).into(),
-        }
+        let (value, status) = value_and_status(reading);
+        Self { value, status, source_time: (now.as_chrono() - age).into() }
+    }
+
+    pub fn says_the_same_as(&self, reading: Option<&Reading>) -> bool {
+        (self.value, self.status) == value_and_status(reading)
     }
 
     pub fn to_data_value(self, now: DateTime, timestamps: TimestampsToReturn) -> DataValue {
@@ -42,6 +43,11 @@ impl Shown {
             ..DataValue::default()
         }
     }
+}
+
+fn value_and_status(reading: Option<&Reading>) -> (Option<f64>, StatusCode) {
+    reading
+        .map_or((None, StatusCode::BadOutOfService), |reading| (reading.value, status_of(reading)))
 }
 
 fn status_of(reading: &Reading) -> StatusCode {

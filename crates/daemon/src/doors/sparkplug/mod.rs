@@ -12,11 +12,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use baton_model::{CopyId, Epoch, Mqtt, PointId};
 use baton_points::Reading;
-use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use self::broker::{Connection, Dialler};
 use self::edge_node::EdgeNode;
-use super::Link;
+use super::{Link, ticks};
 use crate::api::State;
 use crate::node::Node;
 
@@ -72,8 +72,7 @@ impl Door {
     }
 
     async fn keep_publishing(&self, node: &mut EdgeNode, broker: &mut Connection) -> Result<()> {
-        let mut ticks = interval(self.config.interval.min(LOOK_EVERY));
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        let mut ticks = ticks(self.config.interval.min(LOOK_EVERY));
         let (mut born, mut owes_birth, mut data_due) = (None, false, Instant::now());
         loop {
             let now = tokio::select! {
