@@ -1,0 +1,1 @@
+"""Judges a record against the promises. It reads nothing but the record."""

@@ -1,0 +1,60 @@
+"""One-shot actions: a valve opened twice cannot be taken back."""
+
+from collections import defaultdict
+
+from .tally import promise
+
+
+@promise("A1 An action runs at most once", "ids that ran and were asked for again", needs_sound_disks=True)
+def at_most_once(record, tally):
+    for identity, (asks, runs) in by_id(record).items():
+        tally.exercised += bool(runs) and any(ask.begun > runs[0].t and ask.code == 200 for ask in asks)
+        tally.require(len(runs) <= 1, runs[-1].t if runs else 0, lambda: f"{identity} ran as {runs}")
+
+
+@promise("A2 An action's answers match what ran", "final answers", needs_sound_disks=True)
+def answers_are_true(record, tally):
+    for asks, runs in by_id(record).values():
+        for run in runs:
+            is_asked = any(ask.dose == dose(run) and ask.begun < run.t for ask in asks)
+            tally.require(is_asked, run.t, lambda: f"nobody had asked for {run}")
+        for ask in asks:
+            matching = [run for run in runs if dose(run) == ask.dose]
+            if ask.code == 409:
+                holds = not matching
+            elif ask.state == "done":
+                holds = any(run.t < ask.ended for run in matching)
+            elif ask.state in ("expired", "refused"):
+                holds = not runs
+            elif ask.state == "unknown":
+                holds = all(run.t < ask.ended for run in runs)
+            else:
+                continue
+            tally.exercised += 1
+            tally.require(holds, ask.ended, lambda: f"{ask}, but what ran was {runs}")
+
+
+@promise("A3 No action runs after its deadline", "ids that were left pending", needs_sound_disks=True)
+def deadlines_hold(record, tally):
+    for asks, runs in by_id(record).values():
+        tally.exercised += any(ask.state == "pending" for ask in asks)
+        # The deadline is running by the time of the first answer, at the latest.
+        answered = min((ask.ended for ask in asks if ask.code == 200), default=None)
+        for run in runs if answered else ():
+            tally.took(run.t - answered)
+            tally.require(run.t <= answered + record.timing.action_deadline, run.t, lambda: f"{run}, saved by {answered}")
+
+
+def by_id(record):
+    ids = defaultdict(lambda: ([], []))
+    for ask in record.all("action"):
+        ids[ask.id][0].append(ask)
+    for commands in record.commands.values():
+        for command in commands:
+            if command.kind == "action":
+                ids[command.id][1].append(command)
+    return ids
+
+
+def dose(run):
+    return {"actuator": run.actuator, "value": run.value, "duration_ms": run.duration_ms}

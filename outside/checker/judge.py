@@ -1,0 +1,54 @@
+"""Applies every check to every line of a record, and prints the verdicts."""
+
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+
+from . import output, progress, points, actions  # noqa: F401. Importing registers their checks.
+from .record import MS, load
+from .tally import CHECKS, Tally
+
+EXAMPLES = 5
+
+
+def check_all(record):
+    tallies, unsound_from = {}, record.unsound_from()
+    for check in CHECKS:
+        tallies[check.promise] = Tally(excused_from=unsound_from) if check.needs_sound_disks else Tally()
+        check(record, tallies[check.promise])
+    return tallies
+
+
+def judge_line(directory):
+    record = load(directory)
+    work = {"saved writes": len(record.answered("write")), "reads": len(record.answered("read")),
+            "doses run": sum(c.kind == "action" for commands in record.commands.values() for c in commands)}
+    harm = Counter(change.deed for change in record.world.changes)
+    harm.update(f"{disk.how} disk" for disk in record.all("disk"))
+    return check_all(record), Counter(work), harm, all(work.values())
+
+
+def judge(directory):
+    """True if no promise was broken, and every line did some of each kind of work."""
+    lines = sorted(directory.iterdir())
+    with ProcessPoolExecutor(8) as pool:
+        tallies, work, harm, has_worked = zip(*pool.map(judge_line, lines))
+    for title, counts in ((f"{len(lines)} lines", work), ("Done to them", harm)):
+        print(f"{title}: " + ", ".join(f"{count:,} {name}" for name, count in sum(counts, Counter()).most_common()))
+    is_clean = all([report(check, {line.name: t[check.promise] for line, t in zip(lines, tallies)}) for check in CHECKS])
+    if not all(has_worked):
+        print("A line saved, read or dosed nothing, so its record proves nothing.")
+    print("PASSED" if is_clean and all(has_worked) else "FAILED")
+    return is_clean and all(has_worked)
+
+
+def report(check, tallies):
+    exercised, longest = sum(t.exercised for t in tallies.values()), max(t.longest_ns for t in tallies.values())
+    breaches = [f"{line} {text}" for line, tally in tallies.items() for text in tally.breaches]
+    excused = [f"{line} {text}" for line, tally in tallies.items() for text in tally.excused]
+    verdict = f"BROKEN {len(breaches)}x" if breaches else "held" if exercised else "not exercised"
+    print(f"{verdict:14}{check.promise:68}{exercised:>10,} {check.unit}" + (f"; longest {longest / MS:.0f} ms" if longest else ""))
+    for text in breaches[:EXAMPLES]:
+        print(f"    {text[:500]}")
+    if excused:
+        print(f"    {len(excused)} failures after a Provisional start beside an old disk, which is outside the promise: {excused[0][:300]}")
+    return not breaches

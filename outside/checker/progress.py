@@ -1,0 +1,117 @@
+"""What must happen, and how soon."""
+
+from bisect import bisect_right
+from itertools import combinations, pairwise
+
+from .record import FAILURES, MS
+from .tally import promise
+
+RESUME_LIMIT = 2000 * MS
+ANSWER_LIMIT = 2000 * MS
+# A gateway looks at its clock once a cycle, and not on the dot.
+SAFE_STATE_SLACK = 300 * MS
+
+
+@promise("T1 Output resumes within 2 s", "takeovers at a gateway")
+def output_resumes(record, tally):
+    conditions, end = Conditions(record), record.world.changes[-1].begun
+    for gateway, commands in record.commands.items():
+        cycles = [(c.t, c.holder) for c in commands if c.kind == "cycle"]
+        for (first, old), (last, new) in pairwise([(record.world.changes[0].ended, None), *cycles, (end, None)]):
+            if old != new or last - first > RESUME_LIMIT:
+                span, until = conditions.longest_owed(gateway, first, last)
+                tally.exercised += bool(old and new and old != new and span)
+                tally.took(span)
+                tally.require(span <= RESUME_LIMIT, until, lambda: f"{gateway}: owed output for {span // MS} ms, "
+                              f"in a gap of {(last - first) // MS} ms between {old} and {new}")
+
+
+class Conditions:
+    """Output is owed while nothing new fails, and the same serving majority reach each other and the gateways."""
+
+    def __init__(self, record):
+        self.record = record
+        self.serving = {copy: self._serving_spans(copy) for copy in record.copies}
+        self.starting = {gateway: self._silent_starts(gateway) for gateway in record.gateways}
+        spans = [span for spans in (*self.serving.values(), *self.starting.values()) for span in spans]
+        spans += [(change.begun, change.ended) for change in record.world.changes]
+        self.moments = sorted({t for span in spans for t in span})
+
+    def longest_owed(self, gateway, first, last):
+        """The longest stretch of that time in which output was owed, and its end."""
+        moments = [first, *self.moments[bisect_right(self.moments, first):bisect_right(self.moments, last)], last]
+        longest = (0, last)
+        for majority in combinations(self.record.copies, self.record.majority):
+            since = first
+            for start, end in pairwise(moments):
+                if self._is_owed(gateway, majority, (start + end) // 2):
+                    longest = max(longest, (end - since, end))
+                else:
+                    since = end
+        return longest
+
+    def _is_owed(self, gateway, majority, t):
+        state = self.record.world.during(t, t)[-1]
+        is_failing = state.deed in FAILURES and t < state.ended
+        if is_failing or state.lossy or within(self.starting[gateway], t):
+            return False
+        # A gateway that is down or paused excuses nothing at the others.
+        nodes = {*majority, gateway, *(set(self.record.gateways) - state.stopped)}
+        is_cut = any(set(link) <= nodes and set(link) & set(majority) for link in state.cut)
+        return not is_cut and not nodes & state.stopped and all(within(self.serving[copy], t) for copy in majority)
+
+    def _serving_spans(self, copy):
+        spans, life = [], None
+        for call in self.record.answered("status"):
+            if call.copy == copy:
+                was, life = life, self.record.world.started(copy, call.ended) if call.state == "serving" else None
+                if life is not None and life != was:
+                    spans.append([call.ended, call.ended])
+                elif life is not None:
+                    spans[-1][1] = call.ended
+        return spans
+
+    def _silent_starts(self, gateway):
+        """A gateway that has just started obeys nobody for up to two leases."""
+        boots = {entry.boot: entry.t for entry in reversed(self.record.logs[gateway]) if entry.kind == "start"}
+        return [(self.record.world.started(gateway, t), t + 2 * self.record.timing.lease) for t in boots.values()]
+
+
+def within(spans, t):
+    return any(start <= t <= end for start, end in spans)
+
+
+@promise("T2 Without commands, the safe state comes", "long gaps at a running gateway")
+def safe_state_comes(record, tally):
+    for gateway, log in record.logs.items():
+        safe = [entry.t for entry in log if entry.kind == "safe_state"]
+        for before, after in pairwise(entry for entry in log if entry.kind == "cycle"):
+            due = before.t + record.timing.hold + SAFE_STATE_SLACK
+            if after.t > due and record.world.ran_throughout(gateway, before.t, due):
+                tally.exercised += 1
+                tally.require(any(before.t < t <= due for t in safe), due, lambda: f"{gateway}: none after {before}")
+
+
+@promise("T3 A write without a majority ends within 2 s", "writes that ended in a 503")
+def writes_end(record, tally):
+    up_by = {}
+    for call in record.answered("status"):
+        up_by.setdefault((call.copy, record.world.started(call.copy, call.ended)), call.ended)
+    for write in record.all("write"):
+        if write.code != 200 and record.world.ran_throughout(write.copy, write.begun, write.ended):
+            if write.begun > up_by.get((write.copy, record.world.started(write.copy, write.begun)), write.begun):
+                tally.exercised += write.code == 503
+                tally.took(write.ended - write.begun)
+                is_prompt = write.code is not None and write.ended - write.begun <= ANSWER_LIMIT
+                tally.require(is_prompt, write.ended, lambda: f"{write.copy} gave {write.code} after "
+                              f"{(write.ended - write.begun) // MS} ms")
+
+
+@promise("T4 A healed line becomes whole, and no node ends by itself", "recoveries")
+def line_recovers(record, tally):
+    for recovery in record.all("recovery"):
+        tally.exercised += 1
+        tally.took(recovery.ended - recovery.begun)
+        tally.require(recovery.whole, recovery.ended, lambda: f"stuck: {recovery.statuses}")
+    for death in record.all("exit"):
+        tally.require(False, death.t, lambda: f"{death.node} ended with {death.code}")

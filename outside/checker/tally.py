@@ -1,0 +1,34 @@
+"""How a check reports."""
+
+import math
+from dataclasses import dataclass, field
+
+CHECKS = []
+
+
+def promise(name, unit, needs_sound_disks=False):
+    """Registers a check. `unit` says what is counted as having put the promise to the test."""
+
+    def register(check):
+        check.promise, check.unit, check.needs_sound_disks = name, unit, needs_sound_disks
+        CHECKS.append(check)
+        return check
+
+    return register
+
+
+@dataclass
+class Tally:
+    excused_from: float = math.inf
+    exercised: int = 0
+    longest_ns: int = 0
+    breaches: list = field(default_factory=list)
+    excused: list = field(default_factory=list)
+
+    def require(self, holds, t, evidence):
+        """`evidence` is a function, since most of the time nobody needs the text."""
+        if not holds:
+            (self.breaches if t < self.excused_from else self.excused).append(f"t={t} {evidence()}")
+
+    def took(self, span_ns):
+        self.longest_ns = max(self.longest_ns, span_ns)

@@ -1,0 +1,1 @@
+"""Runs a plant under faults and load, and writes down what happened. It judges nothing."""

@@ -1,0 +1,146 @@
+"""What is done to a line. Each episode begins with a whole line, and is followed by a recovery.
+
+No episode spoils the disks of more than a minority of copies and one gateway, since the promises
+assume that. A seed repeats the draws, but not the machine's timing or who wins an election.
+"""
+
+import time
+
+DISKS = ["empty", "corrupt", "truncated", "old"]
+DIRECTIONS = ["both", "in", "out"]
+
+
+def deal(chance):
+    """Episodes without end, from a shuffled deck, so that a short run still meets most kinds."""
+    deck = [holder_fails] * 5 + [storm] * 2 + [bad_disks] * 2 + [no_majority] * 2
+    deck += [blackout, second_holder_fails, lone_witness, flapping, maintenance]
+    while True:
+        yield from chance.sample(deck, len(deck))
+
+
+def holder_fails(line, chance):
+    harm(line, chance, line.holder)
+    time.sleep(chance.choice([0.4, 1.3, 3, 3, 3, 4]))
+
+
+def second_holder_fails(line, chance):
+    """Another node fails in the middle of the takeover."""
+    harm(line, chance, line.holder)
+    time.sleep(chance.uniform(0, 0.8))
+    harm(line, chance, chance.choice(standbys(line) + line.gateways[:1]))
+    time.sleep(3.5)
+
+
+def storm(line, chance):
+    spoilable = chance.sample(line.copies, line.minority) + [chance.choice(line.gateways)]
+    for _ in range(chance.randint(3, 8)):
+        node, draw = chance.choice(line.copies * 2 + line.gateways), chance.random()
+        if draw < 0.5:
+            harm(line, chance, node)
+        elif draw < 0.65:
+            node = chance.choice(spoilable)
+            line.spoil_disk(node, chance.choice(DISKS), chance.random())
+            line.start([node])
+        elif draw < 0.8:
+            line.mend_links()
+        else:
+            line.resume(line.nodes)
+            line.start(line.nodes)
+        time.sleep(chance.choice([0.05, 0.3, 1, 2.5]))
+
+
+def bad_disks(line, chance):
+    victims = chance.sample(line.copies, line.minority) + [chance.choice(line.gateways)]
+    for node in victims:
+        line.spoil_disk(node, chance.choice(DISKS), chance.random())
+    time.sleep(chance.choice([0, 0, 2.5]))
+    line.start(victims)
+    if chance.random() < 0.5:
+        time.sleep(chance.uniform(0, 2))
+        harm(line, chance, line.holder)
+        time.sleep(3)
+
+
+def lone_witness(line, chance):
+    """Writes are saved on a bare majority. One of it forgets them, and meets those who never knew."""
+    copies = chance.sample(line.copies, len(line.copies))
+    ignorant, forgetful, witnesses = copies[:line.minority], copies[line.minority], copies[line.minority + 1:]
+    line.cut(ignorant, line.nodes)
+    time.sleep(2.5)
+    line.kill(witnesses)
+    line.spoil_disk(forgetful, chance.choice(DISKS), chance.random())
+    line.mend_links()
+    line.start([forgetful])
+    time.sleep(6)
+
+
+def blackout(line, chance):
+    line.kill(line.nodes)
+    time.sleep(chance.uniform(0.1, 1.5))
+    if chance.random() < 0.5:
+        line.spoil_disk(chance.choice(line.copies), chance.choice(DISKS), chance.random())
+    else:
+        line.start(line.gateways + chance.sample(line.copies, len(line.copies) // 2 + 1))
+        time.sleep(8)
+
+
+def no_majority(line, chance):
+    survivor = chance.choice(line.copies)
+    rest = [copy for copy in line.copies if copy != survivor]
+    how = chance.choice(["kill", "pause", "scatter", "scatter"])
+
+    def remove_majority():
+        if how == "scatter":
+            line.cut(line.copies, line.copies)
+        else:
+            getattr(line, how)(rest)
+        time.sleep(4)
+
+    remove_majority()
+    sequel = chance.choice(["expiry", "gateway", "survivor", "rival", "second outage"])
+    line.grant(survivor, 5 if sequel == "expiry" else 600)
+    time.sleep(2)
+    if sequel == "second outage":
+        line.recover()
+        remove_majority()
+        return
+    if sequel == "rival" and how == "scatter":
+        line.grant(chance.choice(rest), 600)
+    elif sequel in ("gateway", "survivor"):
+        node = survivor if sequel == "survivor" else chance.choice(line.gateways)
+        line.kill([node])
+        line.start([node])
+    time.sleep(5)
+
+
+def flapping(line, chance):
+    if chance.random() < 0.5:
+        line.cut(line.nodes, line.nodes, fault="lossy")
+    for _ in range(6):
+        node = chance.choice([line.holder, chance.choice(line.copies)])
+        line.pause([node])
+        time.sleep(chance.uniform(0.1, 0.9))
+        line.resume([node])
+        time.sleep(chance.uniform(0, 0.4))
+
+
+def maintenance(line, chance):
+    line.grant(chance.choice(line.copies), 600)  # A mistake, which must be refused.
+    line.hand_over(chance.choice(standbys(line)))
+    line.recover()
+    line.back_up()
+    line.terminate([line.holder])
+    time.sleep(2.5)
+
+
+def harm(line, chance, node):
+    how = chance.choice(["kill", "kill", "pause", "pause", "all", "copies", "copies", "gateways", "some"])
+    direction, some = chance.choice(DIRECTIONS), chance.sample(list(line.nodes), 2)
+    if how in ("kill", "pause"):
+        getattr(line, how)([node])
+    else:
+        line.cut([node], {"all": line.nodes, "copies": line.copies, "gateways": line.gateways, "some": some}[how], direction)
+
+
+def standbys(line):
+    return [copy for copy in line.copies if copy != line.holder]
