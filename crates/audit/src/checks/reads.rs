@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use super::Court;
 use super::ledger::{Ledger, Page, describe};
-use crate::{Call, Name, Origin, Promise, Read, Reading, Records, State, Time, WriteAnswer};
+use crate::{Call, Origin, Promise, Read, Reading, Records, State, Time, WriteAnswer};
 
 pub(super) fn check(records: &Records, ledger: &Ledger<'_>, court: &mut Court<'_>) {
     for read in &records.reads {
@@ -88,45 +88,54 @@ fn never_go_backward(records: &Records, court: &mut Court<'_>) {
     by_beginning.sort_by_key(|read| read.call.begun);
     by_end.sort_by_key(|read| read.call.ended);
     let mut ended = by_end.into_iter().peekable();
-    // What a survivor showed binds less, so it is kept apart: it must not hide what binds more.
-    let mut highest = [HashMap::new(), HashMap::new()];
+    // What binds less is kept apart, so that it cannot hide what binds more.
+    let mut highest = HashMap::new();
     for read in by_beginning {
         while let Some(earlier @ Read { call, points, .. }) =
             ended.next_if(|r| r.call.ended < read.call.begun)
         {
-            let highest = &mut highest[usize::from(earlier.state == State::Survivor)];
-            for reading in points.iter().filter(|reading| reading.origin != Origin::Unsaved) {
-                let Some(version) = &reading.version else { continue };
-                let high =
-                    highest.entry((&call.copy, &reading.point)).or_insert((version, earlier));
-                if version >= high.0 {
-                    *high = (version, earlier);
+            for reading in points {
+                let floors: &mut [Option<Floor<'_>>; 3] =
+                    highest.entry((&call.copy, &reading.point)).or_default();
+                let high = &mut floors[match reading.origin {
+                    Origin::Unsaved => 2,
+                    _ => usize::from(earlier.state == State::Survivor),
+                }];
+                if reading.version.is_some() && high.is_none_or(|h| reading.version >= h.0.version)
+                {
+                    *high = Some((reading, earlier));
                 }
             }
         }
         for reading in &read.points {
             let key = (&read.call.copy, &reading.point);
-            for &(version, earlier) in highest.iter().filter_map(|highest| highest.get(&key)) {
-                is_no_older(read, reading, version, earlier, court);
+            for &floor in highest.get(&key).into_iter().flatten().flatten() {
+                is_no_older(read, reading, floor, court);
             }
         }
     }
 }
 
-fn is_no_older(read: &Read, shown: &Reading, floor: &Name, earlier: &Read, court: &mut Court<'_>) {
+/// A reading that later ones must not fall below, and the read that showed it.
+type Floor<'a> = (&'a Reading, &'a Read);
+
+fn is_no_older(read: &Read, shown: &Reading, (floor, earlier): Floor<'_>, court: &mut Court<'_>) {
     let Call { copy, ended, .. } = &read.call;
     let has_restarted = || court.conditions.was_down(copy, earlier.call.begun, *ended);
     let is_exempt = match shown.origin {
-        Origin::Unsaved => true,
         Origin::Live if shown.version.is_none() => true,
+        // No majority has an unsaved value, so it binds only until its copy restarts.
+        Origin::Unsaved => has_restarted(),
+        _ if floor.origin == Origin::Unsaved => has_restarted(),
         // A survivor shows a gateway's new life without a majority to remember that it did.
         Origin::Live if earlier.state == State::Survivor => has_restarted(),
         // A survivor need not have caught up since it started.
         Origin::Live | Origin::Written => read.state == State::Survivor && has_restarted(),
     };
     if !is_exempt {
-        court.test(Promise::G6, *ended, shown.version.as_ref() >= Some(floor), || {
+        court.test(Promise::G6, *ended, shown.version >= floor.version, || {
             let (point, version) = (&shown.point, describe(shown.version.as_ref()));
+            let floor = describe(floor.version.as_ref());
             format!(
                 "{copy} showed version {version} of {point} after {floor} at {}",
                 earlier.call.ended

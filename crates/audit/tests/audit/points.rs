@@ -98,7 +98,7 @@ fn a_survivor_may_lack_saved_writes_and_show_unsaved_ones() {
     story.read("b", 600..601, &[("p", 3.0, "v9")]).but(|read| {
         (read.state, read.points[0].origin) = (State::Survivor, Origin::Unsaved);
     });
-    story.read("b", 900..901, &[("p", 3.0, "v3")]).settled().keeps(G5);
+    story.restart("b", 700..800).read("b", 900..901, &[("p", 3.0, "v3")]).settled().keeps(G5);
 }
 
 #[test]
@@ -228,4 +228,14 @@ fn a_sensor_may_fall_below_what_a_survivor_showed_but_not_below_what_came_before
     };
     after_restart(("p", 3.0, "v3")).keeps(G6);
     after_restart(OLD).breaks(&[G6]);
+}
+
+#[test]
+fn an_unsaved_value_may_vanish_only_in_a_restart() {
+    let mut story = line();
+    story.read("b", 100..101, &[NEW]).but(|read| read.points[0].origin = Origin::Unsaved);
+    story.read("b", 500..501, &[OLD]).but(|read| read.points[0].origin = Origin::Live);
+    story.breaks(&[G6]);
+    story.restart("b", 300..400).read("b", 600..601, &[OLD]);
+    story.but(|read| read.points[0].origin = Origin::Live).keeps(G6);
 }
