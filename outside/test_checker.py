@@ -112,6 +112,7 @@ DOCTORED = [
     ("T4", "the line is stuck", edit("faults", "recovery", 20_000, whole=False)),
     ("T4", "a node crashes", add("faults", {"kind": "exit", "t": 0, "node": "c", "code": 101})),
     ("P1", "a copy serves too early", add("clients", read(8900, "a", 1, "v1"))),
+    ("P1", "a write saved during the catch-up is missed", add("clients", write(8050, "b", ["P"], 8, "v8"))),
     ("P2", "a read goes backward", add("clients", read(9200, "a", 1, "v1"))),
     ("P2", "a sensor goes backward over a restart", edit("clients", "read", 9100, points={"sensor": [1, "000001", "good"]})),
     ("P3", "a later write is ordered first", add("clients", write(7000, "c", ["P"], 4, "v15"))),

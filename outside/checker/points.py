@@ -25,17 +25,20 @@ class Saved:
         return highest[bisect_left(times, t)]
 
 
-@promise("P1 A copy that comes back shows every saved write", "returns of a copy", needs_sound_disks=True)
+@promise("P1 A copy that reaches Serving shows every saved write", "returns of a copy", needs_sound_disks=True)
 def returning_copy_has_saved_writes(record, tally):
-    saved, lives = Saved(record), set()
-    for read in record.answered("read"):
-        if read.state != "survivor":
-            started = record.world.started(read.copy, read.begun)
-            for point, (_, version, _) in read.points.items():
-                if owed := saved.before(point, started):
-                    lives.add((read.copy, started))
-                    tally.require((version or "") >= owed, read.ended,
-                                  lambda: f"{read.copy}, {read.state}, shows {point} at {version}; {owed} was saved")
+    """It owes all that was saved before it last said `catching_up`, and not only before it started."""
+    saved, catching_up, lives = Saved(record), {}, set()
+    for call in record.answered("status", "read"):
+        started = record.world.started(call.copy, call.begun)
+        if call.state == "catching_up":
+            catching_up[call.copy] = call.begun
+        elif call.kind == "read" and call.state != "survivor":
+            for point, (_, version, _) in call.points.items():
+                if owed := saved.before(point, max(started, catching_up.get(call.copy, 0))):
+                    lives.add((call.copy, started))
+                    tally.require((version or "") >= owed, call.ended,
+                                  lambda: f"{call.copy}, {call.state}, shows {point} at {version}; {owed} was saved")
     tally.exercised = len(lives)
 
 

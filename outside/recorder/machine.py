@@ -34,7 +34,8 @@ class Machine:
 
     def start(self, node):
         with open(self._path(node, "output"), "ab") as output:
-            child = subprocess.Popen(node["argv"], stdin=subprocess.DEVNULL, stdout=output, stderr=output)
+            # In our own process group, a paused node would get SIGHUP when the shell that began the run ends.
+            child = subprocess.Popen(node["argv"], stdin=subprocess.DEVNULL, stdout=output, stderr=output, process_group=0)
         self._children[node["address"]] = child
 
     def exit_code(self, node):
