@@ -53,7 +53,7 @@ class Conditions:
     def _is_owed(self, gateway, majority, t):
         state = self.record.world.during(t, t)[-1]
         is_failing = state.deed in FAILURES and t < state.ended
-        if is_failing or state.lossy or within(self.starting[gateway], t):
+        if is_failing or within(self.starting[gateway], t):
             return False
         # A gateway that is down or paused excuses nothing at the others.
         nodes = {*majority, gateway, *(set(self.record.gateways) - state.stopped)}
