@@ -19,12 +19,12 @@ mod spans;
 mod time;
 
 pub use fault::{Fault, FaultKind, Run};
-pub use files::{FileError, Options, audit_paths, audit_paths_with};
+pub use files::{Clock, FileError, Options, audit_paths, audit_paths_with};
 pub use history::{
     Action, ActionAnswer, Call, Origin, Read, Reading, Record, State, Write, WriteAnswer, Written,
 };
 pub use log::{Closure, LogEvent, LogRecord};
-pub use output::{FaultGap, Gap, LineReport, Tenure};
+pub use output::{AFTERMATH, FaultGap, Gap, LineReport, Tenure};
 pub use records::{GatewayLog, Records};
 pub use report::{Promise, Report, Status, Verdict};
 pub use time::Time;

@@ -13,7 +13,7 @@ use crate::{Fault, GatewayLog, LogEvent, Name, Records, Time};
 const LOST_CYCLE: Duration = Duration::from_millis(200);
 
 /// How long after a fault a gap still counts toward it.
-pub(crate) const AFTERMATH: Duration = Duration::from_secs(5);
+pub const AFTERMATH: Duration = Duration::from_secs(5);
 
 /// What one line's gateways saw.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -177,11 +177,19 @@ impl<'a> Output<'a> {
     }
 }
 
-pub(crate) fn longest_gap(records: &Records, at: Time, end: Time) -> Option<Gap> {
+pub(crate) fn longest_gap(
+    records: &Records,
+    left_out: &[Name],
+    at: Time,
+    end: Time,
+) -> Option<Gap> {
     let is_halted = |gateway: &str| {
         records.faults.iter().any(|fault| fault.what.halts(gateway) && fault.overlaps(at, end))
     };
-    let running = records.logs.iter().filter(|(gateway, _)| !is_halted(gateway));
+    let running = records
+        .logs
+        .iter()
+        .filter(|(gateway, _)| !is_halted(gateway) && !left_out.contains(gateway));
     let around = running.flat_map(|(gateway, log)| {
         let before = log.records.partition_point(|record| record.t <= at);
         let last_cycle = log.records[..before].iter().rposition(|record| record.is_cycle());

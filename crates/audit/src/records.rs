@@ -96,7 +96,12 @@ impl Records {
     /// The longest time between accepted cycles that overlaps a span. Gateways that were
     /// themselves down or stalled in it are left out.
     pub fn longest_gap(&self, from: Time, until: Time) -> Option<Gap> {
-        output::longest_gap(self, from, until)
+        self.longest_gap_without(&[], from, until)
+    }
+
+    /// The same, with these gateways left out as well.
+    pub fn longest_gap_without(&self, gateways: &[Name], from: Time, until: Time) -> Option<Gap> {
+        output::longest_gap(self, gateways, from, until)
     }
 
     /// Reasons why these records cannot support a clean verdict.

@@ -17,5 +17,6 @@ pub mod load;
 pub mod manifest;
 pub mod ready;
 pub mod rig;
+pub mod site;
 pub mod supervisor;
 pub mod survey;

@@ -5,33 +5,35 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use super::read::Lines;
 use super::{FileError, Options};
 use crate::{LogEvent, LogRecord, Name, Record, Time};
 
-/// States the clock of every file in and under its directory.
-const CLOCK_FILE: &str = "clock.json";
-
 /// The line of a log that has no `start` record.
 const UNNAMED_LINE: &str = "unnamed";
 
 /// How a source's clock relates to the audit's.
-#[derive(Clone, Copy, Default, Deserialize)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub(super) struct Clock {
+pub struct Clock {
     /// What to add to its times.
-    offset_ns: i64,
+    pub offset_ns: i64,
     /// How wrong they may still be, either way.
-    error_ns: u64,
+    pub error_ns: u64,
 }
 
 impl Clock {
+    /// The file that states the clock of every file in and under its directory.
+    pub const FILE_NAME: &str = "clock.json";
+
+    /// One of the source's times, on the audit's clock.
     pub fn correct(self, t: Time) -> Time {
         if t == Time::NEVER { t } else { Time(t.0.saturating_add_signed(self.offset_ns)) }
     }
 
+    /// How wrong a corrected time may be, either way.
     pub fn error(self) -> Duration {
         Duration::from_nanos(self.error_ns)
     }
@@ -129,7 +131,7 @@ fn heading(path: &Path) -> io::Result<Heading> {
 }
 
 fn clock_of(file: &Path, options: &Options) -> Result<Clock, FileError> {
-    let mut candidates = file.ancestors().skip(1).map(|directory| directory.join(CLOCK_FILE));
+    let mut candidates = file.ancestors().skip(1).map(|directory| directory.join(Clock::FILE_NAME));
     let Some(path) = candidates.find(|path| path.is_file()) else {
         return Ok(Clock { offset_ns: 0, error_ns: Time::from(options.clock_error).0 });
     };

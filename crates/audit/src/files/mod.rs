@@ -3,13 +3,15 @@
 mod find;
 mod read;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::thread;
 use std::time::Duration;
 
-use crate::{Gap, LineReport, Promise, Records, Report};
+pub use self::find::Clock;
+use crate::{Fault, Gap, LineReport, Name, Promise, Records, Report};
 
 /// Each worker holds one line's records in memory.
 const MAX_WORKERS: usize = 8;
@@ -23,6 +25,8 @@ pub struct Options {
     pub clock_error: Duration,
     /// Fail any longer gap, whatever its cause.
     pub max_gap: Option<Duration>,
+    /// Each line's faults that are in no history, on the audit's clock.
+    pub faults: BTreeMap<Name, Vec<Fault>>,
 }
 
 /// Why there is no verdict at all.

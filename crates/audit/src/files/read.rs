@@ -15,6 +15,7 @@ use crate::{Call, LogEvent, LogRecord, Name, Record, Records, Report, Time};
 /// The records of a line, and a report of what was wrong with its files.
 pub(super) fn line(name: &Name, sources: &[Source], options: &Options) -> (Records, Report) {
     let mut records = Records::new(name.clone());
+    records.faults = options.faults.get(name).cloned().unwrap_or_default();
     let mut report = Report::default();
     for source in sources {
         let mut gateway = source.gateway.clone();

@@ -6,8 +6,11 @@ use std::time::Duration;
 
 use anyhow::Result;
 use baton_audit::{Options, audit_paths};
+use baton_lab::manifest::Manifest;
+use baton_lab::site::outages;
 
 use crate::print::Format;
+use crate::target::plant_dir;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -23,6 +26,12 @@ pub struct Args {
     /// How far any host's clock may have been from true time
     #[arg(long, value_name = "MS", default_value_t = 0)]
     clock_error_ms: u64,
+    /// A list of what was done to whole machines during the run; reports the gaps of each
+    #[arg(long, value_name = "FILE")]
+    outages: Option<PathBuf>,
+    /// The plant's directory, which says what ran on those machines [default: ./plant]
+    #[arg(short, long, value_name = "DIR", requires = "outages")]
+    plant: Option<PathBuf>,
     #[command(flatten)]
     format: Format,
 }
@@ -32,8 +41,17 @@ pub fn run(args: Args) -> Result<ExitCode> {
         wall_clock: args.wall_clock,
         clock_error: Duration::from_millis(args.clock_error_ms),
         max_gap: args.max_gap_ms.map(Duration::from_millis),
+        ..Options::default()
     };
-    let report = audit_paths(&args.paths, &options)?;
-    args.format.report(&report, &report)?;
+    let report = if let Some(file) = &args.outages {
+        let manifest = Manifest::load(plant_dir(args.plant.as_deref()))?;
+        let review = outages::review(&args.paths, options, &manifest, file)?;
+        args.format.report(&review, &review)?;
+        review.report
+    } else {
+        let report = audit_paths(&args.paths, &options)?;
+        args.format.report(&report, &report)?;
+        report
+    };
     Ok(if report.is_clean() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use baton_lab::init::{self, LineFile, PlantOptions};
+use baton_lab::init::{self, Hosts, LineFile, PlantOptions};
 use baton_lab::manifest::{Kind, Manifest};
 use serde_json::json;
 
@@ -24,6 +24,10 @@ pub struct Args {
     #[arg(long, value_name = "HOST,...", value_delimiter = ',', value_parser = resolve)]
     #[arg(conflicts_with = "base_address")]
     hosts: Vec<IpAddr>,
+    /// Put the gateways on these machines, and only the copies on --hosts
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',', value_parser = resolve)]
+    #[arg(requires = "hosts")]
+    gateway_hosts: Vec<IpAddr>,
     /// Give each address a directory with only its own keys and files
     #[arg(long)]
     shares: bool,
@@ -34,7 +38,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let Args { dir, from, hosts, shares, format, options } = args;
+    let Args { dir, from, hosts, gateway_hosts, shares, format, options } = args;
+    let hosts = Hosts { copies: hosts, gateways: gateway_hosts };
     let binary = env::current_exe()?;
     let mut manifest = if from.is_empty() {
         init::init_on_hosts(&dir, &options, &hosts, &binary)?
@@ -44,7 +49,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     };
 
     let mut hosts_with_shares = BTreeSet::new();
-    if shares || !hosts.is_empty() {
+    if shares || !hosts.copies.is_empty() {
         manifest = init::split_by_host(&dir, manifest, &binary)?;
         hosts_with_shares.extend(manifest.processes.iter().map(|process| process.address));
     }

@@ -6,6 +6,7 @@ mod audit;
 mod backup;
 mod bench;
 mod check;
+mod clock;
 mod completions;
 mod copy;
 mod drill;
@@ -13,6 +14,7 @@ mod gateway;
 mod get;
 mod handover;
 mod init;
+mod load;
 mod monitor;
 mod restore;
 mod rotate;
@@ -61,6 +63,10 @@ pub enum Command {
     Monitor(monitor::Args),
     /// Measure a plant under load and faults, and audit the same run
     Bench(bench::Args),
+    /// Put the standard load on a generated plant that is running, and record it for the audit
+    Load(load::Args),
+    /// Relate the clocks of several machines, so that their records can be audited together
+    Clock(clock::Args),
     /// Check gateways' logs and clients' histories against the promises
     Audit(audit::Args),
     /// Run one copy of a line's controller, in the foreground
@@ -92,6 +98,8 @@ impl Command {
             Self::Rotate(args) => rotate::run(args),
             Self::Monitor(args) => monitor::run(args),
             Self::Bench(args) => bench::run(args),
+            Self::Load(args) => load::run(args),
+            Self::Clock(args) => clock::run(args),
             Self::Audit(args) => audit::run(args),
             Self::Copy(args) => copy::run(args),
             Self::Gateway(args) => gateway::run(args),

@@ -2,12 +2,13 @@
 
 use std::fs;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use baton_lab::manifest::Manifest;
 use nix::sys::signal::Signal;
+use serde_json::json;
 
-use crate::harness::{RECIPE, Running, SMALL, Site, copy_tree, files_under};
+use crate::harness::{RECIPE, Running, SMALL, Site, copy_tree, eventually, files_under};
 
 fn init_on_hosts(site: &Site, count: u8, flags: &str) {
     let hosts: Vec<_> = (1..=count).map(|host| site.address(host)).collect();
@@ -75,4 +76,40 @@ fn a_replaced_host_knows_that_its_disk_is_lost() {
     let _a = site.spawn("up host1");
     site.wait_for_health("healthy");
     assert_eq!(site.value(RECIPE), 61.0);
+}
+
+#[test]
+fn a_run_in_which_a_host_is_replaced_can_be_audited() {
+    let site = Site::new();
+    let reference = format!("{}:7300", site.address(9));
+    let _clock = site.spawn(&format!("clock serve {reference}"));
+    init_on_hosts(&site, 3, &format!("--gateway-hosts {}", site.address(4)));
+    let mut hosts = [1, 2, 3, 4].map(|host| install(&site, host, &first_start(&site, host)));
+    let holder = site.wait_for_health("healthy")["holder"].clone();
+    let victim = (1..).zip(["a", "b", "c"]).find(|(_, copy)| holder == *copy).unwrap().0;
+    let measure = |dir| site.ok(&format!("clock measure {reference} {dir}"));
+    _ = ["host4", "clients"].map(measure);
+
+    let load = site.spawn("load clients --duration 12s");
+    eventually(|| site.path("clients/history").metadata().map_err(|_| "a history".into()));
+    sleep(Duration::from_secs(2));
+    let now = || humantime::format_rfc3339(SystemTime::now()).to_string();
+    let from = now();
+    hosts[usize::from(victim) - 1].stop(Signal::SIGKILL);
+    sleep(Duration::from_secs(4));
+    let replacement = install(&site, victim, "");
+    replacement.wait_for("is running");
+    let (hosts, until) = ([site.address(victim)], now());
+    load.wait_for("never sent");
+    assert!(!load.printed().contains("PROBLEM"), "{}", load.printed());
+    _ = ["host4", "clients"].map(measure);
+
+    let outage =
+        json!({"what": "replaced", "hosts": hosts, "from": from, "until": until, "slack_ms": 1000});
+    fs::write(site.path("outages.json"), json!([outage]).to_string()).unwrap();
+    let review = site.json("audit host4 clients --outages outages.json");
+    for promise in ["G2", "G4", "G5"] {
+        assert_eq!(review["verdicts"][promise]["status"], "held", "{promise}: {review:#}");
+    }
+    assert!(review["outages"][0]["gaps_ms"]["holder"][0].is_number(), "{review:#}");
 }

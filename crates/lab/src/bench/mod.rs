@@ -9,7 +9,7 @@ mod measure;
 mod options;
 mod report;
 mod stage;
-mod statistics;
+pub(crate) mod statistics;
 mod strikes;
 mod summary;
 

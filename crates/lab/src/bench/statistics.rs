@@ -21,7 +21,7 @@ pub struct Distribution {
 
 impl Distribution {
     /// `None` if there are no samples.
-    pub(super) fn of(samples: impl IntoIterator<Item = f64>) -> Option<Self> {
+    pub(crate) fn of(samples: impl IntoIterator<Item = f64>) -> Option<Self> {
         let mut samples: Vec<_> = samples.into_iter().collect();
         samples.sort_unstable_by(f64::total_cmp);
         let count = samples.len();
@@ -36,7 +36,7 @@ impl Distribution {
     }
 }
 
-pub(super) fn ms(span: Duration) -> f64 {
+pub(crate) fn ms(span: Duration) -> f64 {
     span.as_micros() as f64 / 1e3
 }
 

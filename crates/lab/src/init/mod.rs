@@ -5,7 +5,7 @@ mod placement;
 mod shares;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -17,6 +17,7 @@ use rayon::prelude::*;
 
 pub use baton_model::{Restart, Takeover};
 pub use options::{Copies, PlantOptions};
+pub use placement::Hosts;
 pub use shares::{first_start_dir, install_first_disks, is_split, share_dir, split_by_host};
 
 use crate::manifest::{Manifest, Process};
@@ -35,20 +36,20 @@ pub struct LineFile {
 
 /// Generates a plant on this machine, whose processes run the program `binary`.
 pub fn init(dir: &Path, options: &PlantOptions, binary: &Path) -> Result<Manifest> {
-    init_on_hosts(dir, options, &[], binary)
+    init_on_hosts(dir, options, &Hosts::default(), binary)
 }
 
 /// Generates a plant spread over `hosts`, or on this machine if there are none.
 pub fn init_on_hosts(
     dir: &Path,
     options: &PlantOptions,
-    hosts: &[IpAddr],
+    hosts: &Hosts,
     binary: &Path,
 ) -> Result<Manifest> {
     let places = placement::place(options, hosts)?;
     let lines = places.into_par_iter().map(|place| generate(options, place));
     let lines = lines.collect::<Result<Vec<_>>>()?;
-    let manifest = init_secured(dir, &lines, binary, options.tls || !hosts.is_empty())?;
+    let manifest = init_secured(dir, &lines, binary, options.tls || !hosts.copies.is_empty())?;
     files::write_json(&dir.join(OPTIONS_FILE), options)?;
     Ok(manifest)
 }

@@ -12,6 +12,15 @@ const PORTS_PER_PROCESS: u16 = 4;
 /// From here up, some systems lend ports to outgoing connections, and one could take a node's.
 const PORT_LIMIT: u16 = 16_384;
 
+/// The machines of a plant.
+#[derive(Debug, Default)]
+pub struct Hosts {
+    /// Those for copies. With none, the plant runs on this machine.
+    pub copies: Vec<IpAddr>,
+    /// Those for gateways alone. With none, gateways run beside the copies.
+    pub gateways: Vec<IpAddr>,
+}
+
 /// One line's processes, each with the first of its ports.
 #[derive(Debug)]
 pub struct Place {
@@ -21,8 +30,8 @@ pub struct Place {
 }
 
 /// Spreads the plant over `hosts`. With none, each process gets an address of its own.
-pub fn place(options: &PlantOptions, hosts: &[IpAddr]) -> Result<Vec<Place>> {
-    if hosts.is_empty() { count_up(options) } else { spread(options, hosts) }
+pub fn place(options: &PlantOptions, hosts: &Hosts) -> Result<Vec<Place>> {
+    if hosts.copies.is_empty() { count_up(options) } else { spread(options, hosts) }
 }
 
 fn count_up(options: &PlantOptions) -> Result<Vec<Place>> {
@@ -36,22 +45,29 @@ fn count_up(options: &PlantOptions) -> Result<Vec<Place>> {
 
 /// Each line starts one host further on. Its first copy takes a fresh line, so holders spread too,
 /// and its gateways come last, so that they fall on hosts without its copies while there are any.
-fn spread(options: &PlantOptions, hosts: &[IpAddr]) -> Result<Vec<Place>> {
-    let distinct: BTreeSet<_> = hosts.iter().collect();
-    ensure!(distinct.len() == hosts.len(), "--hosts names one address twice: name each host once");
+fn spread(options: &PlantOptions, hosts: &Hosts) -> Result<Vec<Place>> {
+    let all = [&*hosts.copies, &*hosts.gateways].concat();
+    let distinct: BTreeSet<_> = all.iter().collect();
+    ensure!(distinct.len() == all.len(), "one address is named twice: name each host once");
+    let count = hosts.copies.len();
     let copies = (0..options.lines.into()).map(|line| options.copies.on_line(line)).max();
     let copies = copies.unwrap_or_default();
-    ensure!(copies <= hosts.len(), "{copies} copies need {copies} hosts: add more to --hosts");
+    ensure!(copies <= count, "{copies} copies need {copies} hosts: add more to --hosts");
 
-    let mut next_ports = vec![FIRST_PORT; hosts.len()];
+    let mut next_ports = vec![FIRST_PORT; all.len()];
     assign(options, |line, position| {
-        // Only the first copy uses the line's first host, so a holder's host takes no gateway with it.
-        let offset = if position == 0 { 0 } else { 1 + (position - 1) % (hosts.len() - 1) };
-        let host = (line + offset) % hosts.len();
+        let host = match position.checked_sub(options.copies.on_line(line)) {
+            Some(gateway) if !hosts.gateways.is_empty() => {
+                count + (line * usize::from(options.gateways) + gateway) % hosts.gateways.len()
+            }
+            // Only the first copy uses the line's first host, so its loss takes no gateway with it.
+            _ if position == 0 => line % count,
+            _ => (line + 1 + (position - 1) % (count - 1)) % count,
+        };
         let port = next_ports[host];
         next_ports[host] += PORTS_PER_PROCESS + u16::from(options.opcua);
         ensure!(next_ports[host] <= PORT_LIMIT, "the hosts run out of ports: add more to --hosts");
-        Ok(SocketAddr::new(hosts[host], port))
+        Ok(SocketAddr::new(all[host], port))
     })
 }
 
@@ -79,8 +95,9 @@ mod tests {
         PlantOptions { lines, copies: Copies::Mixed, ..PlantOptions::default() }
     }
 
-    fn hosts(count: u8) -> Vec<IpAddr> {
-        (1..=count).map(|host| [10, 0, 0, host].into()).collect()
+    fn hosts(count: u8) -> Hosts {
+        let copies = (1..=count).map(|host| [10, 0, 0, host].into()).collect();
+        Hosts { copies, gateways: Vec::new() }
     }
 
     fn sockets(places: &[Place]) -> Vec<SocketAddr> {
@@ -93,7 +110,7 @@ mod tests {
 
     #[test]
     fn on_one_machine_addresses_count_up_from_the_base() {
-        let sockets = sockets(&place(&site(600), &[]).unwrap());
+        let sockets = sockets(&place(&site(600), &hosts(0)).unwrap());
         let addresses: Vec<_> = sockets.iter().map(|socket| socket.ip().to_string()).collect();
         assert_eq!((&*addresses[0], &*addresses[4799]), ("127.20.0.1", "127.20.18.192"));
         assert!(sockets.is_sorted_by(|a, b| a.ip() < b.ip()));
@@ -109,8 +126,19 @@ mod tests {
             );
             assert!(gateways.iter().all(|gateway| gateway.ip() != copies[0].ip()));
         }
-        for host in hosts(5) {
+        for host in hosts(5).copies {
             assert_eq!(places.iter().filter(|place| place.copies[0].ip() == host).count(), 120);
+        }
+    }
+
+    #[test]
+    fn gateways_can_have_hosts_of_their_own_and_share_them_evenly() {
+        let own: Vec<IpAddr> = (1..=3).map(|host| [10, 0, 1, host].into()).collect();
+        let places = place(&site(60), &Hosts { gateways: own.clone(), ..hosts(5) }).unwrap();
+        for host in own {
+            assert!(places.iter().flat_map(|place| &place.copies).all(|copy| copy.ip() != host));
+            let gateways = places.iter().flat_map(|place| &place.gateways);
+            assert_eq!(gateways.filter(|gateway| gateway.ip() == host).count(), 80);
         }
     }
 
@@ -127,6 +155,6 @@ mod tests {
     fn too_few_hosts_are_refused() {
         assert!(place(&site(3), &hosts(4)).is_err());
         assert!(place(&site(2000), &hosts(5)).is_err());
-        assert!(place(&site(1), &[hosts(2), hosts(1)].concat()).is_err());
+        assert!(place(&site(1), &Hosts { gateways: hosts(1).copies, ..hosts(3) }).is_err());
     }
 }
