@@ -32,3 +32,4 @@ One entry for each key decision.
 - [What a watchdog should watch](what-a-watchdog-should-watch.md): never restart a node for what a restart cannot mend, and testing units where systemd does not run.
 - [Revoking a lease instead of outliving it](takeover-by-fence.md): noticing a failure without being fooled, and where each millisecond goes.
 - [Doors for SCADA and historians](doors-for-scada.md): a shut door that cost 1.7 MB in every process, a panic that stops only its door, and seven things that the OPC UA library did not do.
+- [What a write costs](what-a-write-costs.md): from 9.3 cores to 6.5 by waking fewer threads, and shedding an overload that nobody could see.

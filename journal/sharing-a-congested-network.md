@@ -36,6 +36,8 @@ are lost, a copy asks for one page every 300 ms, and after 5 s serves without th
 | With the trickle | 5.8 s | 0 |
 | Window only, cap lifted | 4.4 s | 0 |
 
+These runs came before a fault in the harness was mended, which stalled its relay for some 28 ms at each restart. Read them as a comparison only.
+
 The 15% is a judgement: above what a poor link loses by itself, below what the leases are known to stand. On a link that always loses more, a restarted copy
 would take about half a minute to show every sensor.
 

@@ -46,4 +46,4 @@ looks like a disk one save old, and is left to the positions that other nodes re
 - The first save of a life rewrites it too. That syncs what was only in the cache, drops a torn tail and renumbers for a changed configuration, all without code of their own.
   So a copy cannot start on a disk that is full.
 - The file begins with the names of its points, since ids shift when the configuration changes.
-- Not tried: preallocating the file, which would spare ext4 a journal commit for each sync.
+- Preallocating the file was tried later, and [did not help](what-a-write-costs.md).
