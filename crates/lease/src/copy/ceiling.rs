@@ -17,11 +17,19 @@ pub(super) struct Ceiling {
     /// Whether its file is being removed. A missing file misleads nobody, so we may go on signing
     /// below `saved` until it is written again.
     is_forgotten: bool,
+    /// From then until that write is synced. A restart meanwhile would find a lost disk.
+    is_missing: bool,
 }
 
 impl Ceiling {
     pub fn new(saved: Option<Epoch>) -> Self {
-        Self { saved, wanted: saved.unwrap_or_default(), needed: Epoch::NONE, is_forgotten: false }
+        Self {
+            saved,
+            wanted: saved.unwrap_or_default(),
+            needed: Epoch::NONE,
+            is_forgotten: false,
+            is_missing: false,
+        }
     }
 
     pub fn saved(&self) -> Option<Epoch> {
@@ -30,10 +38,11 @@ impl Ceiling {
 
     pub fn handle_saved(&mut self, ceiling: Epoch) {
         self.saved = self.saved.max(Some(ceiling));
+        self.is_missing &= self.is_forgotten;
     }
 
     pub fn forget(&mut self) {
-        self.is_forgotten = true;
+        (self.is_forgotten, self.is_missing) = (true, true);
     }
 
     /// Whether `epoch` may be signed now. If it is near the ceiling or above, raises the ceiling.
@@ -47,9 +56,9 @@ impl Ceiling {
         self.is_above(epoch)
     }
 
-    /// Whether a vote of ours is waiting for the disk.
-    pub fn is_too_low(&self) -> bool {
-        !self.is_above(self.needed)
+    /// Whether a vote of ours is waiting for the disk, or the disk has no ceiling at all.
+    pub fn is_unsaved(&self) -> bool {
+        self.is_missing || !self.is_above(self.needed)
     }
 
     fn is_above(&self, epoch: Epoch) -> bool {

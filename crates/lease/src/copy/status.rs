@@ -97,7 +97,7 @@ impl Elector {
         let others = self.out.roster.copy_ids().filter(|&copy| copy != self.me);
         let unheard = |recall: &Recall| others.filter(|&copy| !recall.is_live(copy)).collect();
         match (&self.voter, &self.recall) {
-            (Some(_), _) if self.ceiling.is_too_low() => Readiness::SavingCeiling,
+            (Some(_), _) if self.ceiling.is_unsaved() => Readiness::SavingCeiling,
             (Some(_), Some(recall)) => Readiness::Provisional(unheard(recall)),
             (Some(_), None) => Readiness::Voting,
             (None, Some(recall)) if recall.is_silent(now) => {

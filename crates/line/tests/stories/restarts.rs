@@ -105,3 +105,20 @@ fn an_old_ceiling_stays_off_the_disk_until_the_newest_epoch_is_certain() {
     line.run(ms(1000));
     assert!(line.disk(B) > Some(epoch));
 }
+
+#[test]
+fn a_copy_whose_old_ceiling_was_removed_is_not_ready_until_it_has_saved_another() {
+    let mut stage = Stage::held_by_a(3, Fence);
+    stage.start(B);
+    stage.disks_are_stalled = true;
+    stage.notify(&baton_points::Notice::OldDisk);
+    stage.run(ms(2000));
+    // Were it called ready, another disk could be replaced, and a blackout would find only one.
+    let now = stage.now();
+    assert_eq!(stage.disk(B), None);
+    assert_eq!(stage.elector(B).status(now).readiness, Readiness::SavingCeiling);
+
+    let ceiling = stage.epoch().rounds_later(1024);
+    stage.elector(B).handle_saved(now, ceiling);
+    assert_eq!(stage.elector(B).status(now).readiness, Readiness::Voting);
+}
