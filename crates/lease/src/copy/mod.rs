@@ -179,7 +179,8 @@ impl Elector {
         }
         let epoch = self.held_epoch(now).filter(|epoch| !epoch.is_token());
         let epoch = epoch.ok_or(HandoverError::NoHolder)?;
-        self.handover = Some(Handover { epoch, to, ordered_at: now.local, next_invite: now.local })
+        let (ordered_at, next_invite) = (now.local, now.local);
+        self.handover = Some(Handover { epoch, to, is_offer: false, ordered_at, next_invite })
             .filter(|_| to != Some(epoch.owner()));
         self.out.wake_at(now.local);
         Ok(())

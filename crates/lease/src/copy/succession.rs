@@ -45,6 +45,8 @@ pub(super) struct Handover {
     pub epoch: Epoch,
     /// The successor, or `None` for any.
     pub to: Option<CopyId>,
+    /// Whether nobody ordered it, and it stands only while our points are out of touch.
+    pub is_offer: bool,
     pub ordered_at: LocalTime,
     pub next_invite: LocalTime,
 }
@@ -183,8 +185,15 @@ impl Elector {
     pub(super) fn step_handover(&mut self, now: LocalTime) {
         let timing = self.out.timing;
         let if_in_touch = !self.is_leaving && self.is_out_of_touch(now);
+        self.handover.take_if(|handover| handover.is_offer && !if_in_touch);
         if let Some(term) = self.term.as_ref().filter(|_| self.is_leaving || if_in_touch) {
-            let any = Handover { epoch: term.epoch, to: None, ordered_at: now, next_invite: now };
+            let any = Handover {
+                epoch: term.epoch,
+                to: None,
+                is_offer: if_in_touch,
+                ordered_at: now,
+                next_invite: now,
+            };
             self.handover.get_or_insert(any);
         }
         let stands = |handover: &Handover| {

@@ -232,3 +232,14 @@ fn a_holder_whose_points_are_out_of_touch_gives_way_only_to_a_copy_that_is_in_to
     assert_eq!(stage.holder(), Some(C));
     assert!(stage.gap() <= ms(110));
 }
+
+#[test]
+fn a_holder_that_is_back_in_touch_withdraws_its_offer() {
+    let mut stage = Stage::held_by_a(3, Fence);
+    let epoch = stage.epoch();
+    stage.out_of_touch.extend([A, B, C]);
+    stage.run(ms(3000));
+    stage.out_of_touch.remove(&A);
+    stage.run(ms(2000));
+    assert_eq!((stage.holder(), stage.epoch()), (Some(A), epoch));
+}
