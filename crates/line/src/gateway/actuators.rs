@@ -16,6 +16,8 @@ pub(super) struct Actuators {
     is_lost: Vec<bool>,
     was_found: Vec<bool>,
     safe: Vec<Option<f32>>,
+    /// Those that went to the safe state, and that no command has moved since.
+    stays_safe: Vec<bool>,
     hold: Duration,
     commanded: Vec<f32>,
     /// As of the last command.
@@ -50,6 +52,7 @@ impl Actuators {
             was_found: vec![false; found.len()],
             has_fallen: false,
             safe: actuators.iter().map(|actuator| actuator.safe).collect(),
+            stays_safe: vec![false; found.len()],
             hold: line.timing.hold,
             commanded: commanded.collect(),
             interlocked: Vec::new(),
@@ -80,11 +83,20 @@ impl Actuators {
         })
     }
 
-    pub fn command(&mut self, now: LocalTime, Outputs { values, interlocked }: Outputs) {
-        self.running.retain(|action| !interlocked.contains(&(action.position as u16)));
+    /// Returns the moves back from the actions that it cuts short. Nothing else would end them if
+    /// the command were withdrawn before it had left.
+    pub fn command(&mut self, now: LocalTime, outputs: Outputs) -> Vec<(usize, f32)> {
+        let Outputs { values, interlocked } = outputs;
+        let is_cut = |action: &mut Running| interlocked.contains(&(action.position as u16));
+        let cut = self.running.extract_if(.., is_cut);
+        let moves = cut.map(|action| (action.position, values[action.position])).collect();
+        for (at, stays_safe) in self.stays_safe.iter_mut().enumerate() {
+            *stays_safe &= Some(values[at]) == self.safe[at];
+        }
         (self.commanded, self.interlocked, self.is_controlled) = (values, interlocked, true);
         self.hold_until = Some(now + self.hold);
         (self.after_safe_state, self.has_fallen) = (false, false);
+        moves
     }
 
     pub fn lose(&mut self, positions: &[usize]) {
@@ -102,7 +114,7 @@ impl Actuators {
             && safe.clone().any(|(at, _, safe)| was_elsewhere(at, safe));
         for &(at, value) in found {
             (self.is_lost[at], self.was_found[at]) = (false, true);
-            let is_kept_safe = self.after_safe_state || self.takes_actions[at];
+            let is_kept_safe = self.stays_safe[at] || self.takes_actions[at];
             if !(is_kept_safe && self.safe[at].is_some()) {
                 self.commanded[at] = value;
             }
@@ -145,6 +157,7 @@ impl Actuators {
         for (output, safe) in self.commanded.iter_mut().zip(&self.safe) {
             *output = safe.unwrap_or(*output);
         }
+        self.stays_safe.fill(true);
         (self.is_controlled, self.after_safe_state) = (false, true);
         let ended = std::mem::take(&mut self.running);
         let moves = |at: usize| self.safe[at].is_some() || ended.iter().any(|a| a.position == at);

@@ -202,11 +202,11 @@ impl Gateway {
             Ok(Admission::Obey(input_age)) => {
                 self.chronicler.obeyed(now.local, epoch, cause);
                 let is_current = self.outdated.is_none_or(|scan| scan.precedes(warrant.scan));
-                if let Some(outputs) = outputs.filter(|_| is_current) {
-                    self.actuators.command(now.local, outputs);
-                }
+                let outputs = outputs.filter(|_| is_current);
+                let moves = outputs.map(|outputs| self.actuators.command(now.local, outputs));
                 let values = self.actuators.outputs();
                 self.log_and_move(Record::Cycle { epoch, cycle: warrant.cycle, input_age, values });
+                self.retreat(moves.unwrap_or_default());
             }
             Ok(Admission::Repeat) => {}
             Err(why) => {

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_lease::{Elector, Event, Notary, Signature, Signer, Token};
-use baton_line::{Chronicle, Driver, DriverEffect, Gateway, GatewayEffect, Message, Record};
+use baton_line::{
+    Chronicle, Command, Driver, DriverEffect, Gateway, GatewayEffect, Message, Record,
+};
 use baton_model::{BootId, CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, Takeover};
 use baton_points::{Notice, Request, Standing};
 
@@ -36,7 +38,9 @@ pub struct Stage {
     pub chronicles: BTreeMap<(GatewayId, CopyId), Chronicle>,
     /// Until when each gateway lets the holder's writes leave.
     pub permits: BTreeMap<GatewayId, Option<LocalTime>>,
-    /// Gateways with a write that a device has not answered.
+    /// The last command that was sent to each gateway.
+    pub last_sent: BTreeMap<NodeId, Command>,
+    /// Gateways with a write that a device has not answered. Later commands wait behind it.
     pub unsettled: BTreeSet<GatewayId>,
     pub refreshes_are_answered: bool,
     pub disks_are_stalled: bool,
@@ -75,6 +79,7 @@ impl Stage {
             outputs: BTreeMap::new(),
             chronicles: BTreeMap::new(),
             permits: BTreeMap::new(),
+            last_sent: BTreeMap::new(),
             unsettled: BTreeSet::new(),
             refreshes_are_answered: true,
             disks_are_stalled: false,
@@ -245,6 +250,9 @@ impl Stage {
         while let Some(effect) = driver.poll_effect() {
             match effect {
                 DriverEffect::Send(to, message) => {
+                    if let Message::Command(command) = &message {
+                        self.last_sent.insert(to, command.clone());
+                    }
                     let due = self.network.arrival(self.time, id.into(), to);
                     self.in_flight.extend(due.map(|due| (due, id.into(), to, message)));
                 }
@@ -296,6 +304,7 @@ impl Stage {
                     }
                     self.log.push((self.time, id, record));
                 }
+                GatewayEffect::Move(_) if self.unsettled.contains(&id) => {}
                 GatewayEffect::Move(outputs) => drop(self.outputs.insert(id, outputs)),
                 GatewayEffect::Retreat(moves) => {
                     let outputs = self.outputs.entry(id).or_default();
