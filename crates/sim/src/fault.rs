@@ -63,6 +63,8 @@ pub enum Fault {
     DiskStall(NodeId),
     /// The node's writes fail.
     DiskFull(NodeId),
+    /// A gateway has a write in flight, which its device does not answer.
+    DeviceStall(NodeId),
     /// The node's clocks are wrong by this many percent. At -100 they stand still.
     ClockRate(NodeId, i32),
 }
@@ -87,6 +89,7 @@ impl Fault {
             | Self::SlowQueues(node, _)
             | Self::DiskStall(node)
             | Self::DiskFull(node)
+            | Self::DeviceStall(node)
             | Self::ClockRate(node, _) => Some(node),
             Self::Cut(_) | Self::Clog(_) | Self::Weather(_) => None,
         }
@@ -98,9 +101,9 @@ impl Fault {
         let name = |node: &NodeId| Name::new(line.name_of(*node));
         match self {
             Self::Terminate(copy) => FaultKind::Handover(name(&(*copy).into())),
-            Self::Stall(node, None | Some(Plane::Lease)) | Self::Suspend(node) => {
-                FaultKind::Stalled(name(node))
-            }
+            Self::Stall(node, None | Some(Plane::Lease))
+            | Self::Suspend(node)
+            | Self::DeviceStall(node) => FaultKind::Stalled(name(node)),
             Self::Lag(_, None | Some(Plane::Lease), lag) => {
                 FaultKind::Network { severe: *lag > TOLERABLE_LAG }
             }

@@ -79,9 +79,12 @@ impl Thread {
     }
 
     /// Feeds the machine all that waits, then lets it do what is due.
-    pub fn step(&mut self, t: Time, readings: [Duration; 2]) {
+    pub fn step(&mut self, t: Time, readings: [Duration; 2], io_is_settled: bool) {
         let now = self.clock.advance(readings);
         self.stepped = (t, now);
+        if let Machine::Gateway { gateway, .. } = &mut self.machine {
+            gateway.handle_settled(now, io_is_settled);
+        }
         for input in self.inbox.drain(..) {
             self.outbox.extend(self.machine.feed(now, input));
         }

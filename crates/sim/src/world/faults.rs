@@ -169,6 +169,7 @@ fn afflict(ailments: &mut Ailments, fault: &Fault) {
         Fault::SlowQueues(_, lag) => ailments.queue_lag = lag,
         Fault::DiskStall(_) => ailments.disk_is_stalled = true,
         Fault::DiskFull(_) => ailments.disk_is_full = true,
+        Fault::DeviceStall(_) => ailments.device_is_stalled = true,
         Fault::ClockRate(_, percent) => ailments.clock_error_percent = percent,
         Fault::Cut(_) | Fault::Clog(_) | Fault::Weather(_) => {}
     }

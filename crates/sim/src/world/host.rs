@@ -39,6 +39,7 @@ pub(super) struct Ailments {
     pub queue_lag: Duration,
     pub disk_is_stalled: bool,
     pub disk_is_full: bool,
+    pub device_is_stalled: bool,
     pub clock_error_percent: i32,
 }
 

@@ -208,11 +208,12 @@ impl World {
             return;
         }
         let (node, readings) = (self.hosts[at].node, self.hosts[at].clock.read(self.now));
+        let is_settled = !self.hosts[at].ailments.device_is_stalled;
         let Some(thread) = self.hosts[at].thread(plane) else { return };
         for input in &thread.inbox {
             trace!(self, Messages, Some(node), "<- {input:?}");
         }
-        thread.step(self.now, readings);
+        thread.step(self.now, readings, is_settled);
         let sleep = thread.sleep();
         self.inspect_step(at, plane);
         if !self.drain(at, plane) {

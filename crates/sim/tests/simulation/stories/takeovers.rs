@@ -128,3 +128,16 @@ fn a_leaving_holder_carries_on_while_its_successor_is_slow_to_begin() {
     assert!(story.holder_at(G1).is_some());
     story.end();
 }
+
+#[test]
+fn no_successor_drives_while_an_older_write_may_still_leave_a_gateway() {
+    let mut story = Story::driven(Setup { takeover: Takeover::Fence, ..Setup::default() });
+    let in_flight = story.inject(Fault::DeviceStall(G1));
+    story.inject(Fault::Kill(A));
+    story.wait(600);
+    assert_eq!([story.holder_at(G1), story.holder_at(G2)], [None, None]);
+    story.heal(in_flight);
+    story.wait(50);
+    assert_eq!([story.holder_at(G1), story.holder_at(G2)], [Some(B), Some(B)]);
+    story.end();
+}
