@@ -54,7 +54,8 @@ Each rule was removed in turn, against `crates/line/tests/stories/devices.rs`.
 | Rejecting commands meanwhile | none: an honest holder sends none until it sees its fence. It stays, since the gate trusts no holder |
 | Starting the complaints afresh when the fence is shown | none. It only guards against a needless second takeover |
 
-The simulator's devices are always settled, so its seeds show only that nothing else changed.
+The devices of the simulator's seeds are always settled, so they show only that nothing else changed. A [later review](late-reviews.md) gave the last two rows
+their stories, and found two holes in the retreats.
 
 ## What it costs
 

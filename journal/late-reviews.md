@@ -1,0 +1,54 @@
+# Late reviews
+
+Several protocol changes had had only their author as a reader, and five tests had been changed by their authors after failing. Someone who
+wrote none of them read each, looking for a sequence of faults that breaks a promise, leaves a line stuck or bumps an output.
+
+## Four bugs
+
+Each has a story in `crates/line/tests/stories` that failed before its fix. None lets two epochs overlap or loses a saved write.
+
+| Bug | Found by | Fix |
+|---|---|---|
+| **A line stuck after a blackout, with only one bad disk at a time.** A copy with an old disk removes its ceiling, and was `serving` before the new one had synced. It is killed in that moment; another disk goes bad, as is now allowed; and a blackout finds one ceiling of three | the simulator, by luck: one seed in 10,000, while the mix of faults was changed to try stalled devices | It is not ready until the ceiling is back on its disk |
+| **An interlock could lengthen a dose.** The command that cut a dose short also cancelled its timer. If the window closed before that command had left for the device, the pump ran on until the next holder or the safe state | reading | The cut is a retreat as well, and retreats are never withdrawn |
+| **A returning device could undo the safe state.** It is out of reach when the safe state falls, and a holder comes back before it does. The device is then read back at 37% and given the 0% that waited for it, and control resumes from the 37% | reading | An actuator stays safe until a command moves it, not until any command comes |
+| **A holder that was back in touch still gave the line away.** Its offer stood for up to a lease, and had become unconditional, so it could go to a copy that was *not* in touch | reading | The offer is withdrawn |
+
+## Rules that no story noticed
+
+The rejection of commands behind a hidden fence, and the fresh count of complaints when it is shown, now have a story each, which fails when the rule
+is removed. No honest holder can reach the first, so its story slips the gateway a command that was meant for its sibling. The simulator has a
+`DeviceStall` fault, and with it the hidden fence is in the table of [removed rules](../docs/removed-rules.md). Only a story injects that fault.
+In a trial, random seeds drew it too, in place of gateways' stalled disks and at ten times their weight: after the fixes, 30,000 passed.
+
+## Read, and found sound
+
+- **Nothing is acknowledged before it is synced.** A save begins only when none is in flight, so it covers every withheld answer that it takes along, and
+  they are sent only if it succeeds. They are sealed after the batch is held, which is all that the count of restarts needs. A writer counts its own disk
+  only from the save's result. Only what a majority has already is deferred, and any acknowledgement hastens it.
+- **The quiet socket** is only delay and reordering, which the protocol already had to bear. Hedging changes who is asked, and not how many must answer.
+  A queued change is refused before it is parsed. The congested mode changes how soon pages come, and not which may be shown.
+- **Doubts, nudges, reminders and the early canvass** decide only how soon. A reminder repeats a cycle's number, and a claim still needs proof.
+- **Chronicles and causes** decide nothing. A read-back's `interlocked` is only searched, never used as an index.
+- **A read-back is always a number.** Modbus clamps it and takes NaN for 0, and commands, `safe` and `rest` are all checked against 0 to 100.
+
+## Left as they are
+
+- A dose that is accepted within one device timeout of its window's end is `done`, and yet may never be written. `done` means accepted.
+- A motor's trip that an operator resets while nobody drives is found again by the next holder, if the motor is put in automatic. It fails safe.
+- An acknowledgement is sealed before its sync. If 1,984 datagrams to that peer overtake it, it is dropped as a replay, and the write is proposed again.
+  The simulator does not seal, so it cannot show this.
+- A copy that learns of its old disk only when it is already `serving` stays so while its ceiling is removed and saved again.
+- A majority of lost ceilings beside sound point logs is beyond the assumptions. The status then advises reconnecting copies that are connected.
+
+## Tests that were changed after they failed
+
+Only the third has its earlier form in the history. The others were judged as they stand, against their authors' accounts.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `a_thief_with_the_old_keys…` | Waits 3 s, and bounds the silence | Fair, and stricter. A link counts as up for a lease after its last datagram, so the first form asked too soon. Now one accepted datagram of the thief's after the first half second fails it |
+| `prometheus_sees_a_takeover…` | `--takeover wait` | Fair, and as strict. The alert is for gaps over 0.5 s, which a takeover by fence rightly does not leave. All three alerts must still fire |
+| `requests_rubbish_and_silent_connections…` | Adds bad tokens at a guarded path | Fair, and stricter: four more attackers, none removed, and the same assertions |
+| `an_old_ceiling_stays_off_the_disk…` | `>=` for `==` | Fair. The ceiling is saved again above the epoch promised *now*, so it rises. A missing or lower one still fails. It did not ask when the copy is ready again, which was the first bug above |
+| `an_upgrade_restarts_every_node…` | A `pymodbus` device for the simulated one | Fair, and stricter. A simulated pump stops with its gateway, so the claim could not hold there, and the runbook says so. A safe state would still trip the pump and fail the test |
