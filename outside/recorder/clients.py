@@ -59,7 +59,7 @@ class Clients:
         with ThreadPoolExecutor(64) as pool:
             readers = [pool.submit(self._read, copy) for copy in self.copies]
             changers = [pool.submit(self._write, copy, n) for copy in self.copies for n in range(WRITERS_PER_COPY)]
-            changers += [pool.submit(self._dose, n) for n in range(DOSERS)]
+            changers += [pool.submit(self._dose, n) for n in range(DOSERS)] + [pool.submit(self._chase)]
             try:
                 until()
                 self.stopping.set()
@@ -87,13 +87,24 @@ class Clients:
         chance, connection = random.Random(f"{self.seed}/write/{copy}/{number}"), self._connect(copy)
         rate = WRITES_PER_SECOND / WRITERS_PER_COPY / len(self.copies)
         while not self.stopping.wait(chance.expovariate(rate)):
-            # No two attempts send the same value, so a value that is read names its write.
-            value, points = next(self.serial) / 1e6, self.targets.for_write(chance)
             spoiler = {}
             if chance.random() < 0.02:
                 spoiler = chance.choice([{"NO-SUCH-POINT": 1}, {self.targets.cold[0]: 101}, {self.targets.live[0]: 1}])
-            call, body = connection.call("POST", "/v1/write", {"points": dict.fromkeys(points, value) | spoiler})
-            self.journal.write("write", **call, points=points, value=value, spoiled=bool(spoiler), answer=body)
+            self._write_once(connection, self.targets.for_write(chance), spoiler)
+
+    def _chase(self):
+        """Writes one point at each copy in turn, before the news of the last write can have spread."""
+        chance, connections = random.Random(f"{self.seed}/chase"), [self._connect(copy) for copy in self.copies]
+        while not self.stopping.wait(0.2):
+            point = chance.choice(self.targets.hot)
+            for connection in chance.sample(connections, len(connections)):
+                self._write_once(connection, [point], {})
+
+    def _write_once(self, connection, points, spoiler):
+        # No two attempts send the same value, so a value that is read names its write.
+        value = next(self.serial) / 1e6
+        call, body = connection.call("POST", "/v1/write", {"points": dict.fromkeys(points, value) | spoiler})
+        self.journal.write("write", **call, points=points, value=value, spoiled=bool(spoiler), answer=body)
 
     def _read(self, copy):
         """The copy's only reader, so its reads are in order. It pounces on a copy that comes back."""
