@@ -1,5 +1,7 @@
 //! What a replica says about itself.
 
+use std::time::Duration;
+
 use baton_model::{CopyId, GatewayId};
 
 use crate::{Loss, Standing};
@@ -19,6 +21,8 @@ pub struct Status {
     pub points: usize,
     /// Whether it has lost touch with a majority.
     pub cut_off: bool,
+    /// How long ago it was last level with a majority.
+    pub age: Duration,
     /// The other copies that it hears, and their standing.
     pub peers: Vec<(CopyId, Standing)>,
     /// Why its disk does not count, if it has lost data.

@@ -8,6 +8,7 @@ mod metrics;
 mod point_log;
 mod point_thread;
 mod service;
+mod start;
 mod status;
 mod system_alarms;
 mod waits;
@@ -107,7 +108,7 @@ fn start(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
         from_drive,
         view,
         viewed_at: now.local,
-        has_started: false,
+        start: start::Start::Lease,
         history: Default::default(),
         writes: Default::default(),
         actions: Default::default(),

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_lease::Readiness;
 use baton_model::{CopyId, Line, LocalTime, Now, Outcome};
 use baton_points::{Effect, Error, Notice, Replica, Request, Ticket, Written};
 use tokio::sync::oneshot;
@@ -14,6 +13,7 @@ use super::events;
 use super::history::History;
 use super::metrics::Metrics;
 use super::point_log::PointLog;
+use super::start::Start;
 use crate::clock::SystemClock;
 use crate::queue;
 use crate::threads::Doorbell;
@@ -35,8 +35,7 @@ pub struct PointThread {
     pub from_drive: queue::Receiver<FromDrive>,
     pub view: View,
     pub viewed_at: LocalTime,
-    /// Whether the lease side has got through its start, and could vote.
-    pub has_started: bool,
+    pub start: Start,
     pub history: History,
     pub writes: Waiters<Written>,
     pub actions: Waiters<Option<Outcome>>,
@@ -60,6 +59,10 @@ impl PointThread {
         let now = self.hear_drive_thread();
         if self.replica.deadline() <= now.local {
             self.replica.handle_timeout(now);
+        }
+        if self.start != Start::Over {
+            let points = self.replica.status(now);
+            self.start.note_points(now.local, points.standing, points.age);
         }
         self.perform_effects(now);
         self.to_drive.flush();
@@ -87,11 +90,7 @@ impl PointThread {
                     self.history.hear(now.local, gateway, chronicle);
                 }
                 FromDrive::View(view) => {
-                    self.has_started = match view.lease.readiness {
-                        Readiness::SavingCeiling => self.has_started,
-                        Readiness::Voting | Readiness::Provisional(_) => true,
-                        _ => false,
-                    };
+                    self.start.note_lease(&view.lease.readiness);
                     (self.view, self.viewed_at) = (view, now.local);
                 }
                 FromDrive::Reply(reply) => reply(),

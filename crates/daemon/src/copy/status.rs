@@ -8,6 +8,7 @@ use baton_points::{self as points, Standing};
 use baton_wire::LinkState;
 
 use super::point_thread::PointThread;
+use super::start::Start;
 use super::waits;
 use crate::api::{Link, Neighbour, State, Status};
 
@@ -35,10 +36,11 @@ impl PointThread {
     /// copies one after another would take the line's majority away.
     fn state_given(&self, points: &points::Status) -> State {
         let is_sure = !matches!(self.view.lease.readiness, Readiness::Provisional(_));
+        let has_started = self.start == Start::Over;
         match points.standing {
             _ if points.surviving => State::Survivor,
-            Standing::Serving if self.has_started && is_sure => State::Serving,
-            Standing::Serving | Standing::Provisional if self.has_started => State::Provisional,
+            Standing::Serving if has_started && is_sure => State::Serving,
+            Standing::Serving | Standing::Provisional if has_started => State::Provisional,
             _ => State::CatchingUp,
         }
     }

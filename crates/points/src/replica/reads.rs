@@ -110,6 +110,7 @@ impl Replica {
             fetched: self.fetched_points(),
             points: self.line.catalog.len(),
             cut_off: self.is_cut_off(now.local),
+            age: self.written_age(now.local),
             peers: self.peers_in_reach().collect(),
             loss: self.log.label.loss,
             disk_error: self.log.error().map(str::to_owned),
