@@ -34,3 +34,4 @@ One entry for each key decision.
 - [Doors for SCADA and historians](doors-for-scada.md): a shut door that cost 1.7 MB in every process, a panic that stops only its door, and seven things that the OPC UA library did not do.
 - [What a write costs](what-a-write-costs.md): from 9.3 cores to 6.5 by waking fewer threads, and shedding an overload that nobody could see.
 - [Late reviews](late-reviews.md): a second reader for the last protocol changes, the four bugs found, and verdicts on tests that were changed after failing.
+- [Checks that were changed](checks-that-were-changed.md): a second reading of each fault test that was edited after it failed, and the two that lost more than they had to.
