@@ -62,7 +62,8 @@ fn spread(options: &PlantOptions, hosts: &Hosts) -> Result<Vec<Place>> {
             }
             // Only the first copy uses the line's first host, so its loss takes no gateway with it.
             _ if position == 0 => line % count,
-            _ => (line + 1 + (position - 1) % (count - 1)) % count,
+            // The others shift each time round, so that a lost host's lines have many heirs.
+            _ => (line + 1 + (position - 1 + line / count) % (count - 1)) % count,
         };
         let port = next_ports[host];
         next_ports[host] += PORTS_PER_PROCESS + u16::from(options.opcua);
@@ -128,6 +129,15 @@ mod tests {
         }
         for host in hosts(5).copies {
             assert_eq!(places.iter().filter(|place| place.copies[0].ip() == host).count(), 120);
+        }
+    }
+
+    #[test]
+    fn the_lines_of_a_lost_host_pass_to_all_the_others_evenly() {
+        let (places, all) = (place(&site(60), &hosts(5)).unwrap(), hosts(5).copies);
+        let orphans = places.iter().filter(|place| place.copies[0].ip() == all[0]);
+        for &heir in &all[1..] {
+            assert_eq!(orphans.clone().filter(|place| place.copies[1].ip() == heir).count(), 3);
         }
     }
 
