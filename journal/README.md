@@ -35,3 +35,4 @@ One entry for each key decision.
 - [What a write costs](what-a-write-costs.md): from 9.3 cores to 6.5 by waking fewer threads, and shedding an overload that nobody could see.
 - [Late reviews](late-reviews.md): a second reader for the last protocol changes, the four bugs found, and verdicts on tests that were changed after failing.
 - [Checks that were changed](checks-that-were-changed.md): a second reading of each fault test that was edited after it failed, and the two that lost more than they had to.
+- [Checking across machines](checking-across-machines.md): one clock from round trips, faults that somebody else injects, and a gateway that costs a factor of nine.
