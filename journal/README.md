@@ -1,38 +1,51 @@
 # Journal
 
-One entry for each key decision.
+One entry for each key decision: the problem, the options with their numbers, the choice and the wrong guesses.
 
-- [Fifty thousand points in one page](fifty-thousand-points-in-one-page.md): units and families in the file, and a catalog of 0.4 MB instead of 6.5.
-- [Taking over a loop without a bump](taking-over-a-loop-without-a-bump.md): solve for the integrator, and do not lose or repeat a setpoint step.
-- [A plant to control](a-plant-to-control.md): a cheap simulated process with an unstable reactor in it.
+## Who may drive
+
 - [Timing a lease under drift and pauses](lease-timing.md): whose clock, which margin, and when to renew.
 - [The gateways clock the cycle](gateways-clock-the-cycle.md): one mechanism for rhythm, retry and detection.
-- [Why the lease is not kept in etcd](why-not-etcd.md)
+- [Revoking a lease instead of outliving it](takeover-by-fence.md): noticing a failure without being fooled, and where each millisecond goes.
 - [A token is a change of voters](tokens-as-leases.md), not a second protocol.
-- [Injecting faults from outside](injecting-faults-from-outside.md): routing rules, a relay and a preloaded library, with no root and no other program.
-- [Transport](transport.md): sealed UDP, and replay protection with no disk and no clock.
-- [Threads](threads.md): a drive thread that cannot block, what wakes each thread, and a gateway whose log is full.
-- [Latches and alarms are just points](latches-and-alarms-are-just-points.md): trips, acknowledgements, shelves and the journal as saved values, and which way each race falls.
-- [Holding an unstable reactor](holding-an-unstable-reactor.md): a cascade exposes a bump in the derivative; 0.04 K through 100 takeovers.
-- [Running a plant from one command](running-a-plant-from-one-command.md): no stray processes, no blind writes, shares without disks, and when to ask for a token.
+- [Why the lease is not kept in etcd](why-not-etcd.md): a gateway cannot check its lease, and it breaks the 2 s promise at its defaults.
+- [A fence and a write in flight](a-fence-and-a-write-in-flight.md): what Modbus does to the one rule, why the safe state is not a command, and the limit that remains.
+
+## What is true
+
 - [The order of updates](the-order-of-updates.md): counters, crash vectors without numbered lives, and sensors that do not go backward.
-- [Catching up](catching-up.md): seven holes in the first design, and 50,000 points in under 100 ms.
 - [Storing points](storing-points.md): a sealed log against redb, in cost and in 9,000 damaged files.
+- [Catching up](catching-up.md): seven holes in the first design, and 50,000 points in under 100 ms.
 - [One record for each action](one-record-for-each-action.md): why "look, then save" doses twice.
 - [Sharing a congested network](sharing-a-congested-network.md): the point plane starved the leases, and how it stopped.
-- [What records can prove](what-records-can-prove.md), and what they cannot: leases that nobody sees, and a promise that is mostly conditions.
-- [Measuring from outside](measuring-from-outside.md): a thousand failures in three minutes, a bump with no twin run, and four wrong guesses at a collapse.
-- [Bugs found by simulation](bugs-found-by-simulation.md): thirteen, nearly all in the time a takeover takes, and two places where the promises end.
-- [Bugs found by simulation](bugs-found-by-simulation.md): seventeen, most in the time a takeover takes, and two places where the promises end.
-- [Model checking, and a hostile reading](model-check.md): where the guarantees end, three rules wrongly thought needed, and the bugs that only reading found.
-- [What the drills found](what-the-drills-found.md): a congestion collapse, a reseed that never ended, and three missing rules that the first drills did not notice.
-- [Guarding the doors](guarding-the-doors.md): new keys without a restart, a flood that took a line, and what fuzzing a live line found.
-- [A console with no server of its own](a-console-with-no-server.md): a collapse at 600 lines, a stream that queues nothing, and a ramp that takeovers set back.
-- [A fence and a write in flight](a-fence-and-a-write-in-flight.md): what Modbus does to the one rule, why the safe state is not a command, and the limit that remains.
-- [What a watchdog should watch](what-a-watchdog-should-watch.md): never restart a node for what a restart cannot mend, and testing units where systemd does not run.
-- [Revoking a lease instead of outliving it](takeover-by-fence.md): noticing a failure without being fooled, and where each millisecond goes.
-- [Doors for SCADA and historians](doors-for-scada.md): a shut door that cost 1.7 MB in every process, a panic that stops only its door, and seven things that the OPC UA library did not do.
 - [What a write costs](what-a-write-costs.md): from 9.3 cores to 6.5 by waking fewer threads, and shedding an overload that nobody could see.
+
+## Control
+
+- [Fifty thousand points in one page](fifty-thousand-points-in-one-page.md): units and families in the file, and a catalog of 0.4 MB instead of 6.5.
+- [A plant to control](a-plant-to-control.md): a cheap simulated process with an unstable reactor in it.
+- [Taking over a loop without a bump](taking-over-a-loop-without-a-bump.md): solve for the integrator, and do not lose or repeat a setpoint step.
+- [Holding an unstable reactor](holding-an-unstable-reactor.md): a cascade exposes a bump in the derivative; 0.04 K through 100 takeovers.
+- [Latches and alarms are just points](latches-and-alarms-are-just-points.md): trips, acknowledgements, shelves and the journal as saved values, and which way each race falls.
+
+## Running it
+
+- [Transport](transport.md): sealed UDP, and replay protection with no disk and no clock.
+- [Threads](threads.md): a drive thread that cannot block, what wakes each thread, and a gateway whose log is full.
+- [Running a plant from one command](running-a-plant-from-one-command.md): no stray processes, no blind writes, shares without disks, and when to ask for a token.
+- [A console with no server of its own](a-console-with-no-server.md): a collapse at 600 lines, a stream that queues nothing, and a ramp that takeovers set back.
+- [Guarding the doors](guarding-the-doors.md): new keys without a restart, a flood that took a line, and what fuzzing a live line found.
+- [Doors for SCADA and historians](doors-for-scada.md): a shut door that cost 1.7 MB in every process, a panic that stops only its door, and seven things that the OPC UA library did not do.
+- [What a watchdog should watch](what-a-watchdog-should-watch.md): never restart a node for what a restart cannot mend, and testing units where systemd does not run.
+
+## Checking it
+
+- [What records can prove](what-records-can-prove.md), and what they cannot: leases that nobody sees, and a promise that is mostly conditions.
+- [Injecting faults from outside](injecting-faults-from-outside.md): routing rules, a relay and a preloaded library, with no root and no other program.
+- [Measuring from outside](measuring-from-outside.md): a thousand failures in three minutes, a bump with no twin run, and four wrong guesses at a collapse.
+- [Model checking, and a hostile reading](model-check.md): where the guarantees end, three rules wrongly thought needed, and the bugs that only reading found.
+- [Bugs found by simulation](bugs-found-by-simulation.md): seventeen, most in the time a takeover takes, and two places where the promises end.
+- [What the drills found](what-the-drills-found.md): a congestion collapse, a reseed that never ended, and three missing rules that the first drills did not notice.
 - [Late reviews](late-reviews.md): a second reader for the last protocol changes, the four bugs found, and verdicts on tests that were changed after failing.
 - [Checks that were changed](checks-that-were-changed.md): a second reading of each fault test that was edited after it failed, and the two that lost more than they had to.
 - [Checking across machines](checking-across-machines.md): one clock from round trips, faults that somebody else injects, and a gateway that costs a factor of nine.
