@@ -75,3 +75,11 @@ is used, caught two of the rest: half the drift margin, and the wait after a tok
 coincidences than chance reliably supplies. The order of the silent start took five copies, a stopped clock and three restarts. No rule proved redundant.
 Rerun the table after a change: fix 8 quietly stopped one story from reaching its rule, and only the table showed it.
 [The table](../docs/removed-rules.md) has them all.
+
+## One more, after later changes
+
+The same 100,000 seeds, rerun after the changes for congestion and Modbus, failed once (seed 93000, G4: 2.08 s after the heal). A renewal that was
+2.3 s late reached a voter after its holder had given the epoch up, and bound that voter for a whole lease to a gateway that had died meanwhile.
+Our first fix judged the request by the gateways' stamps, and did not work: the dead gateway's last reports had been delayed too, so its
+quote still looked young. But the holder's own stamps date it exactly. A voter now ignores a request that is a whole usable lease older than a
+canvass by the same life of the same copy. Refusing to sign is always safe.

@@ -124,6 +124,12 @@ impl Stamp {
         now.0.checked_sub(Duration::from_micros(self.micros)).filter(|_| self.boot == our_boot)
     }
 
+    /// How long after `earlier` this was issued, on the issuer's clock, if one life issued both.
+    pub fn since(self, earlier: Self) -> Option<Duration> {
+        let micros = self.micros.saturating_sub(earlier.micros);
+        (self.boot == earlier.boot).then_some(Duration::from_micros(micros))
+    }
+
     /// The earliest stamp after this one.
     pub fn next(self) -> Self {
         Self { micros: self.micros + 1, ..self }

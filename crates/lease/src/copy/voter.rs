@@ -1,6 +1,8 @@
 //! A copy as a voter: whom it backs, what it promises and what it signs.
 
-use baton_model::{CopyId, Epoch, LocalTime, Now};
+use std::collections::BTreeMap;
+
+use baton_model::{CopyId, Epoch, LocalTime, Now, Stamp};
 
 use super::ceiling::Ceiling;
 use super::watch::Watch;
@@ -20,6 +22,8 @@ pub(super) struct Voter {
     first_signed_at: Option<LocalTime>,
     last_renewal: Option<Renewal>,
     promises: Promises,
+    /// When each copy last began to canvass, on its own clock.
+    canvassed: BTreeMap<CopyId, Stamp>,
 }
 
 /// What the holder said of itself when it last renewed.
@@ -40,6 +44,7 @@ impl Voter {
             first_signed_at: None,
             last_renewal: None,
             promises: Promises::default(),
+            canvassed: BTreeMap::new(),
         }
     }
 
@@ -79,13 +84,14 @@ impl Voter {
 
     /// Backing commits to nothing, so this decides only how good a takeover is, not how safe.
     pub fn handle_canvass(
-        &self,
+        &mut self,
         now: Now,
         from: CopyId,
         canvass: Canvass,
         watch: &Watch,
         out: &mut Outbox,
     ) {
+        self.canvassed.insert(from, canvass.attempt);
         let is_old_news = !watch.served(now.local, |epoch| epoch > canvass.accused).is_empty();
         let we_reach_more = watch.reach(now.local).len() > canvass.reach.len() && !canvass.overdue;
         let holder_does_as_well = self.last_renewal(now.local, out).is_some_and(|renewal| {
@@ -121,7 +127,11 @@ impl Voter {
         ceiling: &mut Ceiling,
         out: &mut Outbox,
     ) {
-        if !self.promise(now.local, lease.epoch, ceiling, out) {
+        // By its own clock, its asker could no longer use it. Our promise would only delay a successor.
+        let age =
+            self.canvassed.get(&lease.epoch.owner()).and_then(|later| later.since(lease.asked));
+        let is_straggler = age.is_some_and(|age| age >= out.timing.usable_lease());
+        if is_straggler || !self.promise(now.local, lease.epoch, ceiling, out) {
             return;
         }
         self.last_renewal = Some(renewal);
