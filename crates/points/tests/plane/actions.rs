@@ -63,6 +63,19 @@ fn one_id_given_to_all_copies_at_once_is_saved_once_and_all_are_answered() {
 }
 
 #[test]
+fn a_proposal_gets_no_vote_from_a_copy_that_has_promised_a_later_ballot() {
+    let mut plane = Plane::serving(small_line(3));
+    // The rivals hear only B, and keep in step: it promises A, promises C, and then gets A's proposal.
+    plane.network.cut(A, &[C]);
+    plane.run_for(ms(10));
+    plane.disk_delay = ms(0);
+    let earlier = plane.begin_action(A, "dose", G1, true).unwrap();
+    let later = plane.begin_action(C, "dose", G2, true).unwrap();
+    assert_eq!(plane.await_answer(A, earlier), Answer::Action(Err(Error::Conflict)));
+    assert_eq!(plane.await_answer(C, later), Answer::Action(Ok(None)));
+}
+
+#[test]
 fn a_pending_action_is_pursued_again_after_a_blackout_and_a_lost_disk() {
     let mut plane = Plane::serving(small_line(3));
     assert_eq!(plane.act(A, "dose", G1, true), Ok(None));

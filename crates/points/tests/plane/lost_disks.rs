@@ -126,6 +126,28 @@ fn an_acknowledgement_stops_counting_when_its_sender_restarts() {
 }
 
 #[test]
+fn a_snapshot_stops_counting_when_another_copy_restarts() {
+    let mut plane = Plane::serving(Line { restart: Restart::Strict, ..small_line(3) });
+    // C starts, and merges A's snapshot.
+    plane.network.cut(C, &[B]);
+    plane.kill(C);
+    plane.start(C);
+    assert_eq!(plane.expect_stuck(C), Waiting::Copies(vec![B]));
+
+    // B's snapshot would be the last that C needs, but neither has the write.
+    plane.network.cut(C, &[A]);
+    plane.save(A, 1.0);
+    plane.network.heal();
+    plane.network.cut(A, &[B, C]);
+    plane.restart_with(B, MemoryDisk::default());
+    assert_eq!(plane.expect_stuck(C), Waiting::Copies(vec![A]));
+
+    plane.network.heal();
+    plane.expect(C, Standing::Serving);
+    assert_eq!(plane.shown(C).0, 1.0);
+}
+
+#[test]
 fn a_line_that_has_lost_most_disks_says_so_and_waits() {
     let mut plane = Plane::serving(small_line(3));
     plane.blackout();

@@ -203,3 +203,27 @@ fn a_watcher_hears_of_each_changed_point_once() {
     assert_eq!(plane.replica(B).take_changes(), [plane.recipe(0)]);
     assert_eq!(plane.replica(B).take_changes(), []);
 }
+
+#[test]
+fn a_pull_that_is_cut_short_does_not_finish_with_the_chunks_of_a_later_snapshot() {
+    let mut plane = Plane::serving(line_of(3, 2_000, 3));
+    let points: Vec<_> = (0..2_000).map(|nth| plane.recipe(nth)).collect();
+    plane.network.cut(C, &[A, B]);
+    plane.write(A, &points, 1.0).unwrap();
+    plane.run_for(ms(500));
+
+    // C gets the first few chunks, and is cut off until A has dropped that snapshot.
+    plane.network.heal();
+    plane.network.cut(C, &[B]);
+    plane.network.bytes = 0;
+    plane.run_until(ms(1_000), |plane| plane.network.bytes > 10_000).expect("C pulls");
+    plane.network.cut(C, &[A]);
+    plane.write(A, &points, 2.0).unwrap();
+    plane.run_for(ms(3_000));
+    assert_eq!(plane.shown(C).0, 0.0, "the pull was not cut short");
+
+    plane.network.heal();
+    plane.network.cut(C, &[B]);
+    plane.run_until(ms(1_000), |plane| plane.shown(C).0 != 0.0).expect("the pull ends");
+    assert!(points.iter().all(|&point| plane.read(C, point).unwrap().value == Some(2.0)));
+}
