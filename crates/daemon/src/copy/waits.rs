@@ -24,7 +24,15 @@ pub fn all(
     let catching_up =
         points.waiting.as_ref().map(|waiting| for_points(line, status, points, waiting));
     let starting = for_vote(line, lease.readiness);
-    let own = [stuck, disk, catching_up, starting, for_majority(status, points, lease)];
+    let has_only_to_level =
+        status.state == State::CatchingUp && catching_up.is_none() && starting.is_none();
+    let levelling = has_only_to_level.then(|| {
+        wait(
+            "its points have yet to be level with a majority's",
+            "if this lasts, check that the copies reach each other's points ports, both ways",
+        )
+    });
+    let own = [stuck, disk, catching_up, starting, levelling, for_majority(status, points, lease)];
     own.into_iter().flatten().chain(for_neighbours(status)).collect()
 }
 
