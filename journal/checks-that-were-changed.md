@@ -43,3 +43,30 @@ is it as strict as before, and was the change fair? Most first versions were nev
 ## The outside check's own changes
 
 No check was loosened. Its recorder was mended twice after a failure; both are in [its report](../outside/REPORT.md#findings).
+A third reader judged those two, and the changes below them, which nobody had read.
+
+| Change | As strict? | Fair? |
+|---|---|---|
+| A client reopens an idle connection that is readable | Yes. It looks before it sends, never repeats a request, and the call's time includes the new connection. A request that is lost once sent still breaks T3. It would not notice a copy that closes idle connections, which nothing promises | Yes. The old connection led to a process that the recorder had killed |
+| Each node has its own process group | Yes: T4 still fails on any exit that was not asked for. The commit also made P1 stricter | Yes. The signal was not among the faults, and the same seed was run again |
+| The audit's `a_survivor_may_lack_saved_writes` gained a restart (`b8c9fb0`) | Stricter. Its claim about G5 is the same, and its old history, a fall from an unsaved value within one life, is now a breach with a test of its own | Yes: the audit had become stricter, and the story had to be a legal one again |
+| The deposed holder's story has five copies, and kills the successor | Yes, though it is weak. It fails, by a read that goes backward, only when the copy ignores the saved era altogether. With four of the five places that heed the era removed, it still passed. The story after it caught the removal of `forget_before` alone | Yes. With three copies and the successor dead, the emptied copy rightly never serves (tried). With the successor alive there is a right value to show |
+| The survivor's conflict story ends the token first | Nearly: no story has the conflict arise while the token lasts. Tried that way, all copies show the survivor's value and the conflict is reported. It still fails without the token's place in the order | Yes. All that differed was the survivor's own `unconfirmed`, which is meant |
+| The OPC UA flood's mangling stops at the flood's own 10 s (`c33add0`) | Yes: no assertion changed, and the flood was always meant to end then. Before and after, nothing asserts that a mangled request was sent | Yes. The loop relied on being cancelled, and Python 3.11's `wait_for` drops a cancellation that meets an answer (10 times of 10 in a small trial). A server that hung would have ended the loop, and not prolonged it |
+
+## A second reading of "serving waits to be level" (`14c597f`)
+
+**Can a copy wait for ever, while it votes and drives?** Only while its points cannot exchange with a majority and its lease side can, which takes a
+fault on the points ports alone. It was tried on real processes, by dropping a restarted copy's datagrams 0.7 s into its silence:
+
+| Dropped | The copy | After the heal |
+|---|---|---|
+| Both points ports, both ways | stayed `catching_up`, voted, and said that it was cut off | `serving` in 0.1 s |
+| Both ports, outward, after it had missed a write | the same, but **gave no reason**. It now says that it has yet to be level | `serving` in 0.15 s |
+| The quiet port only | served | |
+
+Such a copy can win the lease, but it cannot compute: that needs a majority's snapshots, and merging those makes it level. With the third copy killed,
+the two took turns at holding the outputs, and the safe state came 3 s after the kill. So the wait is right, and ends when its cause does.
+
+It narrows the gap and does not close it. "Level" is timed by when a heartbeat or snapshot arrives, not by when it was sent, and a provisional
+copy skips the wait. [The promises](../docs/promises.md) now say which writes G5 is certain of. The simulator does not run this code: one unit test and the outside check do.
