@@ -45,3 +45,17 @@ fn a_benchmark_measures_and_audits_one_run_and_a_forged_command_fails_that_audit
     assert!(!is_clean);
     assert_eq!(audit["verdicts"]["G1"]["status"], "broken");
 }
+
+#[test]
+fn a_line_is_driven_over_modbus_and_scraped_through_a_takeover_and_its_audit_is_clean() {
+    let dir = tempfile::tempdir().unwrap();
+    let (is_clean, report) = baton(
+        "bench --modbus --scrape --case steady,kill --seconds 5 --rounds 1 --points 12000 --json \
+         --base-address 127.43.0.0",
+        dir.path(),
+    );
+    assert!(is_clean, "{report:#}");
+    for count in ["/modbus/reads", "/modbus/writes", "/scrapes", "/cases/1/gap_ms/count"] {
+        assert!(report.pointer(count).and_then(Value::as_u64) > Some(0), "{count}");
+    }
+}

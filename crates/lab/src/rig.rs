@@ -7,7 +7,6 @@ use std::time::Duration;
 use anyhow::Result;
 
 use crate::faults::{Injector, Sandbox};
-use crate::init::{self, PlantOptions};
 use crate::manifest::Manifest;
 use crate::ready;
 use crate::supervisor::Supervisor;
@@ -23,16 +22,9 @@ pub struct Rig {
 }
 
 impl Rig {
-    /// Writes a plant into `dir`, starts it from `binary`, and waits until every line is driven.
+    /// Starts the new plant in `dir`, and waits until every line is driven.
     /// Faults of clocks, live disks and single threads need `preload`.
-    pub fn start(
-        sandbox: &Sandbox,
-        dir: &Path,
-        options: &PlantOptions,
-        binary: &Path,
-        preload: bool,
-    ) -> Result<Self> {
-        let manifest = init::init(dir, options, binary)?;
+    pub fn start(sandbox: &Sandbox, dir: &Path, manifest: Manifest, preload: bool) -> Result<Self> {
         let supervisor = Arc::new(Supervisor::new(manifest, &dir.join("output")));
         let scratch = dir.join("faults");
         let injector = if preload {

@@ -7,6 +7,7 @@ mod loops;
 pub(crate) mod machine;
 mod measure;
 mod options;
+mod racks;
 mod report;
 mod stage;
 pub(crate) mod statistics;
@@ -21,9 +22,11 @@ use baton_audit::audit_paths_with;
 
 use self::machine::Metronome;
 pub use self::options::{Case, Options};
+use self::racks::Racks;
 pub use self::report::Report;
 use self::stage::Stage;
 use crate::faults::Sandbox;
+use crate::init;
 use crate::rig::Rig;
 
 /// Runs the benchmark with nodes started from `binary`, and tells `progress` of each step.
@@ -44,7 +47,9 @@ pub fn run(
 
     progress("starting the plant");
     let stalls_disks = cases.iter().any(|c| matches!(c, Case::DiskStall | Case::DiskStallAll));
-    let rig = Rig::start(sandbox, &dir, &options.plant, binary, stalls_disks)?;
+    let manifest = init::init(&dir, &options.plant, binary)?;
+    let racks = options.modbus.then(|| Racks::install(&dir, &manifest)).transpose()?;
+    let rig = Rig::start(sandbox, &dir, manifest, stalls_disks)?;
     let metronome = Metronome::start();
     let run = Stage::set(&rig, &dir, options)?.play(&cases, progress)?;
     let lateness = metronome.stop();
@@ -54,6 +59,7 @@ pub fn run(
     let measure = |records: &_, line: &_| measure::line(&run, records, line);
     let (audit, lines) = audit_paths_with(&[&dir], &Default::default(), measure)?;
     let mut report = Report::new(options, &run, &lines, &lateness, audit);
+    report.modbus = racks.as_ref().map(Racks::requests);
     if let Some(path) = &options.samples {
         fs::write(path, report.samples_as_csv())
             .with_context(|| format!("cannot write {}", path.display()))?;

@@ -39,6 +39,12 @@ pub struct Options {
     /// Keep this many consoles open on each line, each streaming 100 points five times a second
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub watchers: usize,
+    /// Fetch every copy's metrics once a second
+    #[arg(long)]
+    pub scrape: bool,
+    /// Put each gateway's sensors and actuators on a device that it reaches over Modbus TCP
+    #[arg(long)]
+    pub modbus: bool,
     /// Seeds the clients' choices and the moments of faults
     #[arg(long, value_name = "N", default_value_t = 1)]
     pub seed: u64,

@@ -10,6 +10,7 @@ use serde::Serialize;
 use super::machine::Cost;
 use super::measure::{GapSample, Samples, cycles_lost_in};
 use super::options::{Case, Options};
+use super::racks::Requests;
 use super::stage::{Phase, Run};
 use super::statistics::{Distribution, ms};
 use crate::faults::Traffic;
@@ -32,6 +33,10 @@ pub struct Report {
     pub failed_reads: u64,
     /// Values that were streamed to watchers.
     pub watched: u64,
+    /// Requests for metrics that were answered.
+    pub scrapes: u64,
+    /// What the gateways asked of their Modbus devices, if they had any.
+    pub modbus: Option<Requests>,
     /// What a bad network carried and lost.
     pub traffic: Option<Traffic>,
     /// The verdict on the same run.
@@ -152,6 +157,8 @@ impl Report {
             cases,
             reads: run.tallies.values().map(|tally| tally.reads).sum(),
             watched: run.tallies.values().map(|tally| tally.watched).sum(),
+            scrapes: run.tallies.values().map(|tally| tally.scrapes).sum(),
+            modbus: None,
             failed_reads: run.tallies.values().map(|tally| tally.failed_reads).sum(),
             traffic: run.traffic,
             audit: Audit { clean: audit.is_clean(), verdicts: audit.verdicts, flaws: audit.flaws },

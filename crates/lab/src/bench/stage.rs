@@ -91,6 +91,9 @@ impl<'a> Stage<'a> {
         let (manifest, timing) = (rig.manifest(), options.plant.timing());
         let load = Load::start(manifest, dir, timing, Workload::standard(), options.seed)?;
         load.add_watchers(options.watchers);
+        if options.scrape {
+            load.add_scrapers();
+        }
         Ok(Self { rig, load, follower: Follower::new(manifest), options })
     }
 

@@ -45,6 +45,8 @@ impl Report {
             (options.stagger, "staggered"),
             (options.dead_gateway, "a dead gateway"),
             (options.burst, "in a burst"),
+            (options.modbus, "over Modbus"),
+            (options.scrape, "scraped"),
         ];
         flags.iter().filter(|(is_on, _)| *is_on).try_for_each(|(_, flag)| write!(f, ", {flag}"))?;
         if options.watchers > 0 {

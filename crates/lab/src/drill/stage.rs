@@ -17,6 +17,7 @@ use crate::bench::machine::Ticks;
 use crate::clock;
 use crate::faults::{Crash, Fault, Injected, Sandbox, Traffic};
 use crate::follow::Follower;
+use crate::init;
 use crate::load::{Load, Workload};
 use crate::rig::Rig;
 
@@ -53,7 +54,8 @@ impl<'a> Stage<'a> {
         sandbox: &Sandbox,
         progress: &'a (dyn Fn(&str) + Sync),
     ) -> Result<Self> {
-        let rig = Rig::start(sandbox, &drill.dir, &drill.plant, &drill.binary, true)?;
+        let manifest = init::init(&drill.dir, &drill.plant, &drill.binary)?;
+        let rig = Rig::start(sandbox, &drill.dir, manifest, true)?;
         rig.injector.seed(drill.seed);
         let workload = Workload::standard().with_actions().times(drill.load.into());
         Ok(Self {

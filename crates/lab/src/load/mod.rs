@@ -6,6 +6,7 @@ mod lookout;
 mod pacer;
 mod probing;
 mod recorder;
+mod scrapers;
 mod tally;
 mod targets;
 mod watchers;

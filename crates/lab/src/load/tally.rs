@@ -19,6 +19,8 @@ pub struct Tally {
     pub failed_actions: u64,
     /// Values that were streamed to watchers.
     pub watched: u64,
+    /// Requests for metrics that were answered.
+    pub scrapes: u64,
     /// Requests that were never sent, because too many were unanswered.
     pub shed: u64,
     /// The first few answers that were not even of the right shape. Any of them fails a run.
