@@ -60,7 +60,7 @@ their stories, and found two holes in the retreats.
 ## What it costs
 
 One gateway with 1,000 sensors and 100 loops; ten requests a cycle to a `pymodbus` device on loopback. Two runs of 20 s each, on a machine with a
-load of over 40, so the tails are rough.
+load of over 40, so the tails are rough. The script was not kept; [a later measurement](a-whole-line-over-modbus.md) can be repeated.
 
 | | Simulated | Modbus |
 |---|---|---|
