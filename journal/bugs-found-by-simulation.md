@@ -83,3 +83,8 @@ The same 100,000 seeds, rerun after the changes for congestion and Modbus, faile
 Our first fix judged the request by the gateways' stamps, and did not work: the dead gateway's last reports had been delayed too, so its
 quote still looked young. But the holder's own stamps date it exactly. A voter now ignores a request that is a whole usable lease older than a
 canvass by the same life of the same copy. Refusing to sign is always safe.
+
+Then 50,000 seeds that had never been run, from 1,000,000, failed once (seed 1037748). A survivor restarted with unsaved writes, and surveyed two
+of three peers while it was still catching up, so that it did not count toward the majority itself. When it did, nothing looked at the survey again. It went on
+showing its value, marked `unsaved`, while the plant ran on another, until the fourth copy returned. The survey is now checked at every tick.
+At about one find in 100,000 new seeds, there are more to come.

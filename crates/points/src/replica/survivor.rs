@@ -156,10 +156,13 @@ impl Replica {
             unsaved.batch.values.iter().any(shows)
         });
         let is_owed = unsaved.values().any(|unsaved| !unsaved.is_pending);
-        let back = self.peers_in_reach().filter(|&(_, standing)| standing > Standing::CatchingUp);
-        if is_owed && self.survivor.survey.is_none() && self.is_majority(back.count(), true) {
+        let back =
+            self.peers_in_reach().filter(|&(_, standing)| standing > Standing::CatchingUp).count();
+        if is_owed && self.survivor.survey.is_none() && self.is_majority(back, true) {
             self.survivor.survey = Some(self.survey_from_now());
         }
+        // The survey may have lacked only ourselves, if we were catching up when the others answered.
+        self.finish_return();
     }
 
     /// Once we have seen what the majority saved, our unsaved writes become ordinary ones.
