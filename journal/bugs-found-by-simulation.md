@@ -76,6 +76,10 @@ coincidences than chance reliably supplies. The order of the silent start took f
 Rerun the table after a change: fix 8 quietly stopped one story from reaching its rule, and only the table showed it.
 [The table](../docs/removed-rules.md) has them all.
 
+Three rules of the point plane had escaped every test, and each now has a story. None is redundant. Without the ledger's promise, two copies that hear only a third
+save different records for one id. Without merging in one round, a copy serves on a snapshot from before a write and another from an emptied disk. And with two snapshots'
+chunks mixed, a copy shows half a batch. The other half of that last rule, which drops a late chunk of the earlier snapshot, is not in the table.
+
 ## One more, after later changes
 
 The same 100,000 seeds, rerun after the changes for congestion and Modbus, failed once (seed 93000, G4: 2.08 s after the heal). A renewal that was
