@@ -29,3 +29,12 @@ gap from before the outage until after the machine is back. That is stricter tha
 - **Holders piled up.** Each line's second copy was on the next host, so all the lines of a lost host went to one neighbour. Two failures put all three holders on one
   host. The other copies now shift each time round, so a host's lines have many heirs.
 - **Holders do not go home**, and a host that starts late begins with none. Moving a line unasked is a risk that we did not want to take for the sake of tidiness: `baton handover` does it.
+
+## On real machines
+
+[The figures](../docs/several-machines.md#what-has-been-measured) for 60 lines on six machines agree with the namespaces: a worst gap of 184 ms with gateways apart, and 1,569 ms with one beside the
+holder. Real loss of unsynced writes, on one machine and on all, cost no saved write. Clock errors were 0.9 to 1.8 ms, well inside the 20 ms that had mattered above.
+
+Two things surprised us. We had sized the machines by what a line costs, but the network's tunnels and the kernel took more than Baton did: the copies used 0.9 cores of a machine that was 2.5 to 3 cores busy.
+And the roughest moments were not the failures but the returns, when every client connects at once: all 15 needless takeovers of the first run fell in the seconds after the load began or the power came back.
+That is still open. So is 600 lines, for want of machines.
