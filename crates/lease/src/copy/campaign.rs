@@ -1,5 +1,7 @@
 //! One attempt to take the line: canvass, claim, fence, and the first lease.
 
+use std::time::Duration;
+
 use baton_model::{CopyId, Epoch, GatewayId, LocalTime, NodeId, Stamp, Takeover};
 
 use super::term::Term;
@@ -120,11 +122,11 @@ impl Campaign {
         }
     }
 
-    /// `overdue` says that the line has needed a new holder for a long time.
+    /// `needed_for` is how long the line has needed a new holder.
     pub fn step(
         mut self,
         now: LocalTime,
-        overdue: bool,
+        needed_for: Duration,
         watch: &Watch,
         rng: &mut fastrand::Rng,
         out: &mut Outbox,
@@ -163,7 +165,15 @@ impl Campaign {
             term.release = release;
             term.step(now, watch, rng, out);
         }
-        let retry = if overdue { out.timing.retry } else { watch.retry(now) };
+        let overdue = needed_for >= out.timing.cycle * 8;
+        // By now every copy is canvassing. If the network is the trouble, they must not add to it.
+        let retry = match self.phase {
+            _ if !overdue => watch.retry(now),
+            Phase::Canvassing { .. } => {
+                (needed_for / 16).min(out.timing.cycle * 4).max(out.timing.retry)
+            }
+            _ => out.timing.retry,
+        };
         if out.fires(now, &mut self.next_retry, retry) {
             self.ask(now, overdue, watch, out);
         }

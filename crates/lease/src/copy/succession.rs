@@ -105,8 +105,8 @@ impl Elector {
         };
         let Some(mut campaign) = campaign else { return };
         campaign.is_out_of_touch = self.is_out_of_touch(now);
-        let overdue = now - since >= self.out.timing.cycle * 8;
-        match campaign.step(now, overdue, &self.watch, &mut self.rng, &mut self.out) {
+
+        match campaign.step(now, now - since, &self.watch, &mut self.rng, &mut self.out) {
             Progress::Running(campaign) => self.campaign = Some(campaign),
             Progress::Abandoned => self.out.wake_at(now),
             Progress::Won(term) => {

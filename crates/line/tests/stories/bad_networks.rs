@@ -78,6 +78,19 @@ fn a_bad_network_alone_neither_moves_the_line_nor_ends_its_lease() {
 }
 
 #[test]
+fn a_line_that_a_swamped_network_has_stopped_does_not_keep_it_swamped() {
+    let mut stage = stage(Kind::Quiet, Takeover::Fence, 2);
+    let mut sent_in_ten_seconds = |kind| {
+        stage.network = Network::new(kind, 0);
+        stage.run(ms(10_000));
+        stage.network.sent
+    };
+    let [healthy, _, swamped] =
+        [Kind::Quiet, Kind::Swamped, Kind::Swamped].map(&mut sent_in_ten_seconds);
+    assert!(swamped < healthy * 2, "{swamped} messages against {healthy}");
+}
+
+#[test]
 #[ignore = "a measurement, which takes minutes"]
 fn survey() {
     fn over_seeds<T: Send>(seeds: u64, run: impl Fn(u64) -> T + Sync) -> Vec<T> {

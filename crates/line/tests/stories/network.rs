@@ -6,6 +6,8 @@ use std::time::Duration;
 use baton_model::NodeId;
 
 pub struct Network {
+    /// How many messages have been sent.
+    pub sent: usize,
     kind: Kind,
     dice: fastrand::Rng,
     /// For each direction of each link: whether it is in a burst of loss, and until when.
@@ -20,11 +22,13 @@ pub enum Kind {
     Busy,
     /// 10% loss in bursts of 50 ms on average, and a delay of 30 ms on average.
     Congested,
+    /// A second in a queue, which is too long for any lease.
+    Swamped,
 }
 
 impl Network {
     pub fn new(kind: Kind, seed: u64) -> Self {
-        Self { kind, dice: fastrand::Rng::with_seed(seed), bursts: BTreeMap::new() }
+        Self { sent: 0, kind, dice: fastrand::Rng::with_seed(seed), bursts: BTreeMap::new() }
     }
 
     pub fn quiet() -> Self {
@@ -33,11 +37,13 @@ impl Network {
 
     /// When a message that is sent now arrives, if it does.
     pub fn arrival(&mut self, now: Duration, from: NodeId, to: NodeId) -> Option<Duration> {
+        self.sent += 1;
         let dice = &mut self.dice;
         let mut exponential =
             |ms: f64| Duration::from_secs_f64(-(1.0 - dice.f64()).ln() * ms / 1e3);
         match self.kind {
             Kind::Quiet => Some(now),
+            Kind::Swamped => Some(now + Duration::from_secs(1)),
             Kind::Busy if (30_000..30_200).contains(&(now.as_millis() % 60_000)) => None,
             Kind::Busy => {
                 (dice.f64() >= 0.01).then(|| now + Duration::from_micros(dice.u64(..20_000)))
