@@ -2,11 +2,19 @@
 
 One entry for each key decision: the problem, the options with their numbers, the choice and the wrong guesses.
 
+The baseline, against which later figures are compared, is commit `c32ab63`. Three runs under the standard load, on 32 cores:
+
+| Baseline | Gap after a failure, ms | Cores | MiB | Saved write, p99, ms |
+|---|---|---|---|---|
+| 1 line | 1,302 to 1,402 (three kills) | 0.12 to 0.13 | 22 to 23 | 2.5 to 2.6 |
+| 60 lines | median 1,402, p99 1,505, worst 1,603 (540 failures) | 8.6 to 9.3 | 1,058 to 1,063 | 4.4 to 5.4 |
+
 ## Who may drive
 
 - [Timing a lease under drift and pauses](lease-timing.md): whose clock, which margin, and when to renew.
 - [The gateways clock the cycle](gateways-clock-the-cycle.md): one mechanism for rhythm, retry and detection.
 - [Revoking a lease instead of outliving it](takeover-by-fence.md): noticing a failure without being fooled, and where each millisecond goes.
+- [The gap, measured](the-gap-measured.md): three designs on three networks, against the baseline and etcd, and the targets missed.
 - [A token is a change of voters](tokens-as-leases.md), not a second protocol.
 - [Why the lease is not kept in etcd](why-not-etcd.md): a gateway cannot check its lease, and it breaks the 2 s promise at its defaults.
 - [A fence and a write in flight](a-fence-and-a-write-in-flight.md): what Modbus does to the one rule, why the safe state is not a command, and the limit that remains.
