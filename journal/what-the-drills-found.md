@@ -81,3 +81,21 @@ Seven runs, 2.2 line-hours in all, broke no promise and left no line stuck.
 Tokens were added to the episodes before the last run, so the first six seeds now draw other faults. Random episodes try G4 less
 than one might think: it was judged 31 times in that last run, because a second fault or a lost majority voids it. The named scenarios and the
 benchmarks are its better test.
+
+## Thirty minutes on sixty lines: failed
+
+`baton drill random --lines 60 --copies mixed --duration 30m --seed 2027`, at 3a7c718, applied about 40,000 faults, with 6,119 changes of holder and
+3.3 million commands. G1 to G3, G5 to G8 and the windows held, with nothing excused. **G4 was broken in 398 of 1,600 checks.** Twice the whole plant
+went dark at once, for about 16 s and about 85 s, and then recovered by itself.
+
+Other work was running on the same machine. In the first outage a bad network was being played through the relay, and the age of accepted inputs climbed from 60 ms
+past 500 within a second, on both lines that we looked at: a queue was growing. The second coincided with another 60-line plant, at a load average over 120, and
+ended with it. So we think that the relay was starved, and became a network with a deep queue and too little capacity. We have not proved that, nor that all
+398 breaches lie inside those two outages.
+
+It would be easy to stop there, but a 16 s outage wants something to keep it going. On virtual time we gave one line of five copies a second of delay. With no
+holder, every copy canvassed every 50 ms, and the lease plane sent **18,040 messages in 10 s against 2,704 in health**: whatever swamps a network,
+the stopped lines would keep it swamped. A canvass is now repeated less often the longer the line has needed a holder, down to every 400 ms, which gives 4,040
+(`a_line_that_a_swamped_network_has_stopped_does_not_keep_it_swamped`). We have not counted the point plane's messages in that state.
+
+The drill has not been run since that change. Until it passes, on a machine doing nothing else, this is open.
