@@ -61,11 +61,7 @@ impl Elector {
             self.watch.newest_obeyed() < epoch && now - self.leased_at >= self.out.timing.lease * 2;
         if is_replaced || was_never_obeyed || !term.is_leased(now, &self.out) {
             let is_fenced = self.watch.newest_fence() > epoch;
-            self.out.tell(Event::Lost(
-                epoch,
-                if is_fenced { Closure::Fenced } else { Closure::Expired },
-            ));
-            self.term = None;
+            self.end_term(if is_fenced { Closure::Fenced } else { Closure::Expired });
         } else {
             term.step(now, &self.watch, &mut self.rng, &mut self.out);
         }
