@@ -1,5 +1,18 @@
 //! Runs one node of a line: the sockets, clocks, disks and threads around the protocol machines.
 //!
+//! A module uses only those below it:
+//!
+//! ```text
+//! run        a process, from start to exit      provision  the keys and disks of a new plant
+//! http       the API and the console            doors      OPC UA and Sparkplug
+//! copy       a copy's threads, and its service  gateway    a gateway's threads, log and devices
+//! api        the bodies of the API
+//! access     who may do what                    transport  one plane's socket
+//! node       configuration and keys
+//! disk       the data directory, and small files
+//! os         clocks, threads and systemd        layout     where files lie      tls  certificates
+//! ```
+//!
 //! | Thread | In a copy | In a gateway |
 //! |---|---|---|
 //! | `drive` | the lease socket and the driver | the lease socket, the gateway, its log and its I/O |
@@ -8,7 +21,7 @@
 //! | `modbus` | | talks to the devices, if it has any |
 //! | `point-log` | syncs the point log | |
 //! | `changes` | syncs the record of who changed what | |
-//! | `chores` | takes up changed keys, tokens and certificates | takes up changed keys |
+//! | `housekeeping` | takes up changed keys, tokens and certificates | takes up changed keys |
 //! | `opc-ua`, `sparkplug` | the doors, if the line has them | |
 //! | `diagnostics` | writes to standard error | the same |
 //!
@@ -21,26 +34,16 @@ pub mod layout;
 pub mod provision;
 pub mod tls;
 
-mod chores;
-mod clock;
 mod copy;
-mod directory;
 mod disk;
 mod doors;
-mod entropy;
 mod gateway;
 mod http;
 mod node;
-mod queue;
-mod shield;
-mod systemd;
-mod threads;
-mod traffic;
+mod os;
+mod run;
 mod transport;
-mod vitals;
 
-pub use chores::EVERY as RELOAD_EVERY;
-pub use copy::run_copy;
 pub use disk::EpochFile;
-pub use gateway::run_gateway;
-pub use node::NodeOptions;
+pub use node::{NodeOptions, RELOAD_EVERY};
+pub use run::{run_copy, run_gateway};

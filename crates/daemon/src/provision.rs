@@ -1,24 +1,17 @@
 //! Makes the keys and data directories of a new plant.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
-use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use baton_model::Line;
 use baton_wire::{ArbiterKey, NodeKey, PublicKey, PublicKeys};
 
 use crate::access::{ApiTokens, Grant, Role};
-use crate::disk::DataDir;
+use crate::disk::{DataDir, PUBLIC, SECRET, create, read_text};
 use crate::doors::opc_ua::certificates;
-use crate::entropy;
 use crate::layout::{LineDir, PlantDir};
+use crate::os::random;
 use crate::tls::Authority;
-
-pub(crate) const SECRET: u32 = 0o600;
-pub(crate) const PUBLIC: u32 = 0o644;
 
 /// The key of the plant's arbiter, which is made if there is none yet.
 pub fn arbiter(plant: &PlantDir) -> Result<ArbiterKey> {
@@ -26,7 +19,7 @@ pub fn arbiter(plant: &PlantDir) -> Result<ArbiterKey> {
     if !path.exists() {
         create(&path, &new_arbiter_key().to_text(), SECRET)?;
     }
-    crate::disk::read_text(&path, ArbiterKey::from_text)
+    read_text(&path, ArbiterKey::from_text)
 }
 
 /// The plant's certificate authority, which is made if there is none yet.
@@ -36,22 +29,22 @@ pub fn authority(plant: &PlantDir) -> Result<Authority> {
         create(&plant.authority(), &certificate, PUBLIC)?;
         create(&plant.authority_key(), &key, SECRET)?;
     }
-    crate::disk::read_text(&plant.authority_key(), Authority::from_text)
+    read_text(&plant.authority_key(), Authority::from_text)
 }
 
 /// A new key for the arbiter.
 pub fn new_arbiter_key() -> ArbiterKey {
-    ArbiterKey::from_seed(entropy::bytes())
+    ArbiterKey::from_seed(random::bytes())
 }
 
 /// A new key for a node.
 pub fn new_node_key() -> NodeKey {
-    NodeKey::from_seed(entropy::bytes())
+    NodeKey::from_seed(random::bytes())
 }
 
 /// A new bearer token for the HTTP API.
 pub fn new_api_token() -> String {
-    hex::encode(entropy::bytes::<24>())
+    hex::encode(random::bytes::<24>())
 }
 
 /// Gives each node of a new line its key and its data directory, and the line its shared files.
@@ -74,20 +67,9 @@ pub fn line(dir: &LineDir, line: &Line, arbiter: PublicKey, api_token: &str) -> 
     create(&dir.api_tokens(), &ApiTokens([first].into()).to_text(), PUBLIC)
 }
 
-pub(crate) fn create(path: &Path, text: &str, mode: u32) -> Result<()> {
-    let write = || {
-        let parent = path.parent().expect("the layout's files lie in directories");
-        fs::create_dir_all(parent)?;
-        let mut file = File::options().write(true).create_new(true).mode(mode).open(path)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()?;
-        File::open(parent)?.sync_all()
-    };
-    write().with_context(|| format!("cannot create {}", path.display()))
-}
-
 #[cfg(test)]
 mod tests {
+    use std::fs;
     use std::os::unix::fs::PermissionsExt;
 
     use super::*;

@@ -15,9 +15,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use self::allowance::Allowance;
 pub use self::tokens::{ApiTokens, Grant, Role};
 use self::tokens::{Digest, sha256};
-use crate::chores::Live;
 use crate::disk::read_text;
-use crate::node::Node;
+use crate::node::{Live, Node};
 
 /// The connections that a token with a limited rate may hold at one copy.
 const CONNECTIONS_EACH: usize = 256;
@@ -49,7 +48,7 @@ pub(crate) struct Caller {
 impl Access {
     pub fn watch(node: &Node) -> Result<Self> {
         let path = node.line_dir.api_tokens();
-        let accounts = node.chores.watch(vec![path.clone()], move || {
+        let accounts = node.housekeeping.watch(vec![path.clone()], move || {
             let ApiTokens(grants) = read_text(&path, ApiTokens::from_text)?;
             let accounts = grants.into_iter().map(|(name, grant)| Account::new(name, grant));
             Ok(accounts.map(|account| (account.grant.sha256, Arc::new(account))).collect())

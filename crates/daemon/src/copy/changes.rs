@@ -18,7 +18,7 @@ use serde::Serialize;
 
 use crate::access::{Caller, Role};
 use crate::api::{ActionRequest, ActionState};
-use crate::threads;
+use crate::os::threads;
 
 /// A lone change is synced at once. Those that follow it share one sync in this time.
 const SYNC_EVERY: Duration = Duration::from_secs(1);

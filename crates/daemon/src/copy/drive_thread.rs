@@ -8,11 +8,11 @@ use baton_line::{Chronicle, Driver, DriverEffect};
 use baton_model::{GatewayId, Now};
 use baton_points::{Notice, Request};
 
-use crate::clock::SystemClock;
 use crate::disk::EpochSaver;
-use crate::queue::{self, Merge};
-use crate::systemd::Heart;
-use crate::threads::Doorbell;
+use crate::os::clock::SystemClock;
+use crate::os::queue::{self, Merge};
+use crate::os::systemd::Heart;
+use crate::os::threads::Doorbell;
 use crate::transport::Transport;
 
 /// An operator's order, to be run on the drive thread.

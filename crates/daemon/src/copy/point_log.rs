@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use baton_points::{FileDisk, Save, Store};
 
 use crate::disk::Forgotten;
-use crate::threads::{self, Doorbell};
+use crate::os::threads::{self, Doorbell};
 use crate::transport::Prepared;
 
 /// The point thread's end. One save is in flight at a time.

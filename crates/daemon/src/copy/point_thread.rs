@@ -14,11 +14,10 @@ use super::history::History;
 use super::metrics::Metrics;
 use super::point_log::PointLog;
 use super::start::Start;
-use crate::clock::SystemClock;
-use crate::queue;
-use crate::threads::Doorbell;
-use crate::transport::Transport;
-use crate::vitals::Parcel;
+use crate::os::clock::SystemClock;
+use crate::os::queue;
+use crate::os::threads::Doorbell;
+use crate::transport::{Parcel, Transport};
 
 /// The clients that wait for an answer. The replica bounds their number.
 pub type Waiters<T> = BTreeMap<Ticket, oneshot::Sender<Result<T, Error>>>;

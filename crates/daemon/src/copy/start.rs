@@ -47,7 +47,7 @@ impl Start {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::clock::SystemClock;
+    use crate::os::clock::SystemClock;
 
     #[test]
     fn points_that_caught_up_before_a_cut_do_not_serve_when_it_heals() {

@@ -103,16 +103,3 @@ impl PointThread {
         Neighbour { name: self.line.name_of(node).to_owned(), link, silent_ms, keys }
     }
 }
-
-/// A status in one line.
-pub fn summary(status: &Status) -> String {
-    let state = match status.state {
-        State::Serving => "serving",
-        State::Provisional => "provisional",
-        State::CatchingUp => "catching up",
-        State::Survivor => "survivor",
-    };
-    let holder = status.holder.iter().map(|holder| format!("{holder} drives"));
-    let waits = status.waiting.iter().map(|wait| wait.reason.clone());
-    holder.chain(waits).fold(state.into(), |text, more| format!("{text}; {more}"))
-}

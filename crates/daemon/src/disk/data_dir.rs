@@ -9,7 +9,7 @@ use baton_model::{Epoch, Line, NodeId};
 use baton_points::{FileDisk, Store};
 
 use super::EpochFile;
-use crate::node::once_released;
+use crate::os::retry::once_released;
 
 /// A node's data directory, which no other process can open while this exists.
 #[derive(Debug)]

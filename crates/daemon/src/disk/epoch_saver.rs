@@ -9,7 +9,7 @@ use std::time::Duration;
 use baton_model::Epoch;
 
 use super::EpochFile;
-use crate::threads::{self, Doorbell};
+use crate::os::threads::{self, Doorbell};
 
 const RETRY: Duration = Duration::from_millis(250);
 

@@ -5,8 +5,9 @@ mod data_dir;
 mod epoch_file;
 mod epoch_saver;
 
-use std::fs;
-use std::os::unix::fs::PermissionsExt;
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -14,6 +15,9 @@ use anyhow::{Context, Result};
 pub use data_dir::DataDir;
 pub use epoch_file::EpochFile;
 pub use epoch_saver::{EpochSaver, Forgotten};
+
+pub const SECRET: u32 = 0o600;
+pub const PUBLIC: u32 = 0o644;
 
 /// Reads and parses a text file, naming it in any error.
 pub fn read_text<T, E>(path: &Path, parse: impl FnOnce(&str) -> Result<T, E>) -> Result<T>
@@ -33,4 +37,17 @@ where
         tracing::warn!("anyone can read {}; chmod it to 600, and rotate the keys", path.display());
     }
     read_text(path, parse)
+}
+
+/// Makes a file that must not exist yet, and syncs it.
+pub fn create(path: &Path, text: &str, mode: u32) -> Result<()> {
+    let write = || {
+        let parent = path.parent().expect("the layout's files lie in directories");
+        fs::create_dir_all(parent)?;
+        let mut file = File::options().write(true).create_new(true).mode(mode).open(path)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        File::open(parent)?.sync_all()
+    };
+    write().with_context(|| format!("cannot create {}", path.display()))
 }

@@ -21,7 +21,7 @@ use tokio::time::{Interval, MissedTickBehavior};
 use self::link::Link;
 use crate::copy::Service;
 use crate::node::Node;
-use crate::threads;
+use crate::os::threads;
 
 const NICENESS: i32 = 5;
 /// A thread that has panicked keeps its memory, so a door gets only so many.

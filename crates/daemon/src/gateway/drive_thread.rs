@@ -13,13 +13,12 @@ use baton_model::{BootId, GatewayId, Io, Now, PointId};
 use super::log::Log;
 use super::meter::Meter;
 use super::point_thread::Scan;
-use crate::clock::{SystemClock, host_time};
 use crate::disk::{DataDir, EpochSaver};
 use crate::node::Node;
-use crate::threads::Doorbell;
-use crate::transport::Transport;
-use crate::vitals::Vitals;
-use crate::{entropy, queue};
+use crate::os::clock::{SystemClock, host_time};
+use crate::os::threads::Doorbell;
+use crate::os::{queue, random};
+use crate::transport::{Transport, Vitals};
 
 pub struct DriveThread {
     pub node: Node,
@@ -70,7 +69,7 @@ impl DriveThread {
     }
 
     fn begin_life(&mut self) -> io::Result<Life> {
-        let (line, boot) = (self.node.line.clone(), BootId(entropy::number()));
+        let (line, boot) = (self.node.line.clone(), BootId(random::number()));
         let log = Log::start(self.log_dir.clone(), line.clone(), self.me, boot)?;
         let fence = self.data.epoch_file.load();
         tracing::info!(fence = fence.map(|fence| fence.0), "gateway {} starts", self.node.name());

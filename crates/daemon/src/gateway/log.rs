@@ -12,8 +12,8 @@ use baton_model::{BootId, Epoch, GatewayId, Line};
 use serde::Serialize;
 
 use super::log_files;
-use crate::clock::host_time;
-use crate::threads;
+use crate::os::clock::host_time;
+use crate::os::threads;
 
 /// How much time one file covers.
 const ROTATE_AFTER: Duration = Duration::from_secs(300);

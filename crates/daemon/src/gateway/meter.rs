@@ -6,10 +6,8 @@ use baton_line::Record;
 use baton_model::LocalTime;
 use baton_wire::{Dropped, Editions, Plane};
 
-use crate::node::Node;
-use crate::queue::Merge;
-use crate::traffic::Traffic;
-use crate::vitals::Vitals;
+use crate::os::queue::Merge;
+use crate::transport::{Traffic, TrafficMetrics, Vitals};
 
 /// Vitals go out with a scan's readings, so they wake no thread that was not waking anyway.
 const REPORT_EVERY: Duration = Duration::from_secs(1);
@@ -22,10 +20,10 @@ pub struct Meter {
 }
 
 impl Meter {
-    pub fn new(node: &Node) -> Self {
+    pub fn new(traffic: &TrafficMetrics) -> Self {
         Self {
             vitals: Vitals::default(),
-            planes: [Plane::Lease, Plane::Points].map(|plane| node.traffic.of(plane)),
+            planes: [Plane::Lease, Plane::Points].map(|plane| traffic.of(plane)),
             last_command: None,
             report_due: LocalTime::default(),
         }

@@ -1,4 +1,4 @@
-//! A gateway's process.
+//! A gateway's two planes, each on its thread, and its devices.
 
 mod drive_thread;
 mod log;
@@ -17,30 +17,15 @@ use self::drive_thread::DriveThread;
 use self::meter::Meter;
 use self::modbus::Modbus;
 use self::point_thread::PointThread;
-use crate::clock::SystemClock;
 use crate::disk::EpochSaver;
-use crate::node::{self, Node, NodeOptions};
-use crate::systemd::Manager;
-use crate::threads::{self, Doorbell};
-use crate::transport::Transport;
-use crate::{entropy, queue};
+use crate::node::{Node, NodeOptions};
+use crate::os::clock::SystemClock;
+use crate::os::threads::{self, Doorbell};
+use crate::os::{queue, random};
+use crate::transport::{TrafficMetrics, Transport};
 
-/// Runs a gateway until SIGTERM or SIGINT. The process must then exit, which ends its threads.
-pub fn run_gateway(options: NodeOptions) -> Result<()> {
-    node::run(options.diagnostics, async {
-        let stop = node::stop_signal()?;
-        let (node, manager) = (Node::load(&options)?, Manager::find()?);
-        let heart = node.heart.clone();
-        let point_thread = start(node, &options)?;
-        tokio::select! {
-            result = point_thread.run() => result,
-            Err(error) = manager.keep_told(&heart, || "running".into()) => Err(error),
-            () = async { stop.await; manager.tell_of_stopping() } => Ok(()),
-        }
-    })
-}
-
-fn start(node: Node, options: &NodeOptions) -> Result<PointThread> {
+/// Starts the drive thread, and gives what the calling thread is to run.
+pub fn start(node: Node, options: &NodeOptions) -> Result<PointThread> {
     let NodeId::Gateway(me) = node.id else {
         bail!("{} is a copy; start it with `baton copy`", node.name());
     };
@@ -49,26 +34,27 @@ fn start(node: Node, options: &NodeOptions) -> Result<PointThread> {
     std::fs::create_dir_all(&log_dir)
         .with_context(|| format!("cannot create the log directory {}", log_dir.display()))?;
 
+    let traffic = TrafficMetrics::default();
     let (drive_bell, doorbell) = (Doorbell::new()?, Doorbell::new()?);
     let (scans_in, scans) = queue::to(&doorbell);
     let (vitals_in, vitals) = queue::to(&doorbell);
     let point_thread = PointThread {
         roster: node.line.roster(),
         vitals,
-        publisher: Publisher::new(node.line.clone(), me, BootId(entropy::number())),
-        transport: Transport::bind(&node, Plane::Points)?,
+        publisher: Publisher::new(node.line.clone(), me, BootId(random::number())),
+        transport: Transport::bind(&node, Plane::Points, &traffic)?,
         scans,
         doorbell,
     };
     let drive_thread = DriveThread {
         me,
         io: open_io(&node, me, &drive_bell)?,
-        transport: Transport::bind(&node, Plane::Lease)?,
+        transport: Transport::bind(&node, Plane::Lease, &traffic)?,
         clock: SystemClock::start(),
         fence_saver: EpochSaver::start(data.epoch_file.clone(), drive_bell.clone())?,
         doorbell: drive_bell,
         scans: scans_in,
-        meter: Meter::new(&node),
+        meter: Meter::new(&traffic),
         vitals: vitals_in,
         inputs: node.line.gateways[me.index()].inputs.iter().map(|&id| (id, f32::NAN)).collect(),
         data,

@@ -7,11 +7,10 @@ use anyhow::Result;
 use baton_model::{PointId, Roster};
 use baton_points::Publisher;
 
-use crate::clock::SystemClock;
-use crate::queue;
-use crate::threads::{AsyncWaiter, Doorbell};
-use crate::transport::Transport;
-use crate::vitals::{Parcel, Vitals};
+use crate::os::clock::SystemClock;
+use crate::os::queue;
+use crate::os::threads::{AsyncWaiter, Doorbell};
+use crate::transport::{Parcel, Transport, Vitals};
 
 /// The readings that changed in one scan.
 pub type Scan = Vec<(PointId, f32)>;

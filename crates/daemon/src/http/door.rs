@@ -24,11 +24,11 @@ use tower_service::Service as _;
 use super::problem::PROBLEM_JSON;
 use super::seats::{SWEEP_EVERY, Seat, Seated, Seats};
 use crate::api::Problem;
-use crate::chores::Live;
 use crate::copy::{Service, Turned};
 use crate::disk::read_secret;
-use crate::node::{self, Node};
-use crate::threads::Timer;
+use crate::node::{Live, Node};
+use crate::os::retry;
+use crate::os::threads::Timer;
 use crate::tls;
 
 const MAX_CONNECTIONS: usize = 16_384;
@@ -58,10 +58,10 @@ impl Door {
             path.display()
         );
         let watch = |path: PathBuf| {
-            node.chores.watch(vec![path.clone()], move || read_secret(&path, tls::server))
+            node.housekeeping.watch(vec![path.clone()], move || read_secret(&path, tls::server))
         };
         let tls = path.exists().then(|| watch(path)).transpose()?;
-        let listener = node::bind(address, std::net::TcpListener::bind)?;
+        let listener = retry::bind(address, std::net::TcpListener::bind)?;
         listener.set_nonblocking(true)?;
         let (_, files) = getrlimit(Resource::RLIMIT_NOFILE)?;
         setrlimit(Resource::RLIMIT_NOFILE, files, files)?;

@@ -12,7 +12,7 @@ use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, MetricEncoder
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 
-use crate::vitals::{Spread, Vitals};
+use crate::transport::{Spread, Vitals};
 
 type Labels<'a> = [(&'a str, &'a str)];
 

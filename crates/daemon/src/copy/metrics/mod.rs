@@ -18,6 +18,7 @@ use self::gateways::Gateways;
 use super::point_thread::PointThread;
 use crate::api::{Link, State, Status};
 use crate::node::Node;
+use crate::transport::TrafficMetrics;
 
 /// The causes of an election that alerts watch, which are counted from zero.
 const TAKEOVERS: [Cause; 2] = [Cause::HolderFailed, Cause::GatewaysLost];
@@ -72,12 +73,12 @@ pub struct Metrics {
 }
 
 impl Metrics {
-    pub fn new(node: &Node) -> Self {
+    pub fn new(node: &Node, traffic: &TrafficMetrics) -> Self {
         let mut registry = Registry::with_prefix("baton");
         let gateways = Gateways::new(node.line.clone());
         registry.register_collector(Box::new(gateways.clone()));
         let r = &mut registry;
-        node.traffic.register(r);
+        traffic.register(r);
         let write_seconds = Histogram::new(exponential_buckets(0.00025, 2.0, 14));
         r.register("write_seconds", "From a write's arrival to its answer", write_seconds.clone());
         let cycle_margin = Histogram::new([0.1, 0.2, 0.4, 0.6, 0.8, 1.0, 1.2]);

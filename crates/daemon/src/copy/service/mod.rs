@@ -21,8 +21,8 @@ use super::point_thread::PointThread;
 use super::{Footing, Turned};
 use crate::access::Access;
 use crate::api::Status;
-use crate::directory::DirectoryFile;
-use crate::threads::AsyncWaiter;
+use crate::copy::plant_directory::DirectoryFile;
+use crate::os::threads::AsyncWaiter;
 
 /// Why a request was not met, with the words for its client.
 #[derive(Debug)]
@@ -77,7 +77,7 @@ impl Service {
 
     /// Runs the point plane. Requests that arrive together are all handed in before its next turn,
     /// and so share their messages and their sync.
-    pub(super) async fn keep_turning(&self) -> anyhow::Result<()> {
+    pub async fn keep_turning(&self) -> anyhow::Result<()> {
         let mut waiter = {
             let thread = self.lock();
             AsyncWaiter::new(thread.doorbell.clone(), thread.transport.as_fd())?

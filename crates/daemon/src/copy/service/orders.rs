@@ -12,7 +12,7 @@ use crate::api::{Link, State, Status, TokenDelivery, TokenRequest};
 use crate::copy::changes::{Change, Outcome};
 use crate::copy::drive_thread::{Order, ToDrive};
 use crate::copy::point_thread::PointThread;
-use crate::threads::Timer;
+use crate::os::threads::Timer;
 
 /// Orders are rare and short, so their effect is polled for, and the drive thread wakes nobody.
 const POLL: Duration = Duration::from_millis(10);
@@ -106,7 +106,7 @@ impl Service {
     }
 
     /// Gives the line away if we have it, and waits until stopping would cost it nothing.
-    pub(in crate::copy) async fn leave(&self) {
+    pub async fn leave(&self) {
         tracing::info!("stopping");
         if let Ok(timer) = &mut new_timer()
             && self.order(timer, Elector::leave).await.is_ok()

@@ -13,7 +13,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
 
 use super::{Refusal, Service};
 use crate::api::{Readings, WatchRequest};
-use crate::threads::Timer;
+use crate::os::threads::Timer;
 
 /// All watchers look on this beat, and so share their wake-ups.
 const BEAT_MS: u64 = 100;
@@ -58,7 +58,7 @@ impl Gallery {
 
 impl Service {
     /// Beats while anyone watches, and otherwise sleeps.
-    pub(in crate::copy) async fn keep_beat(&self) -> io::Result<()> {
+    pub async fn keep_beat(&self) -> io::Result<()> {
         let (gallery, mut timer) = (&self.0.gallery, Timer::new()?);
         loop {
             gallery.arrival.notified().await;

@@ -7,10 +7,9 @@ use anyhow::{Context, Result, anyhow};
 use baton_model::{ClientCertificates, CopyId, Line, OpcUa};
 use opcua::crypto::{PrivateKey, X509, X509Data};
 
-use crate::disk::{read_secret, read_text};
+use crate::disk::{PUBLIC, SECRET, create, read_secret, read_text};
 use crate::layout::NodeDir;
 use crate::node::Node;
-use crate::provision::{PUBLIC, SECRET, create};
 
 const KEY_BITS: u32 = 2048;
 const DAYS: u32 = 3650;
@@ -40,7 +39,7 @@ impl Certificates {
             ClientCertificates::Trusted => "rejected",
             ClientCertificates::Any => "trusted",
         });
-        node.chores.add(move || keep_newest(&unknown));
+        node.housekeeping.add(move || keep_newest(&unknown));
         Ok(Self { own, key, clients })
     }
 }

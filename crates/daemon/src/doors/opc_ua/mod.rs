@@ -31,7 +31,8 @@ use self::nodes::Nodes;
 use self::porch::Porch;
 use self::users::Users;
 use super::{Link, ticks};
-use crate::node::{self, Node};
+use crate::node::Node;
+use crate::os::retry;
 
 /// How often the copy is sampled, for subscribers and for the service level.
 const TICK: Duration = Duration::from_millis(100);
@@ -49,7 +50,7 @@ pub(super) struct Door {
 impl Door {
     pub fn open(node: &Node, me: CopyId, config: OpcUa, link: Link) -> Result<Self> {
         let certificates = Certificates::open(node, me, config)?;
-        let listener = node::bind(config.socket, std::net::TcpListener::bind)?;
+        let listener = retry::bind(config.socket, std::net::TcpListener::bind)?;
         listener.set_nonblocking(true)?;
         Ok(Self { me, config, certificates, listener, link })
     }

@@ -23,9 +23,8 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::ClientConfig;
 
 use super::edge_node::Message;
-use crate::chores::Live;
 use crate::disk::{read_secret, read_text};
-use crate::node::Node;
+use crate::node::{Live, Node};
 use crate::tls;
 
 /// The broker declares us dead after one and a half times this without a packet.
@@ -198,7 +197,8 @@ fn watch<T: Send + Sync + 'static>(
     path: PathBuf,
     load: impl Fn(&Path) -> Result<T> + Send + 'static,
 ) -> Result<Live<Option<T>>> {
-    node.chores.watch(vec![path.clone()], move || path.exists().then(|| load(&path)).transpose())
+    node.housekeeping
+        .watch(vec![path.clone()], move || path.exists().then(|| load(&path)).transpose())
 }
 
 fn parse_login(text: &str) -> io::Result<Login> {

@@ -10,7 +10,7 @@ use tokio_modbus::client::{Client, Context, tcp};
 use tokio_modbus::{ExceptionCode, Request, Response, Slave};
 
 use super::channels::Block;
-use crate::threads::Timer;
+use crate::os::threads::Timer;
 
 /// What a device made of a request. After a refusal the connection is still good.
 pub type Answer<T> = Result<T, ExceptionCode>;

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use arc_swap::{ArcSwap, ArcSwapOption};
 use baton_model::Deadline;
 
-use crate::threads::Doorbell;
+use crate::os::threads::Doorbell;
 
 /// What the gateway wants of a device.
 #[derive(Clone, Default)]

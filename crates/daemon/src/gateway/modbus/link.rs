@@ -13,8 +13,8 @@ use tokio_modbus::ExceptionCode;
 use super::channels::{self, Block};
 use super::connection::Connection;
 use super::desk::{Desk, Report};
-use crate::clock::{SystemClock, deadline_in, left_until};
-use crate::threads::{Listener, Timer};
+use crate::os::clock::{SystemClock, deadline_in, left_until};
+use crate::os::threads::{Listener, Timer};
 
 /// A poll is timed to end this long before the scan that wants it.
 const POLL_MARGIN: Duration = Duration::from_millis(10);

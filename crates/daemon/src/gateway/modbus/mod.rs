@@ -19,8 +19,8 @@ use baton_model::{Deadline, Finding, GatewayId, Io, Line, PointId};
 
 use self::desk::{Command, Desk, Orders};
 use self::link::Link;
-use crate::clock::{deadline_in, left_until};
-use crate::threads::{self, Doorbell};
+use crate::os::clock::{deadline_in, left_until};
+use crate::os::threads::{self, Doorbell};
 
 /// A gateway's devices, as its drive thread sees them.
 pub struct Modbus {

@@ -54,6 +54,21 @@ pub struct Status {
     pub driven: Vec<String>,
 }
 
+impl Status {
+    /// All this in one line.
+    pub(crate) fn summary(&self) -> String {
+        let state = match self.state {
+            State::Serving => "serving",
+            State::Provisional => "provisional",
+            State::CatchingUp => "catching up",
+            State::Survivor => "survivor",
+        };
+        let holder = self.holder.iter().map(|holder| format!("{holder} drives"));
+        let waits = self.waiting.iter().map(|wait| wait.reason.clone());
+        holder.chain(waits).fold(state.into(), |text, more| format!("{text}; {more}"))
+    }
+}
+
 /// Something that a copy is waiting for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Wait {

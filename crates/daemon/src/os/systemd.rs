@@ -15,7 +15,7 @@ use std::{env, future, io};
 
 use anyhow::{Context, Result};
 
-use crate::threads::Timer;
+use crate::os::threads::Timer;
 
 const EVERY: Duration = Duration::from_secs(1);
 /// How often to look for the drive thread's first turn.

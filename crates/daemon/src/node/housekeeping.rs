@@ -12,22 +12,22 @@ use std::{fs, io, thread};
 use anyhow::Result;
 use arc_swap::ArcSwap;
 
-use crate::threads;
+use crate::os::threads;
 
 /// How often chores are done, and so how soon a changed file takes effect.
 pub const EVERY: Duration = Duration::from_secs(1);
 
 /// What was last read from some files. Looking at it never blocks.
-pub(crate) type Live<T> = Arc<ArcSwap<T>>;
+pub type Live<T> = Arc<ArcSwap<T>>;
 
 type Chore = Box<dyn FnMut() + Send>;
 
-pub(crate) struct Chores(Sender<Chore>);
+pub struct Housekeeping(Sender<Chore>);
 
-impl Chores {
+impl Housekeeping {
     pub fn start() -> io::Result<Self> {
         let (sender, added) = channel();
-        threads::spawn("chores", move || {
+        threads::spawn("housekeeping", move || {
             let mut chores: Vec<Chore> = Vec::new();
             loop {
                 thread::sleep(EVERY);

@@ -1,5 +1,9 @@
 //! One plane's socket, and for the point plane a second, quiet one that wakes nobody.
 
+mod counters;
+mod flood_filter;
+mod parcel;
+
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::net::{SocketAddr, UdpSocket};
@@ -14,12 +18,11 @@ use nix::sys::socket::{setsockopt, sockopt};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::chores::Live;
-use crate::entropy;
-use crate::node::{self, Node};
-use crate::shield::Shield;
-use crate::traffic::Traffic;
-use crate::vitals::Parcel;
+pub use self::counters::{Traffic, TrafficMetrics};
+use self::flood_filter::FloodFilter;
+pub use self::parcel::{Parcel, Spread, Vitals};
+use crate::node::{Live, Node};
+use crate::os::{random, retry};
 
 /// The most datagrams read in one go, so that a flood cannot keep a thread from its timers.
 const MAX_DRAIN: usize = 512;
@@ -38,21 +41,21 @@ pub struct Transport {
     line: Arc<Line>,
     plane: Plane,
     traffic: Arc<Traffic>,
-    shield: Shield,
+    flood_filter: FloodFilter,
     heard: BTreeMap<NodeId, LocalTime>,
     is_drained: bool,
 }
 
 impl Transport {
-    pub fn bind(node: &Node, plane: Plane) -> Result<Self> {
+    pub fn bind(node: &Node, plane: Plane, traffic: &TrafficMetrics) -> Result<Self> {
         let socket = Arc::new(bind(address(&node.line, plane, node.id))?);
         let quiet = (plane == Plane::Points)
             .then(|| bind(quiet_address(&node.line, node.id)))
             .transpose()?;
-        node.chores.add(node.traffic.of(plane).drop_reporter());
-        let (boot, keys) = (BootId(entropy::number()), node.keys.load_full());
+        node.housekeeping.add(traffic.of(plane).drop_reporter());
+        let (boot, keys) = (BootId(random::number()), node.keys.load_full());
         let nodes = node.line.roster().node_ids().map(|id| address(&node.line, plane, id));
-        let shield = Shield::new(quiet.iter().chain([&*socket]), nodes)?;
+        let flood_filter = FloodFilter::new(quiet.iter().chain([&*socket]), nodes)?;
         Ok(Self {
             socket,
             quiet,
@@ -61,8 +64,8 @@ impl Transport {
             keys_in_use: keys,
             line: node.line.clone(),
             plane,
-            traffic: Arc::new(node.traffic.of(plane)),
-            shield,
+            traffic: Arc::new(traffic.of(plane)),
+            flood_filter,
             heard: BTreeMap::new(),
             is_drained: true,
         })
@@ -136,7 +139,7 @@ impl Transport {
                 });
         }
         self.endpoint.handle_timeout(now);
-        self.shield.handle_timeout(now);
+        self.flood_filter.handle_timeout(now);
         self.flush();
         messages
     }
@@ -150,7 +153,7 @@ impl Transport {
         let opened = self.endpoint.receive(now, bytes);
         if let Err(why) = opened {
             self.traffic.count_dropped(why);
-            self.shield.handle_rubbish(now);
+            self.flood_filter.handle_rubbish(now);
         }
         let (from, message) = opened.ok()??;
         self.heard.insert(from, now);
@@ -216,7 +219,7 @@ fn transmit(socket: &UdpSocket, traffic: &Traffic, to: SocketAddr, bytes: &[u8])
 }
 
 fn bind(address: SocketAddr) -> Result<UdpSocket> {
-    let socket = node::bind(address, UdpSocket::bind)?;
+    let socket = retry::bind(address, UdpSocket::bind)?;
     socket.set_nonblocking(true)?;
     setsockopt(&socket, sockopt::RcvBuf, &SOCKET_BUFFER)?;
     setsockopt(&socket, sockopt::SndBuf, &SOCKET_BUFFER)?;

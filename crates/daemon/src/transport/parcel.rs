@@ -1,4 +1,4 @@
-//! What a gateway says of itself. It serves no HTTP, so the copies publish this for it.
+//! What travels on the point plane's socket.
 
 use std::time::Duration;
 
@@ -6,13 +6,14 @@ use baton_lease::Rejection;
 use baton_wire::{Dropped, Editions};
 use serde::{Deserialize, Serialize};
 
-/// What travels on the point plane's socket.
 #[derive(Serialize, Deserialize)]
 pub enum Parcel {
     Points(baton_points::Message),
     Vitals(Box<Vitals>),
 }
 
+/// What a gateway says of itself. It serves no HTTP, so the copies publish this for it.
+///
 /// Every count is since the gateway's process started, so a lost parcel loses nothing.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Vitals {

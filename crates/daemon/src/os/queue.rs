@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use baton_model::PointId;
 
-use crate::threads::Doorbell;
+use crate::os::threads::Doorbell;
 
 const RING: usize = 256;
 

@@ -21,7 +21,7 @@ const LOAD_HALF: u32 = libc::BPF_LD | libc::BPF_H | libc::BPF_ABS;
 const IF_EQUAL: u32 = libc::BPF_JMP | libc::BPF_JEQ | libc::BPF_K;
 const KEEP_BYTES: u32 = libc::BPF_RET | libc::BPF_K;
 
-pub struct Shield {
+pub struct FloodFilter {
     sockets: Vec<UdpSocket>,
     filter: Vec<SockFilter>,
     rubbish: u32,
@@ -29,7 +29,7 @@ pub struct Shield {
     raised_until: Option<LocalTime>,
 }
 
-impl Shield {
+impl FloodFilter {
     pub fn new<'a>(
         sockets: impl IntoIterator<Item = &'a UdpSocket>,
         nodes: impl Iterator<Item = SocketAddr>,
@@ -102,7 +102,7 @@ mod tests {
             let address = |socket: &UdpSocket| socket.local_addr().unwrap();
             let elsewhere = SocketAddr::new([127, 0, 0, 2].into(), address(&stranger).port());
             let nodes = [elsewhere, address(&other_node), address(&node)];
-            let mut shield = Shield::new([&ours], nodes.into_iter()).unwrap();
+            let mut filter = FloodFilter::new([&ours], nodes.into_iter()).unwrap();
             ours.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
             let heard = || {
                 [&stranger, &node].map(|from| {
@@ -111,11 +111,11 @@ mod tests {
                 })
             };
             let now = LocalTime::default();
-            (1..FLOOD).for_each(|_| shield.handle_rubbish(now));
+            (1..FLOOD).for_each(|_| filter.handle_rubbish(now));
             assert_eq!(heard(), [true, true]);
-            shield.handle_rubbish(now);
+            filter.handle_rubbish(now);
             assert_eq!(heard(), [false, true]);
-            shield.handle_timeout(now + RAISED_FOR);
+            filter.handle_timeout(now + RAISED_FOR);
             assert_eq!(heard(), [true, true]);
         }
     }

@@ -5,7 +5,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::registry::Registry;
 
-/// Drops are summed up over this many rounds of chores. A flood must not become a flood of lines.
+/// Drops are summed up over this many rounds of housekeeping. A flood must not become a flood of lines.
 const REPORT_EVERY: u64 = 10;
 
 type Counters = Family<Vec<(&'static str, &'static str)>, Counter>;

@@ -1,0 +1,88 @@
+//! What copies and gateways alike are given to run with: their configuration, keys and directories.
+
+mod housekeeping;
+mod keys;
+mod options;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail};
+use baton_lease::Notary;
+use baton_model::{Line, NodeId};
+use baton_wire::Keyring;
+
+use self::housekeeping::Housekeeping;
+pub use self::housekeeping::{EVERY as RELOAD_EVERY, Live};
+use self::keys::KeyringNotary;
+pub use self::options::{Diagnostics, NodeOptions};
+use crate::disk::DataDir;
+use crate::layout::{LineDir, NodeDir};
+use crate::os::systemd::Heart;
+
+/// A node that has its configuration and its keys.
+pub struct Node {
+    pub id: NodeId,
+    pub line: Arc<Line>,
+    pub keys: Live<Keyring>,
+    pub line_dir: LineDir,
+    pub dir: NodeDir,
+    pub opcua_state: PathBuf,
+    pub housekeeping: Housekeeping,
+    pub heart: Heart,
+    pub priority: Option<u8>,
+}
+
+impl Node {
+    pub fn load(options: &NodeOptions) -> Result<Self> {
+        let (line_dir, name) = locate(options).with_context(|| {
+            let dir = options.dir.display();
+            format!("{dir} is not a node's directory; `baton init` makes PLANT/lines/LINE/NODE")
+        })?;
+        let line = Arc::new(Line::load(line_dir.config())?);
+        let Some(id) = line.node_named(&name) else {
+            let names: Vec<_> = line.roster().node_ids().map(|node| line.name_of(node)).collect();
+            bail!("{} has no node {name}; its nodes are {}", line.name, names.join(", "));
+        };
+        let (dir, housekeeping) = (line_dir.node(&name), Housekeeping::start()?);
+        let (public, secret, theirs) = (line_dir.public_keys(), dir.key(), line.clone());
+        let files = vec![public.clone(), secret.clone()];
+        let keys = housekeeping.watch(files, move || keys::load(&theirs, id, &secret, &public))?;
+        Ok(Self {
+            id,
+            line,
+            keys,
+            line_dir,
+            opcua_state: options.opcua_state.clone().unwrap_or_else(|| dir.opcua()),
+            dir,
+            housekeeping,
+            heart: Heart::default(),
+            priority: options.realtime_priority,
+        })
+    }
+
+    pub fn name(&self) -> &str {
+        self.line.name_of(self.id)
+    }
+
+    pub fn notary(&self) -> Box<dyn Notary> {
+        Box::new(KeyringNotary(self.keys.clone()))
+    }
+
+    pub fn open_data(&self, options: &NodeOptions) -> Result<DataDir> {
+        DataDir::open(options.data.clone().unwrap_or_else(|| self.dir.data()), &self.line, self.id)
+    }
+}
+
+fn locate(options: &NodeOptions) -> Result<(LineDir, String)> {
+    // The name of a systemd instance cannot hold a slash, and that of a line or a node has no dot.
+    let dir = match options.dir.extension() {
+        Some(node) if !options.dir.exists() => options.dir.with_extension("").join(node),
+        _ => options.dir.clone(),
+    };
+    let dir = dir.canonicalize()?;
+    let name = dir.file_name().and_then(|name| name.to_str()).context("it has no name")?;
+    let line_dir = LineDir::new(dir.parent().context("it has no parent")?);
+    anyhow::ensure!(line_dir.config().exists(), "there is no {}", line_dir.config().display());
+    Ok((line_dir, name.to_owned()))
+}

@@ -1,0 +1,37 @@
+//! A node's command line.
+
+use std::path::PathBuf;
+
+/// Which node to run.
+#[derive(Clone, Debug, clap::Args)]
+pub struct NodeOptions {
+    /// The node's directory, such as PLANT/lines/line-01/a. PLANT/lines/line-01.a means the same
+    pub dir: PathBuf,
+    /// Where its state is kept [default: DIR/data]
+    #[arg(long, value_name = "PATH")]
+    pub data: Option<PathBuf>,
+    /// Where a gateway's log is kept [default: DIR/log], or a copy's record of changes
+    /// [default: DIR/changes]
+    #[arg(long, value_name = "PATH")]
+    pub log: Option<PathBuf>,
+    /// Where a copy that serves OPC UA files its clients' certificates [default: DIR/opcua]
+    #[arg(long, value_name = "PATH")]
+    pub opcua_state: Option<PathBuf>,
+    /// How to write diagnostics to standard error
+    #[arg(long, value_enum, default_value_t, value_name = "FORMAT", env = "BATON_DIAGNOSTICS")]
+    pub diagnostics: Diagnostics,
+    /// Run the threads that drive under SCHED_FIFO, at this priority
+    #[arg(long, value_name = "1-99", env = "BATON_REALTIME_PRIORITY")]
+    #[arg(value_parser = clap::value_parser!(u8).range(1..=99))]
+    pub realtime_priority: Option<u8>,
+}
+
+/// The format of diagnostics. Both give each event's fields by name.
+#[derive(Clone, Copy, Debug, Default, clap::ValueEnum)]
+pub enum Diagnostics {
+    /// For people
+    #[default]
+    Text,
+    /// One object a line, for log collectors
+    Json,
+}

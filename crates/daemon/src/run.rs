@@ -1,0 +1,97 @@
+//! A node's process, from its start to its exit.
+
+use std::io;
+
+use anyhow::{Result, bail};
+use baton_model::NodeId;
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::filter::{LevelFilter, Targets};
+use tracing_subscriber::layer::SubscriberExt;
+
+use crate::access::Access;
+use crate::node::{Diagnostics, Node, NodeOptions};
+use crate::os::systemd::Manager;
+use crate::{copy, doors, gateway, http};
+
+/// Diagnostics wait here while standard error is stalled, and beyond this many lines are lost.
+const DIAGNOSTICS_BUFFER: usize = 256;
+
+/// Runs a copy until SIGTERM or SIGINT, and then hands the line over if it has it. The process
+/// must then exit, which ends its threads.
+pub fn run_copy(options: NodeOptions) -> Result<()> {
+    on_point_thread(options.diagnostics, async {
+        let stop = stop_signal()?;
+        let (node, manager) = (Node::load(&options)?, Manager::find()?);
+        let NodeId::Copy(me) = node.id else {
+            bail!("{} is a gateway; start it with `baton gateway`", node.name());
+        };
+        let access = Access::watch(&node)?;
+        let data = node.open_data(&options)?;
+        let door = http::Door::open(&node, node.line.copies[me.index()].http)?;
+        let service = copy::start(&node, me, data, access, &options)?;
+        doors::open(&node, me, &service)?;
+        tokio::select! {
+            result = service.keep_turning() => result,
+            result = service.keep_beat() => Ok(result?),
+            result = door.serve(service.clone()) => Ok(result?),
+            Err(error) = manager.keep_told(&node.heart, || service.status().summary()) => Err(error),
+            () = async { stop.await; manager.tell_of_stopping(); service.leave().await } => Ok(()),
+        }
+    })
+}
+
+/// Runs a gateway until SIGTERM or SIGINT. The process must then exit, which ends its threads.
+pub fn run_gateway(options: NodeOptions) -> Result<()> {
+    on_point_thread(options.diagnostics, async {
+        let stop = stop_signal()?;
+        let (node, manager) = (Node::load(&options)?, Manager::find()?);
+        let heart = node.heart.clone();
+        let point_thread = gateway::start(node, &options)?;
+        tokio::select! {
+            result = point_thread.run() => result,
+            Err(error) = manager.keep_told(&heart, || "running".into()) => Err(error),
+            () = async { stop.await; manager.tell_of_stopping() } => Ok(()),
+        }
+    })
+}
+
+/// Makes the calling thread the node's point thread, until `main` returns.
+fn on_point_thread(format: Diagnostics, main: impl Future<Output = Result<()>>) -> Result<()> {
+    abort_on_panic();
+    let (stderr, _flush_at_exit) = tracing_appender::non_blocking::NonBlockingBuilder::default()
+        .buffered_lines_limit(DIAGNOSTICS_BUFFER)
+        .thread_name("diagnostics")
+        .finish(io::stderr());
+    let diagnostics = tracing_subscriber::fmt().with_writer(stderr).with_target(false);
+    // The OPC UA library has a line for every bad packet, and may quote it.
+    let ours =
+        Targets::new().with_default(LevelFilter::INFO).with_target("opcua", LevelFilter::OFF);
+    tracing::dispatcher::set_global_default(match format {
+        Diagnostics::Text => diagnostics.finish().with(ours).into(),
+        Diagnostics::Json => diagnostics.json().flatten_event(true).finish().with(ours).into(),
+    })?;
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(main)
+}
+
+/// A node that has lost one of its threads must not live on, however it was compiled. Only a
+/// door's can be done without.
+fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        doors::contain_panic();
+        std::process::abort();
+    }));
+}
+
+/// Starts to listen for SIGTERM and SIGINT, and gives a future that waits for either.
+fn stop_signal() -> io::Result<impl Future<Output = ()>> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
+}
