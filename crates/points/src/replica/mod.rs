@@ -29,7 +29,6 @@ use self::latches::Latches;
 use self::peers::Peer;
 use self::pending::Pending;
 use self::pulls::Pulls;
-use self::reads::Watch;
 use self::reports::Reported;
 use self::saving::Withheld;
 use self::streams::Streams;
@@ -83,7 +82,6 @@ pub struct Replica {
     catch_up: CatchUp,
     survivor: Survivor,
     settings: Settings,
-    watch: Watch,
     reported: Reported,
 
     withheld: VecDeque<Withheld>,
@@ -131,7 +129,6 @@ impl Replica {
             catch_up: CatchUp::new(roster, now.local),
             survivor: Survivor::default(),
             settings: Settings::default(),
-            watch: Watch::default(),
             reported: Reported::default(),
             withheld: VecDeque::new(),
             outbox: Outbox::new(roster, boot),

@@ -1,6 +1,4 @@
-//! What readers, watchers and operators see.
-
-use std::mem;
+//! What readers and operators see.
 
 use baton_model::{Now, PointId};
 
@@ -12,24 +10,6 @@ use crate::{Error, Quality, Reading, Standing, Status, Version};
 
 /// A measured or computed value is stale once its source has missed this many cycles.
 const STALE_CYCLES: u32 = 10;
-
-/// The points that have changed since a watcher last asked.
-#[derive(Clone, Debug, Default)]
-pub(super) struct Watch {
-    /// By [`PointId`], and empty while nobody watches.
-    is_changed: Vec<bool>,
-    changed: Vec<PointId>,
-}
-
-impl Watch {
-    pub fn mark(&mut self, point: PointId) {
-        if let Some(is_changed) = self.is_changed.get_mut(point.index())
-            && !mem::replace(is_changed, true)
-        {
-            self.changed.push(point);
-        }
-    }
-}
 
 impl Replica {
     /// Reads points, all at one moment. An id that the catalog lacks has no value.
@@ -84,21 +64,6 @@ impl Replica {
     pub(super) fn check_answering(&self) -> Result<(), Error> {
         let answers = self.is_caught_up() || self.survivor.is_surviving();
         answers.then_some(()).ok_or(Error::CatchingUp)
-    }
-
-    /// Starts or stops noting which points get a new version.
-    pub fn watch(&mut self, is_watched: bool) {
-        match is_watched {
-            true => self.watch.is_changed.resize(self.line.catalog.len(), false),
-            false => self.watch = Watch::default(),
-        }
-    }
-
-    /// The points that have got a new version since the last call, each once.
-    pub fn take_changes(&mut self) -> Vec<PointId> {
-        let changed = mem::take(&mut self.watch.changed);
-        changed.iter().for_each(|point| self.watch.is_changed[point.index()] = false);
-        changed
     }
 
     /// How far the points can be trusted, and what this copy waits for.

@@ -159,7 +159,7 @@ impl Replica {
             return;
         }
         let shown = &mut self.streams.streams[index].shown;
-        if shown.take(self.now.local, page, relayed, |point| self.watch.mark(point)) {
+        if shown.take(self.now.local, page, relayed) {
             self.catch_up.note_progress(self.now.local);
         }
         if let Some(of) = of {

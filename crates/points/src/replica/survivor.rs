@@ -120,12 +120,11 @@ impl Replica {
     pub(super) fn show_unsaved(&mut self, batch: Batch, is_pending: bool) {
         let version = batch.version;
         for &(register, value) in &batch.values {
-            let Some(point) = self.registers.point_of(register) else { continue };
-            if version > self.written_value(register).0 {
+            let is_point = self.registers.point_of(register).is_some();
+            if is_point && version > self.written_value(register).0 {
                 self.note_version(register, version);
                 self.set_early(register, version, value);
                 self.survivor.newest.insert(register, (version, value));
-                self.watch.mark(point);
             }
         }
         self.survivor.unsaved.entry(version).or_insert(Unsaved { batch, is_pending });

@@ -50,7 +50,6 @@ impl Replica {
         }
         self.registers.raise(register, version, value);
         if let Some(point) = self.registers.point_of(register) {
-            self.watch.mark(point);
             self.settle_unsaved(point, register, version, value);
         }
         if let Some(stream) = self.registers.stream_of(register) {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use baton_model::{LocalTime, PointId};
+use baton_model::LocalTime;
 
 use super::table::{Page, Table};
 use super::{Congestion, Fetch, Lost, Mark, PageId, RECENT_PAGES, Want};
@@ -76,16 +76,10 @@ impl Mirror {
     }
 
     /// Takes a page and any that waited for it, and says whether a block moved to a new era.
-    pub fn take(
-        &mut self,
-        now: LocalTime,
-        page: Page,
-        relayed: bool,
-        mut on_change: impl FnMut(PointId),
-    ) -> bool {
-        let renewed = self.table.apply(now, &page, relayed, &mut on_change);
+    pub fn take(&mut self, now: LocalTime, page: Page, relayed: bool) -> bool {
+        let renewed = self.table.apply(now, &page, relayed);
         self.early.retain(|_, (received, early)| {
-            self.table.apply(*received, early, false, &mut on_change);
+            self.table.apply(*received, early, false);
             self.table.is_behind(early)
         });
         if !relayed && self.table.is_behind(&page) {

@@ -202,13 +202,7 @@ impl Table {
     /// Takes a page into each block that it continues without a gap, or changes throughout, and
     /// says whether any block moved to a new era. A block that is empty takes only a page from the
     /// origin, because a peer's may be older than what this copy showed in an earlier life.
-    pub(super) fn apply(
-        &mut self,
-        now: LocalTime,
-        page: &Page,
-        relayed: bool,
-        mut on_change: impl FnMut(PointId),
-    ) -> bool {
+    pub(super) fn apply(&mut self, now: LocalTime, page: &Page, relayed: bool) -> bool {
         let changes = page.placed_changes();
         let mut rest = changes.as_slice();
         let mut renewed = false;
@@ -230,7 +224,6 @@ impl Table {
             for &(at, tick, value) in changes {
                 if tick > self.ticks[at] {
                     (self.ticks[at], self.values[at]) = (tick, value);
-                    on_change(PointId(self.ids.start + at as u32));
                 }
             }
             self.blocks[block] = Block { mark: page.mark, received: now, age_ms: page.age_ms };

@@ -191,20 +191,6 @@ fn controls_write_outlasts_a_cut_but_does_not_undo_a_later_one() {
 }
 
 #[test]
-fn a_watcher_hears_of_each_changed_point_once() {
-    let mut plane = Plane::serving(small_line(3));
-    plane.changes_per_scan = 0;
-    plane.save(A, 1.0);
-    plane.run_for(ms(200));
-    plane.replica(B).watch(true);
-    plane.save(A, 2.0);
-    plane.save(A, 3.0);
-    plane.run_for(ms(200));
-    assert_eq!(plane.replica(B).take_changes(), [plane.recipe(0)]);
-    assert_eq!(plane.replica(B).take_changes(), []);
-}
-
-#[test]
 fn a_pull_that_is_cut_short_does_not_finish_with_the_chunks_of_a_later_snapshot() {
     let mut plane = Plane::serving(line_of(3, 2_000, 3));
     let points: Vec<_> = (0..2_000).map(|nth| plane.recipe(nth)).collect();
