@@ -1,9 +1,9 @@
 //! Whether an authentic message names only nodes and epochs that this line can have. Those that do
 //! not are dropped, so that a bug in one node cannot crash the others.
 
-use baton_model::{GatewayId, Roster};
+use baton_model::{GatewayId, Gateways, Roster};
 
-use crate::{Gateways, Lease, Message, Quote, Report, Terms};
+use crate::{Lease, Message, Quote, Report, Terms};
 
 impl Message {
     pub(crate) fn fits(&self, roster: Roster) -> bool {

@@ -25,7 +25,6 @@ mod message;
 mod outbox;
 mod promises;
 mod recall;
-mod set;
 mod token;
 
 pub use certificate::{Certificate, Lease, Notary, Quote, Signature, Signer};
@@ -33,5 +32,4 @@ pub use copy::{Cause, Elector, GatewayView, HandoverError, Readiness, Status};
 pub use gateway::{Admission, Audience, Gate, Rejection, Warrant};
 pub use message::{Complaint, Message, Report};
 pub use outbox::{Closure, Effect, Event};
-pub use set::{Copies, Gateways};
 pub use token::{Petition, Terms, Token, TokenError};

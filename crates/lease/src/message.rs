@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use baton_model::{BootId, Epoch, Stamp};
+use baton_model::{BootId, Copies, Epoch, Gateways, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::promises::Release;
-use crate::{Certificate, Copies, Gateways, Lease, Quote, Signature, Token, TokenError};
+use crate::{Certificate, Lease, Quote, Signature, Token, TokenError};
 
 /// A message between two nodes of a line.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

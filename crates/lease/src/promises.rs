@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use baton_model::{Epoch, GatewayId, PatientTime, Stamp};
+use baton_model::{Epoch, GatewayId, Gateways, PatientTime, Stamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{Gateways, Lease, Quote};
+use crate::{Lease, Quote};
 
 /// A signer's promises to grant no epoch later than the last one it granted.
 #[derive(Debug, Default)]

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use baton_model::{CopyId, Epoch, GatewayId, LocalTime, NodeId, Stamp, Takeover};
+use baton_model::{Copies, CopyId, Epoch, GatewayId, Gateways, LocalTime, NodeId, Stamp, Takeover};
 
 use super::term::Term;
 use super::watch::{Grievance, Watch};
 use crate::message::Canvass;
 use crate::outbox::Outbox;
 use crate::promises::Release;
-use crate::{Cause, Certificate, Copies, Event, Gateways, Message, Signature};
+use crate::{Cause, Certificate, Event, Message, Signature};
 
 #[derive(Debug)]
 pub(super) struct Campaign {

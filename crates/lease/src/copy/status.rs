@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use baton_model::{CopyId, Epoch, Now};
+use baton_model::{Copies, CopyId, Epoch, Now};
 
 use super::Elector;
 use crate::recall::Recall;
-use crate::{Copies, Report, TokenError};
+use crate::{Report, TokenError};
 
 /// How the line looks from one copy.
 #[derive(Clone, Debug, PartialEq)]

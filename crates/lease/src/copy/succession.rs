@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use baton_model::{CopyId, Epoch, LocalTime};
+use baton_model::{Copies, CopyId, Epoch, LocalTime};
 use serde::{Deserialize, Serialize};
 
 use super::Elector;
 use super::campaign::{Campaign, Progress};
 use super::watch::Grievance;
-use crate::{Closure, Copies, Event, Message};
+use crate::{Closure, Event, Message};
 
 /// Why a copy took the line.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,13 +2,13 @@
 
 use std::collections::VecDeque;
 
-use baton_model::{Epoch, LocalTime, NodeId, Stamp};
+use baton_model::{Copies, Epoch, LocalTime, NodeId, Stamp};
 
 use super::watch::Watch;
 use crate::certificate::Voters;
 use crate::outbox::Outbox;
 use crate::promises::Release;
-use crate::{Certificate, Copies, Lease, Message, Quote, Report, Signature, Token};
+use crate::{Certificate, Lease, Message, Quote, Report, Signature, Token};
 
 /// How many requests may be gathering votes at once. On a slow network the old ones finish first.
 const MOST_REQUESTS: usize = 4;

@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use baton_model::{CopyId, Epoch, LocalTime, Now, Stamp};
+use baton_model::{Copies, CopyId, Epoch, Gateways, LocalTime, Now, Stamp};
 
 use super::ceiling::Ceiling;
 use super::watch::Watch;
 use crate::message::Canvass;
 use crate::outbox::Outbox;
 use crate::promises::{Promises, Release};
-use crate::{Copies, Gateways, Lease, Message};
+use crate::{Lease, Message};
 
 #[derive(Debug)]
 pub(super) struct Voter {

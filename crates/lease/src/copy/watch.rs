@@ -6,11 +6,11 @@
 
 use std::time::Duration;
 
-use baton_model::{BootId, Epoch, GatewayId, Line, LocalTime, Takeover, Timing};
+use baton_model::{BootId, Epoch, GatewayId, Gateways, Line, LocalTime, Takeover, Timing};
 
 use super::Cause;
 use crate::gateway::{is_quiet, shortest_pace};
-use crate::{Gateways, Quote, Report};
+use crate::{Quote, Report};
 
 /// Complaints in a row after which a gateway counts as forsaken. On a quiet network the pace is
 /// short, and what must be outwaited is the holder's scheduler.

@@ -4,10 +4,9 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
-use baton_model::{Action, ActionId, ActuatorId, CopyId, LocalTime, Now, Outcome, Stamp};
+use baton_model::{Action, ActionId, ActuatorId, Copies, CopyId, LocalTime, Now, Outcome, Stamp};
 
 use super::Replica;
-use super::peers::Copies;
 use super::tickets::Asker;
 use crate::ledger::Entry;
 use crate::log::SaveNumber;

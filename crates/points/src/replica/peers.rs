@@ -13,7 +13,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use baton_model::{CopyId, LocalTime};
+use baton_model::{Copies, CopyId, LocalTime};
 
 use super::Replica;
 use super::pulls::Transfer;
@@ -73,30 +73,6 @@ impl Peer {
             merged: None,
             snapshot: None,
         }
-    }
-}
-
-/// Some of a line's copies.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Copies(u8);
-
-impl Copies {
-    pub fn insert(&mut self, copy: CopyId) {
-        self.0 |= 1 << copy.0;
-    }
-
-    pub fn contains(self, copy: CopyId) -> bool {
-        self.0 & 1 << copy.0 != 0
-    }
-
-    pub fn len(self) -> usize {
-        self.0.count_ones() as usize
-    }
-}
-
-impl FromIterator<CopyId> for Copies {
-    fn from_iter<I: IntoIterator<Item = CopyId>>(copies: I) -> Self {
-        Self(copies.into_iter().fold(0, |set, copy| set | 1 << copy.0))
     }
 }
 

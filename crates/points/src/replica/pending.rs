@@ -8,10 +8,9 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
-use baton_model::{CopyId, LocalTime};
+use baton_model::{Copies, CopyId, LocalTime};
 
 use super::Replica;
-use super::peers::Copies;
 use crate::log::SaveNumber;
 use crate::message::Part;
 use crate::record::Record;
@@ -155,7 +154,7 @@ impl Replica {
         let mut discarded = false;
         for held in self.pending.held.values_mut() {
             if let Some(synced) = &mut held.synced {
-                discarded |= mem::take(synced).len() > 0;
+                discarded |= !mem::take(synced).is_empty();
                 held.first_try = None;
                 // Rounds can end in quick succession, and one retry serves them all.
                 held.retry.hasten();

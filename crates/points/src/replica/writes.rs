@@ -3,10 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use baton_model::{CopyId, Now, PointId};
+use baton_model::{Copies, CopyId, Now, PointId};
 
 use super::Replica;
-use super::peers::Copies;
 use super::tickets::Asker;
 use crate::message::Part;
 use crate::registers::{Batch, Register};

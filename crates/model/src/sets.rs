@@ -1,7 +1,8 @@
 //! Small sets of a line's nodes, one bit each.
 
-use baton_model::{CopyId, GatewayId};
 use serde::{Deserialize, Serialize};
+
+use crate::{CopyId, GatewayId};
 
 macro_rules! set_of {
     ($(#[$doc:meta])* $name:ident, $id:ident) => {
