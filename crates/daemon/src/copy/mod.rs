@@ -1,18 +1,13 @@
 //! A copy's two planes, each on its thread, and the [`Service`] through which clients reach them.
 
-mod changes;
+mod change_log;
 mod drive_thread;
-mod events;
-mod history;
-mod metrics;
 mod plant_directory;
 mod point_log;
 mod point_thread;
+mod report;
 mod service;
 mod start;
-mod status;
-mod system_alarms;
-mod waits;
 
 use anyhow::{Context, Result};
 use baton_line::Driver;
@@ -20,15 +15,14 @@ use baton_model::{BootId, CopyId};
 use baton_points::{FileDisk, Replica, Store};
 use baton_wire::Plane;
 
-use self::changes::Changes;
+use self::change_log::ChangeLog;
 use self::drive_thread::{DriveThread, View};
-use self::metrics::Metrics;
-pub use self::metrics::Turned;
 use self::plant_directory::DirectoryFile;
 use self::point_log::PointLog;
 use self::point_thread::PointThread;
+use self::report::Metrics;
+pub use self::report::{Footing, TurnedAway};
 pub use self::service::{Refusal, Service};
-pub use self::status::Footing;
 use crate::access::Access;
 use crate::disk::{DataDir, EpochSaver};
 use crate::node::{Node, NodeOptions};
@@ -47,8 +41,8 @@ pub fn start(
 ) -> Result<Service> {
     let thread = start_planes(node, me, data)?;
     let changes_dir = options.log.clone().unwrap_or_else(|| node.dir.changes());
-    let changes = Changes::start(changes_dir, thread.metrics.changes_lost.clone())?;
-    Ok(Service::new(thread, access, changes, DirectoryFile::of(node)))
+    let change_log = ChangeLog::start(changes_dir, thread.metrics.changes_lost.clone())?;
+    Ok(Service::new(thread, access, change_log, DirectoryFile::of(node)))
 }
 
 fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {

@@ -9,10 +9,8 @@ use baton_points::{Effect, Error, Notice, Replica, Request, Ticket, Written};
 use tokio::sync::oneshot;
 
 use super::drive_thread::{FromDrive, ToDrive, View};
-use super::events;
-use super::history::History;
-use super::metrics::Metrics;
 use super::point_log::PointLog;
+use super::report::{History, Metrics, events};
 use super::start::Start;
 use crate::os::clock::SystemClock;
 use crate::os::queue;

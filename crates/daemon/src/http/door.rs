@@ -24,7 +24,7 @@ use tower_service::Service as _;
 use super::problem::PROBLEM_JSON;
 use super::seats::{SWEEP_EVERY, Seat, Seated, Seats};
 use crate::api::Problem;
-use crate::copy::{Service, Turned};
+use crate::copy::{Service, TurnedAway};
 use crate::disk::read_secret;
 use crate::node::{Live, Node};
 use crate::os::retry;
@@ -91,7 +91,7 @@ impl Door {
                 continue;
             };
             if seats.is_full(self.most_connections) {
-                service.count_refusal(Turned::Connections);
+                service.count_refusal(TurnedAway::Connections);
                 continue;
             }
             // It fails only on a connection that has already ended.
@@ -116,7 +116,7 @@ impl Door {
         }
         if is_crowded(seats) {
             (0..seats.push_out_strangers())
-                .for_each(|_| service.count_refusal(Turned::Connections));
+                .for_each(|_| service.count_refusal(TurnedAway::Connections));
         }
     }
 }
@@ -126,7 +126,7 @@ async fn visit(stream: Seated, tls: Option<Arc<ServerConfig>>, router: Router, s
     let Some(tls) = tls else { return converse(stream, seat, router).await };
     let mut first = [0];
     if stream.0.peek(&mut first).await.is_ok_and(|length| length > 0) && first != [HANDSHAKE] {
-        service.count_refusal(Turned::NoTls);
+        service.count_refusal(TurnedAway::NoTls);
         // A client that has gone needs no answer.
         return drop(refuse_plain_text(stream.0).await);
     }

@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use super::problem::{parse, read_body};
 use super::seats::Seat;
 use crate::api::Problem;
-use crate::copy::{Service, Turned};
+use crate::copy::{Service, TurnedAway};
 
 /// The longest that a change may have lain in its socket.
 const STALE_AFTER: Duration = Duration::from_secs(1);
@@ -31,13 +31,13 @@ impl<T: DeserializeOwned> FromRequest<Service> for FreshBody<T> {
         let socket = request.extensions().get::<Arc<Seat>>().expect("the door seats all").socket;
         let bytes = read_body(request, service).await?;
         let Some(waited) = client_has_waited(socket).filter(|&waited| waited < STALE_AFTER) else {
-            service.count_refusal(Turned::Stale);
+            service.count_refusal(TurnedAway::Stale);
             let detail = "this copy was stalled and saw the request too late; nothing has changed";
             return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, detail));
         };
         // Before parsing, so that a refusal costs far less than the change would have.
         if service.is_overloaded(waited) {
-            service.count_refusal(Turned::Overload);
+            service.count_refusal(TurnedAway::Overload);
             let detail = "more changes are coming than this copy can take; nothing has changed";
             return Err(Problem::new(StatusCode::TOO_MANY_REQUESTS, detail));
         }

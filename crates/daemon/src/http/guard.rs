@@ -12,7 +12,7 @@ use axum::response::{IntoResponse, Response};
 
 use super::seats::Seat;
 use crate::api::Problem;
-use crate::copy::{Service, Turned};
+use crate::copy::{Service, TurnedAway};
 
 /// A refusal is held back for this long, so that asking again at once costs us next to nothing.
 /// No harm is done if a step of the clock cuts it short, so Tokio's timer will do.
@@ -27,12 +27,12 @@ pub async fn authorize(
 ) -> Response {
     let token = bearer_token(&request);
     let (why, refusal) = match token.and_then(|t| service.access().authenticate(t, seat.from)) {
-        None => (Turned::Unauthenticated, unauthenticated()),
+        None => (TurnedAway::Unauthenticated, unauthenticated()),
         Some(caller) if !seat.take(&caller) => {
-            (Turned::Connections, too_many("this token has too many connections; close some"))
+            (TurnedAway::Connections, too_many("this token has too many connections; close some"))
         }
         Some(caller) if !caller.admit() => {
-            (Turned::Rate, too_many("this token is over its rate; slow down, or ask for more"))
+            (TurnedAway::Rate, too_many("this token is over its rate; slow down, or ask for more"))
         }
         Some(caller) => {
             request.extensions_mut().insert(caller);

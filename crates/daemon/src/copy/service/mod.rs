@@ -1,10 +1,10 @@
 //! All that clients can ask of a copy, by name and whatever protocol they speak.
 
 mod backlog;
-mod changes;
 mod operator;
 mod orders;
 mod points;
+mod roles;
 mod watch;
 
 use std::os::fd::AsFd;
@@ -16,9 +16,9 @@ use tokio::sync::Notify;
 
 use self::backlog::Backlog;
 use self::watch::Gallery;
-use super::changes::Changes;
+use super::change_log::ChangeLog;
 use super::point_thread::PointThread;
-use super::{Footing, Turned};
+use super::{Footing, TurnedAway};
 use crate::access::Access;
 use crate::api::Status;
 use crate::copy::plant_directory::DirectoryFile;
@@ -46,7 +46,7 @@ pub struct Service(Arc<Shared>);
 struct Shared {
     line: Arc<Line>,
     access: Access,
-    changes: Changes,
+    change_log: ChangeLog,
     directory: DirectoryFile,
     gallery: Gallery,
     /// Only one thread ever takes this lock, and never across an `await`.
@@ -59,14 +59,14 @@ impl Service {
     pub(super) fn new(
         thread: PointThread,
         access: Access,
-        changes: Changes,
+        change_log: ChangeLog,
         directory: DirectoryFile,
     ) -> Self {
         let line = thread.line.clone();
         Self(Arc::new(Shared {
             line,
             access,
-            changes,
+            change_log,
             directory,
             gallery: Gallery::new(),
             thread: Mutex::new(thread),
@@ -109,7 +109,7 @@ impl Service {
         self.0.backlog.lock().expect("a panic ends the process").sheds(now, waited)
     }
 
-    pub fn count_refusal(&self, why: Turned) {
+    pub fn count_refusal(&self, why: TurnedAway) {
         self.lock().metrics.count_refusal(why);
     }
 

@@ -11,7 +11,7 @@ use super::points::open_state;
 use super::{Refusal, Service};
 use crate::api::{AlarmCount, Alarms, Faceplates, Overview, State, Tenure};
 use crate::copy::point_thread::PointThread;
-use crate::copy::system_alarms;
+use crate::copy::report::system_alarms;
 
 /// A peer that has stopped voting and has been silent for this long is dead, and not catching up.
 const GONE_AFTER_MS: u64 = 250;

@@ -9,7 +9,7 @@ use tokio::sync::oneshot;
 use super::{Refusal, Service};
 use crate::access::{Caller, Role};
 use crate::api::{Link, State, Status, TokenDelivery, TokenRequest};
-use crate::copy::changes::{Change, Outcome};
+use crate::copy::change_log::{Change, Outcome};
 use crate::copy::drive_thread::{Order, ToDrive};
 use crate::copy::point_thread::PointThread;
 use crate::os::threads::Timer;
@@ -113,7 +113,7 @@ impl Service {
         {
             self.until(timer, |thread, _| thread.view.may_stop).await;
         }
-        self.0.changes.close();
+        self.0.change_log.close();
     }
 
     async fn order<T: Send + 'static>(

@@ -10,7 +10,7 @@ use tokio::sync::oneshot;
 use super::{Refusal, Service};
 use crate::access::{Caller, Role};
 use crate::api::{ActionRequest, ActionState, Quality, Reading, Readings, State, Written};
-use crate::copy::changes::{self, Change};
+use crate::copy::change_log::{self, Change};
 use crate::copy::point_thread::{PointThread, Waiters};
 
 impl Service {
@@ -37,8 +37,8 @@ impl Service {
         let roles = batch.iter().map(|&(point, _)| self.access().role_to_write(point));
         let needs = roles.fold(Role::Operator, Role::max);
         let outcome = |written: &points::Written| match written.version.to_string() {
-            version if written.saved => changes::Outcome::Saved { version },
-            version => changes::Outcome::Unsaved { version },
+            version if written.saved => change_log::Outcome::Saved { version },
+            version => change_log::Outcome::Unsaved { version },
         };
         let change = Change::Write { points: &values };
         let points::Written { version, saved } =
@@ -69,7 +69,7 @@ impl Service {
         let actuator = actuator.ok_or_else(|| unknown("actuator", &request.actuator))?;
         let change = Change::Action { id: &id[..id.floor_char_boundary(MAX_ACTION_ID)], request };
         let work = self.pursue(ActionId(id.into()), actuator, request);
-        let outcome = |&state: &_| changes::Outcome::Answered { state };
+        let outcome = |&state: &_| change_log::Outcome::Answered { state };
         self.on_behalf_of(caller, Role::Operator, change, work, outcome).await
     }
 

@@ -7,10 +7,10 @@ use baton_model::{Epoch, GatewayId, NodeId, Now};
 use baton_points::{self as points, Standing};
 use baton_wire::LinkState;
 
-use super::point_thread::PointThread;
-use super::start::Start;
 use super::waits;
 use crate::api::{Link, Neighbour, State, Status};
+use crate::copy::point_thread::PointThread;
+use crate::copy::start::Start;
 
 /// Where a copy stands in its line: as much of its status as a door needs, ten times a second.
 #[derive(Clone, Copy, Debug)]

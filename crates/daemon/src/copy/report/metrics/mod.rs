@@ -15,8 +15,8 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 
 use self::gateways::Gateways;
-use super::point_thread::PointThread;
 use crate::api::{Link, State, Status};
+use crate::copy::point_thread::PointThread;
 use crate::node::Node;
 use crate::transport::TrafficMetrics;
 
@@ -29,7 +29,7 @@ type By<M> = Family<[(&'static str, String); 1], M>;
 
 /// Why a client was turned away.
 #[derive(Clone, Copy)]
-pub enum Turned {
+pub enum TurnedAway {
     Unauthenticated,
     Forbidden,
     Rate,
@@ -39,7 +39,7 @@ pub enum Turned {
     Overload,
 }
 
-impl Turned {
+impl TurnedAway {
     /// In the order of the variants.
     const NAMES: [&str; 7] =
         ["unauthenticated", "forbidden", "rate", "connections", "no_tls", "stale", "overload"];
@@ -54,7 +54,7 @@ pub struct Metrics {
     pub changes_lost: Counter,
     cycles: Counter,
     cycle_margin: Histogram,
-    refusals: [Counter; Turned::NAMES.len()],
+    refusals: [Counter; TurnedAway::NAMES.len()],
     elections: By<Counter>,
     writes: [Counter; WRITE_OUTCOMES.len()],
     write_seconds: Histogram,
@@ -96,7 +96,13 @@ impl Metrics {
             changes_lost: add(r, "change_records_lost", "Changes that could not be recorded"),
             cycles: add(r, "cycles", "Scans for which this copy has run the control blocks"),
             cycle_margin,
-            refusals: counters(r, "refused_clients", "Clients turned away", "why", Turned::NAMES),
+            refusals: counters(
+                r,
+                "refused_clients",
+                "Clients turned away",
+                "why",
+                TurnedAway::NAMES,
+            ),
             elections,
             writes: counters(r, "writes", "Writes that were answered", "outcome", WRITE_OUTCOMES),
             write_seconds,
@@ -125,7 +131,7 @@ impl Metrics {
         self.elections.get_or_create(&[("cause", cause_name(cause).into())]).inc();
     }
 
-    pub fn count_refusal(&self, why: Turned) {
+    pub fn count_refusal(&self, why: TurnedAway) {
         self.refusals[why as usize].inc();
     }
 

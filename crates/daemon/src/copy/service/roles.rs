@@ -2,8 +2,8 @@
 
 use super::{Refusal, Service};
 use crate::access::{Caller, Role};
-use crate::copy::Turned;
-use crate::copy::changes::{Change, Outcome};
+use crate::copy::TurnedAway;
+use crate::copy::change_log::{Change, Outcome};
 
 /// What a forbidden attempt costs its caller, in points. It keeps their records few.
 const FORBIDDEN_COST: usize = 10_000;
@@ -19,7 +19,7 @@ impl Service {
         outcome: impl FnOnce(&T) -> Outcome,
     ) -> Result<T, Refusal> {
         self.require(caller, needs)?;
-        let mut entry = self.0.changes.begin(caller, change);
+        let mut entry = self.0.change_log.begin(caller, change);
         let result = work.await;
         entry.outcome = match &result {
             Ok(answer) => outcome(answer),
@@ -34,8 +34,8 @@ impl Service {
         if role >= Some(needs) {
             return Ok(());
         }
-        self.0.changes.begin(caller, Change::Forbidden { needs }).outcome = Outcome::Refused;
-        self.count_refusal(Turned::Forbidden);
+        self.0.change_log.begin(caller, Change::Forbidden { needs }).outcome = Outcome::Refused;
+        self.count_refusal(TurnedAway::Forbidden);
         caller.charge(FORBIDDEN_COST);
         let has = role.map_or("has been revoked".into(), |role| format!("has the role {role}"));
         let name = caller.name();

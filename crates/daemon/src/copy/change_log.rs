@@ -74,7 +74,7 @@ pub enum Outcome {
     Unknown,
 }
 
-pub struct Changes {
+pub struct ChangeLog {
     waiting: Arc<Mutex<Waiting>>,
     writer: Thread,
 }
@@ -90,7 +90,7 @@ struct Waiting {
 
 /// A change under way. It is recorded when dropped, so a client cannot escape by hanging up.
 pub struct Entry<'a> {
-    changes: &'a Changes,
+    log: &'a ChangeLog,
     caller: &'a Caller,
     change: Change<'a>,
     pub outcome: Outcome,
@@ -108,7 +108,7 @@ struct Record<'a> {
     outcome: &'a Outcome,
 }
 
-impl Changes {
+impl ChangeLog {
     pub fn start(dir: PathBuf, lost: Counter) -> io::Result<Self> {
         let waiting = Arc::<Mutex<Waiting>>::default();
         let theirs = waiting.clone();
@@ -117,7 +117,7 @@ impl Changes {
     }
 
     pub fn begin<'a>(&'a self, caller: &'a Caller, change: Change<'a>) -> Entry<'a> {
-        Entry { changes: self, caller, change, outcome: Outcome::Unknown }
+        Entry { log: self, caller, change, outcome: Outcome::Unknown }
     }
 
     /// Gives the last records a moment to reach the disk, before the process exits.
@@ -134,10 +134,10 @@ impl Changes {
 
 impl Drop for Entry<'_> {
     fn drop(&mut self) {
-        let Self { changes, caller, ref change, ref outcome } = *self;
+        let Self { log, caller, ref change, ref outcome } = *self;
         let (who, role, from) = (caller.name(), caller.role(), caller.from);
         let record = Record { wall: wall(), who, role, from, change, outcome };
-        let mut waiting = lock(&changes.waiting);
+        let mut waiting = lock(&log.waiting);
         if waiting.text.len() < MAX_WAITING {
             serde_json::to_writer(&mut waiting.text, &record).expect("a record is plain data");
             waiting.text.push(b'\n');
@@ -146,7 +146,7 @@ impl Drop for Entry<'_> {
             waiting.lost += 1;
         }
         if std::mem::take(&mut waiting.writer_is_idle) {
-            changes.writer.unpark();
+            log.writer.unpark();
         }
     }
 }

@@ -1,0 +1,13 @@
+//! What a copy tells people: its status, its history, its alarms, its metrics and its diagnostics.
+
+pub mod events;
+pub mod system_alarms;
+
+mod history;
+mod metrics;
+mod status;
+mod waits;
+
+pub use self::history::History;
+pub use self::metrics::{Metrics, TurnedAway};
+pub use self::status::Footing;
