@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use baton_lab::client::{CatalogPoint, Kind, LineClient};
+use baton_admin::client::{CatalogPoint, Kind, LineClient};
 use serde::{Deserialize, Serialize};
 
 use crate::points;

@@ -22,7 +22,7 @@ struct Cli {
 
 // No thread may start before the command runs: only a lone thread can enter a user namespace.
 fn main() -> ExitCode {
-    if baton_lab::supervisor::die_with_supervisor().is_err() {
+    if baton_admin::supervisor::die_with_supervisor().is_err() {
         return ExitCode::FAILURE;
     }
     Cli::parse().command.run().unwrap_or_else(|error| {

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Result, bail};
-use baton_lab::init::{self, PlantOptions};
+use baton_admin::init::{self, PlantOptions};
 use clap::parser::ValueSource;
 use clap::{ArgMatches, Args, Command, FromArgMatches};
 use serde_json::{Value, json};

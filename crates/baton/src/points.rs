@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, anyhow};
-use baton_lab::client::{Catalog, CatalogPoint, LineClient, Quality, Reading, Readings, State};
+use baton_admin::client::{Catalog, CatalogPoint, LineClient, Quality, Reading, Readings, State};
 use wildmatch::WildMatch;
 
 use crate::print::{self, DOUBTFUL, styled};

@@ -3,9 +3,9 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use baton_lab::client::LineClient;
-use baton_lab::credentials::Keeper;
-use baton_lab::manifest::Manifest;
+use baton_admin::client::LineClient;
+use baton_admin::credentials::Keeper;
+use baton_admin::manifest::Manifest;
 
 /// Where `up` puts a plant unless told otherwise.
 pub const DEFAULT_PLANT: &str = "plant";

@@ -11,6 +11,7 @@ const LAYERS: &[&[&str]] = &[
     &["lease", "points", "control"],
     &["line"],
     &["daemon", "sim"],
+    &["admin"],
     &["lab"],
     &["baton"],
 ];

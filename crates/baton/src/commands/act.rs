@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
-use baton_lab::client::{ActionRequest, ActionState, Error, LineClient};
+use baton_admin::client::{ActionRequest, ActionState, Error, LineClient};
 use serde_json::json;
 
 use crate::block_on;

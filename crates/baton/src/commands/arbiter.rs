@@ -6,9 +6,9 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use baton_lab::arbiter::{self, Arbiter, Petition, Proposal, Token};
-use baton_lab::client::LineClient;
-use baton_lab::files;
+use baton_admin::arbiter::{self, Arbiter, Petition, Proposal, Token};
+use baton_admin::client::LineClient;
+use baton_admin::files;
 use humantime::format_duration;
 use serde_json::json;
 

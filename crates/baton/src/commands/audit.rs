@@ -5,8 +5,8 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
+use baton_admin::manifest::Manifest;
 use baton_audit::{Options, audit_paths};
-use baton_lab::manifest::Manifest;
 use baton_lab::site::outages;
 
 use crate::print::Format;

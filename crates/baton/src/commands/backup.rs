@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::SystemTime;
 
 use anyhow::Result;
-use baton_lab::files;
+use baton_admin::files;
 use serde_json::json;
 
 use crate::backup::{self, Backup, Purpose};

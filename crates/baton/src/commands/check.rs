@@ -4,9 +4,9 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
+use baton_admin::init::{self, LineFile};
+use baton_admin::manifest::Manifest;
 use baton_daemon::layout::PlantDir;
-use baton_lab::init::{self, LineFile};
-use baton_lab::manifest::Manifest;
 use baton_model::Line;
 use serde::Serialize;
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use baton_lab::client::{Catalog, LineClient, Quality, Readings};
+use baton_admin::client::{Catalog, LineClient, Quality, Readings};
 
 use crate::print::{self, Format};
 use crate::target::Target;

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
-use baton_lab::client::{LineClient, State};
+use baton_admin::client::{LineClient, State};
 
 use crate::block_on;
 use crate::print::Format;

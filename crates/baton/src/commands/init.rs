@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use baton_lab::init::{self, Hosts, LineFile, PlantOptions};
-use baton_lab::manifest::{Kind, Manifest};
+use baton_admin::init::{self, Hosts, LineFile, PlantOptions};
+use baton_admin::manifest::{Kind, Manifest};
 use serde_json::json;
 
 use crate::print::{self, Format, count};

@@ -4,9 +4,9 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use baton_lab::credentials::Role;
-use baton_lab::files;
-use baton_lab::manifest::Process;
+use baton_admin::credentials::Role;
+use baton_admin::files;
+use baton_admin::manifest::Process;
 use serde_json::{Value, json};
 
 use crate::print::{self, Format};

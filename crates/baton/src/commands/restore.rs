@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
-use baton_lab::client::{Catalog, LineClient, MAX_BATCH};
-use baton_lab::files;
+use baton_admin::client::{Catalog, LineClient, MAX_BATCH};
+use baton_admin::files;
 use serde::Serialize;
 use serde_json::json;
 

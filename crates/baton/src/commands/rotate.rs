@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
-use baton_lab::credentials::Step;
+use baton_admin::credentials::Step;
 use serde_json::{Map, json};
 
 use crate::block_on;

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
-use baton_lab::client::{CopyClient, Error};
+use baton_admin::client::{CopyClient, Error};
 
 use crate::block_on;
 use crate::print::{self, Format};

@@ -6,9 +6,9 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use baton_lab::client::State;
-use baton_lab::manifest::Manifest;
-use baton_lab::survey::{CopySurvey, GatewaySurvey, Health, LineSurvey, survey};
+use baton_admin::client::State;
+use baton_admin::manifest::Manifest;
+use baton_admin::survey::{CopySurvey, GatewaySurvey, Health, LineSurvey, survey};
 use serde_json::json;
 
 use crate::block_on;

@@ -5,7 +5,7 @@ use std::num::NonZeroU32;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use baton_lab::credentials::{Keeper, Role};
+use baton_admin::credentials::{Keeper, Role};
 use serde_json::json;
 
 use crate::print::{self, Format, count};

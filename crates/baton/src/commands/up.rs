@@ -10,9 +10,9 @@ use std::time::{Duration, Instant};
 use std::{env, future};
 
 use anyhow::{Context, Result, bail, ensure};
-use baton_lab::manifest::{Manifest, ProcessId};
-use baton_lab::supervisor::{Exit, Supervisor};
-use baton_lab::{init, ready};
+use baton_admin::manifest::{Manifest, ProcessId};
+use baton_admin::supervisor::{Exit, Supervisor};
+use baton_admin::{init, ready};
 use futures_util::FutureExt;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::sleep_until;

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
-use baton_lab::client::{
+use baton_admin::client::{
     self, CatalogPoint, LineClient, Quality, Reading, Readings, Watch, WatchRequest,
 };
 use serde::Serialize;

@@ -5,8 +5,8 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 
-use baton_lab::client::{ActionRequest, CopyClient, Error};
-use baton_lab::manifest::Process;
+use baton_admin::client::{ActionRequest, CopyClient, Error};
+use baton_admin::manifest::Process;
 use serde_json::{Value, json};
 
 use crate::harness::{

@@ -4,9 +4,9 @@ use std::fs;
 use std::thread::sleep;
 use std::time::Duration;
 
+use baton_admin::arbiter::Token;
+use baton_admin::files;
 use baton_audit::LogEvent;
-use baton_lab::arbiter::Token;
-use baton_lab::files;
 use baton_model::Epoch;
 
 use crate::harness::{Plant, RECIPE, SMALL, block_on, copy_tree, eventually, text};
@@ -47,7 +47,7 @@ fn wait_for_value_at_every_copy(plant: &Plant, value: f64) {
             let readings =
                 block_on(plant.client(copy).read(&[RECIPE])).map_err(|e| e.to_string())?;
             let reading = &readings.points[RECIPE];
-            let saved = reading.quality == baton_lab::client::Quality::Good;
+            let saved = reading.quality == baton_admin::client::Quality::Good;
             (saved && reading.value == Some(value))
                 .then_some(())
                 .ok_or(format!("{copy}: {reading:?}"))

@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use std::sync::Mutex;
 use std::time::Duration;
 
-use baton_lab::client::{Error, Overview, WatchRequest};
+use baton_admin::client::{Error, Overview, WatchRequest};
 
 use crate::harness::{Plant, RECIPE, SMALL, Site, block_on, eventually, id, peer, text};
 

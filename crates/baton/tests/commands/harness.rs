@@ -8,11 +8,11 @@ use std::sync::{Condvar, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use baton_admin::client::CopyClient;
+use baton_admin::manifest::{Manifest, Process, ProcessId};
+use baton_admin::supervisor::{Supervisor, die_with_parent};
 use baton_audit::{LogEvent, LogRecord};
-use baton_lab::client::CopyClient;
 use baton_lab::load::{Fate, Load, Workload};
-use baton_lab::manifest::{Manifest, Process, ProcessId};
-use baton_lab::supervisor::{Supervisor, die_with_parent};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::Value;

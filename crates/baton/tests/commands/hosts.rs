@@ -4,7 +4,7 @@ use std::fs;
 use std::thread::sleep;
 use std::time::{Duration, SystemTime};
 
-use baton_lab::manifest::Manifest;
+use baton_admin::manifest::Manifest;
 use nix::sys::signal::Signal;
 use serde_json::json;
 

@@ -6,9 +6,9 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::process::Command;
 use std::time::Duration;
 
+use baton_admin::client::{ActionRequest, Error, Link, State, Status};
+use baton_admin::supervisor::Launch;
 use baton_audit::LogEvent;
-use baton_lab::client::{ActionRequest, Error, Link, State, Status};
-use baton_lab::supervisor::Launch;
 use nix::libc::O_NONBLOCK;
 use serde_json::Value;
 

@@ -4,7 +4,7 @@ use std::fs;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use baton_lab::client::Link;
+use baton_admin::client::Link;
 use nix::sys::signal::Signal;
 
 use crate::harness::{Plant, SMALL, Site, block_on, copy_tree, eventually, files_under};

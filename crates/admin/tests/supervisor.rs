@@ -4,8 +4,8 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use baton_lab::manifest::{Kind, Manifest, Process, ProcessId};
-use baton_lab::supervisor::{Launch, Supervisor};
+use baton_admin::manifest::{Kind, Manifest, Process, ProcessId};
+use baton_admin::supervisor::{Launch, Supervisor};
 
 fn supervise(script: &str, dir: &Path) -> (Supervisor, ProcessId) {
     let process = Process {

@@ -1,0 +1,14 @@
+//! Administering a plant: writing it, starting it, talking to it, and keeping its keys.
+//!
+//! This is what runs on an operator's machine. It stands outside the nodes, and knows them by their
+//! files, their command lines and their HTTP API. Nothing here injects a fault: that is `baton_lab`.
+
+pub mod arbiter;
+pub mod client;
+pub mod credentials;
+pub mod files;
+pub mod init;
+pub mod manifest;
+pub mod ready;
+pub mod supervisor;
+pub mod survey;
