@@ -5,7 +5,7 @@ use std::time::Duration;
 use baton_audit::{FaultKind, Name};
 use baton_model::{CopyId, Line, NodeId};
 
-use crate::Weather;
+use crate::Conditions;
 
 /// Each node has a thread and a socket for each plane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,7 +58,7 @@ pub enum Fault {
     /// These links keep everything until the fault is healed, and then deliver it.
     Clog(Links),
     /// All links lose, delay and repeat messages.
-    Weather(Weather),
+    Network(Conditions),
     /// The node's syncs hang.
     DiskStall(NodeId),
     /// The node's writes fail.
@@ -91,7 +91,7 @@ impl Fault {
             | Self::DiskFull(node)
             | Self::DeviceStall(node)
             | Self::ClockRate(node, _) => Some(node),
-            Self::Cut(_) | Self::Clog(_) | Self::Weather(_) => None,
+            Self::Cut(_) | Self::Clog(_) | Self::Network(_) => None,
         }
     }
 
@@ -111,7 +111,7 @@ impl Fault {
                 let [from, to] = [&links.from, &links.to].map(|n| n.iter().map(name).collect());
                 FaultKind::Cut { from, to }
             }
-            Self::Weather(weather) => FaultKind::Network { severe: weather.is_severe() },
+            Self::Network(conditions) => FaultKind::Network { severe: conditions.is_severe() },
             Self::DiskStall(node) => FaultKind::DiskStalled(name(node)),
             Self::DiskFull(node) => FaultKind::DiskFull(name(node)),
             Self::ClockRate(node, percent) => {

@@ -14,7 +14,7 @@ pub(crate) const LONGEST_STRAGGLE: Duration = ms(6_000);
 
 /// How all links behave. Messages overtake one another whenever their delays differ.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct Weather {
+pub struct Conditions {
     /// The chance that a message is lost.
     pub loss: f32,
     /// The chance that its link goes dark, for up to 400 ms.
@@ -27,7 +27,7 @@ pub struct Weather {
     pub stragglers: f32,
 }
 
-impl Weather {
+impl Conditions {
     /// Whether nodes can no longer be said to reach each other, as the promise of 2 s requires.
     pub(crate) fn is_severe(&self) -> bool {
         self.loss + self.stragglers > 0.01 || self.bursts > 0.0 || self.delay > ms(5)
@@ -54,7 +54,7 @@ type PerLink<T> = [[[T; MOST_NODES]; MOST_NODES]; 2];
 
 #[derive(Debug, Default)]
 pub(crate) struct Network {
-    pub weather: Weather,
+    pub conditions: Conditions,
     passages: PerLink<Passage>,
     dark_until: PerLink<Time>,
 }
@@ -79,18 +79,18 @@ impl Network {
             return 0;
         }
         let dark_until = &mut self.dark_until[link.plane as usize][link.from][link.to];
-        if rng.f32() < self.weather.bursts {
+        if rng.f32() < self.conditions.bursts {
             *dark_until = now + up_to(LONGEST_BURST, rng);
         }
-        if now < *dark_until || rng.f32() < self.weather.loss {
+        if now < *dark_until || rng.f32() < self.conditions.loss {
             return 0;
         }
-        1 + usize::from(rng.f32() < self.weather.duplication)
+        1 + usize::from(rng.f32() < self.conditions.duplication)
     }
 
     pub fn delay(&self, rng: &mut Rng) -> Duration {
-        let straggles = rng.f32() < self.weather.stragglers;
-        let most = if straggles { LONGEST_STRAGGLE } else { self.weather.delay };
+        let straggles = rng.f32() < self.conditions.stragglers;
+        let most = if straggles { LONGEST_STRAGGLE } else { self.conditions.delay };
         Duration::from_micros(30) + up_to(most + Duration::from_micros(200), rng)
     }
 }

@@ -11,17 +11,17 @@ use crate::{World, ms};
 
 pub(super) struct Clients {
     dice: Dice,
-    agenda: Agenda<Errand>,
+    agenda: Agenda<Request>,
     copies: Vec<CopyId>,
     points: Vec<PointId>,
-    /// The longest pauses between errands. A lost write shows only if it is not soon overwritten.
+    /// The longest pauses between requests. A lost write shows only if it is not soon overwritten.
     write_pause: Duration,
     read_pause: Duration,
     dose_pause: Duration,
     doses: u32,
 }
 
-enum Errand {
+enum Request {
     Write,
     Read,
     NewDose,
@@ -31,8 +31,8 @@ enum Errand {
 impl Clients {
     pub fn new(world: &World, mut dice: Dice) -> Self {
         let mut agenda = Agenda::new();
-        for errand in [Errand::Write, Errand::Read, Errand::NewDose] {
-            agenda.push(world.now() + dice.up_to(ms(2_000)), errand);
+        for request in [Request::Write, Request::Read, Request::NewDose] {
+            agenda.push(world.now() + dice.up_to(ms(2_000)), request);
         }
         Self {
             agenda,
@@ -51,27 +51,27 @@ impl Clients {
     }
 
     pub fn act(&mut self, world: &mut World) {
-        while let Some((now, errand)) = self.agenda.pop(world.now()) {
+        while let Some((now, request)) = self.agenda.pop(world.now()) {
             let copy = self.dice.pick(&self.copies);
-            let pause = match errand {
-                Errand::Write => {
+            let pause = match request {
+                Request::Write => {
                     world.write(copy, &self.batch());
                     self.write_pause
                 }
-                Errand::Read => {
+                Request::Read => {
                     world.read(copy);
                     self.read_pause
                 }
-                Errand::NewDose => {
+                Request::NewDose => {
                     self.plan_dose(world);
                     self.dose_pause
                 }
-                Errand::Dose(gateway, number) => {
+                Request::Dose(gateway, number) => {
                     world.dose(copy, gateway, number);
                     continue;
                 }
             };
-            self.agenda.push(now + self.dice.up_to(pause), errand);
+            self.agenda.push(now + self.dice.up_to(pause), request);
         }
     }
 
@@ -90,7 +90,7 @@ impl Clients {
         self.doses += 1;
         let mut time = world.now();
         for _ in 0..self.dice.between(1, 6) {
-            self.agenda.push(time, Errand::Dose(gateway, self.doses));
+            self.agenda.push(time, Request::Dose(gateway, self.doses));
             let longest = self.dice.pick(&[ms(1), ms(100), ms(3_000), ms(3_000)]);
             time = time + self.dice.up_to(longest);
         }

@@ -1,6 +1,6 @@
 //! A whole run drawn from one seed: a line, a storm of faults under load, and the recovery.
 //!
-//! Each seed enables only some kinds of fault, at its own rates. With all of them always on, the
+//! This is "swarm testing": each seed enables only some kinds of fault. With all of them on, the
 //! line would never be healthy for long enough to get into the states in which they hurt.
 
 mod clients;

@@ -1,4 +1,5 @@
-//! Decides when to strike, and where: now and then at random, and from ambush at the moments that matter.
+//! The adversary. It injects faults at random times, and also "from ambush": at the very moment at
+//! which a node reaches a chosen [`Path`].
 
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use super::dice::Dice;
 use super::strikes::Strike;
 use crate::agenda::Agenda;
 use crate::notary::HashNotary;
-use crate::{Fault, FaultId, Moment, Path, Weather, World, ms};
+use crate::{Conditions, Fault, FaultId, Moment, Path, World, ms};
 
 /// The moments at which a fault is likeliest to find a flaw.
 const AMBUSHES: &[&[Path]] = {
@@ -35,7 +36,7 @@ const AMBUSHES: &[&[Path]] = {
 
 pub(super) struct Nemesis {
     pub dice: Dice,
-    pub agenda: Agenda<Deed>,
+    pub agenda: Agenda<Task>,
     pub nodes: Vec<NodeId>,
     pub copies: Vec<CopyId>,
     /// A gateway that stays down to the end, and so is the only one that a token may leave out.
@@ -47,7 +48,7 @@ pub(super) struct Nemesis {
     longest_pause: Duration,
 }
 
-pub(super) enum Deed {
+pub(super) enum Task {
     Strike,
     SetTrap,
     BackUp,
@@ -66,17 +67,17 @@ impl Nemesis {
             nodes: roster.node_ids().collect(),
             copies: roster.copy_ids().collect(),
             dead_gateway: None,
-            strikes: Strike::repertoire(&mut dice),
+            strikes: Strike::draw_enabled(&mut dice),
             ambushes: dice.some(AMBUSHES, ambushes),
             traps: &[],
             longest_pause: ms(dice.pick(&[400, 1_200, 3_000, 6_000])),
             dice,
         };
-        nemesis.set_climate(world);
+        nemesis.inject_background_faults(world);
         // Most storms let the line start first.
         let begins = world.now() + if nemesis.dice.one_in(6) { ms(0) } else { ms(1_900) };
-        for deed in [Deed::Strike, Deed::SetTrap, Deed::BackUp] {
-            nemesis.agenda.push(begins + nemesis.dice.up_to(ms(800)), deed);
+        for task in [Task::Strike, Task::SetTrap, Task::BackUp] {
+            nemesis.agenda.push(begins + nemesis.dice.up_to(ms(800)), task);
         }
         nemesis
     }
@@ -90,26 +91,26 @@ impl Nemesis {
     }
 
     pub fn act(&mut self, world: &mut World) {
-        while let Some((_, deed)) = self.agenda.pop(world.now()) {
-            match deed {
-                Deed::Strike => {
+        while let Some((_, task)) = self.agenda.pop(world.now()) {
+            match task {
+                Task::Strike => {
                     let victim = self.choose_victim(world);
                     self.strike_at(world, victim);
-                    self.within(world, self.longest_pause, Deed::Strike);
+                    self.within(world, self.longest_pause, Task::Strike);
                 }
-                Deed::SetTrap if self.ambushes.is_empty() => {}
-                Deed::SetTrap => {
+                Task::SetTrap if self.ambushes.is_empty() => {}
+                Task::SetTrap => {
                     self.traps = self.dice.pick(&self.ambushes);
-                    self.within(world, self.longest_pause * 2, Deed::SetTrap);
+                    self.within(world, self.longest_pause * 2, Task::SetTrap);
                 }
-                Deed::BackUp => {
+                Task::BackUp => {
                     world.back_up(self.dice.pick(&self.nodes));
-                    self.within(world, ms(1_500), Deed::BackUp);
+                    self.within(world, ms(1_500), Task::BackUp);
                 }
-                Deed::Inject(fault, span) => self.inject(world, fault, span),
-                Deed::Heal(id) => world.heal(id),
-                Deed::Petition(copy) => self.petition(world, copy),
-                Deed::Present(copy, token) => world.present(copy, *token),
+                Task::Inject(fault, span) => self.inject(world, fault, span),
+                Task::Heal(id) => world.heal(id),
+                Task::Petition(copy) => self.petition(world, copy),
+                Task::Present(copy, token) => world.present(copy, *token),
             }
         }
     }
@@ -122,16 +123,16 @@ impl Nemesis {
 
     pub fn inject(&mut self, world: &mut World, fault: Fault, span: Duration) {
         let id = world.inject(fault);
-        self.agenda.push(world.now() + span, Deed::Heal(id));
+        self.agenda.push(world.now() + span, Task::Heal(id));
     }
 
-    pub fn within(&mut self, world: &World, longest: Duration, deed: Deed) {
-        self.agenda.push(world.now() + self.dice.up_to(longest), deed);
+    pub fn within(&mut self, world: &World, longest: Duration, task: Task) {
+        self.agenda.push(world.now() + self.dice.up_to(longest), task);
     }
 
     /// What is wrong from the start: clocks that are off, often by all that is allowed, and a
     /// network that is less than perfect.
-    fn set_climate(&mut self, world: &mut World) {
+    fn inject_background_faults(&mut self, world: &mut World) {
         let bound = world.line.timing.drift_percent as i32;
         let style = self.dice.between(0, 3);
         for &node in self.nodes.iter().filter(|_| style > 0) {
@@ -143,11 +144,11 @@ impl Nemesis {
             world.inject(Fault::ClockRate(node, percent));
         }
         if self.dice.one_in(2) {
-            world.inject(Fault::Weather(Weather {
+            world.inject(Fault::Network(Conditions {
                 loss: self.dice.pick(&[0.0, 0.002, 0.01]),
                 duplication: self.dice.pick(&[0.0, 0.05]),
                 delay: ms(self.dice.pick(&[1, 5])),
-                ..Weather::default()
+                ..Conditions::default()
             }));
         }
     }
@@ -184,10 +185,10 @@ impl Nemesis {
             _ => world.grant(terms),
         };
         let delay = self.dice.any_scale(ms(4_000));
-        self.agenda.push(world.now() + delay, Deed::Present(copy, token.clone().into()));
+        self.agenda.push(world.now() + delay, Task::Present(copy, token.clone().into()));
         for _ in 0..self.dice.between(0, 3) {
             let to = if self.dice.one_in(4) { self.dice.pick(&self.copies) } else { copy };
-            self.within(world, ms(8_000), Deed::Present(to, token.clone().into()));
+            self.within(world, ms(8_000), Task::Present(to, token.clone().into()));
         }
     }
 }

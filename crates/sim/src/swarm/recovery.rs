@@ -49,7 +49,7 @@ fn heal(world: &mut World, copies: &[CopyId], gateways: &[GatewayId]) {
     let bound = world.line.timing.drift_percent;
     for (id, fault) in world.faults() {
         let stays = match &fault {
-            Fault::Weather(weather) => !weather.is_severe(),
+            Fault::Network(conditions) => !conditions.is_severe(),
             Fault::ClockRate(_, percent) if percent.unsigned_abs() <= bound => true,
             Fault::Cut(links) | Fault::Clog(links) => {
                 let Links { from, to, only } = links.clone();

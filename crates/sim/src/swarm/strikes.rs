@@ -1,12 +1,12 @@
-//! The kinds of blow that the nemesis deals.
+//! The kinds of fault that the nemesis injects.
 
 use std::time::Duration;
 
 use baton_model::{CopyId, GatewayId, NodeId};
 
 use super::dice::Dice;
-use super::nemesis::{Deed, Nemesis};
-use crate::{Damage, Fault, Links, Plane, Weather, World, ms};
+use super::nemesis::{Nemesis, Task};
+use crate::{Conditions, Damage, Fault, Links, Plane, World, ms};
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Strike {
@@ -26,7 +26,7 @@ pub(super) enum Strike {
     Fray,
     /// Links clog one after another, and are released in another order.
     Clog,
-    Weather,
+    Network,
     DiskStall,
     DiskFull,
     Damage(Damage),
@@ -58,7 +58,7 @@ const RARITIES: &[(Strike, u32)] = &[
     (Strike::Split, 2),
     (Strike::Fray, 4),
     (Strike::Clog, 4),
-    (Strike::Weather, 4),
+    (Strike::Network, 4),
     (Strike::DiskStall, 4),
     (Strike::DiskFull, 8),
     (Strike::Damage(Damage::Empty), 4),
@@ -75,7 +75,7 @@ const RARITIES: &[(Strike, u32)] = &[
 
 impl Strike {
     /// The kinds that one seed enables, each repeated by its weight.
-    pub fn repertoire(dice: &mut Dice) -> Vec<Self> {
+    pub fn draw_enabled(dice: &mut Dice) -> Vec<Self> {
         let mut strikes = Vec::new();
         while strikes.is_empty() {
             for &(strike, rarity) in RARITIES {
@@ -103,7 +103,7 @@ impl Nemesis {
                 Fault::SlowQueues(victim, self.dice.any_scale(ms(3_000)))
             }
             Strike::Lag => Fault::Lag(victim, self.plane(), self.dice.any_scale(ms(500))),
-            Strike::Weather => Fault::Weather(self.weather()),
+            Strike::Network => Fault::Network(self.conditions()),
             Strike::DiskStall => Fault::DiskStall(victim),
             Strike::DiskFull => Fault::DiskFull(victim),
             Strike::Drift => Fault::ClockRate(victim, self.dice.pick(&[-bound, 0, bound])),
@@ -147,8 +147,8 @@ impl Nemesis {
         if self.dice.one_in(2) { Fault::Kill(node) } else { Fault::PowerCut(node) }
     }
 
-    fn weather(&mut self) -> Weather {
-        Weather {
+    fn conditions(&mut self) -> Conditions {
+        Conditions {
             loss: self.dice.pick(&[0.0, 0.05, 0.2, 0.5, 1.0]),
             bursts: self.dice.pick(&[0.0, 0.0, 0.05]),
             duplication: self.dice.pick(&[0.0, 0.1, 0.5]),
@@ -213,7 +213,7 @@ impl Nemesis {
             let directions = self.dice.between(1, 2) as usize;
             for (from, to) in [(one, other), (other, one)].into_iter().take(directions) {
                 let links = Links { from: vec![from], to: vec![to], only };
-                self.agenda.push(time, Deed::Inject(obstacle(links), span));
+                self.agenda.push(time, Task::Inject(obstacle(links), span));
             }
             time = time + self.dice.any_scale(ms(600));
         }
@@ -229,10 +229,10 @@ impl Nemesis {
     }
 
     fn call_arbiter(&mut self, world: &World, survivor: CopyId) {
-        self.within(world, ms(2_500), Deed::Petition(survivor));
+        self.within(world, ms(2_500), Task::Petition(survivor));
         if self.dice.one_in(2) {
             let rival = self.dice.pick(&self.copies);
-            self.within(world, ms(3_500), Deed::Petition(rival));
+            self.within(world, ms(3_500), Task::Petition(rival));
         }
     }
 
@@ -251,7 +251,7 @@ impl Nemesis {
             self.inject(world, fault, span);
         }
         let wait = self.dice.pick(&[ms(300), ms(1_400)]);
-        self.agenda.push(world.now() + wait, Deed::Petition(survivor));
+        self.agenda.push(world.now() + wait, Task::Petition(survivor));
         self.call_arbiter(world, survivor);
     }
 

@@ -86,13 +86,13 @@ impl World {
 
     pub(super) fn finish_sync(&mut self, at: usize, plane: Plane) {
         let host = &mut self.hosts[at];
-        let (node, ailments) = (host.node, host.ailments);
+        let (node, faults) = (host.node, host.faults);
         // A failed write of an epoch is tried again until it succeeds. The replica retries its own.
         let must_wait = match plane {
-            Plane::Lease => ailments.disk_is_full,
+            Plane::Lease => faults.disk_is_full,
             Plane::Points => host.disk.epoch_is_condemned,
         };
-        if ailments.disk_is_stalled || must_wait {
+        if faults.disk_is_stalled || must_wait {
             return self.sync_after(at, plane, SYNC_RETRY);
         }
         let in_flight = host.disk.points_in_flight.as_mut().filter(|_| plane == Plane::Points);
@@ -266,7 +266,7 @@ impl World {
 
     /// Passes something to the node's other thread, in order.
     fn enqueue(&mut self, at: usize, to: Plane, input: Input) {
-        let lag = self.hosts[at].ailments.queue_lag + Duration::from_micros(100);
+        let lag = self.hosts[at].faults.queue_lag + Duration::from_micros(100);
         let time = self.now + up_to(lag, &mut self.rng);
         let Some(thread) = self.hosts[at].thread(to) else { return };
         thread.queue_tail = thread.queue_tail.max(time);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use baton_model::NodeId;
 
-use super::host::Ailments;
+use super::host::HostFaults;
 use super::{Event, World, trace};
 use crate::network::{Link, Passage};
 use crate::thread::Input;
@@ -68,7 +68,7 @@ impl World {
         let host = &mut self.hosts[at];
         assert!(host.process.is_none(), "a disk is damaged only while its node is down");
         host.disk.damage(damage, &mut self.rng);
-        host.disk.set_full(host.ailments.disk_is_full);
+        host.disk.set_full(host.faults.disk_is_full);
         trace!(self, Story, Some(node), "DISK {damage:?}, epoch {:?}", self.hosts[at].disk.epoch);
         if self.judge.disk_damaged(self.now, node, damage) {
             self.reach(Path::BeyondAssumptions, node);
@@ -87,24 +87,24 @@ impl World {
     /// Works out afresh what the faults in force come to, so that they may overlap in any way.
     pub(super) fn apply_faults(&mut self) {
         self.network.clear();
-        let mut ailments = vec![Ailments::default(); self.hosts.len()];
+        let mut faults = vec![HostFaults::default(); self.hosts.len()];
         for (_, fault) in self.faults() {
             match (&fault, fault.victim()) {
-                (Fault::Weather(weather), _) => self.network.weather = *weather,
+                (Fault::Network(conditions), _) => self.network.conditions = *conditions,
                 (Fault::Cut(links), _) => self.obstruct(links, Passage::Cut),
                 (Fault::Clog(links), _) => self.obstruct(links, Passage::Clogged),
-                (_, Some(node)) => afflict(&mut ailments[self.position(node)], &fault),
+                (_, Some(node)) => add_fault(&mut faults[self.position(node)], &fault),
                 (_, None) => unreachable!("{fault:?} strikes nothing"),
             }
         }
-        for (at, ailments) in ailments.into_iter().enumerate() {
+        for (at, faults) in faults.into_iter().enumerate() {
             let host = &mut self.hosts[at];
-            if std::mem::replace(&mut host.ailments, ailments) != ailments {
-                host.clock.set(self.now, ailments.clock_error_percent, ailments.is_suspended);
-                host.disk.set_full(ailments.disk_is_full);
+            if std::mem::replace(&mut host.faults, faults) != faults {
+                host.clock.set(self.now, faults.clock_error_percent, faults.is_suspended);
+                host.disk.set_full(faults.disk_is_full);
                 self.wake_host(at);
             }
-            if self.hosts[at].process.is_none() && !ailments.is_kept_down {
+            if self.hosts[at].process.is_none() && !faults.is_kept_down {
                 self.start(at);
             }
         }
@@ -119,14 +119,14 @@ impl World {
     pub(super) fn stop(&mut self, at: usize) {
         let host = &mut self.hosts[at];
         if host.process.take().is_some() {
-            host.disk.interrupt(host.ailments.disk_is_full, &mut self.rng);
+            host.disk.interrupt(host.faults.disk_is_full, &mut self.rng);
             self.judge.node_stopped(self.now, host.node);
         }
     }
 
     fn is_halted(&self, node: NodeId) -> bool {
         let host = &self.hosts[self.position(node)];
-        host.process.is_none() || host.ailments.is_stalled[Plane::Lease as usize]
+        host.process.is_none() || host.faults.is_stalled[Plane::Lease as usize]
     }
 
     fn start(&mut self, at: usize) {
@@ -156,21 +156,21 @@ impl World {
     }
 }
 
-fn afflict(ailments: &mut Ailments, fault: &Fault) {
+fn add_fault(faults: &mut HostFaults, fault: &Fault) {
     let planes = |only| Plane::BOTH.into_iter().filter(move |plane| plane.is_within(only));
     match *fault {
-        Fault::Kill(_) | Fault::PowerCut(_) | Fault::Terminate(_) => ailments.is_kept_down = true,
-        Fault::Stall(_, only) => planes(only).for_each(|p| ailments.is_stalled[p as usize] = true),
+        Fault::Kill(_) | Fault::PowerCut(_) | Fault::Terminate(_) => faults.is_kept_down = true,
+        Fault::Stall(_, only) => planes(only).for_each(|p| faults.is_stalled[p as usize] = true),
         Fault::Suspend(_) => {
-            (ailments.is_stalled, ailments.is_suspended) = ([true; 2], true);
-            ailments.disk_is_stalled = true;
+            (faults.is_stalled, faults.is_suspended) = ([true; 2], true);
+            faults.disk_is_stalled = true;
         }
-        Fault::Lag(_, only, lag) => planes(only).for_each(|p| ailments.lag[p as usize] = lag),
-        Fault::SlowQueues(_, lag) => ailments.queue_lag = lag,
-        Fault::DiskStall(_) => ailments.disk_is_stalled = true,
-        Fault::DiskFull(_) => ailments.disk_is_full = true,
-        Fault::DeviceStall(_) => ailments.device_is_stalled = true,
-        Fault::ClockRate(_, percent) => ailments.clock_error_percent = percent,
-        Fault::Cut(_) | Fault::Clog(_) | Fault::Weather(_) => {}
+        Fault::Lag(_, only, lag) => planes(only).for_each(|p| faults.lag[p as usize] = lag),
+        Fault::SlowQueues(_, lag) => faults.queue_lag = lag,
+        Fault::DiskStall(_) => faults.disk_is_stalled = true,
+        Fault::DiskFull(_) => faults.disk_is_full = true,
+        Fault::DeviceStall(_) => faults.device_is_stalled = true,
+        Fault::ClockRate(_, percent) => faults.clock_error_percent = percent,
+        Fault::Cut(_) | Fault::Clog(_) | Fault::Network(_) => {}
     }
 }

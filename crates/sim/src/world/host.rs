@@ -24,14 +24,14 @@ pub(super) struct Host {
     pub disk: DataDir,
     /// Where a gateway's devices stand.
     pub outputs: Vec<f32>,
-    pub ailments: Ailments,
+    pub faults: HostFaults,
     pub process: Option<Process>,
     pub spins: [u32; 2],
 }
 
 /// What the faults in force come to, for one host. Arrays are by plane.
 #[derive(Clone, Copy, Default, PartialEq)]
-pub(super) struct Ailments {
+pub(super) struct HostFaults {
     pub is_kept_down: bool,
     pub is_stalled: [bool; 2],
     pub is_suspended: bool,
@@ -61,7 +61,7 @@ impl Host {
             clock: HostClock::new(),
             disk: DataDir::new(line, node),
             outputs,
-            ailments: Ailments::default(),
+            faults: HostFaults::default(),
             process: None,
             spins: [0; 2],
         }
@@ -107,7 +107,7 @@ impl Host {
     /// Whether the lease plane runs, and has done all that was due by now.
     pub fn is_up_to_date(&self) -> bool {
         let lease = Plane::Lease as usize;
-        let is_prompt = !self.ailments.is_stalled[lease] && self.ailments.lag[lease].is_zero();
+        let is_prompt = !self.faults.is_stalled[lease] && self.faults.lag[lease].is_zero();
         is_prompt && self.process.as_ref().is_some_and(|p| p.threads[lease].outbox.is_empty())
     }
 
@@ -132,7 +132,7 @@ impl Host {
     }
 
     fn running(&mut self, t: Time, plane: Plane) -> Option<(&mut Machine, Now)> {
-        let (readings, is_stalled) = (self.clock.read(t), self.ailments.is_stalled[plane as usize]);
+        let (readings, is_stalled) = (self.clock.read(t), self.faults.is_stalled[plane as usize]);
         let thread = self.thread(plane).filter(|_| !is_stalled)?;
         Some((&mut thread.machine, thread.clock.advance(readings)))
     }

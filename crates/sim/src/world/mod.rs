@@ -188,7 +188,7 @@ impl World {
     }
 
     fn deliver(&mut self, at: usize, plane: Plane, input: Input) {
-        let lag = self.hosts[at].ailments.lag[plane as usize];
+        let lag = self.hosts[at].faults.lag[plane as usize];
         let Some(thread) = self.hosts[at].thread(plane) else { return };
         let is_datagram = matches!(input, Input::Lease(..) | Input::Points(..));
         if is_datagram && thread.inbox.len() >= SOCKET_BUFFER {
@@ -204,11 +204,11 @@ impl World {
 
     /// Finishes what the thread had decided on, and gives it a step.
     fn run_thread(&mut self, at: usize, plane: Plane) {
-        if self.hosts[at].ailments.is_stalled[plane as usize] || !self.drain(at, plane) {
+        if self.hosts[at].faults.is_stalled[plane as usize] || !self.drain(at, plane) {
             return;
         }
         let (node, readings) = (self.hosts[at].node, self.hosts[at].clock.read(self.now));
-        let is_settled = !self.hosts[at].ailments.device_is_stalled;
+        let is_settled = !self.hosts[at].faults.device_is_stalled;
         let Some(thread) = self.hosts[at].thread(plane) else { return };
         for input in &thread.inbox {
             trace!(self, Messages, Some(node), "<- {input:?}");
@@ -243,7 +243,7 @@ impl World {
     }
 
     fn wake_after(&mut self, at: usize, plane: Plane, span: Duration) {
-        let lag = self.hosts[at].ailments.lag[plane as usize];
+        let lag = self.hosts[at].faults.lag[plane as usize];
         let time = self.now + span + up_to(lag, &mut self.rng);
         if let Some(thread) = self.hosts[at].thread(plane).filter(|t| time < t.wakes_at) {
             thread.wakes_at = time;

@@ -1,5 +1,7 @@
 //! The turns of the protocols that are worth counting, and worth aiming a fault at.
 
+mod recognize;
+
 use std::ops::Index;
 
 macro_rules! paths {
