@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use baton_admin::client::LineClient;
-use baton_admin::credentials::Keeper;
+use baton_admin::credentials::Credentials;
 use baton_admin::manifest::Manifest;
 
 /// Where `up` puts a plant unless told otherwise.
@@ -36,7 +36,7 @@ impl Target {
 
 /// The plant and the lines whose credentials are to change.
 #[derive(clap::Args)]
-pub struct KeeperTarget {
+pub struct CredentialsTarget {
     /// The directory in which `baton init` ran [default: ./plant, or this directory if it is a plant]
     #[arg(short, long, global = true, value_name = "DIR", env = "BATON_PLANT")]
     plant: Option<PathBuf>,
@@ -48,15 +48,15 @@ pub struct KeeperTarget {
     distribute: Option<String>,
 }
 
-impl KeeperTarget {
-    pub fn open(self) -> Result<(Keeper, Vec<String>)> {
-        let keeper = Keeper::open(plant_dir(self.plant.as_deref()), self.distribute)?;
+impl CredentialsTarget {
+    pub fn open(self) -> Result<(Credentials, Vec<String>)> {
+        let credentials = Credentials::open(plant_dir(self.plant.as_deref()), self.distribute)?;
         let lines = match self.line {
-            Some(line) => vec![find_line(keeper.manifest(), Some(&line))?],
-            None => keeper.manifest().lines(),
+            Some(line) => vec![find_line(credentials.manifest(), Some(&line))?],
+            None => credentials.manifest().lines(),
         };
         let lines = lines.into_iter().map(String::from).collect();
-        Ok((keeper, lines))
+        Ok((credentials, lines))
     }
 }
 

@@ -74,8 +74,8 @@ impl Arbiter {
         let turn = File::open(self.plant.arbiter())?;
         turn.lock().context("cannot lock the arbiter's directory")?;
 
-        let ledger = self.plant.arbiter().join("grants").join(proposal.line());
-        let terms = proposal.petition.terms(last_generation(&ledger)?, duration, reseed);
+        let grants = self.plant.arbiter().join("grants").join(proposal.line());
+        let terms = proposal.petition.terms(last_generation(&grants)?, duration, reseed);
         let terms =
             terms.context("the line has used its last generation: make it anew with init")?;
         // Counted before it is signed: a crash can skip a generation, but never repeat one.
@@ -85,7 +85,7 @@ impl Arbiter {
             "left_out": proposal.left_out,
             "terms": terms,
         });
-        files::write_json(&ledger.join(format!("{:06}.json", terms.epoch.generation())), &record)?;
+        files::write_json(&grants.join(format!("{:06}.json", terms.epoch.generation())), &record)?;
         Ok(terms.sign(|text| self.key.sign(text).into()))
     }
 }
@@ -105,10 +105,10 @@ fn gateway(line: &Line, name: &str) -> Result<GatewayId> {
     Ok(gateway)
 }
 
-fn last_generation(ledger: &Path) -> Result<u32> {
-    files::create_dir(ledger)?;
+fn last_generation(grants: &Path) -> Result<u32> {
+    files::create_dir(grants)?;
     let mut last = 0;
-    for entry in fs::read_dir(ledger)? {
+    for entry in fs::read_dir(grants)? {
         let generation = entry?.path().file_stem().and_then(|stem| stem.to_str()?.parse().ok());
         last = last.max(generation.unwrap_or(0));
     }

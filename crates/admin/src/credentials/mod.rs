@@ -23,14 +23,14 @@ use crate::init::is_split;
 use crate::manifest::{Manifest, Process};
 
 /// The directory in which `baton init` ran, locked against other changes to its credentials.
-pub struct Keeper {
+pub struct Credentials {
     dir: PathBuf,
     manifest: Manifest,
     distribute: Option<String>,
     _lock: File,
 }
 
-impl Keeper {
+impl Credentials {
     /// `distribute` is a shell command that copies the hosts' shares to them. It is run after each
     /// change.
     pub fn open(dir: &Path, distribute: Option<String>) -> Result<Self> {
@@ -52,7 +52,7 @@ impl Keeper {
     }
 
     /// Whether changes stay in this directory until someone copies the shares to their hosts.
-    pub fn needs_carrying(&self) -> bool {
+    pub fn needs_distributing(&self) -> bool {
         is_split(&self.dir) && self.distribute.is_none()
     }
 

@@ -15,7 +15,7 @@ use baton_wire::{ArbiterKey, Editions, NodeKey, PublicKey, PublicKeys};
 use futures_util::future::join_all;
 use tokio::time::sleep;
 
-use super::{Keeper, certify};
+use super::{Credentials, certify};
 use crate::client::{LineClient, Link};
 use crate::files;
 use crate::manifest::Process;
@@ -45,7 +45,7 @@ impl Step {
     }
 }
 
-impl Keeper {
+impl Credentials {
     /// Gives every node of these lines a new key, and the arbiter too if they are the whole plant
     /// and its key is here. It waits up to `patience` for the nodes to take each step.
     pub async fn rotate(
@@ -58,8 +58,9 @@ impl Keeper {
         lines.iter().try_for_each(|line| self.publish_keys(line, &self.public_keys(line)?))?;
         self.distribute()?;
         self.wait_for_nodes(lines, patience).await?;
-        let next =
-            |keeper: &Self, line| anyhow::Ok(Step::after(keeper.public_keys(line)?.editions()));
+        let next = |credentials: &Self, line| {
+            anyhow::Ok(Step::after(credentials.public_keys(line)?.editions()))
+        };
         let steps: Vec<_> = lines.iter().map(|line| next(self, line)).collect::<Result<_>>()?;
         // Beside a line that is about to retire its old keys, one with only one edition is done.
         let is_ending = steps.contains(&Step::Retire);

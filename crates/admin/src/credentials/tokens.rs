@@ -9,11 +9,11 @@ use baton_daemon::access::ApiTokens;
 use baton_daemon::layout::LineDir;
 use baton_daemon::{RELOAD_EVERY, provision};
 
-use super::{Grant, Keeper, Role};
+use super::{Credentials, Grant, Role};
 
 const LONGEST_NAME: usize = 64;
 
-impl Keeper {
+impl Credentials {
     /// The tokens that a line accepts, by name.
     pub fn tokens(&self, line: &str) -> Result<BTreeMap<String, Grant>> {
         let path = self.line_dir(line).api_tokens();

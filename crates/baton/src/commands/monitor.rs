@@ -10,7 +10,7 @@ use baton_admin::manifest::Process;
 use serde_json::{Value, json};
 
 use crate::print::{self, Format};
-use crate::target::KeeperTarget;
+use crate::target::CredentialsTarget;
 
 const ALERTS: &str = include_str!("../../../../monitoring/alerts.yml");
 const DASHBOARD: &str = include_str!("../../../../monitoring/dashboard.json");
@@ -26,15 +26,16 @@ pub struct Args {
     #[arg(long, value_name = "TIME", default_value = "5s")]
     every: humantime::Duration,
     #[command(flatten)]
-    target: KeeperTarget,
+    target: CredentialsTarget,
     #[command(flatten)]
     format: Format,
 }
 
 pub fn run(Args { out, name, every, target, format }: Args) -> Result<ExitCode> {
-    let (keeper, lines) = target.open()?;
+    let (credentials, lines) = target.open()?;
     let lines: Vec<_> = lines.iter().map(String::as_str).collect();
-    let copies: Vec<_> = lines.iter().flat_map(|line| keeper.manifest().copies(line)).collect();
+    let copies: Vec<_> =
+        lines.iter().flat_map(|line| credentials.manifest().copies(line)).collect();
     let every = format!("{}ms", every.as_millis());
     let mut job = json!({
         "job_name": "baton",
@@ -58,9 +59,9 @@ pub fn run(Args { out, name, every, target, format }: Args) -> Result<ExitCode> 
         files::publish(&out.join(file), text.as_bytes())?;
     }
     if !out.join("token").exists() {
-        let token = keeper.add_token(&lines, &name, Role::Viewer, None)?;
+        let token = credentials.add_token(&lines, &name, Role::Viewer, None)?;
         files::write(&out.join("token"), token.as_bytes())?;
-        if keeper.needs_carrying() {
+        if credentials.needs_distributing() {
             print::warning("a host accepts the token once its share has been copied there");
         }
     }

@@ -9,7 +9,7 @@ use serde_json::{Map, json};
 
 use crate::block_on;
 use crate::print::{self, Format, count};
-use crate::target::KeeperTarget;
+use crate::target::CredentialsTarget;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -17,18 +17,18 @@ pub struct Args {
     #[arg(long, value_name = "TIME", default_value = "1m", value_parser = humantime::parse_duration)]
     patience: Duration,
     #[command(flatten)]
-    target: KeeperTarget,
+    target: CredentialsTarget,
     #[command(flatten)]
     format: Format,
 }
 
 pub fn run(Args { patience, target, format }: Args) -> Result<ExitCode> {
-    let (mut keeper, lines) = target.open()?;
+    let (mut credentials, lines) = target.open()?;
     let lines: Vec<_> = lines.iter().map(String::as_str).collect();
-    if keeper.needs_carrying() {
+    if credentials.needs_distributing() {
         print::warning("copy the shares to their hosts after each step, or give --distribute");
     }
-    block_on(keeper.rotate(&lines, patience, |step| {
+    block_on(credentials.rotate(&lines, patience, |step| {
         anstream::eprintln!(
             "{}",
             match step {
@@ -38,7 +38,8 @@ pub fn run(Args { patience, target, format }: Args) -> Result<ExitCode> {
             }
         );
     }))?;
-    let edition = |&line: &&str| Ok((line.to_owned(), keeper.public_keys(line)?.edition.into()));
+    let edition =
+        |&line: &&str| Ok((line.to_owned(), credentials.public_keys(line)?.edition.into()));
     let editions: Map<_, _> = lines.iter().map(edition).collect::<Result<_>>()?;
     let text = format!("Every node of {} has a new key.", count(lines.len(), "line", "lines"));
     format.report(&json!({ "editions": editions }), text)?;

@@ -5,18 +5,18 @@ use std::num::NonZeroU32;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use baton_admin::credentials::{Keeper, Role};
+use baton_admin::credentials::{Credentials, Role};
 use serde_json::json;
 
 use crate::print::{self, Format, count};
-use crate::target::KeeperTarget;
+use crate::target::CredentialsTarget;
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
     command: Command,
     #[command(flatten)]
-    target: KeeperTarget,
+    target: CredentialsTarget,
     #[command(flatten)]
     format: Format,
 }
@@ -44,31 +44,31 @@ enum Command {
 }
 
 pub fn run(Args { command, target, format }: Args) -> Result<ExitCode> {
-    let (mut keeper, lines) = target.open()?;
+    let (mut credentials, lines) = target.open()?;
     let lines: Vec<_> = lines.iter().map(String::as_str).collect();
     match command {
-        Command::List => return list(&keeper, &lines, format),
+        Command::List => return list(&credentials, &lines, format),
         Command::Add { name, role, rate } => {
-            let token = keeper.add_token(&lines, &name, role, rate)?;
+            let token = credentials.add_token(&lines, &name, role, rate)?;
             format.report(&json!({ "name": name, "role": role, "token": token }), &token)?;
         }
         Command::Revoke { name } => {
-            let replaced = keeper.revoke_token(&lines, &name)?;
+            let replaced = credentials.revoke_token(&lines, &name)?;
             let more = if replaced { ", and processes.json has a new one" } else { "" };
             let report = json!({ "name": name, "replaced": replaced });
             format.report(&report, format!("The token of {name} is revoked{more}."))?;
         }
     }
-    if keeper.needs_carrying() {
+    if credentials.needs_distributing() {
         print::warning("this takes effect on a host once its share has been copied there");
     }
     Ok(ExitCode::SUCCESS)
 }
 
-fn list(keeper: &Keeper, lines: &[&str], format: Format) -> Result<ExitCode> {
+fn list(credentials: &Credentials, lines: &[&str], format: Format) -> Result<ExitCode> {
     let mut tokens = BTreeMap::<_, Vec<_>>::new();
     for line in lines {
-        for (name, grant) in keeper.tokens(line)? {
+        for (name, grant) in credentials.tokens(line)? {
             tokens.entry((name, grant.role, grant.rate())).or_default().push(*line);
         }
     }

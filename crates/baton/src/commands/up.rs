@@ -109,9 +109,9 @@ async fn run_until_stopped(supervisor: &Supervisor, args: &Args) -> Result<()> {
             _ = child_ended.recv() => for exit in supervisor.reap() {
                 let never_started = starting && started.elapsed() < FAILED_START;
                 if never_started && exit.status.code().is_some_and(|code| code != 0) {
-                    bail!("{} could not start: {}", exit.id, last_words(supervisor, &exit.id));
+                    bail!("{} could not start: {}", exit.id, exit_message(supervisor, &exit.id));
                 }
-                print::warning(obituary(supervisor, &exit, args.respawn));
+                print::warning(describe_exit(supervisor, &exit, args.respawn));
                 respawns.extend(args.respawn.then(|| (exit.id, Instant::now() + RESPAWN_DELAY)));
             },
             id = when_due(next) => {
@@ -158,11 +158,11 @@ async fn announce(manifest: &Manifest, dir: &Path) {
     ));
 }
 
-fn obituary(supervisor: &Supervisor, Exit { id, status }: &Exit, respawn: bool) -> String {
+fn describe_exit(supervisor: &Supervisor, Exit { id, status }: &Exit, respawn: bool) -> String {
     let what = match (status.code(), status.signal()) {
         (Some(0), _) => "was stopped".into(),
         (_, Some(9)) => "was killed".into(),
-        _ => format!("failed ({status}): {}", last_words(supervisor, id)),
+        _ => format!("failed ({status}): {}", exit_message(supervisor, id)),
     };
     let Some(process) = supervisor.manifest().process(id).filter(|_| !respawn) else {
         return format!("{id} {what}");
@@ -171,7 +171,7 @@ fn obituary(supervisor: &Supervisor, Exit { id, status }: &Exit, respawn: bool) 
 }
 
 /// The error with which a process ended, or where to look for it.
-fn last_words(supervisor: &Supervisor, id: &ProcessId) -> String {
+fn exit_message(supervisor: &Supervisor, id: &ProcessId) -> String {
     let path = supervisor.output_path(id);
     let output = fs::read_to_string(&path).unwrap_or_default();
     match output.lines().last().and_then(|line| line.strip_prefix("error: ")) {

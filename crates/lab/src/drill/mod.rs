@@ -1,17 +1,17 @@
 //! Drills: a plant of real processes goes through faults under the standard load, and is judged.
 //!
-//! Each line follows the steps on a [`track`] of its own. Nothing is judged from inside a node: the
+//! Each line follows the steps on a thread of its own. Nothing is judged from inside a node: the
 //! verdict comes from the gateways' logs, the clients' histories and the record of the faults.
 
-mod cast;
 mod claims;
+mod line_run;
 mod outcome;
+mod plant_run;
 mod points;
 mod random;
+mod roles;
 mod scenario;
-mod stage;
 mod timeline;
-mod track;
 
 use std::fs;
 use std::path::PathBuf;
@@ -20,10 +20,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use baton_audit::Records;
 
-pub use cast::Who;
 pub use outcome::{Check, Outcome};
+use plant_run::{Findings, PlantRun};
+pub use roles::Who;
 pub use scenario::{Expectation, Grant, NAMED, Network, Scenario, Step};
-use stage::{Findings, Stage};
 
 use crate::faults::Sandbox;
 use crate::init::PlantOptions;
@@ -72,7 +72,7 @@ impl Drill {
             progress(&format!("going on with no network faults or power cuts: there is {lack}"));
         }
         progress(&format!("starting the plant in {}, with seed {}", self.dir.display(), self.seed));
-        let findings = Stage::set(self, sandbox, progress)?.play()?;
+        let findings = PlantRun::start(self, sandbox, progress)?.run()?;
         progress("auditing the records");
         let outcome = self.judge(findings)?;
         let page = timeline::render(&outcome, &Manifest::load(&self.dir)?);

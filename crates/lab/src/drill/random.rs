@@ -8,18 +8,18 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
-use super::cast::Who;
+use super::roles::Who;
 use super::scenario::{Grant, Step};
 use crate::faults::{Conditions, Direction, Far, NodeFault};
 
 /// The source of one line's episodes.
-pub struct Dice {
+pub struct Episodes {
     rng: Rng,
     copies: Vec<String>,
     gateways: Vec<String>,
 }
 
-impl Dice {
+impl Episodes {
     pub fn new(rng: Rng, copies: usize, gateways: usize) -> Self {
         let standbys = (1..copies).map(|number| format!("standby-{number}"));
         Self {
@@ -30,7 +30,7 @@ impl Dice {
     }
 
     /// The next episode. It begins and ends with a healthy line.
-    pub fn episode(&mut self) -> Vec<Step> {
+    pub fn draw(&mut self) -> Vec<Step> {
         let mut steps = match self.rng.u8(..12) {
             0 => self.blackout(),
             1 => self.old_disk(),
@@ -191,8 +191,8 @@ mod tests {
     use super::*;
 
     fn episodes(seed: u64, copies: usize) -> Vec<Vec<Step>> {
-        let mut dice = Dice::new(Rng::with_seed(seed), copies, 4);
-        (0..2000).map(|_| dice.episode()).collect()
+        let mut episodes = Episodes::new(Rng::with_seed(seed), copies, 4);
+        (0..2000).map(|_| episodes.draw()).collect()
     }
 
     #[test]

@@ -9,8 +9,8 @@ use anyhow::{Context, Result};
 use clap::{Args, FromArgMatches};
 use serde::Deserialize;
 
-use super::cast::Who;
 use super::points::Wanted;
+use super::roles::Who;
 use crate::client::State;
 use crate::faults::{Conditions, NamedNetwork, NodeFault};
 use crate::init::PlantOptions;

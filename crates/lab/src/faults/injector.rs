@@ -12,7 +12,7 @@ use baton_audit::{FaultKind, Name, Time};
 use fastrand::Rng;
 use libc::{CLOCK_BOOTTIME, CLOCK_MONOTONIC_RAW, CLOCK_REALTIME};
 
-use super::ledger::{Entry, Ledger};
+use super::log::{Entry, FaultLog};
 use super::network::{Block, Network};
 use super::preload::{self, Dial, Panel};
 use super::{Conditions, Direction, Far, Fault, NodeFault, Sandbox, Traffic, disk};
@@ -25,13 +25,13 @@ const TRAFFIC_SAMPLE: Duration = Duration::from_secs(3);
 const NEXT_DATAGRAM: Duration = Duration::from_secs(2);
 const ORDERLY_EXIT: Duration = Duration::from_secs(10);
 
-/// The hand that does harm. Faults may overlap, and may be injected from many threads.
+/// Injects faults and heals them. They may overlap, and may be injected from many threads.
 pub struct Injector {
     supervisor: Arc<Supervisor>,
     network: Result<Arc<Network>, String>,
     panels: BTreeMap<ProcessId, Panel>,
     scratch: PathBuf,
-    ledger: Ledger,
+    log: FaultLog,
     state: Mutex<State>,
 }
 
@@ -98,7 +98,7 @@ impl Injector {
             network: sandbox.network.clone(),
             panels: BTreeMap::new(),
             scratch: scratch.into(),
-            ledger: Ledger::default(),
+            log: FaultLog::default(),
             state: Mutex::new(State { down, healthy: None, last_reaped: clock::now(), rng }),
         }
     }
@@ -117,14 +117,14 @@ impl Injector {
         let from = clock::now();
         let (undo, kinds) = self.apply(id, fault).with_context(|| format!("{fault} at {id}"))?;
         let kinds = kinds.into_iter().map(|kind| (id.line.clone(), kind)).collect();
-        Ok(Injected { undo, entry: self.ledger.open(from, kinds) })
+        Ok(Injected { undo, entry: self.log.open(from, kinds) })
     }
 
     /// Ends a fault.
     pub fn heal(&self, injected: Injected) -> Result<()> {
         let from = clock::now();
         injected.undo.into_iter().try_for_each(|undo| self.lift(undo))?;
-        self.ledger.close(injected.entry, from);
+        self.log.close(injected.entry, from);
         Ok(())
     }
 
@@ -143,7 +143,7 @@ impl Injector {
             // One that we asked to end is on record already.
             let down = state.down.entry(id.clone()).or_default();
             (*down == 0).then(|| *down = 1)?;
-            let entry = self.ledger.open(from, vec![(id.line.clone(), FaultKind::Down(name(id)))]);
+            let entry = self.log.open(from, vec![(id.line.clone(), FaultKind::Down(name(id)))]);
             let down = Injected { undo: vec![Undo::Start(id.clone())], entry };
             let disk_failed = self.panels.get(id).is_some_and(Panel::disk_fails);
             Some(Crash { exit, disk_failed, down })
@@ -171,7 +171,7 @@ impl Injector {
 
     /// Every fault so far, with its line. Those still in force last for ever.
     pub fn records(&self) -> Vec<(String, baton_audit::Fault)> {
-        self.ledger.records()
+        self.log.records()
     }
 
     fn impair(&self, conditions: Conditions) -> Result<Injected> {
@@ -180,7 +180,7 @@ impl Injector {
         self.network()?.impair(conditions, healthy.unwrap_or_default(), seed)?;
         let what = FaultKind::Network { severe: conditions.is_severe() };
         let lines = self.supervisor.manifest().lines().into_iter();
-        let entry = self.ledger.open(from, lines.map(|line| (line.into(), what.clone())).collect());
+        let entry = self.log.open(from, lines.map(|line| (line.into(), what.clone())).collect());
         Ok(Injected { undo: vec![Undo::RestoreNetwork], entry })
     }
 

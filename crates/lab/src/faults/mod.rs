@@ -6,7 +6,7 @@
 mod disk;
 mod fault;
 mod injector;
-mod ledger;
+mod log;
 mod network;
 mod preload;
 mod sandbox;

@@ -11,7 +11,7 @@ use baton_audit::Time;
 use fastrand::Rng;
 
 use super::claims::Claim;
-use super::track::Track;
+use super::line_run::LineRun;
 use super::{Check, Drill, Network, Script, random};
 use crate::bench::machine::Ticks;
 use crate::clock;
@@ -26,7 +26,7 @@ const WATCH: Duration = Duration::from_millis(100);
 const RESPAWN: Duration = Duration::from_secs(1);
 const PROGRESS: Duration = Duration::from_secs(10);
 
-pub struct Stage<'a> {
+pub struct PlantRun<'a> {
     pub drill: &'a Drill,
     pub rig: Rig,
     pub load: Load,
@@ -48,8 +48,8 @@ pub struct Findings {
     pub idle_percent: f64,
 }
 
-impl<'a> Stage<'a> {
-    pub fn set(
+impl<'a> PlantRun<'a> {
+    pub fn start(
         drill: &'a Drill,
         sandbox: &Sandbox,
         progress: &'a (dyn Fn(&str) + Sync),
@@ -77,13 +77,13 @@ impl<'a> Stage<'a> {
     }
 
     /// Takes every line through the script, lets the copies converge, and stops the plant.
-    pub fn play(self) -> Result<Findings> {
+    pub fn run(self) -> Result<Findings> {
         let (over, ticks) = (AtomicBool::new(false), Ticks::now());
         thread::scope(|scope| {
             let watchdog = scope.spawn(|| self.watch(&over));
-            let played = self.play_script();
+            let ran = self.run_script();
             over.store(true, Ordering::Relaxed);
-            played.and(watchdog.join().expect("the watchdog does not panic"))
+            ran.and(watchdog.join().expect("the watchdog does not panic"))
         })?;
 
         self.say("letting the copies converge");
@@ -121,46 +121,48 @@ impl<'a> Stage<'a> {
         self.findings().claims.push((line.into(), claim));
     }
 
-    fn play_script(&self) -> Result<()> {
+    fn run_script(&self) -> Result<()> {
         let injector = &self.rig.injector;
         let conditions = self.drill.network.and_then(Network::conditions);
         let impaired = conditions.map(|c| injector.inject(&Fault::Network(c))).transpose()?;
         let rng = Rng::with_seed(self.drill.seed);
         match &self.drill.script {
-            Script::Steps(steps) => self.on_every_line(rng, |track| track.follow(steps))?,
-            Script::Random(span) => self.improvise(rng, *span)?,
+            Script::Steps(steps) => self.on_every_line(rng, |run| run.follow(steps))?,
+            Script::Random(span) => self.follow_random(rng, *span)?,
         }
         let Some(impaired) = impaired else { return Ok(()) };
         self.findings().traffic = Some(injector.traffic()?);
         injector.heal(impaired)
     }
 
-    fn improvise(&self, mut rng: Rng, span: Duration) -> Result<()> {
+    fn follow_random(&self, mut rng: Rng, span: Duration) -> Result<()> {
         let varies = self.has_network && self.drill.network.is_none();
         if varies {
             self.rig.injector.healthy_traffic()?;
         }
-        let (until, weather) = (clock::now() + span, rng.fork());
+        let (until, network_rng) = (clock::now() + span, rng.fork());
         thread::scope(|scope| {
-            let network = varies.then(|| scope.spawn(move || self.vary_network(weather, until)));
-            self.on_every_line(rng, |track| track.improvise(until))?;
-            network.map_or(Ok(()), |thread| thread.join().expect("the weather does not panic"))
+            let network =
+                varies.then(|| scope.spawn(move || self.vary_network(network_rng, until)));
+            self.on_every_line(rng, |run| run.follow_random(until))?;
+            network
+                .map_or(Ok(()), |thread| thread.join().expect("varying the network does not panic"))
         })
     }
 
     fn on_every_line(
         &self,
         mut rng: Rng,
-        script: impl Fn(&mut Track) -> Result<()> + Sync,
+        script: impl Fn(&mut LineRun) -> Result<()> + Sync,
     ) -> Result<()> {
         let script = &script;
         thread::scope(|scope| {
             let start = |line| {
                 let rng = rng.fork();
-                scope.spawn(move || Track::new(self, line, rng)?.run(script))
+                scope.spawn(move || LineRun::new(self, line, rng)?.run(script))
             };
-            let tracks: Vec<_> = self.rig.manifest().lines().into_iter().map(start).collect();
-            tracks.into_iter().try_for_each(|track| track.join().expect("no track panics"))
+            let runs: Vec<_> = self.rig.manifest().lines().into_iter().map(start).collect();
+            runs.into_iter().try_for_each(|run| run.join().expect("no line's run panics"))
         })
     }
 

@@ -9,11 +9,11 @@ use baton_audit::{FaultKind, Time};
 use fastrand::Rng;
 use tokio::runtime::Runtime;
 
-use super::cast::{Cast, Who};
 use super::claims::{Claim, That};
+use super::plant_run::PlantRun;
 use super::points::Wanted;
-use super::random::Dice;
-use super::stage::Stage;
+use super::random::Episodes;
+use super::roles::{Roles, Who};
 use super::{Expectation, Grant, Step};
 use crate::client::{LineClient, State, Status};
 use crate::clock;
@@ -26,36 +26,36 @@ const POLL: Duration = Duration::from_millis(100);
 /// A copy that answers too early may do so only for a moment.
 const PROBE: Duration = Duration::from_millis(10);
 
-pub struct Track<'a> {
-    stage: &'a Stage<'a>,
+pub struct LineRun<'a> {
+    plant: &'a PlantRun<'a>,
     line: &'a str,
     client: LineClient,
     runtime: Runtime,
     rng: Rng,
-    cast: Cast,
+    roles: Roles,
     /// The faults in force, with their nodes.
     in_force: Vec<(String, Injected)>,
     /// When the latest fault, grant or handover began, and when it had been applied.
-    last_blow: (Time, Time),
+    last_fault: (Time, Time),
     /// What the points must show after every recovery.
     kept: Wanted,
 }
 
-/// The line did not get where the next step needs it. That is a finding, and ends only its track.
+/// The line did not get where the next step needs it. That is a finding, and ends only its run.
 #[derive(Debug, thiserror::Error)]
 #[error("the line is stuck")]
 struct Stuck;
 
-impl<'a> Track<'a> {
-    pub fn new(stage: &'a Stage<'a>, line: &'a str, rng: Rng) -> Result<Self> {
+impl<'a> LineRun<'a> {
+    pub fn new(plant: &'a PlantRun<'a>, line: &'a str, rng: Rng) -> Result<Self> {
         Ok(Self {
-            client: LineClient::new(stage.rig.manifest(), line),
+            client: LineClient::new(plant.rig.manifest(), line),
             runtime: tokio::runtime::Builder::new_current_thread().enable_all().build()?,
-            cast: Cast::default(),
+            roles: Roles::default(),
             in_force: Vec::new(),
-            last_blow: (clock::now(), clock::now()),
+            last_fault: (clock::now(), clock::now()),
             kept: Wanted::default(),
-            stage,
+            plant,
             line,
             rng,
         })
@@ -72,12 +72,12 @@ impl<'a> Track<'a> {
         steps.iter().try_for_each(|step| self.take(step))
     }
 
-    pub fn improvise(&mut self, until: Time) -> Result<()> {
+    pub fn follow_random(&mut self, until: Time) -> Result<()> {
         let (copies, gateways) = self.nodes();
-        let mut dice = Dice::new(self.rng.fork(), copies.len(), gateways.len());
+        let mut episodes = Episodes::new(self.rng.fork(), copies.len(), gateways.len());
         while clock::now() < until {
-            let mut episode = dice.episode();
-            episode.retain(|step| self.stage.has_network || !step.needs_sandbox());
+            let mut episode = episodes.draw();
+            episode.retain(|step| self.plant.has_network || !step.needs_sandbox());
             self.follow(&episode)?;
         }
         Ok(())
@@ -87,14 +87,14 @@ impl<'a> Track<'a> {
         match step {
             Step::Inject { fault, on, lasting } => self.inject(fault, on, *lasting)?,
             Step::Heal(who) => {
-                let names = self.cast.names(who)?;
+                let names = self.roles.names(who)?;
                 self.say(&format!("heal {}", names.join(" ")));
                 self.heal(|node| names.contains(node))?;
             }
             Step::Wait(span) => thread::sleep(*span),
             Step::Snapshot(who) => {
-                for node in self.cast.names(who)? {
-                    self.stage.rig.injector.snapshot(&ProcessId::new(self.line, &node))?;
+                for node in self.roles.names(who)? {
+                    self.plant.rig.injector.snapshot(&ProcessId::new(self.line, &node))?;
                 }
             }
             Step::Handover(to) => self.hand_over(to)?,
@@ -102,7 +102,7 @@ impl<'a> Track<'a> {
             Step::Recover => self.recover()?,
             Step::Repeat { times, steps } => (0..*times).try_for_each(|_| self.follow(steps))?,
             Step::Await { state, of } => {
-                let names = self.cast.names(of)?;
+                let names = self.roles.names(of)?;
                 let expected = format!("{} to be {state:?}", names.join(" "));
                 self.wait_for(expected, POLL, || self.are(&names, *state).then_some(()))?;
             }
@@ -125,16 +125,16 @@ impl<'a> Track<'a> {
     fn inject(&mut self, fault: &NodeFault, on: &Who, lasting: Option<Duration>) -> Result<()> {
         let mut fault = fault.clone();
         if let NodeFault::Cut { from: Far::Nodes(far), .. } = &mut fault {
-            *far = self.cast.names(&Who(far.join(" ")))?;
+            *far = self.roles.names(&Who(far.join(" ")))?;
         }
-        let (injector, names) = (&self.stage.rig.injector, self.cast.names(on)?);
+        let (injector, names) = (&self.plant.rig.injector, self.roles.names(on)?);
         self.say(&format!("{}: {fault}", names.join(" ")));
         let (began, earlier) = (clock::now(), self.in_force.len());
         for node in names {
             let fault = Fault::Node(ProcessId::new(self.line, &node), fault.clone());
             self.in_force.push((node, injector.inject(&fault)?));
         }
-        self.last_blow = (began, clock::now());
+        self.last_fault = (began, clock::now());
         let Some(lasting) = lasting else { return Ok(()) };
         thread::sleep(lasting);
         self.in_force.drain(earlier..).try_for_each(|(_, injected)| injector.heal(injected))
@@ -143,27 +143,27 @@ impl<'a> Track<'a> {
     /// The latest first, so that a node never runs with only half of a compound fault lifted.
     fn heal(&mut self, chosen: impl Fn(&String) -> bool) -> Result<()> {
         let healed: Vec<_> = self.in_force.extract_if(.., |(node, _)| chosen(node)).collect();
-        healed.into_iter().rev().try_for_each(|(_, fault)| self.stage.rig.injector.heal(fault))
+        healed.into_iter().rev().try_for_each(|(_, fault)| self.plant.rig.injector.heal(fault))
     }
 
     fn recover(&mut self) -> Result<()> {
         self.heal(|_| true)?;
         let ((copies, gateways), mut since) = (self.nodes(), clock::now());
-        let (timing, mut last) = (self.stage.drill.plant.timing(), None);
+        let (timing, mut last) = (self.plant.drill.plant.timing(), None);
         // A fault that was just healed may have left an election under way, which shows within a lease.
         let settled = || {
-            let reign = self.reign(&copies);
-            if std::mem::replace(&mut last, reign.clone()) != reign {
+            let holder = self.agreed_holder(&copies);
+            if std::mem::replace(&mut last, holder.clone()) != holder {
                 since = clock::now();
             }
-            reign.filter(|_| clock::now() - since >= timing.usable_lease())
+            holder.filter(|_| clock::now() - since >= timing.usable_lease())
         };
         let expected = "every copy serving and every gateway driven".into();
         let (holder, _) = self.wait_for(expected, POLL, settled)?;
         // The audit excuses a lost disk until the history shows its copy serving again.
-        self.stage.load.wait_until_serving(self.line, PATIENCE)?;
+        self.plant.load.wait_until_serving(self.line, PATIENCE)?;
         self.say(&format!("whole, and held by {holder}"));
-        self.cast = Cast::new(copies, gateways, &holder);
+        self.roles = Roles::new(copies, gateways, &holder);
         if !self.kept.0.is_empty() {
             self.check_points(&self.kept);
         }
@@ -173,23 +173,23 @@ impl<'a> Track<'a> {
     }
 
     /// The holder and its epoch, if all copies serve and agree, and it drives every gateway.
-    fn reign(&self, copies: &[String]) -> Option<(String, u64)> {
+    fn agreed_holder(&self, copies: &[String]) -> Option<(String, u64)> {
         let statuses = self.statuses(copies)?;
         let (holder, epoch) = (statuses[0].holder.clone()?, statuses[0].epoch);
         let agrees = |status: &Status| {
             (status.state, status.epoch) == (State::Serving, epoch)
                 && status.holder.as_ref() == Some(&holder)
         };
-        let recently = clock::now() - self.stage.drill.plant.timing().max_input_age;
-        let mut latest = self.stage.follower.gateways(self.line).into_iter().map(|g| g.latest);
+        let recently = clock::now() - self.plant.drill.plant.timing().max_input_age;
+        let mut latest = self.plant.follower.gateways(self.line).into_iter().map(|g| g.latest);
         let obeyed = latest.all(|l| l.is_some_and(|l| l.epoch == epoch && l.t > recently));
         (obeyed && statuses.iter().all(agrees)).then_some((holder, epoch))
     }
 
     fn probe(&self, who: &Who) -> Result<()> {
-        let mut silent = self.cast.names(who)?;
+        let mut silent = self.roles.names(who)?;
         self.wait_for(format!("an answer from {}", silent.join(" ")), PROBE, || {
-            silent.retain(|copy| !self.stage.load.probe(self.line, copy));
+            silent.retain(|copy| !self.plant.load.probe(self.line, copy));
             silent.is_empty().then_some(())
         })
     }
@@ -197,13 +197,13 @@ impl<'a> Track<'a> {
     fn expect(&self, expectation: &Expectation) -> Result<()> {
         let until = clock::now() + expectation.watch;
         if let Some(who) = &expectation.catching_up {
-            self.watch_catching_up(&self.cast.names(who)?, until);
+            self.watch_catching_up(&self.roles.names(who)?, until);
         }
         thread::sleep(until - clock::now());
 
-        let names = |who: &Option<Who>| who.as_ref().map(|who| self.cast.names(who)).transpose();
-        let (began, applied) = self.last_blow;
-        let lease_later = applied + self.stage.drill.plant.timing().lease;
+        let names = |who: &Option<Who>| who.as_ref().map(|who| self.roles.names(who)).transpose();
+        let (began, applied) = self.last_fault;
+        let lease_later = applied + self.plant.drill.plant.timing().lease;
         let claims = [
             (began, expectation.longest_gap.map(That::NoGapOver)),
             (began, names(&expectation.driven_by)?.map(That::EndsDrivenBy)),
@@ -211,8 +211,8 @@ impl<'a> Track<'a> {
             (began, expectation.rejection.then_some(That::SomethingRejected)),
         ];
         for (from, that) in claims.into_iter().filter_map(|(from, that)| Some((from, that?))) {
-            let gateways = self.cast.names(&expectation.at)?;
-            self.stage.claim(self.line, Claim { gateways, from, until, that });
+            let gateways = self.roles.names(&expectation.at)?;
+            self.plant.claim(self.line, Claim { gateways, from, until, that });
         }
         Ok(())
     }
@@ -229,7 +229,7 @@ impl<'a> Track<'a> {
         }
         states.dedup();
         let expected = format!("{} to stay catching up", names.join(" "));
-        self.stage.check(self.line, expected, states == [State::CatchingUp], format!("{states:?}"));
+        self.plant.check(self.line, expected, states == [State::CatchingUp], format!("{states:?}"));
     }
 
     fn reach(&self, wanted: &Wanted) -> Result<()> {
@@ -250,7 +250,7 @@ impl<'a> Track<'a> {
     fn check_points(&self, wanted: &Wanted) {
         let misses = self.misses(wanted);
         let found = if misses.is_empty() { "that at every copy".into() } else { misses.join("; ") };
-        self.stage.check(self.line, wanted.to_string(), misses.is_empty(), found);
+        self.plant.check(self.line, wanted.to_string(), misses.is_empty(), found);
     }
 
     fn misses(&self, wanted: &Wanted) -> Vec<String> {
@@ -259,13 +259,13 @@ impl<'a> Track<'a> {
     }
 
     fn hand_over(&mut self, to: &Who) -> Result<()> {
-        let (holder, to) = (self.cast.name(&Who("holder".into()))?, self.cast.name(to)?);
+        let (holder, to) = (self.roles.name(&Who("holder".into()))?, self.roles.name(to)?);
         let what = FaultKind::Handover(holder.as_str().into());
         self.operate(&["handover", "--to", &to, "--plant"], what, Duration::ZERO)
     }
 
     fn grant(&mut self, Grant { survivor, lasting, reseed }: &Grant) -> Result<()> {
-        let survivor = self.cast.name(survivor)?;
+        let survivor = self.roles.name(survivor)?;
         let duration = format!("{}ms", lasting.as_millis());
         let mut words = vec!["arbiter", "grant", "--yes", "--survivor", &survivor];
         words.extend(["--duration", &duration].into_iter().chain(reseed.then_some("--reseed")));
@@ -279,20 +279,20 @@ impl<'a> Track<'a> {
 
     /// Runs the command that an operator would, with the plant's directory as its next word.
     fn operate(&mut self, words: &[&str], what: FaultKind, lasting: Duration) -> Result<()> {
-        let typed = format!("baton {} {}", words.join(" "), self.stage.drill.dir.display());
+        let typed = format!("baton {} {}", words.join(" "), self.plant.drill.dir.display());
         self.say(&typed);
-        let (from, mut command) = (clock::now(), Command::new(&self.stage.drill.binary));
-        command.args(words).arg(&self.stage.drill.dir).args(["--line", self.line]);
+        let (from, mut command) = (clock::now(), Command::new(&self.plant.drill.binary));
+        command.args(words).arg(&self.plant.drill.dir).args(["--line", self.line]);
         let output = command.output()?;
         let done = clock::now();
-        self.last_blow = (from, done);
+        self.last_fault = (from, done);
         let slack_ms = (done - from).as_millis() as u64 + 1;
         let record = baton_audit::Fault { from, until: done + lasting, slack_ms, what };
-        self.stage.load.record_fault(self.line, record);
+        self.plant.load.record_fault(self.line, record);
 
         let succeeded = output.status.success();
         let said = String::from_utf8_lossy(if succeeded { &output.stdout } else { &output.stderr });
-        self.stage.check(self.line, format!("`{typed}` to succeed"), succeeded, said.trim().into());
+        self.plant.check(self.line, format!("`{typed}` to succeed"), succeeded, said.trim().into());
         ensure!(succeeded, Stuck);
         Ok(())
     }
@@ -307,7 +307,7 @@ impl<'a> Track<'a> {
         while clock::now() - began < PATIENCE {
             if let Some(found) = attempt() {
                 let waited = format!("that, after {:.1?}", clock::now() - began);
-                self.stage.check(self.line, expected, true, waited);
+                self.plant.check(self.line, expected, true, waited);
                 return Ok(found);
             }
             thread::sleep(pause);
@@ -324,7 +324,7 @@ impl<'a> Track<'a> {
             Err(error) => format!("\n\t{error}"),
         });
         let found = format!("the line stuck after {PATIENCE:?}:{}", said.collect::<String>());
-        self.stage.check(self.line, expected, false, found);
+        self.plant.check(self.line, expected, false, found);
         Err(Stuck.into())
     }
 
@@ -339,15 +339,15 @@ impl<'a> Track<'a> {
     }
 
     fn nodes(&self) -> (Vec<String>, Vec<String>) {
-        let (manifest, name) = (self.stage.rig.manifest(), |node: &Process| node.id.clone());
+        let (manifest, name) = (self.plant.rig.manifest(), |node: &Process| node.id.clone());
         let copies = manifest.copies(self.line).map(name).collect();
         (copies, manifest.gateways(self.line).map(name).collect())
     }
 
     /// The first line speaks for all.
     fn say(&self, text: &str) {
-        if self.stage.rig.manifest().processes[0].line == self.line {
-            self.stage.say(&format!("{}: {text}", self.line));
+        if self.plant.rig.manifest().processes[0].line == self.line {
+            self.plant.say(&format!("{}: {text}", self.line));
         }
     }
 }

@@ -12,7 +12,7 @@ pub struct Who(pub String);
 /// Who plays which role. It stays so through takeovers: `holder` is the copy that held the line
 /// when the roles were given out.
 #[derive(Clone, Debug, Default)]
-pub struct Cast {
+pub struct Roles {
     /// The holder, and then the others in the line's order from there.
     copies: Vec<String>,
     gateways: Vec<String>,
@@ -30,7 +30,7 @@ impl fmt::Display for Who {
     }
 }
 
-impl Cast {
+impl Roles {
     pub fn new(mut copies: Vec<String>, gateways: Vec<String>, holder: &str) -> Self {
         let position = copies.iter().position(|copy| copy == holder).unwrap_or(0);
         copies.rotate_left(position);
@@ -42,11 +42,11 @@ impl Cast {
         let mut names = Vec::new();
         for word in who.0.split_whitespace() {
             let role = word.trim_start_matches('-');
-            let players = self.players(role).with_context(|| {
+            let nodes = self.nodes_in(role).with_context(|| {
                 format!("this line has no `{role}`: see `baton drill --help` for the roles")
             })?;
-            names.retain(|name| !players.contains(name));
-            names.extend(players.into_iter().filter(|_| role == word));
+            names.retain(|name| !nodes.contains(name));
+            names.extend(nodes.into_iter().filter(|_| role == word));
         }
         Ok(names)
     }
@@ -57,7 +57,7 @@ impl Cast {
         one.with_context(|| format!("`{who}` must be exactly one node"))
     }
 
-    fn players(&self, role: &str) -> Option<Vec<String>> {
+    fn nodes_in(&self, role: &str) -> Option<Vec<String>> {
         let (copies, gateways) = (&self.copies[..], &self.gateways[..]);
         let spare = (copies.len() - 1) / 2;
         let numbered = |prefix, among: &[String]| {
@@ -84,8 +84,8 @@ mod tests {
 
     fn names(copies: &str, who: &str) -> Option<String> {
         let words = |text: &str| text.split(' ').map(String::from).collect();
-        let cast = Cast::new(words(copies), words("g1 g2"), "b");
-        cast.names(&Who(who.into())).ok().map(|names| names.join(" "))
+        let roles = Roles::new(words(copies), words("g1 g2"), "b");
+        roles.names(&Who(who.into())).ok().map(|names| names.join(" "))
     }
 
     #[test]

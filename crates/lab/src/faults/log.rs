@@ -9,13 +9,13 @@ use crate::clock;
 
 /// Every fault so far, with its line.
 #[derive(Default)]
-pub struct Ledger(Mutex<Vec<(String, Fault)>>);
+pub struct FaultLog(Mutex<Vec<(String, Fault)>>);
 
 /// The records of one injection.
 #[derive(Debug)]
 pub struct Entry(Range<usize>);
 
-impl Ledger {
+impl FaultLog {
     /// Records faults whose injection began at `from` and has just ended.
     pub fn open(&self, from: Time, faults: Vec<(String, FaultKind)>) -> Entry {
         let now = clock::now();
