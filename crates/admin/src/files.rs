@@ -11,12 +11,12 @@ use serde::de::DeserializeOwned;
 use tempfile::NamedTempFile;
 
 /// Replaces the file at `path` whole or not at all. Only its owner can read it.
-pub fn write(path: &Path, bytes: &[u8]) -> Result<()> {
+pub fn write_private(path: &Path, bytes: &[u8]) -> Result<()> {
     write_as(path, bytes, 0o600)
 }
 
-/// Like [`write()`], for a file that holds no secret.
-pub fn publish(path: &Path, bytes: &[u8]) -> Result<()> {
+/// Like [`write_private`], for a file that holds no secret.
+pub fn write_public(path: &Path, bytes: &[u8]) -> Result<()> {
     write_as(path, bytes, 0o644)
 }
 
@@ -50,9 +50,9 @@ pub fn create_dir(path: &Path) -> Result<()> {
     Ok(parents.try_for_each(|parent| File::open(parent)?.sync_all())?)
 }
 
-/// Like [`write()`], in JSON that a person can read.
+/// Like [`write_private`], in JSON that a person can read.
 pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
-    write(path, (serde_json::to_string_pretty(value)? + "\n").as_bytes())
+    write_private(path, (serde_json::to_string_pretty(value)? + "\n").as_bytes())
 }
 
 /// Reads a JSON file. `what` says what it should be, as in "a token".

@@ -69,7 +69,7 @@ impl Credentials {
         let ours = file(&self.line_dir(line));
         let theirs: BTreeSet<_> = self.nodes(line).map(|n| file(&n.line_dir(&self.dir))).collect();
         let mut paths = theirs.iter().filter(|path| **path != ours).chain([&ours]);
-        paths.try_for_each(|path| files::publish(path, text.as_bytes()))
+        paths.try_for_each(|path| files::write_public(path, text.as_bytes()))
     }
 
     fn distribute(&self) -> Result<()> {
@@ -86,7 +86,7 @@ pub(crate) fn certify<'a>(dir: &Path, copies: impl Iterator<Item = &'a mut Proce
     for copy in copies {
         let name = copy.process_id().to_string();
         let pem = provision::authority(&plant)?.issue(&name, copy.address)?;
-        files::write(&copy.node_dir(dir).certificate(), pem.as_bytes())?;
+        files::write_private(&copy.node_dir(dir).certificate(), pem.as_bytes())?;
         copy.authority = Some(fs::read_to_string(plant.authority())?);
         copy.http = copy.http.as_ref().map(|root| root.replacen("http:", "https:", 1));
     }

@@ -135,7 +135,7 @@ impl Credentials {
         let secrets = read(&path, NodeKey::from_text)?;
         let kept = secrets.iter().find(|key| edition.nodes.get(&node.id) == Some(&key.public()));
         let kept = kept.with_context(|| format!("{} is not this node's key", path.display()))?;
-        files::write(&path, (kept.to_text() + more).as_bytes())
+        files::write_private(&path, (kept.to_text() + more).as_bytes())
     }
 
     fn publish_keys(&self, line: &str, keys: &PublicKeys) -> Result<()> {
@@ -151,7 +151,7 @@ impl Credentials {
         let path = self.next_arbiter_path();
         let is_here = PlantDir::new(&self.dir).arbiter_key().exists();
         if may_make && is_here && !path.exists() {
-            files::write(&path, provision::new_arbiter_key().to_text().as_bytes())?;
+            files::write_private(&path, provision::new_arbiter_key().to_text().as_bytes())?;
         }
         path.exists().then(|| Ok(read(&path, ArbiterKey::from_text)?.public())).transpose()
     }
@@ -171,7 +171,7 @@ impl Credentials {
                 "{line} lacks the arbiter's next key: finish rotating the whole plant first"
             );
         }
-        files::write(&PlantDir::new(&self.dir).arbiter_key(), next.to_text().as_bytes())?;
+        files::write_private(&PlantDir::new(&self.dir).arbiter_key(), next.to_text().as_bytes())?;
         Ok(fs::remove_file(path)?)
     }
 

@@ -152,7 +152,7 @@ fn write_plant(dir: &Path, lines: &[LineFile], binary: &Path, all_tls: bool) -> 
     let token = provision::new_api_token();
     lines.par_iter().try_for_each(|LineFile { text, line }| {
         let line_dir = plant.line(&line.name);
-        files::publish(&line_dir.config(), text.as_bytes())?;
+        files::write_public(&line_dir.config(), text.as_bytes())?;
         provision::line(&line_dir, line, arbiter, &token)
     })?;
 
@@ -162,7 +162,7 @@ fn write_plant(dir: &Path, lines: &[LineFile], binary: &Path, all_tls: bool) -> 
     credentials::certify(dir, copies.filter(|copy| all_tls || !copy.address.is_loopback()))?;
     let mut manifest = Manifest { token: String::new(), console: String::new(), processes };
     manifest.sign_in(token)?;
-    files::publish(&plant.directory(), &serde_json::to_vec_pretty(&manifest.directory())?)?;
+    files::write_public(&plant.directory(), &serde_json::to_vec_pretty(&manifest.directory())?)?;
     manifest.save(dir)?;
     Ok(manifest)
 }

@@ -43,7 +43,7 @@ pub fn run(Args { out, name, every, target, format }: Args) -> Result<ExitCode> 
         "static_configs": copies.iter().filter_map(|copy| scrape_target(copy)).collect::<Value>(),
     });
     if let Some(authority) = copies.iter().find_map(|copy| copy.authority.as_ref()) {
-        files::publish(&out.join("authority.pem"), authority.as_bytes())?;
+        files::write_public(&out.join("authority.pem"), authority.as_bytes())?;
         job["tls_config"] = json!({ "ca_file": "authority.pem" });
     }
     let config = json!({
@@ -56,11 +56,11 @@ pub fn run(Args { out, name, every, target, format }: Args) -> Result<ExitCode> 
     for (file, text) in
         [("prometheus.yml", &*config), ("alerts.yml", ALERTS), ("dashboard.json", DASHBOARD)]
     {
-        files::publish(&out.join(file), text.as_bytes())?;
+        files::write_public(&out.join(file), text.as_bytes())?;
     }
     if !out.join("token").exists() {
         let token = credentials.add_token(&lines, &name, Role::Viewer, None)?;
-        files::write(&out.join("token"), token.as_bytes())?;
+        files::write_private(&out.join("token"), token.as_bytes())?;
         if credentials.needs_distributing() {
             print::warning("a host accepts the token once its share has been copied there");
         }

@@ -69,7 +69,7 @@ impl Racks {
                 let socket = racks.serve(Registers::new(line.clone(), gateway)?)?;
                 text += &table(&line, gateway, socket);
             }
-            files::publish(&path, text.as_bytes())?;
+            files::write_public(&path, text.as_bytes())?;
         }
         Ok(racks)
     }

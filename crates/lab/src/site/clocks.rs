@@ -55,7 +55,7 @@ pub fn record(reference: SocketAddr, dir: &Path) -> Result<Clock> {
         "{} is of another clock: after a reboot, keep new records in a new directory",
         path.display()
     );
-    files::publish(&path, &serde_json::to_vec(&clock)?).map(|()| clock)
+    files::write_public(&path, &serde_json::to_vec(&clock)?).map(|()| clock)
 }
 
 /// The quickest of many round trips.
