@@ -26,23 +26,12 @@ pub struct Latest {
     pub t: Time,
 }
 
-/// What a gateway has logged so far.
-#[derive(Clone, Debug, Default)]
-pub struct GatewayView {
-    /// Its name on the line.
-    pub gateway: String,
-    /// Its last cycle, if any.
-    pub latest: Option<Latest>,
-    /// How many commands it has turned away.
-    pub rejected: u64,
-}
-
 struct Tail {
     directory: PathBuf,
     file: Option<(PathBuf, BufReader<File>)>,
     /// The start of a record whose end is not written yet.
     unfinished: Vec<u8>,
-    view: GatewayView,
+    latest: Option<Latest>,
 }
 
 impl Follower {
@@ -53,33 +42,33 @@ impl Follower {
                 directory: gateway.log.clone().unwrap_or_default(),
                 file: None,
                 unfinished: Vec::new(),
-                view: GatewayView { gateway: gateway.id.clone(), ..GatewayView::default() },
+                latest: None,
             });
             (line.to_owned(), Mutex::new(tails.collect()))
         };
         Self { lines: manifest.lines().into_iter().map(tails).collect() }
     }
 
-    /// Each of a line's gateways, in order.
-    pub fn gateways(&self, line: &str) -> Vec<GatewayView> {
+    /// The last cycle at each of a line's gateways, in order.
+    pub fn gateways(&self, line: &str) -> Vec<Option<Latest>> {
         let mut tails = self.lines[line].lock().expect("following does not panic");
         tails.iter_mut().map(Tail::catch_up).collect()
     }
 
     /// The newest cycle of the newest epoch, at any of a line's gateways.
     pub fn latest(&self, line: &str) -> Option<Latest> {
-        let cycles = self.gateways(line).into_iter().filter_map(|view| view.latest);
+        let cycles = self.gateways(line).into_iter().flatten();
         cycles.max_by_key(|latest| (latest.epoch, latest.t))
     }
 }
 
 impl Tail {
-    fn catch_up(&mut self) -> GatewayView {
+    fn catch_up(&mut self) -> Option<Latest> {
         loop {
             // Once a later file exists, the present one is complete: so look before reading.
             let next = self.next_file();
             self.read_to_end();
-            let Some(next) = next else { return self.view.clone() };
+            let Some(next) = next else { return self.latest.clone() };
             self.file = Some(next);
             self.unfinished.clear();
         }
@@ -102,14 +91,10 @@ impl Tail {
         while reader.read_until(b'\n', &mut self.unfinished).is_ok()
             && self.unfinished.ends_with(b"\n")
         {
-            match serde_json::from_slice(&self.unfinished) {
-                Ok(LogRecord { t, event: LogEvent::Cycle { epoch, holder, .. } }) => {
-                    self.view.latest = Some(Latest { holder, epoch, t });
-                }
-                Ok(LogRecord { event: LogEvent::Rejected { count }, .. }) => {
-                    self.view.rejected += count;
-                }
-                _ => {}
+            if let Ok(LogRecord { t, event: LogEvent::Cycle { epoch, holder, .. } }) =
+                serde_json::from_slice(&self.unfinished)
+            {
+                self.latest = Some(Latest { holder, epoch, t });
             }
             self.unfinished.clear();
         }

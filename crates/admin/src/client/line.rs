@@ -8,7 +8,7 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 
-use super::{CopyClient, Error, State, Status};
+use super::{Catalog, CopyClient, Error, State, Status};
 use crate::manifest::Manifest;
 
 /// A copy answers for its status from memory, so one that takes this long is frozen or cut off.
@@ -57,6 +57,11 @@ impl LineClient {
     /// Asks every copy for its status, all at once.
     pub async fn statuses(&self) -> Vec<Result<Status, Error>> {
         join_all(self.copies.iter().map(prompt_status)).await
+    }
+
+    /// The line's points, loops and actuators, from any copy.
+    pub async fn catalog(&self) -> Result<Catalog> {
+        self.any(async |copy| copy.catalog().await).await
     }
 
     /// Picks the copy to try first: the quickest to say that all is well, or else the least troubled.

@@ -26,7 +26,7 @@ pub struct Args {
 pub fn run(Args { file, target, format }: Args) -> Result<ExitCode> {
     let backup = block_on(async {
         let line = target.connect().await?;
-        let catalog = line.any(async |copy| copy.catalog().await).await?;
+        let catalog = line.catalog().await?;
         let is_kept = |point: &&_| backup::purpose(point).is_some_and(|it| it != Purpose::Record);
         let names: Vec<_> = catalog.points.iter().filter(is_kept).map(|it| &*it.name).collect();
         let taken = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();

@@ -24,7 +24,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<ExitCode> {
     block_on(async {
         let line = args.target.connect().await?;
-        let catalog = line.any(async |copy| copy.catalog().await).await?;
+        let catalog = line.catalog().await?;
         let (readings, table) = match args.points.as_slice() {
             [] => read_loops(&line, &catalog).await?,
             patterns => read_points(&line, &catalog, patterns).await?,

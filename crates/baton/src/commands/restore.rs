@@ -50,7 +50,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             ours == theirs,
             "this backup is of {theirs}; to give it to {ours}, edit its `line`"
         );
-        let catalog = line.any(async |copy| copy.catalog().await).await?;
+        let catalog = line.catalog().await?;
         let names = choose(&args, &backup, &catalog)?;
         let present = backup::read(&line, &names).await?;
         let change =

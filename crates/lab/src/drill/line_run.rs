@@ -181,7 +181,7 @@ impl<'a> LineRun<'a> {
                 && status.holder.as_ref() == Some(&holder)
         };
         let recently = clock::now() - self.plant.drill.plant.timing().max_input_age;
-        let mut latest = self.plant.follower.gateways(self.line).into_iter().map(|g| g.latest);
+        let mut latest = self.plant.follower.gateways(self.line).into_iter();
         let obeyed = latest.all(|l| l.is_some_and(|l| l.epoch == epoch && l.t > recently));
         (obeyed && statuses.iter().all(agrees)).then_some((holder, epoch))
     }
