@@ -10,43 +10,11 @@ use baton_modelcheck::action::Actions;
 use baton_modelcheck::lease::Leases;
 use baton_modelcheck::points::Points;
 use baton_modelcheck::token::Tokens;
-use baton_modelcheck::{Clocks, Disks, Restart, Specification, Takeover, explore};
+use baton_modelcheck::{Disks, Restart, Specification, explore};
 
-const LEASES: Leases = Leases {
-    copies: 3,
-    gateways: 2,
-    epochs: 2,
-    requests: 2,
-    copy_restarts: Unlimited,
-    gateway_restarts: Unlimited,
-    slow_answers: false,
-    disks: Disks::Lost,
-    clocks: Clocks::Bounded,
-    takeover: Takeover::Fence,
-    restart: Restart::Provisional,
-    without: None,
-};
-const TOKENS: Tokens = Tokens {
-    gateways: 2,
-    left_out: 0,
-    tokens: 2,
-    requests: 2,
-    restarts: Unlimited,
-    disks: Disks::Lost,
-    survivors_forget: false,
-    clocks: Clocks::Bounded,
-    without: None,
-};
-const POINTS: Points = Points {
-    copies: 3,
-    writes: 1,
-    proposals: 1,
-    restarts: Unlimited,
-    blackouts: true,
-    disks: Disks::Lost,
-    restart: Restart::Provisional,
-    without: None,
-};
+const LEASES: Leases = Leases::BASE;
+const TOKENS: Tokens = Tokens::BASE;
+const POINTS: Points = Points::BASE;
 
 fn main() -> ExitCode {
     let no_blackout = Points { blackouts: false, restarts: AtMost(2), ..POINTS };

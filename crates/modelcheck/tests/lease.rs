@@ -2,25 +2,11 @@
 
 mod common;
 
-use baton_modelcheck::Budget::{AtMost, Unlimited};
+use baton_modelcheck::Budget::AtMost;
 use baton_modelcheck::lease::{Leases, Rule};
 use baton_modelcheck::{Clocks, Disks, Guarantee, Restart, Takeover};
 
-/// One takeover, while copies and gateways restart and lose their disks without end.
-const LINE: Leases = Leases {
-    copies: 3,
-    gateways: 2,
-    epochs: 2,
-    requests: 2,
-    copy_restarts: Unlimited,
-    gateway_restarts: Unlimited,
-    slow_answers: false,
-    disks: Disks::Lost,
-    clocks: Clocks::Bounded,
-    takeover: Takeover::Fence,
-    restart: Restart::Provisional,
-    without: None,
-};
+const LINE: Leases = Leases::BASE;
 const STRICT: Leases = Leases { disks: Disks::Old, restart: Restart::Strict, ..LINE };
 const STEADY: Leases = Leases { copy_restarts: AtMost(0), ..LINE };
 const ONE_RESTART: Leases =

@@ -2,21 +2,11 @@
 
 mod common;
 
-use baton_modelcheck::Budget::{AtMost, Unlimited};
+use baton_modelcheck::Budget::AtMost;
 use baton_modelcheck::points::{Points, Rule};
 use baton_modelcheck::{Disks, Guarantee, Restart};
 
-/// One write, while copies restart, lose their disks and black out without end.
-const LINE: Points = Points {
-    copies: 3,
-    writes: 1,
-    proposals: 1,
-    restarts: Unlimited,
-    blackouts: true,
-    disks: Disks::Lost,
-    restart: Restart::Provisional,
-    without: None,
-};
+const LINE: Points = Points::BASE;
 const STRICT: Points = Points { disks: Disks::Old, restart: Restart::Strict, ..LINE };
 const NO_BLACKOUT: Points = Points { blackouts: false, restarts: AtMost(2), ..LINE };
 const TWO_WRITES: Points = Points { writes: 2, proposals: 2, restarts: AtMost(1), ..NO_BLACKOUT };

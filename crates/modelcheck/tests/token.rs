@@ -2,22 +2,11 @@
 
 mod common;
 
-use baton_modelcheck::Budget::{AtMost, Unlimited};
+use baton_modelcheck::Budget::AtMost;
 use baton_modelcheck::token::{Rule, Tokens};
 use baton_modelcheck::{Clocks, Disks, Guarantee};
 
-/// Two tokens and a live majority, while gateways restart and lose their disks without end.
-const LINE: Tokens = Tokens {
-    gateways: 2,
-    left_out: 0,
-    tokens: 2,
-    requests: 2,
-    restarts: Unlimited,
-    disks: Disks::Lost,
-    survivors_forget: false,
-    clocks: Clocks::Bounded,
-    without: None,
-};
+const LINE: Tokens = Tokens::BASE;
 const ONE_TOKEN: Tokens = Tokens { tokens: 1, ..LINE };
 const WILD: Tokens = Tokens { clocks: Clocks::Wild, requests: 1, ..LINE };
 const THREE: Tokens = Tokens { gateways: 3, requests: 1, ..ONE_TOKEN };

@@ -125,6 +125,23 @@ const PROVISIONAL: &str = "a copy rejoins provisionally";
 const LOST_DISK: &str = "a copy that lost its disk promises again";
 
 impl Leases {
+    /// The bounds from which the others are derived.
+    /// One takeover, while copies and gateways restart and lose their disks without end.
+    pub const BASE: Self = Self {
+        copies: 3,
+        gateways: 2,
+        epochs: 2,
+        requests: 2,
+        copy_restarts: Budget::Unlimited,
+        gateway_restarts: Budget::Unlimited,
+        slow_answers: false,
+        disks: Disks::Lost,
+        clocks: Clocks::Bounded,
+        takeover: Takeover::Fence,
+        restart: Restart::Provisional,
+        without: None,
+    };
+
     fn keeps(&self, rule: Rule) -> bool {
         self.without != Some(rule)
     }

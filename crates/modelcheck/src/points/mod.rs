@@ -99,6 +99,19 @@ const PROVISIONAL: &str = "a copy becomes provisional";
 const RECOVERED: &str = "a copy that lost its disk shows a saved write again";
 
 impl Points {
+    /// The bounds from which the others are derived.
+    /// One write, while copies restart, lose their disks and black out without end.
+    pub const BASE: Self = Self {
+        copies: 3,
+        writes: 1,
+        proposals: 1,
+        restarts: Budget::Unlimited,
+        blackouts: true,
+        disks: Disks::Lost,
+        restart: Restart::Provisional,
+        without: None,
+    };
+
     fn keeps(&self, rule: Rule) -> bool {
         self.without != Some(rule)
     }

@@ -143,6 +143,20 @@ const VOID: &str = "fences make a co-signature void";
 const BLANK: &str = "a gateway with a blank disk learns of a token";
 
 impl Tokens {
+    /// The bounds from which the others are derived.
+    /// Two tokens and a live majority, while gateways restart and lose their disks without end.
+    pub const BASE: Self = Self {
+        gateways: 2,
+        left_out: 0,
+        tokens: 2,
+        requests: 2,
+        restarts: Budget::Unlimited,
+        disks: Disks::Lost,
+        survivors_forget: false,
+        clocks: Clocks::Bounded,
+        without: None,
+    };
+
     fn keeps(&self, rule: Rule) -> bool {
         self.without != Some(rule)
     }
