@@ -99,7 +99,7 @@ pub struct GatewayConfig {
     pub quiet: SocketAddr,
     /// The ids of its sensors.
     pub sensors: Range<u32>,
-    /// The sensors that control reads, in the order in which a scan carries them.
+    /// The sensors that control reads, by id, which is the order in which a scan carries them.
     pub inputs: Vec<PointId>,
     /// The ids of its actuators, in the order in which a command carries them.
     pub actuators: Range<u16>,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use baton_audit::Time;
 use baton_lease::{Token, TokenError};
-use baton_line::{Driver, DriverEffect, Gateway, GatewayEffect};
+use baton_line::{Driver, DriverEffect, Gateway, GatewayEffect, Inputs};
 use baton_model::{Clock, CopyId, Epoch, LocalTime, NodeId, Now, PointId, Stamp};
 use baton_points::{Effect, Notice, Publisher, Replica, Request, Ticket};
 
@@ -47,7 +47,7 @@ pub(crate) enum Output {
 
 pub(crate) enum Machine {
     Driver { driver: Box<Driver>, leaving_since: Option<LocalTime> },
-    Gateway { gateway: Box<Gateway>, tank: Tank, scans: u32 },
+    Gateway { gateway: Box<Gateway>, inputs: Inputs, tank: Tank, scans: u32 },
     Replica { replica: Box<Replica>, tickets: BTreeMap<Ticket, CallId> },
     Publisher(Box<Publisher>),
 }
@@ -147,10 +147,11 @@ impl Machine {
                     |since| now.local - since >= LONGEST_LEAVE || driver.elector().may_stop(now);
                 outbox.extend(leaving_since.is_some_and(may_stop).then_some(Output::Exit));
             }
-            Self::Gateway { gateway, tank, scans } => {
+            Self::Gateway { gateway, inputs, tank, scans } => {
                 let changed = gateway.scan_is_due(now).then(|| scan(tank, scans));
                 if let Some(changed) = &changed {
-                    gateway.handle_scan(now, t - Time(0), changed);
+                    inputs.update(changed);
+                    gateway.handle_scan(now, t - Time(0), inputs);
                 }
                 gateway.handle_timeout(now);
                 outbox.extend(std::iter::from_fn(|| gateway.poll_effect()).map(Output::Gateway));

@@ -1,18 +1,17 @@
 //! A gateway's drive thread, which scans, takes commands, logs them and moves the actuators.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
 use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::time::SystemTime;
 
-use baton_line::{Gateway, GatewayEffect};
-use baton_model::{BootId, GatewayId, Io, Now, PointId};
+use baton_line::{Gateway, GatewayEffect, Inputs};
+use baton_model::{BootId, GatewayId, Io, Now};
 
 use super::log::Log;
 use super::meter::Meter;
-use super::point_thread::Scan;
+use super::point_thread::Changed;
 use crate::disk::{DataDir, EpochSaver};
 use crate::node::Node;
 use crate::os::clock::{SystemClock, host_time};
@@ -30,11 +29,9 @@ pub struct DriveThread {
     pub data: DataDir,
     pub fence_saver: EpochSaver,
     pub log_dir: PathBuf,
-    pub scans: queue::Sender<Scan>,
+    pub scans: queue::Sender<Changed>,
     pub meter: Meter,
     pub vitals: queue::Sender<Vitals>,
-    /// The latest readings of the sensors that control reads. A new life needs them all.
-    pub inputs: BTreeMap<PointId, f32>,
 }
 
 /// What is lost when the gateway restarts.
@@ -48,11 +45,12 @@ impl DriveThread {
     /// must not go on as if it had. So a failure of the log ends this life of the gateway, just as a
     /// crash would. The next begins, with a new boot id, when the log can be written again.
     pub fn run(mut self) {
+        let mut inputs = Inputs::new(&self.node.line, self.me);
         let mut is_failing = false;
         loop {
             let Err(error) = self.begin_life().and_then(|mut life| {
                 is_failing = false;
-                self.live(&mut life)
+                self.live(&mut life, &mut inputs)
             });
             if !std::mem::replace(&mut is_failing, true) {
                 tracing::error!(
@@ -63,7 +61,7 @@ impl DriveThread {
                 self.fall_safe();
             }
             std::thread::sleep(self.node.line.timing.cycle);
-            let changed = self.read_sensors();
+            let changed = self.read_sensors(&mut inputs);
             self.publish(changed);
         }
     }
@@ -78,7 +76,7 @@ impl DriveThread {
         Ok(Life { gateway, log })
     }
 
-    fn live(&mut self, life: &mut Life) -> io::Result<Infallible> {
+    fn live(&mut self, life: &mut Life, inputs: &mut Inputs) -> io::Result<Infallible> {
         loop {
             if let Some(fence) = self.fence_saver.take_saved() {
                 life.gateway.handle_fence_saved(fence);
@@ -87,11 +85,10 @@ impl DriveThread {
                 self.decide(life, |gateway, now| gateway.handle_message(now, from, message))?;
             }
             if life.gateway.scan_is_due(self.clock.now()) {
-                let changed = self.read_sensors();
+                let changed = self.read_sensors(inputs);
                 self.io.take_findings().into_iter().for_each(|f| life.gateway.handle_finding(f));
-                let inputs: Scan = self.inputs.iter().map(|(&id, &value)| (id, value)).collect();
                 let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-                self.decide(life, |gateway, now| gateway.handle_scan(now, wall, &inputs))?;
+                self.decide(life, |gateway, now| gateway.handle_scan(now, wall, inputs))?;
                 self.publish(changed);
             }
             // The I/O may have settled, if only because a closing window withdrew its writes.
@@ -129,19 +126,15 @@ impl DriveThread {
         Ok(())
     }
 
-    fn read_sensors(&mut self) -> Scan {
+    fn read_sensors(&mut self, inputs: &mut Inputs) -> Changed {
         let mut changed = Vec::new();
         self.io.scan(&mut changed);
-        for (point, value) in &changed {
-            if let Some(input) = self.inputs.get_mut(point) {
-                *input = *value;
-            }
-        }
+        inputs.update(&changed);
         changed
     }
 
     /// Ends a scan.
-    fn publish(&mut self, changed: Scan) {
+    fn publish(&mut self, changed: Changed) {
         self.node.heart.beat();
         if let Some(vitals) = self.meter.report(self.clock.now().local, self.transport.editions()) {
             self.vitals.post(vitals);

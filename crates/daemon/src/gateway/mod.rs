@@ -56,7 +56,6 @@ pub fn start(node: Node, options: &NodeOptions) -> Result<PointThread> {
         scans: scans_in,
         meter: Meter::new(&traffic),
         vitals: vitals_in,
-        inputs: node.line.gateways[me.index()].inputs.iter().map(|&id| (id, f32::NAN)).collect(),
         data,
         log_dir,
         node,

@@ -13,12 +13,12 @@ use crate::os::threads::{AsyncWaiter, Doorbell};
 use crate::transport::{Parcel, Transport, Vitals};
 
 /// The readings that changed in one scan.
-pub type Scan = Vec<(PointId, f32)>;
+pub type Changed = Vec<(PointId, f32)>;
 
 pub struct PointThread {
     pub publisher: Publisher,
     pub transport: Transport,
-    pub scans: queue::Receiver<Scan>,
+    pub scans: queue::Receiver<Changed>,
     pub roster: Roster,
     pub vitals: queue::Receiver<Vitals>,
     pub doorbell: Doorbell,

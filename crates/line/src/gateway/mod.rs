@@ -2,6 +2,7 @@
 
 mod actuators;
 mod chronicler;
+mod inputs;
 mod metronome;
 mod record;
 mod verdicts;
@@ -12,13 +13,13 @@ use std::time::Duration;
 
 use baton_lease::{self as lease, Admission, Audience, Gate, Notary};
 use baton_model::{
-    Action, BootId, CopyId, Epoch, Finding, GatewayId, Line, LocalTime, NodeId, Now, Outcome,
-    PointId, Stamp,
+    Action, BootId, CopyId, Epoch, Finding, GatewayId, Line, LocalTime, NodeId, Now, Outcome, Stamp,
 };
 
 use self::actuators::Actuators;
 use self::chronicler::Chronicler;
 pub use self::chronicler::{Chronicle, Tenure};
+pub use self::inputs::Inputs;
 use self::metronome::Metronome;
 pub use self::record::Record;
 use self::record::Rejections;
@@ -50,10 +51,9 @@ pub struct Gateway {
     me: GatewayId,
     gate: Gate,
     metronome: Metronome,
-    /// The sensors that control reads, by id, each with its position in a scan.
-    positions: Vec<(PointId, usize)>,
-    inputs: Vec<f32>,
+    /// When the latest scan was taken, and what it read. It is sent until its command comes.
     scanned: Option<Stamp>,
+    inputs: Vec<f32>,
     /// The last scan before a device was found. Outputs computed from it would bump that device.
     outdated: Option<Stamp>,
     actuators: Actuators,
@@ -74,18 +74,14 @@ impl Gateway {
         notary: Box<dyn Notary>,
         now: Now,
     ) -> Self {
-        let inputs = &line.gateways[me.index()].inputs;
-        let mut positions: Vec<_> = inputs.iter().copied().zip(0..).collect();
-        positions.sort_unstable();
         let actuators = Actuators::new(&line, me, outputs, now.local);
         let moves = actuators.corrections(outputs.iter().copied().enumerate());
         let mut gateway = Self {
             me,
             gate: Gate::new(&line, me, boot, fence, notary, now),
             metronome: Metronome::new(&line, now.local),
-            positions,
-            inputs: vec![f32::NAN; inputs.len()],
             scanned: None,
+            inputs: Vec::new(),
             outdated: None,
             actuators,
             verdicts: Verdicts::new(boot, line.timing.action_deadline),
@@ -103,13 +99,9 @@ impl Gateway {
         now.local >= self.metronome.due
     }
 
-    /// Takes the readings that have changed. `wall` is the time since 1970, and only sets the phase.
-    pub fn handle_scan(&mut self, now: Now, wall: Duration, changed: &[(PointId, f32)]) {
-        for &(point, value) in changed {
-            if let Ok(found) = self.positions.binary_search_by_key(&point, |&(point, _)| point) {
-                self.inputs[self.positions[found].1] = value;
-            }
-        }
+    /// Takes a scan. `wall` is the time since 1970, and only sets the phase.
+    pub fn handle_scan(&mut self, now: Now, wall: Duration, inputs: &Inputs) {
+        self.inputs.clone_from(&inputs.readings);
         self.metronome.tick(now.local, wall, !self.gate.is_silent(now));
         self.scanned = Some(self.gate.handle_scan(now));
         self.catch_up(now.local);

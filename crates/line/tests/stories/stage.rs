@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use baton_lease::{Elector, Event, Notary, Signature, Signer, Token};
 use baton_line::{
-    Chronicle, Command, Driver, DriverEffect, Gateway, GatewayEffect, Message, Record,
+    Chronicle, Command, Driver, DriverEffect, Gateway, GatewayEffect, Inputs, Message, Record,
 };
 use baton_model::{BootId, CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, Takeover};
 use baton_points::{Notice, Request, Standing};
@@ -281,9 +281,10 @@ impl Stage {
         if gateway.deadline() <= now.local {
             if gateway.scan_is_due(now) {
                 // Every flow reads its setpoint, so that outputs stay where they are.
-                let inputs = self.line.gateways[id.index()].inputs.iter();
-                let readings: Vec<_> = inputs.map(|&point| (point, 100.0)).collect();
-                gateway.handle_scan(now, ms(1_000_000) + self.time, &readings);
+                let points = self.line.gateways[id.index()].inputs.iter();
+                let mut inputs = Inputs::new(&self.line, id);
+                inputs.update(&Vec::from_iter(points.map(|&point| (point, 100.0))));
+                gateway.handle_scan(now, ms(1_000_000) + self.time, &inputs);
             }
             gateway.handle_timeout(now);
         }

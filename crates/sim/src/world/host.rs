@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use baton_audit::Time;
 use baton_lease::{Elector, Signer};
-use baton_line::{Driver, Gateway};
+use baton_line::{Driver, Gateway, Inputs};
 use baton_model::{BootId, Line, NodeId, Now};
 use baton_points::{Publisher, Replica, Standing};
 use fastrand::Rng;
@@ -83,8 +83,9 @@ impl Host {
             NodeId::Gateway(me) => {
                 let gateway =
                     Gateway::new(line.clone(), me, boot, epoch, &self.outputs, notary, now).into();
+                let (inputs, tank) = (Inputs::new(line, me), tanks[me.index()].clone());
                 [
-                    Machine::Gateway { gateway, tank: tanks[me.index()].clone(), scans: 0 },
+                    Machine::Gateway { gateway, inputs, tank, scans: 0 },
                     Machine::Publisher(Publisher::new(line.clone(), me, boot).into()),
                 ]
             }

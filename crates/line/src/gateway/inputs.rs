@@ -1,0 +1,31 @@
+//! The part of a gateway's readings that goes to the holder.
+
+use baton_model::{GatewayId, Line, PointId};
+
+/// The latest reading of each sensor that control reads.
+///
+/// The I/O tells only of changes, so whoever scans it keeps this, from one life of the
+/// [`Gateway`](crate::Gateway) to the next.
+#[derive(Clone, Debug)]
+pub struct Inputs {
+    points: Vec<PointId>,
+    pub(super) readings: Vec<f32>,
+}
+
+impl Inputs {
+    /// Every reading is bad until it has been taken.
+    pub fn new(line: &Line, gateway: GatewayId) -> Self {
+        let points = line.gateways[gateway.index()].inputs.clone();
+        assert!(points.is_sorted(), "the configuration lists inputs by id");
+        Self { readings: vec![f32::NAN; points.len()], points }
+    }
+
+    /// Takes the readings that changed in a scan, and keeps those that control reads.
+    pub fn update(&mut self, changed: &[(PointId, f32)]) {
+        for (point, reading) in changed {
+            if let Ok(position) = self.points.binary_search(point) {
+                self.readings[position] = *reading;
+            }
+        }
+    }
+}
