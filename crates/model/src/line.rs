@@ -126,6 +126,13 @@ pub struct Actuator {
     pub interlocks: Vec<Condition>,
 }
 
+impl Actuator {
+    /// Where it is moved when nobody controls it. Even one that holds must not hold an action.
+    pub fn fallback(&self) -> Option<f32> {
+        self.safe.or(self.actions.then_some(self.rest))
+    }
+}
+
 impl Line {
     /// How many nodes the line has.
     pub fn roster(&self) -> Roster {
@@ -165,5 +172,13 @@ impl Line {
     pub fn actuators_of(&self, gateway: GatewayId) -> &[Actuator] {
         let Range { start, end } = self.gateways[gateway.index()].actuators;
         &self.actuators[start.into()..end.into()]
+    }
+
+    /// The moves, by position, that put one gateway's actuators in their safe state.
+    pub fn safe_state(&self, gateway: GatewayId) -> Vec<(usize, f32)> {
+        let actuators = self.actuators_of(gateway).iter().enumerate();
+        actuators
+            .filter_map(|(position, actuator)| Some((position, actuator.fallback()?)))
+            .collect()
     }
 }

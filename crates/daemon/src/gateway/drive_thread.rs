@@ -58,7 +58,8 @@ impl DriveThread {
                      take no commands until there is room",
                     self.log_dir.display()
                 );
-                self.fall_safe();
+                self.io.permit(None);
+                self.io.retreat(&self.node.line.safe_state(self.me));
             }
             std::thread::sleep(self.node.line.timing.cycle);
             let changed = self.read_sensors(&mut inputs);
@@ -142,13 +143,5 @@ impl DriveThread {
         }
         self.scans.send(changed);
         self.scans.flush();
-    }
-
-    fn fall_safe(&mut self) {
-        let actuators = self.node.line.actuators_of(self.me).iter().enumerate();
-        let moves: Vec<_> =
-            actuators.filter_map(|(position, actuator)| Some((position, actuator.safe?))).collect();
-        self.io.permit(None);
-        self.io.retreat(&moves);
     }
 }

@@ -12,14 +12,10 @@ const ROUNDING: f32 = 0.5;
 
 #[derive(Debug)]
 pub(super) struct Actuators {
-    takes_actions: Vec<bool>,
-    is_lost: Vec<bool>,
-    was_found: Vec<bool>,
-    safe: Vec<Option<f32>>,
-    /// Those that went to the safe state, and that no command has moved since.
-    stays_safe: Vec<bool>,
+    /// By position.
+    each: Vec<Actuator>,
+    safe_state: Vec<(usize, f32)>,
     hold: Duration,
-    commanded: Vec<f32>,
     /// As of the last command.
     interlocked: Vec<u16>,
     /// Whether control has had its say in the open window.
@@ -27,9 +23,21 @@ pub(super) struct Actuators {
     running: Vec<Running>,
     /// When the safe state comes, unless a command does first.
     hold_until: Option<LocalTime>,
+    /// Whether we, or a device by itself, have gone to the safe state since the last command.
     after_safe_state: bool,
-    /// Whether a device has gone to the safe state by itself since the last command.
-    has_fallen: bool,
+}
+
+#[derive(Debug)]
+struct Actuator {
+    takes_actions: bool,
+    /// Where its device's watchdog would put it.
+    safe: Option<f32>,
+    /// Where it stands, apart from any action.
+    commanded: f32,
+    /// Whether it went to the safe state, and no command has moved it since.
+    stays_safe: bool,
+    is_lost: bool,
+    was_found: bool,
 }
 
 #[derive(Debug)]
@@ -42,19 +50,20 @@ struct Running {
 impl Actuators {
     /// Takes the outputs as found, except that a dose cut off by a crash must not run on.
     pub fn new(line: &Line, gateway: GatewayId, found: &[f32], now: LocalTime) -> Self {
-        let actuators = line.actuators_of(gateway);
-        assert_eq!(found.len(), actuators.len(), "the I/O has other actuators than the line");
-        let commanded = (actuators.iter().zip(found))
-            .map(|(actuator, &found)| actuator.safe.filter(|_| actuator.actions).unwrap_or(found));
+        let configs = line.actuators_of(gateway);
+        assert_eq!(found.len(), configs.len(), "the I/O has other actuators than the line");
+        let each = configs.iter().zip(found).map(|(config, &found)| Actuator {
+            takes_actions: config.actions,
+            safe: config.safe,
+            commanded: config.fallback().filter(|_| config.actions).unwrap_or(found),
+            stays_safe: false,
+            is_lost: false,
+            was_found: false,
+        });
         Self {
-            takes_actions: actuators.iter().map(|actuator| actuator.actions).collect(),
-            is_lost: vec![false; found.len()],
-            was_found: vec![false; found.len()],
-            has_fallen: false,
-            safe: actuators.iter().map(|actuator| actuator.safe).collect(),
-            stays_safe: vec![false; found.len()],
+            each: each.collect(),
+            safe_state: line.safe_state(gateway),
             hold: line.timing.hold,
-            commanded: commanded.collect(),
             interlocked: Vec::new(),
             is_controlled: false,
             running: Vec::new(),
@@ -64,12 +73,12 @@ impl Actuators {
     }
 
     pub fn fit(&self, outputs: &[f32]) -> bool {
-        outputs.len() == self.commanded.len() && outputs.iter().all(|v| (0.0..=100.0).contains(v))
+        outputs.len() == self.each.len() && outputs.iter().all(|v| (0.0..=100.0).contains(v))
     }
 
     /// What the devices should be given.
     pub fn outputs(&self) -> Vec<f32> {
-        let mut outputs = self.commanded.clone();
+        let mut outputs = self.commanded();
         self.running.iter().for_each(|action| outputs[action.position] = action.value);
         outputs
     }
@@ -77,9 +86,9 @@ impl Actuators {
     /// Where the actuators were left, unless control is in charge of them.
     pub fn readback(&self) -> Option<Readback> {
         (!self.is_controlled).then(|| Readback {
-            outputs: self.commanded.clone(),
+            outputs: self.commanded(),
             interlocked: self.interlocked.clone(),
-            after_safe_state: self.after_safe_state || self.has_fallen,
+            after_safe_state: self.after_safe_state,
         })
     }
 
@@ -90,33 +99,30 @@ impl Actuators {
         let is_cut = |action: &mut Running| interlocked.contains(&(action.position as u16));
         let cut = self.running.extract_if(.., is_cut);
         let moves = cut.map(|action| (action.position, values[action.position])).collect();
-        for (at, stays_safe) in self.stays_safe.iter_mut().enumerate() {
-            *stays_safe &= Some(values[at]) == self.safe[at];
+        for (actuator, value) in self.each.iter_mut().zip(values) {
+            actuator.stays_safe &= actuator.safe == Some(value);
+            actuator.commanded = value;
         }
-        (self.commanded, self.interlocked, self.is_controlled) = (values, interlocked, true);
+        self.interlocked = interlocked;
+        self.is_controlled = true;
         self.hold_until = Some(now + self.hold);
-        (self.after_safe_state, self.has_fallen) = (false, false);
+        self.after_safe_state = false;
         moves
     }
 
     pub fn lose(&mut self, positions: &[usize]) {
-        positions.iter().for_each(|&position| self.is_lost[position] = true);
+        positions.iter().for_each(|&position| self.each[position].is_lost = true);
     }
 
     /// Control is to go on from where a device has its actuators. If its watchdog has put them in
     /// their safe state, that counts as ours would: motors must not start again unasked.
     pub fn find(&mut self, found: &[(usize, f32)]) {
-        let safe = found.iter().filter_map(|&(at, value)| Some((at, value, self.safe[at]?)));
-        let is_near = |one: f32, other: f32| (one - other).abs() <= ROUNDING;
-        let was_elsewhere =
-            |at: usize, safe| !self.was_found[at] || !is_near(self.commanded[at], safe);
-        self.has_fallen |= safe.clone().all(|(_, value, safe)| is_near(value, safe))
-            && safe.clone().any(|(at, _, safe)| was_elsewhere(at, safe));
-        for &(at, value) in found {
-            (self.is_lost[at], self.was_found[at]) = (false, true);
-            let is_kept_safe = self.stays_safe[at] || self.takes_actions[at];
-            if !(is_kept_safe && self.safe[at].is_some()) {
-                self.commanded[at] = value;
+        self.after_safe_state |= self.watchdog_has_tripped(found);
+        for &(position, value) in found {
+            let actuator = &mut self.each[position];
+            (actuator.is_lost, actuator.was_found) = (false, true);
+            if !actuator.stays_safe && !actuator.takes_actions {
+                actuator.commanded = value;
             }
         }
         self.is_controlled = false;
@@ -124,10 +130,9 @@ impl Actuators {
 
     /// The moves for those that were found where they must not stay, such as a dose left running.
     pub fn corrections(&self, found: impl IntoIterator<Item = (usize, f32)>) -> Vec<(usize, f32)> {
-        let is_idle = |at| self.running.iter().all(|action| action.position != at);
-        let astray =
-            found.into_iter().filter(|&(at, value)| value != self.commanded[at] && is_idle(at));
-        astray.map(|(at, _)| (at, self.commanded[at])).collect()
+        let is_astray =
+            |&(at, value): &(usize, f32)| value != self.each[at].commanded && !self.is_running(at);
+        found.into_iter().filter(is_astray).map(|(at, _)| (at, self.each[at].commanded)).collect()
     }
 
     pub fn window_closed(&mut self) {
@@ -137,8 +142,8 @@ impl Actuators {
     /// Whether an action may start at `position`, or `None` while the interlocks are unknown.
     pub fn is_free(&self, position: usize) -> Option<bool> {
         let is_interlocked = self.interlocked.contains(&(position as u16));
-        let is_busy = self.running.iter().any(|action| action.position == position);
-        self.is_controlled.then_some(!is_interlocked && !is_busy && !self.is_lost[position])
+        let is_free = !is_interlocked && !self.is_running(position) && !self.each[position].is_lost;
+        self.is_controlled.then_some(is_free)
     }
 
     pub fn start_action(&mut self, position: usize, value: f32, until: LocalTime) {
@@ -148,24 +153,48 @@ impl Actuators {
     /// Returns the moves back from the actions that have ended.
     pub fn end_actions(&mut self, now: LocalTime) -> Vec<(usize, f32)> {
         let ended = self.running.extract_if(.., |action| now >= action.until);
-        ended.map(|action| (action.position, self.commanded[action.position])).collect()
+        ended.map(|action| (action.position, self.each[action.position].commanded)).collect()
     }
 
     /// Returns the moves to the safe state, if its time has just come.
     pub fn fall_safe(&mut self, now: LocalTime) -> Option<Vec<(usize, f32)>> {
         self.hold_until.take_if(|until| now >= *until)?;
-        for (output, safe) in self.commanded.iter_mut().zip(&self.safe) {
-            *output = safe.unwrap_or(*output);
+        for &(position, value) in &self.safe_state {
+            let actuator = &mut self.each[position];
+            (actuator.commanded, actuator.stays_safe) = (value, true);
         }
-        self.stays_safe.fill(true);
+        self.running.clear();
         (self.is_controlled, self.after_safe_state) = (false, true);
-        let ended = std::mem::take(&mut self.running);
-        let moves = |at: usize| self.safe[at].is_some() || ended.iter().any(|a| a.position == at);
-        Some(self.commanded.iter().copied().enumerate().filter(|&(at, _)| moves(at)).collect())
+        Some(self.safe_state.clone())
     }
 
     pub fn deadline(&self) -> Option<LocalTime> {
         self.running.iter().map(|action| action.until).chain(self.hold_until).min()
+    }
+
+    fn commanded(&self) -> Vec<f32> {
+        self.each.iter().map(|actuator| actuator.commanded).collect()
+    }
+
+    fn is_running(&self, position: usize) -> bool {
+        self.running.iter().any(|action| action.position == position)
+    }
+
+    /// Whether a device has all its actuators in their safe state, where we did not leave them.
+    fn watchdog_has_tripped(&self, found: &[(usize, f32)]) -> bool {
+        let is_near = |one: f32, other: f32| (one - other).abs() <= ROUNDING;
+        let mut any_has_moved = false;
+        for &(position, value) in found {
+            let Actuator { safe: Some(safe), commanded, was_found, .. } = self.each[position]
+            else {
+                continue;
+            };
+            if !is_near(value, safe) {
+                return false;
+            }
+            any_has_moved |= !was_found || !is_near(commanded, safe);
+        }
+        any_has_moved
     }
 }
 

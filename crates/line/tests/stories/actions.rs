@@ -2,7 +2,7 @@
 
 use baton_line::Record;
 use baton_model::Takeover::Fence;
-use baton_model::{Action, ActionId, ActuatorId, Outcome};
+use baton_model::{Action, ActionId, ActuatorId, Finding, Outcome};
 use baton_points::{Notice, Request};
 
 use crate::stage::{A, B, C, G1, Stage, ms};
@@ -53,6 +53,28 @@ fn a_gateway_that_has_restarted_says_unknown_and_does_not_dose_again() {
     stage.notify(&dose);
     stage.run(ms(3000));
     assert_eq!((doses(&stage), last_outcome(&stage)), (1, Some(Outcome::Unknown)));
+}
+
+#[test]
+fn a_pump_that_holds_in_the_safe_state_does_not_hold_a_dose() {
+    let mut line = baton_model::example(3);
+    line.actuators[1].safe = None;
+    assert!(line.safe_state(G1).contains(&(1, 0.0)), "a failed log would leave it dosing");
+
+    let mut stage = Stage::of(line);
+    let dose = dose(&mut stage, "batch-7");
+    stage.notify(&dose);
+    stage.run(ms(10));
+    assert_eq!(stage.outputs[&G1][1], 80.0);
+    [A, B, C].into_iter().for_each(|copy| stage.kill(copy));
+    stage.start(G1);
+    stage.run(ms(1));
+    assert_eq!(stage.outputs[&G1][1], 0.0, "the dose ran on through the crash");
+
+    stage.outputs.insert(G1, vec![37.0, 80.0]);
+    stage.gateway(G1).handle_finding(Finding::Found(vec![(0, 37.0), (1, 80.0)]));
+    stage.run(ms(1));
+    assert_eq!(stage.outputs[&G1][1], 0.0, "the dose ran on at a device that was out of reach");
 }
 
 #[test]
