@@ -34,7 +34,7 @@ pub trait Io {
         true
     }
 
-    /// The devices that the last scan found to have come or gone.
+    /// The devices that the last scan found out of reach, or newly in reach.
     fn take_findings(&mut self) -> Vec<Finding> {
         Vec::new()
     }

@@ -149,12 +149,14 @@ impl Remote {
     fn read(&mut self, all: bool, changed: &mut Vec<(PointId, f32)>) -> Option<Finding> {
         let report = self.desk.report();
         let connection = report.as_ref().map(|report| report.connection);
-        let is_news = std::mem::replace(&mut self.connection, connection) != connection || all;
+        let is_news = std::mem::replace(&mut self.connection, connection) != connection;
         let positions = self.config.outputs.iter().map(|&(position, _)| position);
-        let finding = is_news.then(|| match &report {
-            Some(report) => Finding::Found(positions.zip(report.found.iter().copied()).collect()),
-            None => Finding::Lost(positions.collect()),
-        });
+        let finding = match &report {
+            Some(report) => is_news
+                .then(|| Finding::Found(positions.zip(report.found.iter().copied()).collect())),
+            // At every scan, since the gateway may have begun a new life that has not been told.
+            None => Some(Finding::Lost(positions.collect())),
+        };
         let report = report.filter(|report| !left_until(report.fresh_until).is_zero());
         for (at, (&(point, _), last)) in
             self.config.inputs.iter().zip(&mut self.readings).enumerate()

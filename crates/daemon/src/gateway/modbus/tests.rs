@@ -144,6 +144,15 @@ fn the_end_of_a_dose_is_not_withdrawn_with_a_command_that_agreed_with_it() {
 }
 
 #[test]
+fn a_device_out_of_reach_is_lost_at_every_scan_so_that_a_new_life_doses_nothing_into_it() {
+    let (mut io, _never_answers) = gateway(AMPLE);
+    for _ in 0..2 {
+        io.scan(&mut Vec::new());
+        assert_eq!(io.take_findings(), [Finding::Lost(vec![0, 1])]);
+    }
+}
+
+#[test]
 fn a_device_that_talks_nonsense_is_never_found() {
     let (mut io, listener) = gateway(Duration::from_millis(20));
     let mut random = fastrand::Rng::with_seed(1);
