@@ -99,7 +99,7 @@ impl Elector {
         }
     }
 
-    fn disk_memory(&self) -> Memory {
+    pub(super) fn disk_memory(&self) -> Memory {
         Memory::Disk { saved: self.ceiling_found, caught_up: self.is_caught_up }
     }
 }

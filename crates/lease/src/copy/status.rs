@@ -5,6 +5,7 @@ use std::time::Duration;
 use baton_model::{Copies, CopyId, Epoch, Now};
 
 use super::Elector;
+use crate::message::Memory;
 use crate::recall::Recall;
 use crate::{Report, TokenError};
 
@@ -17,8 +18,6 @@ pub struct Status {
     pub epoch: Epoch,
     /// Who drives, as far as this copy can tell.
     pub holder: Option<CopyId>,
-    /// Whether this copy drives under a token.
-    pub is_survivor: bool,
     /// The epoch of the last token under which it drove.
     pub token_used: Option<Epoch>,
     /// Why its last token was refused, or ended.
@@ -40,6 +39,9 @@ pub enum Readiness {
     CatchingUp,
     /// It waits for these copies to say what the newest epoch is.
     Recalling(Copies),
+    /// Every copy has answered, but these have lost their ceilings and too few have not. Only a
+    /// token that allows reseeding gets the line going again.
+    CeilingsLost(Copies),
     /// It waits for its disk to sync a ceiling.
     SavingCeiling,
     /// It votes on the word of a bare majority of disks, until these copies confirm it.
@@ -70,7 +72,6 @@ impl Elector {
             readiness: self.readiness(now),
             epoch: held.unwrap_or(self.watch.newest_fence()),
             holder: held.map(Epoch::owner),
-            is_survivor: self.is_survivor(),
             token_used: self.token_used,
             token_refusal: self.token_refusal,
             lease_left: leased_until.map(|until| until - now.local),
@@ -103,8 +104,22 @@ impl Elector {
             (None, Some(recall)) if recall.is_silent(now) => {
                 Readiness::Silent(recall.silence_left(now))
             }
-            (None, Some(recall)) if self.is_caught_up => Readiness::Recalling(unheard(recall)),
+            (None, Some(recall)) if self.is_caught_up => self.what_recall_lacks(recall),
             (None, _) => Readiness::CatchingUp,
         }
+    }
+
+    fn what_recall_lacks(&self, recall: &Recall) -> Readiness {
+        let answer_of = |copy| match copy == self.me {
+            true => Some(self.disk_memory()),
+            false => recall.answer_of(copy),
+        };
+        let copies = self.out.roster.copy_ids();
+        let silent: Copies = copies.clone().filter(|&copy| answer_of(copy).is_none()).collect();
+        if !silent.is_empty() {
+            return Readiness::Recalling(silent);
+        }
+        let lost = copies.filter(|&copy| answer_of(copy).and_then(Memory::epoch).is_none());
+        Readiness::CeilingsLost(lost.collect())
     }
 }

@@ -117,7 +117,7 @@ impl Elector {
     }
 
     /// Whether we have a token under which the gateways have granted a lease.
-    pub(super) fn is_survivor(&self) -> bool {
+    fn is_survivor(&self) -> bool {
         self.survival.as_ref().is_some_and(|held| Some(held.terms.epoch) == self.token_used)
     }
 }

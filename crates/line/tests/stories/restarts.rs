@@ -1,9 +1,9 @@
 //! Nodes return, with or without their disks.
 
-use baton_lease::Readiness;
+use baton_lease::{Notary, Readiness, Signer};
 use baton_model::Takeover::{Fence, Wait};
 
-use crate::stage::{A, B, C, G1, G2, Stage, ms};
+use crate::stage::{A, B, C, G1, G2, Seal, Stage, ms};
 
 #[test]
 fn a_restarted_voter_keeps_the_promise_that_it_has_forgotten() {
@@ -44,6 +44,30 @@ fn a_blackout_forgets_no_epoch_even_if_every_gateway_does() {
     stage.line.roster().node_ids().for_each(|node| stage.start(node));
     stage.run(ms(3000));
     assert!(stage.holder().is_some() && stage.epoch() > before);
+}
+
+#[test]
+fn copies_that_have_lost_most_ceilings_say_so_and_a_token_that_reseeds_restarts_them() {
+    let mut stage = Stage::held_by_a(3, Fence);
+    let before = stage.epoch();
+    [A, B].into_iter().for_each(|copy| stage.wipe(copy));
+    [A, B, C].into_iter().for_each(|copy| stage.start(copy));
+    stage.kill(B);
+    stage.run(ms(3000));
+    let now = stage.now();
+    let awaited = Readiness::Recalling([B].into_iter().collect());
+    assert_eq!(stage.elector(C).status(now).readiness, awaited);
+
+    stage.start(B);
+    stage.run(ms(3000));
+    let (now, lost) = (stage.now(), Readiness::CeilingsLost([A, B].into_iter().collect()));
+    assert_eq!([A, B, C].map(|copy| stage.elector(copy).status(now).readiness), [lost; 3]);
+
+    let terms = stage.elector(C).petition(now).terms(0, ms(60_000), true).unwrap();
+    let token = terms.sign(|text| Seal(Signer::Arbiter).sign(text));
+    stage.elector(C).handle_token(now, token).unwrap();
+    stage.run(ms(3000));
+    assert!(stage.holder().is_some() && stage.epoch() > before && !stage.epoch().is_token());
 }
 
 #[test]

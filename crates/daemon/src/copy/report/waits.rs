@@ -23,7 +23,7 @@ pub fn all(
     });
     let catching_up =
         points.waiting.as_ref().map(|waiting| for_points(line, status, points, waiting));
-    let starting = for_vote(line, lease.readiness);
+    let starting = for_vote(line, status, lease.readiness);
     let has_only_to_level =
         status.state == State::CatchingUp && catching_up.is_none() && starting.is_none();
     let levelling = has_only_to_level.then(|| {
@@ -44,17 +44,23 @@ fn for_points(line: &Line, status: &Status, points: &points::Status, waiting: &W
         Waiting::Copies(copies) => wait(
             format!(
                 "it needs the points of {} to be sure of every saved write",
-                names(line, copies)
+                names(line, copies.iter().copied())
             ),
             "start or reconnect them; one whose disk is gone can start with an empty one",
         ),
         Waiting::Gateways(gateways) => wait(
-            format!("it needs {} to confirm that its disk is not old", names(line, gateways)),
+            format!(
+                "it needs {} to confirm that its disk is not old",
+                names(line, gateways.iter().copied())
+            ),
             "start or reconnect those gateways, or the missing copies",
         ),
         Waiting::Reseed(copies) => wait(
-            format!("too many disks have lost data: those of {}", names(line, copies)),
-            format!("run `{} --reseed`, if this copy has the best disk", grant(status)),
+            format!(
+                "too many disks have lost data: those of {}",
+                names(line, copies.iter().copied())
+            ),
+            reseed(status),
         ),
         Waiting::WriteBack => wait(
             "a majority has yet to save the unfinished writes that it found",
@@ -64,15 +70,19 @@ fn for_points(line: &Line, status: &Status, points: &points::Status, waiting: &W
     }
 }
 
-fn for_vote(line: &Line, readiness: Readiness) -> Option<Wait> {
+fn for_vote(line: &Line, status: &Status, readiness: Readiness) -> Option<Wait> {
     match readiness {
         Readiness::Silent(_) => Some(wait("it keeps silent for one lease after a start", NOTHING)),
         Readiness::Recalling(copies) | Readiness::Provisional(copies) => Some(wait(
-            format!(
-                "it needs {} to say what the newest epoch is",
-                names(line, &Vec::from_iter(copies.iter()))
-            ),
+            format!("it needs {} to say what the newest epoch is", names(line, copies.iter())),
             "start or reconnect them",
+        )),
+        Readiness::CeilingsLost(copies) => Some(wait(
+            format!(
+                "too many disks have lost their ceilings: those of {}",
+                names(line, copies.iter())
+            ),
+            reseed(status),
         )),
         Readiness::SavingCeiling => Some(wait("its disk has yet to sync a ceiling", CHECK_DISK)),
         Readiness::CatchingUp | Readiness::Voting => None,
@@ -129,10 +139,85 @@ fn grant(status: &Status) -> String {
     format!("baton arbiter grant --line {} --survivor {}", status.line, status.copy)
 }
 
+fn reseed(status: &Status) -> String {
+    format!("run `{} --reseed`, if this copy has the best disk", grant(status))
+}
+
 fn wait(reason: impl Into<String>, remedy: impl Into<String>) -> Wait {
     Wait { reason: reason.into(), remedy: remedy.into() }
 }
 
-fn names(line: &Line, nodes: &[impl Into<NodeId> + Copy]) -> String {
-    nodes.iter().map(|&node| line.name_of(node)).collect::<Vec<_>>().join(", ")
+fn names(line: &Line, nodes: impl Iterator<Item = impl Into<NodeId>>) -> String {
+    nodes.map(|node| line.name_of(node)).collect::<Vec<_>>().join(", ")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use baton_model::{CopyId, Epoch};
+    use baton_points::Standing;
+
+    use super::*;
+
+    /// The waits of copy a, which hears the others and whose points once caught up.
+    fn waits(state: State, readiness: Readiness) -> Vec<Wait> {
+        let line = baton_model::example(3);
+        let status = Status {
+            line: line.name.clone(),
+            copy: "a".into(),
+            state,
+            epoch: 9,
+            holder: (readiness == Readiness::Voting).then(|| "b".into()),
+            keys: Default::default(),
+            waiting: Vec::new(),
+            peers: Vec::new(),
+            gateways: Vec::new(),
+            driven: Vec::new(),
+        };
+        let points = points::Status {
+            standing: Standing::Serving,
+            surviving: false,
+            waiting: None,
+            fetched: 0,
+            points: 0,
+            cut_off: false,
+            age: Duration::from_secs(5),
+            peers: Vec::new(),
+            loss: None,
+            disk_error: None,
+            position: 0,
+            pending: 0,
+            unsaved: 0,
+            actions: 0,
+        };
+        let lease = lease::Status {
+            readiness,
+            epoch: Epoch(status.epoch),
+            holder: None,
+            token_used: None,
+            token_refusal: None,
+            lease_left: None,
+            present: Default::default(),
+            gateways: Vec::new(),
+        };
+        all(&line, &status, &points, &lease, false)
+    }
+
+    #[test]
+    fn a_starting_copy_that_hears_the_others_and_is_not_heard_points_to_the_cut() {
+        let [wait] = &waits(State::CatchingUp, Readiness::Voting)[..] else {
+            panic!("neither plane waits for anything, and yet the copy must say what it waits for");
+        };
+        assert!(wait.remedy.contains("points ports, both ways"), "{wait:?}");
+        assert_eq!(waits(State::Serving, Readiness::Voting), []);
+    }
+
+    #[test]
+    fn a_line_that_has_lost_most_ceilings_asks_for_a_token_that_reseeds() {
+        let lost = Readiness::CeilingsLost([CopyId(1), CopyId(2)].into_iter().collect());
+        let [wait] = &waits(State::CatchingUp, lost)[..] else { panic!("one thing is amiss") };
+        assert!(wait.reason.ends_with("those of b, c"), "{wait:?}");
+        assert!(wait.remedy.contains("--survivor a --reseed"), "{wait:?}");
+    }
 }
