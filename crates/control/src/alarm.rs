@@ -17,7 +17,9 @@ const HOUR_S: f64 = 3600.0;
 const SHELF_INSTALMENT_H: f64 = 10.0 / HOUR_S;
 
 /// An alarm's state, from the one that most needs an operator to the one that least does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, ToSchema)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, ToSchema, strum::FromRepr,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum AlarmState {
     /// Active, and nobody has acknowledged it.
@@ -35,15 +37,6 @@ pub enum AlarmState {
 }
 
 impl AlarmState {
-    pub(crate) const ALL: [Self; 6] = [
-        Self::Unacknowledged,
-        Self::Returned,
-        Self::Acknowledged,
-        Self::Shelved,
-        Self::Suppressed,
-        Self::Normal,
-    ];
-
     /// The state that the alarm's written points stand for.
     pub fn of(alarm: &Alarm, setting: impl Fn(PointId) -> f64) -> Self {
         match (setting(alarm.active), setting(alarm.acknowledged) >= 0.5) {

@@ -38,7 +38,7 @@ impl Entry {
             sequence: Some(sequence as u64).filter(|sequence| sequence >> 52 == 0)?,
             unix_ms: (time > BLANK).then_some(time as u64),
             alarm: (event >> 32) as u16,
-            state: *AlarmState::ALL.get((event >> 48) as usize & 0b111)?,
+            state: AlarmState::from_repr((event >> 48) as usize & 0b111)?,
             value: f32::from_bits(event as u32),
         })
     }

@@ -2,13 +2,14 @@
 
 use baton_model::{Command, Line, Motor, OnOff};
 use serde::Serialize;
+use strum::VariantArray;
 use utoipa::ToSchema;
 
 use crate::scan::Scan;
 use crate::watch::{Guards, Timer, Verdict, Watch};
 
 /// What a motor is doing: the value of its `.STATE`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema, VariantArray)]
 #[serde(rename_all = "snake_case")]
 pub enum MotorState {
     /// Off, and free to start.
@@ -28,9 +29,7 @@ pub enum MotorState {
 impl MotorState {
     /// The state that a point's value stands for.
     pub fn of(value: f64) -> Option<Self> {
-        use MotorState::{Blocked, Running, Starting, Stopped, Stopping, Tripped};
-        let all = [Stopped, Running, Starting, Stopping, Blocked, Tripped];
-        all.into_iter().find(|&state| f64::from(state as u8) == value)
+        Self::VARIANTS.iter().copied().find(|&state| f64::from(state as u8) == value)
     }
 }
 

@@ -44,7 +44,8 @@ pub enum Event {
 }
 
 /// How a permission to drive ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub enum Closure {
     /// Its time ran out.
     Expired,

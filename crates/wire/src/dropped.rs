@@ -1,7 +1,20 @@
 //! Why a datagram was dropped.
 
 /// Why a datagram was dropped. Dropping one changes nothing that a protocol can see.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    strum::EnumCount,
+    strum::IntoStaticStr,
+    strum::VariantArray,
+)]
+#[strum(serialize_all = "snake_case")]
 pub enum Dropped {
     /// It is too short or too long, or its header makes no sense.
     Malformed,
@@ -19,32 +32,4 @@ pub enum Dropped {
     OtherConfiguration,
     /// It is authentic, but not a message of this plane.
     Undecodable,
-}
-
-impl Dropped {
-    /// Every reason, in the order of their discriminants.
-    pub const ALL: [Self; 8] = [
-        Self::Malformed,
-        Self::OtherVersion,
-        Self::UnknownSender,
-        Self::Unauthentic,
-        Self::OtherSession,
-        Self::Replayed,
-        Self::OtherConfiguration,
-        Self::Undecodable,
-    ];
-
-    /// Its name in metrics.
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::Malformed => "malformed",
-            Self::OtherVersion => "other_version",
-            Self::UnknownSender => "unknown_sender",
-            Self::Unauthentic => "unauthentic",
-            Self::OtherSession => "other_session",
-            Self::Replayed => "replayed",
-            Self::OtherConfiguration => "other_configuration",
-            Self::Undecodable => "undecodable",
-        }
-    }
 }

@@ -1,7 +1,6 @@
 //! The file of a line's bearer tokens. It holds only their digests, and so no secret.
 
 use std::collections::BTreeMap;
-use std::fmt;
 use std::num::NonZeroU32;
 
 use ring::digest::{SHA256, digest};
@@ -24,8 +23,10 @@ const USUAL_RATE: NonZeroU32 = NonZeroU32::new(1000).unwrap();
     Deserialize,
     ToSchema,
     clap::ValueEnum,
+    strum::Display,
 )]
 #[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
 pub enum Role {
     /// Reads points, status and metrics
     Viewer,
@@ -33,12 +34,6 @@ pub enum Role {
     Operator,
     /// Also tunes loops, moves the line and delivers the arbiter's tokens
     Engineer,
-}
-
-impl fmt::Display for Role {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&format!("{self:?}").to_lowercase())
-    }
 }
 
 /// The bearer tokens that a line accepts, by the name of their owner.

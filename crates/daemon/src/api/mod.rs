@@ -15,8 +15,20 @@ use crate::access::Role;
 pub use baton_points::MAX_BATCH;
 
 /// How far a copy's answers can be trusted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    ToSchema,
+    strum::IntoStaticStr,
+    strum::VariantArray,
+)]
 #[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
 pub enum State {
     /// It answers nothing but its status.
     CatchingUp,
@@ -57,15 +69,10 @@ pub struct Status {
 impl Status {
     /// All this in one line.
     pub(crate) fn summary(&self) -> String {
-        let state = match self.state {
-            State::Serving => "serving",
-            State::Provisional => "provisional",
-            State::CatchingUp => "catching up",
-            State::Survivor => "survivor",
-        };
+        let state = <&str>::from(self.state).replace('_', " ");
         let holder = self.holder.iter().map(|holder| format!("{holder} drives"));
         let waits = self.waiting.iter().map(|wait| wait.reason.clone());
-        holder.chain(waits).fold(state.into(), |text, more| format!("{text}; {more}"))
+        holder.chain(waits).fold(state, |text, more| format!("{text}; {more}"))
     }
 }
 

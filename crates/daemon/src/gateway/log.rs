@@ -6,7 +6,6 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 
-use baton_lease::Closure;
 use baton_line::Record;
 use baton_model::{BootId, Epoch, GatewayId, Line};
 use serde::Serialize;
@@ -157,14 +156,10 @@ impl<'a> Entry<'a> {
                 duration_ms: action.duration.as_millis() as u64,
             },
             Record::WindowClosed { epoch, why } => {
-                let why = match why {
-                    Closure::Expired => "expired",
-                    Closure::Fenced => "fenced",
-                };
-                Self::WindowClosed { epoch, holder: owner(epoch), why }
+                Self::WindowClosed { epoch, holder: owner(epoch), why: why.into() }
             }
             Record::Rejected { epoch, holder, why, count } => {
-                Self::Rejected { epoch, holder: line.name_of(holder), why: why.as_str(), count }
+                Self::Rejected { epoch, holder: line.name_of(holder), why: why.into(), count }
             }
             Record::SafeState => Self::SafeState,
         }

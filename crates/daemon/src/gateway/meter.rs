@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use baton_line::Record;
 use baton_model::LocalTime;
-use baton_wire::{Dropped, Editions, Plane};
+use baton_wire::{Editions, Plane};
 
 use crate::os::queue::Merge;
 use crate::transport::{Traffic, TrafficMetrics, Vitals};
@@ -47,7 +47,8 @@ impl Meter {
     pub fn report(&mut self, now: LocalTime, keys: Editions) -> Option<Vitals> {
         (now >= self.report_due).then(|| {
             self.report_due = now + REPORT_EVERY;
-            let dropped = Dropped::ALL.map(|why| self.planes.iter().map(|p| p.dropped(why)).sum());
+            let [lease, points] = self.planes.each_ref().map(Traffic::dropped);
+            let dropped = std::array::from_fn(|why| lease[why] + points[why]);
             Vitals { keys, dropped, ..self.vitals.clone() }
         })
     }

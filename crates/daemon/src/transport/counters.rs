@@ -1,9 +1,12 @@
 //! What has passed through one plane's socket.
 
+use std::array;
+
 use baton_wire::{Dropped, Plane};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::registry::Registry;
+use strum::{EnumCount, VariantArray};
 
 /// Drops are summed up over this many rounds of housekeeping. A flood must not become a flood of lines.
 const REPORT_EVERY: u64 = 10;
@@ -47,7 +50,9 @@ impl TrafficMetrics {
             oversized: counter(&self.oversized, &[]),
             received: counter(&self.datagrams, &[("direction", "received")]),
             received_bytes: counter(&self.bytes, &[("direction", "received")]),
-            dropped: Dropped::ALL.map(|why| counter(&self.dropped, &[("why", why.name())])),
+            dropped: array::from_fn(|i| {
+                counter(&self.dropped, &[("why", Dropped::VARIANTS[i].into())])
+            }),
         }
     }
 }
@@ -61,7 +66,7 @@ pub struct Traffic {
     oversized: Counter,
     received: Counter,
     received_bytes: Counter,
-    dropped: [Counter; Dropped::ALL.len()],
+    dropped: [Counter; Dropped::COUNT],
 }
 
 impl Traffic {
@@ -87,13 +92,14 @@ impl Traffic {
         self.dropped[why as usize].inc();
     }
 
-    pub fn dropped(&self, why: Dropped) -> u64 {
-        self.dropped[why as usize].get()
+    /// By reason.
+    pub fn dropped(&self) -> [u64; Dropped::COUNT] {
+        self.dropped.each_ref().map(Counter::get)
     }
 
     /// A chore that sums up new drops in the diagnostics.
     pub fn drop_reporter(self) -> impl FnMut() {
-        let (mut reported, mut oversized, mut rounds) = ([0; Dropped::ALL.len()], 0, 0);
+        let (mut reported, mut oversized, mut rounds) = ([0; Dropped::COUNT], 0, 0);
         move || {
             rounds += 1;
             if rounds % REPORT_EVERY != 0 {
@@ -102,16 +108,12 @@ impl Traffic {
             if let count @ 1.. = rise(&self.oversized, &mut oversized) {
                 tracing::error!(plane = self.plane, count, "messages were too large to send");
             }
-            for why in Dropped::ALL {
+            for &why in Dropped::VARIANTS {
                 let count = rise(&self.dropped[why as usize], &mut reported[why as usize]);
                 // Another session's datagrams follow every restart, and are no cause for worry.
                 if count > 0 && why != Dropped::OtherSession {
-                    tracing::warn!(
-                        plane = self.plane,
-                        why = why.name(),
-                        count,
-                        "dropped datagrams"
-                    );
+                    let why: &str = why.into();
+                    tracing::warn!(plane = self.plane, why, count, "dropped datagrams");
                 }
             }
         }

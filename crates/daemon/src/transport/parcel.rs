@@ -5,6 +5,7 @@ use std::time::Duration;
 use baton_lease::Rejection;
 use baton_wire::{Dropped, Editions};
 use serde::{Deserialize, Serialize};
+use strum::EnumCount;
 
 #[derive(Serialize, Deserialize)]
 pub enum Parcel {
@@ -22,9 +23,9 @@ pub struct Vitals {
     pub gaps: Spread,
     /// From a scan to the acceptance of its command.
     pub lateness: Spread,
-    pub rejections: [u64; Rejection::ALL.len()],
+    pub rejections: [u64; Rejection::COUNT],
     pub safe_states: u64,
-    pub dropped: [u64; Dropped::ALL.len()],
+    pub dropped: [u64; Dropped::COUNT],
 }
 
 /// A histogram.

@@ -11,7 +11,8 @@ use super::watch::Grievance;
 use crate::{Closure, Event, Message};
 
 /// Why a copy took the line.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub enum Cause {
     /// Nobody was driving.
     Vacant,

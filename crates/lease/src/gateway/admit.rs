@@ -28,8 +28,20 @@ pub enum Admission {
     Repeat,
 }
 
-/// Why a command was rejected.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// Why a command was rejected. The gateway's log has these names.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    strum::EnumCount,
+    strum::IntoStaticStr,
+    strum::VariantArray,
+)]
+#[strum(serialize_all = "snake_case")]
 pub enum Rejection {
     /// The gateway has not yet learned the newest epoch.
     Starting,
@@ -51,38 +63,6 @@ pub enum Rejection {
     StaleInputs,
     /// An older epoch's write may still be sent to a device.
     Unsettled,
-}
-
-impl Rejection {
-    /// Every reason, in the order of their discriminants.
-    pub const ALL: [Self; 10] = [
-        Self::Starting,
-        Self::StaleEpoch,
-        Self::WrongHolder,
-        Self::NotCovered,
-        Self::LeaseExpired,
-        Self::BadCertificate,
-        Self::TokenStands,
-        Self::StaleCycle,
-        Self::StaleInputs,
-        Self::Unsettled,
-    ];
-
-    /// The word for it in the gateway's log.
-    pub fn as_str(self) -> &'static str {
-        match self {
-            Self::Starting => "starting",
-            Self::StaleEpoch => "stale_epoch",
-            Self::WrongHolder => "wrong_holder",
-            Self::NotCovered => "not_covered",
-            Self::LeaseExpired => "lease_expired",
-            Self::BadCertificate => "bad_certificate",
-            Self::TokenStands => "token_stands",
-            Self::StaleCycle => "stale_cycle",
-            Self::StaleInputs => "stale_inputs",
-            Self::Unsettled => "unsettled",
-        }
-    }
 }
 
 impl Gate {

@@ -5,7 +5,7 @@ use baton_model::Line;
 use baton_points as points;
 use tracing::{error, info, warn};
 
-use super::metrics::{Metrics, cause_name};
+use super::metrics::Metrics;
 
 pub fn report_lease(event: lease::Event, metrics: &Metrics) {
     use lease::Event::*;
@@ -13,7 +13,7 @@ pub fn report_lease(event: lease::Event, metrics: &Metrics) {
         Recalled(epoch) => info!(%epoch, "learned the newest epoch, and votes from now on"),
         Elected(epoch, cause) => {
             metrics.count_election(cause);
-            info!(%epoch, cause = cause_name(cause), "elected");
+            info!(%epoch, cause = <&str>::from(cause), "elected");
         }
         Leased(epoch) => info!(%epoch, "holds the line"),
         Surviving { epoch, reseed } => warn!(%epoch, reseed, "drives alone, under a token"),
@@ -32,7 +32,7 @@ pub fn report_points(event: &points::Event, line: &Line, metrics: &Metrics) {
         DiskFailing(ref error) => error!("the point log takes no writes: {error}"),
         DiskRecovered => info!("the point log takes writes again"),
         CaughtUp(basis) => info!(?basis, "caught up"),
-        WritingAgain(points) => info!(points, "saving what was written to the survivor"),
+        WritingAgain(writes) => info!(writes, "saving what was written to the survivor"),
         Conflict { point, unsaved, saved, unsaved_wins } => {
             metrics.conflicts.inc();
             let (point, kept) =

@@ -6,7 +6,6 @@ use std::time::Duration;
 use baton_line::Chronicle;
 use baton_model::{Epoch, GatewayId, Line, LocalTime};
 
-use super::metrics::cause_name;
 use crate::api::Tenure;
 
 /// Each gateway's last chronicle, and when it came.
@@ -35,7 +34,7 @@ impl History {
                 let tenure = all.entry(seen.epoch).or_insert_with(|| Tenure {
                     epoch: seen.epoch.0,
                     holder: holder.name.clone(),
-                    cause: seen.cause.map_or("token", cause_name).to_owned(),
+                    cause: seen.cause.map_or("token", Into::into).to_owned(),
                     began_ms_ago: 0,
                     ended_ms_ago: (driving != Some(seen.epoch)).then_some(u64::MAX),
                     gaps_ms: BTreeMap::new(),

@@ -11,6 +11,7 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, MetricEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
+use strum::VariantArray;
 
 use crate::transport::{Spread, Vitals};
 
@@ -56,22 +57,26 @@ impl Gateways {
 impl Collector for Gateways {
     fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
         use MetricType::{Counter, Histogram};
-        let e = &mut encoder;
+        let encoder = &mut encoder;
         let about = ("gateway_gap_seconds", Histogram, "From one accepted command to the next.");
-        self.family(e, about, |family, gateway, vitals| spread(family, gateway, &vitals.gaps))?;
+        self.family(encoder, about, |family, gateway, vitals| {
+            spread(family, gateway, &vitals.gaps)
+        })?;
         let about = ("gateway_lateness_seconds", Histogram, "From a scan to its command.");
-        self.family(e, about, |family, gateway, vitals| spread(family, gateway, &vitals.lateness))?;
+        self.family(encoder, about, |family, gateway, vitals| {
+            spread(family, gateway, &vitals.lateness)
+        })?;
         let about = ("gateway_safe_states", Counter, "Times that outputs fell to the safe state.");
-        self.family(e, about, |family, gateway, vitals| {
+        self.family(encoder, about, |family, gateway, vitals| {
             count(family, &[("gateway", gateway)], vitals.safe_states)
         })?;
         let about = ("gateway_rejections", Counter, "Commands that were not obeyed.");
-        self.family(e, about, |family, gateway, vitals| {
-            by_reason(family, gateway, Rejection::ALL.map(Rejection::as_str), vitals.rejections)
+        self.family(encoder, about, |family, gateway, vitals| {
+            by_reason(family, gateway, Rejection::VARIANTS, &vitals.rejections)
         })?;
         let about = ("gateway_dropped_datagrams", Counter, "Datagrams that a gateway dropped.");
-        self.family(e, about, |family, gateway, vitals| {
-            by_reason(family, gateway, Dropped::ALL.map(Dropped::name), vitals.dropped)
+        self.family(encoder, about, |family, gateway, vitals| {
+            by_reason(family, gateway, Dropped::VARIANTS, &vitals.dropped)
         })
     }
 }
@@ -86,14 +91,16 @@ fn count(family: &mut MetricEncoder<'_>, labels: &Labels<'_>, count: u64) -> fmt
     ConstCounter::new(count).encode(family.encode_family(&labels)?)
 }
 
-fn by_reason<const N: usize>(
+fn by_reason(
     family: &mut MetricEncoder<'_>,
     gateway: &str,
-    reasons: [&str; N],
-    counts: [u64; N],
+    reasons: &[impl Into<&'static str> + Copy],
+    counts: &[u64],
 ) -> fmt::Result {
-    let mut pairs = reasons.into_iter().zip(counts);
-    pairs.try_for_each(|(why, number)| count(family, &[("gateway", gateway), ("why", why)], number))
+    let mut pairs = reasons.iter().zip(counts);
+    pairs.try_for_each(|(&why, &number)| {
+        count(family, &[("gateway", gateway), ("why", why.into())], number)
+    })
 }
 
 fn spread(family: &mut MetricEncoder<'_>, gateway: &str, spread: &Spread) -> fmt::Result {

@@ -13,6 +13,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
+use strum::{VariantArray, VariantNames};
 
 use self::gateways::Gateways;
 use crate::api::{Link, State, Status};
@@ -22,13 +23,13 @@ use crate::transport::TrafficMetrics;
 
 /// The causes of an election that alerts watch, which are counted from zero.
 const TAKEOVERS: [Cause; 2] = [Cause::HolderFailed, Cause::GatewaysLost];
-const WRITE_OUTCOMES: [&str; 4] = ["saved", "unsaved", "in_doubt", "refused"];
 
 type Seconds = Gauge<f64, AtomicU64>;
 type By<M> = Family<[(&'static str, String); 1], M>;
 
 /// Why a client was turned away.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, strum::VariantNames)]
+#[strum(serialize_all = "snake_case")]
 pub enum TurnedAway {
     Unauthenticated,
     Forbidden,
@@ -39,10 +40,13 @@ pub enum TurnedAway {
     Overload,
 }
 
-impl TurnedAway {
-    /// In the order of the variants.
-    const NAMES: [&str; 7] =
-        ["unauthenticated", "forbidden", "rate", "connections", "no_tls", "stale", "overload"];
+#[derive(strum::VariantNames)]
+#[strum(serialize_all = "snake_case")]
+enum WriteOutcome {
+    Saved,
+    Unsaved,
+    InDoubt,
+    Refused,
 }
 
 pub struct Metrics {
@@ -54,9 +58,9 @@ pub struct Metrics {
     pub changes_lost: Counter,
     cycles: Counter,
     cycle_margin: Histogram,
-    refusals: [Counter; TurnedAway::NAMES.len()],
+    refusals: Vec<Counter>,
     elections: By<Counter>,
-    writes: [Counter; WRITE_OUTCOMES.len()],
+    writes: Vec<Counter>,
     write_seconds: Histogram,
     state: By<Gauge>,
     epoch: Gauge,
@@ -86,7 +90,7 @@ impl Metrics {
         r.register("cycle_lease_margin_seconds", help, cycle_margin.clone());
         let elections: By<Counter> = add(r, "elections", "Epochs that this copy has won");
         for cause in TAKEOVERS {
-            elections.get_or_create_owned(&[("cause", cause_name(cause).into())]);
+            elections.get_or_create_owned(&[("cause", <&str>::from(cause).into())]);
         }
         Self {
             gateways,
@@ -96,15 +100,9 @@ impl Metrics {
             changes_lost: add(r, "change_records_lost", "Changes that could not be recorded"),
             cycles: add(r, "cycles", "Scans for which this copy has run the control blocks"),
             cycle_margin,
-            refusals: counters(
-                r,
-                "refused_clients",
-                "Clients turned away",
-                "why",
-                TurnedAway::NAMES,
-            ),
+            refusals: counters::<TurnedAway>(r, "refused_clients", "Clients turned away", "why"),
             elections,
-            writes: counters(r, "writes", "Writes that were answered", "outcome", WRITE_OUTCOMES),
+            writes: counters::<WriteOutcome>(r, "writes", "Writes that were answered", "outcome"),
             write_seconds,
             state: add(r, "state", "1 for the state that this copy is in"),
             epoch: add(r, "epoch", "The newest epoch that this copy knows"),
@@ -128,7 +126,7 @@ impl Metrics {
     }
 
     pub fn count_election(&self, cause: Cause) {
-        self.elections.get_or_create(&[("cause", cause_name(cause).into())]).inc();
+        self.elections.get_or_create(&[("cause", <&str>::from(cause).into())]).inc();
     }
 
     pub fn count_refusal(&self, why: TurnedAway) {
@@ -136,14 +134,13 @@ impl Metrics {
     }
 
     pub fn count_write(&self, result: &Result<Written, Error>, took: Duration) {
-        let [saved, unsaved, in_doubt, refused] = &self.writes;
         let outcome = match result {
-            Ok(Written { saved: true, .. }) => saved,
-            Ok(Written { saved: false, .. }) => unsaved,
-            Err(Error::NoMajority) => in_doubt,
-            Err(_) => refused,
+            Ok(Written { saved: true, .. }) => WriteOutcome::Saved,
+            Ok(Written { saved: false, .. }) => WriteOutcome::Unsaved,
+            Err(Error::NoMajority) => WriteOutcome::InDoubt,
+            Err(_) => WriteOutcome::Refused,
         };
-        outcome.inc();
+        self.writes[outcome as usize].inc();
         self.write_seconds.observe(took.as_secs_f64());
     }
 
@@ -162,13 +159,8 @@ impl Metrics {
         let set = |gauges: &By<Gauge>, label, value: &str, is_so: bool| {
             gauges.get_or_create(&[(label, value.into())]).set(is_so.into());
         };
-        for (state, name) in [
-            (State::CatchingUp, "catching_up"),
-            (State::Provisional, "provisional"),
-            (State::Serving, "serving"),
-            (State::Survivor, "survivor"),
-        ] {
-            set(&self.state, "state", name, state == status.state);
+        for &state in State::VARIANTS {
+            set(&self.state, "state", state.into(), state == status.state);
         }
         for node in status.peers.iter().chain(&status.gateways) {
             set(&self.heard, "node", &node.name, node.link == Link::Up);
@@ -200,31 +192,19 @@ impl Metrics {
     }
 }
 
-pub fn cause_name(cause: Cause) -> &'static str {
-    match cause {
-        Cause::Vacant => "vacant",
-        Cause::HolderFailed => "holder_failed",
-        Cause::GatewaysLost => "gateways_lost",
-        Cause::Handover => "handover",
-        Cause::MajorityReturned => "majority_returned",
-        Cause::Outranked => "outranked",
-    }
-}
-
 fn add<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {
     let metric = M::default();
     registry.register(name, help, metric.clone());
     metric
 }
 
-/// Counters that exist from the start, since Prometheus cannot see a series rise from nothing.
-fn counters<const N: usize>(
+/// One for each variant, from the start, since Prometheus cannot see a series rise from nothing.
+fn counters<E: VariantNames>(
     registry: &mut Registry,
     name: &str,
     help: &str,
     label: &'static str,
-    values: [&str; N],
-) -> [Counter; N] {
+) -> Vec<Counter> {
     let family: By<Counter> = add(registry, name, help);
-    values.map(|value| family.get_or_create_owned(&[(label, value.into())]))
+    E::VARIANTS.iter().map(|&value| family.get_or_create_owned(&[(label, value.into())])).collect()
 }
