@@ -11,14 +11,15 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, Thread};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use prometheus_client::metrics::counter::Counter;
 use serde::Serialize;
 
 use crate::access::{Caller, Role};
 use crate::api::{ActionRequest, ActionState};
-use crate::os::threads;
+use crate::disk::sync_entry;
+use crate::os::{clock, threads};
 
 /// A lone change is synced at once. Those that follow it share one sync in this time.
 const SYNC_EVERY: Duration = Duration::from_secs(1);
@@ -199,7 +200,8 @@ fn append(dir: &Path, text: &[u8]) -> io::Result<()> {
     } else if length > 0 {
         return Ok(());
     }
-    [dir, &dir.join("..")].into_iter().try_for_each(|dir| File::open(dir)?.sync_all())
+    sync_entry(&path)?;
+    sync_entry(dir)
 }
 
 fn ends_torn(file: &File, length: u64) -> io::Result<bool> {
@@ -218,7 +220,7 @@ fn rotate(path: &Path) -> io::Result<()> {
 }
 
 fn wall() -> String {
-    humantime::format_rfc3339_millis(SystemTime::now().max(SystemTime::UNIX_EPOCH)).to_string()
+    humantime::format_rfc3339_millis(clock::wall()).to_string()
 }
 
 fn lock(waiting: &Mutex<Waiting>) -> MutexGuard<'_, Waiting> {

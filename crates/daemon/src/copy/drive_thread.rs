@@ -1,7 +1,6 @@
 //! A copy's drive thread. Nothing here may block: no disk, no lock, not even a line of diagnostics.
 
 use std::os::fd::AsFd;
-use std::time::SystemTime;
 
 use baton_lease::{self as lease, Elector};
 use baton_line::{Chronicle, Driver, DriverEffect};
@@ -9,7 +8,7 @@ use baton_model::{GatewayId, Now};
 use baton_points::{Notice, Request};
 
 use crate::disk::EpochSaver;
-use crate::os::clock::SystemClock;
+use crate::os::clock::{SystemClock, time_of_day};
 use crate::os::queue::{self, Merge};
 use crate::os::systemd::Heart;
 use crate::os::threads::Doorbell;
@@ -88,7 +87,7 @@ impl DriveThread {
             let replies = self.take_inputs();
             let now = self.clock.now();
             if self.driver.deadline() <= now.local {
-                self.driver.set_time_of_day(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+                self.driver.set_time_of_day(time_of_day());
                 self.driver.handle_timeout(now);
             }
             self.perform_effects(now);

@@ -4,6 +4,8 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
 
+use super::sync_entry;
+
 /// The text, or `None` if the file is missing, unreadable or damaged.
 pub fn read(path: &Path) -> Option<String> {
     let contents = fs::read_to_string(path).ok()?;
@@ -18,19 +20,15 @@ pub fn replace(path: &Path, text: &str) -> io::Result<()> {
     file.write_all(with_checksum(text).as_bytes())?;
     file.sync_all()?;
     fs::rename(draft, path)?;
-    sync_directory_of(path)
+    sync_entry(path)
 }
 
 /// On `Ok` the file is gone, and no power cut brings it back.
 pub fn remove(path: &Path) -> io::Result<()> {
     match fs::remove_file(path) {
         Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-        _ => sync_directory_of(path),
+        _ => sync_entry(path),
     }
-}
-
-fn sync_directory_of(path: &Path) -> io::Result<()> {
-    File::open(path.parent().expect("a file lies in a directory"))?.sync_all()
 }
 
 fn with_checksum(text: &str) -> String {

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail};
 use baton_model::{Epoch, Line, NodeId};
 use baton_points::{FileDisk, Store};
 
-use super::EpochFile;
+use super::{EpochFile, sync_entry};
 use crate::os::retry::once_released;
 
 /// A node's data directory, which no other process can open while this exists.
@@ -28,7 +28,7 @@ impl DataDir {
                 Store::init(FileDisk::new(path), line, copy)?;
             }
             EpochFile::new(path, line, node).save(Epoch::NONE)?;
-            sync_parent(path)
+            sync_entry(path)
         };
         mark().with_context(|| format!("cannot create the data directory {}", path.display()))
     }
@@ -54,15 +54,11 @@ impl DataDir {
 fn lock(path: &Path) -> io::Result<File> {
     if !path.exists() {
         fs::create_dir_all(path)?;
-        sync_parent(path)?;
+        sync_entry(path)?;
     }
     let directory = File::open(path)?;
     once_released(ErrorKind::WouldBlock, || Ok(directory.try_lock()?))?;
     Ok(directory)
-}
-
-fn sync_parent(path: &Path) -> io::Result<()> {
-    File::open(path.join(".."))?.sync_all()
 }
 
 #[cfg(test)]

@@ -6,7 +6,7 @@ mod epoch_file;
 mod epoch_saver;
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{self, Write};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
@@ -47,7 +47,13 @@ pub fn create(path: &Path, text: &str, mode: u32) -> Result<()> {
         let mut file = File::options().write(true).create_new(true).mode(mode).open(path)?;
         file.write_all(text.as_bytes())?;
         file.sync_all()?;
-        File::open(parent)?.sync_all()
+        sync_entry(path)
     };
     write().with_context(|| format!("cannot create {}", path.display()))
+}
+
+/// Syncs the directory that `path` lies in, so that its making, renaming or removal is on disk.
+pub fn sync_entry(path: &Path) -> io::Result<()> {
+    let directory = if path.is_dir() { path.join("..") } else { path.with_file_name(".") };
+    File::open(directory)?.sync_all()
 }

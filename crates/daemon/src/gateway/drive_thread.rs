@@ -4,7 +4,6 @@ use std::convert::Infallible;
 use std::io;
 use std::os::fd::AsFd;
 use std::path::PathBuf;
-use std::time::SystemTime;
 
 use baton_line::{Gateway, GatewayEffect, Inputs};
 use baton_model::{BootId, GatewayId, Io, Now};
@@ -14,7 +13,7 @@ use super::meter::Meter;
 use super::point_thread::Changed;
 use crate::disk::{DataDir, EpochSaver};
 use crate::node::Node;
-use crate::os::clock::{SystemClock, host_time};
+use crate::os::clock::{SystemClock, host_time, time_of_day};
 use crate::os::threads::Doorbell;
 use crate::os::{queue, random};
 use crate::transport::{Transport, Vitals};
@@ -88,7 +87,7 @@ impl DriveThread {
             if life.gateway.scan_is_due(self.clock.now()) {
                 let changed = self.read_sensors(inputs);
                 self.io.take_findings().into_iter().for_each(|f| life.gateway.handle_finding(f));
-                let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+                let wall = time_of_day();
                 self.decide(life, |gateway, now| gateway.handle_scan(now, wall, inputs))?;
                 self.publish(changed);
             }

@@ -4,14 +4,14 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use baton_line::Record;
 use baton_model::{BootId, Epoch, GatewayId, Line};
 use serde::Serialize;
 
 use super::log_files;
-use crate::os::clock::host_time;
+use crate::os::clock::{self, host_time};
 use crate::os::threads;
 
 /// How much time one file covers.
@@ -57,8 +57,7 @@ impl LogFile {
     }
 
     fn append(&mut self, t: Duration, entry: Entry<'_>) -> io::Result<()> {
-        // The format has no room for a clock that has been stepped to before 1970.
-        let wall = humantime::format_rfc3339_micros(SystemTime::now().max(SystemTime::UNIX_EPOCH));
+        let wall = humantime::format_rfc3339_micros(clock::wall());
         let timed = Timed { t: t.as_nanos() as u64, wall: wall.to_string(), entry };
         let mut text = serde_json::to_vec(&timed)?;
         text.push(b'\n');

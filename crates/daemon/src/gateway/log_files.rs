@@ -3,10 +3,13 @@
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use flate2::Compression;
 use flate2::write::GzEncoder;
+
+use crate::disk::sync_entry;
+use crate::os::clock;
 
 const PLAIN: &str = "jsonl";
 const COMPRESSED: &str = "gz";
@@ -30,7 +33,7 @@ pub fn create_next(dir: &Path) -> io::Result<File> {
         fs::remove_file(path)?;
     }
     let number = newest.map_or(0, |(number, _)| number) + 1;
-    let time = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
+    let time = humantime::format_rfc3339_seconds(clock::wall()).to_string();
     let name = format!("{number:010}-{}.{PLAIN}", time.replace(['-', ':'], ""));
     File::options().append(true).create_new(true).open(dir.join(name))
 }
@@ -64,7 +67,7 @@ fn compress(path: &Path) -> io::Result<u64> {
     let compressed = encoder.finish()?;
     compressed.sync_all()?;
     fs::rename(draft, path.with_added_extension(COMPRESSED))?;
-    File::open(path.with_file_name("."))?.sync_all()?;
+    sync_entry(path)?;
     fs::remove_file(path)?;
     Ok(compressed.metadata()?.len())
 }
@@ -88,6 +91,7 @@ fn number_of(path: &Path) -> Option<u64> {
 #[cfg(test)]
 mod tests {
     use std::io::{Read, Write};
+    use std::time::SystemTime;
 
     use super::*;
 

@@ -1,6 +1,6 @@
 //! The system's clocks.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use baton_model::{Clock, Deadline, LocalTime, Now};
 use nix::time::{ClockId, clock_gettime};
@@ -37,6 +37,16 @@ pub fn left_until(deadline: Deadline) -> Duration {
 fn readings() -> [Duration; 2] {
     [ClockId::CLOCK_MONOTONIC_RAW, ClockId::CLOCK_BOOTTIME]
         .map(|clock| clock_gettime(clock).expect("Linux has had both clocks since 2.6.39").into())
+}
+
+/// The wall clock, as a span since 1970 or zero before. Nothing that must be right rests on it.
+pub fn time_of_day() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+/// [`time_of_day`], to be formatted. The formatter panics at a time before 1970.
+pub fn wall() -> SystemTime {
+    SystemTime::UNIX_EPOCH + time_of_day()
 }
 
 /// The host's `CLOCK_MONOTONIC`, from the kernel itself, so that a gateway's log stays true when

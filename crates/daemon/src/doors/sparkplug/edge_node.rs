@@ -1,13 +1,14 @@
 //! What an edge node says: its birth, its data and its death. There is no I/O here.
 
 use std::sync::Arc;
-use std::time::{SystemTime, UNIX_EPOCH};
 
 use baton_model::{CopyId, Epoch, Line, PointId};
 use baton_points::{Quality, Reading};
 use srad_types::payload::{
     DataType, Message as _, Metric, Payload, PropertySet, PropertyValue, metric, property_value,
 };
+
+use crate::os::clock::time_of_day;
 
 const BIRTH_NUMBER: &str = "bdSeq";
 const REBIRTH: &str = "Node Control/Rebirth";
@@ -196,5 +197,5 @@ fn add_property(metric: &mut Metric, key: &str, kind: DataType, value: property_
 }
 
 fn millis_now() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+    time_of_day().as_millis() as u64
 }
