@@ -73,31 +73,15 @@ impl Service {
         let taken =
             self.order(timer, |elector, now| elector.handle_token(now, delivery.token)).await?;
         taken.map_err(refusal)?;
-        // A token that reseeds can bring the majority back between two looks, and has then worked.
-        let made_way = |status: &Status| {
-            let same_generation = Epoch(status.epoch).generation() == epoch.generation();
-            same_generation && status.epoch > epoch.0 && status.holder.is_some()
-        };
-        let survives = |status: &Status| {
-            (status.state == State::Survivor && status.epoch == epoch.0) || made_way(status)
-        };
-        let drives = |status: &Status| survives(status) && all_heard_are_driven(status);
-        // A token that reseeds can have done its work, and given way to a majority, within a cycle.
-        let has_worked = |thread: &PointThread| {
-            let lease = &thread.view.lease;
-            lease.token_used == Some(epoch) && lease.epoch > epoch && lease.holder.is_some()
-        };
         let refused = |thread: &PointThread| {
-            thread.view.lease.token_refusal.filter(|_| thread.view.lease.token_used != Some(epoch))
+            let lease = &thread.view.lease;
+            lease.token_refusal.filter(|_| lease.token_used != Some(epoch))
         };
-        self.until(timer, |thread, now| {
-            refused(thread).is_some() || has_worked(thread) || drives(&thread.status(now))
-        })
-        .await;
+        let drives = |status: &Status| has_worked(epoch, status) && all_heard_are_driven(status);
+        self.until(timer, |thread, now| refused(thread).is_some() || drives(&thread.status(now)))
+            .await;
         match self.look(|thread, now| (refused(thread), thread.status(now))) {
-            (_, status) if survives(&status) || self.look(|thread, _| has_worked(thread)) => {
-                Ok(status)
-            }
+            (_, status) if has_worked(epoch, &status) => Ok(status),
             (Some(why), _) => Err(refusal(why)),
             (None, _) => Err(Refusal::Unavailable(
                 "not every gateway has co-signed the token yet; it may still take effect".into(),
@@ -149,6 +133,14 @@ impl Service {
 
 fn new_timer() -> Result<Timer, Refusal> {
     Timer::new().map_err(|error| Refusal::Busy(format!("{error}; nothing was done, try again")))
+}
+
+/// A token that reseeds can bring the majority back, and give way to it, between two looks.
+fn has_worked(token: Epoch, status: &Status) -> bool {
+    let epoch = Epoch(status.epoch);
+    let survives = status.state == State::Survivor && epoch == token;
+    let has_made_way = epoch > token && epoch.generation() == token.generation();
+    survives || (has_made_way && status.holder.is_some())
 }
 
 fn all_heard_are_driven(status: &Status) -> bool {
