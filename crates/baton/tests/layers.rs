@@ -1,7 +1,7 @@
 //! Holds the rule of `ARCHITECTURE.md` about which part may use which.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// From the bottom up. A part may use only those in earlier rows.
 const LAYERS: &[&[&str]] = &[
@@ -16,6 +16,19 @@ const LAYERS: &[&[&str]] = &[
     &["baton"],
 ];
 
+/// The same for the daemon's own modules.
+const DAEMON: &[&[&str]] = &[
+    &["os", "layout", "tls"],
+    &["disk"],
+    &["node"],
+    &["access", "transport"],
+    &["api"],
+    &["copy", "gateway"],
+    &["http", "doors"],
+    &["run", "provision"],
+    &["lib"],
+];
+
 /// Parts that the simulator runs, and that must therefore bring no world of their own.
 const PURE: &[&str] = &["lease", "points", "control", "line"];
 const WORLDLY: &[&str] = &["std::net::Udp", "std::thread", "Instant::now", "SystemTime", "tokio"];
@@ -24,13 +37,31 @@ fn crates() -> &'static Path {
     Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap()
 }
 
-fn layer_of(part: &str) -> usize {
-    let layer = LAYERS.iter().position(|layer| layer.contains(&part));
+fn layer_in(layers: &[&[&str]], part: &str) -> usize {
+    let layer = layers.iter().position(|layer| layer.contains(&part));
     layer.unwrap_or_else(|| panic!("{part} has no place in the map"))
+}
+
+/// The text of a file, or of each file below a directory.
+fn sources(path: &Path) -> Vec<(PathBuf, String)> {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flat_map(|entry| sources(&entry.unwrap().path())).collect(),
+        Err(_) => vec![(path.into(), fs::read_to_string(path).unwrap())],
+    }
+}
+
+/// The modules named after each `crate::`, alone or in braces.
+fn modules_used_in(source: &str) -> impl Iterator<Item = &str> {
+    let paths = source.split("crate::").skip(1).flat_map(|rest| match rest.strip_prefix('{') {
+        Some(list) => list.split('}').next().unwrap().split(',').collect(),
+        None => vec![rest],
+    });
+    paths.filter_map(|path| path.trim().split(|c: char| !c.is_alphanumeric() && c != '_').next())
 }
 
 #[test]
 fn a_part_uses_only_parts_below_it() {
+    let layer_of = |part: &str| layer_in(LAYERS, part);
     for entry in fs::read_dir(crates()).unwrap() {
         let part = entry.unwrap().file_name().into_string().unwrap();
         let manifest = fs::read_to_string(crates().join(&part).join("Cargo.toml")).unwrap();
@@ -44,15 +75,23 @@ fn a_part_uses_only_parts_below_it() {
 }
 
 #[test]
-fn the_protocols_have_no_sockets_clocks_or_threads() {
-    let mut unread: Vec<_> = PURE.iter().map(|part| crates().join(part).join("src")).collect();
-    while let Some(path) = unread.pop() {
-        if path.is_dir() {
-            unread.extend(fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path()));
-        } else {
-            let source = fs::read_to_string(&path).unwrap();
-            let found = WORLDLY.iter().find(|word| source.contains(*word));
-            assert_eq!(found, None, "in {}", path.display());
+fn a_module_of_the_daemon_uses_only_modules_below_it() {
+    for entry in fs::read_dir(crates().join("daemon/src")).unwrap() {
+        let root = entry.unwrap().path();
+        let module = root.file_stem().unwrap().to_str().unwrap();
+        for (path, source) in sources(&root) {
+            for used in modules_used_in(&source).filter(|&used| used != module) {
+                let is_below = layer_in(DAEMON, used) < layer_in(DAEMON, module);
+                assert!(is_below, "{} reaches up to {used}", path.display());
+            }
         }
+    }
+}
+
+#[test]
+fn the_protocols_have_no_sockets_clocks_or_threads() {
+    for (path, source) in PURE.iter().flat_map(|part| sources(&crates().join(part).join("src"))) {
+        let found = WORLDLY.iter().find(|word| source.contains(*word));
+        assert_eq!(found, None, "in {}", path.display());
     }
 }
