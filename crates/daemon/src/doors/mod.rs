@@ -1,10 +1,11 @@
 //! The optional doors of a copy: OPC UA for SCADA, and Sparkplug B for historians.
 //!
 //! Each has a thread of its own, which shares no lock with the planes and yields the processor to
-//! them. It reaches the copy only through a [`Link`]. A line without a door has no thread for it.
+//! them. It reaches the copy only through a [`RemoteService`]. A line without a door has no thread
+//! for it.
 
-mod link;
 pub mod opc_ua;
+mod remote_service;
 mod sparkplug;
 
 use std::cell::Cell;
@@ -18,7 +19,7 @@ use anyhow::Result;
 use baton_model::CopyId;
 use tokio::time::{Interval, MissedTickBehavior};
 
-use self::link::Link;
+use self::remote_service::RemoteService;
 use crate::copy::Service;
 use crate::node::Node;
 use crate::os::threads;
@@ -35,11 +36,11 @@ thread_local! {
 /// Opens the doors that the line has. It must be called on the point thread.
 pub fn open(node: &Node, me: CopyId, service: &Service) -> Result<()> {
     if let Some(config) = node.line.copies[me.index()].opcua {
-        let door = opc_ua::Door::open(node, me, config, Link::new(service))?;
+        let door = opc_ua::Door::open(node, me, config, RemoteService::new(service))?;
         spawn("opc-ua", Arc::new(async move || door.serve().await), LIVES)?;
     }
     if let Some(config) = &node.line.mqtt {
-        let door = sparkplug::Door::open(node, me, config, Link::new(service))?;
+        let door = sparkplug::Door::open(node, me, config, RemoteService::new(service))?;
         spawn("sparkplug", Arc::new(async move || door.serve().await), LIVES)?;
     }
     Ok(())

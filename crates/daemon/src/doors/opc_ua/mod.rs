@@ -30,7 +30,7 @@ use self::monitors::Monitors;
 use self::nodes::Nodes;
 use self::porch::Porch;
 use self::users::Users;
-use super::{Link, ticks};
+use super::{RemoteService, ticks};
 use crate::node::Node;
 use crate::os::retry;
 
@@ -44,15 +44,15 @@ pub(super) struct Door {
     config: OpcUa,
     certificates: Certificates,
     listener: std::net::TcpListener,
-    link: Link,
+    service: RemoteService,
 }
 
 impl Door {
-    pub fn open(node: &Node, me: CopyId, config: OpcUa, link: Link) -> Result<Self> {
+    pub fn open(node: &Node, me: CopyId, config: OpcUa, service: RemoteService) -> Result<Self> {
         let certificates = Certificates::open(node, me, config)?;
         let listener = retry::bind(config.socket, std::net::TcpListener::bind)?;
         listener.set_nonblocking(true)?;
-        Ok(Self { me, config, certificates, listener, link })
+        Ok(Self { me, config, certificates, listener, service })
     }
 
     pub async fn serve(&self) -> Result<()> {
@@ -62,9 +62,9 @@ impl Door {
 
         let inside = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
         let porch = Arc::new(Porch::new(inside.local_addr()?));
-        let monitors = Arc::new(Monitors::new(self.link.clone()));
-        let users = Users::new(self.link.clone(), porch.clone());
-        let nodes = (self.link.clone(), users.clone(), monitors.clone());
+        let monitors = Arc::new(Monitors::new(self.service.clone()));
+        let users = Users::new(self.service.clone(), porch.clone());
+        let nodes = (self.service.clone(), users.clone(), monitors.clone());
         let (server, handle) = settings::of(self)
             .with_authenticator(Arc::new(users.clone()))
             .with_node_manager(move |context: ServerContext| {
@@ -72,7 +72,7 @@ impl Door {
             })
             .build()
             .map_err(|error| anyhow!(error))?;
-        redundancy::declare(&handle, self.link.line())?;
+        redundancy::declare(&handle, self.service.line())?;
 
         let guests = async {
             // The library has noted its own port by now, and would send clients there.
@@ -83,8 +83,8 @@ impl Door {
         tokio::select! {
             biased;
             result = server.run_with(inside) => result.map_err(|error| anyhow!(error)),
-            () = redundancy::keep_level(&handle, &self.link) => Ok(()),
-            () = porch.keep_order(self.link.access()) => Ok(()),
+            () = redundancy::keep_level(&handle, &self.service) => Ok(()),
+            () = porch.keep_order(self.service.access()) => Ok(()),
             () = keep_sampling(&handle, &monitors, &porch) => Ok(()),
             () = guests => Ok(()),
         }

@@ -10,7 +10,7 @@ use opcua::server::{CreateMonitoredItem, Subscription, SubscriptionCache};
 use opcua::types::{DataValue, DateTime, StatusCode, TimestampsToReturn, Variant};
 use tokio::sync::Mutex;
 
-use super::Link;
+use super::RemoteService;
 use super::values::Shown;
 
 /// At one copy. Each takes over a kilobyte in the library.
@@ -19,7 +19,7 @@ const MOST_ITEMS: usize = 250_000;
 const LOOK_UP_EVERY: u32 = 20;
 
 pub struct Monitors {
-    link: Link,
+    service: RemoteService,
     /// By the subscription's id. It is held across each read, so no item gets an older one later.
     subscriptions: Mutex<BTreeMap<u32, Monitored>>,
 }
@@ -37,8 +37,8 @@ struct Item {
 }
 
 impl Monitors {
-    pub fn new(link: Link) -> Self {
-        Self { link, subscriptions: Mutex::default() }
+    pub fn new(service: RemoteService) -> Self {
+        Self { service, subscriptions: Mutex::default() }
     }
 
     /// Gives each new item its first value and its status.
@@ -49,7 +49,7 @@ impl Monitors {
             item.set_status(StatusCode::BadTooManyMonitoredItems);
         }
         let points: Vec<_> = wanted.iter().map(|&(point, _)| point).collect();
-        let (readings, now) = (self.link.read(&points).await, DateTime::now());
+        let (readings, now) = (self.service.read(&points).await, DateTime::now());
         for (at, (point, item)) in wanted.into_iter().enumerate() {
             let shown = Shown::new(readings.as_ref().map(|readings| &readings[at]), now);
             item.set_initial_value(shown.to_data_value(now, TimestampsToReturn::Both));
@@ -67,7 +67,7 @@ impl Monitors {
         let mut subscriptions = self.subscriptions.lock().await;
         for (&id, Monitored { session, items }) in subscriptions.iter_mut() {
             let points: Vec<_> = items.iter().map(|item| item.point).collect();
-            let (readings, now) = (self.link.read(&points).await, DateTime::now());
+            let (readings, now) = (self.service.read(&points).await, DateTime::now());
             let owner = [*session].into_iter().chain(sessions.iter().copied()).find_map(|owner| {
                 let theirs = library.get_session_subscriptions(owner)?;
                 let has_it = theirs.lock().contains(id);

@@ -21,7 +21,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use super::settings::MOST_NODES;
 use super::tree::{Node, Reference, Tree};
 use super::values::{self, Shown};
-use super::{Link, Monitors, Users, attributes};
+use super::{Monitors, RemoteService, Users, attributes};
 use crate::access::{Caller, Role};
 
 /// The points that requests may have in hand at once. The library queues any number of requests.
@@ -33,7 +33,7 @@ const MOST_REFERENCES: usize = 100_000;
 
 pub struct Nodes {
     tree: Tree,
-    link: Link,
+    service: RemoteService,
     users: Users,
     monitors: Arc<Monitors>,
     in_hand: Semaphore,
@@ -46,11 +46,16 @@ enum Asked {
 }
 
 impl Nodes {
-    pub fn new(context: &ServerContext, link: Link, users: Users, monitors: Arc<Monitors>) -> Self {
-        let uri = namespace_uri(&link);
+    pub fn new(
+        context: &ServerContext,
+        service: RemoteService,
+        users: Users,
+        monitors: Arc<Monitors>,
+    ) -> Self {
+        let uri = namespace_uri(&service);
         let namespace = context.type_tree.write().namespaces_mut().add_namespace(&uri);
-        let tree = Tree::new(link.line().clone(), namespace);
-        Self { tree, link, users, monitors, in_hand: Semaphore::new(POINTS_IN_HAND) }
+        let tree = Tree::new(service.line().clone(), namespace);
+        Self { tree, service, users, monitors, in_hand: Semaphore::new(POINTS_IN_HAND) }
     }
 
     fn admit(
@@ -69,9 +74,11 @@ impl Nodes {
             _ if wanted.index_range != NumericRange::None => Err(StatusCode::BadIndexRangeNoData),
             (_, AttributeId::Value) if role.is_none() => Err(StatusCode::BadUserAccessDenied),
             (Node::Point(point), AttributeId::Value) => Ok(Asked::Live(point)),
-            (_, attribute) => attributes::of(&self.tree, self.link.access(), role, node, attribute)
-                .map(|value| Asked::Fixed(DataValue::value_only(value)))
-                .ok_or(StatusCode::BadAttributeIdInvalid),
+            (_, attribute) => {
+                attributes::of(&self.tree, self.service.access(), role, node, attribute)
+                    .map(|value| Asked::Fixed(DataValue::value_only(value)))
+                    .ok_or(StatusCode::BadAttributeIdInvalid)
+            }
         }
     }
 
@@ -137,7 +144,7 @@ impl NodeManager for Nodes {
     fn namespaces_for_user(&self, context: &RequestContext) -> Vec<NamespaceMetadata> {
         self.users.welcome(context);
         vec![NamespaceMetadata {
-            namespace_uri: namespace_uri(&self.link),
+            namespace_uri: namespace_uri(&self.service),
             namespace_index: self.tree.namespace,
             ..NamespaceMetadata::default()
         }]
@@ -200,7 +207,7 @@ impl NodeManager for Nodes {
                 Err(status) => read.set_error(status),
             }
         }
-        let (readings, now) = (self.link.read(&points).await, DateTime::now());
+        let (readings, now) = (self.service.read(&points).await, DateTime::now());
         let mut readings = readings.iter().flatten();
         for read in live {
             read.set_result(Shown::new(readings.next(), now).to_data_value(now, timestamps));
@@ -226,7 +233,7 @@ impl NodeManager for Nodes {
             }
         }
         if !batch.is_empty() {
-            let status = values::status_of_write(&self.link.write(caller, batch).await);
+            let status = values::status_of_write(&self.service.write(caller, batch).await);
             sound.into_iter().for_each(|write| write.set_status(status));
         }
         Ok(())
@@ -255,6 +262,6 @@ impl NodeManager for Nodes {
 }
 
 /// The same at every copy, so that a client's node ids hold when it moves.
-fn namespace_uri(link: &Link) -> String {
-    format!("urn:baton:{}", link.line().name)
+fn namespace_uri(service: &RemoteService) -> String {
+    format!("urn:baton:{}", service.line().name)
 }

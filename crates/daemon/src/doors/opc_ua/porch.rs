@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{TICK, ticks};
 use crate::access::{Access, Caller};
-use crate::doors::link::ABANDONED_AFTER;
+use crate::doors::remote_service::ABANDONED_AFTER;
 
 const MOST_KNOWN: usize = 128;
 const MOST_STRANGERS: usize = 128;

@@ -11,7 +11,7 @@ use opcua::types::{DataValue, RedundancySupport, VariableId, Variant};
 use tokio::time::timeout;
 
 use super::certificates::application_uri;
-use super::{Link, TICK, ticks};
+use super::{RemoteService, TICK, ticks};
 use crate::api::State;
 use crate::copy::Footing;
 
@@ -44,11 +44,11 @@ pub fn declare(server: &ServerHandle, line: &Line) -> Result<()> {
     Ok(())
 }
 
-pub async fn keep_level(server: &ServerHandle, link: &Link) {
+pub async fn keep_level(server: &ServerHandle, service: &RemoteService) {
     let mut ticks = ticks(TICK);
     loop {
         ticks.tick().await;
-        let mut footing = pin!(link.footing());
+        let mut footing = pin!(service.footing());
         let footing = match timeout(STALLED_AFTER, &mut footing).await {
             Ok(footing) => footing,
             Err(_) => {

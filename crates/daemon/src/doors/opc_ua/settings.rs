@@ -26,7 +26,7 @@ const POLICIES: [SecurityPolicy; 3] = [
 ];
 
 pub fn of(door: &Door) -> ServerBuilder {
-    let (line, Door { me, config, certificates, .. }) = (door.link.line(), door);
+    let (line, Door { me, config, certificates, .. }) = (door.service.line(), door);
     let socket = config.socket.to_string();
     let (host, _port) = socket.rsplit_once(':').expect("a socket's address ends in its port");
     let builder = ServerBuilder::new()

@@ -11,7 +11,7 @@ use opcua::server::node_manager::RequestContext;
 use opcua::server::{ANONYMOUS_USER_TOKEN_ID, ServerEndpoint};
 use opcua::types::{Error, StatusCode, UserTokenPolicy, UserTokenType};
 
-use super::{Link, Porch};
+use super::{Porch, RemoteService};
 use crate::access::Caller;
 
 /// For a connection that did not come through the porch, and so is from this host.
@@ -19,13 +19,13 @@ const THIS_HOST: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 
 #[derive(Clone)]
 pub struct Users {
-    link: Link,
+    service: RemoteService,
     porch: Arc<Porch>,
 }
 
 impl Users {
-    pub fn new(link: Link, porch: Arc<Porch>) -> Self {
-        Self { link, porch }
+    pub fn new(service: RemoteService, porch: Arc<Porch>) -> Self {
+        Self { service, porch }
     }
 
     /// Tells the porch whose connection this is.
@@ -49,7 +49,7 @@ impl Users {
     pub fn caller(&self, context: &RequestContext) -> Option<Caller> {
         let from = self.porch.address_of(channel(context)).unwrap_or(THIS_HOST);
         let token = Some(&context.token).filter(|token| !token.is_anonymous())?;
-        self.link.access().authenticate(&token.0, from)
+        self.service.access().authenticate(&token.0, from)
     }
 }
 
@@ -66,7 +66,7 @@ impl AuthManager for Users {
         _name: &str,
         password: &Password,
     ) -> Result<UserToken, Error> {
-        match self.link.access().authenticate(password.get(), THIS_HOST) {
+        match self.service.access().authenticate(password.get(), THIS_HOST) {
             Some(_) => Ok(UserToken(password.get().into())),
             None => Err(Error::new(StatusCode::BadUserAccessDenied, "the token is wrong")),
         }

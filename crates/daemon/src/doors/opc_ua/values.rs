@@ -10,7 +10,7 @@ use opcua::types::{
 };
 
 use crate::copy::Refusal;
-use crate::doors::link::Writing;
+use crate::doors::remote_service::Writing;
 
 /// What a client is shown of a point.
 #[derive(Clone, Copy, Debug)]

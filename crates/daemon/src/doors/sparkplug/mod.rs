@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use self::broker::{Connection, Dialler};
 use self::edge_node::EdgeNode;
-use super::{Link, ticks};
+use super::{RemoteService, ticks};
 use crate::api::State;
 use crate::node::Node;
 
@@ -32,17 +32,17 @@ pub(super) struct Door {
     me: CopyId,
     config: Mqtt,
     dialler: Dialler,
-    link: Link,
+    service: RemoteService,
 }
 
 impl Door {
-    pub fn open(node: &Node, me: CopyId, config: &Mqtt, link: Link) -> Result<Self> {
+    pub fn open(node: &Node, me: CopyId, config: &Mqtt, service: RemoteService) -> Result<Self> {
         let dialler = Dialler::new(node, me, &config.broker)?;
-        Ok(Self { me, config: config.clone(), dialler, link })
+        Ok(Self { me, config: config.clone(), dialler, service })
     }
 
     pub async fn serve(&self) -> Result<()> {
-        let mut node = EdgeNode::new(self.link.line().clone(), self.me, &self.config.group);
+        let mut node = EdgeNode::new(self.service.line().clone(), self.me, &self.config.group);
         let mut complaint = String::new();
         loop {
             if self.held_epoch().await.is_none() {
@@ -107,13 +107,13 @@ impl Door {
     }
 
     async fn held_epoch(&self) -> Option<Epoch> {
-        let footing = timeout(STALLED_AFTER, self.link.footing()).await.ok()?;
+        let footing = timeout(STALLED_AFTER, self.service.footing()).await.ok()?;
         footing.holds.filter(|_| footing.state != State::CatchingUp)
     }
 
     async fn read_all(&self) -> Result<Vec<Reading>> {
-        let points: Vec<PointId> = self.link.line().catalog.ids().collect();
-        let readings = timeout(STALLED_AFTER, self.link.read(&points)).await.ok().flatten();
+        let points: Vec<PointId> = self.service.line().catalog.ids().collect();
+        let readings = timeout(STALLED_AFTER, self.service.read(&points)).await.ok().flatten();
         readings.context("the copy's points cannot be read")
     }
 }

@@ -18,7 +18,7 @@ const SLICE: usize = 2_000;
 pub const ABANDONED_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
-pub struct Link {
+pub struct RemoteService {
     service: Service,
     point_thread: Handle,
 }
@@ -33,7 +33,7 @@ pub enum Writing {
     Refused(Refusal),
 }
 
-impl Link {
+impl RemoteService {
     pub fn new(service: &Service) -> Self {
         Self { service: service.clone(), point_thread: Handle::current() }
     }
