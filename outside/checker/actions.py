@@ -45,6 +45,17 @@ def deadlines_hold(record, tally):
             tally.require(run.t <= answered + record.timing.action_deadline, run.t, lambda: f"{run}, saved by {answered}")
 
 
+@promise("A4 No action is taken without a majority, even by a survivor", "ids that only a minority knew")
+def actions_need_a_majority(record, tally):
+    def could_be_saved(asks, by):
+        return any(len(record.world.could_save(ask.copy, ask.begun, by)) >= record.majority for ask in asks if ask.begun < by)
+
+    for identity, (asks, runs) in by_id(record).items():
+        tally.exercised += any(ask.code and not could_be_saved(asks, ask.ended) for ask in asks)
+        if taken := [run.t for run in runs] + [ask.ended for ask in asks if ask.code == 200]:
+            tally.require(could_be_saved(asks, min(taken)), min(taken), lambda: f"{identity} was taken: {asks[0]}")
+
+
 def by_id(record):
     ids = defaultdict(lambda: ([], []))
     for ask in record.all("action"):

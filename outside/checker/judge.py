@@ -3,7 +3,7 @@
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 
-from . import output, progress, points, actions  # noqa: F401. Importing registers their checks.
+from . import actions, output, points, progress, states, tokens, watches  # noqa: F401. Importing registers their checks.
 from .record import MS, load
 from .tally import CHECKS, Tally
 
@@ -34,11 +34,17 @@ def judge(directory):
         tallies, work, harm, has_worked = zip(*pool.map(judge_line, lines))
     for title, counts in ((f"{len(lines)} lines", work), ("Done to them", harm)):
         print(f"{title}: " + ", ".join(f"{count:,} {name}" for name, count in sum(counts, Counter()).most_common()))
-    is_clean = all([report(check, {line.name: t[check.promise] for line, t in zip(lines, tallies)}) for check in CHECKS])
+    is_clean = all([report(check, {line.name: t[check.promise] for line, t in zip(lines, tallies)})
+                    for check in sorted(CHECKS, key=place)])
     if not all(has_worked):
         print("A line saved, read or dosed nothing, so its record proves nothing.")
     print("PASSED" if is_clean and all(has_worked) else "FAILED")
     return is_clean and all(has_worked)
+
+
+def place(check):
+    label = check.promise.split()[0]
+    return "OTPSWA".index(label[0]), int(label[1:])
 
 
 def report(check, tallies):
@@ -46,9 +52,11 @@ def report(check, tallies):
     breaches = [f"{line} {text}" for line, tally in tallies.items() for text in tally.breaches]
     excused = [f"{line} {text}" for line, tally in tallies.items() for text in tally.excused]
     verdict = f"BROKEN {len(breaches)}x" if breaches else "held" if exercised else "not exercised"
-    print(f"{verdict:14}{check.promise:68}{exercised:>10,} {check.unit}" + (f"; longest {longest / MS:.0f} ms" if longest else ""))
+    print(f"{verdict:14}{check.promise:72}{exercised:>10,} {check.unit}" + (f"; longest {longest / MS:.0f} ms" if longest else ""))
     for text in breaches[:EXAMPLES]:
         print(f"    {text[:500]}")
     if excused:
         print(f"    {len(excused)} failures after a Provisional start beside an old disk, which is outside the promise: {excused[0][:300]}")
+    if conceded := [f"{line} {text}" for line, tally in tallies.items() for text in tally.conceded]:
+        print(f"    {len(conceded)} cases of a documented exception: {conceded[0][:300]}")
     return not breaches

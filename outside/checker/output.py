@@ -1,9 +1,15 @@
 """Who may command the actuators, and when."""
 
-import math
+from bisect import bisect_left
 from itertools import pairwise
 
+from .record import MS
 from .tally import promise
+from .tokens import covers, is_left_out
+
+TRANSIT = 100 * MS
+# A gateway sums a flood of rejections into one entry, which is that much late.
+SUMMING = 1000 * MS
 
 
 @promise("O1 A gateway's epochs never fall", "changes of epoch at a gateway")
@@ -20,7 +26,7 @@ def epochs_never_fall(record, tally):
 @promise("O2 An epoch has one holder", "epochs")
 def one_holder(record, tally):
     holders = {}
-    for command in in_order(record):
+    for command in record.accepted():
         first = holders.setdefault(command.epoch, command.holder)
         tally.require(command.holder == first, command.t, lambda: f"{command}, but {first} had that epoch")
     tally.exercised = len(holders)
@@ -29,9 +35,9 @@ def one_holder(record, tally):
 @promise("O3 No gateway obeys an epoch once any has obeyed a later one", "changes of holder")
 def holders_do_not_interleave(record, tally):
     newest = None
-    for command in in_order(record):
+    for command in record.accepted():
         newest = newest or command
-        tally.require(command.epoch >= newest.epoch, command.t, lambda: f"{command} after {newest}")
+        tally.require(command.epoch >= newest.epoch or is_left_out(record, command), command.t, lambda: f"{command} after {newest}")
         if command.epoch > newest.epoch:
             tally.exercised += command.holder != newest.holder
             newest = command
@@ -59,67 +65,50 @@ def windows_do_not_overlap(record, tally):
 
 @promise("O5 No output without a majority or a live token", "holders without a majority for a lease")
 def cut_off_copy_is_silent(record, tally):
-    def has_majority(copy, t):
-        voters = [v for v in record.copies if record.world.could_ask(copy, v, t - record.timing.lease, t)]
-        return len(voters) >= record.majority
-
-    commands = in_order(record)
-    for command in commands:
-        is_allowed = has_majority(command.holder, command.t) or any(
-            covers(record, grant, command) for grant in record.all("grant"))
+    for command in record.accepted():
+        is_allowed = had_majority(record, command.holder, command.t - record.timing.lease, command.t) or any(
+            covers(record, grant, command.holder, command.epoch, command.t) for grant in record.all("grant"))
         tally.require(is_allowed, command.t, lambda: f"{command}")
-    for change, following in pairwise(record.world.changes):
-        holder = next((c.holder for c in reversed(commands) if c.t < change.begun), None)
-        if holder and holder not in change.down and has_majority(holder, change.begun):
-            tally.exercised += not has_majority(holder, following.begun - 1)
-
-
-@promise("O6 A token ends with its time, a restart, a rival or a majority", "tokens that ended")
-def tokens_end(record, tally):
-    commands = in_order(record)
-    for grant in record.all("grant"):
-        if grant.epoch is not None:
-            tally.exercised += token_end(record, grant) < commands[-1].t
-            for command in commands:
-                if command.epoch == grant.epoch:
-                    tally.require(covers(record, grant, command), command.t, lambda: f"{command} under {grant}")
-            successor = next((c for c in commands if c.epoch > grant.epoch), None)
-            late = successor and next((c for c in commands if c.epoch == grant.epoch and c.t > successor.t), None)
-            tally.require(not late, grant.ended, lambda: f"{late} after {successor}")
-
-
-@promise("O7 A grant works exactly when there is no majority", "grants")
-def grants_are_truthful(record, tally):
-    for grant in record.all("grant"):
-        tally.exercised += 1
-        state = record.world.during(grant.begun, grant.begun)[-1]
-        is_whole = not (state.stopped or state.cut)
-        tally.require((grant.epoch is None) == is_whole, grant.ended, lambda: f"{grant}")
-        for gateway, commands in record.commands.items() if grant.epoch is not None else ():
-            obeys = any(c.epoch == grant.epoch and c.holder == grant.survivor and c.t <= grant.ended for c in commands)
-            tally.require(obeys, grant.ended, lambda: f"{gateway} had not obeyed {grant}")
+    tally.exercised = len(list(holders_left_alone(record)))
 
 
 @promise("O8 A command rests on fresh inputs", "cycles")
 def inputs_are_fresh(record, tally):
-    for command in in_order(record):
+    for command in record.accepted():
         if command.kind == "cycle":
             tally.exercised += 1
             tally.took(command.input_age_ms * 1e6)
             tally.require(command.input_age_ms * 1e6 <= record.timing.max_input_age, command.t, lambda: f"{command}")
 
 
-def in_order(record):
-    return sorted((command for commands in record.commands.values() for command in commands), key=lambda c: c.t)
+@promise("O9 A cut-off copy sends nothing after its lease", "holders cut off within a gateway's hearing")
+def cut_off_copy_sends_nothing(record, tally):
+    """What a gateway rejects was sent all the same. Only a pause, at either end, may make it late."""
+    for gateway, log in record.logs.items():
+        for entry in log:
+            if entry.kind == "rejected":
+                sent_from = entry.t - (SUMMING if entry.count > 1 else 0) - TRANSIT
+                since = sent_from - record.timing.lease
+                if all(record.world.ran_throughout(node, since, entry.t) for node in (gateway, entry.holder)):
+                    is_allowed = had_majority(record, entry.holder, since, entry.t) or any(
+                        covers(record, grant, entry.holder, entry.epoch, max(sent_from, grant.begun)) for grant in record.all("grant"))
+                    tally.require(is_allowed, entry.t, lambda: f"{gateway}: {entry}")
+    for holder, change in holders_left_alone(record):
+        tally.exercised += holder not in change.stopped and any((holder, g) not in change.cut_leases for g in record.gateways)
 
 
-def covers(record, grant, command):
-    is_named = command.holder == grant.survivor and command.epoch == grant.epoch
-    return is_named and grant.begun <= command.t <= token_end(record, grant)
+def had_majority(record, copy, first, last):
+    return sum(record.world.could_ask(copy, voter, first, last) for voter in record.copies) >= record.majority
 
 
-def token_end(record, grant):
-    """The latest time for a command under the token. After a restart, the last short lease may run out."""
-    named = {grant.survivor, *record.gateways}
-    death = next((c.ended for c in record.world.changes if c.begun > grant.ended and named & set(c.down)), math.inf)
-    return min(grant.ended + grant.duration_s * 1e9, death + record.timing.lease)
+def holders_left_alone(record):
+    """Each holder that a change left without a majority for a whole lease, with that change."""
+    def has_majority(copy, t):
+        return had_majority(record, copy, t - record.timing.lease, t)
+
+    commands = record.accepted()
+    for change, following in pairwise(record.world.changes):
+        if count := bisect_left(commands, change.begun, key=lambda command: command.t):
+            holder = commands[count - 1].holder
+            if holder not in change.down and has_majority(holder, change.begun) and not has_majority(holder, following.begun - 1):
+                yield holder, change

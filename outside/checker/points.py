@@ -4,7 +4,10 @@ from bisect import bisect_left
 from collections import defaultdict
 from itertools import accumulate
 
+from .record import MS
 from .tally import promise
+
+SPREADING = 2000 * MS
 
 
 class Saved:
@@ -44,7 +47,7 @@ def returning_copy_has_saved_writes(record, tally):
 
 @promise("P2 Reads from one copy never go backward", "values read again after a restart", needs_sound_disks=True)
 def reads_do_not_go_backward(record, tally):
-    written, highest = set(record.targets.written), {}
+    written, highest, last_shown = set(record.targets.written), {}, {}
     for read in record.answered("read"):
         life = record.world.started(read.copy, read.ended)
         for point, (_, version, quality) in read.points.items():
@@ -59,6 +62,10 @@ def reads_do_not_go_backward(record, tally):
             owed = recent if read.state == "survivor" else max(recent, lasting)
             tally.require((version or "") >= owed, read.ended,
                           lambda: f"{read.copy}, {read.state}, shows {point} at {version} ({quality}) after {owed}")
+            if owed <= (version or "") < last_shown.get((read.copy, point), ""):
+                tally.concede(read.ended, f"{read.copy}, {read.state}, shows {point} at {version} ({quality}) "
+                                          f"after {last_shown[read.copy, point]}: note 5 of the promises")
+            last_shown[read.copy, point] = version or ""
             may_vanish = quality == "unsaved" or read.state == "survivor" and point not in written
             highest[read.copy, point] = life, version or "", lasting if may_vanish else max(lasting, version or "")
 
@@ -119,27 +126,53 @@ def copies_converge(record, tally):
 def saving_needs_a_majority(record, tally):
     for write in record.all("write"):
         if write.code is not None and not was_refused(write):
-            is_alone = len(reach(record, write)) < record.majority
+            is_alone = not could_be_saved(record, write, write.ended)
             tally.exercised += is_alone
             claims_saved = write.code == 200 or write.answer.get("saved")
             tally.require(not (is_alone and claims_saved), write.ended, lambda: f"{write}")
 
 
-@promise("P8 A copy that is catching up serves nothing", "calls to such a copy")
-def catching_up_is_silent(record, tally):
-    # Only a copy that was Provisional or a survivor may step back.
-    spans, has_worked = defaultdict(list), set()
-    for call in record.answered("status", "read"):
-        life = call.copy, record.world.started(call.copy, call.ended)
-        if call.state in ("provisional", "survivor"):
-            has_worked.add(life)
-        elif call.state == "catching_up" and life not in has_worked:
-            spans[life].append(call.begun)
-    for call in record.all("read") + record.all("write") + record.all("action"):
-        still = spans.get((call.copy, record.world.started(call.copy, call.begun)))
-        if call.code is not None and still and call.ended < still[-1]:
-            tally.exercised += 1
-            tally.require(call.code >= 400, call.ended, lambda: f"{call.copy} gave {call.code} to a {call.kind}")
+@promise("P9 No copy shows a write before a majority can have it", "writes left without one")
+def nothing_shows_unsaved(record, tally):
+    unshown = {write.value: write for write in record.all("write") if write.code != 200 and not was_refused(write)}
+    tally.exercised = sum(not could_be_saved(record, write, write.ended) for write in unshown.values())
+    written = set(record.targets.written)
+    for read in record.answered("read"):
+        for point, (value, _, quality) in read.points.items():
+            if point in written and value in unshown and quality != "unsaved" and read.state != "survivor":
+                write = unshown.pop(value)
+                tally.require(could_be_saved(record, write, read.ended), read.ended,
+                              lambda: f"{read.copy} shows {point}={value} as {quality}, from {write}")
+
+
+@promise("P10 A survivor's writes are saved when a majority returns", "such writes", needs_sound_disks=True)
+def survivors_writes_are_kept(record, tally):
+    last = [read for read in record.answered("read") if read.settled]
+    for write in record.all("write"):
+        if write.code == 202:
+            is_survivor = any(g.survivor == write.copy and g.epoch and g.begun < write.ended for g in record.all("grant"))
+            tally.require(is_survivor, write.ended, lambda: f"no token allowed {write}")
+            whole = next((recovery.ended for recovery in record.all("recovery") if recovery.ended > write.ended), None)
+            if whole and all(write.copy not in state.down for state in record.world.during(write.begun, whole)):
+                tally.exercised += 1
+                for point, version in write.answer.get("versions", {}).items():
+                    is_kept = all((read.points[point][1] or "") >= version for read in last)
+                    tally.require(is_kept, last[-1].ended if last else whole, lambda: f"{point} lost {write}")
+
+
+@promise("P11 Measured and computed points converge", "such points at a copy", needs_sound_disks=True)
+def live_points_converge(record, tally):
+    """They never rest, so in the end each copy must have what any showed a while before."""
+    written, reads = set(record.targets.written), record.answered("read")
+    healed = record.all("recovery")[-1].ended
+    for last in (read for read in reads if read.settled):
+        earlier = [read for read in reads if healed <= read.begun and read.ended <= last.begun - SPREADING]
+        for point in last.points.keys() - written:
+            owed = max((read.points[point][1] or "" for read in earlier if point in read.points), default="")
+            _, version, quality = last.points[point]
+            tally.exercised += bool(owed)
+            tally.require((version or "") >= owed and quality == "good", last.ended,
+                          lambda: f"{last.copy} ends with {point} at {version} ({quality}), long after {owed}")
 
 
 def versions_seen(record):
@@ -163,10 +196,5 @@ def is_initial(value, version):
     return value == 50 and not version.strip("0-")
 
 
-def reach(record, write):
-    """The copies that could have heard of the write before it was answered, by any path."""
-    states, reached = record.world.during(write.begun, write.ended), {write.copy}
-    for _ in record.copies:
-        reached |= {to for to in record.copies for by in reached for state in states
-                    if to not in state.stopped and (by, to) not in state.cut}
-    return reached
+def could_be_saved(record, write, by):
+    return len(record.world.could_save(write.copy, write.begun, by)) >= record.majority

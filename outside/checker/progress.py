@@ -3,13 +3,16 @@
 from bisect import bisect_right
 from itertools import combinations, pairwise
 
-from .record import FAILURES, MS
+from .record import MS
 from .tally import promise
+from .world import FAILURES
 
 RESUME_LIMIT = 2000 * MS
 ANSWER_LIMIT = 2000 * MS
 # A gateway looks at its clock once a cycle, and not on the dot.
-SAFE_STATE_SLACK = 300 * MS
+CYCLE_SLACK = 300 * MS
+# How long a majority must have been in reach before a write is owed success.
+REUNION = 1000 * MS
 
 
 @promise("T1 Output resumes within 2 s", "takeovers at a gateway")
@@ -57,7 +60,7 @@ class Conditions:
             return False
         # A gateway that is down or paused excuses nothing at the others.
         nodes = {*majority, gateway, *(set(self.record.gateways) - state.stopped)}
-        is_cut = any(set(link) <= nodes and set(link) & set(majority) for link in state.cut)
+        is_cut = any(set(link) <= nodes and set(link) & set(majority) for link in state.cut_leases)
         return not is_cut and not nodes & state.stopped and all(within(self.serving[copy], t) for copy in majority)
 
     def _serving_spans(self, copy):
@@ -86,7 +89,7 @@ def safe_state_comes(record, tally):
     for gateway, log in record.logs.items():
         safe = [entry.t for entry in log if entry.kind == "safe_state"]
         for before, after in pairwise(entry for entry in log if entry.kind == "cycle"):
-            due = before.t + record.timing.hold + SAFE_STATE_SLACK
+            due = before.t + record.timing.hold + CYCLE_SLACK
             if after.t > due and record.world.ran_throughout(gateway, before.t, due):
                 tally.exercised += 1
                 tally.require(any(before.t < t <= due for t in safe), due, lambda: f"{gateway}: none after {before}")
@@ -115,3 +118,42 @@ def line_recovers(record, tally):
         tally.require(recovery.whole, recovery.ended, lambda: f"stuck: {recovery.statuses}")
     for death in record.all("exit"):
         tally.require(False, death.t, lambda: f"{death.node} ended with {death.code}")
+
+
+@promise("T5 A write with a majority is saved", "such writes while something was broken")
+def writes_succeed(record, tally):
+    serving = Conditions(record).serving
+
+    def serves(copy, first, last):
+        return any(start <= first and last <= end for start, end in serving[copy])
+
+    def can_acknowledge(copy, writer, state):
+        is_cut = {(copy, writer), (writer, copy)} & state.cut_points
+        return not is_cut and not state.lossy and not {copy, writer} & state.stopped and copy not in state.full
+
+    for write in record.all("write"):
+        span = write.begun - REUNION, write.ended
+        if not write.spoiled and serves(write.copy, *span):
+            states = record.world.during(*span)
+            able = [c for c in record.copies if serves(c, *span) and all(can_acknowledge(c, write.copy, s) for s in states)]
+            if len(able) >= record.majority:
+                tally.exercised += len(able) < len(record.copies)
+                tally.require(write.code in (200, 429), write.ended, lambda: f"{able} were there for {write}")
+
+
+@promise("T6 A handover, or SIGTERM, moves the line", "of them")
+def handovers_work(record, tally):
+    def driver(gateway, t):
+        return next((c.holder for c in reversed(record.commands[gateway]) if c.t <= t), None)
+
+    for handover in record.all("handover"):
+        tally.exercised += 1
+        has_moved = handover.code == 200 and all(driver(g, handover.ended) == handover.copy for g in record.gateways)
+        tally.require(has_moved, handover.ended, lambda: f"{handover}")
+    for change in record.world.changes:
+        if change.deed == "terminate":
+            tally.exercised += 1
+            tally.took(change.ended - change.begun)
+            is_prompt = change.ended - change.begun <= 2 * record.timing.lease + CYCLE_SLACK
+            has_moved = all(driver(g, change.ended + CYCLE_SLACK) not in change.nodes for g in record.gateways)
+            tally.require(is_prompt and has_moved, change.ended, lambda: f"{change}")

@@ -24,11 +24,16 @@ class Tally:
     longest_ns: int = 0
     breaches: list = field(default_factory=list)
     excused: list = field(default_factory=list)
+    conceded: list = field(default_factory=list)
 
     def require(self, holds, t, evidence):
         """`evidence` is a function, since most of the time nobody needs the text."""
         if not holds:
             (self.breaches if t < self.excused_from else self.excused).append(f"t={t} {evidence()}")
+
+    def concede(self, t, text):
+        """Counts a case that only a documented exception keeps from being a breach."""
+        self.conceded.append(f"t={t} {text}")
 
     def took(self, span_ns):
         self.longest_ns = max(self.longest_ns, span_ns)

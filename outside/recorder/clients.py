@@ -1,21 +1,18 @@
-"""One line's clients. They know nothing of the faults, and can run on any machine that has
-`processes.json` (and `authority.pem`, for TLS):
-
-    python3 -m recorder.clients PLANT RECORD LINE SEED
-
-They work until their standard input is closed, let the line settle, and read every copy whole.
-"""
+"""One line's clients, in a process of their own. They know nothing of the faults."""
 
 import itertools
 import random
+import subprocess
 import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 
 from .journal import Journal
-from .plant import Connection, Plant
+from .plant import Connection, Plant, readings
+from .watcher import watch
 
 WRITES_PER_SECOND = 50
 WRITERS_PER_COPY = 2
@@ -36,7 +33,9 @@ class Targets:
         # A group is only ever written whole, and with one value. The last needs many datagrams.
         self.groups = [recipes[808:814], recipes[814:820], recipes[820:1020]]
         self.written = recipes[:1020]
-        self.live = chance.sample([loop["pv"] for loop in catalog["loops"]], 6) + chance.sample(names("computed"), 4)
+        self.sensors = chance.sample([loop["pv"] for loop in catalog["loops"]], 6)
+        self.live = self.sensors + chance.sample(names("computed"), 4)
+        self.watched = self.hot[:2] + self.groups[0] + self.groups[2][::199] + self.live[5:7]
         self.actuators = [actuator["name"] for actuator in catalog["actuators"] if actuator["actions"]]
 
     def for_write(self, chance):
@@ -53,11 +52,13 @@ class Clients:
         self.stopping, self.settled = threading.Event(), threading.Event()
         self.serial = itertools.count(1)
         self.targets = Targets(self._catalog(), random.Random(self.seed))
-        journal.write("targets", written=self.targets.written, groups=self.targets.groups)
+        journal.write("targets", written=self.targets.written, groups=self.targets.groups, sensors=self.targets.sensors)
 
     def run(self, until):
         with ThreadPoolExecutor(64) as pool:
             readers = [pool.submit(self._read, copy) for copy in self.copies]
+            readers += [pool.submit(watch, self._connect(copy), self.targets.watched, self.journal, self.settled)
+                        for copy in self.copies]
             changers = [pool.submit(self._write, copy, n) for copy in self.copies for n in range(WRITERS_PER_COPY)]
             changers += [pool.submit(self._dose, n) for n in range(DOSERS)] + [pool.submit(self._chase)]
             try:
@@ -115,14 +116,14 @@ class Clients:
                 break
             if turn % 2 == 0:
                 call, body = connection.call("GET", "/v1/status")
-                self.journal.write("status", **call, **{key: body.get(key) for key in ("state", "epoch", "holder")})
+                self.journal.write("status", **call, reasons=len(body.get("waiting", ())),
+                                   **{key: body.get(key) for key in ("state", "epoch", "holder", "driven")})
             was_answered = self._read_once(connection, self.targets.for_read(chance) if was_answered else everything)
         self._read_once(connection, everything, settled=True)
 
     def _read_once(self, connection, names, settled=False):
         call, body = connection.call("POST", "/v1/read", {"points": names})
-        points = {name: [p["value"], p["version"], p["quality"]] for name, p in body.get("points", {}).items()}
-        self.journal.write("read", **call, state=body.get("state"), points=points, settled=settled)
+        self.journal.write("read", **call, state=body.get("state"), points=readings(body), settled=settled)
         return call["code"] == 200
 
     def _dose(self, number):
@@ -150,6 +151,15 @@ class Clients:
         call, body = connection.call("PUT", f"/v1/actions/{identity}", dose)
         self.journal.write("action", **call, id=identity, dose=dose, state=body.get("state"))
         return call["code"] == 409 or call["code"] == 200 and body["state"] != "pending"
+
+
+@contextmanager
+def at_work(plant, record, line, seed):
+    """The clients work while this block lasts. Then they let the line settle, and read every copy whole."""
+    command = [sys.executable, "-m", __name__, plant.directory, record, line, str(seed)]
+    with subprocess.Popen(command, cwd=Path(__file__).parents[1], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as child:
+        child.stdout.readline()
+        yield
 
 
 def main(plant, record, line, seed):

@@ -1,21 +1,13 @@
-"""What is done to a line. Each episode begins with a whole line, and is followed by a recovery.
+"""What is done to a line, short of calling the arbiter.
 
-No episode spoils the disks of more than a minority of copies and one gateway, since the promises
-assume that. A seed repeats the draws, but not the machine's timing or who wins an election.
+None of these spoils the disks of more than a minority of copies and one gateway, since the promises assume that.
 """
 
 import time
 
-DISKS = ["empty", "corrupt", "truncated", "old"]
+from .disks import SPOILINGS
+
 DIRECTIONS = ["both", "in", "out"]
-
-
-def deal(chance):
-    """Episodes without end, from a shuffled deck, so that a short run still meets most kinds."""
-    deck = [holder_fails] * 5 + [storm] * 2 + [bad_disks] * 2 + [no_majority] * 2
-    deck += [blackout, second_holder_fails, lone_witness, flapping, maintenance]
-    while True:
-        yield from chance.sample(deck, len(deck))
 
 
 def holder_fails(line, chance):
@@ -39,7 +31,7 @@ def storm(line, chance):
             harm(line, chance, node)
         elif draw < 0.65:
             node = chance.choice(spoilable)
-            line.spoil_disk(node, chance.choice(DISKS), chance.random())
+            line.spoil_disk(node, chance.choice(SPOILINGS), chance.random())
             line.start([node])
         elif draw < 0.8:
             line.mend_links()
@@ -52,7 +44,7 @@ def storm(line, chance):
 def bad_disks(line, chance):
     victims = chance.sample(line.copies, line.minority) + [chance.choice(line.gateways)]
     for node in victims:
-        line.spoil_disk(node, chance.choice(DISKS), chance.random())
+        line.spoil_disk(node, chance.choice(SPOILINGS), chance.random())
     time.sleep(chance.choice([0, 0, 2.5]))
     line.start(victims)
     if chance.random() < 0.5:
@@ -68,7 +60,7 @@ def lone_witness(line, chance):
     line.cut(ignorant, line.nodes)
     time.sleep(2.5)
     line.kill(witnesses)
-    line.spoil_disk(forgetful, chance.choice(DISKS), chance.random())
+    line.spoil_disk(forgetful, chance.choice(SPOILINGS), chance.random())
     line.mend_links()
     line.start([forgetful])
     time.sleep(6)
@@ -78,39 +70,39 @@ def blackout(line, chance):
     line.kill(line.nodes)
     time.sleep(chance.uniform(0.1, 1.5))
     if chance.random() < 0.5:
-        line.spoil_disk(chance.choice(line.copies), chance.choice(DISKS), chance.random())
+        line.spoil_disk(chance.choice(line.copies), chance.choice(SPOILINGS), chance.random())
     else:
         line.start(line.gateways + chance.sample(line.copies, len(line.copies) // 2 + 1))
         time.sleep(8)
 
 
-def no_majority(line, chance):
-    survivor = chance.choice(line.copies)
-    rest = [copy for copy in line.copies if copy != survivor]
-    how = chance.choice(["kill", "pause", "scatter", "scatter"])
+def gateways_fail(line, chance):
+    """Any number of them, and one comes back with a bad disk."""
+    victims = chance.sample(line.gateways, chance.randint(1, len(line.gateways)))
+    for gateway in victims:
+        harm(line, chance, gateway)
+    time.sleep(chance.choice([0.3, 2, 4]))
+    line.spoil_disk(victims[0], chance.choice(SPOILINGS), chance.random())
+    line.start(victims)
+    time.sleep(chance.uniform(0, 3))
 
-    def remove_majority():
-        if how == "scatter":
-            line.cut(line.copies, line.copies)
-        else:
-            getattr(line, how)(rest)
-        time.sleep(4)
 
-    remove_majority()
-    sequel = chance.choice(["expiry", "gateway", "survivor", "rival", "second outage"])
-    line.grant(survivor, 5 if sequel == "expiry" else 600)
-    time.sleep(2)
-    if sequel == "second outage":
-        line.recover()
-        remove_majority()
-        return
-    if sequel == "rival" and how == "scatter":
-        line.grant(chance.choice(rest), 600)
-    elif sequel in ("gateway", "survivor"):
-        node = survivor if sequel == "survivor" else chance.choice(line.gateways)
-        line.kill([node])
-        line.start([node])
-    time.sleep(5)
+def one_plane(line, chance):
+    """Leases and points must each work without the other."""
+    copies = chance.choice([[line.holder], line.copies])
+    line.cut(copies, line.nodes, fault=chance.choice(["cut_leases", "cut_points"]))
+    time.sleep(3)
+    if chance.random() < 0.5:
+        harm(line, chance, line.holder)
+        time.sleep(3)
+
+
+def full_disks(line, chance):
+    line.fill_disks(chance.sample(line.copies, chance.choice([line.minority, line.minority + 1])))
+    time.sleep(3)
+    if chance.random() < 0.5:
+        line.kill([line.holder])
+        time.sleep(3)
 
 
 def flapping(line, chance):
@@ -125,7 +117,7 @@ def flapping(line, chance):
 
 
 def maintenance(line, chance):
-    line.grant(chance.choice(line.copies), 600)  # A mistake, which must be refused.
+    line.arbiter.grant(chance.choice(line.copies), 600)  # A mistake, which must be refused.
     line.hand_over(chance.choice(standbys(line)))
     line.recover()
     line.back_up()

@@ -21,11 +21,16 @@ class Plant:
     def nodes(self, line, kind):
         return {p["id"]: p for p in self.processes if p["line"] == line and p["kind"] == kind}
 
-    def timing(self, line):
-        """The line's `[timing]`, over the defaults in docs/configuration.md."""
-        defaults = {"lease_ms": 1500, "hold_ms": 3000, "max_input_age_ms": 500, "action_deadline_ms": 5000}
-        text = (self.directory / "lines" / line / "line.toml").read_text()
-        return defaults | tomllib.loads(text).get("timing", {})
+    def describe(self, line):
+        """What the checker must know of a line. The defaults are those of docs/configuration.md."""
+        timing = {"lease_ms": 1500, "hold_ms": 3000, "max_input_age_ms": 500, "action_deadline_ms": 5000}
+        file = tomllib.loads((self.directory / "lines" / line / "line.toml").read_text())
+        return {"copies": list(self.nodes(line, "copy")), "gateways": list(self.nodes(line, "gateway")),
+                "timing": timing | file.get("timing", {}), "restart": file.get("restart", "provisional")}
+
+
+def readings(body):
+    return {name: [point["value"], point["version"], point["quality"]] for name, point in body.get("points", {}).items()}
 
 
 class Connection:
@@ -56,3 +61,16 @@ class Connection:
             code, text = None, b""
         call = {"copy": self.copy, "begun": begun, "ended": now(), "code": code}
         return call, json.loads(text) if text else {}
+
+    def events(self, path, body):
+        """Gives each server-sent event, until the stream is refused, ends or falls silent."""
+        try:
+            self._http.request("POST", path, json.dumps(body).encode(), self._headers)
+            response = self._http.getresponse()
+            for text in response if response.status == 200 else ():
+                if text.startswith(b"data:") and text.endswith(b"\n"):
+                    yield json.loads(text.removeprefix(b"data:"))
+        except (OSError, http.client.HTTPException):
+            pass
+        finally:
+            self._http.close()

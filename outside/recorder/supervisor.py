@@ -1,11 +1,11 @@
 """Runs one line's nodes, harms them on request, and records the whole state after each change."""
 
-import json
-import subprocess
 import time
 from contextlib import contextmanager
 
+from .arbiter import Arbiter
 from .journal import now
+from .links import DROPS
 from .plant import Connection
 
 RECOVERY_LIMIT_S = 60
@@ -17,73 +17,73 @@ class Stuck(Exception):
 
 class Supervisor:
     def __init__(self, plant, line, machine, journal):
+        """`machine` has the `baton` program, and the `processes`, `disks` and `links` that all lines share."""
         self.plant, self.name, self.machine, self.journal = plant, line, machine, journal
         self.nodes = plant.nodes(line, "copy") | plant.nodes(line, "gateway")
         self.copies, self.gateways = list(plant.nodes(line, "copy")), list(plant.nodes(line, "gateway"))
         self.minority = (len(self.copies) - 1) // 2
-        self.down, self.paused, self.links = set(self.nodes), set(), {"cut": set(), "lossy": set()}
-        self.holder = None
+        self.down, self.paused, self.full = set(self.nodes), set(), set()
+        self.links = {fault: set() for fault in DROPS}
+        self.holder, self.arbiter = None, Arbiter(machine.baton, plant, line, journal)
         self._connections = {copy: Connection(plant, self.nodes[copy]) for copy in self.copies}
-        journal.write("line", copies=self.copies, gateways=self.gateways, timing=plant.timing(line))
+        journal.write("line", **plant.describe(line))
 
     def start(self, names):
-        self._apply("start", self.machine.start, set(names) & self.down, self.down.discard)
+        self._apply("start", self.machine.processes.start, set(names) & self.down, self.down.discard)
 
     def kill(self, names):
-        self._apply("kill", self.machine.kill, set(names) - self.down, self._note_down)
+        self._apply("kill", self.machine.processes.kill, set(names) - self.down, self._note_down)
 
     def terminate(self, names):
-        self._apply("terminate", self.machine.terminate, set(names) - self.down - self.paused, self._note_down)
+        self._apply("terminate", self.machine.processes.terminate, set(names) - self.down - self.paused, self._note_down)
 
     def pause(self, names):
-        self._apply("pause", self.machine.pause, set(names) - self.down - self.paused, self.paused.add)
+        self._apply("pause", self.machine.processes.pause, set(names) - self.down - self.paused, self.paused.add)
 
     def resume(self, names):
-        self._apply("resume", self.machine.resume, set(names) & self.paused, self.paused.discard)
+        self._apply("resume", self.machine.processes.resume, set(names) & self.paused, self.paused.discard)
+
+    def fill_disks(self, names):
+        self._apply("fill", self.machine.processes.fill_disk, set(names) - self.down, self.full.add)
+
+    def free_disks(self):
+        self._apply("free", self.machine.processes.free_disk, set(self.full), self.full.discard)
 
     def cut(self, these, those, direction="both", fault="cut"):
         outward = {(this, that) for this in these for that in those if this != that}
         inward = {(that, this) for this, that in outward}
         links = {"out": outward, "in": inward, "both": outward | inward}[direction] - self.links[fault]
         with self._change(fault, these):
-            self.machine.set_links(fault, self._ends(links), True)
+            self.machine.links.set(fault, self._ends(links), True)
             self.links[fault] |= links
 
-    def mend_links(self):
+    def mend_links(self, among=None):
         for fault, links in self.links.items():
-            if links:
+            if mended := {link for link in links if among is None or set(link) <= set(among)}:
                 with self._change("mend", []):
-                    self.machine.set_links(fault, self._ends(links), False)
-                    links.clear()
+                    self.machine.links.set(fault, self._ends(mended), False)
+                    links -= mended
 
     def back_up(self):
         """Keeps every node's data, to come back later as an old disk."""
         for name, node in self.nodes.items():
             self.pause([name])
-            self.machine.back_up(node)
+            self.machine.disks.back_up(node)
             self.resume([name])
 
     def spoil_disk(self, name, how, seed):
         self.kill([name])
-        self.machine.spoil_disk(self.nodes[name], how, seed)
+        self.machine.disks.spoil(self.nodes[name], how, seed)
         self.journal.write("disk", t=now(), node=name, how=how)
 
     def hand_over(self, to):
         call, _ = Connection(self.plant, self.nodes[to]).call("POST", "/v1/handover", {"to": to})
         self.journal.write("handover", **call)
 
-    def grant(self, survivor, duration_s):
-        command = [self.nodes[survivor]["argv"][0], "arbiter", "grant", self.plant.directory, "--line", self.name,
-                   "--survivor", survivor, "--duration", f"{duration_s}s", "--yes", "--json"]
-        begun = now()
-        result = subprocess.run(command, capture_output=True, text=True, stdin=subprocess.DEVNULL)
-        epoch = json.loads(result.stdout)["epoch"] if result.returncode == 0 else None
-        self.journal.write("grant", begun=begun, ended=now(), survivor=survivor, duration_s=duration_s,
-                           epoch=epoch, said=result.stderr)
-
     def recover(self):
         """Heals everything, and waits until all copies serve and agree on who drives every gateway."""
         self.mend_links()
+        self.free_disks()
         self.resume(self.nodes)
         self.start(self.nodes)
         begun, is_whole = now(), False
@@ -112,7 +112,7 @@ class Supervisor:
 
     def _note_exits(self):
         for name in set(self.nodes) - self.down:
-            if (code := self.machine.exit_code(self.nodes[name])) is not None:
+            if (code := self.machine.processes.exit_code(self.nodes[name])) is not None:
                 self.journal.write("exit", t=now(), node=name, code=code)
                 with self._change("exit", [name]):
                     self._note_down(name)
@@ -120,13 +120,15 @@ class Supervisor:
     def _note_down(self, name):
         self.down.add(name)
         self.paused.discard(name)
+        self.full.discard(name)
 
     def _ends(self, links):
-        return [(self.nodes[sender], self.nodes[receiver]) for sender, receiver in links]
+        return [(self.nodes[sender]["address"], self.nodes[receiver]["address"]) for sender, receiver in links]
 
     @contextmanager
     def _change(self, deed, names):
         begun = now()
         yield
         self.journal.write("change", begun=begun, ended=now(), deed=deed, nodes=sorted(names), down=sorted(self.down),
-                           paused=sorted(self.paused), **{fault: sorted(links) for fault, links in self.links.items()})
+                           paused=sorted(self.paused), full=sorted(self.full),
+                           **{fault: sorted(links) for fault, links in self.links.items()})

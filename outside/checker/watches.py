@@ -1,0 +1,37 @@
+"""What a stream of changes may show."""
+
+from collections import defaultdict
+from itertools import pairwise
+
+from .record import MS
+from .tally import promise
+
+SILENCE_LIMIT = 2000 * MS
+
+
+@promise("W1 A watch never goes backward, and shows a batch whole", "events")
+def watches_are_ordered(record, tally):
+    views = defaultdict(dict)
+    for event in record.all("watch"):
+        view = views[event.copy, event.stream]
+        tally.exercised += 1
+        for point, (_, version, _) in event.points.items():
+            tally.require(point not in view or (version or "") >= (view[point][1] or ""), event.t,
+                          lambda: f"{event.copy} sent {point} at {version} after {view[point][1]}")
+        view |= event.points
+        for group in record.targets.groups:
+            values = {view[point][0] for point in group if point in view}
+            tally.require(len(values) <= 1, event.t, lambda: f"{event.copy} sent {values} in the batch of {group[0]}")
+
+
+@promise("W2 A running copy's watch is never silent for 2 s", "pairs of events")
+def watches_are_alive(record, tally):
+    streams = defaultdict(list)
+    for event in record.all("watch") + record.all("watch_ended"):
+        streams[event.copy, event.stream].append(event.t)
+    for (copy, _), times in streams.items():
+        for before, after in pairwise(times):
+            if record.world.ran_throughout(copy, before, after):
+                tally.exercised += 1
+                tally.took(after - before)
+                tally.require(after - before <= SILENCE_LIMIT, after, lambda: f"{copy} was silent for {(after - before) // MS} ms")

@@ -1,0 +1,23 @@
+"""Which episodes are played, and how often. Each begins with a whole line, and is followed by a recovery.
+
+A seed repeats the draws, but not the machine's timing or who wins an election.
+"""
+
+from . import episodes, token_episodes
+
+DECK = {
+    episodes.holder_fails: 5, episodes.storm: 2, episodes.bad_disks: 2, episodes.blackout: 1,
+    episodes.second_holder_fails: 1, episodes.lone_witness: 1, episodes.flapping: 1, episodes.maintenance: 1,
+    episodes.one_plane: 1, episodes.full_disks: 1, episodes.gateways_fail: 1,
+    token_episodes.no_majority: 2, token_episodes.harm_under_token: 1, token_episodes.blackout_under_token: 1,
+    token_episodes.forgotten_token: 1, token_episodes.unheard_gateway: 1, token_episodes.late_token: 1,
+    token_episodes.most_disks_lost: 1,
+}
+NAMES = [episode.__name__ for episode in DECK]
+
+
+def deal(chance, names):
+    """Episodes without end, from a shuffled deck, so that a short run still meets most kinds."""
+    deck = [episode for episode, count in DECK.items() if episode.__name__ in names for _ in range(count)]
+    while True:
+        yield from chance.sample(deck, len(deck))

@@ -1,0 +1,136 @@
+"""Episodes in which a line loses its majority, and the arbiter steps in."""
+
+import time
+
+from .disks import SPOILINGS
+
+LONG_S = 600
+
+
+def no_majority(line, chance):
+    survivor, how = chance.choice(line.copies), chance.choice(["kill", "pause", "scatter", "scatter"])
+    remove_majority(line, survivor, how)
+    sequel = chance.choice(["expiry", "gateway", "survivor", "rival", "second outage"])
+    line.arbiter.grant(survivor, 5 if sequel == "expiry" else LONG_S)
+    time.sleep(2)
+    if sequel == "second outage":
+        line.recover()
+        remove_majority(line, survivor, how)
+        return
+    if sequel == "rival" and how == "scatter":
+        line.arbiter.grant(chance.choice(others(line.copies, survivor)), LONG_S)
+    elif sequel in ("gateway", "survivor"):
+        node = survivor if sequel == "survivor" else chance.choice(line.gateways)
+        line.kill([node])
+        line.start([node])
+    time.sleep(5)
+
+
+def harm_under_token(line, chance):
+    """The survivor or a gateway fails while the token is in use."""
+    survivor = chance.choice(line.copies)
+    remove_majority(line, survivor, chance.choice(["pause", "scatter"]))
+    line.arbiter.grant(survivor, LONG_S)
+    time.sleep(1.5)
+    node = chance.choice([survivor, chance.choice(line.gateways)])
+    how = chance.choice(["pause", "cut", "restart", "old", "empty"])
+    if how == "pause":
+        line.pause([node])
+    elif how == "cut":
+        line.cut([node], line.nodes, chance.choice(["both", "in", "out"]))
+    else:
+        line.kill([node])
+        if how != "restart":
+            line.spoil_disk(node, how, chance.random())
+        line.start([node])
+    time.sleep(4)
+    if how not in ("pause", "cut"):
+        line.arbiter.grant(survivor, LONG_S)
+        time.sleep(1.5)
+
+
+def blackout_under_token(line, chance):
+    """All return but the survivor, and one gateway has forgotten the token."""
+    survivor = chance.choice(line.copies)
+    remove_majority(line, survivor, "scatter")
+    line.arbiter.grant(survivor, LONG_S)
+    time.sleep(1)
+    line.kill(line.nodes)
+    line.spoil_disk(chance.choice(line.gateways), chance.choice(SPOILINGS), chance.random())
+    line.mend_links()
+    line.start(others(line.nodes, survivor))
+    time.sleep(8)
+
+
+def forgotten_token(line, chance):
+    """A gateway forgets a token, and wakes among copies that never knew of it. No sibling that does can tell it."""
+    survivor, (forgetful, left_out) = chance.choice(line.copies), chance.sample(line.gateways, 2)
+    ignorant = others(line.copies, survivor)
+    disk, twist = chance.choice([("old", None), ("old", None), ("empty", None), ("old", "survivor forgets"),
+                                 ("empty", "survivor forgets"), ("old", "left out"), ("empty", "left out")])
+    line.journal.write("remark", disk=disk, twist=twist)
+    isolated = [left_out] if twist == "left out" else []
+    line.cut(ignorant, [survivor, *line.gateways])
+    line.kill(isolated)
+    time.sleep(3)
+    line.arbiter.grant(survivor, LONG_S, isolated)
+    time.sleep(1)
+    line.spoil_disk(forgetful, disk, chance.random())
+    if twist == "survivor forgets":
+        line.spoil_disk(survivor, chance.choice(["old", "empty"]), chance.random())
+    waking = sorted(line.down)
+    line.cut(waking, others(line.nodes, *waking))
+    line.mend_links(among=waking + ignorant)
+    line.start(waking)
+    time.sleep(8)
+
+
+def unheard_gateway(line, chance):
+    """No token may be had until the gateway is left out."""
+    survivor, gateway = chance.choice(line.copies), chance.choice(line.gateways)
+    line.kill([gateway])
+    remove_majority(line, survivor, "scatter")
+    line.arbiter.grant(survivor, LONG_S)
+    line.arbiter.grant(survivor, LONG_S, isolated=[gateway])
+    time.sleep(2)
+
+
+def late_token(line, chance):
+    """A token is signed, and delivered only after something has happened that ends it."""
+    survivor = chance.choice(line.copies)
+    remove_majority(line, survivor, "scatter")
+    line.arbiter.sign_and_keep(survivor)
+    if node := chance.choice([None, survivor, chance.choice(line.gateways)]):
+        line.kill([node])
+        line.start([node])
+        time.sleep(4)
+    else:
+        line.recover()
+        remove_majority(line, survivor, "scatter")
+    line.arbiter.deliver_too_late()
+    time.sleep(1)
+
+
+def most_disks_lost(line, chance):
+    """The survivor is first made part of every majority, so that reseeding has no saved write to give up."""
+    survivor, *rest = chance.sample(line.copies, len(line.copies))
+    line.kill(rest[:line.minority])
+    time.sleep(3)
+    line.kill(rest)
+    for copy in rest:
+        line.spoil_disk(copy, "empty", chance.random())
+    line.start(rest)
+    time.sleep(5)
+    line.arbiter.grant(survivor, LONG_S, reseed=True)
+
+
+def remove_majority(line, survivor, how):
+    if how == "scatter":
+        line.cut(line.copies, line.copies)
+    else:
+        getattr(line, how)(others(line.copies, survivor))
+    time.sleep(4)
+
+
+def others(names, *these):
+    return [name for name in names if name not in these]

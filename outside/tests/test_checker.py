@@ -1,0 +1,60 @@
+"""Each check passes a sound record, and fails the same record once it has been doctored."""
+
+import gzip
+import tempfile
+import unittest
+from pathlib import Path
+
+from checker.judge import check_all
+from checker.record import MS, Record, load
+from checker.tally import CHECKS
+
+from .doctored import DOCTORED, add, edit
+from .sound import cycle, read, sound_files
+
+
+def tallies(*doctors):
+    files = sound_files()
+    for doctor in doctors:
+        doctor(files)
+    for log in ("gateway-g1", "gateway-g2"):
+        files[log].sort(key=lambda entry: entry["t"])
+    return {promise.split()[0]: tally for promise, tally in check_all(Record(files)).items()}
+
+
+class Checker(unittest.TestCase):
+    def test_the_sound_record_exercises_every_promise_and_breaks_none(self):
+        for promise, tally in tallies().items():
+            with self.subTest(promise):
+                self.assertEqual(tally.breaches + tally.excused, [])
+                self.assertGreater(tally.exercised, 0)
+
+    def test_each_doctored_record_breaks_its_promise(self):
+        for promise, story, doctor in DOCTORED:
+            with self.subTest(story):
+                self.assertTrue(tallies(doctor)[promise].breaches)
+
+    def test_every_check_has_a_doctored_record(self):
+        self.assertEqual({check.promise.split()[0] for check in CHECKS}, {promise for promise, _, _ in DOCTORED})
+
+    def test_an_old_disk_excuses_a_stale_read_only_after_a_provisional_start(self):
+        old_disk = add("faults", {"kind": "disk", "t": 7000 * MS, "node": "a", "how": "old"})
+        stale = read(8900, "a", 1, "v1")
+        self.assertTrue(tallies(old_disk, add("clients", stale))["P1"].breaches)
+        provisional = tallies(old_disk, add("clients", stale | {"state": "provisional"}))["P1"]
+        self.assertTrue(provisional.excused and not provisional.breaches)
+
+    def test_a_gateway_that_was_left_out_is_excused_from_the_lines_order_but_not_from_its_own(self):
+        left_out = edit("faults", "grant", 14_900, isolated=["g2"])
+        verdicts = tallies(left_out, add("gateway-g2", cycle(16_050, 3, "a")))
+        self.assertTrue(verdicts["O1"].breaches and not verdicts["O3"].breaches)
+        self.assertTrue(tallies(left_out, add("gateway-g1", cycle(16_050, 3, "a")))["O3"].breaches)
+
+    def test_a_survivor_that_goes_backward_over_a_restart_is_counted(self):
+        verdict = tallies(add("clients", read(8900, "a", 50, "0", state="survivor")))["P2"]
+        self.assertTrue(verdict.conceded and not verdict.breaches)
+
+    def test_a_record_that_was_cut_short_is_refused(self):
+        with tempfile.TemporaryDirectory() as directory:
+            Path(directory, "clients.jsonl.gz").write_bytes(gzip.compress(b'{"kind": "status"}\n'))
+            self.assertRaisesRegex(ValueError, "incomplete", load, Path(directory))
