@@ -38,7 +38,9 @@ def judge(directory):
                     for check in sorted(CHECKS, key=place)])
     if not all(has_worked):
         print("A line saved, read or dosed nothing, so its record proves nothing.")
-    print("PASSED" if is_clean and all(has_worked) else "FAILED")
+    narrowed = sorted({promise.split()[0] for line in tallies for promise, tally in line.items() if tally.conceded or tally.excused})
+    passed = f"PASSED, but only by the documents' exceptions to {', '.join(narrowed)}" if narrowed else "PASSED"
+    print(passed if is_clean and all(has_worked) else "FAILED")
     return is_clean and all(has_worked)
 
 
@@ -51,12 +53,14 @@ def report(check, tallies):
     exercised, longest = sum(t.exercised for t in tallies.values()), max(t.longest_ns for t in tallies.values())
     breaches = [f"{line} {text}" for line, tally in tallies.items() for text in tally.breaches]
     excused = [f"{line} {text}" for line, tally in tallies.items() for text in tally.excused]
-    verdict = f"BROKEN {len(breaches)}x" if breaches else "held" if exercised else "not exercised"
-    print(f"{verdict:14}{check.promise:72}{exercised:>10,} {check.unit}" + (f"; longest {longest / MS:.0f} ms" if longest else ""))
+    conceded = [f"{line} {text}" for line, tally in tallies.items() for text in tally.conceded]
+    verdict = f"BROKEN {len(breaches)}x" if breaches else f"EXCEPT {len(conceded)}x" if conceded else "held" if exercised else "not exercised"
+    slowest = f"; longest {longest / MS:.0f} ms" if longest else ""
+    print(f"{verdict:14}{check.promise:72}{exercised:>10,} {check.unit}{slowest}")
     for text in breaches[:EXAMPLES]:
         print(f"    {text[:500]}")
     if excused:
-        print(f"    {len(excused)} failures after a Provisional start beside an old disk, which is outside the promise: {excused[0][:300]}")
-    if conceded := [f"{line} {text}" for line, tally in tallies.items() for text in tally.conceded]:
-        print(f"    {len(conceded)} cases of a documented exception: {conceded[0][:300]}")
+        print(f"    {len(excused)} failures after a Provisional start beside an old disk: {excused[0][:300]}")
+    if conceded:
+        print(f"    {len(conceded)} failures for which the documents make an exception: {conceded[0][:300]}")
     return not breaches

@@ -1,15 +1,17 @@
 """Who may command the actuators, and when."""
 
+import math
 from bisect import bisect_left
 from itertools import pairwise
 
+from .forgetting import is_beyond_remembering
 from .record import MS
 from .tally import promise
 from .tokens import covers, is_left_out
 
 TRANSIT = 100 * MS
-# A gateway sums a flood of rejections into one entry, which is that much late.
-SUMMING = 1000 * MS
+# After logging a rejection, a gateway sums those of the next second into one entry at its end.
+SUMMING = 1100 * MS
 
 
 @promise("O1 A gateway's epochs never fall", "changes of epoch at a gateway")
@@ -17,7 +19,8 @@ def epochs_never_fall(record, tally):
     for gateway, commands in record.commands.items():
         for before, after in pairwise(commands):
             tally.exercised += after.epoch != before.epoch
-            tally.require(after.epoch >= before.epoch, after.t, lambda: f"{gateway}: {before} then {after}")
+            tally.require(after.epoch >= before.epoch, after.t, lambda: f"{gateway}: {before} then {after}",
+                          unless=lambda: is_beyond_remembering(record, after))
         for before, after in pairwise(command for command in commands if command.kind == "cycle"):
             is_repeat = after.epoch == before.epoch and after.cycle <= before.cycle
             tally.require(not is_repeat, after.t, lambda: f"{gateway}: {before} then {after}")
@@ -37,7 +40,8 @@ def holders_do_not_interleave(record, tally):
     newest = None
     for command in record.accepted():
         newest = newest or command
-        tally.require(command.epoch >= newest.epoch or is_left_out(record, command), command.t, lambda: f"{command} after {newest}")
+        tally.require(command.epoch >= newest.epoch, command.t, lambda: f"{command} after {newest}",
+                      unless=lambda: is_left_out(record, command) or is_beyond_remembering(record, command))
         if command.epoch > newest.epoch:
             tally.exercised += command.holder != newest.holder
             newest = command
@@ -84,15 +88,17 @@ def inputs_are_fresh(record, tally):
 @promise("O9 A cut-off copy sends nothing after its lease", "holders cut off within a gateway's hearing")
 def cut_off_copy_sends_nothing(record, tally):
     """What a gateway rejects was sent all the same. Only a pause, at either end, may make it late."""
+    def was_allowed(entry, earliest):
+        return had_majority(record, entry.holder, earliest - record.timing.lease, entry.t) or any(
+            covers(record, grant, entry.holder, entry.epoch, max(earliest, grant.begun)) for grant in record.all("grant"))
+
     for gateway, log in record.logs.items():
-        for entry in log:
-            if entry.kind == "rejected":
-                sent_from = entry.t - (SUMMING if entry.count > 1 else 0) - TRANSIT
-                since = sent_from - record.timing.lease
-                if all(record.world.ran_throughout(node, since, entry.t) for node in (gateway, entry.holder)):
-                    is_allowed = had_majority(record, entry.holder, since, entry.t) or any(
-                        covers(record, grant, entry.holder, entry.epoch, max(sent_from, grant.begun)) for grant in record.all("grant"))
-                    tally.require(is_allowed, entry.t, lambda: f"{gateway}: {entry}")
+        previous = -math.inf
+        for entry in (entry for entry in log if entry.kind == "rejected"):
+            earliest = (previous if entry.t - previous <= SUMMING else entry.t) - TRANSIT
+            if all(record.world.ran_throughout(node, earliest - record.timing.lease, entry.t) for node in (gateway, entry.holder)):
+                tally.require(was_allowed(entry, earliest), entry.t, lambda: f"{entry}")
+            previous = entry.t
     for holder, change in holders_left_alone(record):
         tally.exercised += holder not in change.stopped and any((holder, g) not in change.cut_leases for g in record.gateways)
 

@@ -60,11 +60,10 @@ def reads_do_not_go_backward(record, tally):
                 highest[read.copy, point] = life, recent, lasting
                 continue
             owed = recent if read.state == "survivor" else max(recent, lasting)
-            tally.require((version or "") >= owed, read.ended,
-                          lambda: f"{read.copy}, {read.state}, shows {point} at {version} ({quality}) after {owed}")
-            if owed <= (version or "") < last_shown.get((read.copy, point), ""):
-                tally.concede(read.ended, f"{read.copy}, {read.state}, shows {point} at {version} ({quality}) "
-                                          f"after {last_shown[read.copy, point]}: note 5 of the promises")
+            shown = last_shown.get((read.copy, point), "")
+            tally.require((version or "") >= max(owed, shown), read.ended,
+                          lambda: f"{read.copy}, {read.state}, shows {point} at {version} ({quality}) after {max(owed, shown)}",
+                          unless=lambda: (version or "") >= owed)
             last_shown[read.copy, point] = version or ""
             may_vanish = quality == "unsaved" or read.state == "survivor" and point not in written
             highest[read.copy, point] = life, version or "", lasting if may_vanish else max(lasting, version or "")

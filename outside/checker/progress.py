@@ -26,7 +26,8 @@ def output_resumes(record, tally):
                 tally.exercised += bool(old and new and old != new and span)
                 tally.took(span)
                 tally.require(span <= RESUME_LIMIT, until, lambda: f"{gateway}: owed output for {span // MS} ms, "
-                              f"in a gap of {(last - first) // MS} ms between {old} and {new}")
+                              f"in a gap of {(last - first) // MS} ms between {old} and {new}",
+                              unless=lambda: conditions.longest_owed(gateway, first, last, if_vouched_for=True)[0] <= RESUME_LIMIT)
 
 
 class Conditions:
@@ -37,17 +38,18 @@ class Conditions:
         self.serving = {copy: self._serving_spans(copy) for copy in record.copies}
         self.starting = {gateway: self._silent_starts(gateway) for gateway in record.gateways}
         spans = [span for spans in (*self.serving.values(), *self.starting.values()) for span in spans]
-        spans += [(change.begun, change.ended) for change in record.world.changes]
+        spans += [(change.begun, change.struck) for change in record.world.changes]
         self.moments = sorted({t for span in spans for t in span})
 
-    def longest_owed(self, gateway, first, last):
+    def longest_owed(self, gateway, first, last, if_vouched_for=False):
         """The longest stretch of that time in which output was owed, and its end."""
         moments = [first, *self.moments[bisect_right(self.moments, first):bisect_right(self.moments, last)], last]
         longest = (0, last)
         for majority in combinations(self.record.copies, self.record.majority):
             since = first
             for start, end in pairwise(moments):
-                if self._is_owed(gateway, majority, (start + end) // 2):
+                t = (start + end) // 2
+                if self._is_owed(gateway, majority, t) and not (if_vouched_for and self._is_alone(gateway, first, t)):
                     longest = max(longest, (end - since, end))
                 else:
                     since = end
@@ -55,13 +57,23 @@ class Conditions:
 
     def _is_owed(self, gateway, majority, t):
         state = self.record.world.during(t, t)[-1]
-        is_failing = state.deed in FAILURES and t < state.ended
+        is_failing = state.deed in FAILURES and t < state.struck
         if is_failing or within(self.starting[gateway], t):
             return False
         # A gateway that is down or paused excuses nothing at the others.
         nodes = {*majority, gateway, *(set(self.record.gateways) - state.stopped)}
         is_cut = any(set(link) <= nodes and set(link) & set(majority) for link in state.cut_leases)
         return not is_cut and not nodes & state.stopped and all(within(self.serving[copy], t) for copy in majority)
+
+    def _is_alone(self, gateway, last_obeyed, t):
+        """One of three gateways or more obeys nobody after a start, until it reaches a sibling or every copy."""
+        world, gateways = self.record.world, self.record.gateways
+        state = world.during(t, t)[-1]
+        reached = {node for node in self.record.copies + gateways
+                   if node not in state.stopped and not {(gateway, node), (node, gateway)} & state.cut_leases}
+        has_sibling = any(other in reached and not within(self.starting[other], t) for other in gateways if other != gateway)
+        is_new = world.started(gateway, t) > last_obeyed
+        return len(gateways) >= 3 and is_new and not has_sibling and not reached >= set(self.record.copies)
 
     def _serving_spans(self, copy):
         spans, life = [], None

@@ -12,20 +12,21 @@ MS = 1_000_000
 
 
 def load(directory):
-    files = {}
-    for path in directory.glob("*.jsonl.gz"):
-        with gzip.open(path, "rt") as lines:
-            entries = [json.loads(text) for text in lines]
-        if entries[-1:] != [{"kind": "complete"}]:
-            raise ValueError(f"{path} is incomplete")
-        files[path.name.removesuffix(".jsonl.gz")] = entries[:-1]
-    return Record(files)
+    return Record({path.name.removesuffix(".jsonl.gz"): read(path) for path in sorted(directory.glob("*.jsonl.gz"))})
+
+
+def read(path):
+    with gzip.open(path, "rt") as lines:
+        entries = [json.loads(text) for text in lines]
+    if entries[-1:] != [{"kind": "complete"}]:
+        raise ValueError(f"{path} is incomplete")
+    return entries[:-1]
 
 
 class Record:
     def __init__(self, files):
         self._kinds = defaultdict(list)
-        for entry in files["faults"] + files["clients"]:
+        for entry in (entry for name in files if not name.startswith("gateway-") for entry in files[name]):
             self._kinds[entry["kind"]].append(Entry(**entry))
         (line,), (self.targets,) = self.all("line"), self.all("targets")
         self.copies, self.gateways, self.restart = line.copies, line.gateways, line.restart

@@ -46,7 +46,8 @@ def doubt_is_shown(record, tally):
 
 @promise("S2 An emptied copy serves only after enough sound ones were heard", "emptied disks")
 def empty_disks_make_no_majority(record, tally):
-    lost = [(disk, served_again(record, disk)) for disk in record.all("disk") if disk.how == "empty" and disk.node in record.copies]
+    emptied = [disk for disk in record.all("disk") if disk.how == "empty" and disk.node in record.copies]
+    lost = [(disk, served_again(record, disk)) for disk in emptied]
     for disk, served in lost:
         tally.exercised += 1
         if served < math.inf and not any(g.reseed and disk.t < g.begun < served for g in record.all("grant")):

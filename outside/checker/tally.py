@@ -26,14 +26,14 @@ class Tally:
     excused: list = field(default_factory=list)
     conceded: list = field(default_factory=list)
 
-    def require(self, holds, t, evidence):
-        """`evidence` is a function, since most of the time nobody needs the text."""
-        if not holds:
-            (self.breaches if t < self.excused_from else self.excused).append(f"t={t} {evidence()}")
+    def require(self, holds, t, evidence, unless=lambda: False):
+        """`evidence` is a function, since most of the time nobody needs the text.
 
-    def concede(self, t, text):
-        """Counts a case that only a documented exception keeps from being a breach."""
-        self.conceded.append(f"t={t} {text}")
+        `unless` tells whether the documents make an exception for this failure. It is then counted apart, and shown.
+        """
+        if not holds:
+            failures = self.conceded if unless() else self.breaches if t < self.excused_from else self.excused
+            failures.append(f"t={t} {evidence()}")
 
     def took(self, span_ns):
         self.longest_ns = max(self.longest_ns, span_ns)

@@ -7,13 +7,14 @@ FAILURES = {"kill", "terminate", "exit", "pause", "cut", "cut_leases", "cut_poin
 
 
 class World:
-    """A change takes time, during which either state is possible."""
+    """A change takes time, during which either state is possible. Output's 2 s count from when it `struck`."""
 
     def __init__(self, changes, copies):
         self.changes, self._copies, self._starts = changes, copies, defaultdict(list)
         for change in changes:
             change.cut_leases = {tuple(link) for link in change.cut + change.cut_leases}
             change.cut_points = {tuple(link) for link in change.cut + change.cut_points}
+            change.struck = getattr(change, "struck", change.ended)
             change.stopped = {*change.down, *change.paused}
             for node in change.nodes if change.deed == "start" else ():
                 self._starts[node].append(change.begun)

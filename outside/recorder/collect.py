@@ -11,9 +11,12 @@ from .journal import Journal
 def collect(plant, record, line):
     for name, gateway in plant.nodes(line, "gateway").items():
         with Journal(record, line, f"gateway-{name}") as journal:
+            copied_until = 0
             for directory in log_directories(Path(gateway["log"])):
-                for entry in log_entries(directory):
+                # A log that was put back repeats what we have.
+                for entry in [entry for entry in log_entries(directory) if entry["t"] > copied_until]:
                     journal.write(**entry)
+                    copied_until = max(copied_until, entry["t"])
 
 
 def log_entries(directory):

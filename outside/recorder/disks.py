@@ -5,40 +5,50 @@ import shutil
 from pathlib import Path
 
 SPOILINGS = ["empty", "corrupt", "truncated", "old"]
+LOG_FATES = ["kept", "lost", "old", "torn"]
 
 
 class Disks:
     def __init__(self, backups):
         self._backups = backups
 
-    def back_up(self, node):
-        replace_directory(self._backup(node), Path(node["data"]))
+    def back_up(self, node, part="data"):
+        replace_directory(self._backup(node, part), Path(node[part]))
 
     def spoil(self, node, how, seed):
         data, chance = Path(node["data"]), random.Random(seed)
-        if "log" in node:
-            set_aside(Path(node["log"]))
         if how == "old":
-            replace_directory(data, self._backup(node))
+            replace_directory(data, self._backup(node, "data"))
             return
         for file in sorted(path for path in data.rglob("*") if path.is_file()):
-            content = bytearray(file.read_bytes())
-            if how == "empty":
-                file.unlink()
-            elif how == "truncated":
-                file.write_bytes(content[:int(len(content) * chance.random())])
-            elif content:
-                content[chance.randrange(len(content))] ^= 1 << chance.randrange(8)
-                file.write_bytes(content)
+            spoil_file(file, how, chance)
 
-    def _backup(self, node):
-        return self._backups / node["line"] / node["id"]
+    def spoil_log(self, node, fate, seed):
+        """The true log is set aside first, since we need it still."""
+        if fate == "kept":
+            return
+        log = Path(node["log"])
+        true_log = log.rename(log.with_name(f"{log.name}.{len(log_directories(log)):04}"))
+        if fate == "lost":
+            log.mkdir()
+        else:
+            shutil.copytree(self._backup(node, "log") if fate == "old" else true_log, log)
+        for newest in sorted(log.glob("*.jsonl"))[-1:] if fate == "torn" else ():
+            spoil_file(newest, "truncated", random.Random(seed))
+
+    def _backup(self, node, part):
+        return self._backups / node["line"] / node["id"] / part
 
 
-def set_aside(log):
-    """A gateway that loses its disk must not learn from its log. We need it still."""
-    if log.exists():
-        log.rename(log.with_name(f"{log.name}.{len(log_directories(log)):04}"))
+def spoil_file(file, how, chance):
+    content = bytearray(file.read_bytes())
+    if how == "empty":
+        file.unlink()
+    elif how == "truncated":
+        file.write_bytes(content[:int(len(content) * chance.random())])
+    elif content:
+        content[chance.randrange(len(content))] ^= 1 << chance.randrange(8)
+        file.write_bytes(content)
 
 
 def log_directories(log):

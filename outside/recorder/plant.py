@@ -9,6 +9,9 @@ from urllib.parse import urlsplit
 
 from .journal import now
 
+# A machine that loses its power closes nothing, so a connection that has lain idle may lead to a life that is over.
+IDLE_LIMIT_NS = 1_000_000_000
+
 
 class Plant:
     def __init__(self, directory):
@@ -37,7 +40,7 @@ class Connection:
     """One thread's connection to one copy. It never repeats a request by itself."""
 
     def __init__(self, plant, process, timeout_s=4):
-        self.copy = process["id"]
+        self.copy, self._last_used = process["id"], 0
         self._headers = {"Authorization": f"Bearer {plant.token}", "Content-Type": "application/json"}
         url = urlsplit(process["http"])
         if url.scheme == "https":
@@ -52,6 +55,8 @@ class Connection:
         begun = now()
         if self._http.sock and select.select([self._http.sock], [], [], 0)[0]:
             self._http.close()  # An idle connection is readable only if the copy has closed it, or died.
+        if begun - self._last_used > IDLE_LIMIT_NS:
+            self._http.close()
         try:
             self._http.request(method, path, payload, self._headers)
             response = self._http.getresponse()
@@ -59,7 +64,8 @@ class Connection:
         except (OSError, http.client.HTTPException):
             self._http.close()
             code, text = None, b""
-        call = {"copy": self.copy, "begun": begun, "ended": now(), "code": code}
+        self._last_used = now()
+        call = {"copy": self.copy, "begun": begun, "ended": self._last_used, "code": code}
         return call, json.loads(text) if text else {}
 
     def events(self, path, body):

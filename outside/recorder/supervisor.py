@@ -1,9 +1,11 @@
 """Runs one line's nodes, harms them on request, and records the whole state after each change."""
 
+import random
 import time
 from contextlib import contextmanager
 
 from .arbiter import Arbiter
+from .disks import LOG_FATES
 from .journal import now
 from .links import DROPS
 from .plant import Connection
@@ -13,6 +15,13 @@ RECOVERY_LIMIT_S = 60
 
 class Stuck(Exception):
     """With every fault healed, the line did not become whole."""
+
+
+def is_whole(statuses, gateways):
+    """Whether all copies serve, and agree on who drives every gateway."""
+    holder = statuses[0].get("holder")
+    return bool(holder) and all(status.get("state") == "serving" and status["holder"] == holder
+                                and (status["copy"] != holder or len(status["driven"]) == len(gateways)) for status in statuses)
 
 
 class Supervisor:
@@ -69,38 +78,38 @@ class Supervisor:
         for name, node in self.nodes.items():
             self.pause([name])
             self.machine.disks.back_up(node)
+            if name in self.gateways:
+                self.machine.disks.back_up(node, "log")
             self.resume([name])
 
-    def spoil_disk(self, name, how, seed):
+    def spoil_disk(self, name, how, seed, log=None):
         self.kill([name])
         self.machine.disks.spoil(self.nodes[name], how, seed)
-        self.journal.write("disk", t=now(), node=name, how=how)
+        if name in self.gateways:
+            log = log or random.Random(seed).choice(LOG_FATES)
+            self.machine.disks.spoil_log(self.nodes[name], log, seed)
+        self.journal.write("disk", t=now(), node=name, how=how, log=log)
 
     def hand_over(self, to):
         call, _ = Connection(self.plant, self.nodes[to]).call("POST", "/v1/handover", {"to": to})
         self.journal.write("handover", **call)
 
     def recover(self):
-        """Heals everything, and waits until all copies serve and agree on who drives every gateway."""
+        """Heals everything, and waits until the line is whole."""
         self.mend_links()
         self.free_disks()
         self.resume(self.nodes)
         self.start(self.nodes)
-        begun, is_whole = now(), False
-        while not is_whole and now() - begun < RECOVERY_LIMIT_S * 1e9:
+        begun, has_healed = now(), False
+        while not has_healed and now() - begun < RECOVERY_LIMIT_S * 1e9:
             time.sleep(0.2)
             self._note_exits()
             self.start(self.nodes)
             statuses = [connection.call("GET", "/v1/status")[1] for connection in self._connections.values()]
-            self.holder = statuses[0].get("holder")
-            is_whole = all(self._is_well(status) for status in statuses)
-        self.journal.write("recovery", begun=begun, ended=now(), whole=is_whole, statuses=None if is_whole else statuses)
-        if not is_whole:
+            self.holder, has_healed = statuses[0].get("holder"), is_whole(statuses, self.gateways)
+        self.journal.write("recovery", begun=begun, ended=now(), whole=has_healed, statuses=None if has_healed else statuses)
+        if not has_healed:
             raise Stuck
-
-    def _is_well(self, status):
-        agrees = status.get("state") == "serving" and self.holder and status["holder"] == self.holder
-        return bool(agrees) and (status["copy"] != self.holder or len(status["driven"]) == len(self.gateways))
 
     def _apply(self, deed, do, names, note):
         self._note_exits()

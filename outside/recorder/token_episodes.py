@@ -64,20 +64,22 @@ def blackout_under_token(line, chance):
 
 def forgotten_token(line, chance):
     """A gateway forgets a token, and wakes among copies that never knew of it. No sibling that does can tell it."""
-    survivor, (forgetful, left_out) = chance.choice(line.copies), chance.sample(line.gateways, 2)
+    survivor, (forgetful, sibling) = chance.choice(line.copies), chance.sample(line.gateways, 2)
     ignorant = others(line.copies, survivor)
-    disk, twist = chance.choice([("old", None), ("old", None), ("empty", None), ("old", "survivor forgets"),
-                                 ("empty", "survivor forgets"), ("old", "left out"), ("empty", "left out")])
-    line.journal.write("remark", disk=disk, twist=twist)
-    isolated = [left_out] if twist == "left out" else []
+    twist = chance.choice([None, "survivor forgets", "left out", "sibling forgets"])
+    disk, log = chance.choice(["old", "empty"]), chance.choice(["kept", "kept", "lost", "lost", "old", "torn"])
+    line.journal.write("remark", disk=disk, log=log, twist=twist)
+    isolated = [sibling] if twist == "left out" else []
     line.cut(ignorant, [survivor, *line.gateways])
     line.kill(isolated)
     time.sleep(3)
     line.arbiter.grant(survivor, LONG_S, isolated)
     time.sleep(1)
-    line.spoil_disk(forgetful, disk, chance.random())
+    line.spoil_disk(forgetful, disk, chance.random(), log)
     if twist == "survivor forgets":
         line.spoil_disk(survivor, chance.choice(["old", "empty"]), chance.random())
+    elif twist == "sibling forgets":
+        line.spoil_disk(sibling, "old", chance.random(), log)
     waking = sorted(line.down)
     line.cut(waking, others(line.nodes, *waking))
     line.mend_links(among=waking + ignorant)

@@ -9,7 +9,8 @@ DOSE = {"actuator": "pump", "value": 80, "duration_ms": 20}
 
 def change(ms, deed, nodes, down=(), cut=(), **faults):
     return {"kind": "change", "begun": ms * MS, "ended": (ms + 1) * MS, "deed": deed, "nodes": nodes,
-            "down": list(down), "paused": [], "full": [], "cut": list(cut), "cut_leases": [], "cut_points": [], "lossy": [], **faults}
+            "down": list(down), "paused": [], "full": [], "cut": list(cut), "cut_leases": [], "cut_points": [],
+            "lossy": [], **faults}
 
 
 def call(kind, ms, copy, code=200, **fields):
@@ -38,8 +39,8 @@ def rejected(ms, epoch, holder):
     return {"kind": "rejected", "t": ms * MS, "epoch": epoch, "holder": holder, "why": "lease_expired", "count": 1}
 
 
-def emptied(ms, node):
-    return {"kind": "disk", "t": ms * MS, "node": node, "how": "empty"}
+def emptied(ms, node, log=None):
+    return {"kind": "disk", "t": ms * MS, "node": node, "how": "empty", "log": log}
 
 
 def cycle(ms, epoch, holder):
