@@ -19,6 +19,7 @@
 
 mod certificate;
 mod copy;
+mod effect;
 mod fit;
 mod gateway;
 mod message;
@@ -29,7 +30,7 @@ mod token;
 
 pub use certificate::{Certificate, Lease, Notary, Quote, Signature, Signer};
 pub use copy::{Cause, Elector, GatewayView, HandoverError, Readiness, Status};
+pub use effect::{Closure, Effect, Event};
 pub use gateway::{Admission, Audience, Gate, Rejection, Warrant};
 pub use message::{Complaint, Message, Report};
-pub use outbox::{Closure, Effect, Event};
 pub use token::{Petition, Terms, Token, TokenError};

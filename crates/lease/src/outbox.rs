@@ -1,4 +1,4 @@
-//! What the machines ask of whoever runs them.
+//! Where the parts of one machine leave their effects and their deadlines.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -6,52 +6,7 @@ use std::time::Duration;
 use baton_model::{BootId, Epoch, Line, LocalTime, NodeId, Roster, Stamp, Takeover, Timing};
 
 use crate::certificate::Statement;
-use crate::{Cause, Message, Notary, Signature, TokenError};
-
-/// Something to be done, in order.
-#[derive(Clone, Debug, PartialEq)]
-pub enum Effect {
-    /// Send a message, or lose it.
-    Send(NodeId, Message),
-    /// Sync this epoch to disk, as a copy's ceiling or a gateway's fence, and say when it is done.
-    Save(Epoch),
-    /// Something has happened that the rest of the node acts on, or that is worth a log line.
-    Event(Event),
-}
-
-/// A turn in a node's life.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Event {
-    /// The node has learned that no epoch before its start was later than this.
-    Recalled(Epoch),
-    /// A majority has promised us this epoch.
-    Elected(Epoch, Cause),
-    /// We have the first lease of this epoch.
-    Leased(Epoch),
-    /// We have the first lease under a token.
-    Surviving {
-        /// The token's epoch.
-        epoch: Epoch,
-        /// Whether the token allows reseeding.
-        reseed: bool,
-    },
-    /// A gateway has refused our token.
-    TokenRefused(TokenError),
-    /// We can no longer drive in this epoch.
-    Lost(Epoch, Closure),
-    /// The gateway has closed this epoch's window.
-    WindowClosed(Epoch, Closure),
-}
-
-/// How a permission to drive ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]
-#[strum(serialize_all = "snake_case")]
-pub enum Closure {
-    /// Its time ran out.
-    Expired,
-    /// A later epoch revoked it.
-    Fenced,
-}
+use crate::{Effect, Event, Message, Notary, Signature};
 
 /// What every part of a machine needs: who it is, the line's rules, and a way to act.
 pub(crate) struct Outbox {

@@ -2,6 +2,7 @@
 
 mod campaign;
 mod ceiling;
+mod handover;
 mod start;
 mod status;
 mod succession;
@@ -14,14 +15,14 @@ use baton_model::{BootId, CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, Now
 
 use self::campaign::Campaign;
 use self::ceiling::Ceiling;
+use self::handover::Handover;
+pub use self::handover::HandoverError;
 pub use self::status::{GatewayView, Readiness, Status};
-use self::succession::Handover;
-pub use self::succession::{Cause, HandoverError};
+pub use self::succession::Cause;
 use self::survival::Survival;
 use self::term::Term;
 use self::voter::{Renewal, Voter};
 use self::watch::Watch;
-
 use crate::outbox::Outbox;
 use crate::recall::Recall;
 use crate::{Certificate, Effect, Lease, Message, Notary, Report, TokenError};
@@ -170,36 +171,6 @@ impl Elector {
     /// setpoints, so it offers the line to the others; and only a copy that has it accepts.
     pub fn handle_points_in_touch(&mut self, now: Now) {
         self.points_in_touch_at = now.local;
-    }
-
-    /// Moves the line to another copy, or to any but its holder. Any voter can order this.
-    pub fn hand_over(&mut self, now: Now, to: Option<CopyId>) -> Result<(), HandoverError> {
-        if self.voter.is_none() {
-            return Err(HandoverError::Starting);
-        }
-        let epoch = self.held_epoch(now).filter(|epoch| !epoch.is_token());
-        let epoch = epoch.ok_or(HandoverError::NoHolder)?;
-        let (ordered_at, next_invite) = (now.local, now.local);
-        self.handover = Some(Handover { epoch, to, is_offer: false, ordered_at, next_invite })
-            .filter(|_| to != Some(epoch.owner()));
-        self.out.wake_at(now.local);
-        Ok(())
-    }
-
-    /// Prepares to shut down: gives the line away if we have it, and stands for it no more.
-    pub fn leave(&mut self, now: Now) {
-        self.is_leaving = true;
-        self.out.wake_at(now.local);
-    }
-
-    /// Whether stopping now would cost the line nothing that waiting could save. A holder's
-    /// successor may need its vote, so that is only once the successor drives.
-    pub fn may_stop(&self, now: Now) -> bool {
-        let is_moving = self.newest_epoch() > self.watch.newest_obeyed();
-        let has_heir = self.term.is_some() && self.present(now.local).len() > 1;
-        !(has_heir
-            || self.campaign.is_some()
-            || is_moving && !self.watch.reach(now.local).is_empty())
     }
 
     /// Does what is due.

@@ -89,11 +89,8 @@ impl Elector {
                 let generation = self.ceiling.saved().unwrap_or_default().generation();
                 let newest = self.newest_epoch();
                 let past_token = Epoch::of_token(generation, self.me).rounds_later(1);
-                Some(Memory::Live(if generation > newest.generation() {
-                    past_token
-                } else {
-                    newest
-                }))
+                let has_trace = generation > newest.generation();
+                Some(Memory::Live(if has_trace { past_token } else { newest }))
             }
             (None, NodeId::Gateway(_)) => None,
         }

@@ -1,4 +1,4 @@
-//! When this copy stands for the line, and how it gives the line away.
+//! When this copy stands for the line, and how it keeps it.
 
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::Elector;
 use super::campaign::{Campaign, Progress};
 use super::watch::Grievance;
-use crate::{Closure, Event, Message};
+use crate::{Closure, Event};
 
 /// Why a copy took the line.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
@@ -26,30 +26,6 @@ pub enum Cause {
     MajorityReturned,
     /// It held the line already, and met a later epoch with no rival behind it.
     Outranked,
-}
-
-/// Why a handover was not begun.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum HandoverError {
-    /// Only the holder can give the line away, and only a voter can ask for it.
-    #[error("this copy is still starting")]
-    Starting,
-    /// There is no line to hand over.
-    #[error("no majority holds the line")]
-    NoHolder,
-}
-
-/// An order to give the line to another copy.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Handover {
-    /// The epoch to be replaced.
-    pub epoch: Epoch,
-    /// The successor, or `None` for any.
-    pub to: Option<CopyId>,
-    /// Whether nobody ordered it, and it stands only while our points are out of touch.
-    pub is_offer: bool,
-    pub ordered_at: LocalTime,
-    pub next_invite: LocalTime,
 }
 
 impl Elector {
@@ -173,46 +149,8 @@ impl Elector {
     }
 
     /// Every copy once, beginning with `first`.
-    fn ring_from(&self, first: CopyId) -> impl Iterator<Item = CopyId> + Clone + use<> {
+    pub(super) fn ring_from(&self, first: CopyId) -> impl Iterator<Item = CopyId> + Clone + use<> {
         let copies = self.out.roster.copies;
         (0..copies).map(move |step| CopyId((first.0 + step) % copies))
-    }
-
-    /// Invites the successor until the line has moved, or until it is clear that it will not.
-    pub(super) fn step_handover(&mut self, now: LocalTime) {
-        let timing = self.out.timing;
-        let if_in_touch = !self.is_leaving && self.is_out_of_touch(now);
-        self.handover.take_if(|handover| handover.is_offer && !if_in_touch);
-        if let Some(term) = self.term.as_ref().filter(|_| self.is_leaving || if_in_touch) {
-            let any = Handover {
-                epoch: term.epoch,
-                to: None,
-                is_offer: if_in_touch,
-                ordered_at: now,
-                next_invite: now,
-            };
-            self.handover.get_or_insert(any);
-        }
-        let stands = |handover: &Handover| {
-            self.watch.newest_fence() <= handover.epoch && now - handover.ordered_at < timing.lease
-        };
-        let Some(mut handover) = self.handover.take().filter(stands) else { return };
-        if self.out.fires(now, &mut handover.next_invite, timing.retry) {
-            // Any successor will do: each that votes is given a few cycles, and then the next.
-            let present = self.present(now);
-            let others = self.ring_from(handover.epoch.owner()).skip(1);
-            let turn = (now - handover.ordered_at).div_duration_f32(timing.cycle * 3) as usize;
-            let any = others.filter(|&copy| present.contains(copy)).cycle().nth(turn);
-            if let Some(successor) = handover.to.or(any) {
-                self.out.send(
-                    successor,
-                    Message::Invite {
-                        epoch: handover.epoch,
-                        if_in_touch: if_in_touch && handover.to.is_none(),
-                    },
-                );
-            }
-        }
-        self.handover = Some(handover);
     }
 }

@@ -13,7 +13,7 @@ use crate::{Closure, Event, Petition, Terms, Token, TokenError};
 #[derive(Debug)]
 pub(super) struct Survival {
     pub term: Term,
-    terms: Terms,
+    token: Terms,
     /// For each starting copy, its life, and how many leases we had asked for when it first asked.
     questions: BTreeMap<CopyId, (BootId, u64)>,
 }
@@ -41,18 +41,18 @@ impl Elector {
         if terms.epoch.owner() != self.me {
             return Err(TokenError::WrongSurvivor);
         }
-        self.check_terms(now.local, &terms)?;
+        self.check_token(now.local, &terms)?;
         if !self.watch.served(now.local, |epoch| !epoch.is_token()).is_empty() {
             return Err(TokenError::MajorityDrives);
         }
         match &self.survival {
-            Some(held) if held.terms == terms => return Ok(()),
-            Some(held) if held.terms.epoch >= terms.epoch => return Err(TokenError::Outranked),
+            Some(held) if held.token == terms => return Ok(()),
+            Some(held) if held.token.epoch >= terms.epoch => return Err(TokenError::Outranked),
             _ if self.token_used >= Some(terms.epoch) => return Err(TokenError::Outranked),
             _ => self.end_survival(Closure::Fenced),
         }
         let term = Term::of_token(now.local, token, &self.out);
-        self.survival = Some(Survival { term, terms, questions: BTreeMap::new() });
+        self.survival = Some(Survival { term, token: terms, questions: BTreeMap::new() });
         self.token_refusal = None;
         self.out.wake_at(now.local);
         Ok(())
@@ -62,17 +62,17 @@ impl Elector {
     /// a lease asked for after that life's first question, and so on no clock of ours.
     pub(super) fn reseed_for(&mut self, asker: CopyId, boot: BootId) -> Option<Memory> {
         let newest = self.newest_epoch();
-        let survival = self.survival.as_mut().filter(|survival| survival.terms.reseed)?;
+        let survival = self.survival.as_mut().filter(|survival| survival.token.reseed)?;
         let question = (boot, survival.term.requests_made());
         let first = survival.questions.entry(asker).or_insert(question);
         if first.0 != boot {
             *first = question;
         }
         let is_confirmed = survival.term.was_granted_since(first.1);
-        is_confirmed.then_some(Memory::Reseed(newest.max(survival.terms.epoch)))
+        is_confirmed.then_some(Memory::Reseed(newest.max(survival.token.epoch)))
     }
 
-    fn check_terms(&self, now: LocalTime, terms: &Terms) -> Result<(), TokenError> {
+    fn check_token(&self, now: LocalTime, terms: &Terms) -> Result<(), TokenError> {
         let age = terms.asked.age(self.out.boot, now).ok_or(TokenError::Restarted)?;
         if age >= terms.duration {
             return Err(TokenError::Expired);
@@ -85,7 +85,7 @@ impl Elector {
 
     /// One refusal is final, since every gateway must sign and none changes its mind.
     pub(super) fn handle_token_refused(&mut self, epoch: Epoch, why: TokenError) {
-        if self.survival.as_ref().is_some_and(|survival| survival.terms.epoch == epoch) {
+        if self.survival.as_ref().is_some_and(|survival| survival.token.epoch == epoch) {
             self.token_refusal = Some(why);
             self.out.tell(Event::TokenRefused(why));
             self.end_survival(closure(why));
@@ -93,19 +93,19 @@ impl Elector {
     }
 
     pub(super) fn step_survival(&mut self, now: LocalTime) {
-        let Some(Survival { terms, .. }) = &self.survival else { return };
-        if let Err(why) = self.check_terms(now, terms) {
+        let Some(Survival { token, .. }) = &self.survival else { return };
+        if let Err(why) = self.check_token(now, token) {
             self.token_refusal = Some(why);
             return self.end_survival(closure(why));
         }
-        let Some(Survival { term, terms, .. }) = &mut self.survival else { return };
+        let Some(Survival { term, token, .. }) = &mut self.survival else { return };
         // Our disk must remember the token, in case a gateway with no sibling loses its own.
-        if self.ceiling.covers(terms.epoch, &mut self.out) {
+        if self.ceiling.covers(token.epoch, &mut self.out) {
             term.step(now, &self.watch, &mut self.rng, &mut self.out);
         }
-        if self.token_used != Some(terms.epoch) && term.is_leased(now, &self.out) {
-            self.token_used = Some(terms.epoch);
-            self.out.tell(Event::Surviving { epoch: terms.epoch, reseed: terms.reseed });
+        if self.token_used != Some(token.epoch) && term.is_leased(now, &self.out) {
+            self.token_used = Some(token.epoch);
+            self.out.tell(Event::Surviving { epoch: token.epoch, reseed: token.reseed });
         }
     }
 
@@ -118,7 +118,7 @@ impl Elector {
 
     /// Whether we have a token under which the gateways have granted a lease.
     fn is_survivor(&self) -> bool {
-        self.survival.as_ref().is_some_and(|held| Some(held.terms.epoch) == self.token_used)
+        self.survival.as_ref().is_some_and(|held| Some(held.token.epoch) == self.token_used)
     }
 }
 

@@ -1,0 +1,97 @@
+//! Giving the line away: on an order, before stopping, or while our points are out of touch.
+
+use baton_model::{CopyId, Epoch, LocalTime, Now};
+
+use super::Elector;
+use crate::Message;
+
+/// Why a handover was not begun.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum HandoverError {
+    /// Only the holder can give the line away, and only a voter can ask for it.
+    #[error("this copy is still starting")]
+    Starting,
+    /// There is no line to hand over.
+    #[error("no majority holds the line")]
+    NoHolder,
+}
+
+/// An order to give the line to another copy.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Handover {
+    /// The epoch to be replaced.
+    epoch: Epoch,
+    /// The successor, or `None` for any.
+    to: Option<CopyId>,
+    /// Whether nobody ordered it, and it stands only while our points are out of touch.
+    is_offer: bool,
+    ordered_at: LocalTime,
+    next_invite: LocalTime,
+}
+
+impl Handover {
+    fn new(now: LocalTime, epoch: Epoch, to: Option<CopyId>) -> Self {
+        Self { epoch, to, is_offer: false, ordered_at: now, next_invite: now }
+    }
+}
+
+impl Elector {
+    /// Moves the line to another copy, or to any but its holder. Any voter can order this.
+    pub fn hand_over(&mut self, now: Now, to: Option<CopyId>) -> Result<(), HandoverError> {
+        if self.voter.is_none() {
+            return Err(HandoverError::Starting);
+        }
+        let epoch = self.held_epoch(now).filter(|epoch| !epoch.is_token());
+        let epoch = epoch.ok_or(HandoverError::NoHolder)?;
+        let is_there_already = to == Some(epoch.owner());
+        self.handover = (!is_there_already).then(|| Handover::new(now.local, epoch, to));
+        self.out.wake_at(now.local);
+        Ok(())
+    }
+
+    /// Prepares to shut down: gives the line away if we have it, and stands for it no more.
+    pub fn leave(&mut self, now: Now) {
+        self.is_leaving = true;
+        self.out.wake_at(now.local);
+    }
+
+    /// Whether stopping now would cost the line nothing that waiting could save. A holder's
+    /// successor may need its vote, so that is only once the successor drives.
+    pub fn may_stop(&self, now: Now) -> bool {
+        let is_moving = self.newest_epoch() > self.watch.newest_obeyed();
+        let has_heir = self.term.is_some() && self.present(now.local).len() > 1;
+        !(has_heir
+            || self.campaign.is_some()
+            || is_moving && !self.watch.reach(now.local).is_empty())
+    }
+
+    /// Invites the successor until the line has moved, or until it is clear that it will not.
+    pub(super) fn step_handover(&mut self, now: LocalTime) {
+        let timing = self.out.timing;
+        let is_offer = !self.is_leaving && self.is_out_of_touch(now);
+        self.handover.take_if(|handover| handover.is_offer && !is_offer);
+        if let Some(term) = self.term.as_ref().filter(|_| self.is_leaving || is_offer) {
+            self.handover
+                .get_or_insert(Handover { is_offer, ..Handover::new(now, term.epoch, None) });
+        }
+        let stands = |handover: &Handover| {
+            self.watch.newest_fence() <= handover.epoch && now - handover.ordered_at < timing.lease
+        };
+        let Some(mut handover) = self.handover.take().filter(stands) else { return };
+        if self.out.fires(now, &mut handover.next_invite, timing.retry)
+            && let Some(successor) = handover.to.or_else(|| self.any_successor(now, handover))
+        {
+            let if_in_touch = is_offer && handover.to.is_none();
+            self.out.send(successor, Message::Invite { epoch: handover.epoch, if_in_touch });
+        }
+        self.handover = Some(handover);
+    }
+
+    /// Each copy that votes is given a few cycles, and then the next.
+    fn any_successor(&self, now: LocalTime, handover: Handover) -> Option<CopyId> {
+        let present = self.present(now);
+        let others = self.ring_from(handover.epoch.owner()).skip(1);
+        let turn = (now - handover.ordered_at).div_duration_f32(self.out.timing.cycle * 3) as usize;
+        others.filter(|&copy| present.contains(copy)).cycle().nth(turn)
+    }
+}
