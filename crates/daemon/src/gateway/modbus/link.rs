@@ -7,11 +7,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use baton_model::modbus::{Channel, Device, Table};
-use baton_model::{Deadline, Timing};
-use tokio_modbus::ExceptionCode;
+use baton_model::{Deadline, LocalTime, Timing};
 
 use super::channels::{self, Block};
-use super::connection::Connection;
+use super::connection::{Answer, Connection};
 use super::desk::{Desk, Report};
 use crate::os::clock::{SystemClock, deadline_in, left_until};
 use crate::os::threads::{Listener, Timer};
@@ -32,9 +31,9 @@ pub struct Link {
     retreats_made: u64,
     has_commanded: bool,
     beat: u16,
-    /// What it has told of since it was last well, so that it tells of each trouble once.
+    /// Whether it has told that the device is out of reach.
     is_down: bool,
-    refusals: Vec<(Table, u16)>,
+    refusals: Refusals,
 }
 
 impl Link {
@@ -42,6 +41,7 @@ impl Link {
         Ok(Self {
             bell: Listener::new(desk.link_bell.clone())?,
             timer: Timer::new()?,
+            refusals: Refusals { device: device.name.clone(), told: Vec::new() },
             device,
             timing,
             desk,
@@ -52,7 +52,6 @@ impl Link {
             has_commanded: false,
             beat: 0,
             is_down: false,
-            refusals: Vec::new(),
         })
     }
 
@@ -77,7 +76,8 @@ impl Link {
         self.connections += 1;
         let found = self.read_back(connection).await?;
         self.poll(connection, &found).await?;
-        (self.is_down, self.refusals) = (false, Vec::new());
+        self.is_down = false;
+        self.refusals.told.clear();
         tracing::info!("device {} is in reach", self.device.name);
         loop {
             self.write_command(connection).await?;
@@ -115,19 +115,16 @@ impl Link {
     }
 
     async fn poll(&mut self, connection: &mut Connection, found: &Arc<[f32]>) -> Result<()> {
-        let (mut clock, fresh_until) =
-            (SystemClock::start(), deadline_in(self.timing.max_input_age));
+        let mut stopwatch = SystemClock::start();
+        let fresh_until = deadline_in(self.timing.max_input_age);
         let mut readings = Vec::with_capacity(self.device.inputs.len());
         for block in channels::blocks(&self.device.inputs) {
-            match connection.read(&block).await? {
-                Ok(words) => readings.extend(block.decode(&words).map(channels::checked)),
-                Err(why) => {
-                    tell_of_refusal(&self.device, &mut self.refusals, "read", &block, why);
-                    readings.extend(block.channels.iter().map(|_| f32::NAN));
-                }
+            match self.refusals.note("read", &block, connection.read(&block).await?) {
+                Some(words) => readings.extend(block.decode(&words).map(channels::checked)),
+                None => readings.extend(block.channels.iter().map(|_| f32::NAN)),
             }
         }
-        self.poll_took = clock.now().local - Default::default();
+        self.poll_took = stopwatch.now().local - LocalTime::default();
         let (connection, found) = (self.connections, found.clone());
         self.desk.file(Some(Report { connection, found, readings, fresh_until }));
         Ok(())
@@ -143,9 +140,7 @@ impl Link {
             self.beat = self.beat.wrapping_add(1);
             let block =
                 Block::<usize> { table: Table::Holding, first: address, count: 1, channels: &[] };
-            if let Err(why) = connection.write(&block, vec![self.beat]).await? {
-                tell_of_refusal(&self.device, &mut self.refusals, "write", &block, why);
-            }
+            self.refusals.note("write", &block, connection.write(&block, vec![self.beat]).await?);
         }
         Ok(())
     }
@@ -165,9 +160,7 @@ impl Link {
             };
             let words =
                 block.encode(|at| *orders.retreats.get(&at).unwrap_or(&command.outputs[at]));
-            if let Err(why) = connection.write(&block, words).await? {
-                tell_of_refusal(&self.device, &mut self.refusals, "write", &block, why);
-            }
+            self.refusals.note("write", &block, connection.write(&block, words).await?);
         }
         self.has_commanded = true;
         Ok(())
@@ -180,25 +173,27 @@ impl Link {
             |&&(position, _): &&(usize, Channel)| orders.retreats.contains_key(&position);
         let outputs: Vec<_> = self.device.outputs.iter().filter(retreats).copied().collect();
         for block in channels::blocks(&outputs) {
-            if let Err(why) =
-                connection.write(&block, block.encode(|at| orders.retreats[&at])).await?
-            {
-                tell_of_refusal(&self.device, &mut self.refusals, "write", &block, why);
-            }
+            let words = block.encode(|at| orders.retreats[&at]);
+            self.refusals.note("write", &block, connection.write(&block, words).await?);
         }
         Ok(())
     }
 }
 
-fn tell_of_refusal<T>(
-    device: &Device,
-    told: &mut Vec<(Table, u16)>,
-    verb: &str,
-    block: &Block<'_, T>,
-    why: ExceptionCode,
-) {
-    if !told.contains(&(block.table, block.first)) {
-        told.push((block.table, block.first));
-        tracing::error!("device {} will not {verb} {block}: {why}", device.name);
+/// The blocks that a device has refused since it was last reached. Each is told of once.
+struct Refusals {
+    device: String,
+    told: Vec<(Table, u16)>,
+}
+
+impl Refusals {
+    fn note<T, A>(&mut self, verb: &str, block: &Block<'_, T>, answer: Answer<A>) -> Option<A> {
+        if let Err(why) = &answer
+            && !self.told.contains(&(block.table, block.first))
+        {
+            self.told.push((block.table, block.first));
+            tracing::error!("device {} will not {verb} {block}: {why}", self.device);
+        }
+        answer.ok()
     }
 }
