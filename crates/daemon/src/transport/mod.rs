@@ -34,7 +34,7 @@ const SOCKET_BUFFER: usize = 2 << 20;
 pub struct Transport {
     socket: Arc<UdpSocket>,
     /// Read whenever the thread is awake anyway.
-    quiet: Option<UdpSocket>,
+    quiet: Option<Arc<UdpSocket>>,
     endpoint: Endpoint,
     keys: Live<Keyring>,
     keys_in_use: Arc<Keyring>,
@@ -58,7 +58,7 @@ impl Transport {
         let flood_filter = FloodFilter::new(quiet.iter().chain([&*socket]), nodes)?;
         Ok(Self {
             socket,
-            quiet,
+            quiet: quiet.map(Arc::new),
             endpoint: Endpoint::new(&keys, plane, node.line.fingerprint(), boot),
             keys: node.keys.clone(),
             keys_in_use: keys,
@@ -120,28 +120,35 @@ impl Transport {
             self.keys_in_use = self.keys.load_full();
             self.endpoint.handle_keys(&self.keys_in_use);
         }
-        // One byte more, so that an oversized datagram is not cut down to a valid size.
-        let mut buffer = [0; MAX_DATAGRAM + 1];
         let mut messages = Vec::new();
-        // The quiet socket goes first, since what lies in it is the older.
-        let sockets: [fn(&Self) -> Option<&UdpSocket>; 2] =
-            [|this| this.quiet.as_ref(), |this| Some(&this.socket)];
         self.is_drained = true;
-        for socket in sockets {
-            self.is_drained &=
-                (0..MAX_DRAIN).any(|_| match socket(self).map(|s| s.recv(&mut buffer)) {
-                    Some(Ok(length)) => {
-                        messages.extend(self.open(now, &mut buffer[..length]));
-                        false
-                    }
-                    Some(Err(error)) => error.kind() == ErrorKind::WouldBlock,
-                    None => true,
-                });
+        // The quiet socket goes first, since what lies in it is the older.
+        for socket in [self.quiet.clone(), Some(self.socket.clone())].iter().flatten() {
+            self.is_drained &= self.read_until_empty(now, socket, &mut messages);
         }
         self.endpoint.handle_timeout(now);
         self.flood_filter.handle_timeout(now);
         self.flush();
         messages
+    }
+
+    /// Returns false if it had to stop before the socket was empty.
+    fn read_until_empty<M: DeserializeOwned>(
+        &mut self,
+        now: LocalTime,
+        socket: &UdpSocket,
+        messages: &mut Vec<(NodeId, M)>,
+    ) -> bool {
+        // One byte more, so that an oversized datagram is not cut down to a valid size.
+        let mut buffer = [0; MAX_DATAGRAM + 1];
+        for _ in 0..MAX_DRAIN {
+            match socket.recv(&mut buffer) {
+                Ok(length) => messages.extend(self.open(now, &mut buffer[..length])),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return true,
+                Err(_) => {}
+            }
+        }
+        false
     }
 
     fn open<M: DeserializeOwned>(
