@@ -71,13 +71,8 @@ struct Traits {
 }
 
 impl Catalog {
-    /// Numbers the points in the order given, which must be the order of ids.
-    pub fn new<'a>(points: impl IntoIterator<Item = Point<'a>>) -> Self {
-        Self::of_families(points.into_iter().map(|point| (point, 1)))
-    }
-
-    /// Like [`Self::new`], given each family's first point and its size. The number that ends the
-    /// first name must have enough digits for the last.
+    /// Numbers the points in the order given, which must be the order of ids. Each family is its
+    /// first point and its size, and the number that ends that name must have digits for the last.
     pub(crate) fn of_families<'a>(families: impl Iterator<Item = (Point<'a>, u32)>) -> Self {
         let mut catalog = Self::default();
         let mut known = HashMap::new();

@@ -1,6 +1,5 @@
 //! What clients are told.
 
-use std::fmt;
 use std::time::Duration;
 
 use baton_model::PointId;
@@ -52,18 +51,6 @@ pub enum Quality {
     Unsaved,
     /// There is no value.
     Bad,
-}
-
-impl fmt::Display for Quality {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(match self {
-            Self::Good => "good",
-            Self::Unconfirmed => "unconfirmed",
-            Self::Stale => "stale",
-            Self::Unsaved => "unsaved",
-            Self::Bad => "bad",
-        })
-    }
 }
 
 /// Why a request failed. Only after [`Error::NoMajority`] can it still take effect.
