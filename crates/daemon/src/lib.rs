@@ -1,17 +1,6 @@
 //! Runs one node of a line: the sockets, clocks, disks and threads around the protocol machines.
 //!
-//! A module uses only those below it:
-//!
-//! ```text
-//! run        a process, from start to exit      provision  the keys and disks of a new plant
-//! http       the API and the console            doors      OPC UA and Sparkplug
-//! copy       a copy's threads, and its service  gateway    a gateway's threads, log and devices
-//! api        the bodies of the API
-//! access     who may do what                    transport  one plane's socket
-//! node       configuration and keys
-//! disk       the data directory, and small files
-//! os         clocks, threads and systemd        layout     where files lie      tls  certificates
-//! ```
+//! `ARCHITECTURE.md` has the map of its modules. A process begins in `run`, and has these threads:
 //!
 //! | Thread | In a copy | In a gateway |
 //! |---|---|---|
