@@ -49,6 +49,11 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let (dir, binary) = (&args.dir, env::current_exe()?);
+    ensure!(
+        !dir.is_file(),
+        "{0} is a file, not a plant: if it describes a line, run `baton init plant --from {0}` first",
+        dir.display()
+    );
     if Manifest::exists_in(dir) || args.first_start.is_some() {
         Manifest::load(dir)?;
         args.flags.check_against(dir)?;

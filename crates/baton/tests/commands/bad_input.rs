@@ -18,6 +18,7 @@ fn bad_flags_leave_no_plant_behind() {
     site.fails("init plant --hosts 127.0.0.1,127.0.0.2", "add more to --hosts");
     site.fails("init plant --from line.toml --lines 2", "cannot be used with");
     site.fails("status", "baton up plant");
+    site.fails("up /etc/passwd", "baton init plant --from");
     assert!(!site.path("plant").exists());
 }
 
