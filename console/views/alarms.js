@@ -32,7 +32,7 @@ export function alarmsPage(line, signal) {
       { disabled: !waiting.length, onclick: () => acknowledge(line, waiting) },
       "Acknowledge all",
     );
-    const nothing = quality === "good" ? "No alarm stands." : "The process alarms are not known.";
+    const nothing = quality === "good" ? "No alarms." : "The process alarms are not known.";
     return h(
       ".alarms",
       panel("Alarms", [flag(quality), receipt(line, "alarms"), all], h(".scroll", alarmList(line, alarms, nothing))),

@@ -23,7 +23,7 @@ export function holders(line) {
     "Holders",
     h("span.muted", "gaps as measured at the gateways; one cycle means none was lost"),
     line.holders.length > 0 && lanes(line),
-    table(headings, line.holders.map(row), "No gateway has told of a holder yet."),
+    table(headings, line.holders.map(row), "No gateway has reported a holder yet."),
   );
 }
 

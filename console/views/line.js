@@ -43,11 +43,11 @@ function figures(line, overview) {
       `${Math.floor(line.copies.length / 2) + 1} of ${line.copies.length} copies are a majority`,
       spare <= 0 && "medium",
     ),
-    figure("Gateways driven", `${driven} of ${gateways}`, "by their own word", hasGatewayAlarm && "high"),
+    figure("Gateways driven", `${driven} of ${gateways}`, "as the gateways report", hasGatewayAlarm && "high"),
     figure(
       "Last takeover's gap",
       last === null ? "–" : gap(last),
-      last === null ? "none is remembered" : CAUSES[latest.cause],
+      last === null ? "no takeover seen" : CAUSES[latest.cause],
     ),
   );
 }
@@ -57,7 +57,7 @@ function troubles(line) {
     h("tr", h("td", symbol(priority, state)), h("td.text", h("b", text), h("small", sentence(remedy))));
   const list = h("a.muted", { href: link(line.name, "alarms") }, "All alarms ›");
   const rows = systemAlarms(line).map(row);
-  return panel("System alarms", list, rows.length ? h("table", h("tbody", rows)) : h("p.empty", "None stands."));
+  return panel("System alarms", list, rows.length ? h("table", h("tbody", rows)) : h("p.empty", "None."));
 }
 
 function topology(line, overview) {

@@ -11,6 +11,9 @@ import { choice, entry, link, panel, receipt, searchBox, table, value } from "./
 const MOST_ROWS = 100;
 const KINDS = [["", "All"], ...["measured", "written", "computed"].map((kind) => [kind, words(kind)])];
 
+/** The points in which the alarm journal is kept mean nothing to a person, so they are listed last. */
+const isInternal = ({ name }) => name.startsWith("JOURNAL.");
+
 export function pointsPage(line, signal) {
   const live = new Live(line, signal);
   let points, found;
@@ -18,7 +21,7 @@ export function pointsPage(line, signal) {
   const search = (change) => (found = matches([...points.values()], Object.assign(query, change)));
   persist(signal, () => line.catalog()).then((catalog) => {
     if (!catalog) return;
-    const sorted = catalog.points.sort((a, b) => (a.name < b.name ? -1 : 1));
+    const sorted = catalog.points.sort((a, b) => isInternal(a) - isInternal(b) || (a.name < b.name ? -1 : 1));
     points = new Map(sorted.map((point) => [point.name, { ...point, point: point.name }]));
     search({});
     announce();
