@@ -52,10 +52,22 @@ fn kill(kind: Kind, takeover: Takeover, seed: u64) -> [Duration; 3] {
     ]
 }
 
-/// A minute without a fault. Returns the elections, the leases that lapsed, and the longest gap.
+/// A minute without a fault.
 fn minute(kind: Kind, takeover: Takeover, seed: u64) -> (usize, usize, Duration) {
-    let mut stage = stage(kind, takeover, seed);
-    stage.run(ms(60_000));
+    upsets(stage(kind, takeover, seed), ms(60_000))
+}
+
+/// The first seconds after a quiet network turns bad, when the gateways still expect quick answers.
+fn onset(kind: Kind, takeover: Takeover, seed: u64) -> (usize, usize, Duration) {
+    let mut stage = stage(Kind::Quiet, takeover, seed);
+    stage.network = Network::new(kind, seed);
+    upsets(stage, ms(4000))
+}
+
+/// The elections, the leases that lapse, and the longest gap.
+fn upsets(mut stage: Stage, span: Duration) -> (usize, usize, Duration) {
+    stage.run(span);
+
     let elections = stage.events.iter().filter(|(_, e)| matches!(e, Event::Elected(..))).count();
     let lapsed = |r: &Record| matches!(r, Record::WindowClosed { why: Closure::Expired, .. });
     (elections, stage.count(lapsed), stage.gap())
@@ -90,18 +102,39 @@ fn a_line_that_a_swamped_network_has_stopped_does_not_keep_it_swamped() {
     assert!(swamped < healthy * 2, "{swamped} messages against {healthy}");
 }
 
+fn over_seeds<T: Send>(seeds: u64, run: impl Fn(u64) -> T + Sync) -> Vec<T> {
+    std::thread::scope(|scope| {
+        let run = &run;
+        let share =
+            |first| scope.spawn(move || (first..seeds).step_by(8).map(run).collect::<Vec<_>>());
+        let threads: Vec<_> = (0..8).map(share).collect();
+        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+    })
+}
+
 #[test]
 #[ignore = "a measurement, which takes minutes"]
-fn survey() {
-    fn over_seeds<T: Send>(seeds: u64, run: impl Fn(u64) -> T + Sync) -> Vec<T> {
-        std::thread::scope(|scope| {
-            let run = &run;
-            let share =
-                |first| scope.spawn(move || (first..seeds).step_by(8).map(run).collect::<Vec<_>>());
-            let threads: Vec<_> = (0..8).map(share).collect();
-            threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
-        })
+fn survey_without_faults() {
+    for kind in [Kind::Busy, Kind::Congested] {
+        for takeover in [Takeover::Wait, Takeover::Fence] {
+            let onsets = over_seeds(1000, |seed| onset(kind, takeover, seed));
+            let minutes = over_seeds(600, |seed| minute(kind, takeover, seed));
+            for (name, mut runs) in [("1,000 onsets", onsets), ("600 minutes", minutes)] {
+                runs.sort_by_key(|run| run.2);
+                let (elections, lapses) = runs.iter().fold((0, 0), |a, b| (a.0 + b.0, a.1 + b.1));
+                let [p50, p99, most] = [50, 99, 100].map(|p| runs[runs.len() * p / 100 - 1].2);
+                println!(
+                    "{kind:?}, {takeover:?}, {name}: {elections} elections, {lapses} lapses; \
+                     longest gap: p50 {p50:?}, p99 {p99:?}, worst {most:?}"
+                );
+            }
+        }
     }
+}
+
+#[test]
+#[ignore = "a measurement, which takes minutes"]
+fn survey_of_kills() {
     for kind in [Kind::Quiet, Kind::Busy, Kind::Congested] {
         let kills = over_seeds(4000, |seed| kill(kind, Takeover::Fence, seed));
         for (column, name) in ["gap", "elected", "leased"].into_iter().enumerate() {
@@ -110,11 +143,5 @@ fn survey() {
             let [p50, p99, most] = [2000, 3960, 3999].map(|rank| times[rank]);
             println!("{kind:?}, 4,000 kills, {name}: p50 {p50}, p99 {p99}, worst {most} ms");
         }
-        let minutes = over_seeds(600, |seed| minute(kind, Takeover::Fence, seed));
-        let (elections, lapses, gap) =
-            minutes.into_iter().reduce(|a, b| (a.0 + b.0, a.1 + b.1, a.2.max(b.2))).unwrap();
-        println!(
-            "{kind:?}, 10 line-hours: {elections} elections, {lapses} lapses, worst gap {gap:?}"
-        );
     }
 }
