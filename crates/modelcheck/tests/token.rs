@@ -10,6 +10,7 @@ const LINE: Tokens = Tokens::BASE;
 const ONE_TOKEN: Tokens = Tokens { tokens: 1, ..LINE };
 const WILD: Tokens = Tokens { clocks: Clocks::Wild, requests: 1, ..LINE };
 const THREE: Tokens = Tokens { gateways: 3, requests: 1, ..ONE_TOKEN };
+const OLD_DISK: Tokens = Tokens { disks: Disks::Old, ..THREE };
 
 #[test]
 fn survivors_and_a_majority_keep_apart() {
@@ -19,6 +20,11 @@ fn survivors_and_a_majority_keep_apart() {
 #[test]
 fn three_gateways_keep_them_apart() {
     common::holds(THREE);
+}
+
+#[test]
+fn one_of_three_gateways_may_come_back_with_an_old_disk() {
+    common::holds(OLD_DISK);
 }
 
 #[test]
@@ -52,7 +58,7 @@ fn limit_a_blank_gateway_can_learn_from_a_sibling_that_the_token_left_out() {
 }
 
 #[test]
-fn limit_a_gateway_that_is_alone_with_an_old_disk_forgets_a_token() {
+fn limit_one_of_two_gateways_that_is_alone_with_an_old_disk_and_log_forgets_a_token() {
     common::breaks(Guarantee::EpochsNeverFall, Tokens { disks: Disks::Old, ..ONE_TOKEN });
 }
 
@@ -66,5 +72,6 @@ common::each_rule_is_needed! {
     without_the_silent_start: SilentStart keeps NoOverlap in ONE_TOKEN;
     without_silence_before_learning: SilenceBeforeLearning keeps NoOverlap in ONE_TOKEN;
     without_waiting_on_a_blank_disk: BlankDiskWaits keeps EpochsNeverFall in ONE_TOKEN;
+    without_doubting_its_own_disk: OwnDiskIsNotEnough keeps EpochsNeverFall in OLD_DISK;
     without_the_survivors_ceiling: SurvivorCeiling keeps EpochsNeverFall in ONE_TOKEN;
 }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use super::Court;
-use crate::conditions::Conditions;
+use crate::conditions::{Conditions, on_slowest_clock};
 use crate::output::Output;
 use crate::{Fault, FaultKind, GatewayLog, Name, Promise, Records, Run, Time};
 
@@ -17,8 +17,9 @@ pub(super) fn check(records: &Records, run: &Run, output: &Output<'_>, court: &m
     let no_log = GatewayLog::default();
     for gateway in &run.gateways {
         let log = records.logs.get(gateway).unwrap_or(&no_log);
-        for (from, until) in silences(log, run, conditions) {
-            if let Some(start) = first_fair_chance(conditions, run, gateway, from, until) {
+        for silence in silences(log, run, conditions) {
+            let Silence { from, until, .. } = silence;
+            if let Some(start) = first_fair_chance(conditions, run, gateway, silence) {
                 court.fail(Promise::G4, start + LIMIT, || {
                     let ms = (until - from).as_millis();
                     format!(
@@ -37,8 +38,17 @@ pub(super) fn check(records: &Records, run: &Run, output: &Output<'_>, court: &m
     }
 }
 
-/// The spans of over 2 s in which a gateway that was fit to accept cycles accepted none.
-fn silences(log: &GatewayLog, run: &Run, conditions: &Conditions<'_>) -> Vec<(Time, Time)> {
+/// A span in which a gateway that was fit to accept cycles accepted none.
+#[derive(Clone, Copy)]
+struct Silence {
+    from: Time,
+    until: Time,
+    /// Whether it had accepted none since it started.
+    is_first: bool,
+}
+
+/// The silences of over 2 s.
+fn silences(log: &GatewayLog, run: &Run, conditions: &Conditions<'_>) -> Vec<Silence> {
     // A starting gateway is silent for a lease and then asks around. With a bad disk among the
     // gateways, it may have to wait for nodes that G4 does not require.
     let may_wait = conditions.faults.iter().any(|fault| match &fault.what {
@@ -48,19 +58,28 @@ fn silences(log: &GatewayLog, run: &Run, conditions: &Conditions<'_>) -> Vec<(Ti
     let lives = log.lives();
     let mut silences = Vec::new();
     if lives.is_empty() {
-        silences.push((run.from + run.lease() * 2, run.until));
+        silences.push(Silence {
+            from: run.from + run.lease() * 2,
+            until: run.until,
+            is_first: true,
+        });
     }
     for (index, life) in lives.iter().enumerate() {
         let end = lives.get(index + 1).map_or(run.until, |next| next[0].t);
         let mut last = (!may_wait).then_some(life[0].t + run.lease() * 2);
-        for t in life.iter().filter(|record| record.is_cycle()).map(|r| r.t).chain([end]) {
-            silences.extend(last.replace(t).map(|last| (last, t)));
+        let cycles = life.iter().filter(|record| record.is_cycle()).map(|record| record.t);
+        for (number, until) in cycles.chain([end]).enumerate() {
+            let from = last.replace(until);
+            silences.extend(from.map(|from| Silence { from, until, is_first: number == 0 }));
         }
     }
     let error = log.clock_error;
-    let clip =
-        |(from, until): (Time, Time)| (run.from.max(from + error), run.until.min(until - error));
-    silences.into_iter().map(clip).filter(|(from, until)| *until - *from > LIMIT).collect()
+    let clip = |silence: Silence| Silence {
+        from: run.from.max(silence.from + error),
+        until: run.until.min(silence.until - error),
+        ..silence
+    };
+    silences.into_iter().map(clip).filter(|silence| silence.until - silence.from > LIMIT).collect()
 }
 
 /// The earliest time in a silence from which output was owed before the silence ended.
@@ -68,8 +87,7 @@ fn first_fair_chance(
     conditions: &Conditions<'_>,
     run: &Run,
     gateway: &Name,
-    from: Time,
-    until: Time,
+    Silence { from, until, is_first }: Silence,
 ) -> Option<Time> {
     let latest = until - LIMIT;
     let edges = conditions.faults.iter().flat_map(|fault| [fault.surely().0, fault.until]);
@@ -78,7 +96,10 @@ fn first_fair_chance(
     // Conditions that end some time after their fault have no edge above.
     starts.push(latest - Duration::from_nanos(1));
     starts.sort_unstable();
-    starts.into_iter().find(|&start| Chance::new(conditions, run, start).is_fair(gateway))
+    starts.into_iter().find(|&start| {
+        let chance = Chance::new(conditions, run, start);
+        chance.is_fair(gateway) && (!is_first || chance.can_learn_the_epoch(gateway))
+    })
 }
 
 /// Two seconds, and the faults that bear on them.
@@ -108,6 +129,23 @@ impl<'a> Chance<'a> {
             && !self.faults.iter().any(|fault| self.is_upset_by(fault))
             && self.is_fit(gateway)
             && self.has_majority_for(gateway)
+    }
+
+    /// For G1's sake, a starting gateway with two siblings or more must hear from one of them that
+    /// is past its own silence, or else from every copy.
+    fn can_learn_the_epoch(&self, gateway: &Name) -> bool {
+        let Run { copies, gateways, .. } = self.run;
+        let before = self.from - on_slowest_clock(self.run.lease());
+        let by_sibling = |sibling: &Name| {
+            sibling != gateway
+                && self.are_linked(gateway, sibling)
+                && !self.conditions.was_down(sibling, before, self.until)
+        };
+        let by_copy = |copy: &Name| {
+            self.are_linked(gateway, copy)
+                && self.conditions.was_caught_up(copy, self.from, self.until)
+        };
+        gateways.len() <= 2 || gateways.iter().any(by_sibling) || copies.iter().all(by_copy)
     }
 
     /// A second failure restarts the count, and so does a node's return in mid-takeover.

@@ -179,6 +179,22 @@ fn a_stalled_disk_a_lossy_network_or_a_dead_gateway_excuses_no_gap() {
 }
 
 #[test]
+fn a_starting_gateway_of_three_is_owed_output_once_it_reaches_a_sibling_or_every_copy() {
+    let never_driven = |absent: &[&str], cut_off: &[&str]| {
+        let mut story = Story::watched(9000);
+        story.0.run.as_mut().unwrap().gateways.push("g3".into());
+        story.drive("a", 1, 0..9000).start("g3", "first", 0).cut(0..9000, cut_off, &["g3"]);
+        for &copy in absent {
+            story.fault(0..9000, FaultKind::Down(copy.into()));
+        }
+        story
+    };
+    never_driven(&["c"], &["g1", "g2"]).keeps(G1);
+    never_driven(&["c"], &["g1"]).breaks(&[G4]);
+    never_driven(&[], &["g1", "g2"]).breaks(&[G4]);
+}
+
+#[test]
 fn a_faults_gap_is_that_of_the_worst_gateway() {
     let mut story = Story::watched(9000);
     story.drive("a", 1, 0..1000).fault(950..9000, FaultKind::Down("a".into()));

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use baton_line::{Gateway, GatewayEffect, Inputs};
 use baton_model::{BootId, GatewayId, Io, Now};
 
-use super::log::Log;
+use super::log::{self, Log};
 use super::meter::Meter;
 use super::point_thread::Changed;
 use crate::disk::{DataDir, EpochSaver};
@@ -72,7 +72,10 @@ impl DriveThread {
         let fence = self.data.epoch_file.load();
         tracing::info!(fence = fence.map(|fence| fence.0), "gateway {} starts", self.node.name());
         let (notary, now) = (self.node.notary(), self.clock.now());
-        let gateway = Gateway::new(line, self.me, boot, fence, self.io.outputs(), notary, now);
+        let mut gateway = Gateway::new(line, self.me, boot, fence, self.io.outputs(), notary, now);
+        if let Some(epoch) = log::last_epoch_obeyed(&self.log_dir, &self.node.line) {
+            gateway.handle_logged(epoch);
+        }
         Ok(Life { gateway, log })
     }
 

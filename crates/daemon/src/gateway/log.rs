@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use baton_line::Record;
 use baton_model::{BootId, Epoch, GatewayId, Line};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::log_files;
 use crate::os::clock::{self, host_time};
@@ -40,6 +40,20 @@ impl Log {
         }
         self.file.append(t, Entry::of(record, &self.line))
     }
+}
+
+/// The epoch of the last command in the log, whichever life accepted it.
+pub fn last_epoch_obeyed(dir: &Path, line: &Line) -> Option<Epoch> {
+    #[derive(Deserialize)]
+    struct Logged {
+        kind: String,
+        epoch: Epoch,
+    }
+    let obeyed = |text: &[u8]| {
+        let Logged { kind, epoch } = serde_json::from_slice(text).ok()?;
+        (kind == "cycle" && line.roster().could_draw(epoch)).then_some(epoch)
+    };
+    log_files::read_backward(dir).find_map(|file| file.rsplit(|&b| b == b'\n').find_map(obeyed))
 }
 
 struct LogFile {
@@ -176,6 +190,26 @@ mod tests {
         paths.sort();
         let parse = |text: String| text.lines().map(|l| serde_json::from_str(l).unwrap()).collect();
         paths.iter().map(|path| parse(std::fs::read_to_string(path).unwrap())).collect()
+    }
+
+    #[test]
+    fn the_last_epoch_obeyed_is_found_behind_rejections_torn_lines_and_idle_lives() {
+        let (dir, line) = (tempfile::tempdir().unwrap(), Arc::new(baton_model::example(3)));
+        let start = |boot| Log::start(dir.path().into(), line.clone(), GatewayId(0), BootId(boot));
+        let mut log = start(1).unwrap();
+        assert_eq!(last_epoch_obeyed(dir.path(), &line), None);
+
+        for epoch in [Epoch(8), Epoch(17)] {
+            let cycle =
+                Record::Cycle { epoch, cycle: 1, input_age: Duration::ZERO, values: vec![] };
+            log.write(host_time(), &cycle).unwrap();
+        }
+        let (epoch, why) = (Epoch(24), baton_lease::Rejection::BadCertificate);
+        let rejected = Record::Rejected { epoch, holder: epoch.owner(), why, count: 1 };
+        log.write(host_time(), &rejected).unwrap();
+        log.file.file.write_all(br#"{"kind":"cycle","epoch":3"#).unwrap();
+        start(2).unwrap();
+        assert_eq!(last_epoch_obeyed(dir.path(), &line), Some(Epoch(17)));
     }
 
     #[test]

@@ -1,11 +1,12 @@
 //! The files of a gateway's log: their names, their compression and how long they are kept.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use flate2::Compression;
+use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
 
 use crate::disk::sync_entry;
@@ -59,6 +60,19 @@ pub fn tidy(dir: &Path, keep_bytes: u64) -> io::Result<()> {
     Ok(())
 }
 
+/// What each file holds, newest first. One that cannot be read gives as much as could be.
+pub fn read_backward(dir: &Path) -> impl Iterator<Item = Vec<u8>> + use<> {
+    list(dir).unwrap_or_default().into_iter().rev().map(|(_, path)| {
+        let mut text = Vec::new();
+        let is_plain = path.extension().is_some_and(|extension| extension == PLAIN);
+        _ = File::open(path).and_then(|mut file| match is_plain {
+            true => file.read_to_end(&mut text),
+            false => GzDecoder::new(file).read_to_end(&mut text),
+        });
+        text
+    })
+}
+
 /// Replaces a file with its gzip, and returns the new size. A crash leaves at least one of the two.
 fn compress(path: &Path) -> io::Result<u64> {
     let draft = path.with_file_name("compressing.tmp");
@@ -90,7 +104,7 @@ fn number_of(path: &Path) -> Option<u64> {
 
 #[cfg(test)]
 mod tests {
-    use std::io::{Read, Write};
+    use std::io::Write;
     use std::time::SystemTime;
 
     use super::*;
@@ -107,9 +121,7 @@ mod tests {
                 return fs::read_to_string(path).unwrap();
             }
             let mut text = "compressed ".to_owned();
-            flate2::read::GzDecoder::new(File::open(path).unwrap())
-                .read_to_string(&mut text)
-                .unwrap();
+            GzDecoder::new(File::open(path).unwrap()).read_to_string(&mut text).unwrap();
             text
         };
         list(dir).unwrap().into_iter().map(read).collect()
@@ -131,6 +143,7 @@ mod tests {
         [("a", 11), ("b", 9), ("c", 0)].into_iter().for_each(|(t, age)| add(dir.path(), t, age));
         tidy(dir.path(), KEEP_BYTES).unwrap();
         assert_eq!(contents(dir.path()), ["compressed a", "b", "c"]);
+        assert_eq!(read_backward(dir.path()).collect::<Vec<_>>(), [b"c", b"b", b"a"]);
     }
 
     #[test]

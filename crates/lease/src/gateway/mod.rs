@@ -133,6 +133,14 @@ impl Gate {
         self.schedule(now);
     }
 
+    /// An earlier life's log shows that it obeyed this epoch. Call this before any other input.
+    ///
+    /// A log is not synced, so it can only add to what the disk and the other nodes remember.
+    pub fn handle_logged(&mut self, epoch: Epoch) {
+        assert!(self.recall.is_some(), "the log was read after the start");
+        self.fence = self.fence.max(epoch);
+    }
+
     /// The fence of a [`Effect::Save`] is on disk.
     pub fn handle_saved(&mut self, fence: Epoch) {
         self.saved_fence = self.saved_fence.max(Some(fence));
@@ -282,10 +290,15 @@ impl Gate {
         let mut siblings = roster.gateway_ids().filter(|&gateway| gateway != self.me);
         let knows = |gateway| recall.answer_of(gateway).and_then(Memory::epoch).is_some();
         let waited = recall.asked_for(now);
-        let all_siblings = siblings.clone().all(|gateway| recall.answer_of(gateway).is_some());
+        let answered = siblings.clone().filter(|&gateway| recall.answer_of(gateway).is_some());
+        let (answered, all) = (answered.count(), siblings.clone().count());
+        let all_siblings = answered == all;
         let all_copies = roster.copy_ids().all(|copy| recall.is_live(copy));
         let by_sibling = siblings.any(knows) && (all_siblings || waited >= timing.retry * 4);
-        let as_last_resort = waited >= timing.lease && (all_copies || self.saved_fence.is_some());
+        // Our own disk may be old. If a sibling's is the one that is lost, it is not. And a gateway
+        // that is half of its line must not stop for want of a sibling.
+        let by_own_disk = self.saved_fence.is_some() && (answered > 0 || roster.gateways <= 2);
+        let as_last_resort = waited >= timing.lease && (all_copies || by_own_disk);
         if by_sibling || (all_siblings && all_copies) || as_last_resort {
             let newest = recall.newest().max(self.fence);
             self.recall = None;

@@ -94,6 +94,11 @@ impl Gateway {
         gateway
     }
 
+    /// An earlier life's log shows that it obeyed this epoch. Call this before any other input.
+    pub fn handle_logged(&mut self, epoch: Epoch) {
+        self.gate.handle_logged(epoch);
+    }
+
     /// Whether it is time to scan the I/O and call [`Self::handle_scan`].
     pub fn scan_is_due(&self, now: Now) -> bool {
         now.local >= self.metronome.due

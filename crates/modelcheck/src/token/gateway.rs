@@ -149,6 +149,11 @@ impl Tokens {
         require(self.may_speak(&gateway) || !self.keeps(Rule::SilenceBeforeLearning))?;
         let copies_remember = self.keeps(Rule::SurvivorCeiling) && !self.survivors_forget;
         let answer = match source {
+            Source::OwnDisk if self.gateways > 2 && self.keeps(Rule::OwnDiskIsNotEnough) => {
+                let has_lost_disk = |sibling: &Gateway| sibling.saved_fence.is_none();
+                require(state.gateways[..self.gateways].iter().any(has_lost_disk))?;
+                gateway.saved_fence?
+            }
             Source::OwnDisk if self.keeps(Rule::BlankDiskWaits) => gateway.saved_fence?,
             Source::OwnDisk => 0,
             Source::Sibling(sibling) => match state.gateways[sibling] {

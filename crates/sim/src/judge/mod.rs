@@ -197,7 +197,8 @@ impl Judge {
 
     /// The guarantees allow for a minority of the copies' disks, and one gateway's. But until a
     /// majority has driven after a token, only its survivor and the gateways remember its epoch,
-    /// so the survivor's disk and a gateway's must not both go, and a gateway's must not be old.
+    /// so the survivor's disk and a gateway's must not both go. Nor may a gateway's be old on a line
+    /// of one or two, where only its log, which is not simulated, stands behind it.
     pub fn may_damage(&self, node: NodeId, damage: Damage) -> bool {
         let is_copy = |node: &NodeId| matches!(node, NodeId::Copy(_));
         let others = self.damaged.keys().filter(|&n| *n != node && is_copy(n) == is_copy(&node));
@@ -205,7 +206,7 @@ impl Judge {
         let most = if is_copy(&node) { usize::from(roster.copies) - roster.majority() } else { 1 };
         let forgets = |(epoch, lost): (&Epoch, &BTreeSet<NodeId>)| {
             let mut lost = lost.iter().chain([&node]);
-            (damage == Damage::Old && !is_copy(&node))
+            (damage == Damage::Old && !is_copy(&node) && roster.gateways <= 2)
                 || (lost.clone().any(|&n| n == epoch.owner().into()) && !lost.all(is_copy))
         };
         others.count() < most && !self.lost_since_token.iter().any(forgets)

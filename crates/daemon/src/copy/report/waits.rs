@@ -130,7 +130,8 @@ fn for_neighbours(status: &Status) -> impl Iterator<Item = Wait> {
     different.chain(undriven.map(|gateway| {
         wait(
             format!("gateway {} takes no commands", gateway.name),
-            "if this lasts, check that it runs, is connected and has room for its log",
+            "if this lasts, check that it runs, is connected and has room for its log; one that has \
+             just started must also reach another gateway, or every copy",
         )
     }))
 }

@@ -56,6 +56,30 @@ fn a_gateway_with_an_old_disk_learns_of_the_token_from_its_sibling() {
 }
 
 #[test]
+fn a_gateway_with_an_old_disk_obeys_nobody_until_it_hears_one_of_two_siblings() {
+    let mut story = Story::driven(Setup { gateways: 3, ..Setup::default() });
+    let away = story.part(&[A, B], &[C, G1, G2, G3]);
+    story.wait(2_000);
+    let token = story.token_for(C, MINUTE);
+    story.world.present(copy(C), token);
+    story.wait(500);
+    let token_epoch = story.epoch_at(G1).expect("the survivor drives");
+
+    // All who know of the token are gone, and the majority that returns never heard of it.
+    story.inject_at(&[C, G3], Fault::Kill);
+    let down = story.inject(Fault::Kill(G2));
+    story.restart_with(G1, Damage::Old);
+    story.heal(away);
+    story.wait(6_000);
+    assert_eq!(story.epoch_at(G1), None);
+
+    story.heal(down);
+    story.wait(4_000);
+    assert!(story.epoch_at(G1) > Some(token_epoch));
+    story.end();
+}
+
+#[test]
 fn a_gateway_obeys_no_token_that_a_blackout_could_make_it_forget() {
     let (mut story, away) = outage();
     let full = story.inject_at(&[G1, G2], Fault::DiskFull);
