@@ -20,9 +20,6 @@ pub(super) struct Campaign {
     pub is_out_of_touch: bool,
     /// The gateways for which each copy last said that it has a promise standing.
     bound: Vec<Gateways>,
-    /// Until when the gateways should take to answer the canvass, at the pace that they reported.
-    answers_due: Option<LocalTime>,
-    was_answered_in_time: bool,
     phase: Phase,
     phase_began: LocalTime,
     next_retry: LocalTime,
@@ -64,8 +61,6 @@ impl Campaign {
             accused_still_drives: false,
             is_out_of_touch: false,
             bound,
-            answers_due: None,
-            was_answered_in_time: false,
             phase,
             phase_began: now,
             next_retry: now,
@@ -136,10 +131,6 @@ impl Campaign {
         rng: &mut fastrand::Rng,
         out: &mut Outbox,
     ) -> Progress {
-        if let Phase::Canvassing { echoes, .. } = self.phase {
-            let due = *self.answers_due.get_or_insert(now + watch.pace(now) * 2);
-            self.was_answered_in_time |= now <= due && watch.reach(now).without(echoes).is_empty();
-        }
         if let Some(next) = self.next_phase(now, watch, out) {
             (self.phase, self.phase_began, self.next_retry) = (next, now, now);
         }
@@ -201,13 +192,8 @@ impl Campaign {
                         > reach.without(self.grievance.forsaken).len();
                 let is_heard = !reach.is_empty() && (unanswered.is_empty() || is_enough);
                 let epoch = watch.newest_fence().max(*newest).next_for(self.me);
-                let is_sure =
-                    self.was_answered_in_time || now - self.phase_began >= out.timing.cycle * 3;
-                (self.grievance.is_proven
-                    && is_sure
-                    && is_heard
-                    && backers.len() >= out.roster.majority())
-                .then(|| Phase::Claiming(Certificate::unsigned(epoch)))
+                (self.grievance.is_proven && is_heard && backers.len() >= out.roster.majority())
+                    .then(|| Phase::Claiming(Certificate::unsigned(epoch)))
             }
             Phase::Claiming(claim) if claim.signature_count() >= out.roster.majority() => {
                 out.tell(Event::Elected(claim.body, self.grievance.cause));
