@@ -26,6 +26,9 @@ pub(crate) struct Pulse {
     /// The mean time from a scan to its command, and the mean deviation from that.
     response: Duration,
     deviation: Duration,
+    /// How many of the latest commands took longer than the pace.
+    late_in_a_row: u64,
+
     /// When to ask again, while a command is owed.
     next_repeat: Option<LocalTime>,
     repeats: u32,
@@ -42,6 +45,7 @@ impl Pulse {
             cycle,
             response: Duration::ZERO,
             deviation: Duration::ZERO,
+            late_in_a_row: 0,
             next_repeat: None,
             repeats: 0,
             asked: 0,
@@ -112,10 +116,15 @@ impl Pulse {
 
     /// Learns from a command that came `took` after its scan.
     pub fn measure(&mut self, took: Duration) {
-        // One blackout must not slow detection for long, but a slow network is learned in a few cycles.
-        let took = took.min(self.pace() * 2);
-        self.deviation = (self.deviation * 7 + took.abs_diff(self.response)) / 8;
-        self.response = (self.response * 7 + took) / 8;
+        // One late command is an accident, and must not slow detection. Two in a row are the network,
+        // which must be learned before its delays are taken for the holder's failure.
+        self.late_in_a_row = if took > self.pace() { self.late_in_a_row + 1 } else { 0 };
+        let (took, weight) = match self.late_in_a_row {
+            0 | 1 => (took.min(self.pace() * 2), 8),
+            _ => (took.min(self.cycle), 3),
+        };
+        self.deviation = (self.deviation * (weight - 1) + took.abs_diff(self.response)) / weight;
+        self.response = (self.response * (weight - 1) + took) / weight;
     }
 
     /// The holder has shown itself in good order. Returns whether the others have heard enough
