@@ -186,8 +186,9 @@ impl Term {
                 number,
             });
             // The next report after this time brings the renewal. The jitter keeps lines out of step.
-            let early = timing.cycle.min(timing.renew).mul_f64(rng.f64());
-            (self.next_renewal, self.next_retry) = (now + (timing.renew - early), now);
+            let interval = watch.renewal_interval(now);
+            let early = timing.cycle.min(interval).mul_f64(rng.f64());
+            (self.next_renewal, self.next_retry) = (now + (interval - early), now);
         }
         if !self.requests.is_empty() && out.fires(now, &mut self.next_retry, retry) {
             self.ask(now, watch, out);

@@ -175,6 +175,13 @@ impl Watch {
         is_quiet(self.pace(now), self.timing.cycle)
     }
 
+    /// How often to renew. A slow network spends part of each lease in delivering it, so that less is
+    /// left to outlast a burst of loss. Renewing sooner gives that time back.
+    pub fn renewal_interval(&self, now: LocalTime) -> Duration {
+        let is_slow = self.pace(now) > self.timing.cycle / 2;
+        if is_slow { self.timing.renew / 2 } else { self.timing.renew }
+    }
+
     /// How soon to repeat a question on which a takeover waits.
     pub fn retry(&self, now: LocalTime) -> Duration {
         (self.pace(now) / 3).max(shortest_pace(self.timing.cycle)).min(self.timing.retry)
