@@ -16,6 +16,7 @@ The baseline, against which later figures are compared, is commit `c32ab63`. Thr
 - [Revoking a lease instead of outliving it](takeover-by-fence.md): noticing a failure without being fooled, and where each millisecond goes.
 - [The gap, measured](the-gap-measured.md): three designs on three networks, against the baseline and etcd, and the targets missed.
 - [A token is a change of voters](tokens-as-leases.md), not a second protocol.
+- [A gateway with an old disk](a-gateway-with-an-old-disk.md): a limit that was really a bug, and why some of it must remain.
 - [Why the lease is not kept in etcd](why-not-etcd.md): a gateway cannot check its lease, and it breaks the 2 s promise at its defaults.
 - [A fence and a write in flight](a-fence-and-a-write-in-flight.md): what Modbus does to the one rule, why the safe state is not a command, and the limit that remains.
 

@@ -70,6 +70,30 @@ Zero in ten line-hours is not never: the row before had two with the same renewa
 What virtual time could not show was the shared queue. See
 [sharing a congested network](sharing-a-congested-network.md).
 
+## Three doubts about congestion
+
+Short real runs left three questions, each resting on one or three events. Virtual time gives enough of them
+(`cargo test -p baton-line survey_without_faults -- --ignored --nocapture`).
+
+**Does fencing lengthen the gaps when nothing fails?** In three real runs of 10 s its longest gap had been 40 to 142 ms worse than with waiting. It does not. Over 600 minutes each, a minute's longest
+gap had a median of 531 ms with the fence and 532 without, and a p99 of 743 and 764. Those gaps are single bursts of loss on one link, which no design of takeover touches.
+
+**Where do needless takeovers come from?** Steady congestion causes 0.14 to 0.3 in a line-hour. Its *onset* is far worse: 1.5% of lines changed hands in the first 1.3 s, while the
+gateways still expected answers at a quiet network's pace. On 60 lines that is about one for each onset, which is what we had seen.
+
+| 4,000 onsets; 1,500 kills on each network | Needless takeovers | Busy: p50 / p99 | Congested: p50 / p99 |
+|---|---|---|---|
+| Each command moves the pace by an eighth | 61 | 295 / 348 | 805 / 1,217 |
+| A candidate waits longer if its canvass was slower than the pace (SLOWCANVASS) | 44 | 295 / 348 | 807 / 1,221 |
+| **The second late command in a row moves it by a third** | 28 | 295 / 351 | 805 / 1,230 |
+| Both | 21 | 295 / 351 | 807 / 1,230 |
+
+We expected more of the canvass, since it measures the network just when it matters. It added state to the campaign for little, and went again.
+
+**Why does a lease still lapse?** Five did in 50 congested line-hours, so the earlier zero was luck. A lease is good for 1,227 ms from its stamp, but on that network it can be some 550 ms old
+before the next one reaches the gateway, and among millions of bursts a few outlast the rest. The holder now renews twice as often while the pace is over half a cycle. The same 50 line-hours then had **no lapse**,
+and 9 needless takeovers against 7. A healthy or busy network sees no change.
+
 ## Not built
 
 - **Moving outputs at a fixed point of the cycle,** say 70 ms after the scan. A takeover would then fit inside

@@ -31,8 +31,6 @@ electorates, a majority's or a token's, then meet at each gateway.
 
 ## What remains
 
-A gateway with a blank or old disk learns of past tokens from a sibling. If no sibling that
-co-signed answers within a lease, it goes by its own disk, or by all the copies. It can then accept
-a majority's epoch that is lower than a token's, if that disk was rolled back or the survivor's was
-lost too. The alternative is a gateway that never starts while its siblings are down. No two
-copies drive that gateway at once even then: its silent start outlasts the token's last lease.
+A token's epoch is known to few nodes, and a gateway that loses its disk can forget it. At first we
+accepted that for any old disk. [A gateway with an old disk](a-gateway-with-an-old-disk.md) tells how that was
+narrowed, and why it cannot be closed altogether.
