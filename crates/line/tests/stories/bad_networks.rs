@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use baton_lease::{Closure, Event};
 use baton_line::Record;
-use baton_model::{Line, Takeover};
+use baton_model::{CopyId, GatewayId, Line, Takeover};
 
 use crate::network::{Kind, Network};
 use crate::stage::{Stage, ms};
@@ -50,6 +50,30 @@ fn kill(kind: Kind, takeover: Takeover, seed: u64) -> [Duration; 3] {
         first(|e| matches!(e, Event::Elected(..))),
         first(|e| matches!(e, Event::Leased(_))),
     ]
+}
+
+/// Cuts the holder from `lost` gateways and perhaps a peer, while it keeps the rest. With `dying`,
+/// another gateway dies a moment later. Returns how long after that some living gateway was dark.
+fn cut_from_gateways(kind: Kind, lost: u8, dying: bool, seed: u64) -> Duration {
+    let mut stage = stage(kind, Takeover::Fence, seed);
+    stage.run(ms(1000));
+    let holder = stage.epoch().owner();
+    (0..lost).for_each(|gateway| stage.cut_one_way(holder, GatewayId(gateway)));
+    if seed.is_multiple_of(2) {
+        stage.cut_one_way(holder, CopyId((holder.0 + 1) % stage.line.roster().copies));
+    }
+    if dying {
+        stage.run(ms(seed * 7 % 400));
+        stage.kill(GatewayId(3));
+    }
+    let struck = stage.time;
+    stage.run(ms(4000));
+    let dark = |gateway| {
+        let times = stage.commands(GatewayId(gateway)).map(|(time, _)| time);
+        let times = times.filter(|&time| time > struck).chain([stage.time]);
+        times.fold((struck, ms(0)), |(last, most), time| (time, most.max(time - last))).1
+    };
+    (0..3).map(dark).max().unwrap()
 }
 
 /// A minute without a fault.
@@ -142,6 +166,22 @@ fn survey_of_kills() {
             times.sort_unstable();
             let [p50, p99, most] = [2000, 3960, 3999].map(|rank| times[rank]);
             println!("{kind:?}, 4,000 kills, {name}: p50 {p50}, p99 {p99}, worst {most} ms");
+        }
+    }
+}
+
+#[test]
+#[ignore = "a measurement, which takes minutes"]
+fn survey_of_lost_gateways() {
+    for kind in [Kind::Quiet, Kind::Congested, Kind::Saturated] {
+        for (lost, dying) in [(1, false), (2, false), (1, true), (2, true)] {
+            let mut gaps = over_seeds(1000, |seed| cut_from_gateways(kind, lost, dying, seed));
+            gaps.sort_unstable();
+            let late = gaps.iter().filter(|&&gap| gap > ms(2000)).count();
+            let [p50, p99, most] = [500, 990, 999].map(|rank| gaps[rank].as_millis());
+            println!(
+                "{kind:?}, {lost} lost, dying {dying}: p50 {p50}, p99 {p99}, worst {most}; {late} late"
+            );
         }
     }
 }

@@ -22,6 +22,8 @@ pub enum Kind {
     Busy,
     /// 10% loss in bursts of 50 ms on average, and a delay of 30 ms on average.
     Congested,
+    /// The same, with the shared queue full: 50 ms more, and 5% more loss.
+    Saturated,
     /// A second in a queue, which is too long for any lease.
     Swamped,
 }
@@ -48,13 +50,17 @@ impl Network {
             Kind::Busy => {
                 (dice.f64() >= 0.01).then(|| now + Duration::from_micros(dice.u64(..20_000)))
             }
-            Kind::Congested => {
+            Kind::Congested | Kind::Saturated => {
                 let (is_lossy, until) = self.bursts.entry((from, to)).or_default();
                 while *until <= now {
                     *is_lossy = !*is_lossy;
                     *until += exponential(if *is_lossy { 50.0 } else { 450.0 });
                 }
-                (!*is_lossy).then(|| now + exponential(30.0))
+                let due = (!*is_lossy).then(|| now + exponential(30.0))?;
+                match self.kind {
+                    Kind::Congested => Some(due),
+                    _ => (dice.f64() >= 0.05).then(|| due + Duration::from_millis(50)),
+                }
             }
         }
     }
