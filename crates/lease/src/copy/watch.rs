@@ -19,6 +19,8 @@ const COMPLAINTS_WHEN_QUIET: u32 = 4;
 const COMPLAINTS_CORROBORATED: u32 = 3;
 /// ...and often one or two.
 const COMPLAINTS_UNCORROBORATED: u32 = 6;
+/// For how many cycles one gateway must complain, if most do not. Two need half as long.
+const LINK_CYCLES: u32 = 7;
 
 #[derive(Debug)]
 pub(super) struct Watch {
@@ -195,14 +197,14 @@ impl Watch {
             _ => COMPLAINTS_UNCORROBORATED,
         };
         let suspicion = || {
-            let grievance = self.grievance_at(now, enough - 1)?;
+            let grievance = self.grievance_at(now, enough - 1, LINK_CYCLES / 2)?;
             Some(Grievance { is_proven: false, ..grievance })
         };
-        self.grievance_at(now, enough).or_else(suspicion)
+        self.grievance_at(now, enough, LINK_CYCLES).or_else(suspicion)
     }
 
-    /// The grievance, if so many complaints in a row are `enough`.
-    fn grievance_at(&self, now: LocalTime, enough: u32) -> Option<Grievance> {
+    /// The grievance, if so many complaints in a row are `enough`, and a link is lost after `cycles`.
+    fn grievance_at(&self, now: LocalTime, enough: u32, cycles: u32) -> Option<Grievance> {
         let accused = self.ready(now).map(|heard| heard.report.quote.fence).max()?;
         let reach = self.reach(now);
         if accused.is_token() {
@@ -219,11 +221,13 @@ impl Watch {
             Takeover::Wait => self.timing.lease / 5,
         });
         // One link alone fails far more often than several together, so it must fail for longer.
-        let long_forsaken = forsaken_for(self.timing.cycle * 8).len();
+        let span = self.timing.cycle * cycles;
+        let is_some_lost = !forsaken_for(span).is_empty() || forsaken_for(span / 2).len() > 1;
+        let is_all_lost = forsaken_for(span / 2) == reach;
         let most_are_forsaken = forsaken.len() * 2 > reach.len();
         let cause = if most_are_forsaken && self.ready(now).all(|h| h.report.idle.is_none()) {
             Cause::Vacant
-        } else if (1..reach.len()).contains(&long_forsaken) {
+        } else if is_some_lost && !is_all_lost {
             Cause::GatewaysLost
         } else {
             most_are_forsaken.then_some(Cause::HolderFailed)?
