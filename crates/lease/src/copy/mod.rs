@@ -242,7 +242,7 @@ impl Elector {
                 if lease.epoch.owner() == from =>
             {
                 let renewal = Renewal { epoch: lease.epoch, at: now.local, serving, present };
-                voter.handle_renew(now, &lease, release, renewal, ceiling, out);
+                voter.handle_renew(now, &lease, release, renewal, &self.watch, ceiling, out);
             }
             (_, Some(campaign), Message::Backing { attempt, promised, bound }) => {
                 campaign.handle_backing(from, attempt, promised, bound);

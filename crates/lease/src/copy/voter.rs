@@ -100,7 +100,7 @@ impl Voter {
         });
         let is_taken = self.shelters_claimant(now.local, from, watch, out);
         if !(is_old_news || we_reach_more || holder_does_as_well || is_taken) {
-            let (promised, bound) = (self.promised, self.promises.bound(now.patient));
+            let (promised, bound) = (self.promised, self.bound(now, watch));
             out.send(from, Message::Backing { attempt: canvass.attempt, promised, bound });
         }
     }
@@ -124,6 +124,7 @@ impl Voter {
         lease: &Lease,
         release: Release,
         renewal: Renewal,
+        watch: &Watch,
         ceiling: &mut Ceiling,
         out: &mut Outbox,
     ) {
@@ -138,7 +139,7 @@ impl Voter {
         let holder = lease.epoch.owner();
 
         if self.first_signed_at.is_none() {
-            out.send(holder, Message::Bound(self.promises.bound(now.patient)));
+            out.send(holder, Message::Bound(self.bound(now, watch)));
         }
         if !self.promises.forbid(now.patient, lease, release) {
             self.promises.make(now.patient, lease, out.timing.lease);
@@ -146,6 +147,12 @@ impl Voter {
             let Lease { epoch, asked, .. } = *lease;
             out.send(holder, Message::Vote { epoch, asked, signature: out.sign(lease) });
         }
+    }
+
+    /// The gateways whose promises will still stand when a fence that is begun on hearing this
+    /// has come round. A claimant that waited for their very end would add that time to the gap.
+    fn bound(&self, now: Now, watch: &Watch) -> Gateways {
+        self.promises.bound(now.patient + watch.pace(now.local) * 4)
     }
 
     /// Promises `epoch` if that is allowed.
