@@ -1,7 +1,5 @@
 //! What a signature on a lease commits its signer to. This is the rule that keeps windows apart.
 
-use std::time::Duration;
-
 use baton_model::{Epoch, GatewayId, Gateways, PatientTime, Stamp};
 use serde::{Deserialize, Serialize};
 
@@ -49,12 +47,14 @@ impl Promises {
             && self.open.iter().any(|promise| now < promise.until && !is_void(promise))
     }
 
-    /// Records a signature on a lease that they do not forbid.
-    pub fn make(&mut self, now: PatientTime, lease: &Lease, span: Duration) {
+    /// Records a signature on a lease that they do not forbid. `until` says by when a quote's
+    /// gateway will surely have stopped obeying it.
+    pub fn make(&mut self, now: PatientTime, lease: &Lease, until: impl Fn(&Quote) -> PatientTime) {
         assert!(lease.epoch >= self.epoch, "granted an epoch older than the last");
         self.open.retain(|promise| lease.epoch == self.epoch && now < promise.until);
         for quote in &lease.quotes {
-            let promise = Promise { gateway: quote.gateway, stamp: quote.stamp, until: now + span };
+            let promise =
+                Promise { gateway: quote.gateway, stamp: quote.stamp, until: until(quote) };
             match self.open.iter_mut().find(|open| open.is_about(quote)) {
                 Some(open) if open.stamp.precedes(quote.stamp) => *open = promise,
                 // A lease counts from its stamp, so a dead gateway's last one binds us only once.

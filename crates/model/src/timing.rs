@@ -31,6 +31,11 @@ impl Timing {
     pub fn usable_lease(&self) -> Duration {
         self.lease * (100 - self.drift_percent) / (100 + self.drift_percent)
     }
+
+    /// The most that another clock can count while one counts `span`.
+    pub fn on_another_clock(&self, span: Duration) -> Duration {
+        span * (100 + self.drift_percent) / (100 - self.drift_percent)
+    }
 }
 
 impl Default for Timing {

@@ -143,7 +143,7 @@ impl Elector {
     /// Takes the report that came with a gateway's scan.
     pub fn handle_report(&mut self, now: Now, from: GatewayId, report: Report) {
         self.out.wake_at(now.local);
-        if report.fits(self.out.roster, from) && self.watch.hear(now.local, report) {
+        if report.fits(self.out.roster, from) && self.watch.hear(now, report) {
             let survival = self.survival.as_mut().map(|survival| &mut survival.term);
             for term in self.term.iter_mut().chain(survival) {
                 term.handle_report(now.local, &report, &self.watch);

@@ -9,7 +9,7 @@ use super::watch::Watch;
 use crate::message::Canvass;
 use crate::outbox::Outbox;
 use crate::promises::{Promises, Release};
-use crate::{Lease, Message};
+use crate::{Lease, Message, Quote};
 
 #[derive(Debug)]
 pub(super) struct Voter {
@@ -142,7 +142,8 @@ impl Voter {
             out.send(holder, Message::Bound(self.bound(now, watch)));
         }
         if !self.promises.forbid(now.patient, lease, release) {
-            self.promises.make(now.patient, lease, out.timing.lease);
+            let until = |quote: &Quote| watch.issued_by(now.patient, quote) + out.timing.lease;
+            self.promises.make(now.patient, lease, until);
             self.first_signed_at.get_or_insert(now.local);
             let Lease { epoch, asked, .. } = *lease;
             out.send(holder, Message::Vote { epoch, asked, signature: out.sign(lease) });

@@ -6,7 +6,9 @@
 
 use std::time::Duration;
 
-use baton_model::{BootId, Epoch, GatewayId, Gateways, Line, LocalTime, Takeover, Timing};
+use baton_model::{
+    BootId, Epoch, GatewayId, Gateways, Line, LocalTime, Now, PatientTime, Takeover, Timing,
+};
 
 use super::Cause;
 use crate::gateway::{is_quiet, shortest_pace};
@@ -36,6 +38,8 @@ pub(super) struct Watch {
 pub(super) struct Heard {
     pub report: Report,
     pub at: LocalTime,
+    patiently_at: PatientTime,
+
     /// Whether two scans or more were lost before this.
     pub was_missed: bool,
     previous_life: Option<BootId>,
@@ -71,7 +75,7 @@ impl Watch {
     }
 
     /// Returns whether the report is news, rather than a repeat or a straggler.
-    pub fn hear(&mut self, now: LocalTime, report: Report) -> bool {
+    pub fn hear(&mut self, Now { local: now, patient }: Now, report: Report) -> bool {
         let slot = &mut self.gateways[report.quote.gateway.index()];
         let stamp = report.quote.stamp;
         let last = slot.filter(|last| last.report.quote.stamp.boot() == stamp.boot());
@@ -102,6 +106,8 @@ impl Watch {
         *slot = Some(Heard {
             report,
             at: now,
+            patiently_at: patient,
+
             was_missed,
             previous_life,
             complaints,
@@ -124,6 +130,18 @@ impl Watch {
 
     pub fn last_heard(&self, gateway: GatewayId) -> Option<&Heard> {
         self.gateways.get(gateway.index())?.as_ref()
+    }
+
+    /// The latest time at which the gateway can have issued this stamp. A stamp that we have heard
+    /// was issued before we heard it, and one a little later, at most that much later.
+    pub fn issued_by(&self, now: PatientTime, quote: &Quote) -> PatientTime {
+        let by_hearing = self.last_heard(quote.gateway).and_then(|heard| {
+            let heard_stamp = heard.report.quote.stamp;
+            let later_by = quote.stamp.since(heard_stamp)?;
+            (later_by <= self.timing.cycle * 2)
+                .then(|| heard.patiently_at + self.timing.on_another_clock(later_by))
+        });
+        by_hearing.map_or(now, |time| time.min(now))
     }
 
     /// The gateways heard lately, those that are still starting included.

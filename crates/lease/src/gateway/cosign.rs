@@ -34,7 +34,7 @@ impl Gate {
             && !self.hides_fence()
             && !self.cosigned.forbid(now.patient, lease, Release::Fence)
         {
-            self.cosigned.make(now.patient, lease, self.out.timing.lease);
+            self.cosigned.make(now.patient, lease, |_| now.patient + self.out.timing.lease);
             let signature = self.out.sign(lease);
             self.out.send(from, Message::Vote { epoch, asked: lease.asked, signature });
         }
