@@ -106,6 +106,16 @@ fn output_is_back_within_two_seconds_on_a_congested_network() {
 }
 
 #[test]
+fn a_holder_that_loses_some_gateways_to_a_congested_network_is_replaced_within_two_seconds() {
+    for (lost, seed) in (0..100).flat_map(|seed| [(1, seed), (2, seed)]) {
+        for (kind, dying) in [(Kind::Saturated, false), (Kind::Congested, true)] {
+            let dark = cut_from_gateways(kind, lost, dying, seed);
+            assert!(dark < ms(2000), "{kind:?}, {lost} lost, seed {seed}: {dark:?}");
+        }
+    }
+}
+
+#[test]
 fn a_bad_network_alone_neither_moves_the_line_nor_ends_its_lease() {
     for (kind, seed) in (0..15).flat_map(|seed| [(Kind::Busy, seed), (Kind::Congested, seed)]) {
         let (elections, lapses, _) = minute(kind, Takeover::Fence, seed);

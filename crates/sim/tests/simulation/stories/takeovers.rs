@@ -54,6 +54,23 @@ fn the_slowest_gateway_stops_before_the_fastest_voters_are_free() {
 }
 
 #[test]
+fn voters_that_missed_a_gateways_last_stamps_still_outwait_it() {
+    for (missed, delay) in
+        [100, 200, 400].into_iter().flat_map(|missed| (0..15).map(move |step| (missed, step * 20)))
+    {
+        let mut story = Story::driven(Setup::default());
+        story.inject_at(&[A, G1], |node| Fault::ClockRate(node, -10));
+        story.inject_at(&[B, C], |node| Fault::ClockRate(node, 10));
+        story.wait(1_000 + delay);
+        story.cut(&[G1], &[B, C]);
+        story.wait(missed);
+        story.part(&[A, G1], &[B, C, G2]);
+        story.wait(2_000);
+        ends_with_a_successor_at_g2_alone(story);
+    }
+}
+
+#[test]
 fn a_gateway_that_slept_through_a_takeover_does_not_obey_the_old_holder_on_waking() {
     let mut story = Story::driven(Setup::default());
     story.inject(Fault::ClockRate(A, -100));
