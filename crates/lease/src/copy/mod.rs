@@ -241,8 +241,9 @@ impl Elector {
             (Some(voter), _, Message::Renew { lease, release, serving, present })
                 if lease.epoch.owner() == from =>
             {
-                let renewal = Renewal { epoch: lease.epoch, at: now.local, serving, present };
-                voter.handle_renew(now, &lease, release, renewal, &self.watch, ceiling, out);
+                let renewal =
+                    Renewal { epoch: lease.epoch, at: now.local, serving, present, release };
+                voter.handle_renew(now, &lease, renewal, &self.watch, ceiling, out);
             }
             (_, Some(campaign), Message::Backing { attempt, promised, bound }) => {
                 campaign.handle_backing(from, attempt, promised, bound);

@@ -33,6 +33,7 @@ pub(super) struct Renewal {
     pub at: LocalTime,
     pub serving: Gateways,
     pub present: Copies,
+    pub release: Release,
 }
 
 impl Voter {
@@ -122,7 +123,6 @@ impl Voter {
         &mut self,
         now: Now,
         lease: &Lease,
-        release: Release,
         renewal: Renewal,
         watch: &Watch,
         ceiling: &mut Ceiling,
@@ -141,7 +141,7 @@ impl Voter {
         if self.first_signed_at.is_none() {
             out.send(holder, Message::Bound(self.bound(now, watch)));
         }
-        if !self.promises.forbid(now.patient, lease, release) {
+        if !self.promises.forbid(now.patient, lease, renewal.release) {
             let until = |quote: &Quote| watch.issued_by(now.patient, quote) + out.timing.lease;
             self.promises.make(now.patient, lease, until);
             self.first_signed_at.get_or_insert(now.local);
