@@ -84,7 +84,7 @@ gateways still expected answers at a quiet network's pace. On 60 lines that is a
 | 4,000 onsets; 1,500 kills on each network | Needless takeovers | Busy: p50 / p99 | Congested: p50 / p99 |
 |---|---|---|---|
 | Each command moves the pace by an eighth | 61 | 295 / 348 | 805 / 1,217 |
-| A candidate waits longer if its canvass was slower than the pace (SLOWCANVASS) | 44 | 295 / 348 | 807 / 1,221 |
+| A candidate waits longer if its canvass was slower than the pace (`b3fa092`) | 44 | 295 / 348 | 807 / 1,221 |
 | **The second late command in a row moves it by a third** | 28 | 295 / 351 | 805 / 1,230 |
 | Both | 21 | 295 / 351 | 807 / 1,230 |
 

@@ -82,7 +82,9 @@ Tokens were added to the episodes before the last run, so the first six seeds no
 than one might think: it was judged 31 times in that last run, because a second fault or a lost majority voids it. The named scenarios and the
 benchmarks are its better test.
 
-## Thirty minutes on sixty lines: failed
+## Thirty minutes on sixty lines
+
+### The first run: failed
 
 `baton drill random --lines 60 --copies mixed --duration 30m --seed 2027`, at 3a7c718, applied about 40,000 faults, with 6,119 changes of holder and
 3.3 million commands. G1 to G3, G5 to G8 and the windows held, with nothing excused. **G4 was broken in 398 of 1,600 checks.** Twice the whole plant
@@ -98,4 +100,10 @@ holder, every copy canvassed every 50 ms, and the lease plane sent **18,040 mess
 the stopped lines would keep it swamped. A canvass is now repeated less often the longer the line has needed a holder, down to every 400 ms, which gives 4,040
 (`a_line_that_a_swamped_network_has_stopped_does_not_keep_it_swamped`). We have not counted the point plane's messages in that state.
 
-The drill has not been run since that change. Until it passes, on a machine doing nothing else, this is open.
+### The second run: failed
+
+The same command at `9bf1fc4`, with 26 cores to itself, applied 49,492 faults, with 7,694 changes of holder. At every sighting at least 41 of the 60 lines were driven, so the plant-wide outages were gone.
+**G4 was broken in 2 of 1,539 checks**, by 14 and 177 ms. Both were real, and led to [three changes](when-a-holder-loses-some-gateways.md).
+
+Nor had the first failure been only the machine's fault. To test our account of it we built its conditions on purpose: the `deep-queue` scenario puts the plant behind a queue 1.5 s deep, with a quarter more capacity than it needs in health, and stalls
+every copy for 3 s. **Twenty seconds later no line had come back.** The plant's own attempts to recover kept the queue full, and so kept every lease too late to use. Any switch with deep buffers could have done the same.

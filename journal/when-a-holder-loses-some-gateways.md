@@ -1,0 +1,46 @@
+# When a holder loses some of its gateways
+
+## The problem
+
+The second [thirty-minute drill](what-the-drills-found.md#thirty-minutes-on-sixty-lines) broke G4 twice in 1,539 checks. Both were on the congested network, and in both the holder was alive and had kept two of its four gateways.
+
+| | The cut | A successor was | Output was back after |
+|---|---|---|---|
+| Line 44 | the holder from a peer and two gateways | fencing at 1,473 ms | 2,014 ms |
+| Line 20 | the same, one way; 333 ms later one of those gateways was cut from everybody | fencing at about 1,850 ms | 2,177 ms |
+
+All our tuning had been for a holder that fails outright. These are the two slow paths: *most* gateways do not complain, so a long hysteresis applies; and a gateway that cannot be fenced must be outwaited. Each fits into 2 s on a quiet network.
+The logs also showed inputs 170 ms old where our model of that network gave 60. Under the drill's load the shared queue is full, which adds 50 ms each way, and the model had no queue.
+
+## Options
+
+We added that network to the stories as *saturated*, and both faults (`cargo test -p baton-line survey_of_lost -- --ignored --nocapture`). It was far worse than two in 1,539 had suggested.
+Each cell is 1,000 runs: the median and p99 in ms, and **how many took over 2 s**. Each row includes those above it.
+
+| One gateway lost to the holder | Congested | Saturated | Congested, and another dies | Saturated, and another dies |
+|---|---|---|---|---|
+| As it was | 1,316; 1,679; **0** | 1,769; 2,112; **62** | 1,870; 2,359; **168** | 2,254; 2,703; **927** |
+| Canvass during the hysteresis, and shorten it (`9f80fd6`) | 1,124; 1,449; **0** | 1,437; 1,812; **1** | 1,841; 2,222; **104** | 2,158; 2,511; **831** |
+| Fence ahead of the promise's end (`0fc5b13`) | the same | the same | 1,676; 1,986; **8** | 1,903; 2,229; **222** |
+| Count a promise from the stamp (`465c385`) | the same | the same | 1,566; 1,833; **1** | 1,764; 2,109; **31** |
+| Repeat a first command every 25 ms: not kept | 1,119; 1,444; **0** | 1,430; 1,777; **0** | 1,562; 1,791; **0** | 1,754; 2,080; **21** |
+
+**The hysteresis** was 800 ms of complaints, and only then did the canvass begin. A canvass changes nothing, so it now begins half way. The wait is 700 ms for one gateway and 350 for two, whose links seldom fail together.
+With two lost on a quiet network, the median fell from 959 to 457 ms.
+
+**The fence** waited until no promise stood for a gateway that was out of reach, because fencing stops the old holder at the gateways that it still serves. But the fence then needs four more hops. A voter now
+says which promises will still stand four paces hence. That is advice: what a voter may *sign* is unchanged. The price is that those gateways go dark a little sooner.
+
+**The promise** ran for a lease from the moment of signing, though the gateway counts from its stamp. A dying gateway's last stamp reaches the voters in the holder's next renewal, up to half a second later, and all that time was
+added to the wait. But a voter hears the gateways itself. A stamp that it has heard was issued before it heard it, and one that reads a little later was issued at most that much later, with the drift margin on top. So the promise
+counts from then, if that is sooner. This is a change to a safety rule. It applies only to stamps within two cycles of one heard, so that it leans on no clock for longer than a lease did before. It has a story with the worst
+clocks, and an entry among the [removed rules](../docs/removed-rules.md). On a quiet network it also brings this case's worst from 1,790 ms to 1,506.
+
+**Repeating the first command** gained almost nothing, and would send most when the network is worst.
+
+A shorter lease would move the whole tail, by as much as it was shortened. We left it: every 80 ms taken off makes lapses about five times as common, reckoning from the bursts' mean length.
+
+## What remains
+
+When a gateway dies during a takeover, on a congested network whose queue is full, 2 or 3 runs in 100 still take over 2 s, and the worst of 2,000 took 2,221 ms. The lease is 1,500 ms, three hops follow it, and a burst of loss can fall on any.
+The audit does not excuse this, and [Promises](../docs/promises.md) states it.
