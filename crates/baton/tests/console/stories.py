@@ -49,7 +49,7 @@ def setpoint(plant, page):
     wait_until_near(page, "R01-FIC305.OUT", 12)
 
     go(page, "line-01/points")
-    expect(page.locator("tbody tr").nth(1)).to_contain_text("R01-")
+    expect(page.locator("tbody tr").first).to_contain_text("LINE-BURST")
     page.get_by_role("searchbox").fill("r07 rcp11?")
     expect(page.locator("tbody tr")).to_have_count(10)
     page.get_by_role("link", name="R07-RCP113").click()
