@@ -1,7 +1,9 @@
 """Stories of a SCADA client, told with asyncua."""
 
 import asyncio
+import collections
 import contextlib
+import functools
 import json
 import logging
 import random
@@ -317,8 +319,11 @@ async def bad_input():
     assert plant.value("a") == 5.0
 
 
-async def mangle(copy, token, rng, until):
-    """Sends requests with a few bytes changed behind their headers, until the server hangs up."""
+async def mangle(copy, token, rng, until, sent):
+    """Sends requests with a few bytes changed behind their headers, until the server hangs up.
+
+    Each is counted in `sent`, under its token.
+    """
     async with client(copy, token) as session:
         subscription = await session.create_subscription(100, Screen())
         transport = session.uaclient.protocol.transport
@@ -330,6 +335,7 @@ async def mangle(copy, token, rng, until):
                 at = rng.randrange(min(HEADERS, len(data) - 1), len(data))
                 data[at] = rng.choice([0, 1, 127, 255, rng.randrange(256)])
             write(data)
+            sent[token] += 1
 
         transport.write = mangled
         requests = [
@@ -374,13 +380,15 @@ async def flood():
                 await asyncio.wait_for(attack(), 2)
 
     attacks = [idle, noise, lambda: session.read_values(nodes)] * 4
-    attacks += [lambda: mangle(copy, TOKEN, rng, until), lambda: mangle(copy, None, rng, until)] * 2
+    sent = collections.Counter()
+    attacks += [functools.partial(mangle, copy, token, rng, until, sent) for token in (TOKEN, None)] * 2
     flooding = asyncio.gather(*map(repeat, attacks))
     writes = 0
     while not flooding.done():
         writes += 1
         await point(session).write_value(writes % 100)
     assert len(held) > 128, "there was no flood"
+    assert sent[TOKEN] and sent[None], "a user or a stranger sent no mangled request"
     assert await point(await connected(copy)).read_value() == writes % 100
 
 
