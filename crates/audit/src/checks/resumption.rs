@@ -17,7 +17,7 @@ pub(super) fn check(records: &Records, run: &Run, output: &Output<'_>, court: &m
     let no_log = GatewayLog::default();
     for gateway in &run.gateways {
         let log = records.logs.get(gateway).unwrap_or(&no_log);
-        for silence in silences(log, run, conditions) {
+        for silence in silences(log, run) {
             let Silence { from, until, .. } = silence;
             if let Some(start) = first_fair_chance(conditions, run, gateway, silence) {
                 court.fail(Promise::G4, start + LIMIT, || {
@@ -48,13 +48,8 @@ struct Silence {
 }
 
 /// The silences of over 2 s.
-fn silences(log: &GatewayLog, run: &Run, conditions: &Conditions<'_>) -> Vec<Silence> {
-    // A starting gateway is silent for a lease and then asks around. With a bad disk among the
-    // gateways, it may have to wait for nodes that G4 does not require.
-    let may_wait = conditions.faults.iter().any(|fault| match &fault.what {
-        FaultKind::DiskLost(node) | FaultKind::DiskRolledBack(node) => run.gateways.contains(node),
-        _ => false,
-    });
+fn silences(log: &GatewayLog, run: &Run) -> Vec<Silence> {
+    // A starting gateway is silent for a lease and then asks around.
     let lives = log.lives();
     let mut silences = Vec::new();
     if lives.is_empty() {
@@ -66,11 +61,11 @@ fn silences(log: &GatewayLog, run: &Run, conditions: &Conditions<'_>) -> Vec<Sil
     }
     for (index, life) in lives.iter().enumerate() {
         let end = lives.get(index + 1).map_or(run.until, |next| next[0].t);
-        let mut last = (!may_wait).then_some(life[0].t + run.lease() * 2);
+        let mut last = life[0].t + run.lease() * 2;
         let cycles = life.iter().filter(|record| record.is_cycle()).map(|record| record.t);
         for (number, until) in cycles.chain([end]).enumerate() {
-            let from = last.replace(until);
-            silences.extend(from.map(|from| Silence { from, until, is_first: number == 0 }));
+            let from = std::mem::replace(&mut last, until);
+            silences.push(Silence { from, until, is_first: number == 0 });
         }
     }
     let error = log.clock_error;
@@ -96,10 +91,10 @@ fn first_fair_chance(
     // Conditions that end some time after their fault have no edge above.
     starts.push(latest - Duration::from_nanos(1));
     starts.sort_unstable();
-    starts.into_iter().find(|&start| {
-        let chance = Chance::new(conditions, run, start);
-        chance.is_fair(gateway) && (!is_first || chance.can_learn_the_epoch(gateway))
-    })
+    (starts.into_iter().map(|start| Chance::new(conditions, run, start)))
+        .skip_while(|chance| is_first && !chance.can_learn_the_epoch(gateway))
+        .find(|chance| chance.is_fair(gateway))
+        .map(|chance| chance.from)
 }
 
 /// Two seconds, and the faults that bear on them.
@@ -124,28 +119,45 @@ impl<'a> Chance<'a> {
 
     /// Whether G4's conditions held throughout, for this gateway.
     fn is_fair(&self, gateway: &Name) -> bool {
+        self.is_calm_for(gateway) && self.has_majority_for(gateway)
+    }
+
+    /// Whether this gateway was fit throughout, and nothing new went wrong.
+    fn is_calm_for(&self, gateway: &Name) -> bool {
         self.until < self.conditions.disks_failed
             && !self.conditions.wrong_clocks.overlaps(self.from, self.until)
             && !self.faults.iter().any(|fault| self.is_upset_by(fault))
             && self.is_fit(gateway)
-            && self.has_majority_for(gateway)
     }
 
-    /// For G1's sake, a starting gateway with two siblings or more must hear from one of them that
-    /// is past its own silence, or else from every copy.
+    /// For G1's sake, a starting gateway must hear from a sibling that is past its own silence and
+    /// has its disk, or else from every copy. On a line of one or two, its own disk will do.
     fn can_learn_the_epoch(&self, gateway: &Name) -> bool {
         let Run { copies, gateways, .. } = self.run;
         let before = self.from - on_slowest_clock(self.run.lease());
         let by_sibling = |sibling: &Name| {
             sibling != gateway
                 && self.are_linked(gateway, sibling)
+                && self.is_fit(sibling)
+                && self.has_kept_its_disk(sibling)
                 && !self.conditions.was_down(sibling, before, self.until)
         };
         let by_copy = |copy: &Name| {
             self.are_linked(gateway, copy)
                 && self.conditions.was_caught_up(copy, self.from, self.until)
         };
-        gateways.len() <= 2 || gateways.iter().any(by_sibling) || copies.iter().all(by_copy)
+        let by_own_disk = gateways.len() <= 2 && self.has_kept_its_disk(gateway);
+        self.is_calm_for(gateway)
+            && (by_own_disk || gateways.iter().any(by_sibling) || copies.iter().all(by_copy))
+    }
+
+    fn has_kept_its_disk(&self, gateway: &Name) -> bool {
+        !self.conditions.faults.iter().any(|fault| match &fault.what {
+            FaultKind::DiskLost(node) | FaultKind::DiskRolledBack(node) => {
+                node == gateway && fault.from < self.until
+            }
+            _ => false,
+        })
     }
 
     /// A second failure restarts the count, and so does a node's return in mid-takeover.

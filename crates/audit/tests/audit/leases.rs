@@ -195,6 +195,30 @@ fn a_starting_gateway_of_three_is_owed_output_once_it_reaches_a_sibling_or_every
 }
 
 #[test]
+fn a_starting_gateway_that_has_once_reached_a_sibling_needs_none_later() {
+    let mut story = Story::watched(12_000);
+    story.0.run.as_mut().unwrap().gateways.push("g3".into());
+    story.fault(0..12_000, FaultKind::Down("c".into())).cut(0..7000, &["a"], &["b"]);
+    story.start("g3", "first", 0).cut(6000..12_000, &["g1", "g2"], &["g3"]);
+    story.drive("a", 1, 7500..12_000).breaks(&[G4]);
+}
+
+#[test]
+fn a_lost_disk_excuses_a_starting_gateway_only_while_nobody_can_remind_it() {
+    let never_driven = |lost: &[&str]| {
+        let mut story = Story::watched(9000);
+        story.drive_at("g1", "a", 1, 0..9000).fault(0..9000, FaultKind::Down("c".into()));
+        for &gateway in lost {
+            story.fault(0..0, FaultKind::DiskLost(gateway.into()));
+        }
+        story
+    };
+    never_driven(&["g1", "g2"]).keeps(G1);
+    never_driven(&["g1"]).breaks(&[G4]);
+    never_driven(&["g2"]).breaks(&[G4]);
+}
+
+#[test]
 fn a_faults_gap_is_that_of_the_worst_gateway() {
     let mut story = Story::watched(9000);
     story.drive("a", 1, 0..1000).fault(950..9000, FaultKind::Down("a".into()));
