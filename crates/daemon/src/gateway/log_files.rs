@@ -64,13 +64,20 @@ pub fn tidy(dir: &Path, keep_bytes: u64) -> io::Result<()> {
 pub fn read_backward(dir: &Path) -> impl Iterator<Item = Vec<u8>> + use<> {
     list(dir).unwrap_or_default().into_iter().rev().map(|(_, path)| {
         let mut text = Vec::new();
-        let is_plain = path.extension().is_some_and(|extension| extension == PLAIN);
-        _ = File::open(path).and_then(|mut file| match is_plain {
-            true => file.read_to_end(&mut text),
-            false => GzDecoder::new(file).read_to_end(&mut text),
-        });
+        _ = open(&path).and_then(|mut file| file.read_to_end(&mut text));
         text
     })
+}
+
+/// Opens a file that may have been compressed since it was listed, as happens just after a start.
+fn open(path: &Path) -> io::Result<Box<dyn Read>> {
+    if path.extension().is_some_and(|extension| extension == COMPRESSED) {
+        return Ok(Box::new(GzDecoder::new(File::open(path)?)));
+    }
+    match File::open(path) {
+        Ok(file) => Ok(Box::new(file)),
+        Err(_) => open(&path.with_added_extension(COMPRESSED)),
+    }
 }
 
 /// Replaces a file with its gzip, and returns the new size. A crash leaves at least one of the two.
@@ -144,6 +151,15 @@ mod tests {
         tidy(dir.path(), KEEP_BYTES).unwrap();
         assert_eq!(contents(dir.path()), ["compressed a", "b", "c"]);
         assert_eq!(read_backward(dir.path()).collect::<Vec<_>>(), [b"c", b"b", b"a"]);
+    }
+
+    #[test]
+    fn a_file_that_is_compressed_while_newer_ones_are_read_is_not_missed() {
+        let dir = tempfile::tempdir().unwrap();
+        [("a", 11), ("b", 0)].into_iter().for_each(|(text, age)| add(dir.path(), text, age));
+        let files = read_backward(dir.path());
+        tidy(dir.path(), KEEP_BYTES).unwrap();
+        assert_eq!(files.collect::<Vec<_>>(), [b"b", b"a"]);
     }
 
     #[test]
