@@ -105,8 +105,10 @@ impl Gate {
         self.expire(now.local);
         match (from, message) {
             (NodeId::Gateway(_), Message::Recall { asker }) => {
+                // Our log may know more than our disk, though it cannot stand in for a lost one.
+                let saved = self.saved_fence.map(|saved| saved.max(self.fence));
                 let memory = match self.recall {
-                    Some(_) => Memory::Disk { saved: self.saved_fence, caught_up: false },
+                    Some(_) => Memory::Disk { saved, caught_up: false },
                     None => Memory::Live(self.fence),
                 };
                 self.out.send(from, Message::Memory { asker, memory });
@@ -290,14 +292,12 @@ impl Gate {
         let mut siblings = roster.gateway_ids().filter(|&gateway| gateway != self.me);
         let knows = |gateway| recall.answer_of(gateway).and_then(Memory::epoch).is_some();
         let waited = recall.asked_for(now);
-        let answered = siblings.clone().filter(|&gateway| recall.answer_of(gateway).is_some());
-        let (answered, all) = (answered.count(), siblings.clone().count());
-        let all_siblings = answered == all;
+        let all_siblings = siblings.clone().all(|gateway| recall.answer_of(gateway).is_some());
         let all_copies = roster.copy_ids().all(|copy| recall.is_live(copy));
         let by_sibling = siblings.any(knows) && (all_siblings || waited >= timing.retry * 4);
-        // Our own disk may be old. If a sibling's is the one that is lost, it is not. And a gateway
-        // that is half of its line must not stop for want of a sibling.
-        let by_own_disk = self.saved_fence.is_some() && (answered > 0 || roster.gateways <= 2);
+        // Our own disk may be old, but a gateway that is half of its line must not stop for want of
+        // a sibling. One that has lost its disk learns from us, and then answers like any other.
+        let by_own_disk = self.saved_fence.is_some() && roster.gateways <= 2;
         let as_last_resort = waited >= timing.lease && (all_copies || by_own_disk);
         if by_sibling || (all_siblings && all_copies) || as_last_resort {
             let newest = recall.newest().max(self.fence);

@@ -138,6 +138,10 @@ impl Stage {
         self.disks.remove(&node.into());
     }
 
+    pub fn roll_back(&mut self, node: impl Into<NodeId>, to: Epoch) {
+        self.disks.insert(node.into(), to);
+    }
+
     pub fn cut_one_way(&mut self, from: impl Into<NodeId>, to: impl Into<NodeId>) {
         self.cut.insert((from.into(), to.into()));
     }

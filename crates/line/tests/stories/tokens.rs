@@ -92,17 +92,35 @@ fn an_altered_or_misdelivered_token_is_refused() {
     assert_eq!(stage.elector(C).handle_token(now, token), Err(TokenError::Restarted));
 }
 
-#[test]
-fn a_gateway_that_loses_its_disk_learns_of_the_token_from_its_sibling() {
+/// C drove under a token and died. A and B never heard of it, and now reach only G1.
+fn after_a_token_that_the_majority_missed(restart: impl FnOnce(&mut Stage)) {
     let mut stage = without_a_majority();
+    [(A, G1), (A, G2), (B, G1), (B, G2)].into_iter().for_each(|(copy, g)| stage.cut(copy, g));
     grant(&mut stage, C, 0);
     stage.run(ms(500));
     stage.kill(C);
-    stage.wipe(G1);
-    stage.start(G1);
-    // A and B never heard of the token, and now reach only the gateway that has forgotten it.
+    restart(&mut stage);
     stage.heal();
     [A, B].into_iter().for_each(|copy| stage.cut(copy, G2));
     stage.run(ms(5000));
     assert!(stage.holder().is_some() && stage.epoch() > Epoch::of_token(1, C));
+}
+
+#[test]
+fn a_gateway_that_loses_its_disk_learns_of_the_token_from_its_sibling() {
+    after_a_token_that_the_majority_missed(|stage| {
+        stage.wipe(G1);
+        stage.start(G1);
+    });
+}
+
+#[test]
+fn a_starting_sibling_with_an_old_disk_answers_from_its_log() {
+    after_a_token_that_the_majority_missed(|stage| {
+        for gateway in [G1, G2] {
+            stage.roll_back(gateway, Epoch::NONE);
+            stage.start(gateway);
+        }
+        stage.gateway(G2).handle_logged(Epoch::of_token(1, C));
+    });
 }

@@ -80,6 +80,17 @@ fn a_gateway_with_an_old_disk_obeys_nobody_until_it_hears_one_of_two_siblings() 
 }
 
 #[test]
+fn two_gateways_of_three_start_on_one_disk_between_them() {
+    let mut story = Story::driven(Setup { gateways: 3, ..Setup::default() });
+    story.inject_at(&[C, G3], Fault::Kill);
+    story.restart(&[G1]);
+    story.restart_with(G2, Damage::Empty);
+    story.wait(4_000);
+    assert!(story.epoch_at(G1).is_some() && story.epoch_at(G2).is_some());
+    story.end();
+}
+
+#[test]
 fn a_gateway_obeys_no_token_that_a_blackout_could_make_it_forget() {
     let (mut story, away) = outage();
     let full = story.inject_at(&[G1, G2], Fault::DiskFull);
