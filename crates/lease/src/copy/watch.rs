@@ -240,12 +240,15 @@ impl Watch {
         });
         // One link alone fails far more often than several together, so it must fail for longer.
         let span = self.timing.cycle * cycles;
-        let is_some_lost = !forsaken_for(span).is_empty() || forsaken_for(span / 2).len() > 1;
-        let is_all_lost = forsaken_for(span / 2) == reach;
+        let is_one_lost = (1..reach.len()).contains(&forsaken_for(span).len());
+        // Complaints of a dead holder begin unevenly, so haste needs a sign that it lives.
+        let lately = forsaken_for(span / 2);
+        let are_two_lost =
+            lately.len() > 1 && !self.served(now, |_| true).without(lately).is_empty();
         let most_are_forsaken = forsaken.len() * 2 > reach.len();
         let cause = if most_are_forsaken && self.ready(now).all(|h| h.report.idle.is_none()) {
             Cause::Vacant
-        } else if is_some_lost && !is_all_lost {
+        } else if is_one_lost || are_two_lost {
             Cause::GatewaysLost
         } else {
             most_are_forsaken.then_some(Cause::HolderFailed)?

@@ -116,6 +116,14 @@ fn a_holder_that_loses_some_gateways_to_a_congested_network_is_replaced_within_t
 }
 
 #[test]
+fn a_line_set_to_wait_does_not_take_a_dead_holder_for_one_that_has_lost_some_gateways() {
+    for seed in 0..30 {
+        let [gap, ..] = kill(Kind::Busy, Takeover::Wait, seed);
+        assert!((ms(1000)..ms(2000)).contains(&gap), "seed {seed}: {gap:?}");
+    }
+}
+
+#[test]
 fn a_bad_network_alone_neither_moves_the_line_nor_ends_its_lease() {
     for (kind, seed) in (0..15).flat_map(|seed| [(Kind::Busy, seed), (Kind::Congested, seed)]) {
         let (elections, lapses, _) = minute(kind, Takeover::Fence, seed);
