@@ -191,7 +191,11 @@ impl Term {
             (self.next_renewal, self.next_retry) = (now + (interval - early), now);
         }
         if !self.requests.is_empty() && out.fires(now, &mut self.next_retry, retry) {
-            self.ask(now, watch, out);
+            // For the first lease, a request that already has some votes is the nearest to done.
+            let asked = if self.granted.is_none() { 2 } else { 1 };
+            for request in self.requests.iter().rev().take(asked) {
+                self.ask(now, &request.certificate, watch, out);
+            }
         }
     }
 
@@ -237,8 +241,13 @@ impl Term {
         watch.quotes(now).into_iter().filter(is_ours).collect()
     }
 
-    fn ask(&self, now: LocalTime, watch: &Watch, out: &mut Outbox) {
-        let Some(Request { certificate, .. }) = self.requests.back() else { return };
+    fn ask(
+        &self,
+        now: LocalTime,
+        certificate: &Certificate<Lease>,
+        watch: &Watch,
+        out: &mut Outbox,
+    ) {
         let lease = certificate.body.clone();
         let message = match &self.token {
             Some(token) => Message::Cosign { lease, token: Box::new(token.clone()) },

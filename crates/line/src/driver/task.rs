@@ -12,6 +12,9 @@ use crate::{Command, Outputs, Readback, Scan};
 /// another copy may try. It does so at all gateways at once: any that it served would renew its lease.
 const MOST_CYCLES_HELD: u64 = 15;
 
+/// A gateway that has obeyed none of an epoch's first so many commands is deaf, and not unlucky.
+const FIRST_CYCLES: u64 = 5;
+
 #[derive(Debug)]
 pub(super) struct Task {
     gateway: GatewayId,
@@ -102,11 +105,16 @@ impl Task {
     }
 
     /// A gateway whose scans are being lost may still hear us, and its lease is running down. So the
-    /// last command goes again, with the newest lease, for as long as that could help.
+    /// last command goes again, with the newest lease, for as long as that could help. An epoch's
+    /// first commands end a gap, and go again until the gateway shows that one has arrived.
     pub fn remind(&mut self, now: LocalTime, timing: &Timing) {
-        let Some((_, came)) = self.scan else { return };
+        let Some((ref scan, came)) = self.scan else { return };
         let is_overdue = (timing.cycle * 3 / 2..timing.usable_lease()).contains(&(now - came));
-        if is_overdue && now - self.reminded_at >= timing.retry {
+        let ends_a_gap = scan.report.idle.is_none()
+            && now - came < timing.max_input_age
+            && self.last.as_ref().is_some_and(|last| last.cycle <= FIRST_CYCLES);
+        let waited = now - self.reminded_at;
+        if is_overdue && waited >= timing.retry || ends_a_gap && waited >= timing.cycle / 4 {
             (self.is_answered, self.reminded_at) = (false, now);
         }
     }
