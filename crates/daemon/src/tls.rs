@@ -25,7 +25,7 @@ pub struct Authority(Issuer<'static, KeyPair>);
 impl Authority {
     /// The PEM of a new secret key, and that of its certificate.
     pub fn generate() -> Result<(String, String)> {
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         Ok((key.serialize_pem(), authority_params(&key).self_signed(&key)?.pem()))
     }
 
@@ -42,9 +42,15 @@ impl Authority {
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
         params.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         Ok(key.serialize_pem() + &params.signed_by(&key, &self.0)?.pem())
     }
+}
+
+/// Not rcgen's default curve, P-384, which is so slow that clients who all connect at once fall
+/// behind, and then open still more connections. Nothing else here is stronger than P-256.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 /// Its name comes from its key, so that a browser can trust two plants at once.
