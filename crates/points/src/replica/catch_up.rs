@@ -22,6 +22,9 @@ const BULK_PATIENCE: Duration = Duration::from_millis(750);
 /// needs every sensor.
 const BULK_LIMIT: Duration = Duration::from_secs(5);
 
+/// The same, while the line stands still for want of our vote. A start is silent for longer anyway.
+const BULK_LIMIT_WHEN_NEEDED: Duration = Duration::from_secs(1);
+
 /// A log position that must pass all those remembered jumps by this much, to clear any that are
 /// remembered only by a node out of reach.
 const POSITION_LEAP: u64 = 1 << 32;
@@ -154,10 +157,15 @@ impl Replica {
 
     fn has_fetched_bulk(&self) -> bool {
         let is_stuck = self.now.local - self.catch_up.progressed >= BULK_PATIENCE
-            || (self.streams.congestion.is_present() && self.time_fetching() >= BULK_LIMIT);
+            || (self.streams.congestion.is_present() && self.time_fetching() >= self.bulk_limit());
         self.catch_up.has_merged
             && self.admitted_points() as usize >= self.line.catalog.len()
             && (is_stuck || self.streams.are_complete())
+    }
+
+    fn bulk_limit(&self) -> Duration {
+        let voters = self.peers_in_reach().filter(|&(_, standing)| standing > Standing::CatchingUp);
+        if self.is_majority(voters.count(), false) { BULK_LIMIT } else { BULK_LIMIT_WHEN_NEEDED }
     }
 
     /// The best grounds that the survey gives so far.

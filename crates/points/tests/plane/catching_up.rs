@@ -83,6 +83,24 @@ fn on_an_overloaded_network_a_copy_serves_first_and_fetches_sensors_at_a_trickle
 }
 
 #[test]
+fn after_a_blackout_an_overloaded_network_does_not_keep_the_line_waiting_for_its_sensors() {
+    let mut plane = Plane::serving(full_line(None));
+    plane.save(A, 1.0);
+    plane.network.loss = 0.25;
+    plane.blackout();
+    plane.start_all();
+    plane.run_for(ms(3_000));
+    let serving = plane.copies().filter(|&copy| plane.status(copy).standing == Standing::Serving);
+    let serving: Vec<_> = serving.collect();
+    assert!(serving.len() >= 2, "{serving:?}");
+    assert!(serving.iter().all(|&copy| plane.shown(copy).0 == 1.0));
+
+    plane.network.loss = 0.0;
+    plane.run_for(ms(3_000));
+    plane.copies().for_each(|copy| assert_has_every_sensor(&mut plane, copy));
+}
+
+#[test]
 fn catching_up_finishes_without_a_dead_gateways_points() {
     let mut plane = Plane::serving(small_line(3));
     plane.kill_gateway(G2);
