@@ -18,6 +18,7 @@ mod opc_ua;
 mod operate;
 mod reactor;
 mod rotation;
+mod slow_links;
 mod sparkplug;
 mod stories;
 mod up;

@@ -13,6 +13,8 @@ mod seats;
 use axum::extract::DefaultBodyLimit;
 use axum::http::{Method, StatusCode, Uri};
 use axum::{Router, middleware};
+use tower_http::compression::predicate::{NotForContentType, Predicate, SizeAbove};
+use tower_http::compression::{CompressionLayer, CompressionLevel};
 
 pub use self::door::Door;
 use crate::api::Problem;
@@ -26,10 +28,18 @@ fn router(service: Service) -> Router {
         .fallback(no_such_path)
         .method_not_allowed_fallback(no_such_method)
         .layer(DefaultBodyLimit::max(MAX_BODY))
+        .layer(compress_large_answers())
         .layer(middleware::from_fn_with_state(service.clone(), guard::authorize))
         .with_state(service)
         .merge(console::files().method_not_allowed_fallback(no_such_method))
         .layer(middleware::from_fn(console::allow_other_origins))
+}
+
+/// Clients that return together each ask for everything, over links that the commands share. Small
+/// answers are not worth the processor's time, and a stream of events must not wait in a compressor.
+fn compress_large_answers() -> CompressionLayer<impl Predicate> {
+    let is_large = SizeAbove::new(32 << 10).and(NotForContentType::SSE);
+    CompressionLayer::new().quality(CompressionLevel::Fastest).compress_when(is_large)
 }
 
 async fn no_such_path(uri: Uri) -> Problem {

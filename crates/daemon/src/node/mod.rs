@@ -31,6 +31,7 @@ pub struct Node {
     pub housekeeping: Housekeeping,
     pub heart: Heart,
     pub priority: Option<u8>,
+    pub dscp: u8,
 }
 
 impl Node {
@@ -58,6 +59,7 @@ impl Node {
             housekeeping,
             heart: Heart::default(),
             priority: options.realtime_priority,
+            dscp: options.dscp,
         })
     }
 

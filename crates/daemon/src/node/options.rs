@@ -2,6 +2,8 @@
 
 use std::path::PathBuf;
 
+const EXPEDITED_FORWARDING: u8 = 46;
+
 /// Which node to run.
 #[derive(Clone, Debug, clap::Args)]
 pub struct NodeOptions {
@@ -24,6 +26,10 @@ pub struct NodeOptions {
     #[arg(long, value_name = "1-99", env = "BATON_REALTIME_PRIORITY")]
     #[arg(value_parser = clap::value_parser!(u8).range(1..=99))]
     pub realtime_priority: Option<u8>,
+    /// Mark scans, commands and leases with this DSCP, so that switches can let them pass clients' traffic
+    #[arg(long, value_name = "0-63", env = "BATON_DSCP", default_value_t = EXPEDITED_FORWARDING)]
+    #[arg(value_parser = clap::value_parser!(u8).range(..64))]
+    pub dscp: u8,
 }
 
 /// The format of diagnostics. Both give each event's fields by name.

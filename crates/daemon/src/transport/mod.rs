@@ -3,6 +3,7 @@
 mod counters;
 mod flood_filter;
 mod parcel;
+mod precedence;
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
@@ -49,6 +50,11 @@ pub struct Transport {
 impl Transport {
     pub fn bind(node: &Node, plane: Plane, traffic: &TrafficMetrics) -> Result<Self> {
         let socket = Arc::new(bind(address(&node.line, plane, node.id))?);
+        if plane == Plane::Lease
+            && let Err(error) = precedence::claim(&socket, node.dscp)
+        {
+            tracing::warn!("commands will queue behind other traffic, being unmarked: {error}");
+        }
         let quiet = (plane == Plane::Points)
             .then(|| bind(quiet_address(&node.line, node.id)))
             .transpose()?;
