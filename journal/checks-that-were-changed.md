@@ -70,3 +70,14 @@ the two took turns at holding the outputs, and the safe state came 3 s after the
 
 It narrows the gap and does not close it. "Level" is timed by when a heartbeat or snapshot arrives, not by when it was sent, and a provisional
 copy skips the wait. [The promises](../docs/promises.md) now say which writes G5 is certain of. The simulator does not run this code: one unit test and the outside check do.
+
+## A starting gateway, and three new outside checks
+
+Each was judged by someone who did not make the change.
+
+| Change | As strict? | Fair? |
+|---|---|---|
+| The audit owes a starting gateway of three or more output only once it reaches a sibling or every copy (`c1d8d84`) | No, and it gave up more than it had to: it also excused a gateway that had *already* heard a sibling. And from before, one bad disk at any gateway excused every start in the run. Both are owed now (`49f30cf`), so on balance it is stricter | Yes. The system was changed to keep G1, which has no conditions, and the time given up takes a restart while every sibling and a copy are away. The simulator's faults got harsher with it |
+| S1 excuses a provisional copy that could have heard every copy | Nearly. "Could have heard" is more than "has merged" | Yes. Such values are up to date, and it is the state that lags |
+| A4 asks whether a majority could have saved an action, and not in which epoch it ran | Stricter: it now judges every action | Yes. After a reseed there is a majority |
+| O9 dates a rejection from the entry before it, if that is within 1.1 s | No: once rejections have begun, a holder could overrun its lease by about a second unnoticed. The log holds no more than that. The simulator checks every send | Yes. The first form misread how rejections are summed |

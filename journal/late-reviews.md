@@ -52,3 +52,27 @@ Only the third has its earlier form in the history. The others were judged as th
 | `requests_rubbish_and_silent_connections…` | Adds bad tokens at a guarded path | Fair, and stricter: four more attackers, none removed, and the same assertions |
 | `an_old_ceiling_stays_off_the_disk…` | `>=` for `==` | Fair. The ceiling is saved again above the epoch promised *now*, so it rises. A missing or lower one still fails. It did not ask when the copy is ready again, which was the first bug above |
 | `an_upgrade_restarts_every_node…` | A `pymodbus` device for the simulated one | Fair, and stricter. A simulated pump stops with its gateway, so the claim could not hold there, and the runbook says so. A safe state would still trip the pump and fail the test |
+
+## A second round
+
+Someone who wrote none of them read the changes below as they landed. None gives a wrong answer within the stated conditions. Four things were mended.
+
+| Found | Shown by | Fix |
+|---|---|---|
+| **A dead holder was taken for one that had lost some gateways** (`9f80fd6`). Complaints begin unevenly, so two gateways reached the short hysteresis before the rest. A line set to wait then fenced, and the chronicle gave the wrong cause | 132 of 400 kills on the busy network with `wait`, where there had been none | The short hysteresis needs a gateway that is still served (`06ebe8c`) |
+| **The log could be missed at a start** (`c1d8d84`). After ten minutes down, the start itself compresses and removes the last file, in the background, between its being listed and opened | a unit test that tidies in between | The compressed file is opened instead (`0daded1`) |
+| **A starting gateway answered its siblings from its disk alone,** though its log knew of a token | a story in which both disks are old and one log is kept: the epoch fell | It answers with the later of the two (`3557115`) |
+| **A story could not fail.** In `a_gateway_that_loses_its_disk_learns_of_the_token_from_its_sibling`, the majority had heard of the token from the gateways | a story modelled on it passed without its fix | The majority is cut off from the gateways first |
+
+The first fix was wrong at first. It asked for a served gateway under the long hysteresis too, so a holder that had long lost one gateway and then fell silent was waited out, and G4 broke.
+The simulator's seed 18482 caught that before it landed, and the rule was changed, not the seed.
+
+| Read, and found sound | What was tried |
+|---|---|
+| Canvassing less often (`fe4e1cb`) | A line healed after 9 s without a majority is driven within 0.4 s, or 1.46 s at worst when congested. A grievance that stands for ever, such as a deaf gateway's, also slows the canvass for a later failure. That hides behind the wait for the promise: 8 of 3,200 congested takeovers were late, with it and without |
+| A promise counts from the stamp (`465c385`) | Any hearing of a stamp, even a replay, comes after its issue, and the drift margin covers a later one. It needs the clock to be read *after* the datagram, which the daemon does. Clocks must now be in bounds from up to two cycles before the quoted stamp, which the audit's allowance after a clock fault covers. A holder may think itself leased a little after its voters are free, as after any fence; no gateway does |
+| Fencing ahead of a promise's end (`0fc5b13`) | It changes advice, and not what is signed |
+| Learning a slow network sooner (`8831d8e`) | It has a price. If a holder stalls for 60 ms in three cycles running and dies just after, the gap's p99 is 266 ms where it was 202. The median stays 170 |
+| Renewing sooner on a slow network (`f7d6740`) | Only four requests gather votes at once, so we expected it to lower the delay that a line can bear. It does not: with it and without, a round trip of 400 ms is borne and one of 440 is not |
+| An action ends even where outputs hold (`972c094`); lost devices (`05d217e`) | No loop can drive an actuator that takes actions, so `rest` overrides nothing. Findings are cleared at each scan, so they cannot pile up while the log fails |
+| A second's wait for sensors (`6b45ba3`) | Saved writes are merged first whatever the limit |

@@ -23,7 +23,7 @@ Each cell is 1,000 runs: the median and p99 in ms, and **how many took over 2 s*
 | Canvass during the hysteresis, and shorten it (`9f80fd6`) | 1,124; 1,449; **0** | 1,437; 1,812; **1** | 1,841; 2,222; **104** | 2,158; 2,511; **831** |
 | Fence ahead of the promise's end (`0fc5b13`) | the same | the same | 1,676; 1,986; **8** | 1,903; 2,229; **222** |
 | Count a promise from the stamp (`465c385`) | the same | the same | 1,566; 1,833; **1** | 1,764; 2,109; **31** |
-| Repeat a first command every 25 ms: not kept | 1,119; 1,444; **0** | 1,430; 1,777; **0** | 1,562; 1,791; **0** | 1,754; 2,080; **21** |
+| Repeat a first command every 25 ms: not kept at first | 1,119; 1,444; **0** | 1,430; 1,777; **0** | 1,562; 1,791; **0** | 1,754; 2,080; **21** |
 
 **The hysteresis** was 800 ms of complaints, and only then did the canvass begin. A canvass changes nothing, so it now begins half way. The wait is 700 ms for one gateway and 350 for two, whose links seldom fail together.
 With two lost on a quiet network, the median fell from 959 to 457 ms.
@@ -36,11 +36,20 @@ added to the wait. But a voter hears the gateways itself. A stamp that it has he
 counts from then, if that is sooner. This is a change to a safety rule. It applies only to stamps within two cycles of one heard, so that it leans on no clock for longer than a lease did before. It has a story with the worst
 clocks, and an entry among the [removed rules](../docs/removed-rules.md). On a quiet network it also brings this case's worst from 1,790 ms to 1,506.
 
-**Repeating the first command** gained almost nothing, and would send most when the network is worst.
+**Repeating the first command** gained almost nothing, and would send most when the network is worst. A later trial added a plain kill under `takeover = "wait"`, and limited the repeats to an epoch's first five cycles.
+It also asked again for the last *two* requests until the first lease comes, since the older may lack only one vote. Both were kept (`6a8b89c`). Each cell is how many of 1,500 took over 2 s from the fault:
+
+| | `wait`, congested | `wait`, saturated | A gateway dies, congested | A gateway dies, saturated |
+|---|---|---|---|---|
+| As above | 11 | 34 | 1 | 51 |
+| Repeat the first commands | 1 | 21 | 1 | 23 |
+| … and nudge the holder for twice as long: not kept | 4 | 27 | 1 | 44 |
+| Ask for two requests, alone | 6 | 11 | 1 | 24 |
+| **Both, with the repeats limited** | 3 | 5 | 1 | 21 |
 
 A shorter lease would move the whole tail, by as much as it was shortened. We left it: every 80 ms taken off makes lapses about five times as common, reckoning from the bursts' mean length.
 
 ## What remains
 
-When a gateway dies during a takeover, on a congested network whose queue is full, 2 or 3 runs in 100 still take over 2 s, and the worst of 2,000 took 2,221 ms. The lease is 1,500 ms, three hops follow it, and a burst of loss can fall on any.
+When a gateway dies during a takeover, on a congested network whose queue is full, about 1 run in 100 still takes over 2 s, and the worst of 2,000 took 2,206 ms. Without the full queue it was 1 in 2,000, at 2,257 ms. The lease is 1,500 ms, three hops follow it, and a burst of loss can fall on any.
 The audit does not excuse this, and [Promises](../docs/promises.md) states it.
