@@ -3,6 +3,7 @@
 import time
 
 from .disks import SPOILINGS
+from .journal import now
 
 LONG_S = 600
 
@@ -68,7 +69,7 @@ def forgotten_token(line, chance):
     ignorant = others(line.copies, survivor)
     twist = chance.choice([None, "survivor forgets", "left out", "sibling forgets"])
     disk, log = chance.choice(["old", "empty"]), chance.choice(["kept", "kept", "lost", "lost", "old", "torn"])
-    line.journal.write("remark", disk=disk, log=log, twist=twist)
+    line.journal.write("remark", t=now(), disk=disk, log=log, twist=twist)
     isolated = [sibling] if twist == "left out" else []
     line.cut(ignorant, [survivor, *line.gateways])
     line.kill(isolated)
