@@ -14,12 +14,16 @@ use crate::{Cause, Certificate, Event, Message, Signature};
 #[derive(Debug)]
 pub(super) struct Campaign {
     me: CopyId,
+    /// Names this attempt.
+    attempt: Stamp,
     grievance: Grievance,
     accused_still_drives: bool,
     /// Whether our points have long been out of touch with a majority.
     pub is_out_of_touch: bool,
     /// The gateways for which each copy last said that it has a promise standing.
     bound: Vec<Gateways>,
+    /// The gateways that have shown that they hear us.
+    listening: Gateways,
     phase: Phase,
     phase_began: LocalTime,
     next_retry: LocalTime,
@@ -27,7 +31,7 @@ pub(super) struct Campaign {
 
 #[derive(Debug)]
 enum Phase {
-    Canvassing { attempt: Stamp, backers: Copies, echoes: Gateways, newest: Epoch },
+    Canvassing { backers: Copies, newest: Epoch },
     Claiming(Certificate<Epoch>),
     Elected { claim: Certificate<Epoch>, fencing_since: Option<LocalTime>, term: Box<Term> },
 }
@@ -48,19 +52,16 @@ impl Campaign {
         newest: Epoch,
         out: &Outbox,
     ) -> Self {
-        let phase = Phase::Canvassing {
-            attempt: out.stamp(now),
-            backers: Copies::default(),
-            echoes: Gateways::default(),
-            newest,
-        };
+        let phase = Phase::Canvassing { backers: Copies::default(), newest };
         let bound = vec![Gateways::default(); out.roster.copies.into()];
         Self {
             me,
+            attempt: out.stamp(now),
             grievance,
             accused_still_drives: false,
             is_out_of_touch: false,
             bound,
+            listening: Gateways::default(),
             phase,
             phase_began: now,
             next_retry: now,
@@ -93,8 +94,8 @@ impl Campaign {
         promised: Epoch,
         bound: Gateways,
     ) {
-        if let Phase::Canvassing { attempt, backers, newest, .. } = &mut self.phase
-            && *attempt == answers
+        if let Phase::Canvassing { backers, newest } = &mut self.phase
+            && self.attempt == answers
         {
             backers.insert(from);
             *newest = promised.max(*newest);
@@ -107,10 +108,8 @@ impl Campaign {
     }
 
     pub fn handle_echo(&mut self, from: GatewayId, answers: Stamp) {
-        if let Phase::Canvassing { attempt, echoes, .. } = &mut self.phase
-            && *attempt == answers
-        {
-            echoes.insert(from);
+        if !answers.precedes(self.attempt) {
+            self.listening.insert(from);
         }
     }
 
@@ -182,9 +181,9 @@ impl Campaign {
 
     fn next_phase(&self, now: LocalTime, watch: &Watch, out: &mut Outbox) -> Option<Phase> {
         match &self.phase {
-            Phase::Canvassing { backers, echoes, newest, .. } => {
+            Phase::Canvassing { backers, newest } => {
                 let reach = watch.reach(now);
-                let unanswered = reach.without(*echoes);
+                let unanswered = reach.without(self.listening);
                 // Gateways that we hear but that do not hear us are no use. We give a copy that
                 // reaches them all the time to come forward, and then ask only to do better.
                 let is_enough = now - self.phase_began >= out.timing.cycle * 5
@@ -223,14 +222,16 @@ impl Campaign {
     fn may_fence(&self, now: LocalTime, watch: &Watch, out: &Outbox) -> bool {
         let fences_release = self.release(out) == Release::Fence;
         let reach = watch.reach(now);
-        let all_in_reach = self.bound.iter().all(|bound| bound.without(reach).is_empty());
-        fences_release && all_in_reach || watch.served(now, |_| true).is_empty()
+        let can_fence = |gateway| reach.contains(gateway) && self.listening.contains(gateway);
+        let can_fence_all = self.bound.iter().flat_map(|bound| bound.iter()).all(can_fence);
+        fences_release && can_fence_all || watch.served(now, |_| true).is_empty()
     }
 
     fn ask(&self, now: LocalTime, overdue: bool, watch: &Watch, out: &mut Outbox) {
         let copies = out.roster.copy_ids();
         match &self.phase {
-            &Phase::Canvassing { attempt, backers, echoes, .. } => {
+            &Phase::Canvassing { backers, .. } => {
+                let attempt = self.attempt;
                 let Grievance { accused, forsaken, .. } = self.grievance;
                 let reach = watch.reach(now);
                 let canvass = Canvass {
@@ -244,7 +245,7 @@ impl Campaign {
                 for copy in copies.filter(|&copy| !backers.contains(copy)) {
                     out.send(copy, Message::Canvass(canvass));
                 }
-                for gateway in reach.without(echoes).iter() {
+                for gateway in reach.without(self.listening).iter() {
                     out.send(gateway, Message::Probe { attempt });
                 }
             }
