@@ -127,7 +127,7 @@ impl Elector {
             }
             (NodeId::Gateway(gateway), Message::Echo { attempt, report }) => {
                 self.handle_report(now, gateway, report);
-                self.terms_mut().for_each(|term| term.handle_echo(now.local));
+                self.terms_mut().for_each(|term| term.handle_echo(now.local, gateway));
                 self.campaign
                     .iter_mut()
                     .for_each(|campaign| campaign.handle_echo(gateway, attempt));

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use baton_model::{Copies, Epoch, LocalTime, NodeId, Stamp};
+use baton_model::{Copies, Epoch, GatewayId, Gateways, LocalTime, NodeId, Stamp};
 
 use super::watch::Watch;
 use crate::certificate::Voters;
@@ -29,8 +29,8 @@ pub(super) struct Term {
     next_renewal: LocalTime,
     renewal_is_due: bool,
     next_retry: LocalTime,
-    /// When a gateway last showed that it hears us, and when to ask again.
-    echoed_at: LocalTime,
+    /// When each gateway last showed that it hears us, and when to ask again.
+    echoed_at: Vec<LocalTime>,
     next_probe: LocalTime,
     /// When each copy last voted.
     votes_at: Vec<Option<LocalTime>>,
@@ -57,7 +57,7 @@ impl Term {
             next_renewal: now,
             renewal_is_due: false,
             next_retry: now,
-            echoed_at: now,
+            echoed_at: vec![now; out.roster.gateways.into()],
             next_probe: now + out.timing.retry,
             votes_at: vec![None; out.roster.copies.into()],
         }
@@ -123,8 +123,8 @@ impl Term {
             || was_missed && !watch.served(now, |epoch| epoch == self.epoch).is_empty();
     }
 
-    pub fn handle_echo(&mut self, now: LocalTime) {
-        self.echoed_at = now;
+    pub fn handle_echo(&mut self, now: LocalTime, from: GatewayId) {
+        self.echoed_at[from.index()] = now;
     }
 
     pub fn handle_vote(
@@ -160,10 +160,18 @@ impl Term {
         self.fence(now, watch, out);
         let timing = out.timing;
         let is_starting = watch.newest_obeyed() < self.epoch || !self.is_leased(now, out);
-        if is_starting && self.token.is_none() && !self.probe(now, watch, out) {
+        let doubted = match self.token {
+            Some(_) => Gateways::default(),
+            None if is_starting => watch.reach(now),
+            None => watch.abandoned(now),
+        };
+        let deaf = self.probe(now, doubted, out);
+        let mut quotes = self.quotes(now, watch, out);
+        if !is_starting {
+            quotes.retain(|quote| !deaf.contains(quote.gateway));
+        } else if self.token.is_none() && deaf == doubted {
             return;
         }
-        let quotes = self.quotes(now, watch, out);
         let newest = self.requests.back().or(self.granted.as_ref());
         let is_serving = || !watch.served(now, |epoch| epoch == self.epoch).is_empty();
         let is_due = newest.is_none_or(|newest| {
@@ -208,15 +216,17 @@ impl Term {
         }
     }
 
-    /// Returns whether some gateway still hears us. Until one obeys us there is no other sign of that,
-    /// and each request that we made without it would keep a successor waiting for one more lease.
-    fn probe(&mut self, now: LocalTime, watch: &Watch, out: &mut Outbox) -> bool {
-        if out.fires(now, &mut self.next_probe, out.timing.retry) {
-            for gateway in watch.reach(now).iter() {
+    /// Returns those of these gateways that do not hear us. One that does not obey us gives no other
+    /// sign of that, and each request for its sake would keep a successor waiting for one more lease.
+    fn probe(&mut self, now: LocalTime, doubted: Gateways, out: &mut Outbox) -> Gateways {
+        if !doubted.is_empty() && out.fires(now, &mut self.next_probe, out.timing.retry) {
+            for gateway in doubted.iter() {
                 out.send(gateway, Message::Probe { attempt: out.stamp(now) });
             }
         }
-        now - self.echoed_at < out.timing.cycle * 2
+        let is_deaf =
+            |gateway: &GatewayId| now - self.echoed_at[gateway.index()] >= out.timing.cycle * 2;
+        doubted.iter().filter(is_deaf).collect()
     }
 
     /// A stamp names its request, so two must differ even on a clock that stands still.

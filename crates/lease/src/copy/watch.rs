@@ -169,6 +169,14 @@ impl Watch {
         self.those(now, |heard| self.shows_service(&heard.report) && by(heard.report.quote.fence))
     }
 
+    /// The gateways in reach that have no window open, and have long been saying so.
+    pub fn abandoned(&self, now: LocalTime) -> Gateways {
+        let long = self.timing.cycle * LINK_CYCLES;
+        self.those(now, |heard| {
+            heard.report.idle.is_none() && heard.at - heard.first_complaint_at >= long
+        })
+    }
+
     /// Whether we hear another life of the quoted gateway now.
     pub fn has_outlived(&self, now: LocalTime, quote: &Quote) -> bool {
         let mut ours = self.audible(now).map(|heard| heard.report.quote);
