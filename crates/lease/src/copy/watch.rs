@@ -248,7 +248,8 @@ impl Watch {
         });
         // One link alone fails far more often than several together, so it must fail for longer.
         let span = self.timing.cycle * cycles;
-        let is_one_lost = (1..reach.len()).contains(&forsaken_for(span).len());
+        let lost = forsaken_for(span);
+        let is_one_lost = (1..reach.len()).contains(&lost.len());
         // Complaints of a dead holder begin unevenly, so haste needs a sign that it lives.
         let lately = forsaken_for(span / 2);
         let are_two_lost =
@@ -261,7 +262,10 @@ impl Watch {
         } else {
             most_are_forsaken.then_some(Cause::HolderFailed)?
         };
-        Some(Grievance::proven(accused, forsaken, cause))
+        // A lost gateway may be deaf to every copy, and then the others' passing losses must not
+        // make it seem that a successor would do better.
+        let are_others_passing = is_one_lost && forsaken != reach && !self.is_quiet(now);
+        Some(Grievance::proven(accused, if are_others_passing { lost } else { forsaken }, cause))
     }
 
     fn those(&self, now: LocalTime, test: impl Fn(&Heard) -> bool) -> Gateways {
