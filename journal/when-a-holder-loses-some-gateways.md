@@ -49,7 +49,21 @@ It also asked again for the last *two* requests until the first lease comes, sin
 
 A shorter lease would move the whole tail, by as much as it was shortened. We left it: every 80 ms taken off makes lapses about five times as common, reckoning from the bursts' mean length.
 
+## A gateway that is deaf
+
+Two breaches had led to a whole class, so we looked for more: 12,000 runs on the saturated network, with one to three random cuts and failures each, as the drill draws them. In 7,700 a majority could still drive, and 7 of those took over 2 s,
+the worst 3,478 ms. Most had a gateway that every copy heard but that heard none of them. It complains for ever, and three things went wrong.
+
+| | Change | Late, and the worst |
+|---|---|---|
+| A successor counted on fencing it, stopped the old holder at once, and then had to wait out a lease | Only a gateway that has answered the successor counts as fenceable | 6; 3,011 |
+| The holder went on quoting its stamps, so the promises for it never ended | Once its window has closed, it is quoted only if it answers a probe | 6; 3,164 |
+| With one gateway always complaining, a passing loss at another made any copy look better than the holder. The line changed hands every few seconds | While one gateway is lost, the others' complaints count only if they last, or if all complain | 4; 2,410 |
+
+We had expected the second change to be enough, since it makes such takeovers cheap. But each is a moment at which another fault costs double. With the third, none of the slowest runs has a needless takeover in it.
+
 ## What remains
+
 
 When a gateway dies during a takeover, on a congested network whose queue is full, about 1 run in 100 still takes over 2 s, and the worst of 2,000 took 2,206 ms. Without the full queue it was 1 in 2,000, at 2,257 ms. The lease is 1,500 ms, three hops follow it, and a burst of loss can fall on any.
 The audit does not excuse this, and [Promises](../docs/promises.md) states it.

@@ -123,6 +123,37 @@ fn a_line_set_to_wait_does_not_take_a_dead_holder_for_one_that_has_lost_some_gat
     }
 }
 
+/// A line whose first gateway is heard by every copy, and has for some time heard none of them.
+fn with_a_deaf_gateway(kind: Kind, seed: u64) -> Stage {
+    let mut stage = stage(kind, Takeover::Fence, seed);
+    stage.line.roster().copy_ids().for_each(|copy| stage.cut_one_way(copy, GatewayId(0)));
+    stage.run(ms(4000));
+    stage.events.clear();
+    stage
+}
+
+#[test]
+fn a_deaf_gateway_on_a_bad_network_does_not_move_the_line() {
+    for seed in 0..10 {
+        let mut stage = with_a_deaf_gateway(Kind::Saturated, seed);
+        let epoch = stage.epoch();
+        stage.run(ms(10_000));
+        assert_eq!(stage.epoch(), epoch, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_gateway_that_has_long_been_deaf_holds_up_no_takeover_and_is_driven_once_it_hears() {
+    let mut stage = with_a_deaf_gateway(Kind::Quiet, 0);
+    stage.kill(stage.epoch().owner());
+    stage.run(ms(2000));
+    assert!(stage.gap_at(GatewayId(1)) < ms(1000), "its lease was waited out");
+    stage.heal();
+    let healed = stage.time;
+    stage.run(ms(500));
+    assert!(stage.commands(GatewayId(0)).any(|(time, _)| time > healed));
+}
+
 #[test]
 fn a_bad_network_alone_neither_moves_the_line_nor_ends_its_lease() {
     for (kind, seed) in (0..15).flat_map(|seed| [(Kind::Busy, seed), (Kind::Congested, seed)]) {
