@@ -74,7 +74,7 @@ impl Term {
     }
 
     pub fn requests_made(&self) -> u64 {
-        self.requests.back().or(self.granted.as_ref()).map_or(0, |request| request.number + 1)
+        self.newest_request().map_or(0, |request| request.number + 1)
     }
 
     /// Whether we were granted a lease that we asked for after making so many requests.
@@ -158,46 +158,18 @@ impl Term {
         out: &mut Outbox,
     ) {
         self.fence(now, watch, out);
-        let timing = out.timing;
         let is_starting = watch.newest_obeyed() < self.epoch || !self.is_leased(now, out);
-        let doubted = match self.token {
-            Some(_) => Gateways::default(),
-            None if is_starting => watch.reach(now),
-            None => watch.abandoned(now),
-        };
-        let deaf = self.probe(now, doubted, out);
-        let mut quotes = self.quotes(now, watch, out);
-        if !is_starting {
-            quotes.retain(|quote| !deaf.contains(quote.gateway));
-        } else if self.token.is_none() && deaf == doubted {
-            return;
-        }
-        let newest = self.requests.back().or(self.granted.as_ref());
-        let is_serving = || !watch.served(now, |epoch| epoch == self.epoch).is_empty();
-        let is_due = newest.is_none_or(|newest| {
-            let lease = &newest.certificate.body;
-            let age = now - newest.at;
-            let meets_newcomer = quotes.iter().any(|quote| !covers(lease, quote));
-            is_starting && (age >= timing.cycle || has_just_fenced(lease, &quotes))
-                || meets_newcomer && age >= timing.retry && (is_starting || is_serving())
-        });
-        let retry = if is_starting { watch.retry(now) } else { timing.retry };
-        if (std::mem::take(&mut self.renewal_is_due) || is_due) && !quotes.is_empty() {
-            let lease = Lease { epoch: self.epoch, asked: self.unused_stamp(now, out), quotes };
-            let number = self.requests_made();
-            if self.requests.len() == MOST_REQUESTS {
-                self.requests.pop_front();
-            }
-            self.requests.push_back(Request {
-                certificate: Certificate::unsigned(lease),
-                at: now,
-                number,
-            });
-            // The next report after this time brings the renewal. The jitter keeps lines out of step.
+        let Some(quotes) = self.quotes_of_listeners(now, is_starting, watch, out) else { return };
+        let is_due = std::mem::take(&mut self.renewal_is_due)
+            || self.cannot_wait(now, is_starting, &quotes, watch, out);
+        if is_due && !quotes.is_empty() {
+            self.begin_request(now, quotes, out);
+            // The next report after this time brings the renewal. Jitter keeps lines out of step.
             let interval = watch.renewal_interval(now);
-            let early = timing.cycle.min(interval).mul_f64(rng.f64());
-            (self.next_renewal, self.next_retry) = (now + (interval - early), now);
+            let early = out.timing.cycle.min(interval).mul_f64(rng.f64());
+            self.next_renewal = now + (interval - early);
         }
+        let retry = if is_starting { watch.retry(now) } else { out.timing.retry };
         if !self.requests.is_empty() && out.fires(now, &mut self.next_retry, retry) {
             // For the first lease, a request that already has some votes is the nearest to done.
             let asked = if self.granted.is_none() { 2 } else { 1 };
@@ -205,6 +177,61 @@ impl Term {
                 self.ask(now, &request.certificate, watch, out);
             }
         }
+    }
+
+    /// What a new lease would quote, or `None` if we are starting and no gateway hears us.
+    fn quotes_of_listeners(
+        &mut self,
+        now: LocalTime,
+        is_starting: bool,
+        watch: &Watch,
+        out: &mut Outbox,
+    ) -> Option<Vec<Quote>> {
+        let mut quotes = self.quotes(now, watch, out);
+        if self.token.is_some() {
+            return Some(quotes);
+        }
+        if is_starting {
+            let reach = watch.reach(now);
+            return (self.probe(now, reach, out) != reach).then_some(quotes);
+        }
+        let deaf = self.probe(now, watch.abandoned(now), out);
+        quotes.retain(|quote| !deaf.contains(quote.gateway));
+        Some(quotes)
+    }
+
+    /// Whether to ask for a lease ahead of the next renewal.
+    fn cannot_wait(
+        &self,
+        now: LocalTime,
+        is_starting: bool,
+        quotes: &[Quote],
+        watch: &Watch,
+        out: &Outbox,
+    ) -> bool {
+        let Some(newest) = self.newest_request() else { return true };
+        let (lease, age) = (&newest.certificate.body, now - newest.at);
+        let meets_newcomer =
+            age >= out.timing.retry && quotes.iter().any(|quote| !covers(lease, quote));
+        if is_starting {
+            meets_newcomer || age >= out.timing.cycle || has_just_fenced(lease, quotes)
+        } else {
+            meets_newcomer && !watch.served(now, |epoch| epoch == self.epoch).is_empty()
+        }
+    }
+
+    fn begin_request(&mut self, now: LocalTime, quotes: Vec<Quote>, out: &Outbox) {
+        let lease = Lease { epoch: self.epoch, asked: self.unused_stamp(now, out), quotes };
+        let (certificate, number) = (Certificate::unsigned(lease), self.requests_made());
+        if self.requests.len() == MOST_REQUESTS {
+            self.requests.pop_front();
+        }
+        self.requests.push_back(Request { certificate, at: now, number });
+        self.next_retry = now;
+    }
+
+    fn newest_request(&self) -> Option<&Request> {
+        self.requests.back().or(self.granted.as_ref())
     }
 
     fn fence(&mut self, now: LocalTime, watch: &Watch, out: &mut Outbox) {
@@ -231,8 +258,7 @@ impl Term {
 
     /// A stamp names its request, so two must differ even on a clock that stands still.
     fn unused_stamp(&self, now: LocalTime, out: &Outbox) -> Stamp {
-        let last = self.requests.back().or(self.granted.as_ref());
-        match last.map(|request| request.certificate.body.asked) {
+        match self.newest_request().map(|request| request.certificate.body.asked) {
             Some(last) if !last.precedes(out.stamp(now)) => last.next(),
             _ => out.stamp(now),
         }

@@ -39,7 +39,6 @@ pub(super) struct Heard {
     pub report: Report,
     pub at: LocalTime,
     patiently_at: PatientTime,
-
     /// Whether two scans or more were lost before this.
     pub was_missed: bool,
     previous_life: Option<BootId>,
@@ -107,7 +106,6 @@ impl Watch {
             report,
             at: now,
             patiently_at: patient,
-
             was_missed,
             previous_life,
             complaints,
