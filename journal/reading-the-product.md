@@ -16,7 +16,11 @@ worked out in two places, or where state had to outlive a restart.**
 | With most ceilings lost and the points whole, `status` said to start or reconnect copies that had all answered | Known. The list was of copies that do not *vote*, and the words were about copies that do not *answer* | It names only the silent ones, and if there are none it advises a reseed (`379ee99`) |
 | Naming a new log file would panic with the wall clock before 1970 | The wall clock was read in six places, and five guarded against that | One function. There is no test, since Linux refuses to set such a time (`eaf0b3f`) |
 
-The first could also have been mended in the configuration, by reading `"hold"` as `rest` for such an
+Two checks were missing as well. The OPC UA flood swallows its attacks' errors, and never asserted that a mangled
+request had left: in one run 197 did with a token, and 159 without. And the advice to a starting copy behind a one-way
+cut now has a test, though only of the words and not with a real cut.
+
+The dose could also have been mended in the configuration, by reading `"hold"` as `rest` for such an
 actuator. That is one line, but `safe` also says where a *device's watchdog* puts the actuator. A
 watchdog that held a dose and dropped the rest would then have gone unnoticed, and motors would have
 started again unasked.
@@ -38,6 +42,9 @@ started again unasked.
 - **By hand:** the names and lists of nine enums' variants, which `strum` now derives. Three of the lists
   had to be kept in the variants' order, and nothing checked that.
 - **One name for two things:** `Link`, `Scan`, `changes.rs`, and a `term` beside `terms`.
+- **Long:** a term's step had grown, fix by fix, to five jobs in one function. It is the heart of renewal, so the split
+  needed more than passing tests. The simulator counts how often each rare path is reached, and over 3,000 seeds every count
+  was the same before and after. That is a cheap check for any change that should change nothing.
 
 ## What was left, and why
 
