@@ -9,7 +9,7 @@ use std::fmt::Write;
 use std::ops::Range;
 use std::sync::OnceLock;
 
-use crate::fingerprint::fingerprint;
+use crate::fingerprint::{fingerprint, fingerprint_of_bytes};
 use crate::{GatewayId, PointId};
 
 /// Who gives a point its values.
@@ -45,8 +45,9 @@ pub struct Point<'a> {
 pub struct Catalog {
     /// In the order of ids. A point on its own is a family of one.
     families: Vec<Family>,
-    /// Positions in `families`, in the order of [`sort_key`].
-    by_name: Vec<u32>,
+    /// Each family's [`hash_of_stem`] and position, in the order of that hash and then of
+    /// [`sort_key`]. A search is mostly over before it looks at any name.
+    by_name: Vec<(u32, u32)>,
     /// Each family's first name, end to end.
     first_names: String,
     traits: Vec<Traits>,
@@ -86,8 +87,9 @@ impl Catalog {
         }
         let sorted = catalog.families.is_sorted_by_key(|family| catalog.traits_of(family).kind);
         assert!(sorted, "points must be grouped by kind");
-        let mut by_name: Vec<_> = (0..catalog.families.len() as u32).collect();
-        by_name.sort_by_key(|&at| sort_key(catalog.first_name(&catalog.families[at as usize])));
+        let hashes = catalog.families.iter().map(|family| hash_of_stem(catalog.first_name(family)));
+        let mut by_name: Vec<_> = hashes.zip(0..).collect();
+        by_name.sort_by_key(|&(hash, at)| (hash, catalog.sort_key_at(at)));
         catalog.by_name = by_name;
         catalog.families.shrink_to_fit();
         catalog.first_names.shrink_to_fit();
@@ -142,10 +144,12 @@ impl Catalog {
 
     /// The id of the point with this name.
     pub fn find(&self, name: &str) -> Option<PointId> {
-        let family = |at: u32| &self.families[at as usize];
-        let key = sort_key(name);
-        let after = self.by_name.partition_point(|&f| sort_key(self.first_name(family(f))) <= key);
-        self.find_in(family(self.by_name[after.checked_sub(1)?]), name)
+        let (hash, key) = (hash_of_stem(name), sort_key(name));
+        let after = self.by_name.partition_point(|&(its_hash, at)| {
+            its_hash.cmp(&hash).then_with(|| self.sort_key_at(at).cmp(&key)).is_le()
+        });
+        let (_, at) = self.by_name[after.checked_sub(1)?];
+        self.find_in(&self.families[at as usize], name)
     }
 
     /// A digest of the written points' names, in order. Values that were saved by id mean the same
@@ -159,12 +163,13 @@ impl Catalog {
         fingerprint(&families.map(|f| (self.first_name(f), f.ids.end)).collect::<Vec<_>>())
     }
 
-    /// The later of two points that have the same name, if there are any.
+    /// The first point that has the name of an earlier one, if there is any.
     pub(crate) fn duplicate(&self) -> Option<PointId> {
-        self.by_name.windows(2).find_map(|pair| {
-            let [a, b] = [pair[0], pair[1]].map(|at| &self.families[at as usize]);
+        let repeats = self.by_name.windows(2).filter_map(|pair| {
+            let [a, b] = [pair[0], pair[1]].map(|(_, at)| &self.families[at as usize]);
             Some(self.find_in(a, self.first_name(b))?.max(PointId(b.ids.start)))
-        })
+        });
+        repeats.min()
     }
 
     fn append(&mut self, first_name: &str, count: u32, traits: u32) {
@@ -187,6 +192,10 @@ impl Catalog {
 
     fn first_name(&self, family: &Family) -> &str {
         &self.first_names[family.first_name.start as usize..family.first_name.end as usize]
+    }
+
+    fn sort_key_at(&self, at: u32) -> (&str, usize, u32) {
+        sort_key(self.first_name(&self.families[at as usize]))
     }
 
     fn name_in(&self, family: &Family, id: PointId) -> &str {
@@ -220,6 +229,10 @@ fn sort_key(name: &str) -> (&str, usize, u32) {
     let width = name.bytes().rev().take(MAX_DIGITS).take_while(u8::is_ascii_digit).count();
     let (stem, digits) = name.split_at(name.len() - width);
     (stem, width, digits.bytes().fold(0, |number, digit| number * 10 + u32::from(digit - b'0')))
+}
+
+fn hash_of_stem(name: &str) -> u32 {
+    fingerprint_of_bytes(sort_key(name).0.as_bytes()) as u32
 }
 
 fn spell(first_name: &str, count: usize) -> String {
