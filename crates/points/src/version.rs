@@ -44,7 +44,18 @@ impl Version {
 
 impl fmt::Display for Version {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:016x}-{:02x}-{:016x}", self.major, self.author, self.minor)
+        // By hand and in one piece, because `{:016x}` pads digit by digit and every reading has one.
+        let mut text = [b'-'; 36];
+        write_hex(&mut text[..16], self.major);
+        write_hex(&mut text[17..19], self.author.into());
+        write_hex(&mut text[20..], self.minor);
+        f.write_str(str::from_utf8(&text).expect("it is ASCII"))
+    }
+}
+
+fn write_hex(digits: &mut [u8], number: u64) {
+    for (place, digit) in digits.iter_mut().rev().enumerate() {
+        *digit = b"0123456789abcdef"[(number >> (4 * place) & 0xf) as usize];
     }
 }
 
@@ -73,6 +84,7 @@ mod tests {
             Version::written(10, CopyId(0), BootId(0)),
             Version::written(1 << 60, CopyId(0), BootId(0)),
         ];
+        assert_eq!(versions[3].to_string(), "0000000000000009-04-0000000000000010");
         assert!(versions.is_sorted_by(|a, b| a < b && a.to_string() < b.to_string()));
     }
 }

@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 
 use crate::link::{Link, Local};
 use crate::session::claimed_sender;
-use crate::{Dropped, Keyring, LinkState, MAX_MESSAGE};
+use crate::{Dropped, Keyring, LinkState, MAX_DATAGRAM, MAX_MESSAGE};
 
 /// The two planes have keys of their own, so that a datagram of one is nothing to the other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -24,7 +24,7 @@ pub enum Plane {
 pub struct Datagram {
     /// Where they go.
     pub to: NodeId,
-    /// At most [`MAX_DATAGRAM`](crate::MAX_DATAGRAM) of them.
+    /// At most [`MAX_DATAGRAM`] of them.
     pub bytes: Vec<u8>,
 }
 
@@ -64,7 +64,8 @@ impl Endpoint {
         to: NodeId,
         message: &impl Serialize,
     ) -> Result<(), TooLarge> {
-        let encoded = postcard::to_stdvec(message).expect("messages are plain data");
+        let encoded = postcard::to_extend(message, Vec::with_capacity(MAX_DATAGRAM))
+            .expect("messages are plain data");
         if encoded.len() > MAX_MESSAGE {
             return Err(TooLarge(encoded.len()));
         }
