@@ -1,5 +1,7 @@
 //! What a browser needs: the console's files, and leave to call one copy from another's page.
 
+use std::convert::Infallible;
+
 use axum::Router;
 use axum::extract::Request;
 use axum::http::header::{
@@ -8,9 +10,10 @@ use axum::http::header::{
     CONTENT_TYPE, ORIGIN, X_CONTENT_TYPE_OPTIONS,
 };
 use axum::http::{HeaderValue, Method, StatusCode};
-use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
+use hyper::body::Incoming;
+use tower_service::Service as _;
 
 macro_rules! embedded {
     ($($name:literal)*) => {
@@ -46,10 +49,13 @@ pub fn files() -> Router {
 }
 
 /// Lets any page call the API. No cookie is ever accepted, so a page gains nothing without a token.
-pub async fn allow_other_origins(request: Request, next: Next) -> Response {
+pub async fn allow_other_origins(
+    request: Request<Incoming>,
+    mut router: Router,
+) -> Result<Response, Infallible> {
     let headers = request.headers();
     if !headers.contains_key(ORIGIN) {
-        return next.run(request).await;
+        return router.call(request).await;
     }
     let asks_leave =
         request.method() == Method::OPTIONS && headers.contains_key(ACCESS_CONTROL_REQUEST_METHOD);
@@ -60,10 +66,10 @@ pub async fn allow_other_origins(request: Request, next: Next) -> Response {
     ];
     let mut response = match asks_leave {
         true => (StatusCode::NO_CONTENT, leave).into_response(),
-        false => next.run(request).await,
+        false => router.call(request).await?,
     };
     response.headers_mut().insert(ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"));
-    response
+    Ok(response)
 }
 
 fn content_type(name: &str) -> &'static str {

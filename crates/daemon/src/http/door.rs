@@ -19,8 +19,8 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
-use tower_service::Service as _;
 
+use super::console::allow_other_origins;
 use super::problem::PROBLEM_JSON;
 use super::seats::{SWEEP_EVERY, Seat, Seated, Seats};
 use crate::api::Problem;
@@ -142,7 +142,7 @@ async fn visit(stream: Seated, tls: Option<Arc<ServerConfig>>, router: Router, s
 async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, seat: Arc<Seat>, router: Router) {
     let answer = hyper::service::service_fn(|mut request| {
         request.extensions_mut().insert(seat.clone());
-        router.clone().call(request)
+        allow_other_origins(request, router.clone())
     });
     let mut http = http1::Builder::new();
     // Whatever goes wrong is the client's doing, and hyper has told it so if it could.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Extension;
-use axum::extract::{Request, State};
+use axum::extract::{DefaultBodyLimit, Request, State};
 use axum::http::StatusCode;
 use axum::http::header::{AUTHORIZATION, RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::middleware::Next;
@@ -17,6 +17,9 @@ use crate::copy::{Service, TurnedAway};
 /// A refusal is held back for this long, so that asking again at once costs us next to nothing.
 /// No harm is done if a step of the clock cuts it short, so Tokio's timer will do.
 const PAUSE: Duration = Duration::from_millis(100);
+
+/// Enough to read every point of a full line by name.
+const MAX_BODY: usize = 4 << 20;
 
 /// Lets a request through with its [`Caller`](crate::access::Caller) as an extension, or refuses it.
 pub async fn authorize(
@@ -36,6 +39,7 @@ pub async fn authorize(
         }
         Some(caller) => {
             request.extensions_mut().insert(caller);
+            DefaultBodyLimit::max(MAX_BODY).apply(&mut request);
             return next.run(request).await;
         }
     };

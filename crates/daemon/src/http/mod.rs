@@ -10,7 +10,6 @@ mod problem;
 mod routes;
 mod seats;
 
-use axum::extract::DefaultBodyLimit;
 use axum::http::{Method, StatusCode, Uri};
 use axum::{Router, middleware};
 use tower_http::compression::predicate::{NotForContentType, Predicate, SizeAbove};
@@ -20,19 +19,15 @@ pub use self::door::Door;
 use crate::api::Problem;
 use crate::copy::Service;
 
-/// Enough to read every point of a full line by name.
-const MAX_BODY: usize = 4 << 20;
-
+/// Each layer is cloned and boxed for every request, so there are as few as will do.
 fn router(service: Service) -> Router {
     Router::from(routes::documented())
         .fallback(no_such_path)
         .method_not_allowed_fallback(no_such_method)
-        .layer(DefaultBodyLimit::max(MAX_BODY))
         .layer(compress_large_answers())
         .layer(middleware::from_fn_with_state(service.clone(), guard::authorize))
         .with_state(service)
         .merge(console::files().method_not_allowed_fallback(no_such_method))
-        .layer(middleware::from_fn(console::allow_other_origins))
 }
 
 /// Clients that return together each ask for everything, over links that the commands share. Small
