@@ -30,8 +30,10 @@ pub fn run_copy(options: NodeOptions) -> Result<()> {
         let door = http::Door::open(&node, node.line.copies[me.index()].http)?;
         let service = copy::start(&node, me, data, access, &options)?;
         doors::open(&node, me, &service)?;
+        // A task of its own, so that its many wake-ups do not poll all the rest.
+        let turning = tokio::spawn(service.clone().keep_turning());
         tokio::select! {
-            result = service.keep_turning() => result,
+            result = turning => result?,
             result = service.keep_beat() => Ok(result?),
             result = door.serve(service.clone()) => Ok(result?),
             Err(error) = manager.keep_told(&node.heart, || service.status().summary()) => Err(error),
@@ -48,7 +50,7 @@ pub fn run_gateway(options: NodeOptions) -> Result<()> {
         let heart = node.heart.clone();
         let point_thread = gateway::start(node, &options)?;
         tokio::select! {
-            result = point_thread.run() => result,
+            result = tokio::spawn(point_thread.run()) => result?,
             Err(error) = manager.keep_told(&heart, || "running".into()) => Err(error),
             () = async { stop.await; manager.tell_of_stopping() } => Ok(()),
         }

@@ -1,10 +1,12 @@
 //! How a node's threads start, sleep and wake one another, without sharing a lock.
 
+use std::future::poll_fn;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
+use std::task::{Context, Poll, ready};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, ppoll};
@@ -90,8 +92,11 @@ impl Listener {
     }
 
     pub async fn wait(&self) {
-        self.rung.readable().await.expect(OPEN).clear_ready();
-        self.doorbell.silence();
+        poll_fn(|context| self.poll_rung(context)).await;
+    }
+
+    fn poll_rung(&self, context: &mut Context<'_>) -> Poll<()> {
+        poll_news(&self.rung, context).map(|()| self.doorbell.silence())
     }
 }
 
@@ -100,6 +105,8 @@ pub struct AsyncWaiter {
     doorbell: Listener,
     readable: AsyncFd<OwnedFd>,
     timer: Timer,
+    /// When the timer will expire, unless it has.
+    expires: Option<Instant>,
 }
 
 impl AsyncWaiter {
@@ -108,20 +115,35 @@ impl AsyncWaiter {
             doorbell: Listener::new(doorbell)?,
             readable: watch(socket)?,
             timer: Timer::new()?,
+            expires: None,
         })
     }
 
-    /// Returns when there may be something new. A zero timeout only lets the other tasks run.
+    /// Returns when there may be something new, and perhaps sooner. A zero timeout only lets the other tasks run.
     ///
     /// What lay in the socket before the last wait does not count as new.
     pub async fn wait(&mut self, timeout: Duration) {
         if timeout.is_zero() {
             return tokio::task::yield_now().await;
         }
-        tokio::select! {
-            ready = self.readable.readable() => ready.expect(OPEN).clear_ready(),
-            () = self.doorbell.wait() => {}
-            () = self.timer.sleep(timeout) => {}
+        self.keep_timer_within(timeout.min(Timer::LONGEST));
+        poll_fn(|context| {
+            let has_expired = self.timer.poll_expired(context).is_ready();
+            self.expires.take_if(|_| has_expired);
+            let has_rung = self.doorbell.poll_rung(context).is_ready();
+            let is_readable = poll_news(&self.readable, context).is_ready();
+            if has_expired || has_rung || is_readable { Poll::Ready(()) } else { Poll::Pending }
+        })
+        .await;
+    }
+
+    /// Most waits are for the same deadline as the last, and setting a timer takes a system call.
+    fn keep_timer_within(&mut self, timeout: Duration) {
+        let now = Instant::now();
+        let good_enough = now + timeout / 2..now + timeout + Timer::SHORTEST;
+        if !self.expires.is_some_and(|expires| good_enough.contains(&expires)) {
+            self.timer.set(timeout);
+            self.expires = Some(now + timeout);
         }
     }
 }
@@ -145,16 +167,29 @@ impl Timer {
     }
 
     pub async fn sleep(&mut self, span: Duration) {
+        self.set(span);
+        poll_fn(|context| self.poll_expired(context)).await;
+    }
+
+    fn set(&mut self, span: Duration) {
         let span = Expiration::OneShot(span.clamp(Self::SHORTEST, Self::LONGEST).into());
         self.timer.set(span, TimerSetTimeFlags::empty()).expect("the span is in range");
+    }
+
+    fn poll_expired(&self, context: &mut Context<'_>) -> Poll<()> {
         // An earlier sleep that was given up may have left it looking ready.
         loop {
-            self.expired.readable().await.expect(OPEN).clear_ready();
+            ready!(poll_news(&self.expired, context));
             if self.timer.wait().is_ok() {
-                return;
+                return Poll::Ready(());
             }
         }
     }
+}
+
+/// Ready once for each time that the file becomes readable. Only one task may ask.
+fn poll_news(file: &AsyncFd<OwnedFd>, context: &mut Context<'_>) -> Poll<()> {
+    file.poll_read_ready(context).map(|ready| ready.expect(OPEN).clear_ready())
 }
 
 #[allow(unsafe_code)]

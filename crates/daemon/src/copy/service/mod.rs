@@ -77,7 +77,7 @@ impl Service {
 
     /// Runs the point plane. Requests that arrive together are all handed in before its next turn,
     /// and so share their messages and their sync.
-    pub async fn keep_turning(&self) -> anyhow::Result<()> {
+    pub async fn keep_turning(self) -> anyhow::Result<()> {
         let mut waiter = {
             let thread = self.lock();
             AsyncWaiter::new(thread.doorbell.clone(), thread.transport.as_fd())?
@@ -85,6 +85,7 @@ impl Service {
         loop {
             let patience = self.lock().turn();
             tokio::select! {
+                biased;
                 () = waiter.wait(patience) => {}
                 () = self.0.has_input.notified() => {}
             }
