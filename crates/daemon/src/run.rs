@@ -10,6 +10,7 @@ use tracing_subscriber::layer::SubscriberExt;
 
 use crate::access::Access;
 use crate::node::{Diagnostics, Node, NodeOptions};
+use crate::os::memory;
 use crate::os::systemd::Manager;
 use crate::{copy, doors, gateway, http};
 
@@ -72,7 +73,13 @@ fn on_point_thread(format: Diagnostics, main: impl Future<Output = Result<()>>) 
         Diagnostics::Text => diagnostics.finish().with(ours).into(),
         Diagnostics::Json => diagnostics.json().flatten_event(true).finish().with(ours).into(),
     })?;
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(main)
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(async {
+        tokio::select! {
+            result = main => result,
+            result = memory::keep_releasing() => Ok(result?),
+        }
+    })
 }
 
 /// A node that has lost one of its threads must not live on, however it was compiled. Only a

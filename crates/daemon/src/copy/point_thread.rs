@@ -42,11 +42,11 @@ pub struct PointThread {
 impl PointThread {
     /// Takes every waiting input, does all that follows, and says how long nothing more is due.
     pub fn turn(&mut self) -> Duration {
-        for (from, parcel) in self.transport.drain(self.clock.now().local) {
+        let parcels = self.transport.drain(self.clock.now().local);
+        let now = self.clock.now();
+        for (from, parcel) in parcels {
             match parcel {
-                Parcel::Points(message) => {
-                    self.replica.handle_message(self.clock.now(), from, message)
-                }
+                Parcel::Points(message) => self.replica.handle_message(now, from, message),
                 Parcel::Vitals(vitals) => self.metrics.gateways.hear(from, *vitals),
             }
         }
