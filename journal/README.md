@@ -28,6 +28,7 @@ The baseline, against which later figures are compared, is commit `c32ab63`. Thr
 - [Catching up](catching-up.md): seven holes in the first design, and 50,000 points in under 100 ms.
 - [One record for each action](one-record-for-each-action.md): why "look, then save" doses twice.
 - [Sharing a congested network](sharing-a-congested-network.md): the point plane starved the leases, and how it stopped.
+- [When everybody returns at once](when-everybody-returns-at-once.md): gaps that we blamed on the processors, a full queue, a slow curve, and five seconds of our own.
 - [What a write costs](what-a-write-costs.md): from 9.3 cores to 6.5 by waking fewer threads, and shedding an overload that nobody could see.
 
 ## Control
@@ -61,4 +62,4 @@ The baseline, against which later figures are compared, is commit `c32ab63`. Thr
 - [Late reviews](late-reviews.md): a second reader for the last protocol changes, the four bugs found, and verdicts on tests that were changed after failing.
 - [Reading the product as a newcomer](reading-the-product.md): a dose that outlived a crash, found where one thing was worked out twice; and what was left alone.
 - [Checks that were changed](checks-that-were-changed.md): a second reading of each fault test that was edited after it failed, and the two that lost more than they had to.
-- [Checking across machines](checking-across-machines.md): one clock from round trips, faults that somebody else injects, and a gateway that costs a factor of nine.
+- [Checking across machines](checking-across-machines.md): one clock from round trips, faults that somebody else injects, a gateway that costs a factor of nine, and 600 lines on seventy machines.

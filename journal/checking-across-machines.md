@@ -32,9 +32,21 @@ gap from before the outage until after the machine is back. That is stricter tha
 
 ## On real machines
 
-[The figures](../docs/several-machines.md#what-has-been-measured) for 60 lines on six machines agree with the namespaces: a worst gap of 184 ms with gateways apart, and 1,569 ms with one beside the
+[The figures](../docs/several-machines.md#gateways-beside-the-copies) for 60 lines on six machines agree with the namespaces: a worst gap of 184 ms with gateways apart, and 1,569 ms with one beside the
 holder. Real loss of unsynced writes, on one machine and on all, cost no saved write. Clock errors were 0.9 to 1.8 ms, well inside the 20 ms that had mattered above.
 
 Two things surprised us. We had sized the machines by what a line costs, but the network's tunnels and the kernel took more than Baton did: the copies used 0.9 cores of a machine that was 2.5 to 3 cores busy.
 And the roughest moments were not the failures but the returns, when every client connects at once: all 15 needless takeovers of the first run fell in the seconds after the load began or the power came back.
-That is still open. So is 600 lines, for want of machines.
+We blamed the processors, and [it was the network's queue](when-everybody-returns-at-once.md).
+
+## Six hundred lines
+
+We kept each machine's share the same as at 60 lines, so that only the size differed. [Three runs on seventy machines](../docs/several-machines.md#six-hundred-lines-on-seventy-machines-and-sixty-on-seven)
+audited clean, lost none of 19 million saved writes, and had a worst gap of 388 ms. Nothing in the product had to change for the size, as lines share nothing: memory and traffic for each line
+were the same to two figures. Each machine of clients audited its own 60 lines, in under ten seconds.
+
+- **The same share is not the same test.** One machine is a fifth of the small plant and a fiftieth of the large, so its return fills a cap that grows with the plant only at 60 lines.
+  The large plant has ten times the machines that can stall. The ratio of the p99 gaps, 1.22, compares those two accidents.
+- **A ping on every machine explained nearly all slow samples,** fifty times a second at a real-time priority. Gaps came in bursts at one gateways' machine, across all its lines, in the seconds when the ping stalled too.
+- **Needless takeovers are still there,** about 1.5 a line-hour at both sizes, against an aim of none on a healthy network. These machines stalled for longer than a holder is given. We did not trace them one by one.
+- **A weakness of the trial:** it takes one to two seconds to cut the power of sixty machines, so that outage was listed with up to 2.3 s of slack.
