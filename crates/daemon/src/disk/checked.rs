@@ -6,6 +6,9 @@ use std::path::Path;
 
 use super::sync_entry;
 
+/// The least that any disk writes at once.
+const SECTOR: usize = 512;
+
 /// The text, or `None` if the file is missing, unreadable or damaged.
 pub fn read(path: &Path) -> Option<String> {
     let contents = fs::read_to_string(path).ok()?;
@@ -23,6 +26,21 @@ pub fn replace(path: &Path, text: &str) -> io::Result<()> {
     sync_entry(path)
 }
 
+/// Like [`replace`] for a file that is safely on the disk already, at a fraction of the work.
+///
+/// A disk writes a sector whole or not at all. One that breaks that rule leaves a bad checksum.
+pub fn overwrite(path: &Path, text: &str) -> io::Result<()> {
+    let contents = with_checksum(text);
+    let fits = |file: &File| {
+        contents.len() <= SECTOR && file.metadata().is_ok_and(|m| m.len() == contents.len() as u64)
+    };
+    let Some(mut file) = File::options().write(true).open(path).ok().filter(fits) else {
+        return replace(path, text);
+    };
+    file.write_all(contents.as_bytes())?;
+    file.sync_data()
+}
+
 /// On `Ok` the file is gone, and no power cut brings it back.
 pub fn remove(path: &Path) -> io::Result<()> {
     match fs::remove_file(path) {
@@ -37,7 +55,22 @@ fn with_checksum(text: &str) -> String {
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::MetadataExt;
+
     use super::*;
+
+    #[test]
+    fn only_a_text_of_the_same_length_is_written_in_place() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("fence");
+        let inode_with = |text| {
+            overwrite(&path, text).unwrap();
+            assert_eq!(read(&path).as_deref(), Some(text));
+            fs::metadata(&path).unwrap().ino()
+        };
+        let [first, same, longer, shorter] = ["g1 08", "g1 16", "g1 104", "g1 8"].map(inode_with);
+        assert!(first == same && same != longer && longer != shorter);
+    }
 
     #[test]
     fn any_flipped_bit_or_lost_tail_reads_as_no_file() {

@@ -39,7 +39,18 @@ impl EpochFile {
 
     /// Replaces the epoch, and syncs it.
     pub fn save(&self, epoch: Epoch) -> io::Result<()> {
-        checked::replace(&self.path, &format!("{} {epoch}", self.owner))
+        checked::replace(&self.path, &self.text(epoch))
+    }
+
+    /// The same, if the last change to the file was a save that we saw succeed. Every gateway does
+    /// this at a takeover, and new files would hold up the writes that share their disks.
+    pub fn save_again(&self, epoch: Epoch) -> io::Result<()> {
+        checked::overwrite(&self.path, &self.text(epoch))
+    }
+
+    /// Every epoch takes the same room.
+    fn text(&self, Epoch(epoch): Epoch) -> String {
+        format!("{} {epoch:020}", self.owner)
     }
 
     /// Removes the file, and syncs that.

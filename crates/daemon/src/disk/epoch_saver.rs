@@ -62,16 +62,22 @@ impl EpochSaver {
 
 fn keep_saving(file: &EpochFile, slots: &Slots, doorbell: &Doorbell) {
     let mut highest = Epoch::NONE;
+    // An earlier life may have died before it had synced the file's name.
+    let mut is_in_place = false;
     loop {
         let (must_forget, wanted) = slots.wanted.take();
         if must_forget {
             insist(file, EpochFile::remove);
+            is_in_place = false;
             slots.forgotten.get_or_init(|| ());
         }
         if let Some(epoch) = wanted {
             // A gateway that begins a new life may not know of its last life's last save.
             highest = highest.max(epoch);
-            insist(file, |file| file.save(highest));
+            if !is_in_place || file.save_again(highest).is_err() {
+                insist(file, |file| file.save(highest));
+            }
+            is_in_place = true;
             slots.saved.raise(highest);
             doorbell.ring();
         }
