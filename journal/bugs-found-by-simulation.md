@@ -78,7 +78,7 @@ Rerun the table after a change: fix 8 quietly stopped one story from reaching it
 
 Three rules of the point plane had escaped every test, and each now has a story. None is redundant. Without the ledger's promise, two copies that hear only a third
 save different records for one id. Without merging in one round, a copy serves on a snapshot from before a write and another from an emptied disk. And with two snapshots'
-chunks mixed, a copy shows half a batch. The other half of that last rule, which drops a late chunk of the earlier snapshot, is not in the table.
+chunks mixed, a copy shows half a batch. The other half of that last rule, which drops a late chunk of the earlier snapshot, got its story later.
 
 ## One more, after later changes
 

@@ -190,26 +190,54 @@ fn controls_write_outlasts_a_cut_but_does_not_undo_a_later_one() {
     );
 }
 
-#[test]
-fn a_pull_that_is_cut_short_does_not_finish_with_the_chunks_of_a_later_snapshot() {
+/// C has missed a batch of 2,000 points, and the first chunks of A's snapshot are on their way to it.
+fn in_mid_pull() -> (Plane, Vec<PointId>) {
     let mut plane = Plane::serving(line_of(3, 2_000, 3));
     let points: Vec<_> = (0..2_000).map(|nth| plane.recipe(nth)).collect();
     plane.network.cut(C, &[A, B]);
     plane.write(A, &points, 1.0).unwrap();
     plane.run_for(ms(500));
+    pull_a_few_chunks(&mut plane);
+    (plane, points)
+}
 
-    // C gets the first few chunks, and is cut off until A has dropped that snapshot.
+fn pull_a_few_chunks(plane: &mut Plane) {
     plane.network.heal();
     plane.network.cut(C, &[B]);
     plane.network.bytes = 0;
     plane.run_until(ms(1_000), |plane| plane.network.bytes > 10_000).expect("C pulls");
     plane.network.cut(C, &[A]);
-    plane.write(A, &points, 2.0).unwrap();
-    plane.run_for(ms(3_000));
-    assert_eq!(plane.shown(C).0, 0.0, "the pull was not cut short");
+}
 
+/// Waits until A has dropped its snapshot, having written all the points again.
+fn outdate_the_snapshot(plane: &mut Plane, points: &[PointId]) {
+    plane.write(A, points, 2.0).unwrap();
+    plane.run_for(ms(3_000));
+}
+
+fn expect_the_second_batch_whole(plane: &mut Plane, points: &[PointId]) {
+    assert_eq!(plane.shown(C).0, 0.0, "the pull was not cut short");
     plane.network.heal();
     plane.network.cut(C, &[B]);
     plane.run_until(ms(1_000), |plane| plane.shown(C).0 != 0.0).expect("the pull ends");
     assert!(points.iter().all(|&point| plane.read(C, point).unwrap().value == Some(2.0)));
+}
+
+#[test]
+fn a_pull_that_is_cut_short_does_not_finish_with_the_chunks_of_a_later_snapshot() {
+    let (mut plane, points) = in_mid_pull();
+    outdate_the_snapshot(&mut plane, &points);
+    expect_the_second_batch_whole(&mut plane, &points);
+}
+
+#[test]
+fn a_late_chunk_of_an_earlier_snapshot_is_dropped() {
+    let (mut plane, points) = in_mid_pull();
+    plane.network.hold_up(ms(4_500));
+    outdate_the_snapshot(&mut plane, &points);
+
+    // The first snapshot's chunks come when C has begun on the second.
+    pull_a_few_chunks(&mut plane);
+    plane.run_for(ms(1_500));
+    expect_the_second_batch_whole(&mut plane, &points);
 }

@@ -15,6 +15,12 @@ pub struct Network {
     pub duplication: f64,
     /// Each message takes 100 µs, and up to this much more.
     pub jitter: Duration,
+    /// Bytes a second, through one queue that all links share and that drops nothing.
+    pub capacity: Option<f64>,
+    /// When that queue will be empty.
+    pub busy_until: LocalTime,
+    /// What every message takes besides.
+    pub delay: Duration,
     /// The share of messages that take up to 5 s, and so may outlive their sender or recipient.
     pub stragglers: f64,
     pub datagrams: usize,
@@ -31,6 +37,9 @@ impl Network {
             loss: 0.0,
             duplication: 0.0,
             jitter: Duration::ZERO,
+            capacity: None,
+            busy_until: LocalTime::default(),
+            delay: Duration::ZERO,
             stragglers: 0.0,
             datagrams: 0,
             bytes: 0,
@@ -64,6 +73,9 @@ impl Network {
         let fragments = bytes.div_ceil(DATAGRAM);
         self.bytes += bytes;
         self.longest = self.longest.max(bytes);
+        let sending = self.capacity.map_or(0.0, |capacity| bytes as f64 / capacity);
+        self.busy_until = self.busy_until.max(now) + Duration::from_secs_f64(sending);
+        let earliest = self.busy_until + self.delay + Duration::from_micros(100);
         for _ in 0..1 + usize::from(self.rng.f64() < self.duplication) {
             self.datagrams += fragments;
             if self.cuts.contains(&(from, to)) || (0..fragments).any(|_| self.rng.f64() < self.loss)
@@ -72,9 +84,15 @@ impl Network {
             }
             let is_straggler = self.rng.f64() < self.stragglers;
             let most = if is_straggler { Duration::from_secs(5) } else { self.jitter };
-            let arrival = now + Duration::from_micros(100) + most.mul_f64(self.rng.f64());
+            let arrival = earliest + most.mul_f64(self.rng.f64());
             self.in_flight.insert((arrival, self.datagrams), (from, to, message.clone()));
         }
+    }
+
+    /// Delays the messages that are on their way at this moment, and no others.
+    pub fn hold_up(&mut self, span: Duration) {
+        let later = |((arrival, number), message)| ((arrival + span, number), message);
+        self.in_flight = std::mem::take(&mut self.in_flight).into_iter().map(later).collect();
     }
 
     pub fn next_arrival(&self) -> Option<LocalTime> {
