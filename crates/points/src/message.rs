@@ -81,12 +81,24 @@ pub(crate) struct Heartbeat {
     pub standing: Standing,
     /// Whether the sender has heard the recipient lately.
     pub hears_you: bool,
+    /// The sender's clock, in milliseconds since its start.
+    pub sent_ms: u64,
+    /// The last such reading that it has had from the recipient, if that came lately.
+    pub echo: Option<Echo>,
     pub counter: u64,
     pub cursor: Cursor,
     pub digest: u64,
     pub remembered: Vec<u64>,
     /// The newest that the sender holds of each stream.
     pub marks: Vec<Mark>,
+}
+
+/// Lets a heartbeat's sender time the round trip.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Echo {
+    pub sent_ms: u64,
+    /// How long the other copy kept it before sending it back.
+    pub held_ms: u64,
 }
 
 /// How many changes one life of a copy has made to what it knows to be saved.

@@ -35,9 +35,9 @@ impl Retry {
         self.at = LocalTime::default();
     }
 
-    /// Says whether it is time, and if so sets the next one.
-    pub fn fire(&mut self, now: LocalTime) -> bool {
-        let due = now >= self.at;
+    /// Says whether it is more than `grace` past its time, and if so sets the next one.
+    pub fn fire(&mut self, now: LocalTime, grace: Duration) -> bool {
+        let due = now >= self.at + grace;
         if due {
             *self = Self::after(now, (self.delay * 3 / 2).min(LONGEST_BACKOFF).max(self.delay));
         }

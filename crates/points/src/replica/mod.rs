@@ -220,6 +220,7 @@ impl Replica {
 
     fn tick(&mut self) {
         self.log.tick();
+        self.streams.congestion.note_round_trip(self.shortest_round_trip());
         self.expire_tickets();
         self.sweep_ledger();
         self.drop_idle_snapshots();
@@ -327,7 +328,10 @@ impl Replica {
     }
 
     fn wake_at(&mut self, at: LocalTime) {
-        self.next_retry = Some(self.next_retry.map_or(at, |earlier| earlier.min(at)));
+        // Retries that are held back can wait for a tick.
+        if !self.streams.congestion.has_queue() {
+            self.next_retry = Some(self.next_retry.map_or(at, |earlier| earlier.min(at)));
+        }
     }
 
     fn report(&mut self, event: Event) {

@@ -19,7 +19,7 @@ use super::Replica;
 use super::pulls::Transfer;
 use super::snapshots::Snapshot;
 use crate::Standing;
-use crate::message::{Cursor, Heartbeat, Message, Part, Source};
+use crate::message::{Cursor, Echo, Heartbeat, Message, Part, Source};
 
 /// How long a copy goes unheard before it counts as out of reach.
 pub(super) const OUT_OF_REACH: Duration = Duration::from_secs(1);
@@ -35,6 +35,10 @@ pub(super) struct Peer {
     heard: Option<LocalTime>,
     /// When it last said that it hears us.
     heard_us: Option<LocalTime>,
+    /// Its newest heartbeat's reading of its clock, and when that came.
+    to_echo: Option<(u64, LocalTime)>,
+    /// What that heartbeat's echo showed.
+    round_trip: Option<Duration>,
     standing: Standing,
     /// When we last knew that we held everything that it shows.
     pub level: Option<LocalTime>,
@@ -62,6 +66,8 @@ impl Peer {
             restarts_seen: 0,
             heard: None,
             heard_us: None,
+            to_echo: None,
+            round_trip: None,
             standing: Standing::CatchingUp,
             level: None,
             query: 0,
@@ -72,6 +78,21 @@ impl Peer {
             answered: now,
             merged: None,
             snapshot: None,
+        }
+    }
+
+    fn echo(&self, now: LocalTime) -> Option<Echo> {
+        let (sent_ms, came) = self.to_echo.filter(|&(_, came)| now - came < OUT_OF_REACH)?;
+        Some(Echo { sent_ms, held_ms: (now - came).as_millis() as u64 })
+    }
+
+    /// A heartbeat that a later one has overtaken says nothing of the present.
+    fn time(&mut self, now: LocalTime, uptime: Duration, heartbeat: &Heartbeat) {
+        if self.to_echo.is_none_or(|(newest, _)| heartbeat.sent_ms >= newest) {
+            self.to_echo = Some((heartbeat.sent_ms, now));
+            self.round_trip = heartbeat.echo.map(|Echo { sent_ms, held_ms }| {
+                uptime.saturating_sub(Duration::from_millis(sent_ms.saturating_add(held_ms)))
+            });
         }
     }
 }
@@ -117,6 +138,8 @@ impl Replica {
         Part::Heartbeat(Heartbeat {
             standing: self.standing,
             hears_you: self.peers_in_reach().any(|(peer, _)| peer == to),
+            sent_ms: self.uptime().as_millis() as u64,
+            echo: self.peers[to.index()].echo(self.now.local),
             counter: self.writes.counter,
             cursor: self.cursor(),
             digest: self.digest(),
@@ -131,7 +154,9 @@ impl Replica {
         self.remember(&heartbeat.remembered);
         self.compare_streams(from, &heartbeat.marks);
         let agrees = heartbeat.digest == self.digest();
+        let (uptime, lag) = (self.uptime(), LAG_BEFORE_PULL + self.streams.congestion.grace());
         let peer = &mut self.peers[from.index()];
+        peer.time(self.now.local, uptime, &heartbeat);
         peer.standing = heartbeat.standing;
         if heartbeat.hears_you {
             peer.heard_us = Some(self.now.local);
@@ -141,7 +166,7 @@ impl Replica {
         }
         if heartbeat.cursor <= peer.cursor {
             peer.level = Some(self.now.local);
-        } else if peer.level.is_none_or(|level| self.now.local - level >= LAG_BEFORE_PULL) {
+        } else if peer.level.is_none_or(|level| self.now.local - level >= lag) {
             self.pull_to_converge(from);
         }
     }
@@ -172,6 +197,15 @@ impl Replica {
             let peer = &self.peers[copy.index()];
             (self.now.local - peer.heard? < OUT_OF_REACH).then_some((copy, peer.standing))
         })
+    }
+
+    /// One slow peer is that peer's trouble. If all are slow, there is a queue in the network.
+    pub(super) fn shortest_round_trip(&self) -> Option<Duration> {
+        self.peers_in_reach().filter_map(|(copy, _)| self.peers[copy.index()].round_trip).min()
+    }
+
+    pub(super) fn uptime(&self) -> Duration {
+        self.now.local - self.catch_up.started
     }
 
     /// How long ago we were level with a majority. To hear them again is not yet to be current.

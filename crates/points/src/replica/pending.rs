@@ -266,7 +266,8 @@ impl Replica {
 
     pub(super) fn retry_proposals(&mut self) {
         self.drop_covered();
-        for version in self.pending.versions_where(|held| held.retry.fire(self.now.local)) {
+        let grace = self.streams.congestion.grace();
+        for version in self.pending.versions_where(|held| held.retry.fire(self.now.local, grace)) {
             match &mut self.pending.get_mut(version).first_try {
                 Some(FirstTry { helpers, has_asked_the_rest: asked @ false, .. }) => {
                     *asked = true;

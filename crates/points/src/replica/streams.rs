@@ -92,6 +92,11 @@ impl Streams {
             && computed.all(|shown| shown.table.points_before(shown.era()) == 0)
     }
 
+    /// Whether we fetch slowly, to leave room in the network.
+    pub fn are_held_back(&self) -> bool {
+        self.congestion.is_present() || self.streams.iter().any(|stream| stream.shown.is_wary())
+    }
+
     /// On first catching up, drops what we took from an era that has proved to be old.
     pub fn open(&mut self) {
         if !mem::replace(&mut self.is_open, true) {

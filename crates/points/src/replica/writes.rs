@@ -101,12 +101,8 @@ impl Replica {
     }
 
     fn begin_query(&mut self, peers: Copies) {
-        self.writes.query = self.micros_since_start().max(self.writes.query + 1);
+        self.writes.query = (self.uptime().as_micros() as u64).max(self.writes.query + 1);
         self.writes.to_query = Some(peers);
-    }
-
-    fn micros_since_start(&self) -> u64 {
-        (self.now.local - self.catch_up.started).as_micros() as u64
     }
 
     /// One query serves all the writes that began before it.
@@ -126,8 +122,7 @@ impl Replica {
 
     pub(super) fn take_counter(&mut self, from: CopyId, query: u64, counter: u64) {
         self.writes.raise_counter(counter);
-        self.round_trip
-            .sample(Duration::from_micros(self.micros_since_start().saturating_sub(query)));
+        self.round_trip.sample(self.uptime().saturating_sub(Duration::from_micros(query)));
         let answered = &mut self.peers[from.index()].query;
         *answered = query.max(*answered);
         let has_majority = |&query: &u64| {
@@ -151,7 +146,7 @@ impl Replica {
     pub(super) fn retry_query(&mut self) {
         while self.writes.pop_if(|first| !self.tickets.is_open(first.ticket)).is_some() {}
         if !self.writes.is_idle() {
-            if self.writes.retry.fire(self.now.local) {
+            if self.writes.retry.fire(self.now.local, self.streams.congestion.grace()) {
                 self.begin_query(self.others().collect());
             }
             self.wake_at(self.writes.retry.at());

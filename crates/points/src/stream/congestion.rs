@@ -2,6 +2,9 @@
 //!
 //! Leases share the wire and get no exemption, and every loss makes somebody send again. So to stop
 //! growing under loss is not enough: the sensors, which are half of all traffic, must make room.
+//! A deep queue loses nothing and only delays, so a long round trip counts as congestion too.
+
+use std::time::Duration;
 
 /// Congestion begins when this share of the gateways' scans is lost, and ends below the second.
 const BEGINS: f64 = 0.055;
@@ -13,13 +16,20 @@ const CLEAR_RUN: u32 = 32;
 /// About how many scans the estimate remembers.
 const MEMORY: u32 = 128;
 
-/// The share of the gateways' recent scans that never reached us.
+/// A queue is taken to stand from when a round trip takes this long, until one takes less than the
+/// second. Two heartbeats that lie unread for a tick each can add 200 ms on an empty network.
+const QUEUE_BEGINS: Duration = Duration::from_millis(400);
+const QUEUE_ENDS: Duration = Duration::from_millis(250);
+
+/// The share of the gateways' recent scans that never reached us, and how long the network takes.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Congestion {
     loss: f64,
     samples: u32,
     since_loss: u32,
-    is_present: bool,
+    is_lossy: bool,
+    /// The round trip, while a queue stands.
+    queue: Option<Duration>,
 }
 
 impl Congestion {
@@ -35,18 +45,33 @@ impl Congestion {
     /// A copy that has just started has the most to fetch and no estimate, so it takes the others'.
     pub fn note_others_have_it(&mut self) {
         if self.samples < MEMORY / 4 {
-            (self.loss, self.is_present) = (self.loss.max(BEGINS), true);
+            (self.loss, self.is_lossy) = (self.loss.max(BEGINS), true);
         }
     }
 
+    /// Notes the present round trip to the other copies, if any of them answers.
+    pub fn note_round_trip(&mut self, round_trip: Option<Duration>) {
+        let least = if self.has_queue() { QUEUE_ENDS } else { QUEUE_BEGINS };
+        self.queue = round_trip.filter(|&round_trip| round_trip >= least);
+    }
+
+    pub fn has_queue(self) -> bool {
+        self.queue.is_some()
+    }
+
     pub fn is_present(self) -> bool {
-        self.is_present && self.since_loss < CLEAR_RUN
+        self.has_queue() || (self.is_lossy && self.since_loss < CLEAR_RUN)
+    }
+
+    /// How much longer than usual to wait before asking again. The answer is probably in the queue.
+    pub fn grace(self) -> Duration {
+        self.queue.unwrap_or_default() * 2
     }
 
     fn sample(&mut self, lost: f64) {
         self.samples = self.samples.saturating_add(1);
         self.since_loss = if lost > 0.0 { 0 } else { self.since_loss.saturating_add(1) };
         self.loss += (lost - self.loss) / f64::from(MEMORY);
-        self.is_present = self.loss > if self.is_present { ENDS } else { BEGINS };
+        self.is_lossy = self.loss > if self.is_lossy { ENDS } else { BEGINS };
     }
 }

@@ -16,6 +16,9 @@ const PATIENCE: Duration = Duration::from_millis(150);
 /// Under congestion we ask for one page this often, of whatever is most out of date.
 const TRICKLE: Duration = Duration::from_millis(250);
 
+/// An answer that comes before this has met no queue. After any other, a wary mirror waits it out.
+const WARY_PAUSE: Range<Duration> = Duration::from_millis(20)..Duration::from_millis(500);
+
 #[derive(Clone, Debug)]
 pub(crate) struct Mirror {
     pub table: Table,
@@ -31,6 +34,9 @@ pub(crate) struct Mirror {
     window: Window,
     asked: LocalTime,
     is_awaiting: bool,
+    /// From when a queue stood in the network until we lack nothing. Whole windows of what we
+    /// missed meanwhile would fill it again, so we ask for single pages, and pause after a slow one.
+    is_wary: bool,
 }
 
 impl Mirror {
@@ -45,12 +51,17 @@ impl Mirror {
             window: Window::default(),
             asked: LocalTime::default(),
             is_awaiting: false,
+            is_wary: false,
         }
     }
 
     /// The era in which we last heard the origin.
     pub fn era(&self) -> u64 {
         self.newest.era
+    }
+
+    pub fn is_wary(&self) -> bool {
+        self.is_wary
     }
 
     pub fn silence(&self, now: LocalTime) -> Duration {
@@ -124,15 +135,19 @@ impl Mirror {
         is_wanted: impl Fn(usize, Mark) -> bool,
     ) -> Option<Fetch> {
         let waited = now - self.asked;
-        if (self.is_awaiting && waited < PATIENCE) || (congestion.is_present() && waited < TRICKLE)
-        {
+        let is_expecting = self.is_awaiting && waited < PATIENCE + congestion.grace();
+        let is_pausing = self.is_wary && WARY_PAUSE.contains(&waited);
+        if is_expecting || is_pausing || (congestion.is_present() && waited < TRICKLE) {
             return None;
         }
         let mut wants: Vec<Want> = self.table.wants(is_wanted);
+        self.is_wary = congestion.has_queue() || (self.is_wary && !wants.is_empty());
         (!wants.is_empty()).then(|| {
             (self.asked, self.is_awaiting) = (now, true);
-            if congestion.is_present() {
+            if congestion.is_present() || self.is_wary {
                 self.window.close();
+            }
+            if congestion.is_present() {
                 wants.sort_by_key(|want| want.after);
                 wants.truncate(2);
                 return Fetch { wants, lost: None, limit: 1 };

@@ -9,4 +9,5 @@ mod random_faults;
 mod store;
 mod streams;
 mod survivor;
+mod swamped;
 mod writes;

@@ -1,0 +1,83 @@
+//! Networks that lose nothing, but whose queues are long. Leases wait in the same queues.
+
+use baton_model::{CopyId, Epoch};
+use baton_points::{MemoryDisk, Standing};
+
+use crate::harness::*;
+
+/// A line with the standard load's sensors and writes.
+struct Loaded {
+    plane: Plane,
+    writes: u32,
+}
+
+impl Loaded {
+    fn new(copies: u8) -> Self {
+        let mut plane = Plane::serving(line_of(copies, 400, 11_500));
+        plane.changes_per_scan = 250;
+        plane.hosts[A.index()].holds = Some(Epoch::NONE.next_for(A));
+        Self { plane, writes: 0 }
+    }
+
+    /// Runs for some seconds, and says how many bytes were sent in each.
+    fn run(&mut self, seconds: u32) -> f64 {
+        let plane = &mut self.plane;
+        plane.network.bytes = 0;
+        for _ in 0..seconds * 50 {
+            self.writes += 1;
+            let copy = CopyId((self.writes % plane.hosts.len() as u32) as u8);
+            let (point, value) = (plane.recipe(self.writes % 400), f64::from(self.writes) / 100.0);
+            plane.begin_write(copy, &[point], value).unwrap();
+            plane.run_for(ms(20));
+        }
+        plane.network.bytes as f64 / f64::from(seconds)
+    }
+}
+
+#[test]
+fn a_slow_network_is_sent_less_than_a_healthy_one() {
+    for delay in [250, 700, 2_000] {
+        let mut line = Loaded::new(5);
+        let healthy = line.run(3);
+        line.plane.network.delay = ms(delay);
+        line.run(5);
+        let slow = line.run(5);
+        assert!(slow < healthy * 0.6, "{healthy} became {slow} at {delay} ms");
+    }
+}
+
+#[test]
+fn the_queue_that_a_stoppage_leaves_drains_and_stays_short_while_copies_fetch_what_they_missed() {
+    for stoppage in [500, 1_000, 2_000] {
+        let mut line = Loaded::new(5);
+        line.plane.network.capacity = Some(line.run(3) * 1.25);
+        line.plane.network.busy_until = line.plane.now.local + ms(stoppage);
+        line.run(8);
+        for _ in 0..15 {
+            line.run(1);
+            let queue = line.plane.network.busy_until - line.plane.now.local;
+            assert!(queue < ms(100), "{queue:?} after a stoppage of {stoppage} ms");
+        }
+    }
+}
+
+#[test]
+fn copies_converge_within_two_seconds_once_the_queue_has_gone() {
+    let mut line = Loaded::new(3);
+    line.plane.network.delay = ms(500);
+    line.run(10);
+    line.plane.network.delay = ms(0);
+    (line.plane.changes_per_scan, line.plane.hosts[A.index()].holds) = (0, None);
+    line.plane.run_for(ms(2_000));
+    assert!(line.plane.has_converged());
+}
+
+#[test]
+fn a_copy_that_starts_behind_a_queue_does_not_wait_for_every_sensor() {
+    let mut plane = Loaded::new(3).plane;
+    plane.network.delay = ms(250);
+    plane.restart_with(C, MemoryDisk::default());
+    plane.run_for(ms(2_000));
+    plane.network.delay = ms(30);
+    assert!(plane.expect(C, Standing::Serving) < ms(5_000));
+}
