@@ -13,10 +13,9 @@ mod watchers;
 mod workload;
 
 use std::collections::BTreeMap;
-use std::io;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
-use std::thread::{self, JoinHandle};
+use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -25,12 +24,13 @@ use baton_model::Timing;
 use fastrand::Rng;
 use futures_util::future::join_all;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
-use tokio::runtime::{self, Runtime};
+use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
 
 use self::clients::{Clients, MAX_IN_FLIGHT};
 use self::lookout::Lookout;
 use self::pacer::Pacer;
+use self::recorder::Recorder;
 pub use self::tally::{Fate, Tally, WriteSample};
 pub use self::targets::Targets;
 pub use self::workload::{Pressure, Workload};
@@ -38,7 +38,6 @@ use crate::client::{CopyClient, State};
 use crate::clock;
 use crate::manifest::{Manifest, Process, ProcessId};
 
-const MAX_THREADS: usize = 6;
 /// How long connected copies are given to converge, once the last write has been answered.
 const QUIET: Duration = Duration::from_secs(3);
 
@@ -49,7 +48,7 @@ pub struct Load {
     /// What each line's history will end with.
     runs: Vec<Run>,
     pacer: Pacer,
-    recorder: JoinHandle<io::Result<()>>,
+    recorder: Recorder,
     rng: Mutex<Rng>,
 }
 
@@ -65,9 +64,8 @@ impl Load {
     ) -> Result<Self> {
         let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
         setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files)?;
-        let threads = thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS);
-        let runtime =
-            runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+        // A thread for each core. Among a busy plant's hundreds, each gets less than half of one.
+        let runtime = Runtime::new()?;
 
         let client = |copy: &Process| CopyClient::new(copy, &manifest.token);
         let names = manifest.lines();
@@ -75,7 +73,7 @@ impl Load {
         let first = names.first().and_then(|line| manifest.copies(line).next());
         let first = client(first.context("the plant has no copies")?);
         let targets = Arc::new(runtime.block_on(Targets::survey(&first))?);
-        let (histories, recorder) = recorder::start(&plant.join("history"), &names)
+        let (recorder, histories) = Recorder::start(&plant.join("history"), &names)
             .context("cannot start the clients' history")?;
         let in_flight = Arc::new(Semaphore::new(MAX_IN_FLIGHT));
         let clients = |(line, history): (&&str, _)| {
@@ -177,8 +175,7 @@ impl Load {
             (line.line.clone(), std::mem::take(&mut *line.tally()))
         };
         let tallies = lines.into_iter().zip(runs).map(close).collect();
-        let recorded = recorder.join().expect("the recorder does not panic");
-        recorded.context("cannot write the clients' history").map(|()| tallies)
+        recorder.finish().context("cannot write the clients' history").map(|()| tallies)
     }
 
     /// Ends the workload, and waits for the last answers.
