@@ -1,10 +1,10 @@
 //! Every attempt to write each point, indexed for the checks of G5 and G7.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use crate::{Name, Origin, Records, Time, Write, WriteAnswer};
 
-/// The maps are only ever looked up, so their order cannot reach the report.
+/// The maps are only ever looked up or sorted, so their order cannot reach the report.
 pub(super) struct Ledger<'a> {
     pages: HashMap<&'a str, Page<'a>>,
 }
@@ -16,8 +16,8 @@ pub(super) struct Page<'a> {
     /// The attempts' positions, in the order of their values' bits.
     by_value: Vec<usize>,
     by_version: HashMap<&'a str, usize>,
-    /// The saved attempts that raised the highest saved version, in the order of their answers.
-    highs: Vec<usize>,
+    /// When the highest saved version rose, in order, and by which attempt.
+    highs: Vec<(Time, usize)>,
     pub lowest_saved: Option<&'a Name>,
 }
 
@@ -57,6 +57,10 @@ impl<'a> Ledger<'a> {
     pub fn page(&self, point: &str) -> Option<&Page<'a>> {
         self.pages.get(point)
     }
+
+    pub fn pages(&self) -> BTreeMap<&'a str, &Page<'a>> {
+        self.pages.iter().map(|(&point, page)| (point, page)).collect()
+    }
 }
 
 impl<'a> Page<'a> {
@@ -77,8 +81,8 @@ impl<'a> Page<'a> {
 
     /// The highest of the attempts that were answered as saved before `t`.
     pub fn saved_before(&self, t: Time) -> Option<&Attempt<'a>> {
-        let count = self.highs.partition_point(|&i| self.attempts[i].write.call.ended < t);
-        self.highs[..count].last().map(|&index| &self.attempts[index])
+        let count = self.highs.partition_point(|&(ended, _)| ended < t);
+        self.highs[..count].last().map(|&(_, index)| &self.attempts[index])
     }
 
     fn positions_of(&self, value: f64) -> &[usize] {
@@ -110,10 +114,11 @@ impl<'a> Page<'a> {
     fn rank(&mut self) {
         let attempts = &self.attempts;
         self.by_value = (0..attempts.len()).collect();
-        self.by_value.sort_by_key(|&i| attempts[i].value.to_bits());
-        self.highs = (0..attempts.len()).filter(|&i| attempts[i].write.is_saved()).collect();
-        self.highs.sort_by_key(|&i| attempts[i].write.call.ended);
-        self.highs.dedup_by(|next, kept| attempts[*next].version <= attempts[*kept].version);
+        self.by_value.sort_by_cached_key(|&i| attempts[i].value.to_bits());
+        let saved = (0..attempts.len()).filter(|&i| attempts[i].write.is_saved());
+        self.highs = saved.map(|i| (attempts[i].write.call.ended, i)).collect();
+        self.highs.sort();
+        self.highs.dedup_by(|next, kept| attempts[next.1].version <= attempts[kept.1].version);
     }
 }
 

@@ -4,14 +4,12 @@ use std::collections::{BTreeSet, HashMap};
 
 use super::Court;
 use super::ledger::{Attempt, Ledger, Page, describe};
-use crate::{Name, Origin, Promise, Read, Reading, Records, State};
+use crate::{Origin, Promise, Read, Reading, Records, State};
 
 pub(super) fn check(records: &Records, ledger: &Ledger<'_>, court: &mut Court<'_>) {
-    for (number, write) in records.writes.iter().enumerate() {
-        for written in &write.points {
-            let page = ledger.page(&written.point).expect("every written point has a page");
-            has_its_place(&written.point, page.part_of(number), page, court);
-        }
+    // Point by point, because a peak's millions of attempts do not fit in any cache together.
+    for (point, page) in ledger.pages() {
+        page.attempts.iter().for_each(|attempt| has_its_place(point, attempt, page, court));
     }
     for read in records.reads.iter().filter(|read| read.state != State::Survivor) {
         batches_are_whole(records, read, ledger, court);
@@ -19,7 +17,7 @@ pub(super) fn check(records: &Records, ledger: &Ledger<'_>, court: &mut Court<'_
     settled_reads_agree(records, ledger, court);
 }
 
-fn has_its_place(point: &Name, attempt: &Attempt<'_>, page: &Page<'_>, court: &mut Court<'_>) {
+fn has_its_place(point: &str, attempt: &Attempt<'_>, page: &Page<'_>, court: &mut Court<'_>) {
     let call = &attempt.write.call;
     let Some(version) = attempt.version else {
         if attempt.write.is_saved() {

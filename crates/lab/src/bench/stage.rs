@@ -30,6 +30,8 @@ const BATCH: usize = 100;
 const OVERLOAD_FACTOR: f64 = 3.0;
 /// The history of a longer peak would not fit in memory when it is audited.
 const LONGEST_PRESSURE: Duration = Duration::from_secs(5);
+/// Enough to find what a line can take, before it is overloaded.
+const SOUNDING: Duration = Duration::from_secs(2);
 
 /// All that was noted while the plant ran.
 pub(super) struct Run {
@@ -152,9 +154,9 @@ impl<'a> Stage<'a> {
 
     fn perform(&self, phase: &mut Phase, rng: &mut Rng) -> Result<()> {
         let span = Duration::from_secs(self.options.seconds.into());
-        let press = |pressure, size| {
+        let press = |pressure, size, longest| {
             let first_line = self.rig.manifest().lines()[0];
-            self.load.press(first_line, pressure, size, span.min(LONGEST_PRESSURE))
+            self.load.press(first_line, pressure, size, span.min(longest))
         };
         let (peak, size) = (Pressure::Clients(PEAK_CLIENTS), phase.case.batch());
         match phase.case {
@@ -170,11 +172,14 @@ impl<'a> Stage<'a> {
                 self.set_burst(self.options.burst)?;
                 phase.convergence = self.load.time_convergence(PATIENCE)?;
             }
-            Case::PeakSingle | Case::PeakBatch => self.meter(phase, || _ = press(peak, size)),
+            Case::PeakSingle | Case::PeakBatch => {
+                self.meter(phase, || _ = press(peak, size, LONGEST_PRESSURE))
+            }
             Case::Overload => {
-                let capacity = press(peak, size);
+                let capacity = press(peak, size, SOUNDING);
                 ensure!(capacity > 0.0, "the line saved no batch at all");
-                self.meter(phase, || _ = press(Pressure::Rate(capacity * OVERLOAD_FACTOR), size));
+                let overload = Pressure::Rate(capacity * OVERLOAD_FACTOR);
+                self.meter(phase, || _ = press(overload, size, LONGEST_PRESSURE));
                 sleep(WARM_UP);
             }
             _ => {
