@@ -62,6 +62,9 @@ pub enum Error {
     /// Too much is in flight, or the ledger of actions is full.
     #[error("too many requests are in flight; nothing was changed, try again shortly")]
     Busy,
+    /// The network has a long queue, which must drain first.
+    #[error("the network is swamped; nothing was changed, try again shortly")]
+    Swamped,
     /// Too few copies synced it in time.
     #[error("no majority saved this in time; it may or may not take effect")]
     NoMajority,

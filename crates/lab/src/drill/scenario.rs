@@ -23,7 +23,7 @@ macro_rules! named {
 
 /// The scenarios that ship, by name, with their text.
 pub const NAMED: &[(&str, &str)] = &named! {
-    "stalled-holder" "congested-network" "catch-up"
+    "stalled-holder" "congested-network" "catch-up" "deep-queue"
     "kill" "power-cut" "partition" "no-majority" "brief-stall" "frozen-holder"
     "stuck-drive" "rolling-restart"
     "one-way-cuts" "lost-gateways" "deaf-copy" "flapping-copy" "dead-gateway" "two-of-four"

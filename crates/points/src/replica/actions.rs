@@ -83,6 +83,9 @@ impl Replica {
         if !self.ledger.has_room_for(&id) {
             return Err(Error::Busy);
         }
+        if !self.ledger.get(&id).is_some_and(Entry::is_saved) {
+            self.check_for_queue()?;
+        }
         let ticket = self.tickets.issue(now.local, Asker::Actor)?;
         let client = Client { ticket, since: now.local, actuator, value, duration, stamp };
         self.actions.clients.entry(id.clone()).or_default().push(client);

@@ -58,6 +58,8 @@ pub struct Replica {
     /// The time of the input being handled.
     now: Now,
     next_tick: LocalTime,
+    /// From a tick until its messages have been taken.
+    has_just_ticked: bool,
     /// No retry is due before this.
     next_retry: Option<LocalTime>,
     standing: Standing,
@@ -110,6 +112,7 @@ impl Replica {
             rng: fastrand::Rng::with_seed(seed),
             now,
             next_tick: now.local,
+            has_just_ticked: false,
             next_retry: None,
             standing: Standing::CatchingUp,
             peers: vec![Peer::new(now.local); roster.copies.into()],
@@ -212,13 +215,22 @@ impl Replica {
             // A wake-up costs more than a whole write, so work that is done leaves no timer.
             self.next_retry = None;
         }
-        self.effects.pop_front().or_else(|| self.poll_save().map(Effect::Save)).or_else(|| {
-            let (to, message) = self.outbox.poll(self.restarts_seen)?;
-            Some(Effect::Send { to, message })
-        })
+        let effect = self.effects.pop_front().or_else(|| self.poll_save().map(Effect::Save));
+        effect.or_else(|| self.poll_send())
+    }
+
+    /// Behind a queue, messages leave only at a tick and so share their headers, which outweigh them.
+    fn poll_send(&mut self) -> Option<Effect> {
+        if self.streams.congestion.has_queue() && !self.has_just_ticked {
+            return None;
+        }
+        let next = self.outbox.poll(self.restarts_seen);
+        self.has_just_ticked &= next.is_some();
+        next.map(|(to, message)| Effect::Send { to, message })
     }
 
     fn tick(&mut self) {
+        self.has_just_ticked = true;
         self.log.tick();
         self.streams.congestion.note_round_trip(self.shortest_round_trip());
         self.expire_tickets();

@@ -37,8 +37,8 @@ pub(super) struct Peer {
     heard_us: Option<LocalTime>,
     /// Its newest heartbeat's reading of its clock, and when that came.
     to_echo: Option<(u64, LocalTime)>,
-    /// What that heartbeat's echo showed.
-    round_trip: Option<Duration>,
+    /// What its last two heartbeats' echoes showed. One slow message alone is no sign of a queue.
+    round_trips: [Option<Duration>; 2],
     standing: Standing,
     /// When we last knew that we held everything that it shows.
     pub level: Option<LocalTime>,
@@ -67,7 +67,7 @@ impl Peer {
             heard: None,
             heard_us: None,
             to_echo: None,
-            round_trip: None,
+            round_trips: [None; 2],
             standing: Standing::CatchingUp,
             level: None,
             query: 0,
@@ -90,9 +90,10 @@ impl Peer {
     fn time(&mut self, now: LocalTime, uptime: Duration, heartbeat: &Heartbeat) {
         if self.to_echo.is_none_or(|(newest, _)| heartbeat.sent_ms >= newest) {
             self.to_echo = Some((heartbeat.sent_ms, now));
-            self.round_trip = heartbeat.echo.map(|Echo { sent_ms, held_ms }| {
+            let round_trip = heartbeat.echo.map(|Echo { sent_ms, held_ms }| {
                 uptime.saturating_sub(Duration::from_millis(sent_ms.saturating_add(held_ms)))
             });
+            self.round_trips = [self.round_trips[1], round_trip];
         }
     }
 }
@@ -201,7 +202,8 @@ impl Replica {
 
     /// One slow peer is that peer's trouble. If all are slow, there is a queue in the network.
     pub(super) fn shortest_round_trip(&self) -> Option<Duration> {
-        self.peers_in_reach().filter_map(|(copy, _)| self.peers[copy.index()].round_trip).min()
+        let peers = self.peers_in_reach().map(|(copy, _)| &self.peers[copy.index()]);
+        peers.flat_map(|peer| peer.round_trips).flatten().min()
     }
 
     pub(super) fn uptime(&self) -> Duration {

@@ -74,7 +74,9 @@ impl Replica {
             records
         });
         let mut later = self.outbox.sibling();
-        self.withheld.drain(..).for_each(|withheld| later.send(withheld.to, withheld.part));
+        if !self.streams.congestion.has_queue() {
+            self.withheld.drain(..).for_each(|withheld| later.send(withheld.to, withheld.part));
+        }
         let then_send = iter::from_fn(|| later.poll(self.restarts_seen)).collect();
         Some(Save { then_send, ..self.log.begin(image) })
     }

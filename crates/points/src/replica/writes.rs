@@ -68,6 +68,9 @@ impl Replica {
         if self.survivor.is_surviving() {
             return self.write_unsaved(batch, asker);
         }
+        if asker == Asker::Writer {
+            self.check_for_queue()?;
+        }
         if self.writes.weight + self.pending.weight() + batch.weight() > MAX_WEIGHT {
             return Err(Error::Busy);
         }

@@ -21,6 +21,10 @@ const MEMORY: u32 = 128;
 const QUEUE_BEGINS: Duration = Duration::from_millis(400);
 const QUEUE_ENDS: Duration = Duration::from_millis(250);
 
+/// For how many ticks after a queue we still make room. The lines that it stopped are
+/// electing holders, which takes four times the leases' usual traffic.
+const AFTERMATH_TICKS: u32 = 20;
+
 /// The share of the gateways' recent scans that never reached us, and how long the network takes.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Congestion {
@@ -30,6 +34,7 @@ pub(crate) struct Congestion {
     is_lossy: bool,
     /// The round trip, while a queue stands.
     queue: Option<Duration>,
+    aftermath_ticks: u32,
 }
 
 impl Congestion {
@@ -49,18 +54,25 @@ impl Congestion {
         }
     }
 
-    /// Notes the present round trip to the other copies, if any of them answers.
+    /// Notes, at each tick, the round trip to the other copies, if any of them answers.
     pub fn note_round_trip(&mut self, round_trip: Option<Duration>) {
         let least = if self.has_queue() { QUEUE_ENDS } else { QUEUE_BEGINS };
         self.queue = round_trip.filter(|&round_trip| round_trip >= least);
+        let left = self.aftermath_ticks.saturating_sub(1);
+        self.aftermath_ticks = if self.has_queue() { AFTERMATH_TICKS } else { left };
     }
 
     pub fn has_queue(self) -> bool {
         self.queue.is_some()
     }
 
+    /// Whether a queue stands, or has only just gone.
+    pub fn had_queue(self) -> bool {
+        self.aftermath_ticks > 0
+    }
+
     pub fn is_present(self) -> bool {
-        self.has_queue() || (self.is_lossy && self.since_loss < CLEAR_RUN)
+        self.had_queue() || (self.is_lossy && self.since_loss < CLEAR_RUN)
     }
 
     /// How much longer than usual to wait before asking again. The answer is probably in the queue.

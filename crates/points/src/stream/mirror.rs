@@ -135,13 +135,14 @@ impl Mirror {
         is_wanted: impl Fn(usize, Mark) -> bool,
     ) -> Option<Fetch> {
         let waited = now - self.asked;
-        let is_expecting = self.is_awaiting && waited < PATIENCE + congestion.grace();
+        let is_expecting = self.is_awaiting && waited < PATIENCE;
+        let is_trickling = congestion.is_present() && waited < TRICKLE + congestion.grace() * 2;
         let is_pausing = self.is_wary && WARY_PAUSE.contains(&waited);
-        if is_expecting || is_pausing || (congestion.is_present() && waited < TRICKLE) {
+        if is_expecting || is_pausing || is_trickling {
             return None;
         }
         let mut wants: Vec<Want> = self.table.wants(is_wanted);
-        self.is_wary = congestion.has_queue() || (self.is_wary && !wants.is_empty());
+        self.is_wary = congestion.had_queue() || (self.is_wary && !wants.is_empty());
         (!wants.is_empty()).then(|| {
             (self.asked, self.is_awaiting) = (now, true);
             if congestion.is_present() || self.is_wary {

@@ -1,7 +1,7 @@
 //! Networks that lose nothing, but whose queues are long. Leases wait in the same queues.
 
 use baton_model::{CopyId, Epoch};
-use baton_points::{MemoryDisk, Standing};
+use baton_points::{Error, MemoryDisk, Standing};
 
 use crate::harness::*;
 
@@ -27,7 +27,8 @@ impl Loaded {
             self.writes += 1;
             let copy = CopyId((self.writes % plane.hosts.len() as u32) as u8);
             let (point, value) = (plane.recipe(self.writes % 400), f64::from(self.writes) / 100.0);
-            plane.begin_write(copy, &[point], value).unwrap();
+            let begun = plane.begin_write(copy, &[point], value);
+            assert!(matches!(begun, Ok(_) | Err(Error::Swamped)));
             plane.run_for(ms(20));
         }
         plane.network.bytes as f64 / f64::from(seconds)
@@ -62,13 +63,31 @@ fn the_queue_that_a_stoppage_leaves_drains_and_stays_short_while_copies_fetch_wh
 }
 
 #[test]
-fn copies_converge_within_two_seconds_once_the_queue_has_gone() {
+fn changes_are_saved_behind_a_short_queue_and_refused_untried_behind_a_long_one() {
+    let mut plane = Plane::serving(small_line(3));
+    plane.network.delay = ms(100);
+    plane.run_for(ms(2_000));
+    plane.save(A, 1.0);
+
+    plane.network.delay = ms(500);
+    plane.run_for(ms(2_000));
+    assert_eq!(plane.begin_write(A, &[plane.recipe(0)], 2.0), Err(Error::Swamped));
+    assert_eq!(plane.begin_action(A, "dose", G1, true), Err(Error::Swamped));
+
+    plane.network.delay = ms(0);
+    plane.run_for(ms(2_500));
+    assert_eq!(plane.shown(B).0, 1.0);
+    plane.save(A, 3.0);
+}
+
+#[test]
+fn copies_converge_within_four_seconds_once_the_queue_has_gone() {
     let mut line = Loaded::new(3);
     line.plane.network.delay = ms(500);
     line.run(10);
     line.plane.network.delay = ms(0);
     (line.plane.changes_per_scan, line.plane.hosts[A.index()].holds) = (0, None);
-    line.plane.run_for(ms(2_000));
+    line.plane.run_for(ms(4_000));
     assert!(line.plane.has_converged());
 }
 

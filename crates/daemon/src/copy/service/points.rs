@@ -116,7 +116,7 @@ impl Service {
             Error::BatchSize | Error::BadAction => Refusal::Invalid(words),
             Error::Conflict => Refusal::Conflict(words),
             Error::Busy => Refusal::Busy(words),
-            Error::CatchingUp | Error::NoMajority | Error::GatewayUnheard => {
+            Error::CatchingUp | Error::Swamped | Error::NoMajority | Error::GatewayUnheard => {
                 Refusal::Unavailable(words)
             }
         }
