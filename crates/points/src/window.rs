@@ -30,6 +30,10 @@ impl Window {
         self.size
     }
 
+    pub fn halve(&mut self) {
+        self.size /= 2;
+    }
+
     /// Makes the next question one for a single datagram.
     pub fn close(&mut self) {
         *self = Self { size: 0, answer: Some((0, 0)) };

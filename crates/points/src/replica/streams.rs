@@ -168,7 +168,7 @@ impl Replica {
             self.catch_up.note_progress(self.now.local);
         }
         if let Some(of) = of {
-            shown.count_answer(of);
+            shown.count_answer(self.now.local, of);
         }
         self.fetch(index);
     }

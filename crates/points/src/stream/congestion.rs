@@ -16,12 +16,14 @@ const CLEAR_RUN: u32 = 32;
 /// About how many scans the estimate remembers.
 const MEMORY: u32 = 128;
 
-/// A queue is taken to stand from when a round trip takes this long, until one takes less than the
-/// second. Two heartbeats that lie unread for a tick each can add 200 ms on an empty network.
-const QUEUE_BEGINS: Duration = Duration::from_millis(400);
-const QUEUE_ENDS: Duration = Duration::from_millis(250);
+/// A round trip of this length is slow, and the sensors make room. It cannot be much less, since two
+/// heartbeats that lie unread for a tick each add 200 ms on an empty network.
+const SLOW: Duration = Duration::from_millis(250);
 
-/// For how many ticks after a queue we still make room. The lines that it stopped are
+/// A queue stands, and stops the line, from a round trip of this length until one is not slow.
+const QUEUE: Duration = Duration::from_millis(400);
+
+/// For how many ticks after either we still make room. The lines that were stopped are
 /// electing holders, which takes four times the leases' usual traffic.
 const AFTERMATH_TICKS: u32 = 20;
 
@@ -34,7 +36,9 @@ pub(crate) struct Congestion {
     is_lossy: bool,
     /// The round trip, while a queue stands.
     queue: Option<Duration>,
-    aftermath_ticks: u32,
+    /// What is left of each aftermath.
+    slow_ticks: u32,
+    queue_ticks: u32,
 }
 
 impl Congestion {
@@ -56,10 +60,12 @@ impl Congestion {
 
     /// Notes, at each tick, the round trip to the other copies, if any of them answers.
     pub fn note_round_trip(&mut self, round_trip: Option<Duration>) {
-        let least = if self.has_queue() { QUEUE_ENDS } else { QUEUE_BEGINS };
+        let least = if self.has_queue() { SLOW } else { QUEUE };
         self.queue = round_trip.filter(|&round_trip| round_trip >= least);
-        let left = self.aftermath_ticks.saturating_sub(1);
-        self.aftermath_ticks = if self.has_queue() { AFTERMATH_TICKS } else { left };
+        let count_down =
+            |is_on, left: u32| if is_on { AFTERMATH_TICKS } else { left.saturating_sub(1) };
+        self.slow_ticks = count_down(round_trip >= Some(SLOW), self.slow_ticks);
+        self.queue_ticks = count_down(self.has_queue(), self.queue_ticks);
     }
 
     pub fn has_queue(self) -> bool {
@@ -68,11 +74,16 @@ impl Congestion {
 
     /// Whether a queue stands, or has only just gone.
     pub fn had_queue(self) -> bool {
-        self.aftermath_ticks > 0
+        self.queue_ticks > 0
+    }
+
+    /// Whether the network is slow, or was just now.
+    pub fn was_slow(self) -> bool {
+        self.slow_ticks > 0
     }
 
     pub fn is_present(self) -> bool {
-        self.had_queue() || (self.is_lossy && self.since_loss < CLEAR_RUN)
+        self.was_slow() || (self.is_lossy && self.since_loss < CLEAR_RUN)
     }
 
     /// How much longer than usual to wait before asking again. The answer is probably in the queue.

@@ -13,6 +13,9 @@ use crate::window::Window;
 /// How long an answer may take before we ask again.
 const PATIENCE: Duration = Duration::from_millis(150);
 
+/// An answer that takes longer than this has waited in a queue, which loses nothing until it is full.
+const QUEUED: Duration = Duration::from_millis(50);
+
 /// Under congestion we ask for one page this often, of whatever is most out of date.
 const TRICKLE: Duration = Duration::from_millis(250);
 
@@ -34,8 +37,8 @@ pub(crate) struct Mirror {
     window: Window,
     asked: LocalTime,
     is_awaiting: bool,
-    /// From when a queue stood in the network until we lack nothing. Whole windows of what we
-    /// missed meanwhile would fill it again, so we ask for single pages, and pause after a slow one.
+    /// From when the network was slow until we lack nothing. Whole windows of what we
+    /// missed meanwhile would fill its queue, so we ask for single pages, and pause after a slow one.
     is_wary: bool,
 }
 
@@ -103,9 +106,12 @@ impl Mirror {
     }
 
     /// Counts a page of an answer that has `of` pages.
-    pub fn count_answer(&mut self, of: usize) {
+    pub fn count_answer(&mut self, now: LocalTime, of: usize) {
         if self.window.receive(of) {
             self.is_awaiting = false;
+            if now - self.asked > QUEUED {
+                self.window.halve();
+            }
         }
     }
 
@@ -142,7 +148,7 @@ impl Mirror {
             return None;
         }
         let mut wants: Vec<Want> = self.table.wants(is_wanted);
-        self.is_wary = congestion.had_queue() || (self.is_wary && !wants.is_empty());
+        self.is_wary = congestion.was_slow() || (self.is_wary && !wants.is_empty());
         (!wants.is_empty()).then(|| {
             (self.asked, self.is_awaiting) = (now, true);
             if congestion.is_present() || self.is_wary {

@@ -75,7 +75,7 @@ fn changes_are_saved_behind_a_short_queue_and_refused_untried_behind_a_long_one(
     assert_eq!(plane.begin_action(A, "dose", G1, true), Err(Error::Swamped));
 
     plane.network.delay = ms(0);
-    plane.run_for(ms(2_500));
+    plane.run_for(ms(3_000));
     assert_eq!(plane.shown(B).0, 1.0);
     plane.save(A, 3.0);
 }
