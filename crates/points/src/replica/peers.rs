@@ -127,7 +127,7 @@ impl Replica {
 
     pub(super) fn tick_heartbeats(&mut self) {
         for peer in self.others() {
-            if self.outbox.has_met(peer) {
+            if self.outbox.has_met(peer) && !self.streams.congestion.needs_exact_timing() {
                 self.outbox.post(peer, self.heartbeat(peer));
             } else {
                 self.send_heartbeat(peer);

@@ -16,12 +16,15 @@ const CLEAR_RUN: u32 = 32;
 /// About how many scans the estimate remembers.
 const MEMORY: u32 = 128;
 
-/// A round trip of this length is slow, and the sensors make room. It cannot be much less, since two
-/// heartbeats that lie unread for a tick each add 200 ms on an empty network.
+/// A round trip of this length is slow, and the sensors make room.
 const SLOW: Duration = Duration::from_millis(250);
 
 /// A queue stands, and stops the line, from a round trip of this length until one is not slow.
 const QUEUE: Duration = Duration::from_millis(400);
+
+/// Two heartbeats that lie unread for a tick each add 200 ms to a round trip. So when one seems
+/// slow they begin to wake their readers, and so many ticks later we know.
+const TICKS_TO_BE_SURE: u32 = 3;
 
 /// For how many ticks after either we still make room. The lines that were stopped are
 /// electing holders, which takes four times the leases' usual traffic.
@@ -36,9 +39,11 @@ pub(crate) struct Congestion {
     is_lossy: bool,
     /// The round trip, while a queue stands.
     queue: Option<Duration>,
-    /// What is left of each aftermath.
-    slow_ticks: u32,
-    queue_ticks: u32,
+    /// For how many ticks in a row the network has seemed slow.
+    suspect_ticks: u32,
+    /// The ticks that are left of each aftermath.
+    after_slow: u32,
+    after_queue: u32,
 }
 
 impl Congestion {
@@ -60,12 +65,13 @@ impl Congestion {
 
     /// Notes, at each tick, the round trip to the other copies, if any of them answers.
     pub fn note_round_trip(&mut self, round_trip: Option<Duration>) {
-        let least = if self.has_queue() { SLOW } else { QUEUE };
-        self.queue = round_trip.filter(|&round_trip| round_trip >= least);
-        let count_down =
-            |is_on, left: u32| if is_on { AFTERMATH_TICKS } else { left.saturating_sub(1) };
-        self.slow_ticks = count_down(round_trip >= Some(SLOW), self.slow_ticks);
-        self.queue_ticks = count_down(self.has_queue(), self.queue_ticks);
+        let seems_slow = round_trip.filter(|&round_trip| round_trip >= SLOW);
+        self.suspect_ticks = seems_slow.map_or(0, |_| self.suspect_ticks.saturating_add(1));
+        let slow = seems_slow.filter(|_| self.suspect_ticks > TICKS_TO_BE_SURE || self.was_slow());
+        self.queue = slow.filter(|&slow| self.has_queue() || slow >= QUEUE);
+        self.after_slow = slow.map_or(self.after_slow.saturating_sub(1), |_| AFTERMATH_TICKS);
+        self.after_queue =
+            self.queue.map_or(self.after_queue.saturating_sub(1), |_| AFTERMATH_TICKS);
     }
 
     pub fn has_queue(self) -> bool {
@@ -74,12 +80,16 @@ impl Congestion {
 
     /// Whether a queue stands, or has only just gone.
     pub fn had_queue(self) -> bool {
-        self.queue_ticks > 0
+        self.after_queue > 0
     }
 
     /// Whether the network is slow, or was just now.
     pub fn was_slow(self) -> bool {
-        self.slow_ticks > 0
+        self.after_slow > 0
+    }
+
+    pub fn needs_exact_timing(self) -> bool {
+        self.suspect_ticks > 0 || self.was_slow()
     }
 
     pub fn is_present(self) -> bool {

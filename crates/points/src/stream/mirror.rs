@@ -37,7 +37,7 @@ pub(crate) struct Mirror {
     window: Window,
     asked: LocalTime,
     is_awaiting: bool,
-    /// From when the network was slow until we lack nothing. Whole windows of what we
+    /// From when the network was slow until we lack nothing of that era. Whole windows of what we
     /// missed meanwhile would fill its queue, so we ask for single pages, and pause after a slow one.
     is_wary: bool,
 }
@@ -81,6 +81,7 @@ impl Mirror {
     pub fn hear_origin(&mut self, now: LocalTime, mark: Mark) {
         if mark.era > self.newest.era {
             self.early.clear();
+            self.is_wary = false;
         }
         (self.newest, self.heard) = (self.newest.max(mark), now);
     }
