@@ -26,9 +26,10 @@ const QUEUE: Duration = Duration::from_millis(400);
 /// slow they begin to wake their readers, and so many ticks later we know.
 const TICKS_TO_BE_SURE: u32 = 3;
 
-/// For how many ticks after either we still make room. The lines that were stopped are
-/// electing holders, which takes four times the leases' usual traffic.
-const AFTERMATH_TICKS: u32 = 20;
+/// For how many ticks we still make room afterwards. The lines that were stopped are electing
+/// holders, which takes four times the leases' usual traffic. Writes return first, and then sensors.
+const AFTER_QUEUE: u32 = 20;
+const AFTER_SLOW: u32 = 40;
 
 /// The share of the gateways' recent scans that never reached us, and how long the network takes.
 #[derive(Clone, Copy, Debug, Default)]
@@ -69,9 +70,8 @@ impl Congestion {
         self.suspect_ticks = seems_slow.map_or(0, |_| self.suspect_ticks.saturating_add(1));
         let slow = seems_slow.filter(|_| self.suspect_ticks > TICKS_TO_BE_SURE || self.was_slow());
         self.queue = slow.filter(|&slow| self.has_queue() || slow >= QUEUE);
-        self.after_slow = slow.map_or(self.after_slow.saturating_sub(1), |_| AFTERMATH_TICKS);
-        self.after_queue =
-            self.queue.map_or(self.after_queue.saturating_sub(1), |_| AFTERMATH_TICKS);
+        self.after_slow = slow.map_or(self.after_slow.saturating_sub(1), |_| AFTER_SLOW);
+        self.after_queue = self.queue.map_or(self.after_queue.saturating_sub(1), |_| AFTER_QUEUE);
     }
 
     pub fn has_queue(self) -> bool {

@@ -154,8 +154,6 @@ impl Mirror {
             (self.asked, self.is_awaiting) = (now, true);
             if congestion.is_present() || self.is_wary {
                 self.window.close();
-            }
-            if congestion.is_present() {
                 wants.sort_by_key(|want| want.after);
                 wants.truncate(2);
                 return Fetch { wants, lost: None, limit: 1 };

@@ -11,7 +11,7 @@ const STEPS: usize = 300;
 
 /// Seeds that have found a bug. A change of timing makes a seed play differently, so each of
 /// those bugs also has a story.
-const ONCE_FAILED: [u64; 6] = [6_342, 9_027, 9_969, 12_407, 15_194, 25_189];
+const ONCE_FAILED: [u64; 9] = [884, 1_182, 1_501, 6_342, 9_027, 9_969, 12_407, 15_194, 25_189];
 
 #[test]
 fn promises_hold_under_random_faults_and_the_line_recovers() {
