@@ -197,7 +197,19 @@ impl Term {
         }
         let deaf = self.probe(now, watch.abandoned(now), out);
         quotes.retain(|quote| !deaf.contains(quote.gateway));
+        for quote in &mut quotes {
+            *quote = self.standing_quote(quote.gateway, watch, out).unwrap_or(*quote);
+        }
         Some(quotes)
+    }
+
+    /// A gateway that has long had no command may be going deaf. We try to reach it while its
+    /// window is open, but with the stamp that we last quoted, which prolongs no promise.
+    fn standing_quote(&self, gateway: GatewayId, watch: &Watch, out: &Outbox) -> Option<Quote> {
+        let report = watch.last_heard(gateway)?.report;
+        let lease = &self.granted.as_ref()?.certificate.body;
+        let is_fading = report.idle? >= out.timing.cycle * 5 && covers(lease, &report.quote);
+        lease.quote_of(gateway).copied().filter(|_| is_fading)
     }
 
     /// Whether to ask for a lease ahead of the next renewal.

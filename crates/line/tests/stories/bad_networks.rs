@@ -155,6 +155,20 @@ fn a_gateway_that_has_long_been_deaf_holds_up_no_takeover_and_is_driven_once_it_
 }
 
 #[test]
+fn a_holder_that_loses_a_gateway_just_after_another_went_deaf_is_replaced_within_two_seconds() {
+    for seed in 0..20 {
+        let mut stage = stage(Kind::Quiet, Takeover::Fence, seed);
+        stage.run(ms(200));
+        stage.line.roster().copy_ids().for_each(|copy| stage.cut_one_way(copy, GatewayId(3)));
+        stage.run(ms(seed * 50));
+        stage.cut(stage.epoch().owner(), GatewayId(0));
+        stage.run(ms(4000));
+        let gap = (0..3).map(|gateway| stage.gap_at(GatewayId(gateway))).max().unwrap();
+        assert!(gap < ms(2000), "seed {seed}: {gap:?}");
+    }
+}
+
+#[test]
 fn a_bad_network_alone_neither_moves_the_line_nor_ends_its_lease() {
     for (kind, seed) in (0..15).flat_map(|seed| [(Kind::Busy, seed), (Kind::Congested, seed)]) {
         let (elections, lapses, _) = minute(kind, Takeover::Fence, seed);
