@@ -81,3 +81,5 @@ Each was judged by someone who did not make the change.
 | S1 excuses a provisional copy that could have heard every copy | Nearly. "Could have heard" is more than "has merged" | Yes. Such values are up to date, and it is the state that lags |
 | A4 asks whether a majority could have saved an action, and not in which epoch it ran | Stricter: it now judges every action | Yes. After a reseed there is a majority |
 | O9 dates a rejection from the entry before it, if that is within 1.1 s | No: once rejections have begun, a holder could overrun its lease by about a second unnoticed. The log holds no more than that. The simulator checks every send | Yes. The first form misread how rejections are summed |
+| O1 and O3 except a gateway that lost data and log under a token, and heard nobody who knew | No: the first rule has no such exception. But it is as narrow as the documents' own, each case is counted and shown, and it applies only to faults that the check did not have before | Yes, as long as the report goes on calling it an exception and not a pass |
+| T1 excepts a new gateway that reaches neither a sibling nor every copy | No, like the audit's. It too forgets that such a gateway may have reached one earlier | Yes, for the same reason |

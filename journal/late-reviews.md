@@ -76,3 +76,4 @@ The simulator's seed 18482 caught that before it landed, and the rule was change
 | Renewing sooner on a slow network (`f7d6740`) | Only four requests gather votes at once, so we expected it to lower the delay that a line can bear. It does not: with it and without, a round trip of 400 ms is borne and one of 440 is not |
 | An action ends even where outputs hold (`972c094`); lost devices (`05d217e`) | No loop can drive an actuator that takes actions, so `rest` overrides nothing. Findings are cleared at each scan, so they cannot pile up while the log fails |
 | A second's wait for sensors (`6b45ba3`) | Saved writes are merged first whatever the limit |
+| Deaf gateways (`c2054f7`, `3bd18f8`, `b9d9b33`) | Leaving a quote out only forbids more. But G4 still broke, even on a quiet network, when the holder lost a second gateway at once. [That is mended](when-a-holder-loses-some-gateways.md#a-gateway-that-is-deaf), except for about 3 in 100 such cases when congested |

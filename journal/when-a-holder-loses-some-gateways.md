@@ -62,6 +62,18 @@ the worst 3,478 ms. Most had a gateway that every copy heard but that heard none
 
 We had expected the second change to be enough, since it makes such takeovers cheap. But each is a moment at which another fault costs double. With the third, none of the slowest runs has a needless takeover in it.
 
+A second reader then found that the promises still ended too late if the holder lost another gateway within about half a second: the deaf one's window was open for a further second, and it was quoted afresh all that time.
+So a gateway that has had no command for five cycles is now quoted with its old stamp. With the second cut drawn from the 1.5 s after the first:
+
+| Late takeovers | Quiet, of 96 | Congested, of 640 |
+|---|---|---|
+| Before | 23 | 191 |
+| The old stamp, unless the gateway answers a probe | 0 | 11 |
+| **The old stamp, with no probe** | 0 | 18 |
+
+The form with probes failed `a_holder_that_loses_some_gateways_to_a_congested_network…` at 2,018 ms, and the test was left as it was. That run was the only late one of 2,000, so the test's margin on the saturated network is thin, whichever form is used.
+A hysteresis of 600 ms would buy 100 ms there, but it raised needless takeovers from 20 to 73 in ten hours.
+
 ## What remains
 
 
