@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::checks::{self, Court};
+use crate::checks::{self, Verdicts};
 use crate::conditions::Conditions;
 use crate::output::{self, AFTERMATH, Output};
 use crate::{
@@ -77,10 +77,10 @@ impl Records {
     pub fn judge(&self) -> Report {
         let conditions = Conditions::of(self);
         let output = Output::of(self);
-        let mut court = Court::new(&self.line, &conditions);
-        checks::all(self, &output, &mut court);
+        let mut verdicts = Verdicts::new(&self.line, &conditions);
+        checks::all(self, &output, &mut verdicts);
         Report {
-            verdicts: court.into_verdicts(),
+            verdicts: verdicts.into_map(),
             lines: vec![output.report(&conditions)],
             flaws: self.flaws(),
             torn_files: 0,

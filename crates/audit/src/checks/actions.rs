@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::Court;
+use super::Verdicts;
 use crate::conditions::on_slowest_clock;
 use crate::{Action, ActionAnswer, LogEvent, Name, Promise, Records, Time};
 
@@ -26,10 +26,10 @@ struct Story<'a> {
     acceptances: Vec<Acceptance<'a>>,
 }
 
-pub(super) fn check(records: &Records, court: &mut Court<'_>) {
+pub(super) fn check(records: &Records, verdicts: &mut Verdicts<'_>) {
     for (id, story) in stories(records) {
         for (index, again) in story.acceptances.iter().enumerate() {
-            court.test(Promise::G8, again.t, index == 0, || {
+            verdicts.test(Promise::G8, again.t, index == 0, || {
                 let first = &story.acceptances[0];
                 format!("{} ran {id}, as {} did at {}", again.gateway, first.gateway, first.t)
             });
@@ -40,15 +40,15 @@ pub(super) fn check(records: &Records, court: &mut Court<'_>) {
             if run.is_some_and(|run| (run.from..run.until).contains(&acceptance.t))
                 && !records.actions.is_empty()
             {
-                was_asked_for(id, &story, acceptance, court);
+                was_asked_for(id, &story, acceptance, verdicts);
             }
             if let Some(run) = run {
                 let deadline = Duration::from_millis(run.action_deadline_ms);
-                was_in_time(id, &story, acceptance, deadline, court);
+                was_in_time(id, &story, acceptance, deadline, verdicts);
             }
         }
         if !records.logs.is_empty() {
-            answers_were_true(id, &story, court);
+            answers_were_true(id, &story, verdicts);
         }
     }
 }
@@ -76,13 +76,13 @@ fn stories(records: &Records) -> BTreeMap<&Name, Story<'_>> {
     stories
 }
 
-fn was_asked_for(id: &Name, story: &Story<'_>, ran: &Acceptance<'_>, court: &mut Court<'_>) {
+fn was_asked_for(id: &Name, story: &Story<'_>, ran: &Acceptance<'_>, verdicts: &mut Verdicts<'_>) {
     let is_cause = |asked: &&Action| {
         asked.call.begun <= ran.t + ran.clock_error
             && (&asked.actuator, asked.duration_ms) == (ran.actuator, ran.duration_ms)
             && (asked.value - ran.value).abs() <= VALUE_TOLERANCE
     };
-    court.test(Promise::G8, ran.t, story.attempts.iter().any(is_cause), || {
+    verdicts.test(Promise::G8, ran.t, story.attempts.iter().any(is_cause), || {
         format!("{} ran {id} on {}, as no client had asked", ran.gateway, ran.actuator)
     });
 }
@@ -94,34 +94,37 @@ fn was_in_time(
     story: &Story<'_>,
     ran: &Acceptance<'_>,
     deadline: Duration,
-    court: &mut Court<'_>,
+    verdicts: &mut Verdicts<'_>,
 ) {
     let answered = story.attempts.iter().filter(|attempt| attempt.answer.is_some());
     let Some(saved) = answered.map(|attempt| attempt.call.ended).min() else { return };
     let is_in_time = ran.t - ran.clock_error <= saved + on_slowest_clock(deadline);
-    if !is_in_time && court.conditions.wrong_clocks.overlaps(saved, ran.t) {
-        return court.excuse(Promise::G8);
+    if !is_in_time && verdicts.conditions.wrong_clocks.overlaps(saved, ran.t) {
+        return verdicts.excuse(Promise::G8);
     }
-    court.test(Promise::G8, ran.t, is_in_time, || {
+    verdicts.test(Promise::G8, ran.t, is_in_time, || {
         format!("{} ran {id} after its deadline: it was saved by {saved}", ran.gateway)
     });
 }
 
-fn answers_were_true(id: &Name, story: &Story<'_>, court: &mut Court<'_>) {
+fn answers_were_true(id: &Name, story: &Story<'_>, verdicts: &mut Verdicts<'_>) {
     let ran = story.acceptances.first();
     for Action { call, answer, .. } in &story.attempts {
         let (copy, t) = (&call.copy, call.ended);
         match answer {
             Some(ActionAnswer::Done) => {
                 let had_run = ran.is_some_and(|ran| ran.t - ran.clock_error <= t);
-                court.test(Promise::G8, t, had_run, || {
+                verdicts.test(Promise::G8, t, had_run, || {
                     format!("{copy} said that {id} was done, but no gateway had run it")
                 });
             }
             Some(never @ (ActionAnswer::Expired | ActionAnswer::Refused)) => {
-                court.test(Promise::G8, t.max(ran.map_or(t, |ran| ran.t)), ran.is_none(), || {
-                    format!("{copy} answered {never:?} for {id}, but a gateway ran it")
-                });
+                verdicts.test(
+                    Promise::G8,
+                    t.max(ran.map_or(t, |ran| ran.t)),
+                    ran.is_none(),
+                    || format!("{copy} answered {never:?} for {id}, but a gateway ran it"),
+                );
             }
             Some(ActionAnswer::Pending | ActionAnswer::Unknown) | None => {}
         }

@@ -2,23 +2,23 @@
 
 use std::collections::BTreeMap;
 
-use super::Court;
+use super::Verdicts;
 use crate::records::Command;
 use crate::{Closure, GatewayLog, LogEvent, LogRecord, Name, Promise, Records, Time};
 
-pub(super) fn check(records: &Records, court: &mut Court<'_>) {
+pub(super) fn check(records: &Records, verdicts: &mut Verdicts<'_>) {
     let logs_closures = records.logs.values().flat_map(|log| &log.records).any(is_closure);
     for (gateway, log) in &records.logs {
-        epochs_never_fall(gateway, log, court);
+        epochs_never_fall(gateway, log, verdicts);
         for life in log.lives() {
-            cycles_rise(gateway, life, court);
+            cycles_rise(gateway, life, verdicts);
             if logs_closures {
-                windows_never_overlap(gateway, life, court);
+                windows_never_overlap(gateway, life, verdicts);
             }
         }
     }
-    epochs_have_one_holder(records, court);
-    old_epochs_end_everywhere(records, court);
+    epochs_have_one_holder(records, verdicts);
+    old_epochs_end_everywhere(records, verdicts);
 }
 
 fn is_closure(record: &LogRecord) -> bool {
@@ -26,10 +26,10 @@ fn is_closure(record: &LogRecord) -> bool {
 }
 
 /// Goes by the order of the log and not by its times, so no clock can affect it.
-fn epochs_never_fall(gateway: &Name, log: &GatewayLog, court: &mut Court<'_>) {
+fn epochs_never_fall(gateway: &Name, log: &GatewayLog, verdicts: &mut Verdicts<'_>) {
     let mut highest = 0;
     for Command { t, epoch, holder } in log.commands() {
-        court.test(Promise::G1, t, epoch >= highest, || {
+        verdicts.test(Promise::G1, t, epoch >= highest, || {
             format!("{gateway} accepted epoch {epoch} from {holder} after epoch {highest}")
         });
         highest = highest.max(epoch);
@@ -37,7 +37,7 @@ fn epochs_never_fall(gateway: &Name, log: &GatewayLog, court: &mut Court<'_>) {
 }
 
 /// A cycle that comes twice, or late, is an old command obeyed after a newer one.
-fn cycles_rise(gateway: &Name, life: &[LogRecord], court: &mut Court<'_>) {
+fn cycles_rise(gateway: &Name, life: &[LogRecord], verdicts: &mut Verdicts<'_>) {
     let mut last = None;
     for record in life {
         if let LogEvent::Cycle { epoch, cycle, .. } = record.event
@@ -45,20 +45,20 @@ fn cycles_rise(gateway: &Name, life: &[LogRecord], court: &mut Court<'_>) {
             && last_epoch == epoch
             && cycle <= last_cycle
         {
-            court.fail(Promise::G1, record.t, || {
+            verdicts.fail(Promise::G1, record.t, || {
                 format!("{gateway} accepted cycle {cycle} of epoch {epoch} after {last_cycle}")
             });
         }
     }
 }
 
-fn epochs_have_one_holder(records: &Records, court: &mut Court<'_>) {
+fn epochs_have_one_holder(records: &Records, verdicts: &mut Verdicts<'_>) {
     let mut holders = BTreeMap::new();
     for (gateway, log) in &records.logs {
         for Command { t, epoch, holder } in log.commands() {
             let (other, place) = *holders.entry(epoch).or_insert((holder, gateway));
             if other != holder {
-                court.fail(Promise::G1, t, || {
+                verdicts.fail(Promise::G1, t, || {
                     format!("epoch {epoch} has holder {holder} at {gateway} and {other} at {place}")
                 });
             }
@@ -74,11 +74,11 @@ struct Stint<'a> {
     last: Time,
 }
 
-fn old_epochs_end_everywhere(records: &Records, court: &mut Court<'_>) {
+fn old_epochs_end_everywhere(records: &Records, verdicts: &mut Verdicts<'_>) {
     let mut stints = BTreeMap::new();
     for (gateway, log) in &records.logs {
         for Command { t, epoch, .. } in log.commands() {
-            if court.conditions.is_left_out(gateway, t) {
+            if verdicts.conditions.is_left_out(gateway, t) {
                 continue;
             }
             let new = Stint { gateway, log, first: t, last: t };
@@ -92,12 +92,17 @@ fn old_epochs_end_everywhere(records: &Records, court: &mut Court<'_>) {
     for same_epoch in stints.chunk_by(|a, b| a.0 == b.0).rev() {
         if let Some((begun, later, new)) = successor {
             for (epoch, old) in same_epoch {
-                court.test(Promise::G2, old.last, old.last - old.log.clock_error <= begun, || {
-                    format!(
-                        "{} accepted epoch {epoch} after {} accepted epoch {later} at {}",
-                        old.gateway, new.gateway, new.first
-                    )
-                });
+                verdicts.test(
+                    Promise::G2,
+                    old.last,
+                    old.last - old.log.clock_error <= begun,
+                    || {
+                        format!(
+                            "{} accepted epoch {epoch} after {} accepted epoch {later} at {}",
+                            old.gateway, new.gateway, new.first
+                        )
+                    },
+                );
             }
         }
         let starts = same_epoch.iter().map(|(e, s)| (s.first + s.log.clock_error, *e, s));
@@ -107,7 +112,7 @@ fn old_epochs_end_everywhere(records: &Records, court: &mut Court<'_>) {
 
 /// A window ends with its record or with the gateway's life. Its holder may move to a new epoch
 /// inside it. Windows at different gateways are not compared: a stalled gateway logs its end late.
-fn windows_never_overlap(gateway: &Name, life: &[LogRecord], court: &mut Court<'_>) {
+fn windows_never_overlap(gateway: &Name, life: &[LogRecord], verdicts: &mut Verdicts<'_>) {
     let mut open: Option<Command<'_>> = None;
     let mut last_holder = None;
     let mut revoked = None;
@@ -120,13 +125,13 @@ fn windows_never_overlap(gateway: &Name, life: &[LogRecord], court: &mut Court<'
         }
         let Some(command @ Command { t, epoch, holder }) = record.command() else { continue };
         if Some(epoch) <= revoked {
-            court.fail(Promise::Windows, t, || {
+            verdicts.fail(Promise::Windows, t, || {
                 format!("{gateway} accepted epoch {epoch} from {holder} after fencing it")
             });
         }
         let overlapped = open.replace(command);
         if let Some(old) = last_holder.replace(holder).filter(|old| *old != holder) {
-            court.test(Promise::Windows, t, overlapped.is_none(), || {
+            verdicts.test(Promise::Windows, t, overlapped.is_none(), || {
                 format!("{gateway} accepted {holder}'s command while {old}'s window was open")
             });
         }

@@ -6,23 +6,28 @@
 
 use std::time::Duration;
 
-use super::Court;
+use super::Verdicts;
 use crate::output::Output;
 use crate::records::Command;
 use crate::spans::Spans;
 use crate::{Fault, FaultKind, Name, Promise, Records, Run, Time};
 
-pub(super) fn check(records: &Records, run: &Run, output: &Output<'_>, court: &mut Court<'_>) {
+pub(super) fn check(
+    records: &Records,
+    run: &Run,
+    output: &Output<'_>,
+    verdicts: &mut Verdicts<'_>,
+) {
     for copy in &run.copies {
         let isolation = Isolation::of(copy, run, &records.faults);
-        let tokens = tokens_of(copy, court);
+        let tokens = tokens_of(copy, verdicts);
         for (gateway, log) in &records.logs {
             let error = log.clock_error;
             for Command { t, epoch, .. } in log.commands().filter(|c| c.holder == copy) {
                 if isolation.is_leaseless(t - error, t + error)
                     && !tokens.overlaps(t - error, t + error)
                 {
-                    court.fail(Promise::G3, t, || {
+                    verdicts.fail(Promise::G3, t, || {
                         format!(
                             "{gateway} accepted epoch {epoch} from {copy}, \
                              which had had no majority for a lease and had no token"
@@ -34,18 +39,18 @@ pub(super) fn check(records: &Records, run: &Run, output: &Output<'_>, court: &m
         // The promise was put to the test whenever a living holder outstayed its lease.
         for t in isolation.onsets().filter(|t| (run.from..run.until).contains(t)) {
             let was_holder = output.holder_at(t - run.lease()) == Some(copy);
-            if was_holder && !court.conditions.was_down(copy, t - run.lease(), t) {
-                court.pass(Promise::G3);
+            if was_holder && !verdicts.conditions.was_down(copy, t - run.lease(), t) {
+                verdicts.pass(Promise::G3);
             }
         }
     }
 }
 
-fn tokens_of(copy: &Name, court: &Court<'_>) -> Spans {
+fn tokens_of(copy: &Name, verdicts: &Verdicts<'_>) -> Spans {
     let names_copy =
         |f: &&Fault| matches!(&f.what, FaultKind::Token { survivor, .. } if survivor == copy);
-    let tokens = court.conditions.faults.iter().filter(names_copy);
-    tokens.map(|token| (token.from, court.conditions.end_of_token(token))).collect()
+    let tokens = verdicts.conditions.faults.iter().filter(names_copy);
+    tokens.map(|token| (token.from, verdicts.conditions.end_of_token(token))).collect()
 }
 
 /// For one copy, the times at which each voter had been out of its reach for a whole lease.

@@ -1,11 +1,11 @@
-//! The checks, and the court that counts what they find.
+//! The checks, and the count of what they find.
 
 mod actions;
 mod epochs;
 mod leases;
-mod ledger;
 mod reads;
 mod resumption;
+mod write_index;
 mod writes;
 
 use std::collections::BTreeMap;
@@ -15,31 +15,31 @@ use crate::output::Output;
 use crate::report::MAX_EVIDENCE;
 use crate::{Promise, Records, Time, Verdict};
 
-pub(crate) fn all(records: &Records, output: &Output<'_>, court: &mut Court<'_>) {
-    epochs::check(records, court);
+pub(crate) fn all(records: &Records, output: &Output<'_>, verdicts: &mut Verdicts<'_>) {
+    epochs::check(records, verdicts);
     if let Some(run) = &records.run {
-        leases::check(records, run, output, court);
-        resumption::check(records, run, output, court);
+        leases::check(records, run, output, verdicts);
+        resumption::check(records, run, output, verdicts);
     }
-    let ledger = ledger::Ledger::of(records);
-    writes::check(records, &ledger, court);
-    reads::check(records, &ledger, court);
-    actions::check(records, court);
+    let index = write_index::WriteIndex::of(records);
+    writes::check(records, &index, verdicts);
+    reads::check(records, &index, verdicts);
+    actions::check(records, verdicts);
 }
 
-pub(crate) struct Court<'a> {
+pub(crate) struct Verdicts<'a> {
     line: &'a str,
     conditions: &'a Conditions<'a>,
-    verdicts: [Verdict; Promise::ALL.len()],
+    by_promise: [Verdict; Promise::ALL.len()],
 }
 
-impl<'a> Court<'a> {
+impl<'a> Verdicts<'a> {
     pub fn new(line: &'a str, conditions: &'a Conditions<'a>) -> Self {
-        Self { line, conditions, verdicts: Default::default() }
+        Self { line, conditions, by_promise: Default::default() }
     }
 
-    pub fn into_verdicts(self) -> BTreeMap<Promise, Verdict> {
-        Promise::ALL.into_iter().zip(self.verdicts).collect()
+    pub fn into_map(self) -> BTreeMap<Promise, Verdict> {
+        Promise::ALL.into_iter().zip(self.by_promise).collect()
     }
 
     /// Notes that a promise was put to the test at time `t`, and whether it was kept.
@@ -48,14 +48,14 @@ impl<'a> Court<'a> {
     }
 
     fn pass(&mut self, promise: Promise) {
-        self.verdicts[promise as usize].checked += 1;
+        self.by_promise[promise as usize].checked += 1;
     }
 
     fn fail(&mut self, promise: Promise, t: Time, evidence: impl FnOnce() -> String) {
         if self.conditions.excuse(promise, t) {
             return self.excuse(promise);
         }
-        let verdict = &mut self.verdicts[promise as usize];
+        let verdict = &mut self.by_promise[promise as usize];
         verdict.checked += 1;
         verdict.broken += 1;
         if verdict.evidence.len() < MAX_EVIDENCE {
@@ -64,6 +64,6 @@ impl<'a> Court<'a> {
     }
 
     fn excuse(&mut self, promise: Promise) {
-        self.verdicts[promise as usize].excused += 1;
+        self.by_promise[promise as usize].excused += 1;
     }
 }

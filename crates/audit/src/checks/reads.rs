@@ -2,47 +2,48 @@
 
 use std::collections::HashMap;
 
-use super::Court;
-use super::ledger::{Ledger, Page, describe};
+use super::Verdicts;
+use super::write_index::{PointWrites, WriteIndex, describe};
 use crate::{Call, Origin, Promise, Read, Reading, Records, State, Time, WriteAnswer};
 
-pub(super) fn check(records: &Records, ledger: &Ledger<'_>, court: &mut Court<'_>) {
+pub(super) fn check(records: &Records, index: &WriteIndex<'_>, verdicts: &mut Verdicts<'_>) {
     for read in &records.reads {
         if read.state == State::CatchingUp {
             let copy = &read.call.copy;
-            court.fail(Promise::G5, read.call.ended, || format!("{copy} read while catching up"));
+            verdicts
+                .fail(Promise::G5, read.call.ended, || format!("{copy} read while catching up"));
         }
-        let owed_from = saved_writes_owed_from(read, court);
+        let owed_from = saved_writes_owed_from(read, verdicts);
         for reading in &read.points {
-            let Some(page) = ledger.page(&reading.point) else { continue };
-            was_written(&read.call, reading, page, court);
+            let Some(writes) = index.of_point(&reading.point) else { continue };
+            was_written(&read.call, reading, writes, verdicts);
             if let Some(t) = owed_from.filter(|_| reading.origin == Origin::Written) {
-                shows_saved_writes(&read.call, reading, page, t, court);
+                shows_saved_writes(&read.call, reading, writes, t, verdicts);
             }
         }
     }
-    never_go_backward(records, court);
+    never_go_backward(records, verdicts);
 }
 
 /// Replication is asynchronous, so a read owes only the writes saved before its copy started,
 /// or once things have settled, all of them. A survivor owes none.
-fn saved_writes_owed_from(read: &Read, court: &Court<'_>) -> Option<Time> {
+fn saved_writes_owed_from(read: &Read, verdicts: &Verdicts<'_>) -> Option<Time> {
     match read.state {
         State::Survivor => None,
         _ if read.settled => Some(read.call.begun),
-        _ => court.conditions.last_start(&read.call.copy, read.call.begun),
+        _ => verdicts.conditions.last_start(&read.call.copy, read.call.begun),
     }
 }
 
 fn shows_saved_writes(
     call: &Call,
     shown: &Reading,
-    page: &Page<'_>,
+    writes: &PointWrites<'_>,
     t: Time,
-    court: &mut Court<'_>,
+    verdicts: &mut Verdicts<'_>,
 ) {
-    let Some(saved) = page.saved_before(t) else { return };
-    court.test(Promise::G5, call.ended, shown.version.as_ref() >= saved.version, || {
+    let Some(saved) = writes.saved_before(t) else { return };
+    verdicts.test(Promise::G5, call.ended, shown.version.as_ref() >= saved.version, || {
         format!(
             "{} showed version {} of {}, but {} was saved at {}",
             call.copy,
@@ -55,14 +56,19 @@ fn shows_saved_writes(
 }
 
 /// A value is one that a client had sent and that was not refused, or is older than the history.
-fn was_written(call: &Call, reading: &Reading, page: &Page<'_>, court: &mut Court<'_>) {
+fn was_written(
+    call: &Call,
+    reading: &Reading,
+    writes: &PointWrites<'_>,
+    verdicts: &mut Verdicts<'_>,
+) {
     let Reading { point, version: Some(version), value, .. } = reading else { return };
     let was_sent = |begun: Time| begun <= call.ended;
-    let is_explained = match (page.with_version(version), *value) {
+    let is_explained = match (writes.with_version(version), *value) {
         (_, None) => false,
         (Some(source), Some(value)) => source.value == value && was_sent(source.write.call.begun),
-        (None, Some(value)) if page.with_value(value).next().is_some() => {
-            page.with_value(value).any(|source| {
+        (None, Some(value)) if writes.with_value(value).next().is_some() => {
+            writes.with_value(value).any(|source| {
                 was_sent(source.write.call.begun)
                     && match source.write.answer {
                         WriteAnswer::InDoubt | WriteAnswer::Unsaved => true,
@@ -72,9 +78,9 @@ fn was_written(call: &Call, reading: &Reading, page: &Page<'_>, court: &mut Cour
                     }
             })
         }
-        (None, Some(_)) => page.lowest_saved.is_none_or(|lowest| version < lowest),
+        (None, Some(_)) => writes.lowest_saved.is_none_or(|lowest| version < lowest),
     };
-    court.test(Promise::G5, call.ended, is_explained, || {
+    verdicts.test(Promise::G5, call.ended, is_explained, || {
         let copy = &call.copy;
         format!("{copy} showed {point} = {value:?} at version {version}, which nobody wrote")
     });
@@ -82,7 +88,7 @@ fn was_written(call: &Call, reading: &Reading, page: &Page<'_>, court: &mut Cour
 
 /// Sweeps through the reads in the order in which they began. Each is held against the highest
 /// versions in the reads of its copy that had ended by then.
-fn never_go_backward(records: &Records, court: &mut Court<'_>) {
+fn never_go_backward(records: &Records, verdicts: &mut Verdicts<'_>) {
     let mut by_beginning: Vec<_> = records.reads.iter().collect();
     let mut by_end = by_beginning.clone();
     by_beginning.sort_by_key(|read| read.call.begun);
@@ -110,7 +116,7 @@ fn never_go_backward(records: &Records, court: &mut Court<'_>) {
         for reading in &read.points {
             let key = (&read.call.copy, &reading.point);
             for &floor in highest.get(&key).into_iter().flatten().flatten() {
-                is_no_older(read, reading, floor, court);
+                is_no_older(read, reading, floor, verdicts);
             }
         }
     }
@@ -119,9 +125,14 @@ fn never_go_backward(records: &Records, court: &mut Court<'_>) {
 /// A reading that later ones must not fall below, and the read that showed it.
 type Floor<'a> = (&'a Reading, &'a Read);
 
-fn is_no_older(read: &Read, shown: &Reading, (floor, earlier): Floor<'_>, court: &mut Court<'_>) {
+fn is_no_older(
+    read: &Read,
+    shown: &Reading,
+    (floor, earlier): Floor<'_>,
+    verdicts: &mut Verdicts<'_>,
+) {
     let Call { copy, ended, .. } = &read.call;
-    let has_restarted = || court.conditions.was_down(copy, earlier.call.begun, *ended);
+    let has_restarted = || verdicts.conditions.was_down(copy, earlier.call.begun, *ended);
     let is_exempt = match shown.origin {
         Origin::Live if shown.version.is_none() => true,
         // No majority has an unsaved value, so it binds only until its copy restarts.
@@ -133,7 +144,7 @@ fn is_no_older(read: &Read, shown: &Reading, (floor, earlier): Floor<'_>, court:
         Origin::Live | Origin::Written => read.state == State::Survivor && has_restarted(),
     };
     if !is_exempt {
-        court.test(Promise::G6, *ended, shown.version >= floor.version, || {
+        verdicts.test(Promise::G6, *ended, shown.version >= floor.version, || {
             let (point, version) = (&shown.point, describe(shown.version.as_ref()));
             let floor = describe(floor.version.as_ref());
             format!(

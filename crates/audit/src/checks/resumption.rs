@@ -5,22 +5,27 @@
 
 use std::time::Duration;
 
-use super::Court;
+use super::Verdicts;
 use crate::conditions::{Conditions, on_slowest_clock};
 use crate::output::Output;
 use crate::{Fault, FaultKind, GatewayLog, Name, Promise, Records, Run, Time};
 
 const LIMIT: Duration = Duration::from_secs(2);
 
-pub(super) fn check(records: &Records, run: &Run, output: &Output<'_>, court: &mut Court<'_>) {
-    let conditions = court.conditions;
+pub(super) fn check(
+    records: &Records,
+    run: &Run,
+    output: &Output<'_>,
+    verdicts: &mut Verdicts<'_>,
+) {
+    let conditions = verdicts.conditions;
     let no_log = GatewayLog::default();
     for gateway in &run.gateways {
         let log = records.logs.get(gateway).unwrap_or(&no_log);
         for silence in silences(log, run) {
             let Silence { from, until, .. } = silence;
             if let Some(start) = first_fair_chance(conditions, run, gateway, silence) {
-                court.fail(Promise::G4, start + LIMIT, || {
+                verdicts.fail(Promise::G4, start + LIMIT, || {
                     let ms = (until - from).as_millis();
                     format!(
                         "{gateway} accepted nothing for {ms} ms from {from}, \
@@ -33,7 +38,7 @@ pub(super) fn check(records: &Records, run: &Run, output: &Output<'_>, court: &m
     for fault in records.faults.iter().filter(|fault| output.strikes_holder(fault)) {
         let chance = Chance::new(conditions, run, fault.surely().0);
         if chance.until <= run.until && run.gateways.iter().any(|g| chance.is_fair(g)) {
-            court.pass(Promise::G4);
+            verdicts.pass(Promise::G4);
         }
     }
 }

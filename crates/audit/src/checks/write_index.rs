@@ -5,13 +5,13 @@ use std::collections::{BTreeMap, HashMap};
 use crate::{Name, Origin, Records, Time, Write, WriteAnswer};
 
 /// The maps are only ever looked up or sorted, so their order cannot reach the report.
-pub(super) struct Ledger<'a> {
-    pages: HashMap<&'a str, Page<'a>>,
+pub(super) struct WriteIndex<'a> {
+    by_point: HashMap<&'a str, PointWrites<'a>>,
 }
 
 /// All attempts to write one point.
 #[derive(Default)]
-pub(super) struct Page<'a> {
+pub(super) struct PointWrites<'a> {
     pub attempts: Vec<Attempt<'a>>,
     /// The attempts' positions, in the order of their values' bits.
     by_value: Vec<usize>,
@@ -32,38 +32,38 @@ pub(super) struct Attempt<'a> {
     pub version: Option<&'a Name>,
 }
 
-impl<'a> Ledger<'a> {
+impl<'a> WriteIndex<'a> {
     pub fn of(records: &'a Records) -> Self {
-        let mut pages: HashMap<_, Page<'a>> = HashMap::new();
+        let mut by_point: HashMap<_, PointWrites<'a>> = HashMap::new();
         for (number, write) in records.writes.iter().enumerate() {
             for written in &write.points {
                 let version = written.version.as_ref().filter(|_| write.is_saved());
                 let attempt = Attempt { number, write, value: written.value, version };
-                pages.entry(written.point.as_str()).or_default().add(attempt);
+                by_point.entry(written.point.as_str()).or_default().add(attempt);
             }
         }
-        pages.values_mut().for_each(Page::rank);
+        by_point.values_mut().for_each(PointWrites::rank);
         let readings = records.reads.iter().flat_map(|read| &read.points);
         for reading in readings.filter(|reading| reading.origin == Origin::Written) {
-            if let (Some(page), Some(value), Some(version)) =
-                (pages.get_mut(reading.point.as_str()), reading.value, &reading.version)
+            if let (Some(writes), Some(value), Some(version)) =
+                (by_point.get_mut(reading.point.as_str()), reading.value, &reading.version)
             {
-                page.resolve_doubt(value, version);
+                writes.resolve_doubt(value, version);
             }
         }
-        Self { pages }
+        Self { by_point }
     }
 
-    pub fn page(&self, point: &str) -> Option<&Page<'a>> {
-        self.pages.get(point)
+    pub fn of_point(&self, point: &str) -> Option<&PointWrites<'a>> {
+        self.by_point.get(point)
     }
 
-    pub fn pages(&self) -> BTreeMap<&'a str, &Page<'a>> {
-        self.pages.iter().map(|(&point, page)| (point, page)).collect()
+    pub fn by_point(&self) -> BTreeMap<&'a str, &PointWrites<'a>> {
+        self.by_point.iter().map(|(&point, writes)| (point, writes)).collect()
     }
 }
 
-impl<'a> Page<'a> {
+impl<'a> PointWrites<'a> {
     /// The attempt that has this version.
     pub fn with_version(&self, version: &str) -> Option<&Attempt<'a>> {
         self.by_version.get(version).map(|&index| &self.attempts[index])
