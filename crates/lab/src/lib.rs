@@ -7,9 +7,9 @@ pub mod bench;
 pub mod clock;
 pub mod drill;
 pub mod faults;
-pub mod follow;
 pub mod load;
-pub mod rig;
+mod log_tails;
+mod machine;
+mod rig;
 pub mod site;
-
-use baton_admin::{client, files, init, manifest, ready, supervisor};
+mod statistics;

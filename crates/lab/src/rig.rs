@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use baton_admin::manifest::Manifest;
+use baton_admin::ready;
+use baton_admin::supervisor::Supervisor;
 
 use crate::faults::{Injector, Sandbox};
-use crate::manifest::Manifest;
-use crate::ready;
-use crate::supervisor::Supervisor;
 
 const START_PATIENCE: Duration = Duration::from_secs(120);
 

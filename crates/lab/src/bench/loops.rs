@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use baton_admin::client::CatalogLoop;
 use baton_audit::{LogEvent, Name, Records, Time, Write};
 
-use crate::client::CatalogLoop;
 use crate::load::Targets;
 
 /// The cycles before a takeover that show how an output moves without one.

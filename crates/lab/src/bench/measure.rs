@@ -6,9 +6,9 @@ use baton_audit::{Closure, FaultKind, Gap, LineReport, LogEvent, Records, State,
 
 use super::loops::Loops;
 use super::stage::{Phase, Run};
-use super::statistics::ms;
 use super::strikes::Strike;
 use crate::load::{Fate, WriteSample};
+use crate::statistics::ms;
 
 const CYCLE_MS: f64 = 100.0;
 const ON_TIME_WITHIN_MS: f64 = 20.0;

@@ -4,13 +4,11 @@
 //! from the records that the audit judges, so that no figure can come from a run that was not.
 
 mod loops;
-pub(crate) mod machine;
 mod measure;
 mod options;
 mod racks;
 mod report;
 mod stage;
-pub(crate) mod statistics;
 mod strikes;
 mod summary;
 
@@ -18,15 +16,15 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
+use baton_admin::init;
 use baton_audit::audit_paths_with;
 
-use self::machine::Metronome;
 pub use self::options::{Case, Options};
 use self::racks::Racks;
 pub use self::report::Report;
 use self::stage::Stage;
 use crate::faults::Sandbox;
-use crate::init;
+use crate::machine::Metronome;
 use crate::rig::Rig;
 
 /// Runs the benchmark with nodes started from `binary`, and tells `progress` of each step.

@@ -4,11 +4,11 @@
 use std::fmt;
 use std::path::PathBuf;
 
+use baton_admin::init::PlantOptions;
 use clap::{Args, ValueEnum, value_parser};
 use serde::Serialize;
 
 use crate::faults::{Direction, Far, NamedNetwork, NodeFault};
-use crate::init::PlantOptions;
 
 /// The flags of `baton bench`.
 #[derive(Args, Clone, Debug, Serialize)]

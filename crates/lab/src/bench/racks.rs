@@ -8,6 +8,9 @@ use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::{Result, ensure};
+use baton_admin::files;
+use baton_admin::init::LineFile;
+use baton_admin::manifest::Manifest;
 use baton_daemon::layout::PlantDir;
 use baton_model::{GatewayId, Io, Line, PointId};
 use baton_plant::Simulator;
@@ -17,10 +20,6 @@ use tokio::runtime::{self, Runtime};
 use tokio_modbus::server::Service;
 use tokio_modbus::server::tcp::Server;
 use tokio_modbus::{ExceptionCode, Request, Response};
-
-use crate::files;
-use crate::init::LineFile;
-use crate::manifest::Manifest;
 
 const THREADS: usize = 4;
 /// A sensor takes one input register, as on an analogue card, and its span takes all of it.

@@ -7,14 +7,14 @@ use std::time::Duration;
 use baton_audit::{Promise, Time, Verdict};
 use serde::Serialize;
 
-use super::machine::Cost;
 use super::measure::{GapSample, Samples, cycles_lost_in};
 use super::options::{Case, Options};
 use super::racks::Requests;
 use super::stage::{Phase, Run};
-use super::statistics::{Distribution, ms};
 use crate::faults::Traffic;
 use crate::load::{Fate, WriteSample};
+use crate::machine::Cost;
+use crate::statistics::{Distribution, ms};
 
 /// What a benchmark found. `docs/benchmarks.md` defines each figure.
 #[derive(Debug, Serialize)]

@@ -11,13 +11,13 @@ use baton_audit::Time;
 use baton_plant::BURST;
 use fastrand::Rng;
 
-use super::machine::{Cost, Ticks, Usage};
 use super::options::{Case, Options};
 use super::strikes::Strike;
 use crate::clock;
 use crate::faults::{Fault, Injected, NodeFault, Traffic};
-use crate::follow::Follower;
 use crate::load::{Load, Pressure, Tally, Targets, Workload};
+use crate::log_tails::LogTails;
+use crate::machine::{Cost, Ticks, Usage};
 use crate::rig::Rig;
 
 /// For connections to open, and for a change of load or of network to have its effect.
@@ -59,7 +59,7 @@ pub(super) struct Phase {
 pub(super) struct Stage<'a> {
     pub rig: &'a Rig,
     pub load: Load,
-    pub follower: Follower,
+    pub log_tails: LogTails,
     pub options: &'a Options,
 }
 
@@ -96,7 +96,7 @@ impl<'a> Stage<'a> {
         if options.scrape {
             load.add_scrapers();
         }
-        Ok(Self { rig, load, follower: Follower::new(manifest), options })
+        Ok(Self { rig, load, log_tails: LogTails::new(manifest), options })
     }
 
     /// A case that cannot be finished ends the run, but what came before is still reported.

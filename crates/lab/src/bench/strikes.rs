@@ -4,15 +4,15 @@ use std::thread::{self, sleep};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use baton_admin::client::CopyClient;
+use baton_admin::manifest::{Process, ProcessId};
 use baton_audit::{FaultKind, Name, Time};
 use fastrand::Rng;
 
 use super::options::Case;
 use super::stage::{PATIENCE, Phase, Stage};
-use crate::client::CopyClient;
 use crate::clock;
 use crate::faults::{Fault, NodeFault};
-use crate::manifest::{Process, ProcessId};
 
 /// How long a failure lasts. The failed copy's return is thus part of what is measured.
 const OUTAGE: Duration = Duration::from_secs(3);
@@ -58,7 +58,7 @@ impl Stage<'_> {
 
     fn strike_and_mend(&self, case: Case, line: &str, at: Time) -> (Option<Strike>, Result<()>) {
         // Catch up with the logs first, so that the last look is quick.
-        self.follower.latest(line);
+        self.log_tails.latest(line);
         sleep(at - clock::now());
         let holder = match self.holder(line) {
             Ok(holder) => holder,
@@ -123,7 +123,7 @@ impl Stage<'_> {
         let asked = clock::now();
         loop {
             let is_recent = |t: Time| clock::now() - t < RECENT;
-            if let Some(latest) = self.follower.latest(line).filter(|latest| is_recent(latest.t)) {
+            if let Some(latest) = self.log_tails.latest(line).filter(|latest| is_recent(latest.t)) {
                 return Ok(latest.holder);
             }
             ensure!(clock::now() - asked < PATIENCE, "{line} has had no output for {PATIENCE:?}");

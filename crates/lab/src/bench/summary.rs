@@ -4,10 +4,10 @@ use std::fmt::{self, Formatter};
 
 use baton_audit::Status;
 
-use super::machine::CROWDED_PERCENT;
 use super::options::typed;
 use super::report::{CaseReport, Pressed, Report};
-use super::statistics::Distribution;
+use crate::machine::CROWDED_PERCENT;
+use crate::statistics::Distribution;
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {

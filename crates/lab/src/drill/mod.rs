@@ -18,6 +18,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use baton_admin::init::PlantOptions;
+use baton_admin::manifest::Manifest;
 use baton_audit::Records;
 
 pub use outcome::{Check, Outcome};
@@ -26,8 +28,6 @@ pub use roles::Who;
 pub use scenario::{Expectation, Grant, NAMED, Network, Scenario, Step};
 
 use crate::faults::Sandbox;
-use crate::init::PlantOptions;
-use crate::manifest::Manifest;
 
 /// What to run, and where.
 pub struct Drill {

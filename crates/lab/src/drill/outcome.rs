@@ -3,12 +3,12 @@
 use std::fmt;
 use std::path::PathBuf;
 
+use baton_admin::init::PlantOptions;
 use baton_audit::{Report, Time};
 use serde::Serialize;
 
-use crate::bench::machine::CROWDED_PERCENT;
 use crate::faults::Traffic;
-use crate::init::PlantOptions;
+use crate::machine::CROWDED_PERCENT;
 
 /// How many failed checks are described in text. The rest are only counted.
 const MOST_SHOWN: usize = 10;

@@ -7,18 +7,18 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use anyhow::Result;
+use baton_admin::init;
 use baton_audit::Time;
 use fastrand::Rng;
 
 use super::claims::Claim;
 use super::line_run::LineRun;
 use super::{Check, Drill, Network, Script, random};
-use crate::bench::machine::Ticks;
 use crate::clock;
 use crate::faults::{Crash, Fault, Injected, Sandbox, Traffic};
-use crate::follow::Follower;
-use crate::init;
 use crate::load::{Load, Workload};
+use crate::log_tails::LogTails;
+use crate::machine::Ticks;
 use crate::rig::Rig;
 
 const WATCH: Duration = Duration::from_millis(100);
@@ -30,7 +30,7 @@ pub struct PlantRun<'a> {
     pub drill: &'a Drill,
     pub rig: Rig,
     pub load: Load,
-    pub follower: Follower,
+    pub log_tails: LogTails,
     pub has_network: bool,
     pub began: Time,
     progress: &'a (dyn Fn(&str) + Sync),
@@ -59,7 +59,7 @@ impl<'a> PlantRun<'a> {
         rig.injector.seed(drill.seed);
         let workload = Workload::standard().with_actions().times(drill.load.into());
         Ok(Self {
-            follower: Follower::new(rig.manifest()),
+            log_tails: LogTails::new(rig.manifest()),
             load: Load::start(
                 rig.manifest(),
                 &drill.dir,
@@ -215,7 +215,7 @@ impl<'a> PlantRun<'a> {
     fn say_how_it_goes(&self, now: Time) {
         let lines = self.rig.manifest().lines();
         let is_driven =
-            |line: &&&str| self.follower.latest(line).is_some_and(|l| now - l.t < RESPAWN);
+            |line: &&&str| self.log_tails.latest(line).is_some_and(|l| now - l.t < RESPAWN);
         let driven = lines.iter().filter(is_driven).count();
         let faults = self.rig.injector.records().len();
         self.say(&format!("{driven} of {} lines driven, {faults} faults so far", lines.len()));

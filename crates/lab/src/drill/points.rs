@@ -4,9 +4,8 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
+use baton_admin::client::{CopyClient, Quality};
 use serde::Deserialize;
-
-use crate::client::{CopyClient, Quality};
 
 /// Computed points are single precision, and are published only when they have moved a little.
 const SLACK: f64 = 0.05;

@@ -5,15 +5,15 @@ use std::fs;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use baton_admin::client::State;
+use baton_admin::init::PlantOptions;
 
 use clap::{Args, FromArgMatches};
 use serde::Deserialize;
 
 use super::points::Wanted;
 use super::roles::Who;
-use crate::client::State;
 use crate::faults::{Conditions, NamedNetwork, NodeFault};
-use crate::init::PlantOptions;
 
 macro_rules! named {
     ($($name:literal)*) => {

@@ -1,9 +1,9 @@
 //! One page, needing no other file, that shows who held each line, the faults and the gaps.
 
+use baton_admin::manifest::Manifest;
 use baton_audit::{Fault, FaultKind, Gap, LineReport, Name, Status, Tenure, Time};
 
 use super::Outcome;
-use crate::manifest::Manifest;
 
 const PAGE: &str = include_str!("timeline.html");
 const MOST_TICKS: u64 = 20;

@@ -2,10 +2,10 @@
 
 use std::fmt;
 
+use baton_admin::manifest::{Kind, ProcessId};
 use serde::{Deserialize, Serialize};
 
 use super::Conditions;
-use crate::manifest::{Kind, ProcessId};
 
 /// Something that goes wrong, until it is healed.
 #[derive(Clone, Debug, PartialEq)]

@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use baton_admin::manifest::{Process, ProcessId};
+use baton_admin::supervisor::{Exit, Supervisor};
 use baton_audit::{FaultKind, Name, Time};
 use fastrand::Rng;
 use libc::{CLOCK_BOOTTIME, CLOCK_MONOTONIC_RAW, CLOCK_REALTIME};
@@ -17,8 +19,6 @@ use super::network::{Block, Network};
 use super::preload::{self, Dial, Panel};
 use super::{Conditions, Direction, Far, Fault, NodeFault, Sandbox, Traffic, disk};
 use crate::clock;
-use crate::manifest::{Process, ProcessId};
-use crate::supervisor::{Exit, Supervisor};
 
 const ALL_CLOCKS: &[i32] = &[CLOCK_REALTIME, CLOCK_MONOTONIC_RAW, CLOCK_BOOTTIME];
 const TRAFFIC_SAMPLE: Duration = Duration::from_secs(3);

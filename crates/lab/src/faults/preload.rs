@@ -8,10 +8,10 @@ use std::sync::Mutex;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use baton_admin::supervisor::Launch;
 use memmap2::MmapRaw;
 use nix::time::{ClockId, clock_gettime};
 
-use crate::supervisor::Launch;
 use dials::{ANY_DESTINATION, CLOCKS, DIALS_VARIABLE, DISK_VARIABLE, Dials};
 
 #[path = "../../../preload/src/dials.rs"]

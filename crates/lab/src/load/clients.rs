@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use baton_admin::client::{ActionRequest, ActionState, CopyClient, Error, Quality, State};
 use baton_audit::{self as audit, ActionAnswer, Call, Name, Origin, Record, Time, WriteAnswer};
 use fastrand::Rng;
 use tokio::sync::Semaphore;
@@ -13,7 +14,6 @@ use super::lookout::Lookout;
 use super::recorder::History;
 use super::tally::{Fate, Tally, WriteSample};
 use super::targets::{Setting, Targets};
-use crate::client::{ActionRequest, ActionState, CopyClient, Error, Quality, State};
 use crate::clock;
 
 /// Each unanswered request holds a connection. Beyond this many in the plant, new ones are shed.

@@ -5,12 +5,12 @@
 use std::sync::Mutex;
 use std::time::Duration;
 
+use baton_admin::client::{CopyClient, State};
 use baton_audit::{Call, Name, Record, Time};
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use super::clients::{Clients, audited};
-use crate::client::{CopyClient, State};
 use crate::clock;
 
 /// Also the precision of "back to Serving".

@@ -19,6 +19,8 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use baton_admin::client::{CopyClient, State};
+use baton_admin::manifest::{Manifest, Process, ProcessId};
 use baton_audit::{Fault, Record, Run, Time};
 use baton_model::Timing;
 use fastrand::Rng;
@@ -34,9 +36,7 @@ use self::recorder::Recorder;
 pub use self::tally::{Fate, Tally, WriteSample};
 pub use self::targets::Targets;
 pub use self::workload::{Pressure, Workload};
-use crate::client::{CopyClient, State};
 use crate::clock;
-use crate::manifest::{Manifest, Process, ProcessId};
 
 /// How long connected copies are given to converge, once the last write has been answered.
 const QUIET: Duration = Duration::from_secs(3);

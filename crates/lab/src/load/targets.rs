@@ -3,10 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
+use baton_admin::client::{Catalog, CatalogLoop, CopyClient, Kind};
 use baton_audit::Name;
 use fastrand::Rng;
-
-use crate::client::{Catalog, CatalogLoop, CopyClient, Kind};
 
 const ZIPF_EXPONENT: f64 = 0.99;
 const POINTS_PER_READ: usize = 100;

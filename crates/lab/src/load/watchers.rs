@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use baton_admin::client::{CopyClient, Error, Overview, WatchRequest};
 use tokio::time::sleep;
 
 use super::Load;
 use super::clients::Clients;
-use crate::client::{CopyClient, Error, Overview, WatchRequest};
 
 /// As many points as a console's busiest display has.
 const POINTS: usize = 100;

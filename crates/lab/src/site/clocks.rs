@@ -10,9 +10,10 @@ use std::thread::sleep;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
+use baton_admin::files;
 use baton_audit::{Clock, Time};
 
-use crate::{clock, files};
+use crate::clock;
 
 const PROBES: usize = 50;
 const PAUSE: Duration = Duration::from_millis(5);

@@ -7,14 +7,14 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
+use baton_admin::files;
+use baton_admin::manifest::{Manifest, Process};
 use baton_audit::{
     AFTERMATH, Fault, FaultKind, LineReport, Name, Options, Records, Report, Time, audit_paths_with,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::bench::statistics::{Distribution, ms};
-use crate::files;
-use crate::manifest::{Manifest, Process};
+use crate::statistics::{Distribution, ms};
 
 /// Something that was done to some machines. Its times are on the reference clock.
 #[derive(Clone, Debug, Serialize, Deserialize)]

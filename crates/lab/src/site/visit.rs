@@ -6,12 +6,12 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use baton_admin::init;
+use baton_admin::manifest::Manifest;
 use serde::Serialize;
 
-use crate::bench::statistics::{Distribution, ms};
-use crate::init;
 use crate::load::{Fate, Load, Tally, Workload};
-use crate::manifest::Manifest;
+use crate::statistics::{Distribution, ms};
 
 /// How long a line may take to be whole, before the load and after it.
 const PATIENCE: Duration = Duration::from_secs(60);

@@ -4,10 +4,10 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use baton_admin::client::State;
 use baton_audit::Time;
 
 use super::{LineRun, POLL};
-use crate::client::State;
 use crate::clock;
 use crate::drill::claims::{Claim, That};
 use crate::drill::points::Wanted;

@@ -7,6 +7,8 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use baton_admin::client::{LineClient, State, Status};
+use baton_admin::manifest::{Process, ProcessId};
 use baton_audit::{FaultKind, Time};
 use fastrand::Rng;
 use tokio::runtime::Runtime;
@@ -16,10 +18,8 @@ use super::points::Wanted;
 use super::random::Episodes;
 use super::roles::{Roles, Who};
 use super::{Grant, Step};
-use crate::client::{LineClient, State, Status};
 use crate::clock;
 use crate::faults::{Far, Fault, Injected, NodeFault};
-use crate::manifest::{Process, ProcessId};
 
 /// A line that has not got there after this long is stuck.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -180,7 +180,7 @@ impl<'a> LineRun<'a> {
                 && status.holder.as_ref() == Some(&holder)
         };
         let recently = clock::now() - self.plant.drill.plant.timing().max_input_age;
-        let mut latest = self.plant.follower.gateways(self.line).into_iter();
+        let mut latest = self.plant.log_tails.gateways(self.line).into_iter();
         let obeyed = latest.all(|l| l.is_some_and(|l| l.epoch == epoch && l.t > recently));
         (obeyed && statuses.iter().all(agrees)).then_some((holder, epoch))
     }

@@ -6,12 +6,11 @@ use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
 use std::sync::Mutex;
 
+use baton_admin::manifest::Manifest;
 use baton_audit::{LogEvent, LogRecord, Name, Time};
 
-use crate::manifest::Manifest;
-
 /// Follows every gateway's log. Each question reads what has been written since the last.
-pub struct Follower {
+pub struct LogTails {
     lines: BTreeMap<String, Mutex<Vec<Tail>>>,
 }
 
@@ -34,7 +33,7 @@ struct Tail {
     latest: Option<Latest>,
 }
 
-impl Follower {
+impl LogTails {
     /// The logs need not exist yet.
     pub fn new(manifest: &Manifest) -> Self {
         let tails = |line| {

@@ -6,14 +6,14 @@ use std::sync::mpsc::{self, RecvTimeoutError, SyncSender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use baton_admin::manifest::{Kind, Process};
+use baton_admin::supervisor::Supervisor;
 use baton_audit::Time;
 use nix::time::ClockId;
 use nix::unistd::Pid;
 use serde::Serialize;
 
 use crate::clock;
-use crate::manifest::{Kind, Process};
-use crate::supervisor::Supervisor;
 
 /// With less of the machine idle than this, the plant has been waiting for cores.
 pub(crate) const CROWDED_PERCENT: f64 = 10.0;
@@ -42,7 +42,7 @@ pub struct Cost {
 }
 
 /// What had been used by one moment.
-pub(super) struct Usage {
+pub(crate) struct Usage {
     t: Time,
     copy_seconds: f64,
     gateway_seconds: f64,
@@ -134,7 +134,7 @@ impl Ticks {
 }
 
 /// A thread that does nothing but sleep, and notes how late it is woken.
-pub(super) struct Metronome {
+pub(crate) struct Metronome {
     stop: SyncSender<()>,
     thread: JoinHandle<Vec<(Time, Duration)>>,
 }
