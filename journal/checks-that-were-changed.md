@@ -83,3 +83,10 @@ Each was judged by someone who did not make the change.
 | O9 dates a rejection from the entry before it, if that is within 1.1 s | No: once rejections have begun, a holder could overrun its lease by about a second unnoticed. The log holds no more than that. The simulator checks every send | Yes. The first form misread how rejections are summed |
 | O1 and O3 except a gateway that lost data and log under a token, and heard nobody who knew | No: the first rule has no such exception. But it is as narrow as the documents' own, each case is counted and shown, and it applies only to faults that the check did not have before | Yes, as long as the report goes on calling it an exception and not a pass |
 | T1 excepts a new gateway that reaches neither a sibling nor every copy | No, like the audit's. It too forgets that such a gateway may have reached one earlier | Yes, for the same reason |
+
+Two more came with the back-off behind a queue.
+
+| Change | As strict? | Fair? |
+|---|---|---|
+| Copies converge within 6 s of a queue's end, where it was 4 (`6615ee2`) | **No.** The slack is the same, 2 s, but the limit is longer | It follows a choice in the same commit to hold sensors back for 4 s and not 2, so that a deep queue stays drained. No promise gives convergence a time. The price is that sensors are stale for 2 s longer |
+| The audit goes through writes point by point (`6fe3d48`) | Yes: the same test of the same attempts, in another order | It had not failed |

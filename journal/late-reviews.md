@@ -77,3 +77,6 @@ The simulator's seed 18482 caught that before it landed, and the rule was change
 | An action ends even where outputs hold (`972c094`); lost devices (`05d217e`) | No loop can drive an actuator that takes actions, so `rest` overrides nothing. Findings are cleared at each scan, so they cannot pile up while the log fails |
 | A second's wait for sensors (`6b45ba3`) | Saved writes are merged first whatever the limit |
 | Deaf gateways (`c2054f7`, `3bd18f8`, `b9d9b33`) | Leaving a quote out only forbids more. But G4 still broke, even on a quiet network, when the holder lost a second gateway at once. [That is mended](when-a-holder-loses-some-gateways.md#a-gateway-that-is-deaf), except for about 3 in 100 such cases when congested |
+| Backing off behind a queue (`0336140`, `9d46824`, `46d96f8`, `fe05290`, `6615ee2`) | It delays messages and refuses requests untried, and an acknowledgement still waits for its sync. We looked for false alarms on real processes, with the form before `fe05290`, which is readier to raise one. No write was refused after pauses of 0.5 to 8 s, or on the congested network with one copy of three dead, loaded or idle |
+| A fence overwritten in place (`1187fc2`) | Only after this life has itself replaced the file, and a failed sync falls back to replacing it. It covers ceilings too. On a disk that tears sectors, a blackout during a takeover could now spoil several gateways' fences at once; their logs and checksums stand behind that |
+| A cheaper point thread (`d75587e`, `668c673`, `24bcc32`, `9cd7187`, `76ee443`) | No wake-up can be lost, and the clock is still read after the datagrams. Trimming the heap briefly locks every thread's arena, the drive thread's too, from a thread that is less urgent. We did not measure that |
