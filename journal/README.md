@@ -29,7 +29,7 @@ The baseline, against which later figures are compared, is commit `c32ab63`. Thr
 - [One record for each action](one-record-for-each-action.md): why "look, then save" doses twice.
 - [Sharing a congested network](sharing-a-congested-network.md): the point plane starved the leases, and how it stopped.
 - [When everybody returns at once](when-everybody-returns-at-once.md): gaps that we blamed on the processors, a full queue, a slow curve, and five seconds of our own.
-- [What a write costs](what-a-write-costs.md): from 9.3 cores to 6.5 by waking fewer threads, and shedding an overload that nobody could see.
+- [What a write costs](what-a-write-costs.md): from 9.3 cores to 5.8 by waking fewer threads and running less cold code, an overload that nobody could see, and half a core that we turned down.
 
 ## Control
 

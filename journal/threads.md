@@ -17,7 +17,7 @@ The drive thread takes no lock, because a thread that holds one can be deschedul
 - It is never asked for its status. It posts a view each time it goes to sleep, so a stuck drive thread shows as an old view, and
   `status` says so instead of hanging.
 
-The exception is the allocator, whose locks are held only for computation.
+The exception is the allocator, whose locks are held only for computation, and for a moment every 5 s to [give back free pages](what-a-write-costs.md).
 
 When a ring is full, the sender keeps a backlog in which setpoints are merged. The first draft stopped the node instead. That was
 wrong: a burst of actions during a 3 s stall of the drive thread would have let a client kill a copy.
