@@ -88,5 +88,5 @@ Two more came with the back-off behind a queue.
 
 | Change | As strict? | Fair? |
 |---|---|---|
-| Copies converge within 6 s of a queue's end, where it was 4 (`6615ee2`) | **No.** The slack is the same, 2 s, but the limit is longer | It follows a choice in the same commit to hold sensors back for 4 s and not 2, so that a deep queue stays drained. No promise gives convergence a time. The price is that sensors are stale for 2 s longer |
+| Copies converge within 6 s of a queue's end, where it was 4 (`6615ee2`) | **No.** The slack is the same, 2 s, but the limit is longer | It follows a choice in the same commit to hold sensors back for 4 s and not 2, so that a deep queue stays drained. No promise gives convergence a time. **Undone:** the limit is 4 s again, and the system was changed to meet it, by holding sensors back for 3.5 s. A second limit of the same stories, on the return of writes, had been moved from 2.5 s to 3 after failing, and is restored too |
 | The audit goes through writes point by point (`6fe3d48`) | Yes: the same test of the same attempts, in another order | It had not failed |

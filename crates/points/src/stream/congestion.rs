@@ -29,7 +29,7 @@ const TICKS_TO_BE_SURE: u32 = 3;
 /// For how many ticks we still make room afterwards. The lines that were stopped are electing
 /// holders, which takes four times the leases' usual traffic. Writes return first, and then sensors.
 const AFTER_QUEUE: u32 = 20;
-const AFTER_SLOW: u32 = 40;
+const AFTER_SLOW: u32 = 35;
 
 /// The share of the gateways' recent scans that never reached us, and how long the network takes.
 #[derive(Clone, Copy, Debug, Default)]

@@ -75,19 +75,19 @@ fn changes_are_saved_behind_a_short_queue_and_refused_untried_behind_a_long_one(
     assert_eq!(plane.begin_action(A, "dose", G1, true), Err(Error::Swamped));
 
     plane.network.delay = ms(0);
-    plane.run_for(ms(3_000));
+    plane.run_for(ms(2_500));
     assert_eq!(plane.shown(B).0, 1.0);
     plane.save(A, 3.0);
 }
 
 #[test]
-fn copies_converge_within_six_seconds_once_the_queue_has_gone() {
+fn copies_converge_within_four_seconds_once_the_queue_has_gone() {
     let mut line = Loaded::new(3);
     line.plane.network.delay = ms(500);
     line.run(10);
     line.plane.network.delay = ms(0);
     (line.plane.changes_per_scan, line.plane.hosts[A.index()].holds) = (0, None);
-    line.plane.run_for(ms(6_000));
+    line.plane.run_for(ms(4_000));
     assert!(line.plane.has_converged());
 }
 
