@@ -80,3 +80,6 @@ The simulator's seed 18482 caught that before it landed, and the rule was change
 | Backing off behind a queue (`0336140`, `9d46824`, `46d96f8`, `fe05290`, `6615ee2`) | It delays messages and refuses requests untried, and an acknowledgement still waits for its sync. We looked for false alarms on real processes, with the form before `fe05290`, which is readier to raise one. No write was refused after pauses of 0.5 to 8 s, or on the congested network with one copy of three dead, loaded or idle |
 | A fence overwritten in place (`1187fc2`) | Only after this life has itself replaced the file, and a failed sync falls back to replacing it. It covers ceilings too. On a disk that tears sectors, a blackout during a takeover could now spoil several gateways' fences at once; their logs and checksums stand behind that |
 | A cheaper point thread (`d75587e`, `668c673`, `24bcc32`, `9cd7187`, `76ee443`) | No wake-up can be lost, and the clock is still read after the datagrams. Trimming the heap briefly locks every thread's arena, the drive thread's too, from a thread that is less urgent. We did not measure that |
+
+**One more, from 40,000 fresh seeds.** In seed 136363, on a line set to wait, one voter had signed for a claimant whose own promise had 200 ms to run. That voter then backed an overdue copy that reached fewer gateways,
+which had to outwait the new signature, and G4 broke by 0.2 s. For five cycles after its first signature, a voter now backs no copy that reaches fewer gateways than it does.

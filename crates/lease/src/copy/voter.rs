@@ -94,7 +94,11 @@ impl Voter {
     ) {
         self.canvassed.insert(from, canvass.attempt);
         let is_old_news = !watch.served(now.local, |epoch| epoch > canvass.accused).is_empty();
-        let we_reach_more = watch.reach(now.local).len() > canvass.reach.len() && !canvass.overdue;
+        // A claimant that we have just signed for may need a little longer for another's vote.
+        let has_just_signed =
+            self.first_signed_at.is_some_and(|at| now.local - at < out.timing.cycle * 5);
+        let anyone_will_do = canvass.overdue && !has_just_signed;
+        let we_reach_more = watch.reach(now.local).len() > canvass.reach.len() && !anyone_will_do;
         let holder_does_as_well = self.last_renewal(now.local, out).is_some_and(|renewal| {
             now.local - renewal.at < out.timing.lease / 2
                 && renewal.serving.without(canvass.forsaken).len() >= canvass.reach.len()
