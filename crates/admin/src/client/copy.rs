@@ -51,6 +51,12 @@ impl Error {
     }
 }
 
+/// The body of a read or a write. It borrows the names, which a JSON value would copy one by one.
+#[derive(Serialize)]
+struct Points<T> {
+    points: T,
+}
+
 /// A client of one copy. Clones share their connections, which are kept alive.
 #[derive(Clone, Debug)]
 pub struct CopyClient {
@@ -102,7 +108,7 @@ impl CopyClient {
     /// Reads points by name.
     pub async fn read(&self, names: &[impl AsRef<str>]) -> Result<Readings, Error> {
         let names: Vec<_> = names.iter().map(AsRef::as_ref).collect();
-        self.call(Method::POST, "/v1/read", &json!({ "points": names })).await
+        self.call(Method::POST, "/v1/read", &Points { points: names }).await
     }
 
     /// Begins to watch points. The timeout covers only that beginning.
@@ -115,7 +121,7 @@ impl CopyClient {
     /// Writes points as one batch.
     pub async fn write(&self, values: &[(impl AsRef<str>, f64)]) -> Result<Written, Error> {
         let values: BTreeMap<_, _> = values.iter().map(|(name, v)| (name.as_ref(), v)).collect();
-        self.call(Method::POST, "/v1/write", &json!({ "points": values })).await
+        self.call(Method::POST, "/v1/write", &Points { points: values }).await
     }
 
     /// Asks for a one-shot action, or how it went. This is safe to repeat, at any copy.
