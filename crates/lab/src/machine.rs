@@ -133,6 +133,17 @@ impl Ticks {
     }
 }
 
+/// Runs `start` so that the threads it starts get cores before the plant's, if we are allowed that.
+#[expect(unsafe_code)]
+pub(crate) fn with_priority<T: Send>(start: impl FnOnce() -> T + Send) -> T {
+    let favoured = || {
+        // SAFETY: it takes no pointer. On Linux it affects this thread, and those that it starts.
+        unsafe { libc::nice(-10) };
+        start()
+    };
+    thread::scope(|scope| scope.spawn(favoured).join().expect("starting does not panic"))
+}
+
 /// A thread that does nothing but sleep, and notes how late it is woken.
 pub(crate) struct Metronome {
     stop: SyncSender<()>,
