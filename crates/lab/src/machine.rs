@@ -129,7 +129,7 @@ impl Ticks {
 
     pub fn idle_percent_since(self, before: Self) -> f64 {
         100.0 * self.idle.saturating_sub(before.idle) as f64
-            / (self.total - before.total).max(1) as f64
+            / self.total.saturating_sub(before.total).max(1) as f64
     }
 }
 
