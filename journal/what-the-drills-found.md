@@ -98,7 +98,7 @@ ended with it. So we think that the relay was starved, and became a network with
 It would be easy to stop there, but a 16 s outage wants something to keep it going. On virtual time we gave one line of five copies a second of delay. With no
 holder, every copy canvassed every 50 ms, and the lease plane sent **18,040 messages in 10 s against 2,704 in health**: whatever swamps a network,
 the stopped lines would keep it swamped. A canvass is now repeated less often the longer the line has needed a holder, down to every 400 ms, which gives 4,040
-(`a_line_that_a_swamped_network_has_stopped_does_not_keep_it_swamped`). We have not counted the point plane's messages in that state.
+(`a_line_that_a_swamped_network_has_stopped_does_not_keep_it_swamped`). The point plane had [the same fault](behind-a-deep-queue.md).
 
 ### The second run: failed
 
