@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::log_files;
 use crate::os::clock::{self, host_time};
-use crate::os::threads;
+use crate::os::{random, threads};
 
 /// How much time one file covers.
 const ROTATE_AFTER: Duration = Duration::from_secs(300);
@@ -88,6 +88,10 @@ fn tidy_in_background(dir: PathBuf) {
     static TIDYING: Mutex<()> = Mutex::new(());
     let tidy = move || {
         let Ok(_alone) = TIDYING.try_lock() else { return };
+        // Gateways that started together rotate together, and must not take every core at once.
+        let before_next_rotation = random::number() % (ROTATE_AFTER.as_millis() as u64 * 4 / 5);
+        std::thread::sleep(Duration::from_millis(before_next_rotation));
+
         if let Err(error) = log_files::tidy(&dir, log_files::KEEP_BYTES) {
             tracing::warn!("cannot compress or delete old logs in {}: {error}", dir.display());
         }
