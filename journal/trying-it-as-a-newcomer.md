@@ -43,4 +43,5 @@ packages that the tests need, so `scripts/test` installed only the Python ones.
 
 We expected deadlines to be missed, and were wrong. Under `taskset` on two cores, at `7f7e6cb` and already built, `scripts/test` passed at the first try in
 19 min 16 s: 616 tests and the outside check. The drills took 487 s and the tests of the commands 452 s. It used only 11 minutes of CPU, since most tests wait
-on real time. A first release build took 13 minutes of CPU.
+on real time. A second run, at `bfafa04` with 637 tests, passed in the same time. In both, the outside check passed only by the documents'
+exceptions to G6. A first release build took 13 minutes of CPU, and 15 once it was optimised at link time.
