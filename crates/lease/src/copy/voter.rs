@@ -155,9 +155,10 @@ impl Voter {
     }
 
     /// The gateways whose promises will still stand when a fence that is begun on hearing this
-    /// has come round. A claimant that waited for their very end would add that time to the gap.
+    /// has come round: five hops, and the losses on them. A claimant that waited for their very end
+    /// would add that time to the gap.
     fn bound(&self, now: Now, watch: &Watch) -> Gateways {
-        self.promises.bound(now.patient + watch.pace(now.local) * 4)
+        self.promises.bound(now.patient + watch.pace(now.local) * 7)
     }
 
     /// Promises `epoch` if that is allowed.
