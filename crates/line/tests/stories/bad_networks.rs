@@ -66,14 +66,33 @@ fn cut_from_gateways(kind: Kind, lost: u8, dying: bool, seed: u64) -> Duration {
         stage.run(ms(seed * 7 % 400));
         stage.kill(GatewayId(3));
     }
+    darkest(stage, &[0, 1, 2])
+}
+
+/// The slowest case that drills have found. Soon after a network saturates, the holder of four copies
+/// loses a peer and two gateways, and then one of the two dies. All three other votes are needed.
+fn cut_and_dying_at_the_onset(seed: u64) -> Duration {
+    let mut stage = stage(Kind::Quiet, Takeover::Fence, seed * 3 + 1);
+    stage.network = Network::new(Kind::Saturated, seed);
+    stage.run(ms(950));
+    let holder = stage.epoch().owner();
+    stage.cut_one_way(holder, CopyId((holder.0 + 1) % 4));
+    [1, 2].into_iter().for_each(|gateway| stage.cut_one_way(holder, GatewayId(gateway)));
+    stage.run(ms(333));
+    stage.kill(GatewayId(1));
+    darkest(stage, &[0, 2, 3])
+}
+
+/// The longest that one of these gateways goes without a command, from now on.
+fn darkest(mut stage: Stage, gateways: &[u8]) -> Duration {
     let struck = stage.time;
     stage.run(ms(4000));
-    let dark = |gateway| {
+    let dark = |&gateway| {
         let times = stage.commands(GatewayId(gateway)).map(|(time, _)| time);
         let times = times.filter(|&time| time > struck).chain([stage.time]);
         times.fold((struck, ms(0)), |(last, most), time| (time, most.max(time - last))).1
     };
-    (0..3).map(dark).max().unwrap()
+    gateways.iter().map(dark).max().unwrap()
 }
 
 /// A minute without a fault.
@@ -236,15 +255,17 @@ fn survey_of_kills() {
 #[test]
 #[ignore = "a measurement, which takes minutes"]
 fn survey_of_lost_gateways() {
+    let print = |name: &str, mut gaps: Vec<Duration>| {
+        gaps.sort_unstable();
+        let late = gaps.iter().filter(|&&gap| gap > ms(2000)).count();
+        let [p50, p99, most] = [50, 99, 100].map(|p| gaps[gaps.len() * p / 100 - 1].as_millis());
+        println!("{name}: p50 {p50}, p99 {p99}, worst {most}; {late} of {} late", gaps.len());
+    };
     for kind in [Kind::Quiet, Kind::Congested, Kind::Saturated] {
         for (lost, dying) in [(1, false), (2, false), (1, true), (2, true)] {
-            let mut gaps = over_seeds(1000, |seed| cut_from_gateways(kind, lost, dying, seed));
-            gaps.sort_unstable();
-            let late = gaps.iter().filter(|&&gap| gap > ms(2000)).count();
-            let [p50, p99, most] = [500, 990, 999].map(|rank| gaps[rank].as_millis());
-            println!(
-                "{kind:?}, {lost} lost, dying {dying}: p50 {p50}, p99 {p99}, worst {most}; {late} late"
-            );
+            let gaps = over_seeds(1000, |seed| cut_from_gateways(kind, lost, dying, seed));
+            print(&format!("{kind:?}, {lost} lost, dying {dying}"), gaps);
         }
     }
+    print("At the onset", over_seeds(2000, cut_and_dying_at_the_onset));
 }
