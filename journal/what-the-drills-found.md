@@ -106,4 +106,9 @@ The same command at `9bf1fc4`, with 26 cores to itself, applied 49,492 faults, w
 **G4 was broken in 2 of 1,539 checks**, by 14 and 177 ms. Both were real, and led to [three changes](when-a-holder-loses-some-gateways.md).
 
 Nor had the first failure been only the machine's fault. To test our account of it we built its conditions on purpose: the `deep-queue` scenario puts the plant behind a queue 1.5 s deep, with a quarter more capacity than it needs in health, and stalls
-every copy for 3 s. **Twenty seconds later no line had come back.** The plant's own attempts to recover kept the queue full, and so kept every lease too late to use. Any switch with deep buffers could have done the same.
+every copy for 3 s. **Twenty seconds later no line had come back.** The plant's own attempts to recover kept the queue full, and so kept every lease too late to use. Any switch with deep buffers could have done the same. [Behind a deep queue](behind-a-deep-queue.md) tells how that was mended.
+
+### The third run: failed
+
+At `bbd53f9`, the same seed applied 49,214 faults, with 7,639 changes of holder. No line was stuck, and every promise but one held. **G4 was broken in 1 of 1,519 checks**, by 46 ms: on a congested network, a holder lost a peer and two gateways,
+and one of those gateways was then cut off altogether. [A change since](when-a-holder-loses-some-gateways.md#what-remains) makes that episode late in 0.9% of tries instead of 2.4%. So the drill would probably pass now, but by luck and not by margin, and it has not been run again.

@@ -76,6 +76,18 @@ A hysteresis of 600 ms would buy 100 ms there, but it raised needless takeovers 
 
 ## What remains
 
+The third long drill broke G4 once, by 46 ms, in the very episode that had broken it on line 20. Its logs show the fence arriving at 1,582 ms: four paces allow for the hops, but not for losses on them. We put that episode on virtual time, 2,000 times.
 
-When a gateway dies during a takeover, on a congested network whose queue is full, about 1 run in 100 still takes over 2 s, and the worst of 2,000 took 2,206 ms. Without the full queue it was 1 in 2,000, at 2,257 ms. The lease is 1,500 ms, three hops follow it, and a burst of loss can fall on any.
-The audit does not excuse this, and [Promises](../docs/promises.md) states it.
+| | Median; p99 | Over 2 s | Median gap at the gateways that the old holder still served | Lapses in 10 congested line-hours |
+|---|---|---|---|---|
+| Fence four paces ahead | 1,761; 2,075 | 47 | 612 | |
+| **Seven** | 1,742; 1,996 | 18 | 842 | |
+| Ten | 1,742; 2,016 | 22 | 946 | |
+| Seven, and a lease of 1,400 ms | 1,643; 1,919 | 6 | 813 | 2 |
+| Seven, and a lease of 1,300 ms | 1,548; 1,842 | 0 | 748 | 6 |
+
+So when a gateway dies during a takeover, on a congested network whose queue is full, **up to 1 run in 100 still takes over 2 s**. The worst of those 2,000 took 2,153 ms. Without the full queue it is about 1 in 1,000.
+The lease is 1,500 ms, three hops follow it, and a burst of loss can fall on any. The audit does not excuse this, and [Promises](../docs/promises.md) states it.
+
+Tuning has run out, and there are two ways on. A lease of 1,300 ms keeps the promise here, and pays in lapses. Or voters could sign *ahead*, naming a time that the gateway must wait from when it first sees the signature, so that the last hops
+and their losses fall inside the wait. That would pay nothing, but it is a new safety rule, and needs the model check first. Neither has been done.
