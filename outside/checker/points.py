@@ -8,6 +8,8 @@ from .record import MS
 from .tally import promise
 
 SPREADING = 2000 * MS
+# A write that gets a 503 may still take effect, unless the answer says one of these.
+NO_EFFECT = ("catching up", "nothing has changed", "nothing was changed")
 
 
 class Saved:
@@ -187,8 +189,8 @@ def versions_seen(record):
 
 
 def was_refused(write):
-    is_catching_up = write.code == 503 and "catching up" in write.answer.get("detail", "")
-    return write.spoiled or is_catching_up or 400 <= (write.code or 0) < 500
+    is_turned_away = write.code == 503 and any(words in write.answer.get("detail", "") for words in NO_EFFECT)
+    return write.spoiled or is_turned_away or 400 <= (write.code or 0) < 500
 
 
 def is_initial(value, version):

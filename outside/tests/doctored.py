@@ -72,6 +72,7 @@ DOCTORED = [
     ("P3", "a later write is ordered first", add("clients", write(7000, "c", ["P"], 4, "v15"))),
     ("P4", "half a batch shows", edit("clients", "read", 9100, points={"P": [2, "v2", "good"], "Q": [1, "v1", "good"]})),
     ("P5", "a refused write shows", add("clients", read(3500, "c", 9, "v9"))),
+    ("P5", "a write shows though nothing was to change", edit("clients", "write", 3100, code=503, answer={"detail": "nothing has changed"})),
     ("P5", "a value shows before it is written", add("clients", read(3500, "c", 2, "v2"))),
     ("P5", "a bad batch is taken", edit("clients", "write", 3300, code=202)),
     ("P6", "copies differ", add("clients", read(24_000, "c", 3, "v3", settled=True))),
