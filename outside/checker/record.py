@@ -36,6 +36,8 @@ class Record:
                      for name in self.gateways}
         self.commands = {name: [e for e in log if e.kind in ("cycle", "action")] for name, log in self.logs.items()}
         self.world = World(self.all("change"), self.copies)
+        for grant in self.all("grant"):
+            grant.epoch = self._token_epoch(grant)
 
     def all(self, kind):
         return self._kinds[kind]
@@ -47,6 +49,14 @@ class Record:
     def accepted(self):
         """The commands of all gateways, oldest first."""
         return sorted((command for commands in self.commands.values() for command in commands), key=lambda c: c.t)
+
+    def _token_epoch(self, grant):
+        """`grant` prints the epoch in which the survivor drives. After a reseed, that can already be a majority's."""
+        if not (grant.reseed and any((s.copy, s.state, s.epoch) == (grant.survivor, "serving", grant.epoch) for s in self.answered("status"))):
+            return grant.epoch
+        commands = self.accepted()
+        before = max((c.epoch for c in commands if c.t < grant.begun), default=0)
+        return min([grant.epoch, *(c.epoch for c in commands if c.holder == grant.survivor and c.epoch > before)])
 
     def unsound_from(self):
         """When a copy was first Provisional while an old disk was unmended. The promises about points end there."""

@@ -27,8 +27,8 @@ def read(ms, copy, value, version, settled=False, quality="good", state="serving
     return call("read", ms, copy, state=state, settled=settled, points=points | {"R": [30, "v3", quality]} if settled else points)
 
 
-def status(ms, copy, state, reasons=0):
-    return call("status", ms, copy, state=state, reasons=reasons)
+def status(ms, copy, state, reasons=0, epoch=0):
+    return call("status", ms, copy, state=state, reasons=reasons, epoch=epoch)
 
 
 def watch(ms, **points):

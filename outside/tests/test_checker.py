@@ -10,7 +10,7 @@ from checker.record import MS, Record, load
 from checker.tally import CHECKS
 
 from .doctored import DOCTORED, add, drop, edit
-from .sound import EVERY_LINK, TOKEN, change, cycle, emptied, read, sound_files
+from .sound import EVERY_LINK, TOKEN, change, cycle, emptied, read, sound_files, status
 
 
 def tallies(*doctors):
@@ -50,6 +50,14 @@ class Checker(unittest.TestCase):
         verdicts = tallies(left_out, add("gateway-g2", cycle(16_050, 3, "a")))
         self.assertTrue(verdicts["O1"].breaches and not verdicts["O3"].breaches)
         self.assertTrue(tallies(left_out, add("gateway-g1", cycle(16_050, 3, "a")))["O3"].breaches)
+
+    def test_a_reseed_that_prints_a_majoritys_epoch_is_judged_by_the_tokens_own(self):
+        reseed = edit("faults", "grant", 14_900, reseed=True, epoch=TOKEN + 1)
+        serving = add("clients", status(15_150, "b", "serving", epoch=TOKEN + 1))
+        self.assertFalse(tallies(reseed, serving)["O6"].breaches)
+        self.assertTrue(tallies(reseed)["O6"].breaches)
+        self.assertTrue(tallies(reseed, serving, add("gateway-g1", cycle(17_300, TOKEN, "b")))["O6"].breaches)
+        self.assertTrue(tallies(reseed, serving, add("gateway-g1", cycle(16_950, TOKEN + 1, "b")))["O5"].breaches)
 
     def test_a_falling_epoch_is_an_exception_only_if_nobody_in_reach_knew_of_the_token(self):
         def verdict(*disks, unheard=("g2",), more=()):
