@@ -25,6 +25,14 @@ after a power cut a better log than any real one, and it reads its log when it s
 Ten hosts were loopback addresses, each with a monotonic clock of its own, 1,000 s from the next. A power cut was only a kill. Two lines went through 19 episodes in six minutes. The
 offsets were known to within 0.2 ms. At `9bf1fc4` the judge found the one breach that had been planned, a gateway that forgot a token, and the same plan on seven hosts passed once that was fixed.
 
+## On real machines
+
+The recorder ran unchanged on ten virtual machines, whose clocks were known to within 1 to 4 ms, and its first run passed. A pass proves little if the power cuts take nothing, so Baton
+was run once with its syncs disabled. One blackout then broke eight checks. [The report](../outside/REPORT.md#on-ten-machines) has every run.
+
+The clients' machine is the weak point: it holds the record and the reference clock, and when it was lost, so was a run. Loss and delay were set for all that a host sends,
+so they also slowed its answers to clients, and T3 cannot tell that from a slow copy.
+
 ## Exceptions are counted
 
 The documents make exceptions to four checks. The faults used to keep away from some, and the checker passed over others in silence, so a run could say
@@ -40,3 +48,6 @@ applies, and the verdict names it. In 45 attacks on a forgotten token, after the
 ## Wrong guesses
 
 Three new checks misread the documents, and failed on sound behaviour. [The report](../outside/REPORT.md#new-checks-that-were-wrong-at-first) has each, before and after.
+
+An older one failed in the last run on 60 lines. O6 believed that the epoch which `grant` prints is the token's, but a reseed can bring a majority back before `grant` has looked. Excusing
+reseeds would have been simpler, and weaker. The checker finds the token's epoch in the logs instead, and the kept record was judged again rather than a new one made.
