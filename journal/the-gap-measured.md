@@ -1,11 +1,10 @@
 # The gap, measured
 
 Three designs on the same traffic, and etcd beside them. [Revoking a lease](takeover-by-fence.md) explains the design, and
-[Performance](../docs/performance.md) has the commands.
+[Performance](../docs/performance.md) has the commands and the machine's noise.
 
 Every run had 60 lines of 3, 4 and 5 copies under the standard load, on an otherwise idle virtual machine with 32 AMD EPYC cores. Each fault struck all 60 holders at once.
-Designs took turns, three runs each; three figures in a cell are those runs in order. The healthy network was measured at `a00349c`, the bad ones at `b584d62`, and the baseline
-is `c32ab63`. Later changes to the lease protocol have not been timed here. Times are in ms. Every audit of the default design was clean.
+The baseline `c32ab63`, etcd and `bbd53f9` took turns, three runs each; three figures in a cell are those runs in order. Times are in ms. Every audit of the default design was clean.
 
 ![The gap's distribution](../docs/gap.svg)
 
@@ -15,69 +14,90 @@ The curves join 16 percentiles of 540 kills, power cuts and stalls for each desi
 
 | Case | Target | Baseline | Now | Verdict |
 |---|---|---|---|---|
-| Any failure, any network: worst | 2,000 | 1,603, healthy only | 180 healthy, 443 busy, 1,430 congested | met |
-| Healthy: p99 | under 200 | 1,505 (540 failures, median 1,402) | **171** (1,260 of seven kinds, median 167) | met: no cycle lost |
-| One gateway long dead: p99 | under 200 | | 169, 167, 169 (360 failures, worst 171) | met |
-| In a tenfold burst: p99 | under 200 | | 178, 179, 183 (360 failures, worst 186) | met |
-| Planned handover: worst of 60 | p99 120 | 109, 110, 108 | 111, 112, **125** | missed by 5 in one run |
-| Rolling restart: worst | p99 120 | | 108, 117, 118 | met |
-| Busy: p99 | 500 | | 388, 368 (two runs, 840 failures) | met |
-| Needless takeovers, healthy | none in 30 line-hours | 2 in these runs | 1 in these runs; **7** in [30 line-hours](../docs/several-machines.md) on crowded machines | missed |
-| The same, busy | 1 a line-hour | | none, but in only 0.3 line-hours without faults | too short to say |
-| The same, congested | 1 a line-hour | | 1 in 0.5 line-hours without faults; none among 720 failures | missed, on one event |
+| Any failure, any network: worst | 2,000 | 1,604, healthy only | 172 healthy, 458 busy, 1,299 congested (1,260 of seven kinds on each) | met here; but see below |
+| Healthy: p99 | under 200 | 1,504 (540 failures, median 1,402) | **169** in each run (median 167) | met: no cycle lost |
+| One gateway long dead: p99 | under 200 | | 169 (360 failures, worst 171) | met |
+| In a tenfold burst: p99 | under 200 | | 186, 190, 191 (worst **201**); **210** in a fourth run (worst 216) | met in three runs of four |
+| Planned handover: worst of 60 | p99 120 | 112, 110, 109 | 105, 107, 106 | met |
+| Rolling restart: worst of 60 | p99 120 | | 113, 110, 113 | met |
+| Busy: p99 | 500 | | 431, 366, 400 | met |
+| Needless takeovers, healthy | none in 30 line-hours | 2 in these runs | none in [60 line-hours](an-hour-under-load.md) without faults; but 2 among these runs' failures, and 7 in [30 line-hours](../docs/several-machines.md) on crowded machines | met on a machine of its own |
+| The same, busy | 1 a line-hour | | none in 0.5 line-hours without faults; **4** in about 2 line-hours of failures | missed, if those count |
+| The same, congested | 1 a line-hour | | none in about 2.5 line-hours, 0.5 of them without faults | met |
 | Congested, no fault: lapses | none | | none in 0.5 line-hours | met |
-| Congested, no fault: gaps | no worse than waiting | | as many cycles lost, but the longest gap was longer by 40, 142 and 135 | half met |
-| Bump, % of span: worst | 1 | 0.24 | 0.12 | met |
-| Writes during a takeover: p99 | 50 | 3.5 to 63 | 5 to 46 in 19 rounds of 21; **71 and 87** with the holder cut from its gateways | missed in two rounds |
-| The same, in a planned handover | 50 | 50, 88, 57 | 50, **63, 134** | missed |
-| The holder's disk stalls; every disk; a catch-up; a burst | no cycle lost | | none lost; longest intervals 106, 134, 139, 119 | met |
-| Tuned etcd's median over ours | 5 | 0.8 | **6.8** (1,135 over 167) | met |
+| Congested, no fault: gaps | no worse than waiting | | longest 580, 670, 742, against 1,065, 704, 951; as many cycles lost | met |
+| Bump, % of span: worst | 1 | 0.28 | 0.16 | met |
+| Writes during a takeover: p99 | 50 | 3 to 78 | 5 to 23, in 21 rounds | met |
+| The same, in a planned handover | 50 | 55, 61, 97 | 27, 29, 28 | met |
+| The same, in a rolling restart | 50 | | 30, 22, 20 | met |
+| The holder's disk stalls; every disk; a catch-up; a burst | no cycle lost | | none lost; longest intervals 104, 125, 114, 154 | met |
+| Tuned etcd's median over ours | 5 | 0.8 | **6.8** (1,128 over 167) | met |
 
-Writes during a takeover are also far above 50 ms in a rolling restart (55 to 373), in a burst (515 to 751) and on bad networks, where even without a fault their p99 is 102 when
-busy and about 480 when congested. The bursts fell short of tenfold in writes: see [Performance](../docs/performance.md).
+- **The 2 s** held for a holder that fails by itself. When a gateway died during a takeover on a congested network, [a long drill](what-the-drills-found.md#thirty-minutes-on-sixty-lines) passed it by 46 ms.
+- **A burst leaves little margin.** The plant then takes 19 cores. One gateway lost a cycle in the third run and six did in the fourth, when an idle thread was woken up to 29 ms late.
+  In each of those rounds 39,000 to 54,000 of some 160,000 writes failed. In the fourth run we counted why: all but 34 were never sent, because the benchmark's client had too many unanswered. So these failures came in a burst of reads and writes that was short of tenfold.
+- **Needless takeovers.** All four on the busy network, and one of the two healthy ones, came in rounds that cut holders from their peers. The other came in a burst. Three more such rounds on the busy network gave two more,
+  but the one line whose logs we printed showed none, so the cause is not known. Half a line-hour is too little to judge a congested network by: [Three doubts](takeover-by-fence.md#three-doubts-about-congestion) has 50 line-hours of virtual time.
+- **Writes during a takeover** were a miss until [the fence's save](the-slowest-writes.md) was made cheap. They are still above 50 ms in a burst (136 to 246), when busy (100 to 186) and when congested (469 to 783). With no fault at all, their p99 on those networks is 102 and about 470.
+- **Congested, a holder that is cut from its peers usually loses its lease before it is replaced:** 182 to 193 of 240 windows lapsed in those rounds, though their median gap, 463, is the shortest of the seven kinds.
 
-etcd 3.4.23 had a 10 ms heartbeat, a 100 ms election timeout and no load. Its medians were 964 to 1,081 when a worker was killed or frozen, alone or with a follower, and 1,471 to 1,635 when
+etcd 3.4.23 had a 10 ms heartbeat, a 100 ms election timeout and no load. Its medians were 964 to 1,124 when a worker was killed or frozen, alone or with a follower, and 1,554 to 1,582 when
 the Raft leader died too. Against the best of those the ratio is 5.8. Its harness has no silent power cut.
 
 ## Three designs on three networks
 
-The long lease is `--takeover wait`, and on the healthy network it is the baseline. The short one adds `--lease-ms 500 --renew-ms 150 --retry-ms 50`.
-On bad networks the rows are for power cuts, 60 in each run.
+The long lease is `--takeover wait`, and on the healthy network it is the baseline. The short one adds `--lease-ms 500 --renew-ms 150 --retry-ms 50`. Those two took turns with each other on a second machine
+of the same kind, and our time ran out before their third busy run. On bad networks the rows are for power cuts, 60 in each run.
 
 | | Long lease | Short lease | Fence |
 |---|---|---|---|
-| Healthy: median; worst | 1,402; 1,603 | 412; 517 | **167; 180** |
-| Busy: medians; worst | 1,446 to 1,458; 1,659 | 415 to 430; 648 | **303 to 305; 368** |
-| Busy: lapsed leases in those rounds | none | 1,511 to 1,602 | none |
-| Congested: medians; worst | 1,636 to 1,678; 2,091 | 1,722 to 1,768; 4,330 | **808 to 832; 1,430** |
-| Congested: needless takeovers in those rounds | 9, 4, 7 | 279, 289, 299 | none |
-| Congested, 10 s without a fault: lost cycles | 3,246, 3,257, 3,180 | 15,963, 15,720, 15,725 | 3,197, 3,182, 3,229 |
-| ...longest gap | 718, 657, 848 | 3,178, 3,310, 3,674 | 758, 799, 983 |
-| ...lapses; needless takeovers, in all | 0; 0 | 15,979; 1,006 | 0; 1 |
+| Healthy: median; worst | 1,402; 1,604 | 412; 517 | **167; 172** |
+| Busy: medians; worst | 1,441, 1,447; 1,644 | 464, 543; 950 | **312, 306, 308; 406** |
+| Busy: lapsed leases in those rounds | none | 1,224, 1,626 | none |
+| Congested: medians; worst | 1,600, 1,664, 1,620; 2,074 | 1,601, 1,492, 1,492; 3,593 | **787, 808, 803; 1,208** |
+| Congested: needless takeovers in those rounds | 8, 8, 8 | 305, 324, 270 | none |
+| Congested, 10 s without a fault: lost cycles | 3,247, 3,214, 3,294 | 14,771, 14,849, 14,821 | 3,134, 3,196, 3,291 |
+| ...longest gap | 1,065, 704, 951 | 2,215, 2,296, 2,470 | 580, 670, 742 |
+| ...lapses; needless takeovers, in all | 0; 1 | 17,486; 969 | 0; 0 |
 | Audits | clean | **G4 broken in all three congested runs** | clean |
 
-**The fence is the default.** It is quickest after a failure on every network, and its price is a somewhat longer worst gap on a congested one. The short lease looks tolerable only while the network is
-healthy: when busy it lapses constantly, and when congested it breaks the 2 s promise with no fault at all, and bumps outputs by up to 97% of span. Its congested figures are those of failed runs.
-The long lease also passed 2 s in two congested runs (2,046 and 2,091), with a bump of 3% in one. The audit did not count those gaps against G4, and we did not keep the records to see why.
+**The fence is the default.** It is quickest after a failure on every network, and no worse without one. The short lease looks tolerable only while the network is
+healthy: when busy it lapses constantly, and when congested it breaks the 2 s promise with no fault at all, and bumps outputs by up to 71% of span. Its congested figures are those of failed runs.
+
+The long lease's 2,074 ms passed the audit, as 2,046 and 2,091 had in earlier runs. A gap begins at the last cycle *before* the fault, which on that network can be several cycles earlier, while G4 counts from the fault.
+The audit's test `output_must_resume_within_two_seconds_of_the_fault` holds it to that.
 
 ## The worst samples
 
-We kept summaries, not logs, so these are located rather than explained. Each is the longest wait at one gateway of one line.
+`scripts/explain-gaps` splits a gap by the gateway's log and the successor's. *Cycle* runs from the last command to the scan that went unanswered, *elect* until a majority has promised, *fence* until this gateway has closed the
+old window, *lease* until the successor has its certificate, which takes every gateway's answer, and *drive* until the first command is accepted. The parts are timed in different processes, so one can be a little below zero.
 
-| Run | Gap | Fault | Where | The machine's worst lateness in that case |
-|---|---|---|---|---|
-| 2 | 180 | kill | line 12, g1 | 1.0 |
-| 1 | 174 | cut from the gateways | line 25, g2 | 1.6 |
-| 1 | 173 | kill | line 2, g4 | 5.9 |
-| 1 | 172 | kill | line 57, g2 | 5.9 |
+| Healthy | Gap | Cycle | Elect | Fence | Lease | Drive |
+|---|---|---|---|---|---|---|
+| The median | 167 | 99.6 | 65.6 | 0.1 | 1.3 | 0.3 |
+| Run 1: mute, line 47 | 172 | 99.5 | 66.5 | −0.1 | **6.0** | 0.1 |
+| Run 3: kill, line 40 | 172 | 99.5 | **71.5** | −0.2 | 1.8 | 0.0 |
+| Run 2: deaf, line 26 | 171 | 99.5 | 65.7 | 0.2 | **5.7** | 0.3 |
+| Run 2: deaf, line 11 | 171 | 99.2 | 66.4 | −0.1 | **4.9** | 0.5 |
+| Run 3: cut from the gateways, line 3 | 171 | 99.6 | 65.5 | 0.2 | **5.6** | 0.3 |
+| Run 3: power cut, line 53 | 171 | 99.7 | **69.4** | 0.1 | 1.6 | 0.0 |
 
-The design's floor is 164: one cycle and four complaints. So the worst has 16 ms to account for and the median 3, and none shows the extra cycle of the old 268 ms samples.
-An idle thread was never woken more than 8.4 ms late in the default design's runs, which could cover the last two samples but not the first two. Sixty simultaneous elections competing for cores is our guess.
-The 125 ms handover came in the run in which the host withheld most from the machine: 165 core-seconds, against 8 and 36.
+The design's floor is 164: one cycle and four complaints. Each of the worst has a single step that took 4 to 6 ms longer, and none has a second election or a missed cycle. Why that step was slow is below what the logs show.
+An idle thread was as late as that only in the last one's round, so we suspect sixty simultaneous elections competing for cores.
 
-The one needless takeover on the healthy network came while holders were cut from their peers. It lost no cycle, and its cause is not known.
+| Congested | Gap | Cycle | Elect | Fence | Lease | Drive | |
+|---|---|---|---|---|---|---|---|
+| The median, in run 2 | | 64 | 523 | 24 | 130 | 33 | |
+| Run 2: cut from the gateways, line 50 | 1,299 | 64 | **869** | 22 | **331** | 14 | |
+| Run 2: kill, line 14 | 1,279 | 71 | **917** | 20 | **262** | 9 | the second in turn took over |
+| Run 1: mute, line 4 | 1,216 | 87 | **777** | 20 | **325** | 8 | |
+| Run 3: power cut, line 44 | 1,208 | 71 | 536 | 21 | **562** | 19 | |
+| Run 1: cut from the gateways, line 35 | 1,184 | 80 | 421 | 30 | **581** | 71 | |
 
-## What is missing
+Here two thirds of a gap go in being sure that the holder has failed and electing another, which is the price of not taking over at every burst of loss. The worst add a slow election, a long wait for the last gateway's answer, or both.
+The gaps of 1,299 and 1,216 were each counted twice, for their own fault and for the one before, whose five seconds they just touched. That errs against us.
 
-The third busy run was cut off by our own time limit. The congested runs had four kinds of failure: kill, power cut, stall, and cut from the gateways. A busy network blacks out once a minute,
-so a 10 s case often misses it. Only one short lease was tried.
+## Earlier figures
+
+At `a00349c` the healthy p99 was 171 and the worst 180, one handover took 125, and writes' p99 reached 134 in handovers and 373 in a rolling restart. At `b584d62` the worst was 443 when busy and 1,430 when congested.
+Only one short lease has been tried.
