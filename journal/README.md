@@ -45,6 +45,7 @@ The baseline, against which later figures are compared, is commit `c32ab63`. Thr
 
 - [Transport](transport.md): sealed UDP, and replay protection with no disk and no clock.
 - [Threads](threads.md): a drive thread that cannot block, what wakes each thread, and a gateway whose log is full.
+- [An hour under load](an-hour-under-load.md): what levels off, and late cycles that came every five minutes.
 - [Running a plant from one command](running-a-plant-from-one-command.md): no stray processes, no blind writes, shares without disks, and when to ask for a token.
 - [A console with no server of its own](a-console-with-no-server.md): a collapse at 600 lines, a stream that queues nothing, and a ramp that takeovers set back.
 - [Guarding the doors](guarding-the-doors.md): new keys without a restart, a flood that took a line, and what fuzzing a live line found.

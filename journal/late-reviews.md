@@ -83,3 +83,6 @@ The simulator's seed 18482 caught that before it landed, and the rule was change
 
 **One more, from 40,000 fresh seeds.** In seed 136363, on a line set to wait, one voter had signed for a claimant whose own promise had 200 ms to run. That voter then backed an overdue copy that reached fewer gateways,
 which had to outwait the new signature, and G4 broke by 0.2 s. For five cycles after its first signature, a voter now backs no copy that reaches fewer gateways than it does.
+
+**The reviewer's own fixes** (`0daded1`, `3557115`, `49f30cf`, `06ebe8c`, `6a8b89c`, `b89d807`, `7befbb8`) were read in turn by the author of the code that they mend, who found nothing. None changes what a voter may sign or a gateway may accept,
+except that a starting gateway relies on its own disk in fewer cases. `49f30cf` only makes the audit stricter.
