@@ -90,3 +90,6 @@ Two more came with the back-off behind a queue.
 |---|---|---|
 | Copies converge within 6 s of a queue's end, where it was 4 (`6615ee2`) | **No.** The slack is the same, 2 s, but the limit is longer | It follows a choice in the same commit to hold sensors back for 4 s and not 2, so that a deep queue stays drained. No promise gives convergence a time. **Undone:** the limit is 4 s again, and the system was changed to meet it, by holding sensors back for 3.5 s. A second limit of the same stories, on the return of writes, had been moved from 2.5 s to 3 after failing, and is restored too |
 | The audit goes through writes point by point (`6fe3d48`) | Yes: the same test of the same attempts, in another order | It had not failed |
+
+**The outside check's O6** (`ef9c8a0`) failed on 60 lines, and was replaced. Its second reader agrees that the check was wrong: `baton arbiter grant` prints the epoch in which the copy is driving, which after a quick reseed is already a majority's.
+The new check is as strict. The token's own epoch must still end, the printed one must now have a majority behind it, and a doctored record fails each. The same record was judged again, and nothing was rerun.
