@@ -31,6 +31,6 @@ five minutes. That is when the gateways rotate their logs, all together because 
 | Give each gateway its own time to rotate | Makes the first file's span differ from the stated five minutes, though rotating was not the trouble |
 | **Wait a random part of four minutes before compressing** (`67b781d`) | Two lines, and the same work spread out |
 
-VERIFY
+
 
 Most of the other late cycles came at a fixed phase of 30 s, which is how long the kernel keeps written pages before it flushes them. We did not prove that this is the cause.
