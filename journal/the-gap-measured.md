@@ -38,6 +38,8 @@ The curves join 16 percentiles of 540 kills, power cuts and stalls for each desi
   In each of those rounds 39,000 to 54,000 of some 160,000 writes failed. In the fourth run we counted why: all but 34 were never sent, because the benchmark's client had too many unanswered. So these failures came in a burst of reads and writes that was short of tenfold.
 - **Needless takeovers.** All four on the busy network, and one of the two healthy ones, came in rounds that cut holders from their peers. The other came in a burst. Three more such rounds on the busy network gave two more,
   but the one line whose logs we printed showed none, so the cause is not known. Half a line-hour is too little to judge a congested network by: [Three doubts](takeover-by-fence.md#three-doubts-about-congestion) has 50 line-hours of virtual time.
+  Virtual time shows it too. In 48 of 3,000 such cuts on the busy network, the next copy in turn took the line from the first successor, about 130 ms after that one's election. We suspect that voters stop sheltering a claimant as soon as
+  one gateway obeys it, while the others' complaints still stand. It has not been mended.
 - **Writes during a takeover** were a miss until [the fence's save](the-slowest-writes.md) was made cheap. They are still above 50 ms in a burst (136 to 246), when busy (100 to 186) and when congested (469 to 783). With no fault at all, their p99 on those networks is 102 and about 470.
 - **Congested, a holder that is cut from its peers usually loses its lease before it is replaced:** 182 to 193 of 240 windows lapsed in those rounds, though their median gap, 463, is the shortest of the seven kinds.
 
