@@ -31,6 +31,7 @@ five minutes. That is when the gateways rotate their logs, all together because 
 | Give each gateway its own time to rotate | Makes the first file's span differ from the stated five minutes, though rotating was not the trouble |
 | **Wait a random part of four minutes before compressing** (`67b781d`) | Two lines, and the same work spread out |
 
+Twenty minutes at `67b781d`, on the same cores and again beside builds, had **no late cycle at either rotation** that had a file to compress. They also cost 4.84 cores and 1,180 MiB, and saved writes had a p99 of 3.5 ms.
 
-
-Most of the other late cycles came at a fixed phase of 30 s, which is how long the kernel keeps written pages before it flushes them. We did not prove that this is the cause.
+**But the worst line was still on time only 99.94%.** Of 228 late intervals, 215 came at 17 or 18 seconds past an odd minute, on up to 33 lines at once, and the longest was 199 ms. We had seen the like in the first run, and guessed at the kernel's flushing of pages every 30 s.
+But the period is two minutes, and in both runs it kept to the time of day and not to the plant's start. So it is something of the machine's, which we have not identified. `--realtime-priority` was not tried.
