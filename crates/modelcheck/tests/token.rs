@@ -11,6 +11,7 @@ const ONE_TOKEN: Tokens = Tokens { tokens: 1, ..LINE };
 const WILD: Tokens = Tokens { clocks: Clocks::Wild, requests: 1, ..LINE };
 const THREE: Tokens = Tokens { gateways: 3, requests: 1, ..ONE_TOKEN };
 const OLD_DISK: Tokens = Tokens { disks: Disks::Old, ..THREE };
+const LEFT_OUT: Tokens = Tokens { left_out: 1, ..THREE };
 
 #[test]
 fn survivors_and_a_majority_keep_apart() {
@@ -25,6 +26,12 @@ fn three_gateways_keep_them_apart() {
 #[test]
 fn one_of_three_gateways_may_come_back_with_an_old_disk() {
     common::holds(OLD_DISK);
+}
+
+#[test]
+fn one_of_three_gateways_may_lose_its_disk_after_a_token_that_left_one_out() {
+    // The model does not isolate that one, so the other guarantees are not owed.
+    assert!(baton_modelcheck::refute(&LEFT_OUT, Guarantee::EpochsNeverFall).is_none());
 }
 
 #[test]
@@ -53,7 +60,7 @@ fn limit_a_token_is_forgotten_if_a_gateway_and_the_survivor_both_lose_their_disk
 }
 
 #[test]
-fn limit_a_blank_gateway_can_learn_from_a_sibling_that_the_token_left_out() {
+fn limit_a_blank_gateway_forgets_a_token_that_left_out_all_its_siblings() {
     common::breaks(Guarantee::EpochsNeverFall, Tokens { left_out: 1, ..ONE_TOKEN });
 }
 
@@ -72,6 +79,7 @@ common::each_rule_is_needed! {
     without_the_silent_start: SilentStart keeps NoOverlap in ONE_TOKEN;
     without_silence_before_learning: SilenceBeforeLearning keeps NoOverlap in ONE_TOKEN;
     without_waiting_on_a_blank_disk: BlankDiskWaits keeps EpochsNeverFall in ONE_TOKEN;
+    without_asking_all_siblings: BlankDiskAsksAll keeps EpochsNeverFall in LEFT_OUT;
     without_doubting_its_own_disk: OwnDiskIsNotEnough keeps EpochsNeverFall in OLD_DISK;
     without_the_survivors_ceiling: SurvivorCeiling keeps EpochsNeverFall in ONE_TOKEN;
 }

@@ -130,25 +130,27 @@ impl<'a> Chance<'a> {
             && self.is_fit(gateway)
     }
 
-    /// For G1's sake, a starting gateway must hear from a sibling that is past its own silence and
-    /// has its disk, or else from every copy. On a line of one or two, its own disk will do.
+    /// For G1's sake, a starting gateway must hear from every copy, or else from a sibling that is
+    /// past its own silence and has its disk; from all of them, if its own disk has failed. On a
+    /// line of one or two, its own disk will do.
     fn can_learn_the_epoch(&self, gateway: &Name) -> bool {
         let Run { copies, gateways, .. } = self.run;
         let before = self.from - on_slowest_clock(self.run.lease());
-        let by_sibling = |sibling: &Name| {
-            sibling != gateway
-                && self.are_linked(gateway, sibling)
+        let mut siblings = gateways.iter().filter(|&sibling| sibling != gateway);
+        let answers = |sibling: &Name| {
+            self.are_linked(gateway, sibling)
                 && self.is_fit(sibling)
-                && self.has_kept_its_disk(sibling)
                 && !self.conditions.was_down(sibling, before, self.until)
         };
         let by_copy = |copy: &Name| {
             self.are_linked(gateway, copy)
                 && self.conditions.was_caught_up(copy, self.from, self.until)
         };
-        let by_own_disk = gateways.len() <= 2 && self.has_kept_its_disk(gateway);
-        self.is_calm_for(gateway)
-            && (by_own_disk || gateways.iter().any(by_sibling) || copies.iter().all(by_copy))
+        let remembers = self.has_kept_its_disk(gateway);
+        let by_siblings = (remembers || siblings.clone().all(answers))
+            && siblings.any(|sibling| answers(sibling) && self.has_kept_its_disk(sibling));
+        let by_own_disk = remembers && gateways.len() <= 2;
+        self.is_calm_for(gateway) && (by_own_disk || by_siblings || copies.iter().all(by_copy))
     }
 
     fn has_kept_its_disk(&self, gateway: &Name) -> bool {

@@ -192,6 +192,10 @@ fn a_starting_gateway_of_three_is_owed_output_once_it_reaches_a_sibling_or_every
     never_driven(&["c"], &["g1", "g2"]).keeps(G1);
     never_driven(&["c"], &["g1"]).breaks(&[G4]);
     never_driven(&[], &["g1", "g2"]).breaks(&[G4]);
+
+    let lost = || FaultKind::DiskLost("g3".into());
+    never_driven(&["c"], &["g1"]).fault(0..0, lost()).keeps(G1);
+    never_driven(&["c"], &[]).fault(0..0, lost()).breaks(&[G4]);
 }
 
 #[test]

@@ -26,6 +26,8 @@ pub struct Gate {
     /// The newest epoch seen. Nothing older is obeyed.
     fence: Epoch,
     saved_fence: Option<Epoch>,
+    /// Whether we started with signs of having lost the record of what we obeyed.
+    has_forgotten: bool,
     /// While a write may still be sent to a device: what the fence was when it was accepted.
     unsettled: Option<Epoch>,
     /// The open window, which is always the fence's epoch's.
@@ -81,6 +83,7 @@ impl Gate {
             recall: Some(Recall::new(now, line.timing.lease)),
             fence: saved_fence.unwrap_or_default(),
             saved_fence,
+            has_forgotten: saved_fence.is_none(),
             unsettled: None,
             window: None,
             last_command: None,
@@ -135,12 +138,13 @@ impl Gate {
         self.schedule(now);
     }
 
-    /// An earlier life's log shows that it obeyed this epoch. Call this before any other input.
+    /// The last epoch that the log shows as obeyed, if any. Call this before any other input.
     ///
     /// A log is not synced, so it can only add to what the disk and the other nodes remember.
-    pub fn handle_logged(&mut self, epoch: Epoch) {
+    pub fn handle_logged(&mut self, epoch: Option<Epoch>) {
         assert!(self.recall.is_some(), "the log was read after the start");
-        self.fence = self.fence.max(epoch);
+        self.fence = self.fence.max(epoch.unwrap_or_default());
+        self.has_forgotten = epoch.is_none() && self.saved_fence != Some(Epoch::NONE);
     }
 
     /// The fence of a [`Effect::Save`] is on disk.
@@ -294,10 +298,14 @@ impl Gate {
         let waited = recall.asked_for(now);
         let all_siblings = siblings.clone().all(|gateway| recall.answer_of(gateway).is_some());
         let all_copies = roster.copy_ids().all(|copy| recall.is_live(copy));
-        let by_sibling = siblings.any(knows) && (all_siblings || waited >= timing.retry * 4);
-        // Our own disk may be old, but a gateway that is half of its line must not stop for want of
-        // a sibling. One that has lost its disk learns from us, and then answers like any other.
-        let by_own_disk = self.saved_fence.is_some() && roster.gateways <= 2;
+        // A token may have left out the siblings that answer, which matters if we have forgotten it.
+        let some_will_do = waited >= timing.retry * 4 && (all_copies || !self.has_forgotten);
+        let by_sibling = siblings.clone().any(knows) && (all_siblings || some_will_do);
+        // Our own disk may be old. If a sibling's is the one that is lost, it is not. And a gateway
+        // that is half of its line must not stop for want of a sibling.
+        let any_sibling = siblings.any(|gateway| recall.answer_of(gateway).is_some());
+        let by_own_disk = self.saved_fence.is_some()
+            && (roster.gateways <= 2 || any_sibling && !self.has_forgotten);
         let as_last_resort = waited >= timing.lease && (all_copies || by_own_disk);
         if by_sibling || (all_siblings && all_copies) || as_last_resort {
             let newest = recall.newest().max(self.fence);

@@ -94,8 +94,8 @@ impl Gateway {
         gateway
     }
 
-    /// An earlier life's log shows that it obeyed this epoch. Call this before any other input.
-    pub fn handle_logged(&mut self, epoch: Epoch) {
+    /// The last epoch that the log shows as obeyed, if any. Call this before any other input.
+    pub fn handle_logged(&mut self, epoch: Option<Epoch>) {
         self.gate.handle_logged(epoch);
     }
 

@@ -19,7 +19,7 @@ actuators = [{ name = 'FV1', safe = 0 }, { name = 'DP1', safe = 0 }]
 ";
 
 /// A line of four gateways that has had time to learn its network.
-fn stage(kind: Kind, takeover: Takeover, seed: u64) -> Stage {
+pub fn stage(kind: Kind, takeover: Takeover, seed: u64) -> Stage {
     let mut text = LINE.to_owned();
     for (kind, n) in
         (1..=3 + seed % 3).map(|n| ("copy", n)).chain((11..=14).map(|n| ("gateway", n)))

@@ -3,6 +3,7 @@
 use baton_lease::{Notary, Readiness, Signer};
 use baton_model::Takeover::{Fence, Wait};
 
+use crate::network::Kind;
 use crate::stage::{A, B, C, G1, G2, Seal, Stage, ms};
 
 #[test]
@@ -145,4 +146,23 @@ fn a_copy_whose_old_ceiling_was_removed_is_not_ready_until_it_has_saved_another(
     let ceiling = stage.epoch().rounds_later(1024);
     stage.elector(B).handle_saved(now, ceiling);
     assert_eq!(stage.elector(B).status(now).readiness, Readiness::Voting);
+}
+
+#[test]
+fn a_gateway_whose_log_is_gone_needs_every_sibling_or_every_copy() {
+    for log_is_gone in [false, true] {
+        let mut stage = crate::bad_networks::stage(Kind::Quiet, Fence, 0);
+        let logged = (!log_is_gone).then_some(stage.epoch());
+        stage.kill(C);
+        stage.kill(G2);
+        stage.start(G1);
+        stage.gateway(G1).handle_logged(logged);
+        stage.log.clear();
+        stage.run(ms(5000));
+        assert_eq!(stage.commands(G1).next().is_none(), log_is_gone);
+
+        stage.start(C);
+        stage.run(ms(2000));
+        assert!(stage.commands(G1).next().is_some());
+    }
 }

@@ -121,6 +121,6 @@ fn a_starting_sibling_with_an_old_disk_answers_from_its_log() {
             stage.roll_back(gateway, Epoch::NONE);
             stage.start(gateway);
         }
-        stage.gateway(G2).handle_logged(Epoch::of_token(1, C));
+        stage.gateway(G2).handle_logged(Some(Epoch::of_token(1, C)));
     });
 }

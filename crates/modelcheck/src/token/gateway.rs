@@ -148,6 +148,11 @@ impl Tokens {
         require(gateway.is_starting)?;
         require(self.may_speak(&gateway) || !self.keeps(Rule::SilenceBeforeLearning))?;
         let copies_remember = self.keeps(Rule::SurvivorCeiling) && !self.survivors_forget;
+        let needs_all = gateway.saved_fence.is_none() && self.keeps(Rule::BlankDiskAsksAll);
+        let memory = |sibling: &Gateway| match *sibling {
+            Gateway { is_starting: true, saved_fence, .. } => saved_fence,
+            Gateway { fence, .. } => Some(fence),
+        };
         let answer = match source {
             Source::OwnDisk if self.gateways > 2 && self.keeps(Rule::OwnDiskIsNotEnough) => {
                 let has_lost_disk = |sibling: &Gateway| sibling.saved_fence.is_none();
@@ -156,10 +161,10 @@ impl Tokens {
             }
             Source::OwnDisk if self.keeps(Rule::BlankDiskWaits) => gateway.saved_fence?,
             Source::OwnDisk => 0,
-            Source::Sibling(sibling) => match state.gateways[sibling] {
-                Gateway { is_starting: true, saved_fence, .. } => saved_fence?,
-                Gateway { fence, .. } => fence,
-            },
+            Source::Sibling(_) if needs_all => {
+                state.gateways[..self.gateways].iter().filter_map(memory).max()?
+            }
+            Source::Sibling(sibling) => memory(&state.gateways[sibling])?,
             Source::AllCopies if copies_remember => state.newest_majority.max(state.newest_token),
             Source::AllCopies => state.newest_majority,
         };

@@ -60,6 +60,8 @@ pub enum Rule {
     SilenceBeforeLearning,
     /// With a blank disk it waits for a sibling, for all the copies or for a new token.
     BlankDiskWaits,
+    /// It then waits for all its siblings, and not for one.
+    BlankDiskAsksAll,
     /// If it has two siblings or more, it waits so whatever its disk says.
     OwnDiskIsNotEnough,
     /// A survivor's ceiling covers the token before the survivor uses it.

@@ -131,7 +131,7 @@ fn for_neighbours(status: &Status) -> impl Iterator<Item = Wait> {
         wait(
             format!("gateway {} takes no commands", gateway.name),
             "if this lasts, check that it runs, is connected and has room for its log; one that has \
-             just started must also reach another gateway, or every copy",
+             just started must also reach the other gateways, or every copy",
         )
     }))
 }

@@ -80,14 +80,27 @@ fn a_gateway_with_an_old_disk_obeys_nobody_until_it_hears_one_of_two_siblings() 
 }
 
 #[test]
-fn two_gateways_of_three_start_on_one_disk_between_them() {
+fn a_gateway_with_an_empty_disk_is_not_content_with_a_sibling_that_the_token_left_out() {
     let mut story = Story::driven(Setup { gateways: 3, ..Setup::default() });
-    story.inject_at(&[C, G3], Fault::Kill);
-    story.restart(&[G1]);
-    story.restart_with(G2, Damage::Empty);
+    let isolated = story.inject(Fault::Kill(G3));
+    let away = story.part(&[A, B], &[C, G1, G2]);
+    story.wait(2_000);
+    let token = story.token_for(C, ms(1_000));
+    story.world.present(copy(C), token);
+    story.wait(500);
+    let token_epoch = story.epoch_at(G1).expect("the survivor drives");
+
+    story.inject(Fault::Kill(C));
+    let down = story.inject(Fault::Kill(G2));
+    story.wait(3_000);
+    story.restart_with(G1, Damage::Empty);
+    story.heal([isolated, away].concat());
+    story.wait(6_000);
+    assert_eq!(story.epoch_at(G1), None);
+
+    story.heal(down);
     story.wait(4_000);
-    assert!(story.epoch_at(G1).is_some() && story.epoch_at(G2).is_some());
-    story.end();
+    assert!(story.epoch_at(G1) > Some(token_epoch));
 }
 
 #[test]
