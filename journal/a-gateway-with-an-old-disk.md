@@ -40,5 +40,5 @@ or every copy. That gives up some time, in a triple fault, for a right answer. [
 A gateway with no data, or with used data and no log, *knows* that it has forgotten. It could wait for all its siblings or every copy, and so never be let go by one that a token left out.
 We built that. The token model then kept G1 with one of three gateways left out, and broke it in 13 steps without the rule.
 
-It failed the simulator at seed 3258, where no token was to blame: a replaced gateway stayed dark, beside two that were driven, because a fourth and one copy were down. No token could have helped it, since a majority was driving.
+It failed the simulator at seed 3258, where no token was to blame: a replaced gateway stayed dark, beside two that were driven, because a fourth and one copy were down. No token could have helped it, since a majority was driving. The attempt is commit `fc5328b`.
 That is far likelier than the case it closes, and an old or torn log would still have been open. To keep it we would have had to weaken that test, so we did not keep it.
