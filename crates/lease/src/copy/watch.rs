@@ -11,7 +11,7 @@ use baton_model::{
 };
 
 use super::Cause;
-use crate::gateway::{is_quiet, shortest_pace};
+use crate::gateway::{is_quiet, is_slow, shortest_pace};
 use crate::{Quote, Report};
 
 /// Complaints in a row after which a gateway counts as forsaken. On a quiet network the pace is
@@ -204,8 +204,8 @@ impl Watch {
     /// How often to renew. A slow network spends part of each lease in delivering it, so that less is
     /// left to outlast a burst of loss. Renewing sooner gives that time back.
     pub fn renewal_interval(&self, now: LocalTime) -> Duration {
-        let is_slow = self.pace(now) > self.timing.cycle / 2;
-        if is_slow { self.timing.renew / 2 } else { self.timing.renew }
+        let Timing { cycle, renew, .. } = self.timing;
+        if is_slow(self.pace(now), cycle) { renew / 2 } else { renew }
     }
 
     /// How soon to repeat a question on which a takeover waits.

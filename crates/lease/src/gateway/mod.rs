@@ -9,7 +9,7 @@ use baton_model::{BootId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, Stamp,
 pub use self::admit::{Admission, Rejection, Warrant};
 use self::cosign::HeldToken;
 use self::pulse::Pulse;
-pub(crate) use self::pulse::{is_quiet, shortest_pace};
+pub(crate) use self::pulse::{is_quiet, is_slow, shortest_pace};
 use crate::certificate::Voters;
 use crate::message::Memory;
 use crate::outbox::Outbox;

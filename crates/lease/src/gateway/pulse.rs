@@ -20,6 +20,11 @@ pub(crate) fn is_quiet(pace: Duration, cycle: Duration) -> bool {
     pace <= shortest_pace(cycle) * 3 / 2
 }
 
+/// Whether a network of this pace spends much of a cycle, or of a lease, in delivering it.
+pub(crate) fn is_slow(pace: Duration, cycle: Duration) -> bool {
+    pace > cycle / 2
+}
+
 #[derive(Debug)]
 pub(crate) struct Pulse {
     cycle: Duration,
@@ -90,7 +95,7 @@ impl Pulse {
     pub fn next_nudge(&self) -> Option<LocalTime> {
         let is_due = self.complaining
             && (2..MOST_REPEATS).contains(&self.asked)
-            && self.pace() > self.cycle / 2;
+            && is_slow(self.pace(), self.cycle);
         is_due.then(|| self.sent_at + self.cycle / 3)
     }
 
