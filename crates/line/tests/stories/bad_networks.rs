@@ -208,6 +208,14 @@ fn a_line_that_a_swamped_network_has_stopped_does_not_keep_it_swamped() {
     assert!(swamped < healthy * 2, "{swamped} messages against {healthy}");
 }
 
+/// The median, the p99 and the worst of these times.
+fn spread(times: impl IntoIterator<Item = Duration>) -> String {
+    let mut times: Vec<_> = times.into_iter().map(|time| time.as_millis()).collect();
+    times.sort_unstable();
+    let [p50, p99, most] = [50, 99, 100].map(|percent| times[times.len() * percent / 100 - 1]);
+    format!("p50 {p50}, p99 {p99}, worst {most} ms")
+}
+
 fn over_seeds<T: Send>(seeds: u64, run: impl Fn(u64) -> T + Sync) -> Vec<T> {
     std::thread::scope(|scope| {
         let run = &run;
@@ -225,13 +233,12 @@ fn survey_without_faults() {
         for takeover in [Takeover::Wait, Takeover::Fence] {
             let onsets = over_seeds(1000, |seed| onset(kind, takeover, seed));
             let minutes = over_seeds(600, |seed| minute(kind, takeover, seed));
-            for (name, mut runs) in [("1,000 onsets", onsets), ("600 minutes", minutes)] {
-                runs.sort_by_key(|run| run.2);
+            for (name, runs) in [("1,000 onsets", onsets), ("600 minutes", minutes)] {
                 let (elections, lapses) = runs.iter().fold((0, 0), |a, b| (a.0 + b.0, a.1 + b.1));
-                let [p50, p99, most] = [50, 99, 100].map(|p| runs[runs.len() * p / 100 - 1].2);
                 println!(
                     "{kind:?}, {takeover:?}, {name}: {elections} elections, {lapses} lapses; \
-                     longest gap: p50 {p50:?}, p99 {p99:?}, worst {most:?}"
+                     longest gap: {}",
+                    spread(runs.iter().map(|run| run.2))
                 );
             }
         }
@@ -244,10 +251,8 @@ fn survey_of_kills() {
     for kind in [Kind::Quiet, Kind::Busy, Kind::Congested] {
         let kills = over_seeds(4000, |seed| kill(kind, Takeover::Fence, seed));
         for (column, name) in ["gap", "elected", "leased"].into_iter().enumerate() {
-            let mut times: Vec<_> = kills.iter().map(|kill| kill[column].as_millis()).collect();
-            times.sort_unstable();
-            let [p50, p99, most] = [2000, 3960, 3999].map(|rank| times[rank]);
-            println!("{kind:?}, 4,000 kills, {name}: p50 {p50}, p99 {p99}, worst {most} ms");
+            let times = spread(kills.iter().map(|kill| kill[column]));
+            println!("{kind:?}, 4,000 kills, {name}: {times}");
         }
     }
 }
@@ -255,11 +260,9 @@ fn survey_of_kills() {
 #[test]
 #[ignore = "a measurement, which takes minutes"]
 fn survey_of_lost_gateways() {
-    let print = |name: &str, mut gaps: Vec<Duration>| {
-        gaps.sort_unstable();
-        let late = gaps.iter().filter(|&&gap| gap > ms(2000)).count();
-        let [p50, p99, most] = [50, 99, 100].map(|p| gaps[gaps.len() * p / 100 - 1].as_millis());
-        println!("{name}: p50 {p50}, p99 {p99}, worst {most}; {late} of {} late", gaps.len());
+    let print = |name: &str, gaps: Vec<Duration>| {
+        let (late, all) = (gaps.iter().filter(|&&gap| gap > ms(2000)).count(), gaps.len());
+        println!("{name}: {}; {late} of {all} late", spread(gaps));
     };
     for kind in [Kind::Quiet, Kind::Congested, Kind::Saturated] {
         for (lost, dying) in [(1, false), (2, false), (1, true), (2, true)] {
