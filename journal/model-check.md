@@ -5,7 +5,7 @@ The lease rules had been tried only against a random adversary, and ceilings, pr
 argued about. Two things were done by someone who wrote none of the protocols: exhaustive models of the rules
 ([bounds and results](../docs/model-check.md)), and a reading of `lease`, `line` and `points` line by line.
 
-They found different things. **The models found where the guarantees end, and no wrong rule inside those conditions. The reading found the bugs,**
+They found different things. **The models found where the guarantees end, and at first no wrong rule inside those conditions. The reading found the bugs,**
 and most of those left a line stuck or dark, which the models do not look for.
 
 Stateright was chosen over TLA+ because `cargo test` then runs it with nothing more to install. TLA+ was not tried.
@@ -49,6 +49,15 @@ a lease, and the rest is a stated limit.
 
 The order of the silent start, until then argued only by hand, is needed: 15 steps and two restarts. Copies that are catching up may acknowledge
 any write without harm, not only a write-back.
+
+## A wrong rule, found before it shipped
+Later, voters were allowed to sign a little before their older promises end, and to hand what is left to the claimant. The first design let a claimant
+stop caring about those remainders once *one* of its certificates had waited them out: a majority has then promised its epoch and is free, so what older lease could still be signed?
+
+But votes can be stale. A voter signs, restarts, learns the older epoch again from witnesses who have not heard of the new one, and signs a fresh lease for it.
+Its old vote still completes the claimant's old request. That had always been harmless, because the request's stamps have expired by then and no gateway takes it.
+The new rule gave that dead certificate a meaning that outlived it. It was seen by hand, and the model then broke G2 with it in 19 steps: two restarts, no bad disk, good clocks.
+So each certificate waits for its own votes (`EachCertificateWaits`). That form holds however early the voters sign, and costs the search 2 to 14% more states.
 
 ## What the reading found
 | Where | What | Now |

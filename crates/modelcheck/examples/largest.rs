@@ -18,11 +18,13 @@ const POINTS: Points = Points::BASE;
 
 fn main() -> ExitCode {
     let no_blackout = Points { blackouts: false, restarts: AtMost(2), ..POINTS };
+    let one_restart = Leases { copy_restarts: AtMost(1), ..LEASES };
     let strict = Leases { disks: Disks::Old, restart: Restart::Strict, ..LEASES };
     let verdicts = [
         check("lease-three-epochs", Leases { epochs: 3, ..LEASES }),
-        check("lease-four-epochs", Leases { epochs: 4, copy_restarts: AtMost(1), ..LEASES }),
+        check("lease-four-epochs", Leases { epochs: 4, ..one_restart }),
         check("lease-three-requests", Leases { requests: 3, ..LEASES }),
+        check("lease-three-leases", Leases { epochs: 3, requests: 3, ..one_restart }),
         check("lease-three-gateways", Leases { gateways: 3, ..LEASES }),
         check("lease-four-copies", Leases { copies: 4, ..LEASES }),
         check("lease-five-copies", Leases { copies: 5, copy_restarts: AtMost(3), ..LEASES }),

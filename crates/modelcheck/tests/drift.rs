@@ -22,4 +22,6 @@ common::each_rule_is_needed! {
     without_margin_for_a_fast_voter: MarginForFastVoter keeps NothingAfterLease in LINE;
     without_counting_from_the_stamp: CountFromStamp keeps NothingAfterLease in LINE;
     without_a_whole_lease_of_silence: SilenceOfWholeLease keeps NothingAfterLease in LINE;
+    without_margin_on_hearing: MarginOnHearing keeps NothingAfterLease in LINE;
+    without_covering_a_later_stamp: HearingCoversLaterStamp keeps NothingAfterLease in LINE;
 }

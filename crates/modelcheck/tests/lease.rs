@@ -77,7 +77,10 @@ common::each_rule_is_needed! {
     without_the_gateways_deadline: GatewayDeadline keeps NoOverlap in STEADY;
     without_a_stamp_of_this_boot: StampOfThisBoot keeps NoOverlap in STEADY;
     without_an_end_to_renewals: StopRenewing keeps NoOverlap in STEADY;
-    without_keeping_promises: KeepPromises keeps NoOverlap in STEADY;
+    without_the_claimants_wait: ClaimantWaits keeps NoOverlap in STEADY;
+    without_a_wait_for_each_certificate: EachCertificateWaits keeps NoOverlap
+        in Leases { copy_restarts: AtMost(2), disks: Disks::Kept, ..ONE_RESTART };
+    without_keeping_handed_promises: KeepHandedPromises keeps NoOverlap in STEADY;
     without_a_fence_at_every_gateway: FenceAtEveryGateway keeps NoOverlap in STEADY;
     without_a_fence_above_the_epoch: FenceAboveEpoch keeps NoOverlap in STEADY;
     without_a_fence_in_the_same_boot: FenceInSameBoot keeps NoOverlap

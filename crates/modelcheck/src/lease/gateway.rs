@@ -1,6 +1,6 @@
 //! What gateways do, and the guarantees that their logs are held to.
 
-use super::state::{Holder, State};
+use super::state::{Holder, State, Vote};
 use super::{LAST_EPOCH, Leases, Rule, TAKEOVER};
 use crate::specification::require;
 use crate::{Clocks, Guarantee, Observer};
@@ -22,6 +22,7 @@ impl Leases {
     ) -> Option<()> {
         require(state.signatures(request) >= self.majority())?;
         let lease = state.requests[request]?;
+        require(lease.waits_for.is_empty() || state.cleared.contains(lease.holder.epoch))?;
         let (gateway, epoch) = (&mut state.gateways[index], lease.holder.epoch);
         let is_stale = lease.quoted_earlier.contains(index);
         require(lease.quoted.contains(index) || is_stale && !self.keeps(Rule::StampOfThisBoot))?;
@@ -49,10 +50,16 @@ impl Leases {
     /// An expired request is kept only where a missing rule would let it be used.
     pub(super) fn expire(&self, state: &mut State, index: usize) -> Option<()> {
         let request = state.requests[index].as_mut()?;
-        if self.keeps(Rule::GatewayDeadline) || request.is_expired {
+        let is_useless =
+            self.keeps(Rule::GatewayDeadline) && self.keeps(Rule::EachCertificateWaits);
+        if is_useless || request.is_expired {
             state.drop_request(index);
         } else {
             request.is_expired = true;
+            state.end_waits_for(index);
+            for voter in state.voters.iter_mut().filter(|voter| voter.votes[index] != Vote::None) {
+                voter.votes[index] = Vote::Dropped;
+            }
         }
         Some(())
     }

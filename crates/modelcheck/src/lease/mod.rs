@@ -3,6 +3,7 @@
 //! Time is only an order here, the one that [`drift`](crate::drift) shows: a promise, and the
 //! silence of a voter that forgot it, last at least until the request's stamps have expired.
 //! [`Step::Expire`] ends them all at once, which is the worst that clocks within bounds can do.
+//! It also ends a claimant's wait for those promises, which a voter may hand over at any time.
 //!
 //! There are no messages. A request can reach any voter, and a certificate any gateway, at any
 //! time and any number of times. That is every delay, loss, duplicate and pause of the holder.
@@ -60,8 +61,12 @@ pub enum Rule {
     StampOfThisBoot,
     /// A voter signs nothing below an epoch that it has promised.
     StopRenewing,
-    /// A voter signs a later epoch only when its earlier promises have ended.
-    KeepPromises,
+    /// A vote for a later epoch names the voter's earlier promises, and the claimant waits them out.
+    ClaimantWaits,
+    /// Every certificate waits for its own votes, even if an earlier one of its epoch has done so.
+    EachCertificateWaits,
+    /// A voter that has handed a promise over still has it, and names it in its next vote too.
+    KeepHandedPromises,
     /// A promise is void only when *every* gateway that it covers shows a fence.
     FenceAtEveryGateway,
     /// That fence must be *above* the promised epoch.
@@ -119,6 +124,7 @@ pub enum Step {
 const TAKEOVER: &str = "a successor drives";
 const LAST_EPOCH: &str = "the last epoch drives";
 const VOID: &str = "a voter signs because fences made its promise void";
+const EARLY: &str = "a voter signs while an older promise stands";
 const WITNESSES: &str = "a copy rejoins by witnesses";
 const COLD_START: &str = "a copy rejoins by a cold start";
 const PROVISIONAL: &str = "a copy rejoins provisionally";
@@ -211,6 +217,7 @@ impl Specification for Leases {
             (TAKEOVER, true),
             (LAST_EPOCH, true),
             (VOID, self.takeover == Takeover::Fence && self.clocks == Clocks::Bounded),
+            (EARLY, self.clocks == Clocks::Bounded),
             (WITNESSES, restarts),
             (COLD_START, restarts),
             (PROVISIONAL, restarts && self.restart == Restart::Provisional),

@@ -29,7 +29,6 @@ impl Leases {
         !voter.votes.contains(&Vote::Forgotten)
             || self.clocks == Clocks::Wild
             || !self.keeps(Rule::SilentStart)
-            || !self.keeps(Rule::PromisePerBoot)
     }
 
     pub(super) fn hear(&self, state: &mut State, copy: usize, from: usize) -> Option<()> {

@@ -18,6 +18,9 @@ pub struct State {
     pub(super) won: Set,
     /// The epochs that a second life of their owner has drawn.
     pub(super) redrawn: Set,
+    /// The epochs that have had a certificate with nothing to wait for. Kept only where a missing
+    /// rule would look at them.
+    pub(super) cleared: Set,
     /// Who was obeyed in the highest epoch obeyed anywhere.
     pub(super) newest: Holder,
     pub(super) copy_restarts: Budget,
@@ -55,6 +58,8 @@ pub(super) enum Vote {
     Promised,
     /// Signed, but the voter no longer knows.
     Forgotten,
+    /// Signed, and binding no longer. Kept only where a rule is missing.
+    Dropped,
 }
 
 /// The answers that a starting copy has had.
@@ -86,6 +91,8 @@ pub(super) struct Request {
     /// Those that have. Kept only where a missing rule would look at them.
     pub quoted_earlier: Set,
     pub is_expired: bool,
+    /// The older requests whose promises came with its votes, and have not run out.
+    pub waits_for: Set,
 }
 
 impl State {
@@ -107,6 +114,7 @@ impl State {
             requests: [None; REQUESTS],
             won: Set::from_iter([1]),
             redrawn: Set::default(),
+            cleared: Set::default(),
             newest: holder,
             copy_restarts: bounds.copy_restarts,
             gateway_restarts: bounds.gateway_restarts,
@@ -120,6 +128,11 @@ impl State {
     pub(super) fn drop_request(&mut self, request: usize) {
         self.requests[request] = None;
         self.voters.iter_mut().for_each(|voter| voter.votes[request] = Vote::None);
+        self.end_waits_for(request);
+    }
+
+    pub(super) fn end_waits_for(&mut self, request: usize) {
+        self.requests.iter_mut().flatten().for_each(|later| later.waits_for.remove(request));
     }
 
     pub(super) fn canonical(&self) -> Self {
@@ -134,8 +147,10 @@ impl State {
             request.quoted_earlier = request.quoted_earlier.renamed(&gateways);
         }
 
-        let requests: [usize; REQUESTS] = order_by(|r| (state.requests[r], self.signatures(r)));
-        state.requests = requests.map(|request| state.requests[request]);
+        let requests: [usize; REQUESTS] = order_by(|request| {
+            (state.requests[request].map(|r| r.renamed(&[])), self.signatures(request))
+        });
+        state.requests = requests.map(|r| state.requests[r].map(|r| r.renamed(&requests)));
         state.voters.iter_mut().for_each(|v| v.votes = requests.map(|request| v.votes[request]));
 
         let voters: [usize; COPIES] = order_by(|voter| {
@@ -144,6 +159,12 @@ impl State {
         });
         state.voters = voters.map(|voter| state.voters[voter].renamed(&voters));
         state
+    }
+}
+
+impl Request {
+    fn renamed(self, order: &[usize]) -> Self {
+        Self { waits_for: self.waits_for.renamed(order), ..self }
     }
 }
 

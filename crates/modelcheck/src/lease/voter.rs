@@ -1,7 +1,7 @@
 //! What candidates and voters do.
 
 use super::state::{Holder, Request, State, Vote, Voter};
-use super::{LOST_DISK, Leases, Rule, VOID};
+use super::{EARLY, LOST_DISK, Leases, Rule, VOID};
 use crate::set::Set;
 use crate::specification::require;
 use crate::{Clocks, Observer, Takeover};
@@ -34,6 +34,7 @@ impl Leases {
         require(state.won.contains(epoch) && unaware.count() >= self.majority())?;
         require(!state.redrawn.contains(epoch))?;
         state.won.remove(epoch);
+        state.cleared.remove(epoch);
         state.redrawn.insert(epoch);
         for request in 0..self.requests {
             let is_orphan = state.requests[request].is_some_and(|r| r.holder.epoch == epoch);
@@ -59,7 +60,8 @@ impl Leases {
         require(state.won.contains(epoch))?;
         let holder = Holder { epoch, is_redrawn: state.redrawn.contains(epoch) };
         let free = state.requests[..self.requests].iter_mut().find(|slot| slot.is_none())?;
-        *free = Some(Request { holder, quoted, quoted_earlier: earlier, is_expired: false });
+        let (is_expired, waits_for) = (false, Set::default());
+        *free = Some(Request { holder, quoted, quoted_earlier: earlier, is_expired, waits_for });
         Some(())
     }
 
@@ -70,26 +72,34 @@ impl Leases {
         index: usize,
         seen: &mut Observer,
     ) -> Option<()> {
-        let request = state.requests[index]?;
+        let mut request = state.requests[index]?;
         let epoch = request.holder.epoch;
         // A signature that no certificate needs would only bind the voter.
-        require(!request.is_expired && state.signatures(index) < self.majority())?;
+        require(state.signatures(index) < self.majority())?;
+        require(!request.is_expired || !self.keeps(Rule::EachCertificateWaits))?;
         require(epoch >= state.voters[voter].promised || !self.keeps(Rule::StopRenewing))?;
-        for (index, earlier) in state.requests.into_iter().enumerate() {
-            let Some(earlier) = earlier else { continue };
-            if state.voters[voter].votes[index] != Vote::Promised || earlier.is_expired {
-                continue;
+        for (slot, earlier) in state.requests.into_iter().enumerate() {
+            let is_open = state.voters[voter].votes[slot] == Vote::Promised;
+            let Some(earlier) = earlier.filter(|r| is_open && !r.is_expired) else { continue };
+            let is_older = earlier.holder.epoch < epoch && self.clocks == Clocks::Bounded;
+            let stands = is_older && !self.is_void(state, earlier);
+            seen.reach(if stands { EARLY } else { VOID }, is_older);
+            if stands && self.keeps(Rule::ClaimantWaits) {
+                request.waits_for.insert(slot);
             }
-            if earlier.holder.epoch < epoch && self.clocks == Clocks::Bounded {
-                require(self.is_void(state, earlier) || !self.keeps(Rule::KeepPromises))?;
-                seen.reach(VOID, true);
-            }
-            if !self.keeps(Rule::PromisePerBoot) && request.quoted_earlier == earlier.quoted {
-                state.voters[voter].votes[index] = Vote::Forgotten;
+            if stands && !self.keeps(Rule::KeepHandedPromises)
+                || request.quoted_earlier == earlier.quoted && !self.keeps(Rule::PromisePerBoot)
+            {
+                state.voters[voter].votes[slot] = Vote::Dropped;
             }
         }
         self.promise(&mut state.voters[voter], epoch, seen)?;
         state.voters[voter].votes[index] = Vote::Promised;
+        state.requests[index] = Some(request);
+        let is_clear = state.signatures(index) >= self.majority() && request.waits_for.is_empty();
+        if is_clear && !self.keeps(Rule::EachCertificateWaits) {
+            state.cleared.insert(epoch);
+        }
         Some(())
     }
 
