@@ -57,7 +57,8 @@ stop caring about those remainders once *one* of its certificates had waited the
 But votes can be stale. A voter signs, restarts, learns the older epoch again from witnesses who have not heard of the new one, and signs a fresh lease for it.
 Its old vote still completes the claimant's old request. That had always been harmless, because the request's stamps have expired by then and no gateway takes it.
 The new rule gave that dead certificate a meaning that outlived it. It was seen by hand, and the model then broke G2 with it in 19 steps: two restarts, no bad disk, good clocks.
-So each certificate waits for its own votes (`EachCertificateWaits`). That form holds however early the voters sign, and costs the search 2 to 14% more states.
+So each certificate waits for its own votes (`EachCertificateWaits`). That form holds however early the voters sign, and costs the search up to 15% more states.
+It also holds if the claimant, like a voter, takes a promise as void once that life of the gateway shows a higher fence.
 
 ## What the reading found
 | Where | What | Now |

@@ -1,7 +1,7 @@
 //! What gateways do, and the guarantees that their logs are held to.
 
 use super::state::{Holder, State, Vote};
-use super::{LAST_EPOCH, Leases, Rule, TAKEOVER};
+use super::{HANDED_VOID, LAST_EPOCH, Leases, Rule, TAKEOVER};
 use crate::specification::require;
 use crate::{Clocks, Guarantee, Observer};
 
@@ -22,7 +22,9 @@ impl Leases {
     ) -> Option<()> {
         require(state.signatures(request) >= self.majority())?;
         let lease = state.requests[request]?;
-        require(lease.waits_for.is_empty() || state.cleared.contains(lease.holder.epoch))?;
+        let mut handed = lease.waits_for.iter().filter_map(|older| state.requests[older]);
+        let is_clear = handed.all(|older| self.is_void(state, older));
+        require(is_clear || state.cleared.contains(lease.holder.epoch))?;
         let (gateway, epoch) = (&mut state.gateways[index], lease.holder.epoch);
         let is_stale = lease.quoted_earlier.contains(index);
         require(lease.quoted.contains(index) || is_stale && !self.keeps(Rule::StampOfThisBoot))?;
@@ -34,6 +36,7 @@ impl Leases {
         gateway.fence = gateway.fence.max(epoch);
 
         seen.reach(TAKEOVER, epoch > state.newest.epoch);
+        seen.reach(HANDED_VOID, !lease.waits_for.is_empty());
         seen.reach(LAST_EPOCH, epoch == self.epochs);
         if self.clocks == Clocks::Bounded {
             seen.check(Guarantee::NoOverlap, epoch >= state.newest.epoch);

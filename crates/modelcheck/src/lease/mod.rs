@@ -61,7 +61,8 @@ pub enum Rule {
     StampOfThisBoot,
     /// A voter signs nothing below an epoch that it has promised.
     StopRenewing,
-    /// A vote for a later epoch names the voter's earlier promises, and the claimant waits them out.
+    /// A vote for a later epoch names the voter's earlier promises, and the claimant waits until
+    /// they have run out, or until fences make them void.
     ClaimantWaits,
     /// Every certificate waits for its own votes, even if an earlier one of its epoch has done so.
     EachCertificateWaits,
@@ -125,6 +126,7 @@ const TAKEOVER: &str = "a successor drives";
 const LAST_EPOCH: &str = "the last epoch drives";
 const VOID: &str = "a voter signs because fences made its promise void";
 const EARLY: &str = "a voter signs while an older promise stands";
+const HANDED_VOID: &str = "a claimant drives because fences made a handed promise void";
 const WITNESSES: &str = "a copy rejoins by witnesses";
 const COLD_START: &str = "a copy rejoins by a cold start";
 const PROVISIONAL: &str = "a copy rejoins provisionally";
@@ -213,10 +215,12 @@ impl Specification for Leases {
 
     fn milestones(&self) -> Vec<&'static str> {
         let restarts = self.copy_restarts.allows_any();
+        let fences_release = self.takeover == Takeover::Fence && self.clocks == Clocks::Bounded;
         let milestones = [
             (TAKEOVER, true),
             (LAST_EPOCH, true),
-            (VOID, self.takeover == Takeover::Fence && self.clocks == Clocks::Bounded),
+            (VOID, fences_release),
+            (HANDED_VOID, fences_release),
             (EARLY, self.clocks == Clocks::Bounded),
             (WITNESSES, restarts),
             (COLD_START, restarts),

@@ -103,8 +103,9 @@ impl Leases {
         Some(())
     }
 
-    /// The voter knows of each fence as soon as it is raised, which is the earliest that it could.
-    fn is_void(&self, state: &State, promised: Request) -> bool {
+    /// Voters and claimants know of each fence as soon as it is raised, which is the earliest that
+    /// they could.
+    pub(super) fn is_void(&self, state: &State, promised: Request) -> bool {
         let is_fenced = |gateway: usize| {
             let gateway = state.gateways[gateway];
             let earlier = if self.keeps(Rule::FenceInSameBoot) { 0 } else { gateway.earlier_fence };
