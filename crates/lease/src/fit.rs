@@ -26,10 +26,12 @@ impl Message {
                     && present.iter().all(|copy| copy.0 < roster.copies)
             }
             Self::Cosign { lease, token } => lease.fits(roster) && token.terms.fits(roster),
+            Self::Vote { epoch, remainders, .. } => {
+                roster.could_draw(*epoch) && remainders.iter().all(|one| has(roster, one.gateway))
+            }
             Self::Claim(epoch)
             | Self::Doubt(epoch)
             | Self::Promise { epoch, .. }
-            | Self::Vote { epoch, .. }
             | Self::Outranked(epoch)
             | Self::TokenRefused { epoch, .. }
             | Self::Invite { epoch, .. } => roster.could_draw(*epoch),

@@ -13,7 +13,9 @@
 //! 1. **Canvass.** Would a majority back it, and do the gateways hear it? This changes no state.
 //! 2. **Claim.** A majority promises a new epoch, and renews older ones no more.
 //! 3. **Fence.** Shown that majority, each gateway closes the old window and says so.
-//! 4. **Lease.** A voter signs once each older promise has expired or been made void by a fence.
+//! 4. **Lease.** A voter signs once each older promise has been made void by a fence, or is about
+//!    to expire. The claimant waits out what is left, so the votes travel during the wait.
+
 //!
 //! Without a majority, the arbiter's [`Token`] makes all the gateways the voters instead.
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use baton_model::{BootId, Copies, Epoch, Gateways, Stamp};
 use serde::{Deserialize, Serialize};
 
-use crate::promises::Release;
+use crate::promises::{Release, Remainder};
 use crate::{Certificate, Lease, Quote, Signature, Token, TokenError};
 
 /// A message between two nodes of a line.
@@ -37,8 +37,9 @@ pub enum Message {
     Renew { lease: Lease, release: Release, serving: Gateways, present: Copies },
     /// A survivor asks a gateway for a lease.
     Cosign { lease: Lease, token: Box<Token> },
-    /// A signature on the lease of this epoch that was `asked` for at that stamp.
-    Vote { epoch: Epoch, asked: Stamp, signature: Signature },
+    /// A signature on the lease of this epoch that was `asked` for at that stamp. It is not to be
+    /// used until the `remainders` have run out.
+    Vote { epoch: Epoch, asked: Stamp, signature: Signature, remainders: Vec<Remainder> },
     /// The voter's promises to an older epoch stand for these gateways, if for any.
     Bound(Gateways),
     /// The voter has promised this later epoch.

@@ -1,24 +1,38 @@
 //! What a signature on a lease commits its signer to. This is the rule that keeps windows apart.
 
+use std::time::Duration;
+
 use baton_model::{Epoch, GatewayId, Gateways, PatientTime, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{Lease, Quote};
 
-/// A signer's promises to grant no epoch later than the last one it granted.
+/// A signer's promises that no later epoch shall drive, on its word, while an earlier one may.
 #[derive(Debug, Default)]
 pub(crate) struct Promises {
-    epoch: Epoch,
     open: Vec<Promise>,
 }
 
 /// One life of one gateway may be obeying the epoch until then.
 #[derive(Debug)]
 struct Promise {
+    epoch: Epoch,
     gateway: GatewayId,
     /// The newest of its stamps that we have signed for.
     stamp: Stamp,
     until: PatientTime,
+}
+
+/// What is left of a promise to an older epoch. A voter that signs before it ends hands it to the
+/// claimant, who must keep it instead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Remainder {
+    /// The gateway that may still be obeying.
+    pub gateway: GatewayId,
+    /// The stamp from which it counts that lease.
+    pub stamp: Stamp,
+    /// How much longer the voter would have waited.
+    pub left: Duration,
 }
 
 /// What, besides time, releases a promise. Either is safe, so a claimant may choose.
@@ -36,37 +50,57 @@ impl Promises {
         self.open.iter().filter(|promise| now < promise.until).map(|p| p.gateway).collect()
     }
 
-    /// Whether some gateway might still obey an epoch older than this lease's.
-    pub fn forbid(&self, now: PatientTime, lease: &Lease, release: Release) -> bool {
-        let is_void = |promise: &Promise| {
-            let quote = lease.quote_of(promise.gateway);
-            release == Release::Fence
-                && quote.is_some_and(|q| promise.is_about(q) && q.fence > self.epoch)
-        };
-        lease.epoch != self.epoch
-            && self.open.iter().any(|promise| now < promise.until && !is_void(promise))
+    /// The promises that stand in this lease's way.
+    pub fn remainders(&self, now: PatientTime, lease: &Lease, release: Release) -> Vec<Remainder> {
+        (self.open.iter())
+            .filter(|promise| promise.epoch != lease.epoch && promise.stands(now, lease, release))
+            .map(|&Promise { gateway, stamp, until, .. }| Remainder {
+                gateway,
+                stamp,
+                left: until - now,
+            })
+            .collect()
     }
 
-    /// Records a signature on a lease that they do not forbid. `until` says by when a quote's
-    /// gateway will surely have stopped obeying it.
-    pub fn make(&mut self, now: PatientTime, lease: &Lease, until: impl Fn(&Quote) -> PatientTime) {
-        assert!(lease.epoch >= self.epoch, "granted an epoch older than the last");
-        self.open.retain(|promise| lease.epoch == self.epoch && now < promise.until);
+    /// Whether some gateway might still obey an epoch older than this lease's.
+    pub fn forbid(&self, now: PatientTime, lease: &Lease) -> bool {
+        !self.remainders(now, lease, Release::Fence).is_empty()
+    }
+
+    /// Records a signature on a lease. `until` says by when a quote's gateway will surely have
+    /// stopped obeying it. Older promises that still stand are kept, for whoever claims next.
+    pub fn make(
+        &mut self,
+        now: PatientTime,
+        lease: &Lease,
+        release: Release,
+        until: impl Fn(&Quote) -> PatientTime,
+    ) {
+        let epoch = lease.epoch;
+        assert!(self.open.iter().all(|open| open.epoch <= epoch), "granted an older epoch");
+        self.open.retain(|promise| promise.stands(now, lease, release));
         for quote in &lease.quotes {
             let promise =
-                Promise { gateway: quote.gateway, stamp: quote.stamp, until: until(quote) };
-            match self.open.iter_mut().find(|open| open.is_about(quote)) {
+                Promise { epoch, gateway: quote.gateway, stamp: quote.stamp, until: until(quote) };
+            match self.open.iter_mut().find(|open| open.epoch == epoch && open.is_about(quote)) {
                 Some(open) if open.stamp.precedes(quote.stamp) => *open = promise,
                 // A lease counts from its stamp, so a dead gateway's last one binds us only once.
                 Some(_) => {}
                 None => self.open.push(promise),
             }
         }
-        self.epoch = lease.epoch;
     }
 }
 
 impl Promise {
+    /// Whether it has neither run out, nor been made void by what this lease quotes.
+    fn stands(&self, now: PatientTime, lease: &Lease, release: Release) -> bool {
+        let quote = lease.quote_of(self.gateway);
+        let is_void = release == Release::Fence
+            && quote.is_some_and(|quote| self.is_about(quote) && quote.fence > self.epoch);
+        now < self.until && !is_void
+    }
+
     /// Whether the quote is from the same life of the same gateway.
     fn is_about(&self, quote: &Quote) -> bool {
         quote.gateway == self.gateway && quote.stamp.boot() == self.stamp.boot()

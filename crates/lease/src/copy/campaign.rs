@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use baton_model::{Copies, CopyId, Epoch, GatewayId, Gateways, LocalTime, NodeId, Stamp, Takeover};
+use baton_model::{
+    Copies, CopyId, Epoch, GatewayId, Gateways, LocalTime, NodeId, Now, Stamp, Takeover,
+};
 
 use super::term::Term;
 use super::watch::{Grievance, Watch};
@@ -124,7 +126,7 @@ impl Campaign {
     /// `needed_for` is how long the line has needed a new holder.
     pub fn step(
         mut self,
-        now: LocalTime,
+        Now { local: now, patient }: Now,
         needed_for: Duration,
         watch: &Watch,
         rng: &mut fastrand::Rng,
@@ -138,8 +140,13 @@ impl Campaign {
             Phase::Elected { .. } => out.timing.lease * 2,
             _ => out.timing.cycle * 8,
         };
+        let wait = self.term_mut().and_then(|term| term.wait_for_older(patient));
+        let is_clear = wait == Some(Duration::ZERO);
+        if let Some(wait) = wait.filter(|_| !is_clear) {
+            out.wake_at(now + wait);
+        }
         match self.phase {
-            Phase::Elected { claim, mut term, .. } if term.is_leased(now, out) => {
+            Phase::Elected { claim, mut term, .. } if is_clear && term.is_leased(now, out) => {
                 term.fence_with(&claim);
                 out.wake_at(now);
                 return Progress::Won(term);

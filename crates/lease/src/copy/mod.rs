@@ -120,10 +120,11 @@ impl Elector {
                     self.out.send(from, Message::Memory { asker, memory });
                 }
             }
-            (_, Message::Vote { epoch, asked, signature }) => {
-                self.terms_mut()
-                    .filter(|term| term.epoch == epoch)
-                    .for_each(|term| term.handle_vote(now.local, from, asked, signature));
+            (_, Message::Vote { epoch, asked, signature, remainders }) => {
+                let counts_at = self.watch.end_of(now.patient, &remainders);
+                self.terms_mut().filter(|term| term.epoch == epoch).for_each(|term| {
+                    term.handle_vote(now.local, from, asked, signature, counts_at)
+                });
             }
             (NodeId::Gateway(gateway), Message::Echo { attempt, report }) => {
                 self.handle_report(now, gateway, report);
@@ -180,7 +181,7 @@ impl Elector {
             self.step_start(now);
             self.step_survival(now.local);
             self.step_term(now.local);
-            self.step_campaign(now.local);
+            self.step_campaign(now);
             self.step_handover(now.local);
             while let Some(message) = self.out.pop_to_self() {
                 self.handle_message(now, self.me.into(), message);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_model::{Copies, CopyId, Epoch, LocalTime};
+use baton_model::{Copies, CopyId, Epoch, LocalTime, Now};
 use serde::{Deserialize, Serialize};
 
 use super::Elector;
@@ -50,7 +50,7 @@ impl Elector {
         }
     }
 
-    pub(super) fn step_campaign(&mut self, now: LocalTime) {
+    pub(super) fn step_campaign(&mut self, clocks @ Now { local: now, .. }: Now) {
         let Some(voter) = &self.voter else { return };
         let newest = voter.promised().max(self.watch.newest_fence()).max(self.outranked_by);
         let is_taken = voter.shelters_claimant(now, self.me, &self.watch, &self.out);
@@ -79,7 +79,7 @@ impl Elector {
         let Some(mut campaign) = campaign else { return };
         campaign.is_out_of_touch = self.is_out_of_touch(now);
 
-        match campaign.step(now, now - since, &self.watch, &mut self.rng, &mut self.out) {
+        match campaign.step(clocks, now - since, &self.watch, &mut self.rng, &mut self.out) {
             Progress::Running(campaign) => self.campaign = Some(campaign),
             Progress::Abandoned => self.out.wake_at(now),
             Progress::Won(term) => {

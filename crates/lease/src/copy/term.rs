@@ -1,8 +1,9 @@
 //! One epoch as its holder sees it: asking for leases, and knowing when they have run out.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
-use baton_model::{Copies, Epoch, GatewayId, Gateways, LocalTime, NodeId, Stamp};
+use baton_model::{Copies, Epoch, GatewayId, Gateways, LocalTime, NodeId, PatientTime, Stamp};
 
 use super::watch::Watch;
 use crate::certificate::Voters;
@@ -25,6 +26,9 @@ pub(super) struct Term {
     /// Requests that lack votes, oldest first.
     requests: VecDeque<Request>,
     granted: Option<Request>,
+    /// By when every older epoch will have stopped, as a majority's votes tell.
+    clear_at: Option<PatientTime>,
+
     /// The earliest time for the next renewal.
     next_renewal: LocalTime,
     renewal_is_due: bool,
@@ -41,6 +45,8 @@ struct Request {
     certificate: Certificate<Lease>,
     at: LocalTime,
     number: u64,
+    /// By when the older promises of all who have signed will have been kept.
+    clear_at: PatientTime,
 }
 
 impl Term {
@@ -54,6 +60,8 @@ impl Term {
             next_fence: now,
             requests: VecDeque::new(),
             granted: None,
+            clear_at: None,
+
             next_renewal: now,
             renewal_is_due: false,
             next_retry: now,
@@ -89,6 +97,11 @@ impl Term {
 
     pub fn is_leased(&self, now: LocalTime, out: &Outbox) -> bool {
         self.leased_until(out).is_some_and(|until| now < until)
+    }
+
+    /// How long an older epoch may yet be obeyed, once a majority has voted.
+    pub fn wait_for_older(&self, now: PatientTime) -> Option<Duration> {
+        self.clear_at.map(|clear_at| clear_at - now)
     }
 
     /// The certificate to send to a gateway that last said `quote`, if we may command it.
@@ -133,6 +146,7 @@ impl Term {
         from: NodeId,
         asked: Stamp,
         signature: Signature,
+        counts_at: PatientTime,
     ) {
         let is_asked = |request: &Request| request.certificate.body.asked == asked;
         let position = self.requests.iter().position(is_asked);
@@ -142,9 +156,12 @@ impl Term {
             self.votes_at[copy.index()] = Some(now);
         }
         let Some(position) = position.filter(|_| self.voters.nodes.contains(&from)) else { return };
-        let certificate = &mut self.requests[position].certificate;
+        let Request { certificate, clear_at, .. } = &mut self.requests[position];
         certificate.add(from, signature);
+        *clear_at = counts_at.max(*clear_at);
         if certificate.signature_count() >= self.voters.needed {
+            self.clear_at = Some(self.clear_at.map_or(*clear_at, |known| known.min(*clear_at)));
+
             self.granted = self.requests.drain(..=position).next_back();
         }
     }
@@ -238,7 +255,8 @@ impl Term {
         if self.requests.len() == MOST_REQUESTS {
             self.requests.pop_front();
         }
-        self.requests.push_back(Request { certificate, at: now, number });
+        let clear_at = PatientTime::default();
+        self.requests.push_back(Request { certificate, at: now, number, clear_at });
         self.next_retry = now;
     }
 

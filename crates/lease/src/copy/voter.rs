@@ -1,6 +1,7 @@
 //! A copy as a voter: whom it backs, what it promises and what it signs.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use baton_model::{Copies, CopyId, Epoch, Gateways, LocalTime, Now, Stamp};
 
@@ -18,8 +19,8 @@ pub(super) struct Voter {
     promised_at: LocalTime,
     /// When the owner of that epoch last asked for anything in it.
     claimant_heard_at: Option<LocalTime>,
-    /// When we first signed a lease for it.
-    first_signed_at: Option<LocalTime>,
+    /// From when it may use the first lease that we signed for it.
+    first_vote_counts_at: Option<LocalTime>,
     last_renewal: Option<Renewal>,
     promises: Promises,
     /// When each copy last began to canvass, on its own clock.
@@ -42,7 +43,7 @@ impl Voter {
             promised: Epoch::NONE,
             promised_at: now,
             claimant_heard_at: None,
-            first_signed_at: None,
+            first_vote_counts_at: None,
             last_renewal: None,
             promises: Promises::default(),
             canvassed: BTreeMap::new(),
@@ -56,7 +57,7 @@ impl Voter {
     pub fn take_as_promised(&mut self, now: LocalTime, epoch: Epoch) {
         if epoch > self.promised {
             (self.promised, self.promised_at) = (epoch, now);
-            (self.claimant_heard_at, self.first_signed_at) = (None, None);
+            (self.claimant_heard_at, self.first_vote_counts_at) = (None, None);
         }
     }
 
@@ -75,7 +76,7 @@ impl Voter {
     ) -> bool {
         let is_alive = self.claimant_heard_at.is_some_and(|at| now - at < out.timing.cycle * 3);
         // Once we have signed, we are not what it waits for. It may not be getting our answers at all.
-        let has_time = match self.first_signed_at {
+        let has_time = match self.first_vote_counts_at {
             Some(at) => now - at < out.timing.cycle + watch.pace(now) * 3,
             None => now - self.promised_at < out.timing.lease * 2,
         };
@@ -96,7 +97,7 @@ impl Voter {
         let is_old_news = !watch.served(now.local, |epoch| epoch > canvass.accused).is_empty();
         // A claimant that we have just signed for may need a little longer for another's vote.
         let has_just_signed =
-            self.first_signed_at.is_some_and(|at| now.local - at < out.timing.cycle * 5);
+            self.first_vote_counts_at.is_some_and(|at| now.local - at < out.timing.cycle * 5);
         let anyone_will_do = canvass.overdue && !has_just_signed;
         let we_reach_more = watch.reach(now.local).len() > canvass.reach.len() && !anyone_will_do;
         let holder_does_as_well = self.last_renewal(now.local, out).is_some_and(|renewal| {
@@ -122,7 +123,7 @@ impl Voter {
         }
     }
 
-    /// A lease that must still wait for older promises gets no vote: the claimant asks again.
+    /// A lease that must long wait for older promises gets no vote: the claimant asks again.
     pub fn handle_renew(
         &mut self,
         now: Now,
@@ -142,23 +143,27 @@ impl Voter {
         self.last_renewal = Some(renewal);
         let holder = lease.epoch.owner();
 
-        if self.first_signed_at.is_none() {
+        if self.first_vote_counts_at.is_none() {
             out.send(holder, Message::Bound(self.bound(now, watch)));
         }
-        if !self.promises.forbid(now.patient, lease, renewal.release) {
-            let until = |quote: &Quote| watch.issued_by(now.patient, quote) + out.timing.lease;
-            self.promises.make(now.patient, lease, until);
-            self.first_signed_at.get_or_insert(now.local);
+        let remainders = self.promises.remainders(now.patient, lease, renewal.release);
+        let wait = remainders.iter().map(|remainder| remainder.left).max().unwrap_or_default();
+        if wait <= lead(now, watch) {
+            let until = |quote: &Quote| watch.closes_by(now.patient, quote.gateway, quote.stamp);
+            self.promises.make(now.patient, lease, renewal.release, until);
+            self.first_vote_counts_at.get_or_insert(now.local + wait);
             let Lease { epoch, asked, .. } = *lease;
-            out.send(holder, Message::Vote { epoch, asked, signature: out.sign(lease) });
+            out.send(
+                holder,
+                Message::Vote { epoch, asked, signature: out.sign(lease), remainders },
+            );
         }
     }
 
     /// The gateways whose promises will still stand when a fence that is begun on hearing this
-    /// has come round: five hops, and the losses on them. A claimant that waited for their very end
-    /// would add that time to the gap.
+    /// has come round.
     fn bound(&self, now: Now, watch: &Watch) -> Gateways {
-        self.promises.bound(now.patient + watch.pace(now.local) * 7)
+        self.promises.bound(now.patient + lead(now, watch))
     }
 
     /// Promises `epoch` if that is allowed.
@@ -180,4 +185,10 @@ impl Voter {
         self.claimant_heard_at = Some(now);
         true
     }
+}
+
+/// How long before a promise ends we act as if it had: five hops, and the losses on them. A claimant
+/// that heard nothing until the very end would add that time to the gap.
+fn lead(now: Now, watch: &Watch) -> Duration {
+    watch.pace(now.local) * 7
 }

@@ -7,11 +7,12 @@
 use std::time::Duration;
 
 use baton_model::{
-    BootId, Epoch, GatewayId, Gateways, Line, LocalTime, Now, PatientTime, Takeover, Timing,
+    BootId, Epoch, GatewayId, Gateways, Line, LocalTime, Now, PatientTime, Stamp, Takeover, Timing,
 };
 
 use super::Cause;
 use crate::gateway::{is_quiet, is_slow, shortest_pace};
+use crate::promises::Remainder;
 use crate::{Quote, Report};
 
 /// Complaints in a row after which a gateway counts as forsaken. On a quiet network the pace is
@@ -130,16 +131,28 @@ impl Watch {
         self.gateways.get(gateway.index())?.as_ref()
     }
 
-    /// The latest time at which the gateway can have issued this stamp. A stamp that we have heard
-    /// was issued before we heard it, and one a little later, at most that much later.
-    pub fn issued_by(&self, now: PatientTime, quote: &Quote) -> PatientTime {
-        let by_hearing = self.last_heard(quote.gateway).and_then(|heard| {
+    /// By when the gateway will surely have stopped obeying a lease that counts from this stamp.
+    /// That is a lease from now at the latest. But a stamp that we have heard was issued before we
+    /// heard it, and says how far the gateway's clock then had to go.
+    pub fn closes_by(&self, now: PatientTime, gateway: GatewayId, stamp: Stamp) -> PatientTime {
+        let timing = &self.timing;
+        let by_hearing = self.last_heard(gateway).and_then(|heard| {
             let heard_stamp = heard.report.quote.stamp;
-            let later_by = quote.stamp.since(heard_stamp)?;
-            (later_by <= self.timing.cycle * 2)
-                .then(|| heard.patiently_at + self.timing.on_another_clock(later_by))
+            let (ahead, behind) = (stamp.since(heard_stamp)?, heard_stamp.since(stamp)?);
+            let to_go = (timing.lease + timing.on_another_clock(ahead))
+                .saturating_sub(timing.on_another_clock(behind));
+            (ahead <= timing.cycle * 2).then(|| heard.patiently_at + to_go)
         });
-        by_hearing.map_or(now, |time| time.min(now))
+        let latest = now + timing.lease;
+        by_hearing.map_or(latest, |time| time.min(latest))
+    }
+
+    /// By when all these promises, of which a voter has just told us, will have been kept.
+    pub fn end_of(&self, now: PatientTime, remainders: &[Remainder]) -> PatientTime {
+        let end = |&Remainder { gateway, stamp, left }: &Remainder| {
+            self.closes_by(now, gateway, stamp).min(now + left)
+        };
+        remainders.iter().map(end).max().unwrap_or(now)
     }
 
     /// The gateways heard lately, those that are still starting included.

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Gate, LastCommand, Window};
 use crate::certificate::Voters;
-use crate::promises::Release;
+
 use crate::{Certificate, Lease};
 
 /// What a command carries to show that it may be obeyed.
@@ -83,7 +83,7 @@ impl Gate {
         if self.hides_fence() {
             return Err(Rejection::Unsettled);
         }
-        if self.cosigned.forbid(now.patient, lease, Release::Fence) {
+        if self.cosigned.forbid(now.patient, lease) {
             return Err(Rejection::TokenStands);
         }
         // The lease is good even if the command that brought it is too late to obey.

@@ -30,13 +30,11 @@ impl Gate {
         self.raise_fence(epoch);
         // A majority may never hear of this epoch, so only gateways' disks will remember it.
         let is_saved = self.saved_fence.is_some_and(|saved| saved >= epoch);
-        if is_saved
-            && !self.hides_fence()
-            && !self.cosigned.forbid(now.patient, lease, Release::Fence)
-        {
-            self.cosigned.make(now.patient, lease, |_| now.patient + self.out.timing.lease);
-            let signature = self.out.sign(lease);
-            self.out.send(from, Message::Vote { epoch, asked: lease.asked, signature });
+        if is_saved && !self.hides_fence() && !self.cosigned.forbid(now.patient, lease) {
+            let until = now.patient + self.out.timing.lease;
+            self.cosigned.make(now.patient, lease, Release::Fence, |_| until);
+            let (asked, signature) = (lease.asked, self.out.sign(lease));
+            self.out.send(from, Message::Vote { epoch, asked, signature, remainders: Vec::new() });
         }
     }
 
