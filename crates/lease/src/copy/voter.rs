@@ -76,12 +76,16 @@ impl Voter {
     ) -> bool {
         let is_alive = self.claimant_heard_at.is_some_and(|at| now - at < out.timing.cycle * 3);
         // Once we have signed, we are not what it waits for. It may not be getting our answers at all.
+        // But a gateway whose scan the old holder answered cannot be commanded until its next one, and
+        // complains meanwhile, even though its siblings obey.
         let has_time = match self.first_vote_counts_at {
             Some(at) => now - at < out.timing.cycle + watch.pace(now) * 3,
-            None => now - self.promised_at < out.timing.lease * 2,
+            None => {
+                now - self.promised_at < out.timing.lease * 2
+                    && watch.newest_obeyed() < self.promised
+            }
         };
-        let has_begun = watch.newest_obeyed() >= self.promised;
-        is_alive && has_time && !has_begun && self.promised.owner() != rival
+        is_alive && has_time && self.promised.owner() != rival
     }
 
     /// Backing commits to nothing, so this decides only how good a takeover is, not how safe.
