@@ -23,7 +23,7 @@ pub(super) struct Campaign {
     /// Whether our points have long been out of touch with a majority.
     pub is_out_of_touch: bool,
     /// The gateways for which each copy last said that it has a promise standing.
-    bound: Vec<Gateways>,
+    bound: Vec<Option<Gateways>>,
     /// The gateways that have shown that they hear us.
     listening: Gateways,
     phase: Phase,
@@ -55,7 +55,7 @@ impl Campaign {
         out: &Outbox,
     ) -> Self {
         let phase = Phase::Canvassing { backers: Copies::default(), newest };
-        let bound = vec![Gateways::default(); out.roster.copies.into()];
+        let bound = vec![None; out.roster.copies.into()];
         Self {
             me,
             attempt: out.stamp(now),
@@ -106,7 +106,7 @@ impl Campaign {
     }
 
     pub fn handle_bound(&mut self, from: CopyId, bound: Gateways) {
-        self.bound[from.index()] = bound;
+        self.bound[from.index()] = Some(bound);
     }
 
     pub fn handle_echo(&mut self, from: GatewayId, answers: Stamp) {
@@ -230,8 +230,9 @@ impl Campaign {
         let fences_release = self.release(out) == Release::Fence;
         let reach = watch.reach(now);
         let can_fence = |gateway| reach.contains(gateway) && self.listening.contains(gateway);
-        let can_fence_all = self.bound.iter().flat_map(|bound| bound.iter()).all(can_fence);
-        fences_release && can_fence_all || watch.served(now, |_| true).is_empty()
+        let would_vote = self.bound.iter().flatten().filter(|bound| bound.iter().all(can_fence));
+        fences_release && would_vote.count() >= out.roster.majority()
+            || watch.served(now, |_| true).is_empty()
     }
 
     fn ask(&self, now: LocalTime, overdue: bool, watch: &Watch, out: &mut Outbox) {

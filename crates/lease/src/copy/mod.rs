@@ -11,7 +11,9 @@ mod term;
 mod voter;
 mod watch;
 
-use baton_model::{BootId, CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, Restart};
+use baton_model::{
+    BootId, CopyId, Epoch, GatewayId, Gateways, Line, LocalTime, NodeId, Now, Restart,
+};
 
 use self::campaign::Campaign;
 use self::ceiling::Ceiling;
@@ -121,6 +123,12 @@ impl Elector {
                 }
             }
             (_, Message::Vote { epoch, asked, signature, remainders }) => {
+                // Whoever votes has no promise that a fence need release.
+                if let (NodeId::Copy(voter), Some(campaign)) = (from, &mut self.campaign)
+                    && campaign.epoch() == Some(epoch)
+                {
+                    campaign.handle_bound(voter, Gateways::default());
+                }
                 let counts_at = self.watch.end_of(now.patient, &remainders);
                 self.terms_mut().filter(|term| term.epoch == epoch).for_each(|term| {
                     term.handle_vote(now.local, from, asked, signature, counts_at)
