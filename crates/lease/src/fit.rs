@@ -9,7 +9,7 @@ impl Message {
     pub(crate) fn fits(&self, roster: Roster) -> bool {
         let has_all = |gateways: &Gateways| gateways.iter().all(|id| has(roster, id));
         match self {
-            Self::Recall { .. } | Self::Probe { .. } => true,
+            Self::Recall { .. } | Self::Probe => true,
             Self::Memory { memory, .. } => memory.epoch().is_none_or(|e| roster.could_draw(e)),
             Self::Canvass(canvass) => {
                 roster.could_draw(canvass.accused)
@@ -18,7 +18,7 @@ impl Message {
             }
             Self::Backing { promised, bound, .. } => roster.could_draw(*promised) && has_all(bound),
             Self::Bound(bound) => has_all(bound),
-            Self::Echo { report, .. } => report.quote.fits(roster),
+            Self::Echo(report) => report.quote.fits(roster),
             Self::Fence(certificate) => roster.could_draw(certificate.body),
             Self::Renew { lease, serving, present, .. } => {
                 lease.fits(roster)

@@ -21,10 +21,10 @@ pub enum Message {
     Canvass(Canvass),
     /// Yes. The voter has `promised` an epoch, and its promises for the `bound` gateways stand.
     Backing { attempt: Stamp, promised: Epoch, bound: Gateways },
-    /// A candidate asks a gateway whether it hears.
-    Probe { attempt: Stamp },
+    /// A copy asks a gateway whether it hears.
+    Probe,
     /// It does.
-    Echo { attempt: Stamp, report: Report },
+    Echo(Report),
 
     /// A candidate asks for a promise to sign no older epoch.
     Claim(Epoch),

@@ -25,6 +25,14 @@ macro_rules! instant {
             }
         }
 
+        /// An earlier reading, or the first if the clock had not been made by then.
+        impl Sub<Duration> for $name {
+            type Output = Self;
+            fn sub(self, span: Duration) -> Self {
+                Self(self.0.saturating_sub(span))
+            }
+        }
+
         /// The span between two readings, or zero if they are the other way round.
         impl Sub for $name {
             type Output = Duration;

@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use baton_model::{
-    Copies, CopyId, Epoch, GatewayId, Gateways, LocalTime, NodeId, Now, Stamp, Takeover,
-};
+use baton_model::{Copies, CopyId, Epoch, Gateways, LocalTime, NodeId, Now, Stamp, Takeover};
 
 use super::term::Term;
 use super::watch::{Grievance, Watch};
@@ -18,14 +16,14 @@ pub(super) struct Campaign {
     me: CopyId,
     /// Names this attempt.
     attempt: Stamp,
+    began: LocalTime,
     grievance: Grievance,
     accused_still_drives: bool,
     /// Whether our points have long been out of touch with a majority.
     pub is_out_of_touch: bool,
     /// The gateways for which each copy last said that it has a promise standing.
     bound: Vec<Option<Gateways>>,
-    /// The gateways that have shown that they hear us.
-    listening: Gateways,
+
     phase: Phase,
     phase_began: LocalTime,
     next_retry: LocalTime,
@@ -59,11 +57,13 @@ impl Campaign {
         Self {
             me,
             attempt: out.stamp(now),
+            began: now,
+
             grievance,
             accused_still_drives: false,
             is_out_of_touch: false,
             bound,
-            listening: Gateways::default(),
+
             phase,
             phase_began: now,
             next_retry: now,
@@ -107,12 +107,6 @@ impl Campaign {
 
     pub fn handle_bound(&mut self, from: CopyId, bound: Gateways) {
         self.bound[from.index()] = Some(bound);
-    }
-
-    pub fn handle_echo(&mut self, from: GatewayId, answers: Stamp) {
-        if !answers.precedes(self.attempt) {
-            self.listening.insert(from);
-        }
     }
 
     pub fn handle_promise(&mut self, from: NodeId, epoch: Epoch, signature: Signature) {
@@ -190,7 +184,7 @@ impl Campaign {
         match &self.phase {
             Phase::Canvassing { backers, newest } => {
                 let reach = watch.reach(now);
-                let unanswered = reach.without(self.listening);
+                let unanswered = reach.without(watch.listening(self.began));
                 // Gateways that we hear but that do not hear us are no use. We give a copy that
                 // reaches them all the time to come forward, and then ask only to do better.
                 let is_enough = now - self.phase_began >= out.timing.cycle * 5
@@ -229,7 +223,8 @@ impl Campaign {
     fn may_fence(&self, now: LocalTime, watch: &Watch, out: &Outbox) -> bool {
         let fences_release = self.release(out) == Release::Fence;
         let reach = watch.reach(now);
-        let can_fence = |gateway| reach.contains(gateway) && self.listening.contains(gateway);
+        let can_fence =
+            |gateway| reach.contains(gateway) && watch.listening(self.began).contains(gateway);
         let would_vote = self.bound.iter().flatten().filter(|bound| bound.iter().all(can_fence));
         fences_release && would_vote.count() >= out.roster.majority()
             || watch.served(now, |_| true).is_empty()
@@ -253,8 +248,8 @@ impl Campaign {
                 for copy in copies.filter(|&copy| !backers.contains(copy)) {
                     out.send(copy, Message::Canvass(canvass));
                 }
-                for gateway in reach.without(self.listening).iter() {
-                    out.send(gateway, Message::Probe { attempt });
+                for gateway in reach.without(watch.listening(self.began)).iter() {
+                    out.send(gateway, Message::Probe);
                 }
             }
             Phase::Claiming(claim) => {

@@ -93,7 +93,7 @@ impl Elector {
             ceiling_found: ceiling,
             is_caught_up: false,
             ceiling: Ceiling::new(ceiling),
-            watch: Watch::new(line),
+            watch: Watch::new(line, me),
             term: None,
             leased_at: now.local,
             campaign: None,
@@ -134,12 +134,9 @@ impl Elector {
                     term.handle_vote(now.local, from, asked, signature, counts_at)
                 });
             }
-            (NodeId::Gateway(gateway), Message::Echo { attempt, report }) => {
+            (NodeId::Gateway(gateway), Message::Echo(report)) => {
                 self.handle_report(now, gateway, report);
-                self.terms_mut().for_each(|term| term.handle_echo(now.local, gateway));
-                self.campaign
-                    .iter_mut()
-                    .for_each(|campaign| campaign.handle_echo(gateway, attempt));
+                self.watch.hear_echo(now.local, gateway);
             }
             (NodeId::Gateway(_), Message::TokenRefused { epoch, why }) => {
                 self.handle_token_refused(epoch, why);

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use baton_model::{Copies, Epoch, GatewayId, Gateways, LocalTime, NodeId, PatientTime, Stamp};
+use baton_model::{Copies, Epoch, Gateways, LocalTime, NodeId, PatientTime, Stamp};
 
 use super::watch::Watch;
 use crate::certificate::Voters;
@@ -33,8 +33,8 @@ pub(super) struct Term {
     next_renewal: LocalTime,
     renewal_is_due: bool,
     next_retry: LocalTime,
-    /// When each gateway last showed that it hears us, and when to ask again.
-    echoed_at: Vec<LocalTime>,
+    began: LocalTime,
+
     next_probe: LocalTime,
     /// When each copy last voted.
     votes_at: Vec<Option<LocalTime>>,
@@ -65,7 +65,7 @@ impl Term {
             next_renewal: now,
             renewal_is_due: false,
             next_retry: now,
-            echoed_at: vec![now; out.roster.gateways.into()],
+            began: now,
             next_probe: now + out.timing.retry,
             votes_at: vec![None; out.roster.copies.into()],
         }
@@ -136,10 +136,6 @@ impl Term {
             || was_missed && !watch.served(now, |epoch| epoch == self.epoch).is_empty();
     }
 
-    pub fn handle_echo(&mut self, now: LocalTime, from: GatewayId) {
-        self.echoed_at[from.index()] = now;
-    }
-
     pub fn handle_vote(
         &mut self,
         now: LocalTime,
@@ -197,6 +193,8 @@ impl Term {
     }
 
     /// What a new lease would quote, or `None` if we are starting and no gateway hears us.
+    ///
+    /// Each fresh stamp of a gateway that is deaf would keep a successor waiting for one more lease.
     fn quotes_of_listeners(
         &mut self,
         now: LocalTime,
@@ -204,29 +202,34 @@ impl Term {
         watch: &Watch,
         out: &mut Outbox,
     ) -> Option<Vec<Quote>> {
-        let mut quotes = self.quotes(now, watch, out);
+        let quotes = self.quotes(now, watch, out);
         if self.token.is_some() {
             return Some(quotes);
         }
+        let (reach, cycle) = (watch.reach(now), out.timing.cycle);
+        let deaf_for = |span| match now - self.began {
+            held if held < span => Gateways::default(),
+            _ => {
+                out.roster.gateway_ids().collect::<Gateways>().without(watch.listening(now - span))
+            }
+        };
         if is_starting {
-            let reach = watch.reach(now);
-            return (self.probe(now, reach, out) != reach).then_some(quotes);
+            let is_heard = !reach.without(deaf_for(cycle * 2)).is_empty();
+            self.probe(now, reach, out);
+            return is_heard.then_some(quotes);
         }
-        let deaf = self.probe(now, watch.abandoned(now), out);
-        quotes.retain(|quote| !deaf.contains(quote.gateway));
-        for quote in &mut quotes {
-            *quote = self.standing_quote(quote.gateway, watch, out).unwrap_or(*quote);
-        }
-        Some(quotes)
+        let (doubted, deaf) = (deaf_for(cycle * 5 / 2), deaf_for(cycle * 4));
+        self.probe(now, reach.iter().filter(|&gateway| doubted.contains(gateway)).collect(), out);
+        let quote = |fresh: Quote| {
+            if deaf.contains(fresh.gateway) { self.standing_quote(&fresh) } else { Some(fresh) }
+        };
+        Some(quotes.into_iter().filter_map(quote).collect())
     }
 
-    /// A gateway that has long had no command may be going deaf. We try to reach it while its
-    /// window is open, but with the stamp that we last quoted, which prolongs no promise.
-    fn standing_quote(&self, gateway: GatewayId, watch: &Watch, out: &Outbox) -> Option<Quote> {
-        let report = watch.last_heard(gateway)?.report;
+    /// The stamp that we last quoted. With it we can still try the gateway, and prolong no promise.
+    fn standing_quote(&self, fresh: &Quote) -> Option<Quote> {
         let lease = &self.granted.as_ref()?.certificate.body;
-        let is_fading = report.idle? >= out.timing.cycle * 5 && covers(lease, &report.quote);
-        lease.quote_of(gateway).copied().filter(|_| is_fading)
+        lease.quote_of(fresh.gateway).copied().filter(|_| covers(lease, fresh))
     }
 
     /// Whether to ask for a lease ahead of the next renewal.
@@ -273,17 +276,13 @@ impl Term {
         }
     }
 
-    /// Returns those of these gateways that do not hear us. One that does not obey us gives no other
-    /// sign of that, and each request for its sake would keep a successor waiting for one more lease.
-    fn probe(&mut self, now: LocalTime, doubted: Gateways, out: &mut Outbox) -> Gateways {
+    /// A gateway that does not obey us gives no other sign of whether it hears.
+    fn probe(&mut self, now: LocalTime, doubted: Gateways, out: &mut Outbox) {
         if !doubted.is_empty() && out.fires(now, &mut self.next_probe, out.timing.retry) {
             for gateway in doubted.iter() {
-                out.send(gateway, Message::Probe { attempt: out.stamp(now) });
+                out.send(gateway, Message::Probe);
             }
         }
-        let is_deaf =
-            |gateway: &GatewayId| now - self.echoed_at[gateway.index()] >= out.timing.cycle * 2;
-        doubted.iter().filter(is_deaf).collect()
     }
 
     /// A stamp names its request, so two must differ even on a clock that stands still.

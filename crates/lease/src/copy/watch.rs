@@ -7,7 +7,8 @@
 use std::time::Duration;
 
 use baton_model::{
-    BootId, Epoch, GatewayId, Gateways, Line, LocalTime, Now, PatientTime, Stamp, Takeover, Timing,
+    BootId, CopyId, Epoch, GatewayId, Gateways, Line, LocalTime, Now, PatientTime, Stamp, Takeover,
+    Timing,
 };
 
 use super::Cause;
@@ -27,6 +28,7 @@ const LINK_CYCLES: u32 = 7;
 
 #[derive(Debug)]
 pub(super) struct Watch {
+    me: CopyId,
     timing: Timing,
     takeover: Takeover,
     gateways: Vec<Option<Heard>>,
@@ -42,7 +44,10 @@ pub(super) struct Heard {
     patiently_at: PatientTime,
     /// Whether two scans or more were lost before this.
     pub was_missed: bool,
+    /// When it last showed that it hears us, by an echo or by obeying.
+    heard_us_at: Option<LocalTime>,
     previous_life: Option<BootId>,
+
     complaints: u32,
     first_complaint_at: LocalTime,
 }
@@ -64,8 +69,10 @@ impl Grievance {
 }
 
 impl Watch {
-    pub fn new(line: &Line) -> Self {
+    pub fn new(line: &Line, me: CopyId) -> Self {
         Self {
+            me,
+
             timing: line.timing,
             takeover: line.takeover,
             gateways: vec![None; line.gateways.len()],
@@ -103,11 +110,15 @@ impl Watch {
             _ => (1, now),
         };
         let was_missed = last.is_some_and(|last| now - last.at > self.timing.cycle * 5 / 2);
+        let idle = report.idle.filter(|_| report.quote.fence.owner() == self.me);
+        let heard_us_at = last.and_then(|last| last.heard_us_at).max(idle.map(|idle| now - idle));
         *slot = Some(Heard {
             report,
             at: now,
             patiently_at: patient,
             was_missed,
+            heard_us_at,
+
             previous_life,
             complaints,
             first_complaint_at,
@@ -117,6 +128,13 @@ impl Watch {
             self.newest_obeyed = self.newest_obeyed.max(report.quote.fence);
         }
         true
+    }
+
+    /// The gateway has answered a probe.
+    pub fn hear_echo(&mut self, now: LocalTime, from: GatewayId) {
+        if let Some(heard) = &mut self.gateways[from.index()] {
+            heard.heard_us_at = Some(now);
+        }
     }
 
     pub fn newest_fence(&self) -> Epoch {
@@ -180,12 +198,10 @@ impl Watch {
         self.those(now, |heard| self.shows_service(&heard.report) && by(heard.report.quote.fence))
     }
 
-    /// The gateways in reach that have no window open, and have long been saying so.
-    pub fn abandoned(&self, now: LocalTime) -> Gateways {
-        let long = self.timing.cycle * LINK_CYCLES;
-        self.those(now, |heard| {
-            heard.report.idle.is_none() && heard.at - heard.first_complaint_at >= long
-        })
+    /// The gateways that have shown, since that time, that they hear us. One that we hear may be deaf.
+    pub fn listening(&self, since: LocalTime) -> Gateways {
+        let listening = self.gateways.iter().flatten().filter(|h| h.heard_us_at >= Some(since));
+        listening.map(|heard| heard.report.quote.gateway).collect()
     }
 
     /// Whether we hear another life of the quoted gateway now.
