@@ -120,7 +120,7 @@ impl Campaign {
     /// `needed_for` is how long the line has needed a new holder.
     pub fn step(
         mut self,
-        Now { local: now, patient }: Now,
+        clocks @ Now { local: now, .. }: Now,
         needed_for: Duration,
         watch: &Watch,
         rng: &mut fastrand::Rng,
@@ -134,13 +134,8 @@ impl Campaign {
             Phase::Elected { .. } => out.timing.lease * 2,
             _ => out.timing.cycle * 8,
         };
-        let wait = self.term_mut().and_then(|term| term.wait_for_older(patient));
-        let is_clear = wait == Some(Duration::ZERO);
-        if let Some(wait) = wait.filter(|_| !is_clear) {
-            out.wake_at(now + wait);
-        }
         match self.phase {
-            Phase::Elected { claim, mut term, .. } if is_clear && term.is_leased(now, out) => {
+            Phase::Elected { claim, mut term, .. } if term.is_leased(now, out) => {
                 term.fence_with(&claim);
                 out.wake_at(now);
                 return Progress::Won(term);
@@ -163,7 +158,7 @@ impl Campaign {
                 term.fence_with(claim);
             }
             term.release = release;
-            term.step(now, watch, rng, out);
+            term.step(clocks, watch, rng, out);
         }
         let overdue = needed_for >= out.timing.cycle * 8;
         // By now every copy is canvassing. If the network is the trouble, they must not add to it.

@@ -130,9 +130,9 @@ impl Elector {
                     campaign.handle_bound(voter, Gateways::default());
                 }
                 let counts_at = self.watch.end_of(now.patient, &remainders);
-                self.terms_mut().filter(|term| term.epoch == epoch).for_each(|term| {
-                    term.handle_vote(now.local, from, asked, signature, counts_at)
-                });
+                self.terms_mut()
+                    .filter(|term| term.epoch == epoch)
+                    .for_each(|term| term.handle_vote(now, from, asked, signature, counts_at));
             }
             (NodeId::Gateway(gateway), Message::Echo(report)) => {
                 self.handle_report(now, gateway, report);
@@ -184,8 +184,8 @@ impl Elector {
         loop {
             self.out.deadline = now.local + self.out.timing.renew;
             self.step_start(now);
-            self.step_survival(now.local);
-            self.step_term(now.local);
+            self.step_survival(now);
+            self.step_term(now);
             self.step_campaign(now);
             self.step_handover(now.local);
             while let Some(message) = self.out.pop_to_self() {

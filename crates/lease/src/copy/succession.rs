@@ -30,7 +30,7 @@ pub enum Cause {
 
 impl Elector {
     /// Keeps the lease that we have, or notices that it is gone.
-    pub(super) fn step_term(&mut self, now: LocalTime) {
+    pub(super) fn step_term(&mut self, clocks @ Now { local: now, .. }: Now) {
         let Some(term) = &mut self.term else { return };
         let epoch = term.epoch;
         let is_replaced = self.watch.newest_obeyed() > epoch;
@@ -40,7 +40,7 @@ impl Elector {
             let is_fenced = self.watch.newest_fence() > epoch;
             self.end_term(if is_fenced { Closure::Fenced } else { Closure::Expired });
         } else {
-            term.step(now, &self.watch, &mut self.rng, &mut self.out);
+            term.step(clocks, &self.watch, &mut self.rng, &mut self.out);
         }
     }
 

@@ -92,9 +92,9 @@ impl Elector {
         }
     }
 
-    pub(super) fn step_survival(&mut self, now: LocalTime) {
+    pub(super) fn step_survival(&mut self, now: Now) {
         let Some(Survival { token, .. }) = &self.survival else { return };
-        if let Err(why) = self.check_token(now, token) {
+        if let Err(why) = self.check_token(now.local, token) {
             self.token_refusal = Some(why);
             return self.end_survival(closure(why));
         }
@@ -103,7 +103,7 @@ impl Elector {
         if self.ceiling.covers(token.epoch, &mut self.out) {
             term.step(now, &self.watch, &mut self.rng, &mut self.out);
         }
-        if self.token_used != Some(token.epoch) && term.is_leased(now, &self.out) {
+        if self.token_used != Some(token.epoch) && term.is_leased(now.local, &self.out) {
             self.token_used = Some(token.epoch);
             self.out.tell(Event::Surviving { epoch: token.epoch, reseed: token.reseed });
         }

@@ -1,9 +1,8 @@
 //! One epoch as its holder sees it: asking for leases, and knowing when they have run out.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
-use baton_model::{Copies, Epoch, Gateways, LocalTime, NodeId, PatientTime, Stamp};
+use baton_model::{Copies, Epoch, Gateways, LocalTime, NodeId, Now, PatientTime, Stamp};
 
 use super::watch::Watch;
 use crate::certificate::Voters;
@@ -11,8 +10,8 @@ use crate::outbox::Outbox;
 use crate::promises::Release;
 use crate::{Certificate, Lease, Message, Quote, Report, Signature, Token};
 
-/// How many requests may be gathering votes at once. On a slow network the old ones finish first.
-const MOST_REQUESTS: usize = 4;
+/// How many requests may be open at once. On a slow network the old ones finish first.
+const MOST_REQUESTS: usize = 10;
 
 #[derive(Debug)]
 pub(super) struct Term {
@@ -23,11 +22,9 @@ pub(super) struct Term {
     /// The majority's promises, once they may be shown to the gateways.
     claim: Option<Certificate<Epoch>>,
     next_fence: LocalTime,
-    /// Requests that lack votes, oldest first.
+    /// Requests that lack votes, or whose votes do not count yet, oldest first.
     requests: VecDeque<Request>,
     granted: Option<Request>,
-    /// By when every older epoch will have stopped, as a majority's votes tell.
-    clear_at: Option<PatientTime>,
 
     /// The earliest time for the next renewal.
     next_renewal: LocalTime,
@@ -49,6 +46,12 @@ struct Request {
     clear_at: PatientTime,
 }
 
+impl Request {
+    fn is_signed(&self, voters: &Voters) -> bool {
+        self.certificate.signature_count() >= voters.needed
+    }
+}
+
 impl Term {
     pub fn of_majority(now: LocalTime, epoch: Epoch, release: Release, out: &Outbox) -> Self {
         Self {
@@ -60,7 +63,6 @@ impl Term {
             next_fence: now,
             requests: VecDeque::new(),
             granted: None,
-            clear_at: None,
 
             next_renewal: now,
             renewal_is_due: false,
@@ -99,11 +101,6 @@ impl Term {
         self.leased_until(out).is_some_and(|until| now < until)
     }
 
-    /// How long an older epoch may yet be obeyed, once a majority has voted.
-    pub fn wait_for_older(&self, now: PatientTime) -> Option<Duration> {
-        self.clear_at.map(|clear_at| clear_at - now)
-    }
-
     /// The certificate to send to a gateway that last said `quote`, if we may command it.
     pub fn permit(
         &self,
@@ -136,41 +133,54 @@ impl Term {
             || was_missed && !watch.served(now, |epoch| epoch == self.epoch).is_empty();
     }
 
+    /// Takes a vote that must not be used before `counts_at`.
     pub fn handle_vote(
         &mut self,
-        now: LocalTime,
+        now: Now,
         from: NodeId,
         asked: Stamp,
         signature: Signature,
         counts_at: PatientTime,
     ) {
         let is_asked = |request: &Request| request.certificate.body.asked == asked;
-        let position = self.requests.iter().position(is_asked);
+        let request = self.requests.iter_mut().find(|request| is_asked(request));
         if let NodeId::Copy(copy) = from
-            && (position.is_some() || self.granted.as_ref().is_some_and(is_asked))
+            && (request.is_some() || self.granted.as_ref().is_some_and(is_asked))
         {
-            self.votes_at[copy.index()] = Some(now);
+            self.votes_at[copy.index()] = Some(now.local);
         }
-        let Some(position) = position.filter(|_| self.voters.nodes.contains(&from)) else { return };
-        let Request { certificate, clear_at, .. } = &mut self.requests[position];
-        certificate.add(from, signature);
-        *clear_at = counts_at.max(*clear_at);
-        if certificate.signature_count() >= self.voters.needed {
-            self.clear_at = Some(self.clear_at.map_or(*clear_at, |known| known.min(*clear_at)));
-
-            self.granted = self.requests.drain(..=position).next_back();
+        if let Some(request) = request.filter(|request| !request.is_signed(&self.voters))
+            && self.voters.nodes.contains(&from)
+        {
+            request.certificate.add(from, signature);
+            request.clear_at = request.clear_at.max(counts_at);
+            self.grant(now.patient);
         }
     }
 
+    /// Takes up the newest certificate whose votes all count. Each waits for its own: a voter may
+    /// have restarted and promised anew since it signed another. Returns whether there was one.
+    fn grant(&mut self, now: PatientTime) -> bool {
+        let counts = |request: &Request| request.is_signed(&self.voters) && now >= request.clear_at;
+        let Some(position) = self.requests.iter().rposition(counts) else { return false };
+        self.granted = self.requests.drain(..=position).next_back();
+        true
+    }
+
+    /// Does what is due.
+    pub fn step(&mut self, now: Now, watch: &Watch, rng: &mut fastrand::Rng, out: &mut Outbox) {
+        if self.grant(now.patient) {
+            out.wake_at(now.local);
+        }
+        for request in self.requests.iter().filter(|request| request.is_signed(&self.voters)) {
+            out.wake_at(now.local + (request.clear_at - now.patient));
+        }
+        self.fence(now.local, watch, out);
+        self.renew(now.local, watch, rng, out);
+    }
+
     /// Asks for a new lease if one is due, or asks again for the last.
-    pub fn step(
-        &mut self,
-        now: LocalTime,
-        watch: &Watch,
-        rng: &mut fastrand::Rng,
-        out: &mut Outbox,
-    ) {
-        self.fence(now, watch, out);
+    fn renew(&mut self, now: LocalTime, watch: &Watch, rng: &mut fastrand::Rng, out: &mut Outbox) {
         let is_starting = watch.newest_obeyed() < self.epoch || !self.is_leased(now, out);
         let Some(quotes) = self.quotes_of_listeners(now, is_starting, watch, out) else { return };
         let is_due = std::mem::take(&mut self.renewal_is_due)
@@ -187,7 +197,9 @@ impl Term {
             // For the first lease, a request that already has some votes is the nearest to done.
             let asked = if self.granted.is_none() { 2 } else { 1 };
             for request in self.requests.iter().rev().take(asked) {
-                self.ask(now, &request.certificate, watch, out);
+                if !request.is_signed(&self.voters) {
+                    self.ask(now, &request.certificate, watch, out);
+                }
             }
         }
     }
