@@ -26,11 +26,13 @@ pub(super) struct Term {
     requests: VecDeque<Request>,
     granted: Option<Request>,
 
+
     /// The earliest time for the next renewal.
     next_renewal: LocalTime,
     renewal_is_due: bool,
     next_retry: LocalTime,
     began: LocalTime,
+
 
     next_probe: LocalTime,
     /// When each copy last voted.
@@ -63,6 +65,7 @@ impl Term {
             next_fence: now,
             requests: VecDeque::new(),
             granted: None,
+
 
             next_renewal: now,
             renewal_is_due: false,

@@ -291,7 +291,7 @@ impl Watch {
         };
         // A lost gateway may be deaf to every copy, and then the others' passing losses must not
         // make it seem that a successor would do better.
-        let are_others_passing = is_one_lost && forsaken != reach && !self.is_quiet(now);
+        let are_others_passing = is_one_lost && lately != reach && !self.is_quiet(now);
         Some(Grievance::proven(accused, if are_others_passing { lost } else { forsaken }, cause))
     }
 
