@@ -8,14 +8,13 @@
 //! from its stamp. The stamp came before the promise, so the gateway stops before any voter is
 //! free, and no two clocks are ever compared.
 //!
-//! When gateways complain that commands are late, another copy takes the line in four round trips:
+//! When gateways complain that commands are late, another copy takes the line in three round trips:
 //!
 //! 1. **Canvass.** Would a majority back it, and do the gateways hear it? This changes no state.
 //! 2. **Claim.** A majority promises a new epoch, and renews older ones no more.
-//! 3. **Fence.** Shown that majority, each gateway closes the old window and says so.
-//! 4. **Lease.** A voter signs once each older promise has been made void by a fence, or is about
-//!    to expire. The claimant waits out what is left, so the votes travel during the wait.
-
+//! 3. **Fence and lease, at once.** Shown that majority, each gateway closes the old window and says
+//!    so. Meanwhile each voter signs the new lease, and hands over what is left of its older promises.
+//!    The claimant uses the certificate once all of those have expired or been made void by a fence.
 //!
 //! Without a majority, the arbiter's [`Token`] makes all the gateways the voters instead.
 

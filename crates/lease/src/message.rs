@@ -38,10 +38,8 @@ pub enum Message {
     /// A survivor asks a gateway for a lease.
     Cosign { lease: Lease, token: Box<Token> },
     /// A signature on the lease of this epoch that was `asked` for at that stamp. It is not to be
-    /// used until the `remainders` have run out.
+    /// used until the `remainders` have run out, or been made void.
     Vote { epoch: Epoch, asked: Stamp, signature: Signature, remainders: Vec<Remainder> },
-    /// The voter's promises to an older epoch stand for these gateways, if for any.
-    Bound(Gateways),
     /// The voter has promised this later epoch.
     Outranked(Epoch),
     /// The gateway will not co-sign for the token of this epoch.

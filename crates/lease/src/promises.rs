@@ -27,6 +27,9 @@ struct Promise {
 /// claimant, who must keep it instead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Remainder {
+    /// The epoch to which it was made.
+    pub epoch: Epoch,
+
     /// The gateway that may still be obeying.
     pub gateway: GatewayId,
     /// The stamp from which it counts that lease.
@@ -38,28 +41,48 @@ pub struct Remainder {
 /// What, besides time, releases a promise. Either is safe, so a claimant may choose.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Release {
-    /// Nothing.
-    ExpiryOnly,
     /// A quote in which that gateway, in that life, shows a higher fence.
     Fence,
+    /// The same, but only for promises to an epoch after this one: to rivals that never drove.
+    FenceAfter(Epoch),
 }
 
 impl Promises {
+    /// A voter's promises, as its claimant takes them over. `until` says when each ends.
+    pub fn inherited(remainders: &[Remainder], until: impl Fn(&Remainder) -> PatientTime) -> Self {
+        let promise = |remainder @ &Remainder { epoch, gateway, stamp, .. }: &Remainder| Promise {
+            epoch,
+            gateway,
+            stamp,
+            until: until(remainder),
+        };
+        Self { open: remainders.iter().map(promise).collect() }
+    }
+
     /// The gateways for which a promise stands.
     pub fn bound(&self, now: PatientTime) -> Gateways {
-        self.open.iter().filter(|promise| now < promise.until).map(|p| p.gateway).collect()
+        self.standing(now, &[], Release::Fence).map(|promise| promise.gateway).collect()
+    }
+
+    /// The promises that have neither run out, nor been made void by one of these quotes.
+    pub fn standing(
+        &self,
+        now: PatientTime,
+        quotes: &[Quote],
+        release: Release,
+    ) -> impl Iterator<Item = Remainder> {
+        let standing = self.open.iter().filter(move |promise| promise.stands(now, quotes, release));
+        standing.map(move |&Promise { epoch, gateway, stamp, until }| Remainder {
+            epoch,
+            gateway,
+            stamp,
+            left: until - now,
+        })
     }
 
     /// The promises that stand in this lease's way.
     pub fn remainders(&self, now: PatientTime, lease: &Lease, release: Release) -> Vec<Remainder> {
-        (self.open.iter())
-            .filter(|promise| promise.epoch != lease.epoch && promise.stands(now, lease, release))
-            .map(|&Promise { gateway, stamp, until, .. }| Remainder {
-                gateway,
-                stamp,
-                left: until - now,
-            })
-            .collect()
+        self.standing(now, &lease.quotes, release).filter(|one| one.epoch != lease.epoch).collect()
     }
 
     /// Whether some gateway might still obey an epoch older than this lease's.
@@ -78,7 +101,7 @@ impl Promises {
     ) {
         let epoch = lease.epoch;
         assert!(self.open.iter().all(|open| open.epoch <= epoch), "granted an older epoch");
-        self.open.retain(|promise| promise.stands(now, lease, release));
+        self.open.retain(|promise| promise.stands(now, &lease.quotes, release));
         for quote in &lease.quotes {
             let promise =
                 Promise { epoch, gateway: quote.gateway, stamp: quote.stamp, until: until(quote) };
@@ -93,11 +116,13 @@ impl Promises {
 }
 
 impl Promise {
-    /// Whether it has neither run out, nor been made void by what this lease quotes.
-    fn stands(&self, now: PatientTime, lease: &Lease, release: Release) -> bool {
-        let quote = lease.quote_of(self.gateway);
-        let is_void = release == Release::Fence
-            && quote.is_some_and(|quote| self.is_about(quote) && quote.fence > self.epoch);
+    fn stands(&self, now: PatientTime, quotes: &[Quote], release: Release) -> bool {
+        let may_be_void = match release {
+            Release::Fence => true,
+            Release::FenceAfter(waited_out) => self.epoch > waited_out,
+        };
+        let is_void = may_be_void
+            && quotes.iter().any(|quote| self.is_about(quote) && quote.fence > self.epoch);
         now < self.until && !is_void
     }
 

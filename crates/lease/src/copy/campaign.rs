@@ -21,7 +21,7 @@ pub(super) struct Campaign {
     accused_still_drives: bool,
     /// Whether our points have long been out of touch with a majority.
     pub is_out_of_touch: bool,
-    /// The gateways for which each copy last said that it has a promise standing.
+    /// The gateways for which each backer said that it has a promise standing.
     bound: Vec<Option<Gateways>>,
 
     phase: Phase,
@@ -101,12 +101,8 @@ impl Campaign {
         {
             backers.insert(from);
             *newest = promised.max(*newest);
-            self.handle_bound(from, bound);
+            self.bound[from.index()] = Some(bound);
         }
-    }
-
-    pub fn handle_bound(&mut self, from: CopyId, bound: Gateways) {
-        self.bound[from.index()] = Some(bound);
     }
 
     pub fn handle_promise(&mut self, from: NodeId, epoch: Epoch, signature: Signature) {
@@ -151,7 +147,7 @@ impl Campaign {
         }
         // The accused may have lost most gateways and kept some, and been renewed for their sake.
         self.accused_still_drives |= !watch.served(now, |_| true).is_empty();
-        let (may_fence, release) = (self.may_fence(now, watch, out), self.release(out));
+        let (may_fence, release) = (self.may_fence(clocks, watch, out), self.release(watch, out));
         if let Phase::Elected { claim, fencing_since, term } = &mut self.phase {
             if may_fence {
                 fencing_since.get_or_insert(now);
@@ -192,7 +188,7 @@ impl Campaign {
             }
             Phase::Claiming(claim) if claim.signature_count() >= out.roster.majority() => {
                 out.tell(Event::Elected(claim.body, self.grievance.cause));
-                let term = Box::new(Term::of_majority(now, claim.body, self.release(out), out));
+                let term = Box::new(Term::of_majority(now, self.began, claim.body, out));
                 Some(Phase::Elected { claim: claim.clone(), fencing_since: None, term })
             }
             _ => None,
@@ -201,13 +197,13 @@ impl Campaign {
 
     /// A line set to wait does so for a holder that has failed. One that is alive and driving would
     /// only be made to stop by the wait, and where no window is open there is nobody to wait for.
-    fn release(&self, out: &Outbox) -> Release {
+    fn release(&self, watch: &Watch, out: &Outbox) -> Release {
         let Grievance { accused, cause, .. } = self.grievance;
         let has_failed = cause == Cause::HolderFailed
             && accused.owner() != self.me
             && !self.accused_still_drives;
         if out.takeover == Takeover::Wait && has_failed {
-            Release::ExpiryOnly
+            Release::FenceAfter(watch.newest_obeyed())
         } else {
             Release::Fence
         }
@@ -215,14 +211,20 @@ impl Campaign {
 
     /// A fence stops the old holder, so while that one still drives we fence only if our own lease
     /// will follow at once.
-    fn may_fence(&self, now: LocalTime, watch: &Watch, out: &Outbox) -> bool {
-        let fences_release = self.release(out) == Release::Fence;
-        let reach = watch.reach(now);
-        let can_fence =
-            |gateway| reach.contains(gateway) && watch.listening(self.began).contains(gateway);
-        let would_vote = self.bound.iter().flatten().filter(|bound| bound.iter().all(can_fence));
-        fences_release && would_vote.count() >= out.roster.majority()
-            || watch.served(now, |_| true).is_empty()
+    fn may_fence(&self, now: Now, watch: &Watch, out: &Outbox) -> bool {
+        let Phase::Elected { term, .. } = &self.phase else { return false };
+        let (reach, listening) = (watch.reach(now.local), watch.listening(self.began));
+        let can_fence = |bound: Gateways| {
+            bound.without(reach).is_empty() && bound.without(listening).is_empty()
+        };
+        let are_enough = |bound: &mut dyn Iterator<Item = Gateways>| {
+            bound.filter(|&bound| can_fence(bound)).count() >= out.roster.majority()
+        };
+        let soon = now.patient + watch.lead(now.local);
+        let would_release = are_enough(&mut self.bound.iter().flatten().copied())
+            || term.requests().any(|request| are_enough(&mut request.bound(soon)));
+        would_release && self.release(watch, out) == Release::Fence
+            || watch.served(now.local, |_| true).is_empty()
     }
 
     fn ask(&self, now: LocalTime, overdue: bool, watch: &Watch, out: &mut Outbox) {

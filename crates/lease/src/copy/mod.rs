@@ -3,6 +3,7 @@
 mod campaign;
 mod ceiling;
 mod handover;
+mod request;
 mod start;
 mod status;
 mod succession;
@@ -11,9 +12,7 @@ mod term;
 mod voter;
 mod watch;
 
-use baton_model::{
-    BootId, CopyId, Epoch, GatewayId, Gateways, Line, LocalTime, NodeId, Now, Restart,
-};
+use baton_model::{BootId, CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, Restart};
 
 use self::campaign::Campaign;
 use self::ceiling::Ceiling;
@@ -123,16 +122,12 @@ impl Elector {
                 }
             }
             (_, Message::Vote { epoch, asked, signature, remainders }) => {
-                // Whoever votes has no promise that a fence need release.
-                if let (NodeId::Copy(voter), Some(campaign)) = (from, &mut self.campaign)
-                    && campaign.epoch() == Some(epoch)
-                {
-                    campaign.handle_bound(voter, Gateways::default());
+                let elected = self.campaign.as_mut().and_then(Campaign::term_mut);
+                let survival = self.survival.as_mut().map(|survival| &mut survival.term);
+                let mut terms = self.term.iter_mut().chain(elected).chain(survival);
+                if let Some(term) = terms.find(|term| term.epoch == epoch) {
+                    term.handle_vote(now, from, asked, signature, &remainders, &self.watch);
                 }
-                let counts_at = self.watch.end_of(now.patient, &remainders);
-                self.terms_mut()
-                    .filter(|term| term.epoch == epoch)
-                    .for_each(|term| term.handle_vote(now, from, asked, signature, counts_at));
             }
             (NodeId::Gateway(gateway), Message::Echo(report)) => {
                 self.handle_report(now, gateway, report);
@@ -254,7 +249,7 @@ impl Elector {
             (_, Some(campaign), Message::Backing { attempt, promised, bound }) => {
                 campaign.handle_backing(from, attempt, promised, bound);
             }
-            (_, Some(campaign), Message::Bound(bound)) => campaign.handle_bound(from, bound),
+
             (_, Some(campaign), Message::Promise { epoch, signature }) => {
                 campaign.handle_promise(from.into(), epoch, signature);
             }
@@ -273,12 +268,5 @@ impl Elector {
     /// The terms in which we may have a lease.
     fn terms(&self) -> impl Iterator<Item = &Term> {
         self.term.iter().chain(self.survival.as_ref().map(|survival| &survival.term))
-    }
-
-    /// The terms for which we may be gathering votes.
-    fn terms_mut(&mut self) -> impl Iterator<Item = &mut Term> {
-        let elected = self.campaign.as_mut().and_then(Campaign::term_mut);
-        let survival = self.survival.as_mut().map(|survival| &mut survival.term);
-        self.term.iter_mut().chain(elected).chain(survival)
     }
 }

@@ -1,13 +1,15 @@
 //! One epoch as its holder sees it: asking for leases, and knowing when they have run out.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
-use baton_model::{Copies, Epoch, Gateways, LocalTime, NodeId, Now, PatientTime, Stamp};
+use baton_model::{Copies, Epoch, Gateways, LocalTime, NodeId, Now, Stamp};
 
+use super::request::Request;
 use super::watch::Watch;
 use crate::certificate::Voters;
 use crate::outbox::Outbox;
-use crate::promises::Release;
+use crate::promises::{Release, Remainder};
 use crate::{Certificate, Lease, Message, Quote, Report, Signature, Token};
 
 /// How many requests may be open at once. On a slow network the old ones finish first.
@@ -26,39 +28,25 @@ pub(super) struct Term {
     requests: VecDeque<Request>,
     granted: Option<Request>,
 
-
     /// The earliest time for the next renewal.
     next_renewal: LocalTime,
     renewal_is_due: bool,
     next_retry: LocalTime,
+    /// When we were elected, and when we had begun to canvass and to probe the gateways.
     began: LocalTime,
-
+    canvassed: LocalTime,
 
     next_probe: LocalTime,
     /// When each copy last voted.
     votes_at: Vec<Option<LocalTime>>,
 }
 
-#[derive(Debug)]
-struct Request {
-    certificate: Certificate<Lease>,
-    at: LocalTime,
-    number: u64,
-    /// By when the older promises of all who have signed will have been kept.
-    clear_at: PatientTime,
-}
-
-impl Request {
-    fn is_signed(&self, voters: &Voters) -> bool {
-        self.certificate.signature_count() >= voters.needed
-    }
-}
-
 impl Term {
-    pub fn of_majority(now: LocalTime, epoch: Epoch, release: Release, out: &Outbox) -> Self {
+    pub fn of_majority(now: LocalTime, canvassed: LocalTime, epoch: Epoch, out: &Outbox) -> Self {
         Self {
             epoch,
-            release,
+            release: Release::Fence,
+
             voters: Voters::majority_of(out.roster),
             token: None,
             claim: None,
@@ -66,11 +54,12 @@ impl Term {
             requests: VecDeque::new(),
             granted: None,
 
-
             next_renewal: now,
             renewal_is_due: false,
             next_retry: now,
             began: now,
+            canvassed,
+
             next_probe: now + out.timing.retry,
             votes_at: vec![None; out.roster.copies.into()],
         }
@@ -78,7 +67,7 @@ impl Term {
 
     pub fn of_token(now: LocalTime, token: Token, out: &Outbox) -> Self {
         let (epoch, voters) = (token.terms.epoch, token.terms.voters());
-        Self { voters, token: Some(token), ..Self::of_majority(now, epoch, Release::Fence, out) }
+        Self { voters, token: Some(token), ..Self::of_majority(now, now, epoch, out) }
     }
 
     /// From now on, every gateway that shows a lower fence is sent this claim.
@@ -136,14 +125,19 @@ impl Term {
             || was_missed && !watch.served(now, |epoch| epoch == self.epoch).is_empty();
     }
 
-    /// Takes a vote that must not be used before `counts_at`.
+    /// The requests that are still gathering votes, or waiting for them to count.
+    pub fn requests(&self) -> impl Iterator<Item = &Request> {
+        self.requests.iter()
+    }
+
     pub fn handle_vote(
         &mut self,
         now: Now,
         from: NodeId,
         asked: Stamp,
         signature: Signature,
-        counts_at: PatientTime,
+        remainders: &[Remainder],
+        watch: &Watch,
     ) {
         let is_asked = |request: &Request| request.certificate.body.asked == asked;
         let request = self.requests.iter_mut().find(|request| is_asked(request));
@@ -152,31 +146,29 @@ impl Term {
         {
             self.votes_at[copy.index()] = Some(now.local);
         }
-        if let Some(request) = request.filter(|request| !request.is_signed(&self.voters))
-            && self.voters.nodes.contains(&from)
-        {
-            request.certificate.add(from, signature);
-            request.clear_at = request.clear_at.max(counts_at);
-            self.grant(now.patient);
+        if let Some(request) = request.filter(|_| self.voters.nodes.contains(&from)) {
+            request.add_vote(now.patient, from, signature, remainders, watch);
+            self.grant(now, watch);
         }
     }
 
-    /// Takes up the newest certificate whose votes all count. Each waits for its own: a voter may
-    /// have restarted and promised anew since it signed another. Returns whether there was one.
-    fn grant(&mut self, now: PatientTime) -> bool {
-        let counts = |request: &Request| request.is_signed(&self.voters) && now >= request.clear_at;
-        let Some(position) = self.requests.iter().rposition(counts) else { return false };
-        self.granted = self.requests.drain(..=position).next_back();
-        true
+    /// Takes up the newest certificate in which enough votes count. Returns how long the nearest must
+    /// wait for that, which is zero if one was taken up.
+    fn grant(&mut self, now: Now, watch: &Watch) -> Option<Duration> {
+        let waits = self.requests.iter().enumerate().rev().filter_map(|(position, request)| {
+            Some((position, request.wait(now, self.voters.needed, self.release, watch)?))
+        });
+        let (position, wait) = waits.min_by_key(|&(_, wait)| wait)?;
+        if wait.is_zero() {
+            self.granted = self.requests.drain(..=position).next_back();
+        }
+        Some(wait)
     }
 
     /// Does what is due.
     pub fn step(&mut self, now: Now, watch: &Watch, rng: &mut fastrand::Rng, out: &mut Outbox) {
-        if self.grant(now.patient) {
-            out.wake_at(now.local);
-        }
-        for request in self.requests.iter().filter(|request| request.is_signed(&self.voters)) {
-            out.wake_at(now.local + (request.clear_at - now.patient));
+        if let Some(wait) = self.grant(now, watch) {
+            out.wake_at(now.local + wait);
         }
         self.fence(now.local, watch, out);
         self.renew(now.local, watch, rng, out);
@@ -200,9 +192,7 @@ impl Term {
             // For the first lease, a request that already has some votes is the nearest to done.
             let asked = if self.granted.is_none() { 2 } else { 1 };
             for request in self.requests.iter().rev().take(asked) {
-                if !request.is_signed(&self.voters) {
-                    self.ask(now, &request.certificate, watch, out);
-                }
+                self.ask(now, &request.certificate, watch, out);
             }
         }
     }
@@ -222,21 +212,16 @@ impl Term {
             return Some(quotes);
         }
         let (reach, cycle) = (watch.reach(now), out.timing.cycle);
-        let deaf_for = |span| match now - self.began {
-            held if held < span => Gateways::default(),
-            _ => {
-                out.roster.gateway_ids().collect::<Gateways>().without(watch.listening(now - span))
-            }
+        let hearing = |span| {
+            watch.listening(if now - self.began < span { self.canvassed } else { now - span })
         };
-        if is_starting {
-            let is_heard = !reach.without(deaf_for(cycle * 2)).is_empty();
-            self.probe(now, reach, out);
-            return is_heard.then_some(quotes);
+        let (sure, likely) = (hearing(cycle * 5 / 2), hearing(cycle * 4));
+        self.probe(now, if is_starting { reach } else { reach.without(sure) }, out);
+        if is_starting && reach.without(sure) == reach {
+            return None;
         }
-        let (doubted, deaf) = (deaf_for(cycle * 5 / 2), deaf_for(cycle * 4));
-        self.probe(now, reach.iter().filter(|&gateway| doubted.contains(gateway)).collect(), out);
         let quote = |fresh: Quote| {
-            if deaf.contains(fresh.gateway) { self.standing_quote(&fresh) } else { Some(fresh) }
+            if likely.contains(fresh.gateway) { Some(fresh) } else { self.standing_quote(&fresh) }
         };
         Some(quotes.into_iter().filter_map(quote).collect())
     }
@@ -261,7 +246,7 @@ impl Term {
         let meets_newcomer =
             age >= out.timing.retry && quotes.iter().any(|quote| !covers(lease, quote));
         if is_starting {
-            meets_newcomer || age >= out.timing.cycle || has_just_fenced(lease, quotes)
+            meets_newcomer || age >= out.timing.cycle
         } else {
             meets_newcomer && !watch.served(now, |epoch| epoch == self.epoch).is_empty()
         }
@@ -269,12 +254,11 @@ impl Term {
 
     fn begin_request(&mut self, now: LocalTime, quotes: Vec<Quote>, out: &Outbox) {
         let lease = Lease { epoch: self.epoch, asked: self.unused_stamp(now, out), quotes };
-        let (certificate, number) = (Certificate::unsigned(lease), self.requests_made());
+        let request = Request::new(now, self.requests_made(), lease);
         if self.requests.len() == MOST_REQUESTS {
             self.requests.pop_front();
         }
-        let clear_at = PatientTime::default();
-        self.requests.push_back(Request { certificate, at: now, number, clear_at });
+        self.requests.push_back(request);
         self.next_retry = now;
     }
 
@@ -347,10 +331,4 @@ impl Term {
 /// Whether the lease quotes the same life of that gateway.
 fn covers(lease: &Lease, quote: &Quote) -> bool {
     lease.quote_of(quote.gateway).is_some_and(|ours| ours.stamp.boot() == quote.stamp.boot())
-}
-
-/// Whether every gateway now shows the lease's epoch as its fence, which the lease does not say.
-fn has_just_fenced(lease: &Lease, quotes: &[Quote]) -> bool {
-    let all_fenced = |quotes: &[Quote]| quotes.iter().all(|quote| quote.fence >= lease.epoch);
-    all_fenced(quotes) && !all_fenced(&lease.quotes)
 }

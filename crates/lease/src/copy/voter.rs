@@ -1,7 +1,6 @@
 //! A copy as a voter: whom it backs, what it promises and what it signs.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use baton_model::{Copies, CopyId, Epoch, Gateways, LocalTime, Now, Stamp};
 
@@ -19,7 +18,7 @@ pub(super) struct Voter {
     promised_at: LocalTime,
     /// When the owner of that epoch last asked for anything in it.
     claimant_heard_at: Option<LocalTime>,
-    /// From when it may use the first lease that we signed for it.
+    /// From when a vote of ours was first of use to it, with no need of a fence.
     first_vote_counts_at: Option<LocalTime>,
     last_renewal: Option<Renewal>,
     promises: Promises,
@@ -75,15 +74,13 @@ impl Voter {
         out: &Outbox,
     ) -> bool {
         let is_alive = self.claimant_heard_at.is_some_and(|at| now - at < out.timing.cycle * 3);
-        // Once we have signed, we are not what it waits for. It may not be getting our answers at all.
-        // But a gateway whose scan the old holder answered cannot be commanded until its next one, and
-        // complains meanwhile, even though its siblings obey.
-        let has_time = match self.first_vote_counts_at {
+        // Once our vote counts, we are not what it waits for. It may not be getting our answers at
+        // all. Once one gateway obeys, another may still complain until its next scan.
+        let could_begin =
+            self.first_vote_counts_at.into_iter().chain(watch.obeyed_since(self.promised));
+        let has_time = match could_begin.min() {
             Some(at) => now - at < out.timing.cycle + watch.pace(now) * 3,
-            None => {
-                now - self.promised_at < out.timing.lease * 2
-                    && watch.newest_obeyed() < self.promised
-            }
+            None => now - self.promised_at < out.timing.lease * 2,
         };
         is_alive && has_time && self.promised.owner() != rival
     }
@@ -127,7 +124,7 @@ impl Voter {
         }
     }
 
-    /// A lease that must long wait for older promises gets no vote: the claimant asks again.
+    /// Signs the lease, and hands its asker the older promises that still stand in its way.
     pub fn handle_renew(
         &mut self,
         now: Now,
@@ -145,29 +142,22 @@ impl Voter {
             return;
         }
         self.last_renewal = Some(renewal);
-        let holder = lease.epoch.owner();
 
-        if self.first_vote_counts_at.is_none() {
-            out.send(holder, Message::Bound(self.bound(now, watch)));
-        }
         let remainders = self.promises.remainders(now.patient, lease, renewal.release);
         let wait = remainders.iter().map(|remainder| remainder.left).max().unwrap_or_default();
-        if wait <= lead(now, watch) {
-            let until = |quote: &Quote| watch.closes_by(now.patient, quote.gateway, quote.stamp);
-            self.promises.make(now.patient, lease, renewal.release, until);
+        if wait <= watch.lead(now.local) {
             self.first_vote_counts_at.get_or_insert(now.local + wait);
-            let Lease { epoch, asked, .. } = *lease;
-            out.send(
-                holder,
-                Message::Vote { epoch, asked, signature: out.sign(lease), remainders },
-            );
         }
+        let until = |quote: &Quote| watch.closes_by(now.patient, quote.gateway, quote.stamp);
+        self.promises.make(now.patient, lease, renewal.release, until);
+        let (epoch, asked, signature) = (lease.epoch, lease.asked, out.sign(lease));
+        out.send(epoch.owner(), Message::Vote { epoch, asked, signature, remainders });
     }
 
     /// The gateways whose promises will still stand when a fence that is begun on hearing this
     /// has come round.
     fn bound(&self, now: Now, watch: &Watch) -> Gateways {
-        self.promises.bound(now.patient + lead(now, watch))
+        self.promises.bound(now.patient + watch.lead(now.local))
     }
 
     /// Promises `epoch` if that is allowed.
@@ -189,10 +179,4 @@ impl Voter {
         self.claimant_heard_at = Some(now);
         true
     }
-}
-
-/// How long before a promise ends we act as if it had: five hops, and the losses on them. A claimant
-/// that heard nothing until the very end would add that time to the gap.
-fn lead(now: Now, watch: &Watch) -> Duration {
-    watch.pace(now.local) * 7
 }

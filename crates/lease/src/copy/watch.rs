@@ -13,7 +13,7 @@ use baton_model::{
 
 use super::Cause;
 use crate::gateway::{is_quiet, is_slow, shortest_pace};
-use crate::promises::Remainder;
+
 use crate::{Quote, Report};
 
 /// Complaints in a row after which a gateway counts as forsaken. On a quiet network the pace is
@@ -33,8 +33,9 @@ pub(super) struct Watch {
     takeover: Takeover,
     gateways: Vec<Option<Heard>>,
     newest_fence: Epoch,
-    /// The newest epoch that any gateway has been seen to obey.
+    /// The newest epoch that any gateway has been seen to obey, and when that was first seen.
     newest_obeyed: Epoch,
+    newest_obeyed_since: LocalTime,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -78,6 +79,7 @@ impl Watch {
             gateways: vec![None; line.gateways.len()],
             newest_fence: Epoch::NONE,
             newest_obeyed: Epoch::NONE,
+            newest_obeyed_since: LocalTime::default(),
         }
     }
 
@@ -124,8 +126,8 @@ impl Watch {
             first_complaint_at,
         });
         self.newest_fence = self.newest_fence.max(report.quote.fence);
-        if report.idle.is_some() {
-            self.newest_obeyed = self.newest_obeyed.max(report.quote.fence);
+        if report.idle.is_some() && report.quote.fence > self.newest_obeyed {
+            (self.newest_obeyed, self.newest_obeyed_since) = (report.quote.fence, now);
         }
         true
     }
@@ -143,6 +145,11 @@ impl Watch {
 
     pub fn newest_obeyed(&self) -> Epoch {
         self.newest_obeyed
+    }
+
+    /// When we first saw the newest obeyed epoch at work, if that is this one or a later.
+    pub fn obeyed_since(&self, epoch: Epoch) -> Option<LocalTime> {
+        (self.newest_obeyed >= epoch).then_some(self.newest_obeyed_since)
     }
 
     pub fn last_heard(&self, gateway: GatewayId) -> Option<&Heard> {
@@ -163,14 +170,6 @@ impl Watch {
         });
         let latest = now + timing.lease;
         by_hearing.map_or(latest, |time| time.min(latest))
-    }
-
-    /// By when all these promises, of which a voter has just told us, will have been kept.
-    pub fn end_of(&self, now: PatientTime, remainders: &[Remainder]) -> PatientTime {
-        let end = |&Remainder { gateway, stamp, left }: &Remainder| {
-            self.closes_by(now, gateway, stamp).min(now + left)
-        };
-        remainders.iter().map(end).max().unwrap_or(now)
     }
 
     /// The gateways heard lately, those that are still starting included.
@@ -235,6 +234,12 @@ impl Watch {
     pub fn renewal_interval(&self, now: LocalTime) -> Duration {
         let Timing { cycle, renew, .. } = self.timing;
         if is_slow(self.pace(now), cycle) { renew / 2 } else { renew }
+    }
+
+    /// How long before a promise ends a takeover goes ahead as if it had: the hops that remain, and
+    /// the losses on them. Waiting for the very end would add that time to the gap.
+    pub fn lead(&self, now: LocalTime) -> Duration {
+        self.pace(now) * 7
     }
 
     /// How soon to repeat a question on which a takeover waits.

@@ -1,0 +1,64 @@
+//! One request for a lease, and the votes that it has gathered.
+
+use std::time::Duration;
+
+use baton_model::{Gateways, LocalTime, NodeId, Now, PatientTime};
+
+use super::watch::Watch;
+use crate::promises::{Promises, Release, Remainder};
+use crate::{Certificate, Lease, Signature};
+
+#[derive(Debug)]
+pub(super) struct Request {
+    pub certificate: Certificate<Lease>,
+    pub at: LocalTime,
+    pub number: u64,
+    /// For each vote, what its voter had promised to older epochs. The vote counts once none of that
+    /// stands. It says nothing of another request: the voter may restart, and promise anew, between.
+    inherited: Vec<Promises>,
+}
+
+impl Request {
+    pub fn new(at: LocalTime, number: u64, lease: Lease) -> Self {
+        Self { certificate: Certificate::unsigned(lease), at, number, inherited: Vec::new() }
+    }
+
+    pub fn add_vote(
+        &mut self,
+        now: PatientTime,
+        from: NodeId,
+        signature: Signature,
+        remainders: &[Remainder],
+        watch: &Watch,
+    ) {
+        if !self.certificate.has(from) {
+            self.certificate.add(from, signature);
+            let until =
+                |one: &Remainder| watch.closes_by(now, one.gateway, one.stamp).min(now + one.left);
+            self.inherited.push(Promises::inherited(remainders, until));
+        }
+    }
+
+    /// How long until so many votes count, if there are that many and no more fences go up.
+    pub fn wait(
+        &self,
+        now: Now,
+        votes: usize,
+        release: Release,
+        watch: &Watch,
+    ) -> Option<Duration> {
+        let quotes = watch.quotes(now.local);
+        let wait = |promises: &Promises| {
+            let standing = promises.standing(now.patient, &quotes, release);
+            standing.map(|remainder| remainder.left).max().unwrap_or_default()
+        };
+        let mut waits: Vec<_> = self.inherited.iter().map(wait).collect();
+        waits.sort_unstable();
+        waits.get(votes - 1).copied()
+    }
+
+    /// For each vote, the gateways that would still hold it back at that time, but for a fence.
+    pub fn bound(&self, at: PatientTime) -> impl Iterator<Item = Gateways> {
+        self.inherited.iter().map(move |promises| promises.bound(at))
+    }
+}
