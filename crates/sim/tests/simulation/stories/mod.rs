@@ -1,5 +1,6 @@
 //! Each story brings about one interleaving on purpose, and ends with the audit's verdict.
 
+mod early_votes;
 mod points;
 mod restarts;
 mod takeovers;
@@ -111,6 +112,11 @@ impl Story {
         let verdict = self.world.verdict();
         assert!(verdict.violations.is_empty(), "{verdict}");
     }
+}
+
+fn on_the_lease_plane(mut story: Story) -> Story {
+    story.plane = Some(Plane::Lease);
+    story
 }
 
 fn copy(node: NodeId) -> CopyId {

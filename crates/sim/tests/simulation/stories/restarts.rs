@@ -3,11 +3,6 @@
 
 use super::*;
 
-fn on_the_lease_plane(mut story: Story) -> Story {
-    story.plane = Some(Plane::Lease);
-    story
-}
-
 #[test]
 fn a_voter_that_restarts_at_once_still_keeps_its_promise() {
     let mut story = on_the_lease_plane(Story::driven(Setup::default()));

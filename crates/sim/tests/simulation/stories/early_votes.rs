@@ -1,0 +1,138 @@
+//! A voter may sign a little before its older promises end, and hearing a gateway may shorten them.
+//! Both leave no slack, so these stories have the worst clocks and try every phase of a renewal.
+
+use super::*;
+
+fn in_every_phase(tell: impl Fn(Story)) {
+    for delay in (0..300).step_by(20) {
+        let mut story = on_the_lease_plane(Story::driven(Setup::default()));
+        story.inject_at(&[A, G1], |node| Fault::ClockRate(node, -10));
+        story.inject_at(&[B, C], |node| Fault::ClockRate(node, 10));
+        story.wait(1_000 + delay);
+        tell(story);
+    }
+}
+
+fn ends_with_a_successor_at_g2(story: Story) {
+    let holder = story.holder_at(G2);
+    story.end();
+    assert!(matches!(holder, Some(B | C)), "{holder:?}");
+}
+
+#[test]
+fn a_claimant_waits_out_the_promises_that_came_with_its_votes() {
+    in_every_phase(|mut story| {
+        story.part(&[A, G1], &[B, C, G2]);
+        story.until(Path::Claimed);
+        story.until(Path::Voted);
+        let voted_at = story.world.now();
+        story.until(Path::Leased);
+        let waited = story.world.now() - voted_at;
+        story.wait(500);
+        ends_with_a_successor_at_g2(story);
+        assert!(waited > ms(20), "nobody voted early");
+    });
+}
+
+#[test]
+fn a_voter_whose_early_vote_was_lost_names_its_promises_again() {
+    in_every_phase(|mut story| {
+        // B has no promises left, so only C's stand between it and the line.
+        story.cut(&[A], &[B]);
+        story.wait(2_000);
+        story.part(&[A, G1], &[B, C, G2]);
+        assert_eq!(story.until(Path::Claimed), B);
+        assert!((0..100).any(|_| story.until(Path::Voted) == C));
+        let lost = story.cut(&[C], &[B]);
+        story.wait(2);
+        story.heal(lost);
+        story.wait(500);
+        ends_with_a_successor_at_g2(story);
+    });
+}
+
+#[test]
+fn voters_that_hear_a_slow_gateway_but_cannot_fence_it_still_outwait_it() {
+    for heard_for in [300, 900, 2_000] {
+        in_every_phase(|mut story| {
+            story.part(&[A], &[B, C, G2]);
+            story.cut(&[B, C], &[G1]);
+            story.wait(heard_for);
+            story.cut(&[G1], &[B, C]);
+            story.wait(2_500 - heard_for);
+            ends_with_a_successor_at_g2(story);
+        });
+    }
+}
+
+#[test]
+fn the_clock_of_a_gateways_last_life_shortens_no_promise_made_for_this_one() {
+    let mut story = on_the_lease_plane(Story::driven(Setup::default()));
+    story.wait(5_000);
+    story.part(&[B, C], &[G1]);
+    story.restart(&[G1]);
+    story.wait(4_000);
+    assert_eq!(story.holder_at(G1), Some(A));
+    story.part(&[A, G1], &[B, C, G2]);
+    story.wait(2_000);
+    ends_with_a_successor_at_g2(story);
+}
+
+#[test]
+fn a_certificate_of_stale_votes_does_not_excuse_the_next_from_waiting() {
+    (0..300).step_by(20).for_each(a_claimant_is_granted_a_lease_that_has_long_expired);
+}
+
+fn a_claimant_is_granted_a_lease_that_has_long_expired(delay: u64) {
+    let mut story = on_the_lease_plane(Story::cold(Setup { copies: 5, ..Setup::default() }));
+    let nobody_has_g1 = story.part(&[A], &[G1]);
+    story.part(&[B, C, D, E], &[G1]);
+    story.part(&[A, C, D, E, G1], &[G2]);
+    let b_waits = story.part(&[B], &[G2]);
+    story.wait(4_000);
+    story.part(&[B], &[A, E]);
+    story.heal(b_waits);
+
+    // B claims an epoch, and its clock stops. C and then D promise it, restart and forget.
+    assert_eq!(story.until(Path::Claimed), B);
+    let stopped = story.inject(Fault::ClockRate(B, -100));
+    let (promises, to_d) = (story.clog(&[C, D], &[B]), story.clog(&[B], &[D]));
+    story.wait(10);
+    let to_c = story.cut(&[B], &[C]);
+    story.restart(&[C]);
+    story.wait(2_000);
+    story.heal(to_d);
+    story.wait(10);
+    let to_d = story.cut(&[B], &[D]);
+    story.restart(&[D]);
+    story.wait(2_000);
+
+    // Their promises elect B. C votes for its first lease, and forgets again.
+    story.heal(promises);
+    assert_eq!(story.until(Path::ElectedVacant), B);
+    story.heal([to_c, to_d].concat());
+    let to_d = story.clog(&[B], &[D]);
+    story.wait(10);
+    let b_from_c = story.part(&[B], &[C]);
+    story.restart(&[C]);
+    story.wait(2_000);
+
+    // A drives G1 in an older epoch, on C's word. Only now does D complete B's certificate.
+    story.part(&[A], &[D]);
+    story.heal(nobody_has_g1);
+    story.inject_at(&[A, G1], |node| Fault::ClockRate(node, -10));
+    story.inject(Fault::ClockRate(C, 10));
+    story.wait(2_000 + delay);
+    assert_eq!(story.holder_at(G1), Some(A));
+    story.part(&[A], &[C]);
+    story.wait(500);
+    story.heal(to_d);
+    assert_eq!(story.until(Path::Leased), B);
+
+    // B's next certificate has C's early vote in it.
+    story.heal([stopped, b_from_c].concat());
+    story.wait(2_000);
+    let holder = story.holder_at(G2);
+    story.end();
+    assert_eq!(holder, Some(B));
+}
