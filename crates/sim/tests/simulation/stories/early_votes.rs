@@ -1,4 +1,4 @@
-//! A voter may sign a little before its older promises end, and hearing a gateway may shorten them.
+//! A voter signs before its older promises end, and hearing a gateway may shorten them.
 //! Both leave no slack, so these stories have the worst clocks and try every phase of a renewal.
 
 use super::*;
@@ -35,18 +35,14 @@ fn a_claimant_waits_out_the_promises_that_came_with_its_votes() {
 }
 
 #[test]
-fn a_voter_whose_early_vote_was_lost_names_its_promises_again() {
+fn a_claimant_with_no_promises_of_its_own_waits_out_its_voters() {
     in_every_phase(|mut story| {
-        // B has no promises left, so only C's stand between it and the line.
-        story.cut(&[A], &[B]);
+        // C misses the renewals, and then is the only one who can take the line.
+        story.cut(&[A], &[C]);
         story.wait(2_000);
         story.part(&[A, G1], &[B, C, G2]);
-        assert_eq!(story.until(Path::Claimed), B);
-        assert!((0..100).any(|_| story.until(Path::Voted) == C));
-        let lost = story.cut(&[C], &[B]);
-        story.wait(2);
-        story.heal(lost);
-        story.wait(500);
+        story.part(&[B], &[G2]);
+        story.wait(2_500);
         ends_with_a_successor_at_g2(story);
     });
 }
