@@ -228,7 +228,7 @@ impl Term {
 
     /// The stamp that we last quoted. With it we can still try the gateway, and prolong no promise.
     fn standing_quote(&self, fresh: &Quote) -> Option<Quote> {
-        let lease = &self.granted.as_ref()?.certificate.body;
+        let lease = &self.newest_request()?.certificate.body;
         lease.quote_of(fresh.gateway).copied().filter(|_| covers(lease, fresh))
     }
 
@@ -293,12 +293,12 @@ impl Term {
     }
 
     fn quotes(&self, now: LocalTime, watch: &Watch, out: &Outbox) -> Vec<Quote> {
-        let granted = self.granted.as_ref().map(|granted| &granted.certificate.body);
+        let asked = self.newest_request().map(|request| &request.certificate.body);
         let is_ours = |quote: &Quote| match &self.token {
             Some(token) => token.terms.stamp_of(quote.gateway).is_some(),
             // A promise for a gateway that has just died could only keep our successor waiting.
             None => watch.last_heard(quote.gateway).is_some_and(|heard| {
-                let is_covered = granted.is_some_and(|lease| covers(lease, quote));
+                let is_covered = asked.is_some_and(|lease| covers(lease, quote));
                 heard.report.ready && (is_covered || now - heard.at < out.timing.cycle * 2)
             }),
         };

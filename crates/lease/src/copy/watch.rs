@@ -45,7 +45,7 @@ pub(super) struct Heard {
     patiently_at: PatientTime,
     /// Whether two scans or more were lost before this.
     pub was_missed: bool,
-    /// When it last showed that it hears us, by an echo or by obeying.
+    /// When it last showed that it hears us, by an echo, our fence or obeying us.
     heard_us_at: Option<LocalTime>,
     previous_life: Option<BootId>,
 
@@ -112,8 +112,10 @@ impl Watch {
             _ => (1, now),
         };
         let was_missed = last.is_some_and(|last| now - last.at > self.timing.cycle * 5 / 2);
-        let idle = report.idle.filter(|_| report.quote.fence.owner() == self.me);
-        let heard_us_at = last.and_then(|last| last.heard_us_at).max(idle.map(|idle| now - idle));
+        let is_just_fenced = last.is_some_and(|last| last.report.quote.fence < report.quote.fence);
+        let obeyed_at = report.idle.map(|idle| now - idle).or(is_just_fenced.then_some(now));
+        let obeyed_us_at = obeyed_at.filter(|_| report.quote.fence.owner() == self.me);
+        let heard_us_at = last.and_then(|last| last.heard_us_at).max(obeyed_us_at);
         *slot = Some(Heard {
             report,
             at: now,
