@@ -83,6 +83,27 @@ fn cut_and_dying_at_the_onset(seed: u64) -> Duration {
     darkest(stage, &[0, 2, 3])
 }
 
+/// One gateway goes deaf to every copy, and within 1.5 s the holder loses another.
+fn cut_beside_a_deaf_gateway(kind: Kind, seed: u64) -> Duration {
+    let mut stage = stage(kind, Takeover::Fence, seed);
+    stage.run(ms(200));
+    stage.line.roster().copy_ids().for_each(|copy| stage.cut_one_way(copy, GatewayId(3)));
+    stage.run(ms(seed * 13 % 1500));
+    stage.cut(stage.epoch().owner(), GatewayId(0));
+    darkest(stage, &[0, 1, 2])
+}
+
+/// Cuts the holder from the other copies. Returns how many elections follow.
+fn cut_from_peers(kind: Kind, seed: u64) -> usize {
+    let mut stage = stage(kind, Takeover::Fence, seed);
+    stage.run(ms(1000));
+    stage.events.clear();
+    let holder = stage.epoch().owner();
+    let peers = stage.line.roster().copy_ids().filter(|&copy| copy != holder);
+    peers.for_each(|peer| stage.cut(peer, holder));
+    upsets(stage, ms(4000)).0
+}
+
 /// The longest that one of these gateways goes without a command, from now on.
 fn darkest(mut stage: Stage, gateways: &[u8]) -> Duration {
     let struck = stage.time;
@@ -131,6 +152,29 @@ fn a_holder_that_loses_some_gateways_to_a_congested_network_is_replaced_within_t
             let dark = cut_from_gateways(kind, lost, dying, seed);
             assert!(dark < ms(2000), "{kind:?}, {lost} lost, seed {seed}: {dark:?}");
         }
+    }
+}
+
+#[test]
+fn a_gateway_that_dies_during_a_takeover_on_a_saturated_network_leaves_the_others_in_time() {
+    for seed in 0..400 {
+        let dark = cut_and_dying_at_the_onset(seed);
+        assert!(dark < ms(2000), "seed {seed}: {dark:?}");
+    }
+}
+
+#[test]
+fn a_deaf_gateway_does_not_make_a_takeover_on_a_saturated_network_late() {
+    for seed in 0..100 {
+        let dark = cut_beside_a_deaf_gateway(Kind::Saturated, seed);
+        assert!(dark < ms(2000), "seed {seed}: {dark:?}");
+    }
+}
+
+#[test]
+fn a_successor_keeps_the_line_while_gateways_that_the_old_holder_answered_wait_for_their_scans() {
+    for seed in 0..300 {
+        assert_eq!(cut_from_peers(Kind::Busy, seed), 1, "seed {seed}");
     }
 }
 
@@ -266,9 +310,11 @@ fn survey_of_lost_gateways() {
     };
     for kind in [Kind::Quiet, Kind::Congested, Kind::Saturated] {
         for (lost, dying) in [(1, false), (2, false), (1, true), (2, true)] {
-            let gaps = over_seeds(1000, |seed| cut_from_gateways(kind, lost, dying, seed));
+            let gaps = over_seeds(3000, |seed| cut_from_gateways(kind, lost, dying, seed));
             print(&format!("{kind:?}, {lost} lost, dying {dying}"), gaps);
         }
+        let gaps = over_seeds(3000, |seed| cut_beside_a_deaf_gateway(kind, seed));
+        print(&format!("{kind:?}, 1 lost, 1 deaf"), gaps);
     }
-    print("At the onset", over_seeds(2000, cut_and_dying_at_the_onset));
+    print("At the onset", over_seeds(3000, cut_and_dying_at_the_onset));
 }
