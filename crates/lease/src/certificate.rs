@@ -88,6 +88,11 @@ impl Lease {
     pub(crate) fn quote_of(&self, gateway: GatewayId) -> Option<&Quote> {
         self.quotes.iter().find(|quote| quote.gateway == gateway)
     }
+
+    /// Its quote from the same life of the same gateway as `other`.
+    pub(crate) fn quote_of_life(&self, other: &Quote) -> Option<&Quote> {
+        self.quote_of(other.gateway).filter(|ours| ours.stamp.boot() == other.stamp.boot())
+    }
 }
 
 /// A statement with its signatures.

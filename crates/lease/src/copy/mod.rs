@@ -3,6 +3,7 @@
 mod campaign;
 mod ceiling;
 mod handover;
+mod quoting;
 mod request;
 mod start;
 mod status;

@@ -3,8 +3,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use baton_model::{Copies, Epoch, Gateways, LocalTime, NodeId, Now, Stamp};
+use baton_model::{Copies, Epoch, LocalTime, NodeId, Now, Stamp};
 
+use super::quoting::Quoting;
 use super::request::Request;
 use super::watch::Watch;
 use crate::certificate::Voters;
@@ -32,11 +33,7 @@ pub(super) struct Term {
     next_renewal: LocalTime,
     renewal_is_due: bool,
     next_retry: LocalTime,
-    /// When we were elected, and when we had begun to canvass and to probe the gateways.
-    began: LocalTime,
-    canvassed: LocalTime,
-
-    next_probe: LocalTime,
+    quoting: Quoting,
     /// When each copy last voted.
     votes_at: Vec<Option<LocalTime>>,
 }
@@ -57,10 +54,7 @@ impl Term {
             next_renewal: now,
             renewal_is_due: false,
             next_retry: now,
-            began: now,
-            canvassed,
-
-            next_probe: now + out.timing.retry,
+            quoting: Quoting::new(now, canvassed, out),
             votes_at: vec![None; out.roster.copies.into()],
         }
     }
@@ -102,7 +96,7 @@ impl Term {
     ) -> Option<&Certificate<Lease>> {
         let certificate = &self.granted.as_ref()?.certificate;
         let may = self.is_leased(now, out) && quote.fence <= self.epoch;
-        (may && covers(&certificate.body, quote)).then_some(certificate)
+        (may && certificate.body.quote_of_life(quote).is_some()).then_some(certificate)
     }
 
     /// The copies that have voted lately.
@@ -177,7 +171,7 @@ impl Term {
     /// Asks for a new lease if one is due, or asks again for the last.
     fn renew(&mut self, now: LocalTime, watch: &Watch, rng: &mut fastrand::Rng, out: &mut Outbox) {
         let is_starting = watch.newest_obeyed() < self.epoch || !self.is_leased(now, out);
-        let Some(quotes) = self.quotes_of_listeners(now, is_starting, watch, out) else { return };
+        let Some(quotes) = self.quotes(now, is_starting, watch, out) else { return };
         let is_due = std::mem::take(&mut self.renewal_is_due)
             || self.cannot_wait(now, is_starting, &quotes, watch, out);
         if is_due && !quotes.is_empty() {
@@ -197,41 +191,6 @@ impl Term {
         }
     }
 
-    /// What a new lease would quote, or `None` if we are starting and no gateway hears us.
-    ///
-    /// Each fresh stamp of a gateway that is deaf would keep a successor waiting for one more lease.
-    fn quotes_of_listeners(
-        &mut self,
-        now: LocalTime,
-        is_starting: bool,
-        watch: &Watch,
-        out: &mut Outbox,
-    ) -> Option<Vec<Quote>> {
-        let quotes = self.quotes(now, watch, out);
-        if self.token.is_some() {
-            return Some(quotes);
-        }
-        let (reach, cycle) = (watch.reach(now), out.timing.cycle);
-        let hearing = |span| {
-            watch.listening(if now - self.began < span { self.canvassed } else { now - span })
-        };
-        let (sure, likely) = (hearing(cycle * 5 / 2), hearing(cycle * 4));
-        self.probe(now, if is_starting { reach } else { reach.without(sure) }, out);
-        if is_starting && reach.without(sure) == reach {
-            return None;
-        }
-        let quote = |fresh: Quote| {
-            if likely.contains(fresh.gateway) { Some(fresh) } else { self.standing_quote(&fresh) }
-        };
-        Some(quotes.into_iter().filter_map(quote).collect())
-    }
-
-    /// The stamp that we last quoted. With it we can still try the gateway, and prolong no promise.
-    fn standing_quote(&self, fresh: &Quote) -> Option<Quote> {
-        let lease = &self.newest_request()?.certificate.body;
-        lease.quote_of(fresh.gateway).copied().filter(|_| covers(lease, fresh))
-    }
-
     /// Whether to ask for a lease ahead of the next renewal.
     fn cannot_wait(
         &self,
@@ -243,10 +202,10 @@ impl Term {
     ) -> bool {
         let Some(newest) = self.newest_request() else { return true };
         let (lease, age) = (&newest.certificate.body, now - newest.at);
-        let meets_newcomer =
-            age >= out.timing.retry && quotes.iter().any(|quote| !covers(lease, quote));
+        let meets_newcomer = age >= out.timing.retry
+            && quotes.iter().any(|quote| lease.quote_of_life(quote).is_none());
         if is_starting {
-            meets_newcomer || age >= out.timing.cycle
+            meets_newcomer || age >= out.timing.cycle || has_just_fenced(lease, quotes)
         } else {
             meets_newcomer && !watch.served(now, |epoch| epoch == self.epoch).is_empty()
         }
@@ -275,15 +234,6 @@ impl Term {
         }
     }
 
-    /// A gateway that does not obey us gives no other sign of whether it hears.
-    fn probe(&mut self, now: LocalTime, doubted: Gateways, out: &mut Outbox) {
-        if !doubted.is_empty() && out.fires(now, &mut self.next_probe, out.timing.retry) {
-            for gateway in doubted.iter() {
-                out.send(gateway, Message::Probe);
-            }
-        }
-    }
-
     /// A stamp names its request, so two must differ even on a clock that stands still.
     fn unused_stamp(&self, now: LocalTime, out: &Outbox) -> Stamp {
         match self.newest_request().map(|request| request.certificate.body.asked) {
@@ -292,17 +242,21 @@ impl Term {
         }
     }
 
-    fn quotes(&self, now: LocalTime, watch: &Watch, out: &Outbox) -> Vec<Quote> {
-        let asked = self.newest_request().map(|request| &request.certificate.body);
-        let is_ours = |quote: &Quote| match &self.token {
-            Some(token) => token.terms.stamp_of(quote.gateway).is_some(),
-            // A promise for a gateway that has just died could only keep our successor waiting.
-            None => watch.last_heard(quote.gateway).is_some_and(|heard| {
-                let is_covered = asked.is_some_and(|lease| covers(lease, quote));
-                heard.report.ready && (is_covered || now - heard.at < out.timing.cycle * 2)
-            }),
-        };
-        watch.quotes(now).into_iter().filter(is_ours).collect()
+    /// What a new lease would quote, or `None` if there is no use in asking.
+    fn quotes(
+        &mut self,
+        now: LocalTime,
+        is_starting: bool,
+        watch: &Watch,
+        out: &mut Outbox,
+    ) -> Option<Vec<Quote>> {
+        if let Some(token) = &self.token {
+            let is_named = |quote: &Quote| token.terms.stamp_of(quote.gateway).is_some();
+            return Some(watch.quotes(now).into_iter().filter(is_named).collect());
+        }
+        let asked = self.requests.back().or(self.granted.as_ref());
+        let asked = asked.map(|request| &request.certificate.body);
+        self.quoting.quotes(now, is_starting, asked, watch, out)
     }
 
     fn ask(
@@ -328,7 +282,9 @@ impl Term {
     }
 }
 
-/// Whether the lease quotes the same life of that gateway.
-fn covers(lease: &Lease, quote: &Quote) -> bool {
-    lease.quote_of(quote.gateway).is_some_and(|ours| ours.stamp.boot() == quote.stamp.boot())
+/// Whether every gateway now shows the lease's epoch as its fence, which the lease does not say. A
+/// gateway that has co-signed for a token obeys only a lease that does.
+fn has_just_fenced(lease: &Lease, quotes: &[Quote]) -> bool {
+    let all_fenced = |quotes: &[Quote]| quotes.iter().all(|quote| quote.fence >= lease.epoch);
+    all_fenced(quotes) && !all_fenced(&lease.quotes)
 }

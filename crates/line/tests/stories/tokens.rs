@@ -115,6 +115,21 @@ fn a_gateway_that_loses_its_disk_learns_of_the_token_from_its_sibling() {
 }
 
 #[test]
+fn a_majority_that_returns_takes_the_line_from_the_survivor_without_losing_a_cycle() {
+    for phase in (0..100).step_by(10) {
+        let mut stage = without_a_majority();
+        grant(&mut stage, C, 0);
+        stage.run(ms(2000 + phase));
+        stage.log.clear();
+        stage.run(ms(300));
+        stage.heal();
+        stage.run(ms(3000));
+        assert!(!stage.epoch().is_token());
+        assert!(stage.gap() <= ms(120), "phase {phase}: {:?}", stage.gap());
+    }
+}
+
+#[test]
 fn a_starting_sibling_with_an_old_disk_answers_from_its_log() {
     after_a_token_that_the_majority_missed(|stage| {
         for gateway in [G1, G2] {

@@ -1,0 +1,61 @@
+//! Which stamps a majority's holder quotes in its next lease.
+//!
+//! Each fresh stamp binds the voters for one more lease. If its gateway is dead or deaf, no fence can
+//! release them, and a successor must wait. So a gateway is quoted afresh only while it shows that it
+//! hears us.
+
+use baton_model::{Gateways, LocalTime};
+
+use super::watch::Watch;
+use crate::outbox::Outbox;
+use crate::{Lease, Message, Quote};
+
+#[derive(Debug)]
+pub(super) struct Quoting {
+    /// When the canvass, and with it the probing of gateways, began.
+    canvassed: LocalTime,
+    elected: LocalTime,
+    next_probe: LocalTime,
+}
+
+impl Quoting {
+    pub fn new(now: LocalTime, canvassed: LocalTime, out: &Outbox) -> Self {
+        Self { canvassed, elected: now, next_probe: now + out.timing.retry }
+    }
+
+    /// What to quote after the lease that was `asked` for last. It is `None` if we are starting and
+    /// no gateway hears us.
+    pub fn quotes(
+        &mut self,
+        now: LocalTime,
+        is_starting: bool,
+        asked: Option<&Lease>,
+        watch: &Watch,
+        out: &mut Outbox,
+    ) -> Option<Vec<Quote>> {
+        let (reach, cycle) = (watch.reach(now), out.timing.cycle);
+        let listening = |span| {
+            watch.listening(if now - self.elected < span { self.canvassed } else { now - span })
+        };
+        let (doubted, likely) = (reach.without(listening(cycle * 5 / 2)), listening(cycle * 4));
+        self.probe(now, if is_starting { reach } else { doubted }, out);
+        if is_starting && doubted == reach {
+            return None;
+        }
+        let quote = |fresh: Quote| {
+            let heard = watch.last_heard(fresh.gateway).filter(|heard| heard.report.ready)?;
+            // With the stamp that we last quoted we can still try it, and prolong no promise.
+            let standing = asked.and_then(|lease| lease.quote_of_life(&fresh)).copied();
+            let may_live = standing.is_some() || now - heard.at < cycle * 2;
+            if may_live && likely.contains(fresh.gateway) { Some(fresh) } else { standing }
+        };
+        Some(watch.quotes(now).into_iter().filter_map(quote).collect())
+    }
+
+    /// A gateway that does not obey us gives no other sign of whether it hears.
+    fn probe(&mut self, now: LocalTime, gateways: Gateways, out: &mut Outbox) {
+        if !gateways.is_empty() && out.fires(now, &mut self.next_probe, out.timing.retry) {
+            gateways.iter().for_each(|gateway| out.send(gateway, Message::Probe));
+        }
+    }
+}
