@@ -10,6 +10,10 @@ const FRESH_MS = 500;
 const RETRY_MS = 200;
 const UNKNOWN = { value: null, quality: "pending" };
 
+/** A survivor that has lost its disk vouches for no setting, but the operator must see what the plant runs on. */
+const orInUse = (reading) =>
+  reading?.in_use === undefined ? reading : { ...reading, value: reading.in_use, quality: "unconfirmed" };
+
 export class Live {
   #line;
   #names = [];
@@ -68,7 +72,7 @@ export class Live {
 
   #take(readings) {
     this.#isFlowing = true;
-    for (const [name, point] of this.#points) point.latest = readings[name] ?? point.latest;
+    for (const [name, point] of this.#points) point.latest = orInUse(readings[name]) ?? point.latest;
     this.#record();
   }
 

@@ -41,5 +41,9 @@ pub fn purpose(point: &CatalogPoint) -> Option<Purpose> {
 pub async fn read(line: &LineClient, names: &[&str]) -> Result<BTreeMap<String, f64>> {
     let readings = points::read(line, names).await?;
     points::warn_unless_serving(readings.state);
-    Ok(readings.points.into_iter().filter_map(|(name, it)| Some((name, it.value?))).collect())
+    Ok(readings
+        .points
+        .into_iter()
+        .filter_map(|(name, it)| Some((name, it.value.or(it.in_use)?)))
+        .collect())
 }

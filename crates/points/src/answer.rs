@@ -36,6 +36,14 @@ pub struct Reading {
     pub quality: Quality,
     /// How long ago this copy last knew the value to be current. A steady value stays young.
     pub age: Option<Duration>,
+    /// What control uses for a written point that has no value, because the copy is a survivor whose
+    /// disk has lost data. It may be older than what the copy showed before.
+    pub in_use: Option<f64>,
+}
+
+impl Reading {
+    pub(crate) const NONE: Self =
+        Self { value: None, version: None, quality: Quality::Bad, age: None, in_use: None };
 }
 
 /// How far a reading can be trusted, from best to worst.

@@ -51,10 +51,17 @@ impl Error {
     }
 }
 
-/// The body of a read or a write. It borrows the names, which a JSON value would copy one by one.
+/// The body of a read. It borrows the names, which a JSON value would copy one by one.
 #[derive(Serialize)]
-struct Points<T> {
-    points: T,
+struct Read<'a> {
+    points: Vec<&'a str>,
+    accept_in_use: bool,
+}
+
+/// The same for a write.
+#[derive(Serialize)]
+struct Write<'a> {
+    points: BTreeMap<&'a str, &'a f64>,
 }
 
 /// A client of one copy. Clones share their connections, which are kept alive.
@@ -105,10 +112,10 @@ impl CopyClient {
         self.get("/v1/catalog").await
     }
 
-    /// Reads points by name.
+    /// Reads points by name. A survivor that has lost its disk may give `in_use` in place of a value.
     pub async fn read(&self, names: &[impl AsRef<str>]) -> Result<Readings, Error> {
-        let names: Vec<_> = names.iter().map(AsRef::as_ref).collect();
-        self.call(Method::POST, "/v1/read", &Points { points: names }).await
+        let points = names.iter().map(AsRef::as_ref).collect();
+        self.call(Method::POST, "/v1/read", &Read { points, accept_in_use: true }).await
     }
 
     /// Begins to watch points. The timeout covers only that beginning.
@@ -120,8 +127,8 @@ impl CopyClient {
 
     /// Writes points as one batch.
     pub async fn write(&self, values: &[(impl AsRef<str>, f64)]) -> Result<Written, Error> {
-        let values: BTreeMap<_, _> = values.iter().map(|(name, v)| (name.as_ref(), v)).collect();
-        self.call(Method::POST, "/v1/write", &Points { points: values }).await
+        let points = values.iter().map(|(name, v)| (name.as_ref(), v)).collect();
+        self.call(Method::POST, "/v1/write", &Write { points }).await
     }
 
     /// Asks for a one-shot action, or how it went. This is safe to repeat, at any copy.

@@ -122,7 +122,7 @@ mod tests {
 
     fn reading(version: &str, value: f64, quality: Quality) -> Reading {
         let (value, version) = (Some(value), Some(version.into()));
-        Reading { value, version, quality, age_ms: None }
+        Reading { value, version, quality, age_ms: None, in_use: None }
     }
 
     #[test]

@@ -9,6 +9,7 @@ use baton_admin::files;
 use baton_audit::LogEvent;
 use baton_model::Epoch;
 
+use crate::bad_input::refusal;
 use crate::harness::{Plant, RECIPE, SMALL, block_on, copy_tree, eventually, text};
 
 const GRANT: &str = "arbiter grant plant --line line-01 --survivor c";
@@ -212,6 +213,24 @@ fn a_dead_gateway_is_left_out_only_on_the_operators_word() {
     let warnings = text(output.stderr);
     assert!(output.status.success() && warnings.contains("leaves out g2"), "{warnings}");
     assert!(Epoch(plant.wait_for_command("g1", "c")).is_token());
+}
+
+#[test]
+fn a_survivor_that_lost_its_disk_refuses_to_read_a_setpoint_until_it_is_written_again() {
+    let plant = Plant::start("");
+    plant.site.ok(&format!("set {RECIPE}=77"));
+    wait_for_value_at_every_copy(&plant, 77.0);
+    plant.kill(&["a", "b", "c"]);
+    fs::remove_dir_all(&plant.process("a").data).unwrap();
+    plant.restart(&["a"]);
+    let grant = "arbiter grant plant --line line-01 --survivor a --yes";
+    eventually(|| plant.site.output(grant).status.success().then_some(()).ok_or("a token".into()));
+
+    let (token, read) = (plant.site.manifest().token, format!(r#"{{"points": ["{RECIPE}"]}}"#));
+    assert_eq!(refusal(&plant, "POST /v1/read", &token, &read), 503);
+    assert!(plant.site.ok(&format!("get {RECIPE}")).contains("in use, may be old"));
+    plant.site.ok(&format!("set {RECIPE}=78"));
+    assert_eq!(plant.site.value(RECIPE), 78.0);
 }
 
 #[test]

@@ -49,7 +49,7 @@ fn a_node_refuses_a_data_directory_that_is_busy_or_anothers() {
 }
 
 /// Sends one request as it stands, and returns the status of an answer that must be a problem.
-fn refusal(plant: &Plant, call: &str, token: &str, body: &str) -> u16 {
+pub fn refusal(plant: &Plant, call: &str, token: &str, body: &str) -> u16 {
     let mut stream = TcpStream::connect((plant.process("a").address, 7400)).unwrap();
     let headers = format!("Host: a\r\nConnection: close\r\nAuthorization: Bearer {token}");
     let length = body.len();

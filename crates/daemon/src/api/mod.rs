@@ -183,12 +183,15 @@ pub struct CatalogActuator {
 }
 
 /// A read.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ReadRequest {
     /// The names of the points.
     #[schema(example = json!(["R01-RCP001", "R01-FT101"]))]
     pub points: Vec<String>,
+    /// Whether a written point may come with `in_use` in place of a value. If not, such a read gets a 503.
+    #[serde(default)]
+    pub accept_in_use: bool,
 }
 
 /// The answer to a read.
@@ -211,6 +214,10 @@ pub struct Reading {
     pub quality: Quality,
     /// How old it is.
     pub age_ms: Option<u64>,
+    /// Only at a survivor whose disk has lost data, for a written point that has no `value`: what
+    /// control is using. It may be older than what this copy showed before.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub in_use: Option<f64>,
 }
 
 /// How far a value can be trusted.

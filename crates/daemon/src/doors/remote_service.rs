@@ -54,7 +54,8 @@ impl RemoteService {
     pub async fn read(&self, points: &[PointId]) -> Option<Vec<Reading>> {
         let mut readings = Vec::with_capacity(points.len());
         for slice in points.chunks(SLICE).map(<[_]>::to_vec) {
-            let (_, read) = self.ask(|service| async move { service.sample(&slice) }).await.ok()?;
+            let (_, read) =
+                self.ask(|service| async move { service.sample(&slice).await }).await.ok()?;
             readings.extend(read);
         }
         Some(readings)

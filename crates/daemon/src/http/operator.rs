@@ -44,7 +44,7 @@ async fn watch(
     JsonBody(request): JsonBody<WatchRequest>,
 ) -> Result<impl IntoResponse, Problem> {
     caller.charge(request.points.len());
-    let (first, watcher) = service.watch(&request)?;
+    let (first, watcher) = service.watch(&request).await?;
     let later =
         stream::unfold(watcher, async |mut watcher| Some((watcher.next().await.ok()?, watcher)));
     Ok(Sse::new(stream::iter([first]).chain(later).map(|news| Event::default().json_data(news))))

@@ -91,7 +91,7 @@ async fn read(
     JsonBody(request): JsonBody<ReadRequest>,
 ) -> Answer<Readings> {
     caller.charge(request.points.len());
-    Ok(Json(service.read(request.points)?))
+    Ok(Json(service.read(request).await?))
 }
 
 /// Writes points, all or none. After a 503 the write may or may not take effect.

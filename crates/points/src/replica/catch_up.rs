@@ -244,6 +244,7 @@ impl Replica {
 
     pub(super) fn announce_loss(&mut self) {
         let Some(loss) = self.log.label.loss else { return };
+        self.continuity.has_lost_data = true;
         self.report(Event::DiskLost(loss));
         if loss == Loss::Old {
             self.notify(Notice::OldDisk);

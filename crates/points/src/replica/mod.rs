@@ -2,6 +2,7 @@
 
 mod actions;
 mod catch_up;
+mod continuity;
 mod latches;
 mod peers;
 mod pending;
@@ -25,6 +26,8 @@ use baton_model::{BootId, CopyId, GatewayId, Line, LocalTime, NodeId, Now, Roste
 
 use self::actions::Actions;
 use self::catch_up::CatchUp;
+use self::continuity::Continuity;
+pub use self::continuity::Keeping;
 use self::latches::Latches;
 use self::peers::Peer;
 use self::pending::Pending;
@@ -74,6 +77,7 @@ pub struct Replica {
     ledger: Ledger,
     streams: Streams,
     log: Log,
+    continuity: Continuity,
 
     tickets: Tickets,
     writes: Writes,
@@ -122,6 +126,7 @@ impl Replica {
             ledger: Ledger::default(),
             streams,
             log: Log::new(label, registers.len()),
+            continuity: Continuity::new(registers.len()),
             registers,
             tickets: Tickets::default(),
             writes: Writes::default(),

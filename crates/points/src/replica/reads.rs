@@ -13,6 +13,7 @@ const STALE_CYCLES: u32 = 10;
 
 impl Replica {
     /// Reads points, all at one moment. An id that the catalog lacks has no value.
+    /// Readings for a client must then be [kept](Self::keep).
     pub fn read(&self, now: Now, points: &[PointId]) -> Result<Vec<Reading>, Error> {
         self.check_answering()?;
         let (written_age, is_surviving) =
@@ -27,6 +28,9 @@ impl Replica {
         let read = |&point: &PointId| match self.registers.of_point(point) {
             Some(register) => {
                 let (version, value) = self.written_value(register);
+                if self.may_be_backward(point, version) {
+                    return Reading { in_use: Some(value), ..Reading::NONE };
+                }
                 let is_unsaved = self.survivor.value_of(register).is_some();
                 let quality = if is_unsaved { Quality::Unsaved } else { best_written };
                 Reading {
@@ -34,6 +38,7 @@ impl Replica {
                     version: Some(version),
                     quality,
                     age: Some(written_age),
+                    in_use: None,
                 }
             }
             None => self.read_streamed(now, point, best_streamed),
@@ -42,10 +47,9 @@ impl Replica {
     }
 
     fn read_streamed(&self, now: Now, point: PointId, best: Quality) -> Reading {
-        let Some((stream, Sample { version, value, age })) = self.streams.get(now.local, point)
-        else {
-            return Reading { value: None, version: None, quality: Quality::Bad, age: None };
-        };
+        let sample = self.streams.get(now.local, point);
+        let sample = sample.filter(|(_, sample)| !self.may_be_backward(point, sample.version));
+        let Some((stream, Sample { version, value, age })) = sample else { return Reading::NONE };
         let value = value.is_finite().then_some(value.into());
         let quality = match value {
             None => Quality::Bad,
@@ -54,7 +58,7 @@ impl Replica {
             Some(_) if age >= self.line.timing.cycle * STALE_CYCLES => Quality::Stale,
             Some(_) => best,
         };
-        Reading { value, version: Some(version), quality, age: Some(age) }
+        Reading { value, version: Some(version), quality, age: Some(age), in_use: None }
     }
 
     pub(super) fn written_value(&self, register: Register) -> (Version, f64) {

@@ -78,22 +78,25 @@ impl Survivor {
     }
 }
 
+/// The start of the lower half of a token's generation, or for a majority's epoch, of the upper half.
+pub(super) fn counter_after(epoch: Epoch) -> u64 {
+    let is_upper = epoch.generation() > 0 && !epoch.is_token();
+    u64::from(epoch.generation()) << GENERATION_SHIFT
+        | u64::from(is_upper) << (GENERATION_SHIFT - 1)
+}
+
 impl Replica {
     pub(super) fn survive(&mut self, epoch: Epoch, reseed: bool) {
         self.survivor.token = Some(Token { reseed });
+        self.continuity.note_token(epoch);
         self.order_after_token_of(epoch);
         // Nobody can tell us whether these were saved, so they are the best that we have.
         let pending: Vec<_> = self.pending.batches().cloned().collect();
         pending.into_iter().for_each(|batch| self.show_unsaved(batch, true));
     }
 
-    /// Moves our counter into the lower half of a token's generation, or for a majority's epoch,
-    /// into the upper half.
     pub(super) fn order_after_token_of(&mut self, epoch: Epoch) {
-        if epoch.generation() > 0 {
-            let half = u64::from(!epoch.is_token()) << (GENERATION_SHIFT - 1);
-            self.writes.raise_counter(u64::from(epoch.generation()) << GENERATION_SHIFT | half);
-        }
+        self.writes.raise_counter(counter_after(epoch));
     }
 
     pub(super) fn write_unsaved(&mut self, batch: Batch, asker: Asker) -> Result<Ticket, Error> {
@@ -102,6 +105,7 @@ impl Replica {
         }
         let ticket = self.tickets.issue(self.now.local, asker)?;
         let batch = Batch { version: self.next_version(), ..batch };
+        batch.values.iter().for_each(|&(register, _)| self.note_version(register, batch.version));
         self.log.record(Record::Unsaved(batch.clone()));
         self.survivor.syncing.push_back((self.log.barrier(), ticket, batch));
         Ok(ticket)

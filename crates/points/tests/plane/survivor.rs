@@ -79,7 +79,8 @@ fn a_survivor_that_never_caught_up_sees_the_plant_and_keeps_its_writes_across_a_
     plane.survive(A, false);
     plane.request(A, Request::Refresh(Epoch::of_token(1, A)));
     assert!(matches!(plane.hosts[A.index()].notices.last(), Some(Notice::Refreshed { .. })));
-    assert_eq!(plane.shown(A), (0.0, Quality::Unconfirmed));
+    let reading = plane.read(A, plane.recipe(0)).unwrap();
+    assert_eq!((reading.value, reading.quality, reading.in_use), (None, Quality::Bad, Some(0.0)));
     write_unsaved(&mut plane, 1.0);
     plane.run_for(ms(200));
     assert_eq!(plane.read(A, plane.sensor(G1)).unwrap().quality, Quality::Good);
@@ -107,4 +108,17 @@ fn only_a_token_that_says_so_lets_empty_copies_reseed() {
     plane.request(A, Request::StopSurviving);
     assert!(plane.copies().all(|copy| plane.shown(copy) == (1.0, Quality::Good)));
     plane.save(C, 2.0);
+}
+
+#[test]
+fn a_read_waits_for_the_disk_but_not_for_one_that_hangs() {
+    let mut plane = Plane::serving(small_line(3));
+    plane.hosts[C.index()].is_disk_stalled = true;
+    plane.save(A, 1.0);
+    plane.run_for(ms(5));
+    assert_eq!(plane.shown(C), (1.0, Quality::Good));
+    let point = plane.recipe(0);
+    let keeping = plane.replica(C).keep(&[point]);
+    let waited = plane.run_until(ms(500), |plane| plane.replica(C).is_kept(keeping));
+    assert!(waited.is_some_and(|waited| waited > ms(100)), "{waited:?}");
 }

@@ -82,14 +82,15 @@ impl Judge {
         self.exchanges[call.0 - 1].answer.map(|(_, answer)| answer)
     }
 
+    /// The record of a read, which counts once it is [given](Self::read_given).
     pub fn read(
-        &mut self,
+        &self,
         t: Time,
         copy: CopyId,
         state: State,
         settled: bool,
         readings: &[(PointId, Reading)],
-    ) {
+    ) -> audit::Read {
         let points = readings.iter().map(|(point, reading)| audit::Reading {
             point: self.names[point].clone(),
             origin: match (self.line.catalog.kind(*point), reading.quality) {
@@ -100,8 +101,10 @@ impl Judge {
             value: reading.value,
             version: reading.version.map(spell),
         });
-        let read =
-            audit::Read { call: self.call(copy, t, t), state, settled, points: points.collect() };
+        audit::Read { call: self.call(copy, t, t), state, settled, points: points.collect() }
+    }
+
+    pub fn read_given(&mut self, read: audit::Read) {
         self.records.reads.push(read);
     }
 

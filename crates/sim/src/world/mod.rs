@@ -216,6 +216,7 @@ impl World {
         thread.step(self.now, readings, is_settled);
         let sleep = thread.sleep();
         self.inspect_step(at, plane);
+        self.give_kept_reads(at);
         if !self.drain(at, plane) {
             return;
         }

@@ -9,22 +9,53 @@ use tokio::sync::oneshot;
 
 use super::{Refusal, Service};
 use crate::access::{Caller, Role};
-use crate::api::{ActionRequest, ActionState, Quality, Reading, Readings, State, Written};
+use crate::api::{
+    ActionRequest, ActionState, Quality, ReadRequest, Reading, Readings, State, Written,
+};
 use crate::copy::change_log::{self, Change};
 use crate::copy::point_thread::{PointThread, Waiters};
 
 impl Service {
-    pub fn read(&self, names: Vec<String>) -> Result<Readings, Refusal> {
+    pub async fn read(&self, request: ReadRequest) -> Result<Readings, Refusal> {
+        let ReadRequest { points: names, accept_in_use } = request;
         let ids: Vec<_> = names.iter().map(|name| self.find(name)).collect::<Result<_, _>>()?;
-        let (state, readings) = self.sample(&ids)?;
+        let (state, readings) = self.sample(&ids).await?;
+        let doubtful = readings.iter().position(|reading| reading.in_use.is_some());
+        if let Some(at) = doubtful.filter(|_| !accept_in_use) {
+            return Err(Refusal::Unavailable(format!(
+                "{}: this survivor's disk has lost data, so its value may be older than one that it \
+                 showed before; write it again, or read with \"accept_in_use\": true",
+                names[at]
+            )));
+        }
         let readings = readings.into_iter().map(Reading::from);
         Ok(Readings { state, points: names.into_iter().zip(readings).collect() })
     }
 
-    /// The copy's state and the readings of these points, all at one moment.
-    pub fn sample(&self, points: &[PointId]) -> Result<(State, Vec<points::Reading>), Refusal> {
-        self.look(|thread, now| Ok((open_state(thread, now)?, thread.replica.read(now, points)?)))
-            .map_err(|error| self.refusal(error))
+    /// The copy's state and the readings of these points, all at one moment. It waits until
+    /// they are on our disk, so that no restart takes them back.
+    pub async fn sample(
+        &self,
+        points: &[PointId],
+    ) -> Result<(State, Vec<points::Reading>), Refusal> {
+        let sample = self
+            .look(|thread, now| Ok((open_state(thread, now)?, thread.replica.read(now, points)?)))
+            .map_err(|error| self.refusal(error))?;
+        if let Some(kept) = self.keep(points) {
+            kept.await.expect("every read is released");
+        }
+        Ok(sample)
+    }
+
+    /// The look that came before has called for the turn that begins the save.
+    fn keep(&self, points: &[PointId]) -> Option<oneshot::Receiver<()>> {
+        let mut thread = self.lock();
+        let keeping = thread.replica.keep(points);
+        (!thread.replica.is_kept(keeping)).then(|| {
+            let (reader, kept) = oneshot::channel();
+            thread.reads.push((keeping, reader));
+            kept
+        })
     }
 
     pub async fn write(
@@ -157,6 +188,7 @@ impl From<points::Reading> for Reading {
                 points::Quality::Bad => Quality::Bad,
             },
             age_ms: reading.age.map(|age| age.as_millis() as u64),
+            in_use: reading.in_use,
         }
     }
 }

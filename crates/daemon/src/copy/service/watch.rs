@@ -12,7 +12,7 @@ use baton_points::Quality;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
 
 use super::{Refusal, Service};
-use crate::api::{Readings, WatchRequest};
+use crate::api::{ReadRequest, Readings, WatchRequest};
 use crate::os::threads::Timer;
 
 /// All watchers look on this beat, and so share their wake-ups.
@@ -70,7 +70,7 @@ impl Service {
     }
 
     /// Begins a watch, and gives every point's first reading with it.
-    pub fn watch(&self, request: &WatchRequest) -> Result<(Readings, Watcher), Refusal> {
+    pub async fn watch(&self, request: &WatchRequest) -> Result<(Readings, Watcher), Refusal> {
         let every_ms = request.every_ms.unwrap_or(USUAL_EVERY_MS);
         if every_ms > LONGEST_EVERY_MS {
             return Err(Refusal::Invalid(format!("every_ms is {LONGEST_EVERY_MS} at most")));
@@ -95,7 +95,7 @@ impl Service {
             points,
             _share: share,
         };
-        Ok((watcher.look()?, watcher))
+        Ok((watcher.look().await?, watcher))
     }
 }
 
@@ -110,9 +110,9 @@ impl Watcher {
             // By multiples, so that watchers with one period look in the same wake-up.
             let news = if beat / self.period > self.looked_at / self.period {
                 self.looked_at = beat;
-                self.look()?
+                self.look().await?
             } else if must_speak {
-                self.service.read(Vec::new())?
+                self.service.read(ReadRequest::default()).await?
             } else {
                 continue;
             };
@@ -123,11 +123,11 @@ impl Watcher {
         }
     }
 
-    fn look(&mut self) -> Result<Readings, Refusal> {
+    async fn look(&mut self) -> Result<Readings, Refusal> {
         let Self { service, points, given, .. } = self;
-        let (state, readings) = service.sample(points)?;
+        let (state, readings) = service.sample(points).await?;
         let news = points.iter().zip(given).zip(readings).filter_map(|((&id, given), reading)| {
-            let shown = (reading.value, reading.quality);
+            let shown = (reading.value.or(reading.in_use), reading.quality);
             let is_news = given.replace(shown) != Some(shown);
             is_news.then(|| (service.line().catalog.point(id).name.to_owned(), reading.into()))
         });

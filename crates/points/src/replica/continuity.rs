@@ -1,0 +1,93 @@
+//! Reads never go backward, even at a survivor that has restarted and has nobody to catch up from.
+//!
+//! Such a copy has only its own disk, so a reading is given out only once it is *kept* there. Most
+//! are kept before they are shown. The rest were saved without us, and are worth a sync of their own
+//! only when somebody reads them.
+//!
+//! If the disk is known to have lost data, nothing says what we showed before. But all of that came
+//! before our token, so we give out what is ordered after the token and nothing else.
+
+use baton_model::{Epoch, PointId, PointKind};
+
+use super::Replica;
+use super::survivor::counter_after;
+use crate::Version;
+use crate::log::SaveNumber;
+use crate::publisher::incarnation_of_token;
+use crate::registers::Register;
+
+/// What some readings wait for before they may be given out.
+#[derive(Clone, Copy, Debug)]
+pub struct Keeping(SaveNumber);
+
+#[derive(Clone, Debug)]
+pub(super) struct Continuity {
+    /// For each register, the latest version that we hold, and the save that puts it on our disk.
+    held: Vec<(Version, SaveNumber)>,
+    /// The latest save that a reader waits for.
+    pub awaited: SaveNumber,
+    /// The first token of this life.
+    token: Option<Epoch>,
+    /// Whether our disk is known to have lost data before this life.
+    pub has_lost_data: bool,
+}
+
+impl Continuity {
+    pub fn new(registers: usize) -> Self {
+        let held = vec![(Version::INITIAL, SaveNumber::default()); registers];
+        Self { held, awaited: SaveNumber::default(), token: None, has_lost_data: false }
+    }
+
+    pub fn note(&mut self, register: Register, version: Version, save: SaveNumber) {
+        let held = &mut self.held[register.0 as usize];
+        if version > held.0 {
+            *held = (version, save);
+        }
+    }
+
+    pub fn note_token(&mut self, epoch: Epoch) {
+        self.token.get_or_insert(epoch);
+    }
+}
+
+impl Replica {
+    /// Begins to put on our disk what was just [read](Self::read) of these points. Give the readings
+    /// to a client only once they [are kept](Self::is_kept), which they usually are at once.
+    pub fn keep(&mut self, points: &[PointId]) -> Keeping {
+        let written = points.iter().filter_map(|&point| self.registers.of_point(point));
+        let eras = (0..self.streams.len()).map(|stream| self.registers.of_stream(stream));
+        let saves = written.chain(eras).map(|register| self.continuity.held[register.0 as usize].1);
+        let save = saves.max().unwrap_or_default();
+        self.log.hasten(save);
+        self.continuity.awaited = self.continuity.awaited.max(save);
+        Keeping(save)
+    }
+
+    /// Whether readings may be given out. A disk that fails or hangs is not waited for, because it
+    /// must not blind the operator.
+    pub fn is_kept(&self, Keeping(save): Keeping) -> bool {
+        self.log.has_synced(save) || self.log.is_ailing()
+    }
+
+    /// Whether an earlier life of ours may have shown something later than this version of a point.
+    pub(super) fn may_be_backward(&self, point: PointId, version: Version) -> bool {
+        self.token_since_loss().is_some_and(|token| {
+            let first = match self.line.catalog.kind(point) {
+                PointKind::Written => counter_after(token),
+                PointKind::Measured(_) => incarnation_of_token(token),
+                PointKind::Computed => token.0,
+            };
+            version.major < first
+        })
+    }
+
+    /// The least incarnation whose sensors we may give out. Gateways are asked to move above it.
+    pub(super) fn least_incarnation(&self) -> u64 {
+        self.token_since_loss().map_or(0, incarnation_of_token)
+    }
+
+    /// A loss no longer matters once we have caught up, and so hold all that a majority does.
+    fn token_since_loss(&self) -> Option<Epoch> {
+        self.continuity.token.filter(|_| self.continuity.has_lost_data && !self.is_caught_up())
+    }
+}
