@@ -100,6 +100,7 @@ mod on_one_line {
         a_token_lets_one_survivor_drive_for_one_outage: "arbiter", "G2 G3";
         two_survivors_never_both_drive: "two-tokens", "G2 G3";
         empty_copies_reseed_from_a_survivor: "reseed", "";
+        a_restarted_survivor_never_reads_backward: "restarted-survivor", "G2";
         no_dose_runs_twice_across_takeovers: "actions", "G8";
         clocks_within_a_tenth_break_nothing: "clocks", "G2 G3 G4";
     }

@@ -1,6 +1,7 @@
 //! The checks, and the count of what they find.
 
 mod actions;
+mod continuity;
 mod epochs;
 mod leases;
 mod reads;
@@ -24,6 +25,7 @@ pub(crate) fn all(records: &Records, output: &Output<'_>, verdicts: &mut Verdict
     let index = write_index::WriteIndex::of(records);
     writes::check(records, &index, verdicts);
     reads::check(records, &index, verdicts);
+    continuity::check(records, verdicts);
     actions::check(records, verdicts);
 }
 

@@ -1,6 +1,4 @@
-//! G5 and G6: what a read may show.
-
-use std::collections::HashMap;
+//! G5: what a read may show.
 
 use super::Verdicts;
 use super::write_index::{PointWrites, WriteIndex, describe};
@@ -22,7 +20,6 @@ pub(super) fn check(records: &Records, index: &WriteIndex<'_>, verdicts: &mut Ve
             }
         }
     }
-    never_go_backward(records, verdicts);
 }
 
 /// Replication is asynchronous, so a read owes only the writes saved before its copy started,
@@ -84,73 +81,4 @@ fn was_written(
         let copy = &call.copy;
         format!("{copy} showed {point} = {value:?} at version {version}, which nobody wrote")
     });
-}
-
-/// Sweeps through the reads in the order in which they began. Each is held against the highest
-/// versions in the reads of its copy that had ended by then.
-fn never_go_backward(records: &Records, verdicts: &mut Verdicts<'_>) {
-    let mut by_beginning: Vec<_> = records.reads.iter().collect();
-    let mut by_end = by_beginning.clone();
-    by_beginning.sort_by_key(|read| read.call.begun);
-    by_end.sort_by_key(|read| read.call.ended);
-    let mut ended = by_end.into_iter().peekable();
-    // What binds less is kept apart, so that it cannot hide what binds more.
-    let mut highest = HashMap::new();
-    for read in by_beginning {
-        while let Some(earlier @ Read { call, points, .. }) =
-            ended.next_if(|r| r.call.ended < read.call.begun)
-        {
-            for reading in points {
-                let floors: &mut [Option<Floor<'_>>; 3] =
-                    highest.entry((&call.copy, &reading.point)).or_default();
-                let high = &mut floors[match reading.origin {
-                    Origin::Unsaved => 2,
-                    _ => usize::from(earlier.state == State::Survivor),
-                }];
-                if reading.version.is_some() && high.is_none_or(|h| reading.version >= h.0.version)
-                {
-                    *high = Some((reading, earlier));
-                }
-            }
-        }
-        for reading in &read.points {
-            let key = (&read.call.copy, &reading.point);
-            for &floor in highest.get(&key).into_iter().flatten().flatten() {
-                is_no_older(read, reading, floor, verdicts);
-            }
-        }
-    }
-}
-
-/// A reading that later ones must not fall below, and the read that showed it.
-type Floor<'a> = (&'a Reading, &'a Read);
-
-fn is_no_older(
-    read: &Read,
-    shown: &Reading,
-    (floor, earlier): Floor<'_>,
-    verdicts: &mut Verdicts<'_>,
-) {
-    let Call { copy, ended, .. } = &read.call;
-    let has_restarted = || verdicts.conditions.was_down(copy, earlier.call.begun, *ended);
-    let is_exempt = match shown.origin {
-        Origin::Live if shown.version.is_none() => true,
-        // No majority has an unsaved value, so it binds only until its copy restarts.
-        Origin::Unsaved => has_restarted(),
-        _ if floor.origin == Origin::Unsaved => has_restarted(),
-        // A survivor shows a gateway's new life without a majority to remember that it did.
-        Origin::Live if earlier.state == State::Survivor => has_restarted(),
-        // A survivor need not have caught up since it started.
-        Origin::Live | Origin::Written => read.state == State::Survivor && has_restarted(),
-    };
-    if !is_exempt {
-        verdicts.test(Promise::G6, *ended, shown.version >= floor.version, || {
-            let (point, version) = (&shown.point, describe(shown.version.as_ref()));
-            let floor = describe(floor.version.as_ref());
-            format!(
-                "{copy} showed version {version} of {point} after {floor} at {}",
-                earlier.call.ended
-            )
-        });
-    }
 }

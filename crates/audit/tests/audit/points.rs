@@ -98,6 +98,7 @@ fn a_survivor_may_lack_saved_writes_and_show_unsaved_ones() {
     story.read("b", 600..601, &[("p", 3.0, "v9")]).but(|read| {
         (read.state, read.points[0].origin) = (State::Survivor, Origin::Unsaved);
     });
+    story.fault(740..750, FaultKind::DiskLost("b".into()));
     story.restart("b", 700..800).read("b", 900..901, &[("p", 3.0, "v3")]).settled().keeps(G5);
 }
 
@@ -217,11 +218,12 @@ fn settled_copies_must_agree_on_a_write_in_doubt() {
 }
 
 #[test]
-fn a_sensor_may_fall_below_what_a_survivor_showed_but_not_below_what_came_before() {
+fn a_lost_disk_may_take_a_sensor_below_what_a_survivor_showed_but_not_below_what_came_before() {
     let after_restart = |shown| {
         let mut story = line();
         story.read("b", 100..101, &[NEW]).read("b", 200..201, &[("p", 4.0, "v4")]);
         story.but(|read| read.state = State::Survivor);
+        story.fault(340..350, FaultKind::DiskLost("b".into()));
         story.restart("b", 300..400).read("b", 500..501, &[shown]);
         story.0.reads.iter_mut().for_each(|read| read.points[0].origin = Origin::Live);
         story
@@ -231,11 +233,39 @@ fn a_sensor_may_fall_below_what_a_survivor_showed_but_not_below_what_came_before
 }
 
 #[test]
-fn an_unsaved_value_may_vanish_only_in_a_restart() {
+fn an_unsaved_value_may_vanish_only_with_its_disk() {
     let mut story = line();
     story.read("b", 100..101, &[NEW]).but(|read| read.points[0].origin = Origin::Unsaved);
     story.read("b", 500..501, &[OLD]).but(|read| read.points[0].origin = Origin::Live);
     story.breaks(&[G6]);
     story.restart("b", 300..400).read("b", 600..601, &[OLD]);
-    story.but(|read| read.points[0].origin = Origin::Live).keeps(G6);
+    story.but(|read| read.points[0].origin = Origin::Live).breaks(&[G6]);
+    story.fault(340..350, FaultKind::DiskLost("b".into())).keeps(G6);
+}
+
+#[test]
+fn a_restarted_survivor_may_go_back_only_if_its_disk_had_hung_filled_or_been_rolled_back() {
+    let after = |fault: fn(Name) -> FaultKind, during| {
+        let mut story = line();
+        story.read("b", 100..101, &[OLD]).read("b", 2_000..2_001, &[NEW]);
+        story.restart("b", 3_000..4_000).read("b", 5_000..5_001, &[OLD]);
+        story.but(|read| read.state = State::Survivor).fault(during, fault("b".into()));
+        story
+    };
+    after(FaultKind::Other, 3_400..3_500).breaks(&[G6]);
+    after(FaultKind::DiskLost, 3_400..3_500).breaks(&[G6]);
+    after(FaultKind::DiskStalled, 1_000..1_400).breaks(&[G6]);
+    after(FaultKind::DiskStalled, 1_000..2_500).keeps(G6);
+    after(FaultKind::DiskFull, 1_000..2_500).keeps(G6);
+    after(FaultKind::DiskRolledBack, 3_400..3_500).keeps(G6);
+}
+
+#[test]
+fn only_a_survivor_whose_disk_was_damaged_may_have_no_value_for_a_written_point() {
+    let mut story = line();
+    story.read("b", 100..101, &[OLD]).read("b", 150..151, &[NEW]);
+    story.restart("b", 300..400).read("b", 500..501, &[("p", 0.0, "")]);
+    story.but(|read| read.state = State::Survivor).breaks(&[G6]);
+    story.fault(340..350, FaultKind::DiskLost("b".into())).keeps(G6);
+    story.read("b", 600..601, &[("p", 0.0, "")]).breaks(&[G6]);
 }

@@ -28,8 +28,8 @@ pub const NAMED: &[(&str, &str)] = &named! {
     "stuck-drive" "rolling-restart"
     "one-way-cuts" "lost-gateways" "deaf-copy" "flapping-copy" "dead-gateway" "two-of-four"
     "stalled-disks" "full-disk" "lost-copy-disk" "lost-gateway-disk" "unconfirmed-rollback"
-    "blackout" "provisional" "strict" "arbiter" "two-tokens" "reseed" "actions" "clocks"
-    "control-state"
+    "blackout" "provisional" "strict" "arbiter" "two-tokens" "reseed" "restarted-survivor"
+    "actions" "clocks" "control-state"
 };
 
 /// A drill.

@@ -3,6 +3,7 @@
 mod early_votes;
 mod points;
 mod restarts;
+mod survivors;
 mod takeovers;
 mod tokens;
 

@@ -9,7 +9,7 @@ impl Story {
         self.world.writable_points()[0]
     }
 
-    fn write_at(&mut self, node: NodeId) -> CallId {
+    pub(super) fn write_at(&mut self, node: NodeId) -> CallId {
         self.world.write(copy(node), &[self.station()])
     }
 
@@ -17,7 +17,7 @@ impl Story {
         self.world.answer(write).and_then(Answer::saved).is_some()
     }
 
-    fn shown_at(&mut self, node: NodeId) -> Option<f64> {
+    pub(super) fn shown_at(&mut self, node: NodeId) -> Option<f64> {
         let station = self.station();
         self.world.read(copy(node))?.into_iter().find(|(point, _)| *point == station)?.1.value
     }

@@ -1,0 +1,76 @@
+//! What a survivor shows when it has restarted, and has nobody to catch up from.
+
+use baton_points::Reading;
+
+use super::*;
+
+impl Story {
+    fn make_survivor(&mut self, node: NodeId) {
+        self.wait(4_000);
+        let token = self.token_for(node, ms(60_000));
+        self.world.present(copy(node), token);
+        self.wait(500);
+        assert_eq!(self.holder_at(G1), Some(node));
+    }
+
+    /// G1's hand station, a sensor and a computed point.
+    fn readings_at(&mut self, node: NodeId) -> [Reading; 3] {
+        let readings = self.world.read(copy(node)).expect("it answers");
+        [0, 1, 2].map(|index| readings[index].1)
+    }
+}
+
+#[test]
+fn a_survivor_shows_a_write_that_it_did_not_help_to_save_and_showed_just_before_a_blackout() {
+    let mut story = Story::driven(Setup::default());
+    let write = story.write_at(A);
+    while story.shown_at(C) != Some(write.value()) {
+        story.wait(1);
+    }
+    story.wait(5);
+    story.inject_at(&[A, B], Fault::PowerCut);
+    story.restart(&[C, G1, G2]);
+    story.make_survivor(C);
+    assert_eq!(story.shown_at(C), Some(write.value()));
+    story.end();
+}
+
+#[test]
+fn a_survivor_whose_disk_is_empty_or_old_gives_a_setpoint_no_value_until_it_is_written_again() {
+    for damage in [Damage::Empty, Damage::Old] {
+        let mut story = Story::driven(Setup::default());
+        let before = story.write_at(A);
+        story.wait(1_000);
+        assert_eq!(story.shown_at(C), Some(before.value()));
+        story.inject_at(&[A, B], Fault::Kill);
+        story.restart_with(C, damage);
+        story.make_survivor(C);
+        let driven = story.world.last_accepted(GatewayId(0)).unwrap().station;
+        let [station, ..] = story.readings_at(C);
+        assert_eq!((station.value, station.version, station.in_use), (None, None, Some(driven)));
+
+        let after = story.write_at(C);
+        story.wait(100);
+        assert_eq!(story.shown_at(C), Some(after.value()));
+        story.end();
+    }
+}
+
+#[test]
+fn a_survivor_that_lost_its_disk_in_a_blackout_shows_sensors_and_outputs_later_than_before() {
+    let mut story = Story::driven(Setup::default());
+    // A gateway's incarnation rises as it restarts, and only the copies remember how far.
+    for _ in 0..5 {
+        story.restart(&[G1]);
+        story.wait(4_000);
+    }
+    let [_, sensor, output] = story.readings_at(C);
+    story.inject_at(&[A, B], Fault::PowerCut);
+    story.restart_with(C, Damage::Empty);
+    story.restart(&[G1, G2]);
+    story.make_survivor(C);
+    let [_, later_sensor, later_output] = story.readings_at(C);
+    assert!(sensor.version.is_some() && later_sensor.version > sensor.version);
+    assert!(output.version.is_some() && later_output.version > output.version);
+    story.end();
+}
