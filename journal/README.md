@@ -15,6 +15,7 @@ The baseline, against which later figures are compared, is commit `c32ab63`. Thr
 - [The gateways clock the cycle](gateways-clock-the-cycle.md): one mechanism for rhythm, retry and detection.
 - [Revoking a lease instead of outliving it](takeover-by-fence.md): noticing a failure without being fooled, and where each millisecond goes.
 - [When a holder loses some of its gateways](when-a-holder-loses-some-gateways.md): two late takeovers in a long drill, the class behind them, and a promise that counts from the stamp.
+- [Votes ahead of the fence](votes-ahead-of-the-fence.md): the claimant keeps its voters' promises, which saves a round trip and the 2 s; and a first form that was unsafe.
 - [The gap, measured](the-gap-measured.md): three designs on three networks, against the baseline and etcd, and the targets missed.
 - [A token is a change of voters](tokens-as-leases.md), not a second protocol.
 - [A gateway with an old disk](a-gateway-with-an-old-disk.md): a limit that was really a bug, and why some of it must remain.

@@ -35,7 +35,7 @@ A holder cut from its peers alone still answers every scan. There the gateway co
 ## Where the milliseconds go
 
 On a healthy network the gap is 167 ms: 100 for the cycle itself, 64 for four complaints, and about 3
-for the four round trips, the signatures and the first cycle's computing. The 64 ms outwaits a holder's
+for the round trips (then four, [now three](votes-ahead-of-the-fence.md)), the signatures and the first cycle's computing. The 64 ms outwaits a holder's
 scheduler, not the network. An idle thread on the test machine was woken up to 35 ms late while
 60 nodes were being restarted, so we left it.
 
@@ -92,7 +92,7 @@ We expected more of the canvass, since it measures the network just when it matt
 
 **Why does a lease still lapse?** Five did in 50 congested line-hours, so the earlier zero was luck. A lease is good for 1,227 ms from its stamp, but on that network it can be some 550 ms old
 before the next one reaches the gateway, and among millions of bursts a few outlast the rest. The holder now renews twice as often while the pace is over half a cycle. The same 50 line-hours then had **no lapse**,
-and 9 needless takeovers against 7. A healthy or busy network sees no change.
+and 9 needless takeovers against 7. A healthy or busy network sees no change. That zero was luck too: a later 100 line-hours had three lapses.
 
 ## Not built
 

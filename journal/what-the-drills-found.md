@@ -111,4 +111,4 @@ every copy for 3 s. **Twenty seconds later no line had come back.** The plant's 
 ### The third run: failed
 
 At `bbd53f9`, the same seed applied 49,214 faults, with 7,639 changes of holder. No line was stuck, and every promise but one held. **G4 was broken in 1 of 1,519 checks**, by 46 ms: on a congested network, a holder lost a peer and two gateways,
-and one of those gateways was then cut off altogether. [A change since](when-a-holder-loses-some-gateways.md#what-remains) makes that episode late in 0.9% of tries instead of 2.4%. So the drill would probably pass now, but by luck and not by margin, and it has not been run again.
+and one of those gateways was then cut off altogether. [Tuning](when-a-holder-loses-some-gateways.md#where-tuning-ran-out) made that episode late in 0.9% of tries instead of 2.4%. A pass would then have been luck, so we did not run the drill again until [a change of protocol](votes-ahead-of-the-fence.md) had made it 0.02%.

@@ -74,7 +74,7 @@ So a gateway that has had no command for five cycles is now quoted with its old 
 The form with probes failed `a_holder_that_loses_some_gateways_to_a_congested_network…` at 2,018 ms, and the test was left as it was. That run was the only late one of 2,000, so the test's margin on the saturated network is thin, whichever form is used.
 A hysteresis of 600 ms would buy 100 ms there, but it raised needless takeovers from 20 to 73 in ten hours.
 
-## What remains
+## Where tuning ran out
 
 The third long drill broke G4 once, by 46 ms, in the very episode that had broken it on line 20. Its logs show the fence arriving at 1,582 ms: four paces allow for the hops, but not for losses on them. We put that episode on virtual time, 2,000 times.
 
@@ -86,8 +86,5 @@ The third long drill broke G4 once, by 46 ms, in the very episode that had broke
 | Seven, and a lease of 1,400 ms | 1,643; 1,919 | 6 | 813 | 2 |
 | Seven, and a lease of 1,300 ms | 1,548; 1,842 | 0 | 748 | 6 |
 
-So when a gateway dies during a takeover, on a congested network whose queue is full, **up to 1 run in 100 still takes over 2 s**. The worst of those 2,000 took 2,153 ms. Without the full queue it is about 1 in 1,000.
-The lease is 1,500 ms, three hops follow it, and a burst of loss can fall on any. The audit does not excuse this, and [Promises](../docs/promises.md) states it.
-
-Tuning has run out, and there are two ways on. A lease of 1,300 ms keeps the promise here, and pays in lapses. Or voters could sign *ahead*, naming a time that the gateway must wait from when it first sees the signature, so that the last hops
-and their losses fall inside the wait. That would pay nothing, but it is a new safety rule, and needs the model check first. Neither has been done.
+So when a gateway died during a takeover, on a congested network whose queue was full, up to 1 run in 100 still took over 2 s. The lease is 1,500 ms, three hops followed it, and a burst of loss could fall on any.
+A lease of 1,300 ms keeps the promise here, and pays in lapses. We changed the protocol instead, so that the hops fall inside the wait: see [Votes ahead of the fence](votes-ahead-of-the-fence.md).
