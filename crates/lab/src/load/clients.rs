@@ -16,8 +16,6 @@ use super::tally::{Fate, Tally, WriteSample};
 use super::targets::{Setting, Targets};
 use crate::clock;
 
-/// Each unanswered request holds a connection. Beyond this many in the plant, new ones are shed.
-pub(super) const MAX_IN_FLIGHT: usize = 8192;
 /// Enough to outlast an action's deadline, even if every copy refuses at once.
 const ACTION_ATTEMPTS: usize = 40;
 const ACTION_PAUSE: Duration = Duration::from_millis(200);
@@ -29,6 +27,7 @@ pub(super) struct Clients {
     pub copies: Vec<Lookout>,
     pub targets: Arc<Targets>,
     pub history: History,
+    /// The whole plant's. A request that finds no permit is shed.
     pub in_flight: Arc<Semaphore>,
     pub tally: Mutex<Tally>,
 }

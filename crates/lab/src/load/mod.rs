@@ -29,7 +29,7 @@ use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
 
-use self::clients::{Clients, MAX_IN_FLIGHT};
+use self::clients::Clients;
 use self::lookout::Lookout;
 use self::pacer::Pacer;
 use self::recorder::Recorder;
@@ -40,6 +40,10 @@ use crate::clock;
 
 /// How long connected copies are given to converge, once the last write has been answered.
 const QUIET: Duration = Duration::from_secs(3);
+/// In a tenfold burst, up to 500 requests wait for a line's silent copy until they time out.
+const IN_FLIGHT_PER_LINE: usize = 512;
+/// Enough to overload one line.
+const LEAST_IN_FLIGHT: usize = 8192;
 
 /// The clients of a running plant. Its methods block, and may be called from many threads.
 pub struct Load {
@@ -47,6 +51,7 @@ pub struct Load {
     lines: Vec<Arc<Clients>>,
     /// What each line's history will end with.
     runs: Vec<Run>,
+    most_in_flight: usize,
     pacer: Pacer,
     recorder: Recorder,
     rng: Mutex<Rng>,
@@ -75,7 +80,8 @@ impl Load {
         let targets = Arc::new(runtime.block_on(Targets::survey(&first))?);
         let (recorder, histories) = Recorder::start(&plant.join("history"), &names)
             .context("cannot start the clients' history")?;
-        let in_flight = Arc::new(Semaphore::new(MAX_IN_FLIGHT));
+        let most_in_flight = most_in_flight(names.len(), most_files as usize);
+        let in_flight = Arc::new(Semaphore::new(most_in_flight));
         let clients = |(line, history): (&&str, _)| {
             Arc::new(Clients {
                 line: line.to_string(),
@@ -95,7 +101,7 @@ impl Load {
         let runs = names.iter().map(|line| begin_run(manifest, line, timing)).collect();
         let mut rng = Rng::with_seed(seed);
         let pacer = Pacer::start(lines.clone(), workload, runtime.handle().clone(), rng.fork());
-        Ok(Self { runtime, lines, runs, pacer, recorder, rng: Mutex::new(rng) })
+        Ok(Self { runtime, lines, runs, most_in_flight, pacer, recorder, rng: Mutex::new(rng) })
     }
 
     /// Changes what the clients ask from now on.
@@ -181,7 +187,7 @@ impl Load {
     /// Ends the workload, and waits for the last answers.
     fn drain(&self) {
         self.set_workload(Workload::default());
-        _ = self.block_on(self.lines[0].in_flight.acquire_many(MAX_IN_FLIGHT as u32));
+        _ = self.block_on(self.lines[0].in_flight.acquire_many(self.most_in_flight as u32));
     }
 
     fn line(&self, name: &str) -> &Arc<Clients> {
@@ -191,6 +197,11 @@ impl Load {
     fn fork_rng(&self) -> Rng {
         self.rng.lock().expect("drawing does not panic").fork()
     }
+}
+
+/// Each unanswered request holds a connection. As many again may lie idle after an outage.
+fn most_in_flight(lines: usize, most_files: usize) -> usize {
+    (lines * IN_FLIGHT_PER_LINE).min(most_files / 2).max(LEAST_IN_FLIGHT)
 }
 
 fn begin_run(manifest: &Manifest, line: &str, timing: Timing) -> Run {
