@@ -17,19 +17,25 @@ use tokio::io::unix::AsyncFd;
 
 const OPEN: &str = "the runtime outlives its tasks";
 
+/// Nine times the weight of an ordinary thread.
+const URGENT_NICENESS: i32 = -10;
+/// The shortest turn that Linux grants.
+const URGENT_TURN: Duration = Duration::from_micros(100);
+
 /// Starts a thread under the name that `ps` and profilers show.
 pub fn spawn(name: &str, run: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
     thread::Builder::new().name(name.into()).spawn(run)
 }
 
-/// [`spawn`], at a real-time priority if one is given. A stopped line is worse than a late cycle, so
-/// a thread that is refused the priority runs without it.
+/// [`spawn`], ahead of ordinary threads, and at a real-time priority if one is given. A stopped line
+/// is worse than a late cycle, so a thread that is refused either runs without it.
 pub fn spawn_urgent(
     name: &'static str,
     priority: Option<u8>,
     run: impl FnOnce() + Send + 'static,
 ) -> io::Result<JoinHandle<()>> {
     spawn(name, move || {
+        get_ahead();
         if let Some(Err(error)) = priority.map(take_priority) {
             tracing::warn!(
                 "the {name} thread runs without a real-time priority: {error}; raise RLIMIT_RTPRIO"
@@ -37,6 +43,35 @@ pub fn spawn_urgent(
         }
         run();
     })
+}
+
+/// Asks that this thread get a core soon after it wakes, on a host whose cores are all busy.
+///
+/// Since Linux 6.12 a thread with short turns goes before those with long ones, and anyone may ask
+/// for them. The weight needs `RLIMIT_NICE`. Threads that this one starts inherit neither.
+#[allow(unsafe_code)]
+fn get_ahead() {
+    // SAFETY: it takes no pointer, and on Linux it speaks of this thread.
+    let niceness = unsafe { libc::getpriority(libc::PRIO_PROCESS, 0) };
+    // SAFETY: the same.
+    if unsafe { libc::sched_getscheduler(0) } != libc::SCHED_OTHER {
+        // Whoever started us has chosen otherwise.
+        return;
+    }
+    for sched_nice in [niceness, niceness.min(URGENT_NICENESS)] {
+        let wish = libc::sched_attr {
+            size: size_of::<libc::sched_attr>() as u32,
+            sched_policy: libc::SCHED_OTHER as u32,
+            sched_flags: libc::SCHED_FLAG_RESET_ON_FORK as u64,
+            sched_nice,
+            sched_priority: 0,
+            sched_runtime: URGENT_TURN.as_nanos() as u64,
+            sched_deadline: 0,
+            sched_period: 0,
+        };
+        // SAFETY: the kernel reads `size` bytes of `wish`, which outlives the call.
+        unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &wish, 0) };
+    }
 }
 
 /// Threads that this one starts, to compress logs for example, do not inherit it.

@@ -83,6 +83,23 @@ fn only_the_drive_thread_gets_a_real_time_priority_and_a_refusal_stops_nothing()
 }
 
 #[test]
+fn only_the_drive_thread_goes_ahead_of_the_others_where_that_is_allowed() {
+    let mut hosts = Hosts::deployed();
+    hosts.cut_power(2);
+    let words = command_line(&hosts.root(2), UNITS[1]);
+    let service = Service::start(&hosts.site, peer(&words[0]).args(&words[1..]));
+    hosts.site.wait_for_health("healthy");
+
+    let is_ahead = |(_, thread): &(String, Pid)| {
+        let stat = fs::read_to_string(format!("/proc/{thread}/stat")).unwrap();
+        stat.rsplit(") ").next().unwrap().split(' ').nth(16) == Some("-10")
+    };
+    let ahead: Vec<_> = threads(&service).into_iter().filter(is_ahead).map(|it| it.0).collect();
+    let is_allowed = succeed(peer("nice").args(["-n", "-40", "nice"])).trim() == "-20";
+    assert_eq!(ahead, if is_allowed { &["drive"][..] } else { &[] });
+}
+
+#[test]
 fn a_node_at_work_does_nothing_that_its_unit_forbids() {
     let mut hosts = Hosts::deployed();
     for (host, unit) in [(1, UNITS[0]), (4, UNITS[3])] {
