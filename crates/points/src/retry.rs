@@ -55,6 +55,11 @@ impl RoundTrip {
         self.0 = (self.0 * 7 + round_trip.min(PATIENCE.1)) / 8;
     }
 
+    /// Whether answers show no sign of a queue, at a disk or in the network.
+    pub fn is_quick(self) -> bool {
+        self.0 < LEAST_HEDGE
+    }
+
     /// When to ask the other copies too.
     pub fn hedge(self) -> Duration {
         (self.0 * 2).clamp(LEAST_HEDGE, PATIENCE.1)

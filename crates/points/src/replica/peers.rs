@@ -181,15 +181,19 @@ impl Replica {
     }
 
     /// The fewest peers that make a majority with us, of those that answered soonest last time.
-    pub(super) fn helpers(&self) -> Copies {
+    /// Any that has not answered `query` comes last, or a write would wait for a dead one twice.
+    pub(super) fn helpers(&self, query: Option<u64>) -> Copies {
         let able = self.peers_in_reach().filter(|&(_, standing)| standing > Standing::CatchingUp);
         let mut able: Vec<_> = able.map(|(copy, _)| copy).collect();
         let needed = self.roster.majority() - 1;
-        if able.len() < needed || self.log.error().is_some() {
+        if able.len() < needed || self.log.error().is_some() || self.pending.is_brisk() {
             return self.others().collect();
         }
         // Until one has proved quicker, each copy leans on those after it, which spreads the work.
-        able.sort_by_key(|&copy| (Reverse(self.peers[copy.index()].helped), copy < self.me));
+        able.sort_by_key(|&copy| {
+            let peer = &self.peers[copy.index()];
+            (Some(peer.query) < query, Reverse(peer.helped), copy < self.me)
+        });
         able.into_iter().take(needed).collect()
     }
 

@@ -22,6 +22,9 @@ use crate::{Event, Ticket, Version, Written};
 /// which its own copy waits for answers.
 const WRITE_BACK_AFTER: Duration = Duration::from_millis(300);
 
+/// With quick answers, so many batches are pending only at well over a thousand writes a second.
+const BRISK_BATCHES: usize = 8;
+
 /// The batches that we hold and do not know to be saved.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Pending {
@@ -61,6 +64,12 @@ impl Pending {
 
     pub fn weight(&self) -> usize {
         self.weight
+    }
+
+    /// Whether writes come so fast that every copy is awake and syncing anyway, and the disks keep up.
+    /// Then to spare a copy saves little, and forgoes the chance that its sync is the next to end.
+    pub fn is_brisk(&self) -> bool {
+        self.held.len() >= BRISK_BATCHES && self.round_trip.is_quick()
     }
 
     pub fn batches(&self) -> impl ExactSizeIterator<Item = &Batch> {

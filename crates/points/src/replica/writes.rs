@@ -78,7 +78,7 @@ impl Replica {
         if self.writes.is_idle() {
             self.writes.retry = self.begin_retry(self.round_trip.hedge());
         }
-        self.begin_query(self.writes.to_query.unwrap_or_else(|| self.helpers()));
+        self.begin_query(self.writes.to_query.unwrap_or_else(|| self.helpers(None)));
         self.writes.weight += batch.weight();
         self.writes.unstamped.push_back(Unstamped { query: self.writes.query, ticket, batch });
         Ok(ticket)
@@ -133,7 +133,7 @@ impl Replica {
             self.is_majority(answers, self.is_caught_up())
         };
         let answered = self.peers.iter().map(|peer| peer.query).filter(has_majority).max();
-        let helpers = self.helpers();
+        let helpers = self.helpers(answered);
         while let Some(write) = self.writes.pop_if(|first| Some(first.query) <= answered) {
             let batch = Batch { version: self.next_version(), ..write.batch };
             self.propose_write(batch, write.ticket, helpers);

@@ -1,5 +1,7 @@
 //! Writes, reads and settings on a line whose copies have all caught up.
 
+use std::time::Duration;
+
 use baton_model::{Epoch, PointId};
 use baton_points::*;
 
@@ -240,4 +242,43 @@ fn a_late_chunk_of_an_earlier_snapshot_is_dropped() {
     pull_a_few_chunks(&mut plane);
     plane.run_for(ms(1_500));
     expect_the_second_batch_whole(&mut plane, &points);
+}
+
+/// A line that has been saving through `A`, with the help of `B`, on disks that take this long.
+fn leaning_on_b(sync: Duration) -> Plane {
+    let mut plane = Plane::serving(line_of(3, 400, 3));
+    plane.disk_delay = sync;
+    plane.hosts[C.index()].is_disk_stalled = true;
+    for nth in 0..30 {
+        plane.save(A, f64::from(nth));
+    }
+    plane.hosts[C.index()].is_disk_stalled = false;
+    plane.run_for(ms(1_000));
+    plane
+}
+
+#[test]
+fn a_write_whose_query_a_helper_left_unanswered_does_not_wait_for_its_sync_too() {
+    let mut plane = leaning_on_b(ms(40));
+    plane.disk_delay = ms(1);
+    plane.cut_power(B);
+    let ticket = plane.begin_write(A, &[plane.recipe(0)], 50.0).unwrap();
+    plane.run_for(ms(10));
+    assert!(matches!(plane.answer_to(A, ticket), Some(Answer::Write(Ok(_)))));
+}
+
+#[test]
+fn a_busy_line_asks_every_copy_at_once_unless_its_disks_are_slow() {
+    for (sync, asks_all) in [(ms(1), true), (ms(40), false)] {
+        let mut plane = leaning_on_b(sync);
+        plane.disk_delay = ms(1);
+        plane.hosts[B.index()].is_disk_stalled = true;
+        for nth in 1..=20 {
+            plane.begin_write(A, &[plane.recipe(nth)], f64::from(60 + nth)).unwrap();
+        }
+        plane.run_for(ms(1));
+        let ticket = plane.begin_write(A, &[plane.recipe(0)], 51.0).unwrap();
+        plane.run_for(ms(3));
+        assert_eq!(plane.answer_to(A, ticket).is_some(), asks_all);
+    }
 }
