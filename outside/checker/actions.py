@@ -42,7 +42,8 @@ def deadlines_hold(record, tally):
         answered = min((ask.ended for ask in asks if ask.code == 200), default=None)
         for run in runs if answered else ():
             tally.took(run.t - answered)
-            tally.require(run.t <= answered + record.timing.action_deadline, run.t, lambda: f"{run}, saved by {answered}")
+            deadline = answered + record.true_span(record.timing.action_deadline, run.gateway)
+            tally.require(run.t <= deadline, run.t, lambda: f"{run}, saved by {answered}")
 
 
 @promise("A4 No action is taken without a majority, even by a survivor", "ids that only a minority knew")

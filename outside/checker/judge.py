@@ -1,9 +1,10 @@
 """Applies every check to every line of a record, and prints the verdicts."""
 
+import math
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 
-from . import actions, output, points, progress, states, tokens, watches  # noqa: F401. Importing registers their checks.
+from . import actions, output, points, progress, reads, states, tokens, watches  # noqa: F401. Importing registers their checks.
 from .record import MS, load
 from .tally import CHECKS, Tally
 
@@ -56,7 +57,9 @@ def report(check, tallies):
     conceded = [f"{line} {text}" for line, tally in tallies.items() for text in tally.conceded]
     verdict = f"BROKEN {len(breaches)}x" if breaches else f"EXCEPT {len(conceded)}x" if conceded else "held" if exercised else "not exercised"
     slowest = f"; longest {longest / MS:.0f} ms" if longest else ""
-    print(f"{verdict:14}{check.promise:72}{exercised:>10,} {check.unit}{slowest}")
+    closest = min(t.closest_ns for t in tallies.values())
+    nearest = f"; closest {closest / MS:.0f} ms" if closest < math.inf else ""
+    print(f"{verdict:14}{check.promise:72}{exercised:>10,} {check.unit}{slowest}{nearest}")
     for text in breaches[:EXAMPLES]:
         print(f"    {text[:500]}")
     if excused:

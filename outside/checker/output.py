@@ -103,6 +103,23 @@ def cut_off_copy_sends_nothing(record, tally):
         tally.exercised += holder not in change.stopped and any((holder, g) not in change.cut_leases for g in record.gateways)
 
 
+@promise("O11 A successor waits out a lease that it cannot revoke", "gateways that obeyed a holder out of its reach")
+def unfenced_leases_are_waited_out(record, tally):
+    """The case of O3 that rests on clocks alone. It is counted apart, to show that the faults reach it, and how close it came."""
+    firsts, lasts = {}, {}
+    for command in record.accepted():
+        firsts.setdefault(command.epoch, command)
+        lasts[command.gateway, command.epoch] = command
+    for old, new in pairwise(firsts.values()):
+        for last in (lasts.get((gateway, old.epoch)) for gateway in record.gateways):
+            if last and new.epoch > old.epoch and new.holder != old.holder and abs(new.t - last.t) < record.timing.lease:
+                states = record.world.during(*sorted([last.t, new.t]))
+                if all((new.holder, last.gateway) in state.cut_leases for state in states) and not is_left_out(record, last):
+                    tally.exercised += 1
+                    tally.spared(new.t - last.t)
+                    tally.require(last.t < new.t, last.t, lambda: f"{last} after {new}")
+
+
 def had_majority(record, copy, first, last):
     return sum(record.world.could_ask(copy, voter, first, last) for voter in record.copies) >= record.majority
 

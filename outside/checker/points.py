@@ -47,30 +47,6 @@ def returning_copy_has_saved_writes(record, tally):
     tally.exercised = len(lives)
 
 
-@promise("P2 Reads from one copy never go backward", "values read again after a restart", needs_sound_disks=True)
-def reads_do_not_go_backward(record, tally):
-    written, highest, last_shown = set(record.targets.written), {}, {}
-    for read in record.answered("read"):
-        life = record.world.started(read.copy, read.ended)
-        for point, (_, version, quality) in read.points.items():
-            # This life's highest version, and the highest that any life has shown for good.
-            last_life, recent, lasting = highest.get((read.copy, point), (life, "", ""))
-            if last_life != life:
-                recent = ""
-                tally.exercised += 1
-            if version is None and point not in written and not recent:
-                highest[read.copy, point] = life, recent, lasting
-                continue
-            owed = recent if read.state == "survivor" else max(recent, lasting)
-            shown = last_shown.get((read.copy, point), "")
-            tally.require((version or "") >= max(owed, shown), read.ended,
-                          lambda: f"{read.copy}, {read.state}, shows {point} at {version} ({quality}) after {max(owed, shown)}",
-                          unless=lambda: (version or "") >= owed)
-            last_shown[read.copy, point] = version or ""
-            may_vanish = quality == "unsaved" or read.state == "survivor" and point not in written
-            highest[read.copy, point] = life, version or "", lasting if may_vanish else max(lasting, version or "")
-
-
 @promise("P3 A write begun after another was saved is later", "such pairs", needs_sound_disks=True)
 def order_follows_time(record, tally):
     saved, writes = Saved(record), {write.value: write for write in record.all("write")}

@@ -60,10 +60,18 @@ class Conditions:
         is_failing = state.deed in FAILURES and t < state.struck
         if is_failing or within(self.starting[gateway], t):
             return False
-        # A gateway that is down or paused excuses nothing at the others.
-        nodes = {*majority, gateway, *(set(self.record.gateways) - state.stopped)}
+        nodes = {*majority, gateway, *self._drivable(state)}
         is_cut = any(set(link) <= nodes and set(link) & set(majority) for link in state.cut_leases)
         return not is_cut and not nodes & state.stopped and all(within(self.serving[copy], t) for copy in majority)
+
+    def _drivable(self, state):
+        """Any other gateway has failed, whether it is down, paused, deaf or mute. That excuses nothing at the rest."""
+        def talk(one, other):
+            return not {one, other} & state.stopped and not {(one, other), (other, one)} & state.cut_leases
+
+        copies = self.record.copies
+        electable = [copy for copy in copies if sum(talk(copy, voter) for voter in copies) >= self.record.majority]
+        return [gateway for gateway in self.record.gateways if any(talk(gateway, copy) for copy in electable)]
 
     def _is_alone(self, gateway, last_obeyed, t):
         """One of three gateways or more obeys nobody after a start, until it reaches a sibling or every copy."""
@@ -101,7 +109,7 @@ def safe_state_comes(record, tally):
     for gateway, log in record.logs.items():
         safe = [entry.t for entry in log if entry.kind == "safe_state"]
         for before, after in pairwise(entry for entry in log if entry.kind == "cycle"):
-            due = before.t + record.timing.hold + CYCLE_SLACK
+            due = before.t + record.true_span(record.timing.hold, gateway) + CYCLE_SLACK
             if after.t > due and record.world.ran_throughout(gateway, before.t, due):
                 tally.exercised += 1
                 tally.require(any(before.t < t <= due for t in safe), due, lambda: f"{gateway}: none after {before}")

@@ -32,6 +32,7 @@ class Record:
         self.copies, self.gateways, self.restart = line.copies, line.gateways, line.restart
         self.majority = len(self.copies) // 2 + 1
         self.timing = Entry(**{key.removesuffix("_ms"): value * MS for key, value in line.timing.items()})
+        self._rates = getattr(line, "rates", {})
         self.logs = {name: [Entry(**entry | {"gateway": name}) for entry in files[f"gateway-{name}"]]
                      for name in self.gateways}
         self.commands = {name: [e for e in log if e.kind in ("cycle", "action")] for name, log in self.logs.items()}
@@ -42,6 +43,10 @@ class Record:
     def all(self, kind):
         return self._kinds[kind]
 
+    def true_span(self, span, *nodes):
+        """How long that really is, when the slowest of those nodes times it."""
+        return span * 100 // min(self._rates.get(node, 100) for node in nodes)
+
     def answered(self, *kinds):
         """The calls that got a 200, oldest first."""
         return sorted((call for kind in kinds for call in self.all(kind) if call.code == 200), key=lambda call: call.begun)
@@ -49,6 +54,9 @@ class Record:
     def accepted(self):
         """The commands of all gateways, oldest first."""
         return sorted((command for commands in self.commands.values() for command in commands), key=lambda c: c.t)
+
+    def last_spoiling(self, node, by):
+        return next((disk for disk in reversed(self.all("disk")) if disk.node == node and disk.t < by), None)
 
     def _token_epoch(self, grant):
         """`grant` prints the epoch in which the survivor drives. After a reseed, that can already be a majority's."""

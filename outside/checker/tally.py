@@ -22,6 +22,7 @@ class Tally:
     excused_from: float = math.inf
     exercised: int = 0
     longest_ns: int = 0
+    closest_ns: float = math.inf
     breaches: list = field(default_factory=list)
     excused: list = field(default_factory=list)
     conceded: list = field(default_factory=list)
@@ -37,3 +38,6 @@ class Tally:
 
     def took(self, span_ns):
         self.longest_ns = max(self.longest_ns, span_ns)
+
+    def spared(self, span_ns):
+        self.closest_ns = min(self.closest_ns, span_ns)

@@ -56,4 +56,4 @@ def token_end(record, grant):
     """The latest time for a command under the token. After a restart, the last short lease may run out."""
     named = {grant.survivor, *record.gateways} - set(grant.isolated)
     death = next((c.ended for c in record.world.changes if c.begun > grant.ended and named & set(c.down)), math.inf)
-    return min(grant.ended + grant.duration_s * 1e9, death + record.timing.lease)
+    return min(grant.ended + record.true_span(grant.duration_s * 10**9, grant.survivor), death + record.timing.lease)

@@ -10,14 +10,14 @@ class Processes:
     def __init__(self, output):
         self._output, self._children = output, {}
 
-    def start(self, node):
+    def start(self, node, environment=None):
         directory = self._output / node["line"]
         directory.mkdir(parents=True, exist_ok=True)
         with open(directory / node["id"], "ab") as output:
             # In our own process group, a paused node would get SIGHUP when the shell that began the run ends.
             # Python ignores SIGXFSZ, and so must the node, for a write to a full disk to be an error.
             child = subprocess.Popen(node["argv"], stdin=subprocess.DEVNULL, stdout=output, stderr=output,
-                                     process_group=0, restore_signals=False)
+                                     env=os.environ | (environment or {}), process_group=0, restore_signals=False)
         self._children[node["line"], node["id"]] = child
 
     def exit_code(self, node):

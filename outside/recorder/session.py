@@ -9,6 +9,7 @@ from functools import partial
 from types import SimpleNamespace
 
 from . import clients, deck
+from .clocks import Clocks
 from .collect import collect
 from .disks import Disks
 from .journal import Journal, now
@@ -18,12 +19,12 @@ from .processes import Processes
 from .supervisor import Stuck, Supervisor
 
 
-def record_run(baton, directory, init_flags, duration_s, seed, episodes):
+def record_run(baton, directory, init_flags, duration_s, seed, episodes, drift_percent):
     """Leaves the plant in `directory/plant`, and the record in `directory/record`."""
     subprocess.run([baton, "init", directory / "plant", *init_flags], check=True, stdout=subprocess.DEVNULL)
     plant, record = Plant(directory / "plant"), directory / "record"
     machine = SimpleNamespace(baton=baton, processes=Processes(directory / "output"),
-                              disks=Disks(directory / "backup"), links=Links())
+                              disks=Disks(directory / "backup"), links=Links(), clocks=Clocks(directory, drift_percent, seed))
     with ThreadPoolExecutor(len(plant.lines)) as pool:
         list(pool.map(partial(run_line, plant, machine, record, duration_s, seed, episodes), plant.lines))
     with ProcessPoolExecutor(8) as pool:

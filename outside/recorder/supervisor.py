@@ -26,7 +26,7 @@ def is_whole(statuses, gateways):
 
 class Supervisor:
     def __init__(self, plant, line, machine, journal):
-        """`machine` has the `baton` program, and the `processes`, `disks` and `links` that all lines share."""
+        """`machine` has the `baton` program, and the `processes`, `disks`, `links` and `clocks` that all lines share."""
         self.plant, self.name, self.machine, self.journal = plant, line, machine, journal
         self.nodes = plant.nodes(line, "copy") | plant.nodes(line, "gateway")
         self.copies, self.gateways = list(plant.nodes(line, "copy")), list(plant.nodes(line, "gateway"))
@@ -35,10 +35,14 @@ class Supervisor:
         self.links = {fault: set() for fault in DROPS}
         self.holder, self.arbiter = None, Arbiter(machine.baton, plant, line, journal)
         self._connections = {copy: Connection(plant, self.nodes[copy]) for copy in self.copies}
-        journal.write("line", **plant.describe(line))
+        self.rates = machine.clocks.rates(line, self.copies, self.gateways)
+        journal.write("line", **plant.describe(line), rates=self.rates)
 
     def start(self, names):
-        self._apply("start", self.machine.processes.start, set(names) & self.down, self.down.discard)
+        def start(node):
+            self.machine.processes.start(node, self.machine.clocks.environment(self.rates[node["id"]]))
+
+        self._apply("start", start, set(names) & self.down, self.down.discard)
 
     def kill(self, names):
         self._apply("kill", self.machine.processes.kill, set(names) - self.down, self._note_down)

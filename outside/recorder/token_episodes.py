@@ -50,6 +50,24 @@ def harm_under_token(line, chance):
         time.sleep(1.5)
 
 
+def survivor_restarts(line, chance):
+    """Again and again, with a sound disk or a bad one, and sometimes together with one gateway or all."""
+    survivor = chance.choice(line.copies)
+    remove_majority(line, survivor, "scatter")
+    for how in (None, chance.choice([None, *SPOILINGS]), chance.choice([None, None, *SPOILINGS])):
+        line.arbiter.grant(survivor, LONG_S)
+        time.sleep(chance.uniform(0.5, 1.5))
+        victims = [survivor, *chance.choice([[], [], chance.sample(line.gateways, 1), line.gateways])]
+        line.kill(victims)
+        if how:
+            line.spoil_disk(survivor, how, chance.random())
+        line.start(victims)
+        time.sleep(4)
+    if chance.random() < 0.7:
+        line.arbiter.grant(survivor, LONG_S)
+        time.sleep(1.5)
+
+
 def blackout_under_token(line, chance):
     """All return but the survivor, and one gateway has forgotten the token."""
     survivor = chance.choice(line.copies)

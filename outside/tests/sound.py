@@ -3,6 +3,7 @@
 from checker.record import MS
 
 EVERY_LINK = [(one, other) for one in "abc" for other in "abc" if one != other]
+DEAF_GATEWAY = [("b", "g2"), ("c", "g2")]
 TOKEN = 1000
 DOSE = {"actuator": "pump", "value": 80, "duration_ms": 20}
 
@@ -65,7 +66,8 @@ def sound_files():
     timing = {"lease_ms": 1500, "hold_ms": 3000, "max_input_age_ms": 500, "action_deadline_ms": 5000}
     faults = [
         {"kind": "line", "copies": ["a", "b", "c"], "gateways": ["g1", "g2"], "timing": timing, "restart": "provisional"},
-        change(0, "start", ["a", "b", "c", "g1", "g2"]), change(5000, "kill", ["a"], down="a"),
+        change(0, "start", ["a", "b", "c", "g1", "g2"]), change(4800, "cut", ["b", "c"], cut=DEAF_GATEWAY),
+        change(5000, "kill", ["a"], down="a", cut=DEAF_GATEWAY),
         change(8000, "start", ["a"]), change(10_000, "cut", ["a", "b", "c"], cut=EVERY_LINK),
         {"kind": "grant", "begun": 14_900 * MS, "ended": 15_200 * MS, "survivor": "b", "duration_s": 2,
          "isolated": [], "reseed": False, "epoch": TOKEN},

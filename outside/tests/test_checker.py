@@ -23,6 +23,10 @@ def tallies(*doctors):
     return {promise.split()[0]: tally for promise, tally in check_all(Record(files)).items()}
 
 
+def outcome(tally):
+    return "breach" if tally.breaches else "exception" if tally.conceded else None
+
+
 class Checker(unittest.TestCase):
     def test_the_sound_record_exercises_every_promise_and_breaks_none(self):
         for promise, tally in tallies().items():
@@ -63,8 +67,7 @@ class Checker(unittest.TestCase):
         def verdict(*disks, unheard=("g2",), more=()):
             cut = EVERY_LINK + [("g1", node) for node in unheard]
             restart = add("faults", change(17_300, "kill", ["g1"], down=["g1"]), change(17_500, "start", ["g1"], cut=cut), *disks)
-            tally = tallies(restart, add("gateway-g1", cycle(19_000, 3, "a")), *more)["O1"]
-            return "breach" if tally.breaches else "exception" if tally.conceded else None
+            return outcome(tallies(restart, add("gateway-g1", cycle(19_000, 3, "a")), *more)["O1"])
 
         log_lost, log_kept, survivors = emptied(17_400, "g1", "lost"), emptied(17_400, "g1", "kept"), emptied(17_400, "b")
         self.assertEqual(verdict(log_lost, survivors), "exception")
@@ -88,9 +91,32 @@ class Checker(unittest.TestCase):
         self.assertEqual(verdict("g2", "g3"), [True, False])
         self.assertEqual(verdict("g3", "a"), [True, False])
 
-    def test_a_survivor_that_goes_backward_over_a_restart_is_counted(self):
-        verdict = tallies(add("clients", read(8900, "a", 50, "0", state="survivor")))["P2"]
-        self.assertTrue(verdict.conceded and not verdict.breaches)
+    def test_a_survivor_may_go_backward_only_on_an_old_disk_that_no_running_node_knows(self):
+        def verdict(how, down):
+            faults = [edit("faults", "disk", 6000, how=how), edit("faults", "change", 5000, down=down)]
+            return outcome(tallies(*faults, add("clients", read(8900, "a", 50, "0", state="survivor")))["P2"])
+
+        self.assertEqual(verdict("old", ["a", "b", "c", "g1", "g2"]), "exception")
+        self.assertEqual(verdict("old", ["a", "b", "c", "g1"]), "breach")
+        self.assertEqual(verdict("empty", ["a", "b", "c", "g1", "g2"]), "breach")
+
+    def test_an_unsaved_value_may_vanish_only_with_its_disk_and_never_at_the_survivor(self):
+        def verdict(*doctors):
+            return outcome(tallies(add("clients", read(4000, "a", 7, "v7", quality="unsaved")), *doctors)["P2"])
+
+        self.assertEqual(verdict(), "exception")
+        self.assertEqual(verdict(edit("faults", "disk", 6000, node="c")), "breach")
+        self.assertEqual(verdict(edit("clients", "read", 9100, state="survivor")), "breach")
+
+    def test_a_survivors_sensor_may_go_backward_only_if_a_gateway_has_forgotten_too(self):
+        ahead = add("clients", read(4000, "a", 1, "v1", state="survivor") | {"points": {"sensor": [1, "010000", "good"]}})
+        self.assertEqual(outcome(tallies(ahead)["P2"]), "breach")
+        self.assertEqual(outcome(tallies(ahead, add("faults", emptied(6500, "g1")))["P2"]), "exception")
+
+    def test_a_slow_clock_stretches_only_what_that_node_times(self):
+        late = edit("gateway-g1", "safe_state", 13_950, t=14_400 * MS)
+        for slow, verdict in (("g1", None), ("g2", "breach")):
+            self.assertEqual(outcome(tallies(late, lambda files: files["faults"][0].update(rates={slow: 90}))["T2"]), verdict)
 
     def test_a_record_that_was_cut_short_is_refused(self):
         with tempfile.TemporaryDirectory() as directory:
