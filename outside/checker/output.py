@@ -95,7 +95,7 @@ def cut_off_copy_sends_nothing(record, tally):
     for gateway, log in record.logs.items():
         previous = -math.inf
         for entry in (entry for entry in log if entry.kind == "rejected"):
-            earliest = (previous if entry.t - previous <= SUMMING else entry.t) - TRANSIT
+            earliest = (previous if entry.t - previous <= record.true_span(SUMMING, gateway) else entry.t) - TRANSIT
             if all(record.world.ran_throughout(node, earliest - record.timing.lease, entry.t) for node in (gateway, entry.holder)):
                 tally.require(was_allowed(entry, earliest), entry.t, lambda: f"{entry}")
             previous = entry.t

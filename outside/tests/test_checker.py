@@ -118,6 +118,15 @@ class Checker(unittest.TestCase):
         for slow, verdict in (("g1", None), ("g2", "breach")):
             self.assertEqual(outcome(tallies(late, lambda files: files["faults"][0].update(rates={slow: 90}))["T2"]), verdict)
 
+    def test_a_slow_gateway_sums_rejections_for_longer_and_hides_no_more(self):
+        def verdict(slow, *times):
+            repeats = add("gateway-g2", *(rejected(ms, 2, "b") for ms in times))
+            return outcome(tallies(repeats, lambda files: files["faults"][0].update(rates={slow: 90}))["O9"])
+
+        self.assertEqual(verdict("g2", 12_511), None)
+        self.assertEqual(verdict("g1", 12_511), "breach")
+        self.assertEqual(verdict("g2", 12_511, 13_622), "breach")
+
     def test_a_record_that_was_cut_short_is_refused(self):
         with tempfile.TemporaryDirectory() as directory:
             Path(directory, "clients.jsonl.gz").write_bytes(gzip.compress(b'{"kind": "status"}\n'))
