@@ -124,6 +124,14 @@ impl<'a> Conditions<'a> {
             && since.all(|(_, state)| matches!(state, State::Serving | State::Provisional))
     }
 
+    /// When a copy was last asked, before this time, and said that it was caught up.
+    pub fn last_caught_up(&self, copy: &str, before: Time) -> Time {
+        let seen = self.seen(copy).iter().take_while(|(call, _)| call.begun < before);
+        let caught_up =
+            seen.filter(|(_, state)| matches!(state, State::Serving | State::Provisional));
+        caught_up.last().map_or(Time(0), |(call, _)| call.begun)
+    }
+
     /// When copies answered, in this span.
     pub fn sighted_within(&self, from: Time, until: Time) -> impl Iterator<Item = Time> {
         let times = self.sightings.values().flatten().map(|(call, _)| call.ended);

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use baton_admin::client::{CatalogPoint, Kind, LineClient};
 use serde::{Deserialize, Serialize};
 
@@ -41,9 +41,8 @@ pub fn purpose(point: &CatalogPoint) -> Option<Purpose> {
 pub async fn read(line: &LineClient, names: &[&str]) -> Result<BTreeMap<String, f64>> {
     let readings = points::read(line, names).await?;
     points::warn_unless_serving(readings.state);
-    Ok(readings
-        .points
-        .into_iter()
-        .filter_map(|(name, it)| Some((name, it.value.or(it.in_use)?)))
-        .collect())
+    if let Some((name, _)) = readings.points.iter().find(|(_, it)| it.in_use.is_some()) {
+        bail!("the survivor has lost its disk, and does not know the saved value of {name}");
+    }
+    Ok(readings.points.into_iter().filter_map(|(name, it)| Some((name, it.value?))).collect())
 }

@@ -1,11 +1,12 @@
 //! G6: reads from one copy never go backward.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
 use super::Verdicts;
 use super::write_index::describe;
 use crate::conditions::Conditions;
-use crate::{Call, Origin, Promise, Read, Reading, Records, State, Time};
+use crate::{Call, Origin, Promise, Read, Reading, Records, State};
 
 /// A reading that later ones must not fall below.
 #[derive(Clone, Copy)]
@@ -71,10 +72,18 @@ impl Floor<'_> {
     /// Whether the copy has restarted, and nothing that it could reach remembered this reading.
     fn is_forgotten_by(&self, read: &Read, conditions: &Conditions<'_>) -> bool {
         let (copy, from, until) = (&self.call.copy, self.call.begun, read.call.ended);
+        // The copy has since answered for a majority that never had it.
+        let was_written_off = || {
+            let caught_up = conditions.last_caught_up(copy, until);
+            !self.is_with_majority
+                && from < caught_up
+                && conditions.was_damaged(copy, from, caught_up)
+        };
         let is_gone_from_disk = || match read.state {
             _ if !self.is_on_own_disk => true,
             // It must notice any other loss, and then show nothing that might be older.
-            State::Survivor => conditions.was_rolled_back(copy, from, until),
+            State::Survivor => conditions.was_rolled_back(copy, from, until) || was_written_off(),
+
             _ => conditions.was_damaged(copy, from, until),
         };
         (!self.is_with_majority || read.state == State::Survivor)
@@ -86,10 +95,14 @@ impl Floor<'_> {
 fn is_no_older(read: &Read, shown: &Reading, floor: &Floor<'_>, verdicts: &mut Verdicts<'_>) {
     let Call { copy, ended, .. } = &read.call;
     let conditions = verdicts.conditions;
-    let may_lack_value = || {
-        shown.origin == Origin::Live
-            || (read.state == State::Survivor && conditions.was_damaged(copy, Time(0), *ended))
+    let has_lost_track = || {
+        // A simulated restart can fall in the very instant of the earlier read.
+        let shown_at = floor.call.begun - Duration::from_nanos(1);
+        conditions.was_down(copy, shown_at, *ended)
+            && conditions.was_damaged(copy, conditions.last_caught_up(copy, shown_at), *ended)
     };
+    let may_lack_value =
+        || shown.origin == Origin::Live || (read.state == State::Survivor && has_lost_track());
     let is_kept = shown.version >= floor.reading.version;
     if !is_kept
         && ((shown.version.is_none() && may_lack_value())

@@ -269,3 +269,28 @@ fn only_a_survivor_whose_disk_was_damaged_may_have_no_value_for_a_written_point(
     story.fault(340..350, FaultKind::DiskLost("b".into())).keeps(G6);
     story.read("b", 600..601, &[("p", 0.0, "")]).breaks(&[G6]);
 }
+
+#[test]
+fn damage_from_before_a_copy_last_served_excuses_no_missing_value() {
+    let mut story = line();
+    story.restart("b", 20..60).fault(30..40, FaultKind::DiskLost("b".into()));
+    story.read("b", 100..101, &[OLD]).read("b", 150..151, &[NEW]);
+    story.restart("b", 300..400).read("b", 500..501, &[("p", 0.0, "")]);
+    story.but(|read| read.state = State::Survivor).breaks(&[G6]);
+}
+
+#[test]
+fn an_unsaved_value_that_was_lost_with_its_disk_binds_a_survivor_until_it_has_served_again() {
+    let after = |has_served| {
+        let mut story = line();
+        story.read("b", 100..101, &[NEW]).but(|read| read.points[0].origin = Origin::Unsaved);
+        story.restart("b", 300..400).fault(340..350, FaultKind::DiskLost("b".into()));
+        if has_served {
+            story.read("b", 500..501, &[OLD]).but(|read| read.points[0].origin = Origin::Live);
+        }
+        story.read("b", 600..601, &[OLD]).but(|read| read.state = State::Survivor);
+        story
+    };
+    after(false).breaks(&[G6]);
+    after(true).keeps(G6);
+}

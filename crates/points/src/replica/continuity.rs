@@ -44,10 +44,6 @@ impl Continuity {
             *held = (version, save);
         }
     }
-
-    pub fn note_token(&mut self, epoch: Epoch) {
-        self.token.get_or_insert(epoch);
-    }
 }
 
 impl Replica {
@@ -69,6 +65,12 @@ impl Replica {
         self.log.has_synced(save) || self.log.is_ailing()
     }
 
+    /// Call this before taking up a token.
+    pub(super) fn note_token(&mut self, epoch: Epoch) {
+        self.continuity.has_lost_data = self.loss_matters();
+        self.continuity.token.get_or_insert(epoch);
+    }
+
     /// Whether an earlier life of ours may have shown something later than this version of a point.
     pub(super) fn may_be_backward(&self, point: PointId, version: Version) -> bool {
         self.token_since_loss().is_some_and(|token| {
@@ -86,8 +88,12 @@ impl Replica {
         self.token_since_loss().map_or(0, incarnation_of_token)
     }
 
-    /// A loss no longer matters once we have caught up, and so hold all that a majority does.
     fn token_since_loss(&self) -> Option<Epoch> {
-        self.continuity.token.filter(|_| self.continuity.has_lost_data && !self.is_caught_up())
+        self.continuity.token.filter(|_| self.loss_matters())
+    }
+
+    /// A loss is behind us once we have caught up, and answer for the majority and not as a survivor.
+    fn loss_matters(&self) -> bool {
+        self.continuity.has_lost_data && (self.survivor.is_surviving() || !self.is_caught_up())
     }
 }
