@@ -33,6 +33,7 @@ The baseline, against which later figures are compared, is commit `c32ab63`. Thr
 - [When everybody returns at once](when-everybody-returns-at-once.md): gaps that we blamed on the processors, a full queue, a slow curve, and five seconds of our own.
 - [What a write costs](what-a-write-costs.md): from 9.3 cores to 5.8 by waking fewer threads and running less cold code, an overload that nobody could see, and half a core that we turned down.
 - [The slowest writes](the-slowest-writes.md): a save that nothing waited for held up every write, and a burst in which the client gave out first.
+- [Failures in a burst, and the peak that fell](failures-in-a-burst.md): writes that the client never sent, drive threads that queued for cores, and what sparing a copy costs.
 
 ## Control
 

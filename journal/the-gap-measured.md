@@ -35,7 +35,7 @@ The curves join 16 percentiles of 540 kills, power cuts and stalls for each desi
 
 - **The 2 s** held for a holder that fails by itself. When a gateway died during a takeover on a congested network, [a long drill](what-the-drills-found.md#thirty-minutes-on-sixty-lines) passed it by 46 ms.
 - **A burst leaves little margin.** The plant then takes 19 cores. One gateway lost a cycle in the third run and six did in the fourth, when an idle thread was woken up to 29 ms late.
-  In each of those rounds 39,000 to 54,000 of some 160,000 writes failed. In the fourth run we counted why: all but 34 were never sent, because the benchmark's client had too many unanswered. So these failures came in a burst of reads and writes that was short of tenfold.
+  In each of those rounds 39,000 to 54,000 of some 160,000 writes failed. In the fourth run we counted why: all but 34 were never sent, because the benchmark's client had too many unanswered. [Failures in a burst](failures-in-a-burst.md) explains both, and what has changed since.
 - **Needless takeovers.** All four on the busy network, and one of the two healthy ones, came in rounds that cut holders from their peers. The other came in a burst. Three more such rounds on the busy network gave two more,
   but the one line whose logs we printed showed none, so the cause is not known. Half a line-hour is too little to judge a congested network by: [Three doubts](takeover-by-fence.md#three-doubts-about-congestion) has 50 line-hours of virtual time.
   Virtual time shows it too. In 48 of 3,000 such cuts on the busy network, the next copy in turn took the line from the first successor, about 130 ms after that one's election. We suspect that voters stop sheltering a claimant as soon as
