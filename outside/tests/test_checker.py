@@ -10,7 +10,7 @@ from checker.record import MS, Record, load
 from checker.tally import CHECKS
 
 from .doctored import DOCTORED, add, drop, edit
-from .sound import EVERY_LINK, TOKEN, change, cycle, emptied, read, sound_files, status
+from .sound import EVERY_LINK, TOKEN, change, cycle, emptied, read, rejected, sound_files, status
 
 
 def tallies(*doctors):
