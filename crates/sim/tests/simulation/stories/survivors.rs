@@ -74,3 +74,26 @@ fn a_survivor_that_lost_its_disk_in_a_blackout_shows_sensors_and_outputs_later_t
     assert!(output.version.is_some() && later_output.version > output.version);
     story.end();
 }
+
+#[test]
+fn a_survivor_that_lost_an_unsaved_value_shows_no_older_one_when_it_catches_up_under_its_token() {
+    let mut story = Story::driven(Setup::default());
+    story.write_at(A);
+    story.wait(1_000);
+    let parted = story.part(&[A], &[B, C, G1, G2]);
+    let parted = [parted, story.part(&[B], &[C, G1, G2])].concat();
+    story.make_survivor(C);
+    let unsaved = story.write_at(C);
+    story.wait(100);
+    assert_eq!(story.shown_at(C), Some(unsaved.value()));
+    story.wait(1);
+
+    story.restart_with(C, Damage::Empty);
+    story.make_survivor(C);
+    story.heal(parted);
+    for _ in 0..3_000 {
+        story.wait(1);
+        story.world.read(copy(C));
+    }
+    story.end();
+}
