@@ -59,7 +59,7 @@ The last row was 0 only because those values had gone back already. The drill `r
 ## A wrong guess
 
 The 31 were taken for the case that remains, and 20,000 clean seeds for enough. But seeds 20086 and 25153 failed the new audit. A survivor with a
-lost disk can catch up while its token still stands, and it then showed saved values below its lost `unsaved` ones while it still called itself a survivor. Since `99d2ff3` it goes on refusing
+lost disk can catch up while its token still stands, and it then showed saved values below its lost `unsaved` ones while it still called itself a survivor. Since `561cb61` it goes on refusing
 until the token has ended.
 
 ## What remains

@@ -45,7 +45,7 @@ slow clocks together. So expect a few more failures of G4, by tens or hundreds o
 
 ## Where the design's promises end
 
-Two kinds of failure cannot be mended, because nothing is left that remembers. The checks were narrowed for exactly these.
+Two kinds of failure seemed beyond mending, because nothing is left that remembers. The checks were narrowed for exactly these.
 
 - **A token's epoch is on few disks** (seeds 1597, 3171, 13046: G1). A survivor drives a line's only gateway, and then both lose their
   disks. That is one copy and one gateway, so within G1's conditions as first written, and the majority goes on below the token's epoch.
@@ -53,7 +53,8 @@ Two kinds of failure cannot be mended, because nothing is left that remembers. T
   Nor does it give a gateway an old disk in that time (seed 137443): with no sibling and no survivor in reach, it cannot tell.
 - **A survivor's sensor versions** (seeds 1841, 20287, 53496: G6). A survivor has no majority to save a gateway's incarnation, so across
   its own restart a version can fall, although the value is fresh. Showing no version would have kept G6 to the letter, and broken
-  clients that expect one. The audit now exempts these reads across a restart, as it did a survivor's written points.
+  clients that expect one. The audit exempted these reads across a restart, as it did a survivor's written points. We were wrong that
+  this could not be mended: [most of it since has been](a-survivor-that-restarts.md).
 
 ## Checks that were wrong
 
