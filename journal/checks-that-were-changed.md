@@ -93,3 +93,31 @@ Two more came with the back-off behind a queue.
 
 **The outside check's O6** (`ef9c8a0`) failed on 60 lines, and was replaced. Its second reader agrees that the check was wrong: `baton arbiter grant` prints the epoch in which the copy is driving, which after a quick reseed is already a majority's.
 The new check is as strict. The token's own epoch must still end, the printed one must now have a majority behind it, and a doctored record fails each. The same record was judged again, and nothing was rerun.
+
+## A survivor's reads, and clocks that drift
+
+Each was judged by someone who did not make the change.
+
+| Change | As strict? | Fair? |
+|---|---|---|
+| The audit excuses a survivor's missing value only across a restart, and for damage since it last said, *before the earlier read*, that it was caught up (`561cb61`) | Stricter than `f8d8b0e`, which took damage at any time, and than `4565404`, which took any restart. One gap is left: a copy that is wiped, says `serving`, and then as a survivor gives no value, is excused if nobody read that point in between | Yes. A tighter form, never committed, failed two stories and two seeds. It is right to look further back: a survivor that restarts on a disk still marked as lost refuses even what it showed under its last token |
+| An `unsaved` value that was lost with its disk stops binding a survivor once that copy has said that it is caught up (`was_written_off`, `561cb61`) | **Less than `f8d8b0e`,** and stricter than `4565404`. It is narrow: doctored histories without the damage, or with a value that a majority had, still fail | Yes. The copy was already allowed to show the saved value while `serving`, and cannot then be held to the lost one. It does not hide the bug of the same commit: with that fix undone, seeds 20086 and 25153 fail as before |
+| O9 lets a slow gateway take its own second to sum rejections (`67e7a1b`) | The same with true clocks. At a gateway 10% slow, the allowance is 1.22 s and not 1.1 | Yes. The gateway times that second on its own clock. In the record that failed, the change touches six entries, and they are the six breaches: each came 1,111 ms after one of the same holder and epoch. Nothing was rerun |
+
+The first gap can be closed by counting from the copy's last word before the *later* read. That was tried, and raised a false alarm in a new story, because the
+simulator records a survivor that has caught up as `serving`, where a real copy says `survivor`. The simulator should be mended first.
+
+No other test lost a limit, a seed or part of its workload between `4565404` and `561cb61`. These changed, and none is weaker where it matters:
+
+- The simulator's audit sees a read only once the copy would have given it out. So a read that dies with its process is no longer judged, as no client got it.
+- The outside check's A3, T2 and the end of a token stretch with the clock that times them. With true clocks they are as before. Its deck has new episodes, so an old seed now draws other faults.
+- The model's rule that a voter waits became three rules about the claimant, and the removal of each must still break G2.
+
+**The same reading found two faults in the system,** both at a survivor whose disk was lost:
+
+- `baton restore` shared the new refusal of `baton backup`, and so failed just when the line was driving on its initial settings.
+- Catching up clears the mark on the disk, even under a token. If the copy then restarts before it has said `serving`, and is given another token, it shows the saved value
+  below an `unsaved` one that was lost. The audit calls that a breach of G6, and has not been changed to excuse it.
+
+An empty disk of the ordinary kind does no harm. On real processes, each of these answered every read as a survivor: a copy of a new plant, the only copy of one ever
+to be started, and a replaced copy that had caught up, each before and after a restart.
