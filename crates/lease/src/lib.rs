@@ -3,10 +3,10 @@
 //! Each copy runs an [`Elector`] and each gateway a [`Gate`]. Neither does any I/O.
 //!
 //! A gateway sends out [`Report`]s, each with a stamp of its own clock. The holder quotes those
-//! stamps in a [`Lease`], and each voter that signs it promises, for a span on its own clock, to
-//! grant no later epoch. The gateway obeys a majority's [`Certificate`] for a somewhat shorter span
-//! from its stamp. The stamp came before the promise, so the gateway stops before any voter is
-//! free, and no two clocks are ever compared.
+//! stamps in a [`Lease`], and each voter that signs it promises, for a span on its own clock, that no
+//! later epoch shall drive on its word. The gateway obeys a majority's [`Certificate`] for a somewhat
+//! shorter span from its stamp. The voter counts from when it signed or heard that gateway's clock,
+//! so the gateway stops before any promise ends, and no two clocks are ever compared.
 //!
 //! When gateways complain that commands are late, another copy takes the line in three round trips:
 //!
@@ -14,7 +14,8 @@
 //! 2. **Claim.** A majority promises a new epoch, and renews older ones no more.
 //! 3. **Fence and lease, at once.** Shown that majority, each gateway closes the old window and says
 //!    so. Meanwhile each voter signs the new lease, and hands over what is left of its older promises.
-//!    The claimant uses the certificate once all of those have expired or been made void by a fence.
+//!    A vote counts once all of those have expired or been made void by a fence, and the claimant uses
+//!    a certificate only when a majority's votes count. No gateway can check that for it.
 //!
 //! Without a majority, the arbiter's [`Token`] makes all the gateways the voters instead.
 

@@ -33,7 +33,7 @@ pub enum Message {
     /// A majority has promised: the gateway is to accept nothing older.
     Fence(Certificate<Epoch>),
 
-    /// The holder asks a copy for a lease, and says which gateways and copies it has working.
+    /// A holder or claimant asks a copy for a lease, and says which gateways and copies it has working.
     Renew { lease: Lease, release: Release, serving: Gateways, present: Copies },
     /// A survivor asks a gateway for a lease.
     Cosign { lease: Lease, token: Box<Token> },

@@ -109,7 +109,8 @@ impl Deadline {
     }
 }
 
-/// A clock reading inside a message. Others can only echo it back to the process that issued it.
+/// A clock reading inside a message. Others can echo it, or compare it with another from the same life,
+/// but never with a clock of their own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Stamp {
     boot: BootId,

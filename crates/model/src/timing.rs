@@ -9,7 +9,7 @@ use serde::Serialize;
 pub struct Timing {
     /// How often each gateway scans its inputs and expects a command.
     pub cycle: Duration,
-    /// How long a voter's promise lasts, on the voter's clock.
+    /// The longest that a voter's promise lasts, on the voter's clock.
     pub lease: Duration,
     /// How often the holder renews its lease.
     pub renew: Duration,

@@ -1,4 +1,4 @@
-//! One attempt to take the line: canvass, claim, fence, and the first lease.
+//! One attempt to take the line: canvass, claim, and then the fence and the first lease at once.
 
 use std::time::Duration;
 
@@ -125,7 +125,7 @@ impl Campaign {
         if let Some(next) = self.next_phase(now, watch, out) {
             (self.phase, self.phase_began, self.next_retry) = (next, now, now);
         }
-        // Only the first lease may have to wait for promises to run out.
+        // Only the last phase may have to wait for promises to run out.
         let allowed = match self.phase {
             Phase::Elected { .. } => out.timing.lease * 2,
             _ => out.timing.cycle * 8,

@@ -168,7 +168,8 @@ impl Term {
         self.renew(now.local, watch, rng, out);
     }
 
-    /// Asks for a new lease if one is due, or asks again for the last.
+    /// Asks for a new lease if one is due, or asks again for the last. A term is *starting* until it
+    /// has a lease and some gateway has obeyed it.
     fn renew(&mut self, now: LocalTime, watch: &Watch, rng: &mut fastrand::Rng, out: &mut Outbox) {
         let is_starting = watch.newest_obeyed() < self.epoch || !self.is_leased(now, out);
         let Some(quotes) = self.quotes(now, is_starting, watch, out) else { return };

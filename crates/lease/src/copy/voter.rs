@@ -18,7 +18,7 @@ pub(super) struct Voter {
     promised_at: LocalTime,
     /// When the owner of that epoch last asked for anything in it.
     claimant_heard_at: Option<LocalTime>,
-    /// From when a vote of ours was first of use to it, with no need of a fence.
+    /// When a vote of ours first counts for it without a fence. It is set once that time is near.
     first_vote_counts_at: Option<LocalTime>,
     last_renewal: Option<Renewal>,
     promises: Promises,
@@ -96,7 +96,7 @@ impl Voter {
     ) {
         self.canvassed.insert(from, canvass.attempt);
         let is_old_news = !watch.served(now.local, |epoch| epoch > canvass.accused).is_empty();
-        // A claimant that we have just signed for may need a little longer for another's vote.
+        // A claimant for which our vote has only just come to count may need longer for another's.
         let has_just_signed =
             self.first_vote_counts_at.is_some_and(|at| now.local - at < out.timing.cycle * 5);
         let anyone_will_do = canvass.overdue && !has_just_signed;
