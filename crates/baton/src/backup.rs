@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use baton_admin::client::{CatalogPoint, Kind, LineClient};
 use serde::{Deserialize, Serialize};
 
@@ -37,12 +37,9 @@ pub fn purpose(point: &CatalogPoint) -> Option<Purpose> {
     })
 }
 
-/// The present values of these points.
+/// The present values of these points, leaving out any that a survivor cannot vouch for.
 pub async fn read(line: &LineClient, names: &[&str]) -> Result<BTreeMap<String, f64>> {
     let readings = points::read(line, names).await?;
     points::warn_unless_serving(readings.state);
-    if let Some((name, _)) = readings.points.iter().find(|(_, it)| it.in_use.is_some()) {
-        bail!("the survivor has lost its disk, and does not know the saved value of {name}");
-    }
     Ok(readings.points.into_iter().filter_map(|(name, it)| Some((name, it.value?))).collect())
 }

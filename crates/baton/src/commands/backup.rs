@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::SystemTime;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use baton_admin::files;
 use serde_json::json;
 
@@ -30,7 +30,14 @@ pub fn run(Args { file, target, format }: Args) -> Result<ExitCode> {
         let is_kept = |point: &&_| backup::purpose(point).is_some_and(|it| it != Purpose::Record);
         let names: Vec<_> = catalog.points.iter().filter(is_kept).map(|it| &*it.name).collect();
         let taken = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
-        Ok(Backup { line: line.name().into(), taken, points: backup::read(&line, &names).await? })
+        let points = backup::read(&line, &names).await?;
+        if let Some(name) = names.iter().find(|&&name| !points.contains_key(name)) {
+            bail!(
+                "the survivor has lost its disk, and does not know the saved value of {name}: \
+                 bring back a majority, or restore an earlier backup"
+            );
+        }
+        Ok(Backup { line: line.name().into(), taken, points })
     })?;
     files::write_json(&file, &backup)?;
 

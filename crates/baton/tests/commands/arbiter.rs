@@ -234,6 +234,23 @@ fn a_survivor_that_lost_its_disk_refuses_to_read_a_setpoint_until_it_is_written_
 }
 
 #[test]
+fn a_survivor_that_lost_its_disk_gives_no_backup_but_takes_one() {
+    let plant = Plant::start("");
+    plant.site.ok(&format!("set {RECIPE}=77"));
+    wait_for_value_at_every_copy(&plant, 77.0);
+    plant.site.ok("backup before.json");
+    plant.kill(&["a", "b", "c"]);
+    fs::remove_dir_all(&plant.process("a").data).unwrap();
+    plant.restart(&["a"]);
+    let grant = "arbiter grant plant --line line-01 --survivor a --yes";
+    eventually(|| plant.site.output(grant).status.success().then_some(()).ok_or("a token".into()));
+
+    assert!(!plant.site.output("backup after.json").status.success());
+    assert!(plant.site.ok("restore before.json").contains("restored, NOT SAVED"));
+    assert_eq!(plant.site.value(RECIPE), 77.0);
+}
+
+#[test]
 fn copies_with_lost_disks_start_from_the_survivor_only_with_reseed() {
     let plant = Plant::start("");
     plant.site.ok(&format!("set {RECIPE}=77"));
