@@ -17,7 +17,6 @@ impl Message {
                     && has_all(&canvass.forsaken)
             }
             Self::Backing { promised, bound, .. } => roster.could_draw(*promised) && has_all(bound),
-
             Self::Echo(report) => report.quote.fits(roster),
             Self::Fence(certificate) => roster.could_draw(certificate.body),
             Self::Renew { lease, serving, present, .. } => {

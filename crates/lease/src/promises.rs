@@ -29,7 +29,6 @@ struct Promise {
 pub struct Remainder {
     /// The epoch to which it was made.
     pub epoch: Epoch,
-
     /// The gateway that may still be obeying.
     pub gateway: GatewayId,
     /// The stamp from which it counts that lease.

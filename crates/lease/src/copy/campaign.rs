@@ -23,7 +23,6 @@ pub(super) struct Campaign {
     pub is_out_of_touch: bool,
     /// The gateways for which each backer said that it has a promise standing.
     bound: Vec<Option<Gateways>>,
-
     phase: Phase,
     phase_began: LocalTime,
     next_retry: LocalTime,
@@ -58,12 +57,10 @@ impl Campaign {
             me,
             attempt: out.stamp(now),
             began: now,
-
             grievance,
             accused_still_drives: false,
             is_out_of_touch: false,
             bound,
-
             phase,
             phase_began: now,
             next_retry: now,
@@ -125,24 +122,13 @@ impl Campaign {
         if let Some(next) = self.next_phase(now, watch, out) {
             (self.phase, self.phase_began, self.next_retry) = (next, now, now);
         }
-        // Only the last phase may have to wait for promises to run out.
-        let allowed = match self.phase {
-            Phase::Elected { .. } => out.timing.lease * 2,
-            _ => out.timing.cycle * 8,
-        };
         match self.phase {
             Phase::Elected { claim, mut term, .. } if term.is_leased(now, out) => {
                 term.fence_with(&claim);
                 out.wake_at(now);
                 return Progress::Won(term);
             }
-            // No gateway hears us after all, so we make way.
-            Phase::Elected { fencing_since: Some(since), ref claim, .. }
-                if now - since >= out.timing.cycle * 6 && watch.newest_fence() < claim.body =>
-            {
-                return Progress::Abandoned;
-            }
-            _ if now - self.phase_began >= allowed => return Progress::Abandoned,
+            _ if self.is_hopeless(now, watch, out) => return Progress::Abandoned,
             _ => {}
         }
         // The accused may have lost most gateways and kept some, and been renewed for their sake.
@@ -156,6 +142,27 @@ impl Campaign {
             term.release = release;
             term.step(clocks, watch, rng, out);
         }
+        self.ask_if_due(now, needed_for, watch, out);
+        Progress::Running(self)
+    }
+
+    fn is_hopeless(&self, now: LocalTime, watch: &Watch, out: &Outbox) -> bool {
+        let Phase::Elected { fencing_since, claim, .. } = &self.phase else {
+            return now - self.phase_began >= out.timing.cycle * 8;
+        };
+        let no_gateway_hears = watch.newest_fence() < claim.body
+            && fencing_since.is_some_and(|since| now - since >= out.timing.cycle * 6);
+        // Only this phase may have to wait for promises to run out.
+        no_gateway_hears || now - self.phase_began >= out.timing.lease * 2
+    }
+
+    fn ask_if_due(
+        &mut self,
+        now: LocalTime,
+        needed_for: Duration,
+        watch: &Watch,
+        out: &mut Outbox,
+    ) {
         let overdue = needed_for >= out.timing.cycle * 8;
         // By now every copy is canvassing. If the network is the trouble, they must not add to it.
         let retry = match self.phase {
@@ -168,7 +175,6 @@ impl Campaign {
         if out.fires(now, &mut self.next_retry, retry) {
             self.ask(now, overdue, watch, out);
         }
-        Progress::Running(self)
     }
 
     fn next_phase(&self, now: LocalTime, watch: &Watch, out: &mut Outbox) -> Option<Phase> {
@@ -213,16 +219,15 @@ impl Campaign {
     /// will follow at once.
     fn may_fence(&self, now: Now, watch: &Watch, out: &Outbox) -> bool {
         let Phase::Elected { term, .. } = &self.phase else { return false };
-        let (reach, listening) = (watch.reach(now.local), watch.listening(self.began));
-        let can_fence = |bound: Gateways| {
-            bound.without(reach).is_empty() && bound.without(listening).is_empty()
-        };
-        let are_enough = |bound: &mut dyn Iterator<Item = Gateways>| {
-            bound.filter(|&bound| can_fence(bound)).count() >= out.roster.majority()
-        };
-        let soon = now.patient + watch.lead(now.local);
-        let would_release = are_enough(&mut self.bound.iter().flatten().copied())
-            || term.requests().any(|request| are_enough(&mut request.bound(soon)));
+        let deaf = watch.reach(now.local).without(watch.listening(self.began));
+        let fenceable = watch.reach(now.local).without(deaf);
+        let is_freed = |bound: &Gateways| bound.without(fenceable).is_empty();
+        let (majority, soon) = (out.roster.majority(), now.patient + watch.lead(now.local));
+        let would_release = self.bound.iter().flatten().copied().filter(is_freed).count()
+            >= majority
+            || term
+                .requests()
+                .any(|request| request.bound(soon).filter(is_freed).count() >= majority);
         would_release && self.release(watch, out) == Release::Fence
             || watch.served(now.local, |_| true).is_empty()
     }

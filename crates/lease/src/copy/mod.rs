@@ -250,7 +250,6 @@ impl Elector {
             (_, Some(campaign), Message::Backing { attempt, promised, bound }) => {
                 campaign.handle_backing(from, attempt, promised, bound);
             }
-
             (_, Some(campaign), Message::Promise { epoch, signature }) => {
                 campaign.handle_promise(from.into(), epoch, signature);
             }

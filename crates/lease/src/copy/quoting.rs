@@ -10,6 +10,14 @@ use super::watch::Watch;
 use crate::outbox::Outbox;
 use crate::{Lease, Message, Quote};
 
+/// After so many cycles without a sign that a gateway hears us, it is probed. In health one comes with
+/// every scan, and is then a cycle old.
+const DOUBTED_CYCLES: f64 = 2.5;
+/// After so many it is taken for deaf.
+const DEAF_CYCLES: u32 = 4;
+/// One that we have not heard for so many may be dead, and is not quoted for the first time.
+const SILENT_CYCLES: u32 = 2;
+
 #[derive(Debug)]
 pub(super) struct Quoting {
     /// When the canvass, and with it the probing of gateways, began.
@@ -24,7 +32,7 @@ impl Quoting {
     }
 
     /// What to quote after the lease that was `asked` for last. It is `None` if we are starting and
-    /// no gateway hears us.
+    /// no gateway hears us. Gateways that are in doubt are probed meanwhile.
     pub fn quotes(
         &mut self,
         now: LocalTime,
@@ -37,7 +45,8 @@ impl Quoting {
         let listening = |span| {
             watch.listening(if now - self.elected < span { self.canvassed } else { now - span })
         };
-        let (doubted, likely) = (reach.without(listening(cycle * 5 / 2)), listening(cycle * 4));
+        let doubted = reach.without(listening(cycle.mul_f64(DOUBTED_CYCLES)));
+        let likely = listening(cycle * DEAF_CYCLES);
         self.probe(now, if is_starting { reach } else { doubted }, out);
         if is_starting && doubted == reach {
             return None;
@@ -46,7 +55,7 @@ impl Quoting {
             let heard = watch.last_heard(fresh.gateway).filter(|heard| heard.report.ready)?;
             // With the stamp that we last quoted we can still try it, and prolong no promise.
             let standing = asked.and_then(|lease| lease.quote_of_life(&fresh)).copied();
-            let may_live = standing.is_some() || now - heard.at < cycle * 2;
+            let may_live = standing.is_some() || now - heard.at < cycle * SILENT_CYCLES;
             if may_live && likely.contains(fresh.gateway) { Some(fresh) } else { standing }
         };
         Some(watch.quotes(now).into_iter().filter_map(quote).collect())

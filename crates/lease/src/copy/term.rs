@@ -28,7 +28,6 @@ pub(super) struct Term {
     /// Requests that lack votes, or whose votes do not count yet, oldest first.
     requests: VecDeque<Request>,
     granted: Option<Request>,
-
     /// The earliest time for the next renewal.
     next_renewal: LocalTime,
     renewal_is_due: bool,
@@ -43,14 +42,12 @@ impl Term {
         Self {
             epoch,
             release: Release::Fence,
-
             voters: Voters::majority_of(out.roster),
             token: None,
             claim: None,
             next_fence: now,
             requests: VecDeque::new(),
             granted: None,
-
             next_renewal: now,
             renewal_is_due: false,
             next_retry: now,

@@ -13,7 +13,6 @@ use baton_model::{
 
 use super::Cause;
 use crate::gateway::{is_quiet, is_slow, shortest_pace};
-
 use crate::{Quote, Report};
 
 /// Complaints in a row after which a gateway counts as forsaken. On a quiet network the pace is
@@ -48,7 +47,6 @@ pub(super) struct Heard {
     /// When it last showed that it hears us, by an echo, our fence or obeying us.
     heard_us_at: Option<LocalTime>,
     previous_life: Option<BootId>,
-
     complaints: u32,
     first_complaint_at: LocalTime,
 }
@@ -73,7 +71,6 @@ impl Watch {
     pub fn new(line: &Line, me: CopyId) -> Self {
         Self {
             me,
-
             timing: line.timing,
             takeover: line.takeover,
             gateways: vec![None; line.gateways.len()],
@@ -122,7 +119,6 @@ impl Watch {
             patiently_at: patient,
             was_missed,
             heard_us_at,
-
             previous_life,
             complaints,
             first_complaint_at,

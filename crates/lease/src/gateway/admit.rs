@@ -5,7 +5,6 @@ use serde::{Deserialize, Serialize};
 
 use super::{Gate, LastCommand, Window};
 use crate::certificate::Voters;
-
 use crate::{Certificate, Lease};
 
 /// What a command carries to show that it may be obeyed.
