@@ -62,6 +62,10 @@ The 31 were taken for the case that remains, and 20,000 clean seeds for enough. 
 lost disk can catch up while its token still stands, and it then showed saved values below its lost `unsaved` ones while it still called itself a survivor. Since `561cb61` it goes on refusing
 until the token has ended.
 
+That was still not all. The refusal lived in memory, while catching up cleared the mark on the disk, so one more restart and one more token showed the saved value after all. A second reader found it with a story.
+We first meant to leave it as an exception, since the copy must show that value anyway once it is `serving`. Then [the outside check](../outside/REPORT.md) brought it about on real processes, in 2 tries of 12.
+Keeping the old mark until the token ends would have counted a sound disk as lost, and a second loss could then have stopped the line. So a disk that has caught up is marked *mended*: sound for every purpose but a survivor's reads.
+
 ## What remains
 
 An `unsaved` value is on one disk. When that is lost and the majority returns, the copy must show what the majority has. Stamping the old value with a new version

@@ -44,17 +44,27 @@ pub enum Loss {
     Corrupt,
     /// Another node remembers a later log position.
     Old,
+    /// It has been made good, but its copy has since answered only as a survivor. What it once showed
+    /// as unsaved is still gone. For every other purpose the disk is sound.
+    Mended,
 }
 
 /// What a disk says about itself. Every save carries it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Label {
     /// The lost-data mark.
-    pub loss: Option<Loss>,
+    pub mark: Option<Loss>,
     /// It rises with every save of a copy that has caught up.
     pub position: u64,
     /// The highest position that each copy is known to have synced.
     pub remembered: Vec<u64>,
+}
+
+impl Label {
+    /// The loss that has yet to be made good, if any.
+    pub fn loss(&self) -> Option<Loss> {
+        self.mark.filter(|&mark| mark != Loss::Mended)
+    }
 }
 
 /// One write to the disk, to be kept whole or not at all.
@@ -79,6 +89,6 @@ pub struct Recovered {
 impl Recovered {
     /// Whether the disk knows that it has lost data.
     pub fn loss(&self) -> Option<Loss> {
-        self.label.loss
+        self.label.loss()
     }
 }

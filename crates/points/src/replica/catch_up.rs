@@ -172,7 +172,7 @@ impl Replica {
     fn basis(&self, survey: Survey) -> Option<Basis> {
         let sources = || self.others().filter_map(|peer| self.merged_from(peer, survey));
         let serving = sources().filter(|source| source.standing == Standing::Serving).count();
-        let is_sound = self.log.label.loss.is_none();
+        let is_sound = self.log.label.loss().is_none();
         let sound = self.others().filter(|&peer| self.is_sound(peer, survey) == Some(true)).count();
         let most_are_sound = self.is_majority(sound, is_sound);
         let rest_are_silent = self.unmerged(survey).all(|peer| {
@@ -201,7 +201,7 @@ impl Replica {
     fn is_sound(&self, peer: CopyId, survey: Survey) -> Option<bool> {
         let Source { standing, label, .. } = self.merged_from(peer, survey)?;
         let is_current = label.position >= self.log.label.remembered[peer.index()];
-        Some(label.loss.is_none() && (*standing > Standing::CatchingUp || is_current))
+        Some(label.loss().is_none() && (*standing > Standing::CatchingUp || is_current))
     }
 
     fn gateways_vouch(&self) -> bool {
@@ -209,11 +209,12 @@ impl Replica {
         2 * vouching.iter().filter(|&&vouches| vouches).count() >= vouching.len()
     }
 
-    /// Our disk is about to hold everything: clear its mark, and move past all that is remembered.
+    /// Our disk is about to hold everything: say so in its mark, and move past all that is remembered.
     fn vouch_for_disk(&mut self) {
         let label = &mut self.log.label;
         let remembered = label.remembered[self.me.index()];
-        let leaps = label.loss.take().is_some() || remembered > label.position;
+        let leaps = label.loss().is_some() || remembered > label.position;
+        label.mark = self.continuity.has_lost_data.then_some(Loss::Mended);
         label.position = label.position.max(remembered) + if leaps { POSITION_LEAP } else { 1 };
         self.log.touch();
     }
@@ -222,7 +223,7 @@ impl Replica {
     pub(super) fn remember(&mut self, remembered: &[u64]) {
         remember(&mut self.log.label.remembered, remembered);
         let label = &self.log.label;
-        if label.remembered[self.me.index()] <= label.position || label.loss.is_some() {
+        if label.remembered[self.me.index()] <= label.position || label.loss().is_some() {
             return;
         }
         match self.catch_up.stage {
@@ -234,7 +235,7 @@ impl Replica {
             Stage::Fetching => {}
             _ => self.begin_merging(),
         }
-        self.log.label.loss = Some(Loss::Old);
+        self.log.label.mark = Some(Loss::Old);
         self.log.touch();
         self.announce_loss();
         if self.standing == Standing::Provisional {
@@ -243,8 +244,8 @@ impl Replica {
     }
 
     pub(super) fn announce_loss(&mut self) {
-        let Some(loss) = self.log.label.loss else { return };
-        self.continuity.has_lost_data = true;
+        self.continuity.has_lost_data = self.log.label.mark.is_some();
+        let Some(loss) = self.log.label.loss() else { return };
         self.report(Event::DiskLost(loss));
         if loss == Loss::Old {
             self.notify(Notice::OldDisk);
@@ -253,6 +254,7 @@ impl Replica {
 
     fn change_standing(&mut self, standing: Standing) {
         self.standing = standing;
+        self.put_loss_behind();
         match standing {
             Standing::Serving => self.catch_up.stage = Stage::Done,
             Standing::Provisional | Standing::CatchingUp => self.begin_merging(),
@@ -276,7 +278,7 @@ impl Replica {
 
     fn waiting_to_merge(&self, survey: Survey) -> Waiting {
         let with = |sound| self.others().filter(move |&p| self.is_sound(p, survey) == Some(sound));
-        let is_sound = self.log.label.loss.is_none();
+        let is_sound = self.log.label.loss().is_none();
         let unmerged: Vec<_> = self.unmerged(survey).collect();
         let could_be_provisional = self.line.restart == Restart::Provisional
             && (is_sound && self.is_majority(with(true).count(), true));

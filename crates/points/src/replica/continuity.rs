@@ -28,14 +28,16 @@ pub(super) struct Continuity {
     pub awaited: SaveNumber,
     /// The first token of this life.
     token: Option<Epoch>,
-    /// Whether our disk is known to have lost data before this life.
+    /// Whether our disk is marked as having lost data, and the save that last took such a mark away.
     pub has_lost_data: bool,
+    unmarked_by: SaveNumber,
 }
 
 impl Continuity {
     pub fn new(registers: usize) -> Self {
         let held = vec![(Version::INITIAL, SaveNumber::default()); registers];
-        Self { held, awaited: SaveNumber::default(), token: None, has_lost_data: false }
+        let none = SaveNumber::default();
+        Self { held, awaited: none, token: None, has_lost_data: false, unmarked_by: none }
     }
 
     pub fn note(&mut self, register: Register, version: Version, save: SaveNumber) {
@@ -43,6 +45,10 @@ impl Continuity {
         if version > held.0 {
             *held = (version, save);
         }
+    }
+
+    pub fn note_token(&mut self, epoch: Epoch) {
+        self.token.get_or_insert(epoch);
     }
 }
 
@@ -53,7 +59,7 @@ impl Replica {
         let written = points.iter().filter_map(|&point| self.registers.of_point(point));
         let eras = (0..self.streams.len()).map(|stream| self.registers.of_stream(stream));
         let saves = written.chain(eras).map(|register| self.continuity.held[register.0 as usize].1);
-        let save = saves.max().unwrap_or_default();
+        let save = saves.fold(self.continuity.unmarked_by, SaveNumber::max);
         self.log.hasten(save);
         self.continuity.awaited = self.continuity.awaited.max(save);
         Keeping(save)
@@ -65,10 +71,13 @@ impl Replica {
         self.log.has_synced(save) || self.log.is_ailing()
     }
 
-    /// Call this before taking up a token.
-    pub(super) fn note_token(&mut self, epoch: Epoch) {
-        self.continuity.has_lost_data = self.loss_matters();
-        self.continuity.token.get_or_insert(epoch);
+    /// A loss is behind us once we have caught up, and answer for the majority and not as a survivor.
+    pub(super) fn put_loss_behind(&mut self) {
+        if self.continuity.has_lost_data && self.is_caught_up() && !self.survivor.is_surviving() {
+            (self.continuity.has_lost_data, self.log.label.mark) = (false, None);
+            self.log.touch();
+            self.continuity.unmarked_by = self.log.barrier();
+        }
     }
 
     /// Whether an earlier life of ours may have shown something later than this version of a point.
@@ -89,11 +98,6 @@ impl Replica {
     }
 
     fn token_since_loss(&self) -> Option<Epoch> {
-        self.continuity.token.filter(|_| self.loss_matters())
-    }
-
-    /// A loss is behind us once we have caught up, and answer for the majority and not as a survivor.
-    fn loss_matters(&self) -> bool {
-        self.continuity.has_lost_data && (self.survivor.is_surviving() || !self.is_caught_up())
+        self.continuity.token.filter(|_| self.continuity.has_lost_data)
     }
 }

@@ -180,7 +180,10 @@ impl Replica {
             Request::Save(values) => self.take_control_write(values),
             Request::Outcome(id, outcome) => self.take_outcome(id, outcome),
             Request::Survive { epoch, reseed } => self.survive(epoch, reseed),
-            Request::StopSurviving => self.survivor.stop(),
+            Request::StopSurviving => {
+                self.survivor.stop();
+                self.put_loss_behind();
+            }
         }
         self.advance_catch_up();
     }

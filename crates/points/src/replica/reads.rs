@@ -81,7 +81,7 @@ impl Replica {
             cut_off: self.is_cut_off(now.local),
             age: self.written_age(now.local),
             peers: self.peers_in_reach().collect(),
-            loss: self.log.label.loss,
+            loss: self.log.label.loss(),
             disk_error: self.log.error().map(str::to_owned),
             position: self.log.synced_position(),
             pending: self.pending.batches().len(),

@@ -109,7 +109,7 @@ impl<D: Disk> Store<D> {
 /// Whatever precedes damage is still true, so it is kept for a survivor's sake.
 fn recover(file: &[u8], names: &Names) -> Result<Recovered, OpenError> {
     let lost = |loss, mut recovered: Recovered| {
-        recovered.label.loss = Some(loss);
+        recovered.label.mark = Some(loss);
         Ok(recovered)
     };
     let mut recovered = Recovered::default();

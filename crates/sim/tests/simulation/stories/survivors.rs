@@ -97,3 +97,29 @@ fn a_survivor_that_lost_an_unsaved_value_shows_no_older_one_when_it_catches_up_u
     }
     story.end();
 }
+
+#[test]
+fn a_wiped_survivor_that_caught_up_under_its_token_and_restarted_does_not_go_back() {
+    let mut story = Story::driven(Setup::default());
+    story.write_at(A);
+    story.wait(1_000);
+    let points = story.part(&[C], &[A, B]);
+    story.plane = Some(Plane::Lease);
+    story.part(&[A, B], &[C, G1, G2]);
+    story.part(&[A], &[B]);
+    story.make_survivor(C);
+    let unsaved = story.write_at(C);
+    story.wait(200);
+    assert_eq!(story.shown_at(C), Some(unsaved.value()));
+    story.restart_with(C, Damage::Empty);
+    story.make_survivor(C);
+    story.heal(points);
+    story.wait(5_000);
+    assert_eq!(story.shown_at(C), None);
+    story.plane = None;
+    story.part(&[C], &[A, B]);
+    story.restart(&[C]);
+    story.make_survivor(C);
+    story.shown_at(C);
+    story.end();
+}
