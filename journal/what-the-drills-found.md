@@ -112,3 +112,8 @@ every copy for 3 s. **Twenty seconds later no line had come back.** The plant's 
 
 At `bbd53f9`, the same seed applied 49,214 faults, with 7,639 changes of holder. No line was stuck, and every promise but one held. **G4 was broken in 1 of 1,519 checks**, by 46 ms: on a congested network, a holder lost a peer and two gateways,
 and one of those gateways was then cut off altogether. [Tuning](when-a-holder-loses-some-gateways.md#where-tuning-ran-out) made that episode late in 0.9% of tries instead of 2.4%. A pass would then have been luck, so we did not run the drill again until [a change of protocol](votes-ahead-of-the-fence.md) had made it 0.02%.
+
+### The fourth run: passed
+
+At `561cb61`, the same seed applied 49,236 faults, with 7,644 changes of holder and 3.4 million commands. Every promise held with nothing excused, G4 in all of its 1,525 checks, and no line was stuck. G6 was by then
+[a stricter check](a-survivor-that-restarts.md).
