@@ -54,13 +54,28 @@ pub enum Loss {
 pub(crate) struct Label {
     /// The lost-data mark.
     pub mark: Option<Loss>,
-    /// It rises with every save of a copy that has caught up.
+    /// It takes a whole step with every save of a copy that has caught up, and a fraction of one with
+    /// every save of a survivor that has not.
     pub position: u64,
     /// The highest position that each copy is known to have synced.
     pub remembered: Vec<u64>,
 }
 
+/// One whole step of a log position.
+pub(crate) const STEP: u64 = 1 << 21;
+
 impl Label {
+    /// Moves the position on to the next whole step.
+    pub fn step(&mut self) {
+        self.position = (self.position / STEP + 1) * STEP;
+    }
+
+    /// Moves it on, but never as far as that. So the gateways can tell when a survivor's disk is
+    /// rolled back, and it cannot outrun what a peer that is out of reach remembers.
+    pub fn creep(&mut self) {
+        self.position = (self.position + 1).min(self.position | (STEP - 1));
+    }
+
     /// The loss that has yet to be made good, if any.
     pub fn loss(&self) -> Option<Loss> {
         self.mark.filter(|&mark| mark != Loss::Mended)

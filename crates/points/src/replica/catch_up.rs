@@ -12,6 +12,7 @@ use super::pulls::Survey;
 use super::{Peer, Replica, TICK};
 use crate::log::SaveNumber;
 use crate::message::{Source, remember};
+use crate::record::STEP;
 use crate::{Basis, Event, Loss, Notice, Standing, Waiting};
 
 /// How long the bulk may make no progress before we go on without it. Points that are missing
@@ -27,7 +28,7 @@ const BULK_LIMIT_WHEN_NEEDED: Duration = Duration::from_secs(1);
 
 /// A log position that must pass all those remembered jumps by this much, to clear any that are
 /// remembered only by a node out of reach.
-const POSITION_LEAP: u64 = 1 << 32;
+const POSITION_LEAP: u64 = STEP << 28;
 
 #[derive(Clone, Debug)]
 pub(super) struct CatchUp {
@@ -204,7 +205,7 @@ impl Replica {
         Some(label.loss().is_none() && (*standing > Standing::CatchingUp || is_current))
     }
 
-    fn gateways_vouch(&self) -> bool {
+    pub(super) fn gateways_vouch(&self) -> bool {
         let vouching = &self.catch_up.vouching;
         2 * vouching.iter().filter(|&&vouches| vouches).count() >= vouching.len()
     }
@@ -214,8 +215,9 @@ impl Replica {
         let label = &mut self.log.label;
         let remembered = label.remembered[self.me.index()];
         let leaps = label.loss().is_some() || remembered > label.position;
-        label.mark = self.continuity.has_lost_data.then_some(Loss::Mended);
-        label.position = label.position.max(remembered) + if leaps { POSITION_LEAP } else { 1 };
+        label.mark = self.continuity.mark_once_caught_up();
+        label.position = label.position.max(remembered) + if leaps { POSITION_LEAP } else { 0 };
+        label.step();
         self.log.touch();
     }
 
@@ -244,7 +246,7 @@ impl Replica {
     }
 
     pub(super) fn announce_loss(&mut self) {
-        self.continuity.has_lost_data = self.log.label.mark.is_some();
+        self.continuity.note_mark(self.log.label.mark);
         let Some(loss) = self.log.label.loss() else { return };
         self.report(Event::DiskLost(loss));
         if loss == Loss::Old {
@@ -254,7 +256,6 @@ impl Replica {
 
     fn change_standing(&mut self, standing: Standing) {
         self.standing = standing;
-        self.put_loss_behind();
         match standing {
             Standing::Serving => self.catch_up.stage = Stage::Done,
             Standing::Provisional | Standing::CatchingUp => self.begin_merging(),

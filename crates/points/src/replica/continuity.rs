@@ -7,14 +7,14 @@
 //! If the disk is known to have lost data, nothing says what we showed before. But all of that came
 //! before our token, so we give out what is ordered after the token and nothing else.
 
-use baton_model::{Epoch, PointId, PointKind};
+use baton_model::{Epoch, LocalTime, PointId, PointKind};
 
 use super::Replica;
 use super::survivor::counter_after;
-use crate::Version;
 use crate::log::SaveNumber;
 use crate::publisher::incarnation_of_token;
 use crate::registers::Register;
+use crate::{Loss, Version};
 
 /// What some readings wait for before they may be given out.
 #[derive(Clone, Copy, Debug)]
@@ -28,8 +28,12 @@ pub(super) struct Continuity {
     pub awaited: SaveNumber,
     /// The first token of this life.
     token: Option<Epoch>,
-    /// Whether our disk is marked as having lost data, and the save that last took such a mark away.
-    pub has_lost_data: bool,
+    /// Whether our disk has lost data, and whether an earlier life made that good under a token.
+    has_lost_data: bool,
+    was_mended: bool,
+    /// When we last answered as a survivor, or not at all.
+    doubted_at: LocalTime,
+    /// The save that last took the mark off our disk.
     unmarked_by: SaveNumber,
 }
 
@@ -37,7 +41,15 @@ impl Continuity {
     pub fn new(registers: usize) -> Self {
         let held = vec![(Version::INITIAL, SaveNumber::default()); registers];
         let none = SaveNumber::default();
-        Self { held, awaited: none, token: None, has_lost_data: false, unmarked_by: none }
+        Self {
+            held,
+            awaited: none,
+            token: None,
+            has_lost_data: false,
+            was_mended: false,
+            doubted_at: LocalTime::default(),
+            unmarked_by: none,
+        }
     }
 
     pub fn note(&mut self, register: Register, version: Version, save: SaveNumber) {
@@ -47,8 +59,14 @@ impl Continuity {
         }
     }
 
-    pub fn note_token(&mut self, epoch: Epoch) {
-        self.token.get_or_insert(epoch);
+    pub fn note_mark(&mut self, mark: Option<Loss>) {
+        self.has_lost_data = mark.is_some();
+        self.was_mended |= mark == Some(Loss::Mended);
+    }
+
+    /// What stays on a disk that holds everything again.
+    pub fn mark_once_caught_up(&self) -> Option<Loss> {
+        (self.has_lost_data && (self.token.is_some() || self.was_mended)).then_some(Loss::Mended)
     }
 }
 
@@ -56,6 +74,9 @@ impl Replica {
     /// Begins to put on our disk what was just [read](Self::read) of these points. Give the readings
     /// to a client only once they [are kept](Self::is_kept), which they usually are at once.
     pub fn keep(&mut self, points: &[PointId]) -> Keeping {
+        if self.answers_for_majority() {
+            self.put_loss_behind();
+        }
         let written = points.iter().filter_map(|&point| self.registers.of_point(point));
         let eras = (0..self.streams.len()).map(|stream| self.registers.of_stream(stream));
         let saves = written.chain(eras).map(|register| self.continuity.held[register.0 as usize].1);
@@ -71,10 +92,29 @@ impl Replica {
         self.log.has_synced(save) || self.log.is_ailing()
     }
 
-    /// A loss is behind us once we have caught up, and answer for the majority and not as a survivor.
-    pub(super) fn put_loss_behind(&mut self) {
-        if self.continuity.has_lost_data && self.is_caught_up() && !self.survivor.is_surviving() {
-            (self.continuity.has_lost_data, self.log.label.mark) = (false, None);
+    /// A token may come between the mending of our disk and our first answer, so it marks the disk too.
+    pub(super) fn note_token(&mut self, epoch: Epoch) {
+        self.continuity.token.get_or_insert(epoch);
+        self.log.label.mark = self.log.label.mark.or(self.continuity.mark_once_caught_up());
+    }
+
+    /// A loss is put behind us by our first answer for the majority, or else by time. That time lets a
+    /// start end, and one token follow another.
+    pub(super) fn tick_continuity(&mut self) {
+        if !self.answers_for_majority() {
+            self.continuity.doubted_at = self.now.local;
+        } else if self.now.local - self.continuity.doubted_at >= self.line.timing.lease * 2 {
+            self.put_loss_behind();
+        }
+    }
+
+    fn answers_for_majority(&self) -> bool {
+        self.is_caught_up() && !self.survivor.is_surviving()
+    }
+
+    fn put_loss_behind(&mut self) {
+        (self.continuity.has_lost_data, self.continuity.was_mended) = (false, false);
+        if self.log.label.mark.take().is_some() {
             self.log.touch();
             self.continuity.unmarked_by = self.log.barrier();
         }
@@ -98,6 +138,8 @@ impl Replica {
     }
 
     fn token_since_loss(&self) -> Option<Epoch> {
-        self.continuity.token.filter(|_| self.continuity.has_lost_data)
+        self.continuity
+            .token
+            .filter(|_| self.continuity.has_lost_data && !self.answers_for_majority())
     }
 }

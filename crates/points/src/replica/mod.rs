@@ -180,10 +180,7 @@ impl Replica {
             Request::Save(values) => self.take_control_write(values),
             Request::Outcome(id, outcome) => self.take_outcome(id, outcome),
             Request::Survive { epoch, reseed } => self.survive(epoch, reseed),
-            Request::StopSurviving => {
-                self.survivor.stop();
-                self.put_loss_behind();
-            }
+            Request::StopSurviving => self.survivor.stop(),
         }
         self.advance_catch_up();
     }
@@ -245,6 +242,7 @@ impl Replica {
         self.sweep_ledger();
         self.drop_idle_snapshots();
         self.tick_survivor();
+        self.tick_continuity();
         self.tick_latches();
         self.tick_heartbeats();
         self.tick_streams();

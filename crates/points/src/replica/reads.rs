@@ -4,6 +4,7 @@ use baton_model::{Now, PointId};
 
 use super::Replica;
 use super::peers::OUT_OF_REACH;
+use crate::record::STEP;
 use crate::registers::Register;
 use crate::stream::Sample;
 use crate::{Error, Quality, Reading, Standing, Status, Version};
@@ -83,7 +84,7 @@ impl Replica {
             peers: self.peers_in_reach().collect(),
             loss: self.log.label.loss(),
             disk_error: self.log.error().map(str::to_owned),
-            position: self.log.synced_position(),
+            position: self.log.synced_position() / STEP,
             pending: self.pending.batches().len(),
             unsaved: self.survivor.unsaved_points(),
             actions: self.ledger.len(),

@@ -68,7 +68,11 @@ impl Replica {
             return None;
         }
         // While we catch up the position stands still, or an old disk could outrun the evidence.
-        self.log.label.position += u64::from(self.is_caught_up());
+        if self.is_caught_up() {
+            self.log.label.step();
+        } else if self.survivor.is_surviving() && self.gateways_vouch() {
+            self.log.label.creep();
+        }
         let image = self.log.wants_image().then(|| {
             let mut records = self.records(Cursor::default(), Scope::All { open_since: 0 });
             records.extend(self.survivor.batches().cloned().map(Record::Unsaved));

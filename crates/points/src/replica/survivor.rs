@@ -87,7 +87,7 @@ pub(super) fn counter_after(epoch: Epoch) -> u64 {
 
 impl Replica {
     pub(super) fn survive(&mut self, epoch: Epoch, reseed: bool) {
-        self.continuity.note_token(epoch);
+        self.note_token(epoch);
         self.survivor.token = Some(Token { reseed });
         self.order_after_token_of(epoch);
         // Nobody can tell us whether these were saved, so they are the best that we have.

@@ -18,8 +18,8 @@ use self::names::Names;
 use crate::record::{Label, Record};
 use crate::{Loss, Recovered, Save};
 
-/// Rises when a version of Baton writes what an older one cannot read.
-const FORMAT: u32 = 1;
+/// Rises when a version of Baton writes what an older one cannot read. Older formats can be read.
+const FORMAT: u32 = 2;
 
 /// Why a disk cannot be used at all. One that is empty or corrupt can: it has merely lost data.
 #[derive(Debug, thiserror::Error)]
@@ -38,7 +38,7 @@ pub enum OpenError {
         copy: String,
     },
     /// Another version of Baton wrote it.
-    #[error("the point log has format {0}, and this version of Baton reads only format {FORMAT}")]
+    #[error("the point log has format {0}, and this version of Baton reads formats up to {FORMAT}")]
     Format(u32),
 }
 
@@ -137,7 +137,7 @@ fn recover(file: &[u8], names: &Names) -> Result<Recovered, OpenError> {
 
 fn read_heading(payload: &[u8]) -> Result<Option<Names>, OpenError> {
     match postcard::take_from_bytes(payload) {
-        Ok((FORMAT, names)) => Ok(postcard::from_bytes(names).ok()),
+        Ok((1..=FORMAT, names)) => Ok(postcard::from_bytes(names).ok()),
         Ok((other, _)) => Err(OpenError::Format(other)),
         Err(_) => Ok(None),
     }

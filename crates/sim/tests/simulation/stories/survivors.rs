@@ -98,8 +98,8 @@ fn a_survivor_that_lost_an_unsaved_value_shows_no_older_one_when_it_catches_up_u
     story.end();
 }
 
-#[test]
-fn a_wiped_survivor_that_caught_up_under_its_token_and_restarted_does_not_go_back() {
+/// C lost an unsaved value with its disk, has caught up under another token, and is cut off again.
+fn with_a_mended_survivor() -> Story {
     let mut story = Story::driven(Setup::default());
     story.write_at(A);
     story.wait(1_000);
@@ -118,8 +118,40 @@ fn a_wiped_survivor_that_caught_up_under_its_token_and_restarted_does_not_go_bac
     assert_eq!(story.shown_at(C), None);
     story.plane = None;
     story.part(&[C], &[A, B]);
+    story
+}
+
+#[test]
+fn a_wiped_survivor_that_caught_up_under_its_token_and_restarted_does_not_go_back() {
+    let mut story = with_a_mended_survivor();
     story.restart(&[C]);
     story.make_survivor(C);
-    story.shown_at(C);
+    assert_eq!(story.shown_at(C), None);
+    story.end();
+}
+
+#[test]
+fn a_wiped_survivor_that_caught_up_does_not_go_back_when_its_token_is_renewed() {
+    let mut story = with_a_mended_survivor();
+    story.make_survivor(C);
+    assert_eq!(story.shown_at(C), None);
+    story.end();
+}
+
+#[test]
+fn gateways_notice_when_a_survivor_that_never_caught_up_is_given_an_old_disk() {
+    let mut story = Story::driven(Setup::default());
+    story.inject_at(&[A, B], Fault::PowerCut);
+    story.restart(&[C]);
+    story.wait(500);
+    story.world.back_up(C);
+    story.make_survivor(C);
+    let unsaved = story.write_at(C);
+    story.wait(500);
+    assert_eq!(story.shown_at(C), Some(unsaved.value()));
+    story.wait(1);
+    story.restart_with(C, Damage::Old);
+    story.make_survivor(C);
+    assert_eq!(story.shown_at(C), None);
     story.end();
 }
