@@ -102,6 +102,10 @@ impl DataDir {
         self.backups.push((self.epoch, self.points.borrow().clone()));
     }
 
+    pub fn keep_only_last_backup(&mut self) {
+        self.backups.drain(..self.backups.len() - 1);
+    }
+
     pub fn damage(&mut self, damage: Damage, rng: &mut Rng) {
         let mut points = self.points.borrow_mut();
         match damage {

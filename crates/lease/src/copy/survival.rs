@@ -49,7 +49,9 @@ impl Elector {
             Some(held) if held.token == terms => return Ok(()),
             Some(held) if held.token.epoch >= terms.epoch => return Err(TokenError::Outranked),
             _ if self.token_used >= Some(terms.epoch) => return Err(TokenError::Outranked),
-            _ => self.end_survival(Closure::Fenced),
+            // Leave to reseed must end with its token. Otherwise we stay a survivor from one to the next.
+            Some(held) if held.token.reseed && !terms.reseed => self.end_survival(Closure::Fenced),
+            _ => {}
         }
         let term = Term::of_token(now.local, token, &self.out);
         self.survival = Some(Survival { term, token: terms, questions: BTreeMap::new() });
@@ -104,21 +106,16 @@ impl Elector {
             term.step(now, &self.watch, &mut self.rng, &mut self.out);
         }
         if self.token_used != Some(token.epoch) && term.is_leased(now.local, &self.out) {
-            self.token_used = Some(token.epoch);
+            (self.token_used, self.is_survivor) = (Some(token.epoch), true);
             self.out.tell(Event::Surviving { epoch: token.epoch, reseed: token.reseed });
         }
     }
 
     fn end_survival(&mut self, why: Closure) {
-        if let Some(epoch) = self.token_used.filter(|_| self.is_survivor()) {
+        if let Some(epoch) = self.token_used.filter(|_| self.is_survivor) {
             self.out.tell(Event::Lost(epoch, why));
         }
-        self.survival = None;
-    }
-
-    /// Whether we have a token under which the gateways have granted a lease.
-    fn is_survivor(&self) -> bool {
-        self.survival.as_ref().is_some_and(|held| Some(held.token.epoch) == self.token_used)
+        (self.survival, self.is_survivor) = (None, false);
     }
 }
 

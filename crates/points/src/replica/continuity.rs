@@ -98,8 +98,8 @@ impl Replica {
         self.log.label.mark = self.log.label.mark.or(self.continuity.mark_once_caught_up());
     }
 
-    /// A loss is put behind us by our first answer for the majority, or else by time. That time lets a
-    /// start end, and one token follow another.
+    /// A loss is put behind us by our first answer for the majority, or else by time. That time lets
+    /// a start end, before which nobody is answered.
     pub(super) fn tick_continuity(&mut self) {
         if !self.answers_for_majority() {
             self.continuity.doubted_at = self.now.local;

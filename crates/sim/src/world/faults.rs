@@ -62,6 +62,12 @@ impl World {
         self.hosts[at].disk.back_up();
     }
 
+    /// Makes the latest backup the only one.
+    pub fn keep_only_last_backup(&mut self, node: NodeId) {
+        let at = self.position(node);
+        self.hosts[at].disk.keep_only_last_backup();
+    }
+
     /// Damages the disk of a node that is down.
     pub fn damage(&mut self, node: NodeId, damage: Damage) {
         let at = self.position(node);

@@ -133,8 +133,14 @@ fn a_wiped_survivor_that_caught_up_under_its_token_and_restarted_does_not_go_bac
 #[test]
 fn a_wiped_survivor_that_caught_up_does_not_go_back_when_its_token_is_renewed() {
     let mut story = with_a_mended_survivor();
-    story.make_survivor(C);
-    assert_eq!(story.shown_at(C), None);
+    story.wait(4_000);
+    let token = story.token_for(C, ms(60_000));
+    story.world.present(copy(C), token);
+    for _ in 0..500 {
+        story.wait(1);
+        assert_eq!(story.shown_at(C), None);
+    }
+    assert_eq!(story.holder_at(G1), Some(C));
     story.end();
 }
 
@@ -145,6 +151,7 @@ fn gateways_notice_when_a_survivor_that_never_caught_up_is_given_an_old_disk() {
     story.restart(&[C]);
     story.wait(500);
     story.world.back_up(C);
+    story.world.keep_only_last_backup(C);
     story.make_survivor(C);
     let unsaved = story.write_at(C);
     story.wait(500);
