@@ -121,3 +121,19 @@ No other test lost a limit, a seed or part of its workload between `4565404` and
 
 An empty disk of the ordinary kind does no harm. On real processes, each of these answered every read as a survivor: a copy of a new plant, the only copy of one ever
 to be started, and a replaced copy that had caught up, each before and after a restart.
+
+## A handover beside a starting gateway, and two stories of survivors
+
+Each was judged by someone who did not make the change.
+
+| Change | As strict? | Fair? |
+|---|---|---|
+| The outside check's T6 does not ask a handover to wait for a gateway that has just started | On a whole line, yes. It excuses only a gateway that started within two leases, has obeyed nobody since, and is not in the answer's `driven`. Some gateway must still have moved. The record that failed has no `driven`, so only later ones test that clause | Yes. T6 is for a whole line, and this one was not: a gateway had started 1.6 s before the answer, and obeyed the new holder 88 ms after it. The other three already did. The recorder had called the line whole 0.3 s after that start. [The API's document](../docs/api.md#post-v1handover) did say "once the gateways obey", which was too much, and is corrected |
+| The story of a renewed token reads every millisecond, and not once (`05c05e4`) | Stricter. It fails with that commit's change to the elector undone | It had passed while the fault remained |
+| The story of a survivor's old disk names its backup (`05c05e4`) | Stricter. It now fails without the call to `creep` | It had drawn a backup at random, and passed without that call |
+
+**The same reading found two narrow faults in `05c05e4`,** each with a story that fails there. In neither do two copies drive, nor is a saved write lost.
+
+- A token that allows reseeding, followed by one that does not, still interrupts survival. A mended survivor that is read in that gap shows the saved value below an `unsaved` one that it lost.
+- A token renewed while the survivor's disk is full never reaches the gateways, so none refuses it, and no majority's epoch outranks it. The copy still called itself
+  a survivor 10 s after a majority could return, and while that majority drove. Before the commit it stopped.
