@@ -137,3 +137,5 @@ Each was judged by someone who did not make the change.
 - A token that allows reseeding, followed by one that does not, still interrupts survival. A mended survivor that is read in that gap shows the saved value below an `unsaved` one that it lost.
 - A token renewed while the survivor's disk is full never reaches the gateways, so none refuses it, and no majority's epoch outranks it. The copy still called itself
   a survivor 10 s after a majority could return, and while that majority drove. Before the commit it stopped.
+
+Both are mended: a copy stays a survivor between any two tokens, but for no longer than a lease.

@@ -14,6 +14,7 @@ use crate::{Closure, Event, Petition, Terms, Token, TokenError};
 pub(super) struct Survival {
     pub term: Term,
     token: Terms,
+    taken_at: LocalTime,
     /// For each starting copy, its life, and how many leases we had asked for when it first asked.
     questions: BTreeMap<CopyId, (BootId, u64)>,
 }
@@ -49,12 +50,11 @@ impl Elector {
             Some(held) if held.token == terms => return Ok(()),
             Some(held) if held.token.epoch >= terms.epoch => return Err(TokenError::Outranked),
             _ if self.token_used >= Some(terms.epoch) => return Err(TokenError::Outranked),
-            // Leave to reseed must end with its token. Otherwise we stay a survivor from one to the next.
-            Some(held) if held.token.reseed && !terms.reseed => self.end_survival(Closure::Fenced),
             _ => {}
         }
         let term = Term::of_token(now.local, token, &self.out);
-        self.survival = Some(Survival { term, token: terms, questions: BTreeMap::new() });
+        self.survival =
+            Some(Survival { term, token: terms, taken_at: now.local, questions: BTreeMap::new() });
         self.token_refusal = None;
         self.out.wake_at(now.local);
         Ok(())
@@ -100,7 +100,7 @@ impl Elector {
             self.token_refusal = Some(why);
             return self.end_survival(closure(why));
         }
-        let Some(Survival { term, token, .. }) = &mut self.survival else { return };
+        let Some(Survival { term, token, taken_at, .. }) = &mut self.survival else { return };
         // Our disk must remember the token, in case a gateway with no sibling loses its own.
         if self.ceiling.covers(token.epoch, &mut self.out) {
             term.step(now, &self.watch, &mut self.rng, &mut self.out);
@@ -109,13 +109,22 @@ impl Elector {
             (self.token_used, self.is_survivor) = (Some(token.epoch), true);
             self.out.tell(Event::Surviving { epoch: token.epoch, reseed: token.reseed });
         }
+        // We stay a survivor from one token to the next, unless the next is slow to take effect.
+        if self.token_used != Some(token.epoch) && now.local - *taken_at >= self.out.timing.lease {
+            self.stop_surviving(Closure::Fenced);
+        }
     }
 
     fn end_survival(&mut self, why: Closure) {
+        self.stop_surviving(why);
+        self.survival = None;
+    }
+
+    fn stop_surviving(&mut self, why: Closure) {
         if let Some(epoch) = self.token_used.filter(|_| self.is_survivor) {
             self.out.tell(Event::Lost(epoch, why));
         }
-        (self.survival, self.is_survivor) = (None, false);
+        self.is_survivor = false;
     }
 }
 

@@ -162,3 +162,37 @@ fn gateways_notice_when_a_survivor_that_never_caught_up_is_given_an_old_disk() {
     assert_eq!(story.shown_at(C), None);
     story.end();
 }
+
+#[test]
+fn a_mended_survivor_does_not_go_back_between_a_reseeding_token_and_a_plain_one() {
+    let mut story = with_a_mended_survivor();
+    for reseed in [true, false] {
+        story.wait(4_000);
+        let terms = story.world.petition(copy(C), ms(60_000), reseed).unwrap();
+        let token = story.world.grant(terms);
+        story.world.present(copy(C), token);
+        for t in 0..500 {
+            story.wait(1);
+            assert_eq!(story.shown_at(C), None, "reseed {reseed}, after {t} ms");
+        }
+    }
+    story.end();
+}
+
+#[test]
+fn a_survivor_whose_next_token_is_held_up_by_a_full_disk_stops_when_a_majority_drives() {
+    let mut story = Story::driven(Setup::default());
+    let parted = story.part(&[A], &[B, C, G1, G2]);
+    let parted = [parted, story.part(&[B], &[C, G1, G2])].concat();
+    story.make_survivor(C);
+    story.wait(4_000);
+    let token = story.token_for(C, ms(60_000));
+    story.inject_at(&[C], Fault::DiskFull);
+    story.world.present(copy(C), token);
+    story.wait(500);
+    story.heal(parted);
+    story.wait(10_000);
+    assert!(story.epoch_at(G1).is_some_and(|epoch| !epoch.is_token()), "a majority drives");
+    assert!(!story.world.status(copy(C)).unwrap().surviving, "C is still a survivor");
+    story.end();
+}
