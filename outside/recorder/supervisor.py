@@ -70,8 +70,9 @@ class Supervisor:
             self.machine.links.set(fault, self._ends(links), True)
             self.links[fault] |= links
 
-    def mend_links(self, among=None):
-        for fault, links in self.links.items():
+    def mend_links(self, among=None, faults=DROPS):
+        for fault in faults:
+            links = self.links[fault]
             if mended := {link for link in links if among is None or set(link) <= set(among)}:
                 with self._change("mend", []):
                     self.machine.links.set(fault, self._ends(mended), False)

@@ -68,6 +68,27 @@ def survivor_restarts(line, chance):
         time.sleep(1.5)
 
 
+def survivor_catches_up(line, chance):
+    """It loses its unsaved writes, refills while its next token stands, and restarts before it has ever served."""
+    survivor = chance.choice(line.copies)
+    line.cut(line.copies, line.copies, fault="cut_leases")
+    remove_majority(line, survivor, "scatter")
+    line.arbiter.grant(survivor, LONG_S)
+    time.sleep(1.5)
+    line.spoil_disk(survivor, chance.choice(SPOILINGS), chance.random())
+    line.start([survivor])
+    time.sleep(4)
+    line.arbiter.grant(survivor, LONG_S)
+    line.mend_links(faults=["cut"])
+    time.sleep(chance.uniform(0.2, 2))
+    line.cut(line.copies, line.copies)
+    line.kill([survivor])
+    line.start([survivor])
+    time.sleep(4)
+    line.arbiter.grant(survivor, LONG_S)
+    time.sleep(1.5)
+
+
 def blackout_under_token(line, chance):
     """All return but the survivor, and one gateway has forgotten the token."""
     survivor = chance.choice(line.copies)
