@@ -78,9 +78,10 @@ class Supervisor:
                     self.machine.links.set(fault, self._ends(mended), False)
                     links -= mended
 
-    def back_up(self):
-        """Keeps every node's data, to come back later as an old disk."""
-        for name, node in self.nodes.items():
+    def back_up(self, names=None):
+        """Keeps their data, or every node's, to come back later as an old disk."""
+        for name in names or self.nodes:
+            node = self.nodes[name]
             self.pause([name])
             self.machine.disks.back_up(node)
             if name in self.gateways:

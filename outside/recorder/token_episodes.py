@@ -89,6 +89,26 @@ def survivor_catches_up(line, chance):
     time.sleep(1.5)
 
 
+def survivor_rolled_back(line, chance):
+    """Its old disk dates from this same outage: from the token before, or from earlier in the same one."""
+    survivor = chance.choice(line.copies)
+    remove_majority(line, survivor, "scatter")
+    line.arbiter.grant(survivor, LONG_S)
+    time.sleep(1)
+    line.back_up([survivor])
+    if chance.random() < 0.5:
+        line.kill([survivor])
+        line.start([survivor])
+        time.sleep(4)
+        line.arbiter.grant(survivor, LONG_S)
+    time.sleep(2.5)
+    line.spoil_disk(survivor, "old", chance.random())
+    line.start([survivor])
+    time.sleep(4)
+    line.arbiter.grant(survivor, LONG_S)
+    time.sleep(1.5)
+
+
 def blackout_under_token(line, chance):
     """All return but the survivor, and one gateway has forgotten the token."""
     survivor = chance.choice(line.copies)
