@@ -13,7 +13,7 @@ DECK = {
     token_episodes.no_majority: 2, token_episodes.harm_under_token: 1, token_episodes.blackout_under_token: 1,
     token_episodes.forgotten_token: 1, token_episodes.unheard_gateway: 1, token_episodes.late_token: 1,
     token_episodes.most_disks_lost: 1, token_episodes.survivor_restarts: 1, token_episodes.survivor_catches_up: 1,
-    token_episodes.survivor_rolled_back: 1,
+    token_episodes.survivor_rolled_back: 1, token_episodes.survivor_renewed: 1,
 }
 NAMES = [episode.__name__ for episode in DECK]
 

@@ -69,7 +69,22 @@ def survivor_restarts(line, chance):
 
 
 def survivor_catches_up(line, chance):
-    """It loses its unsaved writes, refills while its next token stands, and restarts before it has ever served."""
+    """It restarts before it has ever served."""
+    survivor = refill_under_token(line, chance)
+    line.kill([survivor])
+    line.start([survivor])
+    time.sleep(4)
+    line.arbiter.grant(survivor, LONG_S)
+    time.sleep(1.5)
+
+
+def survivor_renewed(line, chance):
+    line.arbiter.grant(refill_under_token(line, chance), LONG_S)
+    time.sleep(1.5)
+
+
+def refill_under_token(line, chance):
+    """Gives a survivor that lost its unsaved writes with its disk, and had the others' points while its next token stood."""
     survivor = chance.choice(line.copies)
     line.cut(line.copies, line.copies, fault="cut_leases")
     remove_majority(line, survivor, "scatter")
@@ -82,11 +97,7 @@ def survivor_catches_up(line, chance):
     line.mend_links(faults=["cut"])
     time.sleep(chance.uniform(0.2, 2))
     line.cut(line.copies, line.copies)
-    line.kill([survivor])
-    line.start([survivor])
-    time.sleep(4)
-    line.arbiter.grant(survivor, LONG_S)
-    time.sleep(1.5)
+    return survivor
 
 
 def survivor_rolled_back(line, chance):
