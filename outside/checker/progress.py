@@ -166,9 +166,15 @@ def handovers_work(record, tally):
     def driver(gateway, t):
         return next((c.holder for c in reversed(record.commands[gateway]) if c.t <= t), None)
 
+    def is_silent(gateway, t):
+        """It has just started, and has yet to obey anybody."""
+        started = record.world.started(gateway, t)
+        return t - started <= 2 * record.timing.lease and not any(started < c.t <= t for c in record.commands[gateway])
+
     for handover in record.all("handover"):
         tally.exercised += 1
-        has_moved = handover.code == 200 and all(driver(g, handover.ended) == handover.copy for g in record.gateways)
+        owed = [g for g in record.gateways if g in getattr(handover, "driven", ()) or not is_silent(g, handover.ended)]
+        has_moved = handover.code == 200 and owed and all(driver(g, handover.ended) == handover.copy for g in owed)
         tally.require(has_moved, handover.ended, lambda: f"{handover}")
     for change in record.world.changes:
         if change.deed == "terminate":

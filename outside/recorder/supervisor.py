@@ -97,8 +97,8 @@ class Supervisor:
         self.journal.write("disk", t=now(), node=name, how=how, log=log)
 
     def hand_over(self, to):
-        call, _ = Connection(self.plant, self.nodes[to]).call("POST", "/v1/handover", {"to": to})
-        self.journal.write("handover", **call)
+        call, status = Connection(self.plant, self.nodes[to]).call("POST", "/v1/handover", {"to": to})
+        self.journal.write("handover", **call, driven=status.get("driven", []))
 
     def recover(self):
         """Heals everything, and waits until the line is whole."""

@@ -113,6 +113,15 @@ class Checker(unittest.TestCase):
         self.assertEqual(outcome(tallies(ahead)["P2"]), "breach")
         self.assertEqual(outcome(tallies(ahead, add("faults", emptied(6500, "g1")))["P2"]), "exception")
 
+    def test_a_handover_need_not_wait_for_a_gateway_that_has_just_started_unless_it_claims_it(self):
+        def verdict(started, driven):
+            start = edit("faults", "change", 20_000, deed="start", nodes=started)
+            return outcome(tallies(start, drop("gateway-g1", 21_000, 21_500), edit("faults", "handover", 21_100, driven=driven))["T6"])
+
+        self.assertEqual(verdict(["g1"], ["g2"]), None)
+        self.assertEqual(verdict(["g1"], ["g1", "g2"]), "breach")
+        self.assertEqual(verdict([], ["g2"]), "breach")
+
     def test_a_slow_clock_stretches_only_what_that_node_times(self):
         late = edit("gateway-g1", "safe_state", 13_950, t=14_400 * MS)
         for slow, verdict in (("g1", None), ("g2", "breach")):
