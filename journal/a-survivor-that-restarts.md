@@ -66,7 +66,8 @@ That was still not all. The refusal lived in memory, while catching up cleared t
 We first meant to leave it as an exception, since the copy must show that value anyway once it is `serving`. Then [the outside check](../outside/REPORT.md) brought it about on real processes, in 2 tries of 12.
 Keeping the old mark until the token ends would have counted a sound disk as lost, and a second loss could then have stopped the line. So a disk that has caught up is marked *mended*: sound for every purpose but a survivor's reads.
 
-The next reading found two faults in that. Renewing a token ended one survival 70 ms before the next began, which took the mark away. Our first mend left that gap, and a client that read within it still did; now a copy stays a survivor from one token to the next.
+The next reading found two faults in that. Renewing a token ended one survival 70 ms before the next began, which took the mark away. We twice tried to keep the copy a survivor across that gap (`05c05e4`, `8d55836`), and each time a second reader broke it: with a full disk, with a reseeding token, with a token that was slow.
+The gap was never the fault. A mended copy was answering for a majority that it could not reach. Now it answers only as a survivor or while in touch with one, and both of those changes are gone.
 And an older binary took the new mark for corruption, and discarded the log. The log's format number had not been raised, and now is, so that such a binary refuses to start.
 
 The outside check, on five machines, then rolled a survivor's disk back by one token, and no gateway noticed. A log position stood still until its copy had caught up, or else an old disk could outrun the evidence against it.

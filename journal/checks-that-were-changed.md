@@ -138,4 +138,4 @@ Each was judged by someone who did not make the change.
 - A token renewed while the survivor's disk is full never reaches the gateways, so none refuses it, and no majority's epoch outranks it. The copy still called itself
   a survivor 10 s after a majority could return, and while that majority drove. Before the commit it stopped.
 
-Both are mended: a copy stays a survivor between any two tokens, but for no longer than a lease.
+Both are mended, [by a different rule](a-survivor-that-restarts.md#a-wrong-guess).

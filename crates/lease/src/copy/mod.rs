@@ -70,8 +70,6 @@ pub struct Elector {
 
     survival: Option<Survival>,
     token_used: Option<Epoch>,
-    /// Whether the gateways have granted a lease under our token, or under the one that it replaced.
-    is_survivor: bool,
     token_refusal: Option<TokenError>,
 }
 
@@ -108,7 +106,6 @@ impl Elector {
             points_in_touch_at: now.local,
             survival: None,
             token_used: None,
-            is_survivor: false,
             token_refusal: None,
         }
     }

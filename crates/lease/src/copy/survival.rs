@@ -14,7 +14,6 @@ use crate::{Closure, Event, Petition, Terms, Token, TokenError};
 pub(super) struct Survival {
     pub term: Term,
     token: Terms,
-    taken_at: LocalTime,
     /// For each starting copy, its life, and how many leases we had asked for when it first asked.
     questions: BTreeMap<CopyId, (BootId, u64)>,
 }
@@ -50,11 +49,10 @@ impl Elector {
             Some(held) if held.token == terms => return Ok(()),
             Some(held) if held.token.epoch >= terms.epoch => return Err(TokenError::Outranked),
             _ if self.token_used >= Some(terms.epoch) => return Err(TokenError::Outranked),
-            _ => {}
+            _ => self.end_survival(Closure::Fenced),
         }
         let term = Term::of_token(now.local, token, &self.out);
-        self.survival =
-            Some(Survival { term, token: terms, taken_at: now.local, questions: BTreeMap::new() });
+        self.survival = Some(Survival { term, token: terms, questions: BTreeMap::new() });
         self.token_refusal = None;
         self.out.wake_at(now.local);
         Ok(())
@@ -100,31 +98,27 @@ impl Elector {
             self.token_refusal = Some(why);
             return self.end_survival(closure(why));
         }
-        let Some(Survival { term, token, taken_at, .. }) = &mut self.survival else { return };
+        let Some(Survival { term, token, .. }) = &mut self.survival else { return };
         // Our disk must remember the token, in case a gateway with no sibling loses its own.
         if self.ceiling.covers(token.epoch, &mut self.out) {
             term.step(now, &self.watch, &mut self.rng, &mut self.out);
         }
         if self.token_used != Some(token.epoch) && term.is_leased(now.local, &self.out) {
-            (self.token_used, self.is_survivor) = (Some(token.epoch), true);
+            self.token_used = Some(token.epoch);
             self.out.tell(Event::Surviving { epoch: token.epoch, reseed: token.reseed });
-        }
-        // We stay a survivor from one token to the next, unless the next is slow to take effect.
-        if self.token_used != Some(token.epoch) && now.local - *taken_at >= self.out.timing.lease {
-            self.stop_surviving(Closure::Fenced);
         }
     }
 
     fn end_survival(&mut self, why: Closure) {
-        self.stop_surviving(why);
+        if let Some(epoch) = self.token_used.filter(|_| self.is_survivor()) {
+            self.out.tell(Event::Lost(epoch, why));
+        }
         self.survival = None;
     }
 
-    fn stop_surviving(&mut self, why: Closure) {
-        if let Some(epoch) = self.token_used.filter(|_| self.is_survivor) {
-            self.out.tell(Event::Lost(epoch, why));
-        }
-        self.is_survivor = false;
+    /// Whether we have a token under which the gateways have granted a lease.
+    fn is_survivor(&self) -> bool {
+        self.survival.as_ref().is_some_and(|held| Some(held.token.epoch) == self.token_used)
     }
 }
 

@@ -99,7 +99,7 @@ impl Replica {
     }
 
     /// A loss is put behind us by our first answer for the majority, or else by time. That time lets
-    /// a start end, before which nobody is answered.
+    /// a start end, and one token follow another.
     pub(super) fn tick_continuity(&mut self) {
         if !self.answers_for_majority() {
             self.continuity.doubted_at = self.now.local;
@@ -108,8 +108,12 @@ impl Replica {
         }
     }
 
-    fn answers_for_majority(&self) -> bool {
-        self.is_caught_up() && !self.survivor.is_surviving()
+    /// Between two tokens a mended copy is no survivor, but without a majority it must not go back.
+    pub(super) fn answers_for_majority(&self) -> bool {
+        let is_mended = self.log.label.mark == Some(Loss::Mended);
+        self.is_caught_up()
+            && !self.survivor.is_surviving()
+            && (!is_mended || self.is_in_touch(self.now.local))
     }
 
     fn put_loss_behind(&mut self) {

@@ -67,7 +67,7 @@ impl Replica {
     }
 
     pub(super) fn check_answering(&self) -> Result<(), Error> {
-        let answers = self.is_caught_up() || self.survivor.is_surviving();
+        let answers = self.answers_for_majority() || self.survivor.is_surviving();
         answers.then_some(()).ok_or(Error::CatchingUp)
     }
 

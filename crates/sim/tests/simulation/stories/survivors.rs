@@ -196,3 +196,43 @@ fn a_survivor_whose_next_token_is_held_up_by_a_full_disk_stops_when_a_majority_d
     assert!(!story.world.status(copy(C)).unwrap().surviving, "C is still a survivor");
     story.end();
 }
+
+#[test]
+fn tokens_that_never_take_effect_do_not_keep_a_copy_a_survivor() {
+    let mut story = Story::driven(Setup::default());
+    story.part(&[A], &[B, C, G1, G2]);
+    story.part(&[B], &[C, G1, G2]);
+    story.wait(4_000);
+    let terms = story.world.petition(copy(C), ms(5_000), true).unwrap();
+    let token = story.world.grant(terms);
+    story.world.present(copy(C), token);
+    story.wait(4_000);
+    assert!(story.world.status(copy(C)).unwrap().surviving);
+    story.inject_at(&[C], Fault::DiskFull);
+    for _ in 0..40 {
+        let token = story.token_for(C, ms(60_000));
+        story.world.present(copy(C), token);
+        story.wait(250);
+    }
+    assert!(
+        !story.world.status(copy(C)).unwrap().surviving,
+        "survivor 9 s after its reseeding token expired"
+    );
+    story.end();
+}
+
+#[test]
+fn a_mended_survivor_does_not_go_back_while_its_next_token_is_slow_to_take_effect() {
+    let mut story = with_a_mended_survivor();
+    story.wait(4_000);
+    let token = story.token_for(C, ms(60_000));
+    let cut = story.part(&[C], &[G2]);
+    story.world.present(copy(C), token);
+    for t in 0..500 {
+        story.wait(10);
+        assert_eq!(story.shown_at(C), None, "after {t}0 ms");
+    }
+    story.heal(cut);
+    story.wait(5_000);
+    story.end();
+}
