@@ -28,7 +28,7 @@ offsets were known to within 0.2 ms. At `9bf1fc4` the judge found the one breach
 ## On real machines
 
 The recorder ran unchanged on ten virtual machines, whose clocks were known to within 1 to 4 ms, and its first run passed. A pass proves little if the power cuts take nothing, so Baton
-was run once with its syncs disabled. One blackout then broke eight checks. [The report](../outside/REPORT.md#on-ten-machines) has every run.
+was run once with its syncs disabled. One blackout then broke eight checks. [The report](../outside/REPORT.md#on-several-machines) has every run.
 
 The clients' machine is the weak point: it holds the record and the reference clock, and when it was lost, so was a run. Loss and delay were set for all that a host sends,
 so they also slowed its answers to clients, and T3 cannot tell that from a slow copy.
