@@ -50,7 +50,7 @@ In the first busy run, the round that cut all 60 holders from their gateways wen
 There were 35 needless takeovers and 213 lapses, and 6,498 writes failed. In the five lines whose logs we printed, the first successor got its lease and was replaced 0.6 to 1.5 s later. The audit was clean. The records were not kept.
 
 Writes suffered as much as leases, so we suspect that all datagrams were held up or lost for a second or so. A bad network is a relay in the benchmark's own process, and the host withheld 48 core-seconds in that turn, against 26 and 18 in the other two.
-But an idle thread was only 4 ms late, and we had not printed the relay's own lateness. The network's 200 ms blackout seems to fall in that round in every run, so a collapse of our own, set off by it, is not ruled out. **The cause is not known.**
+But an idle thread was only 4 ms late, and we had not printed the relay's own lateness. The network's 200 ms blackout seems to fall in that round in every run, so a collapse of our own, set off by it, is not ruled out; though on virtual time, 1,500 such cuts at every phase of the blackout gave at worst 527 ms and no needless takeover. **The cause is not known.**
 
 To see whether the newer takeover had brought it, we ran the old and the new in turns on a second machine. These runs are in addition to the first three, and do not replace them.
 
