@@ -83,7 +83,6 @@ impl Floor<'_> {
             _ if !self.is_on_own_disk => true,
             // It must notice any other loss, and then show nothing that might be older.
             State::Survivor => conditions.was_rolled_back(copy, from, until) || was_written_off(),
-
             _ => conditions.was_damaged(copy, from, until),
         };
         (!self.is_with_majority || read.state == State::Survivor)

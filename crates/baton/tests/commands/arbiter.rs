@@ -215,16 +215,21 @@ fn a_dead_gateway_is_left_out_only_on_the_operators_word() {
     assert!(Epoch(plant.wait_for_command("g1", "c")).is_token());
 }
 
-#[test]
-fn a_survivor_that_lost_its_disk_refuses_to_read_a_setpoint_until_it_is_written_again() {
-    let plant = Plant::start("");
-    plant.site.ok(&format!("set {RECIPE}=77"));
-    wait_for_value_at_every_copy(&plant, 77.0);
+/// Every copy dies, and `a` returns alone, without its data, to drive under a token.
+fn survive_on_an_empty_disk(plant: &Plant) {
     plant.kill(&["a", "b", "c"]);
     fs::remove_dir_all(&plant.process("a").data).unwrap();
     plant.restart(&["a"]);
     let grant = "arbiter grant plant --line line-01 --survivor a --yes";
     eventually(|| plant.site.output(grant).status.success().then_some(()).ok_or("a token".into()));
+}
+
+#[test]
+fn a_survivor_that_lost_its_disk_refuses_to_read_a_setpoint_until_it_is_written_again() {
+    let plant = Plant::start("");
+    plant.site.ok(&format!("set {RECIPE}=77"));
+    wait_for_value_at_every_copy(&plant, 77.0);
+    survive_on_an_empty_disk(&plant);
 
     let (token, read) = (plant.site.manifest().token, format!(r#"{{"points": ["{RECIPE}"]}}"#));
     assert_eq!(refusal(&plant, "POST /v1/read", &token, &read), 503);
@@ -239,11 +244,7 @@ fn a_survivor_that_lost_its_disk_gives_no_backup_but_takes_one() {
     plant.site.ok(&format!("set {RECIPE}=77"));
     wait_for_value_at_every_copy(&plant, 77.0);
     plant.site.ok("backup before.json");
-    plant.kill(&["a", "b", "c"]);
-    fs::remove_dir_all(&plant.process("a").data).unwrap();
-    plant.restart(&["a"]);
-    let grant = "arbiter grant plant --line line-01 --survivor a --yes";
-    eventually(|| plant.site.output(grant).status.success().then_some(()).ok_or("a token".into()));
+    survive_on_an_empty_disk(&plant);
 
     assert!(!plant.site.output("backup after.json").status.success());
     assert!(plant.site.ok("restore before.json").contains("restored, NOT SAVED"));

@@ -1,6 +1,7 @@
 //! A voter signs before its older promises end, and hearing a gateway may shorten them.
 //! Both leave no slack, so these stories have the worst clocks and try every phase of a renewal.
 
+use super::restarts::{ForgottenVote, with_a_forgotten_vote};
 use super::*;
 
 fn in_every_phase(tell: impl Fn(Story)) {
@@ -80,37 +81,8 @@ fn a_certificate_of_stale_votes_does_not_excuse_the_next_from_waiting() {
 }
 
 fn a_claimant_is_granted_a_lease_that_has_long_expired(delay: u64) {
-    let mut story = on_the_lease_plane(Story::cold(Setup { copies: 5, ..Setup::default() }));
-    let nobody_has_g1 = story.part(&[A], &[G1]);
-    story.part(&[B, C, D, E], &[G1]);
-    story.part(&[A, C, D, E, G1], &[G2]);
-    let b_waits = story.part(&[B], &[G2]);
-    story.wait(4_000);
-    story.part(&[B], &[A, E]);
-    story.heal(b_waits);
-
-    // B claims an epoch, and its clock stops. C and then D promise it, restart and forget.
-    assert_eq!(story.until(Path::Claimed), B);
-    let stopped = story.inject(Fault::ClockRate(B, -100));
-    let (promises, to_d) = (story.clog(&[C, D], &[B]), story.clog(&[B], &[D]));
-    story.wait(10);
-    let to_c = story.cut(&[B], &[C]);
-    story.restart(&[C]);
-    story.wait(2_000);
-    story.heal(to_d);
-    story.wait(10);
-    let to_d = story.cut(&[B], &[D]);
-    story.restart(&[D]);
-    story.wait(2_000);
-
-    // Their promises elect B. C votes for its first lease, and forgets again.
-    story.heal(promises);
-    assert_eq!(story.until(Path::ElectedVacant), B);
-    story.heal([to_c, to_d].concat());
-    let to_d = story.clog(&[B], &[D]);
-    story.wait(10);
-    let b_from_c = story.part(&[B], &[C]);
-    story.restart(&[C]);
+    let (mut story, held) = with_a_forgotten_vote();
+    let ForgottenVote { nobody_has_g1, stopped, to_d, b_from_c } = held;
     story.wait(2_000);
 
     // A drives G1 in an older epoch, on C's word. Only now does D complete B's certificate.

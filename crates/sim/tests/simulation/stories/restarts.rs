@@ -22,8 +22,16 @@ fn a_voter_that_restarts_at_once_still_keeps_its_promise() {
     story.end();
 }
 
-#[test]
-fn a_vote_that_completes_a_certificate_after_its_voter_restarted_is_not_forgotten() {
+/// The faults that [`with_a_forgotten_vote`] leaves for a story to heal.
+pub(super) struct ForgottenVote {
+    pub nobody_has_g1: Vec<FaultId>,
+    pub stopped: Vec<FaultId>,
+    pub to_d: Vec<FaultId>,
+    pub b_from_c: Vec<FaultId>,
+}
+
+/// Of five copies, B is elected. C has signed its first lease and restarted, and D has yet to hear of it.
+pub(super) fn with_a_forgotten_vote() -> (Story, ForgottenVote) {
     let mut story = on_the_lease_plane(Story::cold(Setup { copies: 5, ..Setup::default() }));
     let nobody_has_g1 = story.part(&[A], &[G1]);
     story.part(&[B, C, D, E], &[G1]);
@@ -35,7 +43,7 @@ fn a_vote_that_completes_a_certificate_after_its_voter_restarted_is_not_forgotte
 
     // B claims an epoch, and its clock stops. C and then D promise it, restart and forget.
     assert_eq!(story.until(Path::Claimed), B);
-    story.inject(Fault::ClockRate(B, -100));
+    let stopped = story.inject(Fault::ClockRate(B, -100));
     let (promises, to_d) = (story.clog(&[C, D], &[B]), story.clog(&[B], &[D]));
     story.wait(10);
     let to_c = story.cut(&[B], &[C]);
@@ -47,14 +55,20 @@ fn a_vote_that_completes_a_certificate_after_its_voter_restarted_is_not_forgotte
     story.restart(&[D]);
     story.wait(2_000);
 
-    // Their promises elect B. C signs its lease and restarts, while D has yet to hear of it.
+    // Their promises elect B. C votes for its first lease, and forgets again.
     story.heal(promises);
     assert_eq!(story.until(Path::ElectedVacant), B);
     story.heal([to_c, to_d].concat());
     let to_d = story.clog(&[B], &[D]);
     story.wait(10);
-    story.part(&[B], &[C]);
+    let b_from_c = story.part(&[B], &[C]);
     story.restart(&[C]);
+    (story, ForgottenVote { nobody_has_g1, stopped, to_d, b_from_c })
+}
+
+#[test]
+fn a_vote_that_completes_a_certificate_after_its_voter_restarted_is_not_forgotten() {
+    let (mut story, ForgottenVote { nobody_has_g1, to_d, .. }) = with_a_forgotten_vote();
     story.wait(100);
     story.heal(to_d);
     story.wait(300);
