@@ -79,9 +79,10 @@ impl Promises {
         })
     }
 
-    /// The promises that stand in this lease's way.
+    /// The promises that stand in this lease's way. None is to a later epoch: a signer refuses a
+    /// lease that is older than one it has signed before it comes to ask.
     pub fn remainders(&self, now: PatientTime, lease: &Lease, release: Release) -> Vec<Remainder> {
-        self.standing(now, &lease.quotes, release).filter(|one| one.epoch != lease.epoch).collect()
+        self.standing(now, &lease.quotes, release).filter(|one| one.epoch < lease.epoch).collect()
     }
 
     /// Whether some gateway might still obey an epoch older than this lease's.

@@ -47,6 +47,9 @@ impl Request {
         release: Release,
         watch: &Watch,
     ) -> Option<Duration> {
+        if self.inherited.len() < votes {
+            return None;
+        }
         let quotes = watch.quotes(now.local);
         let wait = |promises: &Promises| {
             let standing = promises.standing(now.patient, &quotes, release);
