@@ -51,7 +51,7 @@ The baseline, against which later figures are compared, is commit `c32ab63`. Thr
 - [An hour under load](an-hour-under-load.md): what levels off, and late cycles that came every five minutes.
 - [Running a plant from one command](running-a-plant-from-one-command.md): no stray processes, no blind writes, shares without disks, and when to ask for a token.
 - [A console with no server of its own](a-console-with-no-server.md): a collapse at 600 lines, a stream that queues nothing, and a ramp that takeovers set back.
-- [Guarding the doors](guarding-the-doors.md): new keys without a restart, a flood that took a line, and what fuzzing a live line found.
+- [Guarding the doors](guarding-the-doors.md): new keys without a restart, a flood that took a line, one that kept operators out, and what fuzzing a live line found.
 - [A whole line over Modbus](a-whole-line-over-modbus.md): how the benchmark got devices, and what they, TLS, scraping and consoles cost.
 - [Doors for SCADA and historians](doors-for-scada.md): a shut door that cost 1.7 MB in every process, a panic that stops only its door, and seven things that the OPC UA library did not do.
 - [What a watchdog should watch](what-a-watchdog-should-watch.md): never restart a node for what a restart cannot mend, and testing units where systemd does not run.

@@ -45,6 +45,29 @@ For HTTP, a cap on connections alone would let anyone take them all. Those witho
 With 64 clients writing to one line, two runs each saved 25,400 and 14,900 writes a second in plain text, and 13,900 and 14,200 with TLS, records included.
 The machine's noise is larger than the difference, so the cost of TLS is still to be measured.
 
+## A flood that kept operators out
+The test of requests, rubbish and silent connections failed once. The line was undisturbed, but in five seconds no wrong token had been counted,
+though four threads kept trying one. We suspected that the newcomers were refused at the limit. They never got that far. While strangers filled their seats
+the door took 128 connections every 125 ms, so that each had a second to speak. The kernel's queue holds 128 and drops the rest, and a client that
+is dropped tries again only after a second. So anybody could keep operators waiting, and the test usually passed because its other threads connected first.
+
+Waiting cannot simply go, since honest clients that arrive together also connect first and speak later. We measured both cases on loopback, with the tests' build, on a busy machine:
+5,000 clients that one Python process connects at once, and 100 that arrive one by one beside a single squatter, from its address.
+
+| The door | Of 5,000 at once, served | Of 100 in a flood, served | Within half a second |
+|---|---|---|---|
+| always waits (before) | 4,744 | 80 | 35 |
+| waits again only if a pause of 125 ms brought a token, or after 5 s | 3,080 to 3,208 | 85 | 83 |
+| waits out a second without a token, once for each flood | 5,000 | 72 | 71 |
+| the same, and lets those it pushes out end before it accepts more | 5,000 | 100 | 96 to 99 |
+
+The third row's losses were resets of clients that had sent their token. We take it that the door accepted faster than the connections' tasks were run, and closed some
+unread: waiting for the closed tasks, which stand in the same queue, ended the resets.
+
+A door that does not wait turns its seats over as fast as the flood comes, which would leave no time for a handshake over a slow link. So the address with the most
+strangers loses them first. In the new test 30 operators connect from another address during a flood, and each takes 1.5 s to speak. Before, none was served; now all are.
+The old test's workload and checks are as they were. The OPC UA door still paces itself in the old way, and its guide says so.
+
 ## A write that outlived its client
 The kernel accepts requests for a frozen copy. When it woke it made the write, over a newer one that the client had since saved elsewhere.
 Noticing our own stall would rest on the clocks that may be at fault, and would refuse fresh requests with the old. `TCP_INFO` says when each

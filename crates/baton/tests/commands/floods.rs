@@ -1,12 +1,13 @@
-//! A flood at any door loses no cycle.
+//! A flood at any door loses no cycle, and locks no operator out.
 
 use std::collections::VecDeque;
-use std::io::{Read, Write};
+use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream, UdpSocket};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use baton_model::Line;
+use tokio::net::TcpSocket;
 
 use crate::harness::{Plant, Site, block_on};
 
@@ -96,7 +97,61 @@ fn requests_rubbish_and_silent_connections_at_a_holder() {
 
     let metrics = block_on(plant.client(&holder).metrics()).unwrap();
     for why in ["unauthenticated", "rate"] {
-        let count = format!(r#"baton_refused_clients_total{{why="{why}"}} "#);
-        assert!(metrics.contains(&count) && !metrics.contains(&(count + "0\n")), "{metrics}");
+        assert_some_were_refused(&metrics, why);
     }
+}
+
+#[track_caller]
+fn assert_some_were_refused(metrics: &str, why: &str) {
+    let count = format!(r#"baton_refused_clients_total{{why="{why}"}} "#);
+    assert!(metrics.contains(&count) && !metrics.contains(&(count + "0\n")), "{metrics}");
+}
+
+/// Asks for the status on a new connection, from a machine that is slow to speak.
+fn ask_from_afar(from: SocketAddr, to: SocketAddr, token: &str) -> io::Result<String> {
+    let socket = TcpSocket::new_v4()?;
+    socket.bind(from)?;
+    let connect = async { tokio::time::timeout(LASTS, socket.connect(to)).await??.into_std() };
+    let mut stream = block_on(connect)?;
+    stream.set_nonblocking(false)?;
+    stream.set_read_timeout(Some(LASTS))?;
+    thread::sleep(Duration::from_millis(1500));
+    let headers = format!("authorization: Bearer {token}\r\nconnection: close\r\n");
+    stream.write_all(format!("GET /v1/status HTTP/1.1\r\n{headers}\r\n").as_bytes())?;
+    io::read_to_string(stream)
+}
+
+#[test]
+fn an_operator_who_connects_during_a_flood_of_silent_connections_is_served() {
+    let plant = Plant::start_at(Site::alone(), "");
+    let (to, token) = (plant.socket("a").parse().unwrap(), plant.site.manifest().token);
+    let from = SocketAddr::new(plant.site.address(200).parse().unwrap(), 0);
+    let operators = || {
+        thread::scope(|scope| {
+            let arrive = |_| {
+                thread::sleep(Duration::from_millis(100));
+                scope.spawn(|| ask_from_afar(from, to, &token))
+            };
+            let operators: Vec<_> = (0..30).map(arrive).collect();
+            operators.into_iter().map(|operator| operator.join().unwrap()).collect::<Vec<_>>()
+        })
+    };
+    let answers = thread::scope(|scope| {
+        let mut squat = squatters(to);
+        // By then the strangers' seats are all taken.
+        (0..1200).for_each(|_| squat());
+        let operators = scope.spawn(operators);
+        while !operators.is_finished() {
+            squat();
+        }
+        operators.join().unwrap()
+    });
+
+    let is_served = |answer: &io::Result<String>| {
+        answer.as_ref().is_ok_and(|it| it.starts_with("HTTP/1.1 200"))
+    };
+    let unserved: Vec<_> = answers.iter().filter(|answer| !is_served(answer)).collect();
+    assert!(unserved.is_empty(), "{} were not served: {unserved:?}", unserved.len());
+    let metrics = block_on(plant.client("a").metrics()).unwrap();
+    assert_some_were_refused(&metrics, "connections");
 }

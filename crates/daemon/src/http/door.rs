@@ -21,6 +21,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 
 use super::console::allow_other_origins;
+use super::patience::Patience;
 use super::problem::PROBLEM_JSON;
 use super::seats::{SWEEP_EVERY, Seat, Seated, Seats};
 use crate::api::Problem;
@@ -36,7 +37,7 @@ const MAX_CONNECTIONS: usize = 16_384;
 const SHARE_OF_FILES: (u64, u64) = (3, 4);
 /// The most that one connection buffers, and so the limit on a request's head.
 const MAX_BUFFER: usize = 64 << 10;
-/// While strangers fill their seats, an eighth go this often, so each has had a second.
+/// While strangers fill their seats, we look this often whether some have shown a token.
 const CROWDED_PAUSE: Duration = Duration::from_millis(125);
 /// The first byte of a TLS handshake.
 const HANDSHAKE: u8 = 22;
@@ -78,11 +79,13 @@ impl Door {
             timer.sleep(SWEEP_EVERY).await;
             Some(((), timer))
         }));
+        let mut patience = Patience::default();
         loop {
             let accepted = tokio::select! {
                 accepted = self.listener.accept() => accepted,
                 _ = sweeps.next(), if !seats.is_empty() => {
                     seats.sweep(|caller| service.access().role_of(caller).is_some());
+                    patience.handle_sweep();
                     continue;
                 }
             };
@@ -101,23 +104,35 @@ impl Door {
                 self.tls.as_ref().map(|tls| tls.load_full()),
             );
             let visit = visit(Seated(stream, seat.clone()), tls, router.clone(), service.clone());
-            seats.add(&seat, tokio::spawn(visit).abort_handle());
-            self.make_room(&mut seats, &mut pause, &service).await;
+            seats.add(&seat, tokio::spawn(visit));
+            self.make_room(&mut seats, &mut patience, &mut pause, &service).await;
         }
     }
 
-    /// Meanwhile new connections wait in the kernel's queue.
-    async fn make_room(&self, seats: &mut Seats, pause: &mut Timer, service: &Service) {
-        let is_crowded = |seats: &mut Seats| {
-            seats.has_too_many_strangers() || seats.is_full(self.most_connections)
-        };
-        if is_crowded(seats) {
+    /// Meanwhile new connections wait in the kernel's queue, as many as it holds.
+    async fn make_room(
+        &self,
+        seats: &mut Seats,
+        patience: &mut Patience,
+        pause: &mut Timer,
+        service: &Service,
+    ) {
+        while self.is_crowded(seats) && patience.is_left() {
+            let known = seats.count_known();
             pause.sleep(CROWDED_PAUSE).await;
+            if seats.count_known() == known {
+                patience.handle_wasted_pause();
+            }
         }
-        if is_crowded(seats) {
-            (0..seats.push_out_strangers())
+        if self.is_crowded(seats) {
+            patience.handle_flood();
+            (0..seats.push_out_strangers().await)
                 .for_each(|_| service.count_refusal(TurnedAway::Connections));
         }
+    }
+
+    fn is_crowded(&self, seats: &mut Seats) -> bool {
+        seats.has_too_many_strangers() || seats.is_full(self.most_connections)
     }
 }
 

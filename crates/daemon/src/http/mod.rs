@@ -6,6 +6,7 @@ mod door;
 mod fresh;
 mod guard;
 mod operator;
+mod patience;
 mod problem;
 mod routes;
 mod seats;

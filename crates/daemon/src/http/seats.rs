@@ -1,9 +1,11 @@
 //! The open connections, and which of them must go.
 //!
 //! A connection is a *stranger* until it has shown a token. Strangers have few seats and push out
-//! only each other, so no flood without a token can close a connection that has one.
+//! only each other, so no flood without a token can close a connection that has one. The address with the
+//! most strangers loses them first, so a flood from one machine closes only its own.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::{HashMap, VecDeque};
 use std::io::{self, IoSlice};
 use std::net::IpAddr;
 use std::os::fd::RawFd;
@@ -16,7 +18,7 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
-use tokio::task::AbortHandle;
+use tokio::task::JoinHandle;
 
 use crate::access::Caller;
 
@@ -58,7 +60,8 @@ impl Seat {
 struct Guest {
     /// Weak, so that a token gets its connection back the moment that it closes.
     seat: Weak<Seat>,
-    task: AbortHandle,
+    from: IpAddr,
+    task: JoinHandle<()>,
     sweeps: u32,
 }
 
@@ -70,8 +73,9 @@ pub struct Seats {
 }
 
 impl Seats {
-    pub fn add(&mut self, seat: &Arc<Seat>, task: AbortHandle) {
-        self.strangers.push_back(Guest { seat: Arc::downgrade(seat), task, sweeps: 0 });
+    pub fn add(&mut self, seat: &Arc<Seat>, task: JoinHandle<()>) {
+        let (from, seat) = (seat.from, Arc::downgrade(seat));
+        self.strangers.push_back(Guest { seat, from, task, sweeps: 0 });
     }
 
     pub fn is_empty(&self) -> bool {
@@ -95,11 +99,30 @@ impl Seats {
         self.strangers.len() >= MAX_STRANGERS
     }
 
-    /// Closes the oldest eighth of the strangers, and says how many that was.
-    pub fn push_out_strangers(&mut self) -> usize {
+    /// How many connections have shown a token. One that has closed may count until the next sweep.
+    pub fn count_known(&mut self) -> usize {
+        self.sort_strangers();
+        self.known.len()
+    }
+
+    /// Closes an eighth of the strangers, the oldest of the busiest addresses, and says how many.
+    ///
+    /// It waits until they have gone. Otherwise connections could be taken faster than their tasks
+    /// run, and one be closed with its token still unread.
+    pub async fn push_out_strangers(&mut self) -> usize {
         self.sort_strangers();
         let count = self.strangers.len().div_ceil(8);
-        self.strangers.drain(..count).for_each(|guest| guest.task.abort());
+        let mut positions: Vec<_> = self.most_followed().take(count).collect();
+        positions.sort_unstable();
+        let leaving: Vec<_> = positions
+            .iter()
+            .rev()
+            .filter_map(|&position| self.strangers.remove(position))
+            .collect();
+        leaving.iter().for_each(|guest| guest.task.abort());
+        for guest in leaving {
+            drop(guest.task.await);
+        }
         count
     }
 
@@ -116,6 +139,19 @@ impl Seats {
                     && seat.owner.get().is_some_and(|(caller, _)| is_valid(caller))
             }))
         });
+    }
+
+    /// The strangers' positions, by how many later ones share their address: the most first, and
+    /// among equals the oldest.
+    fn most_followed(&self) -> impl Iterator<Item = usize> {
+        let mut seen = HashMap::<IpAddr, usize>::new();
+        let rank = |(position, guest): (usize, &Guest)| {
+            let followers = seen.entry(guest.from).and_modify(|count| *count += 1).or_default();
+            (Reverse(*followers), position)
+        };
+        let mut ranks: Vec<_> = self.strangers.iter().enumerate().rev().map(rank).collect();
+        ranks.sort_unstable();
+        ranks.into_iter().map(|(_, position)| position)
     }
 
     fn sort_strangers(&mut self) {
@@ -187,24 +223,40 @@ impl AsyncWrite for Seated {
 
 #[cfg(test)]
 mod tests {
+    use tokio::task::AbortHandle;
+
     use super::*;
     use crate::access::Role;
+
+    fn arrive(seats: &mut Seats, host: u8, role: Option<Role>) -> AbortHandle {
+        let seat = Seat::new([127, 0, 0, host].into(), -1);
+        role.inspect(|&role| assert!(seat.take(&Caller::example(role))));
+        let held = seat.clone();
+        let task = tokio::spawn(async move {
+            let _held = held;
+            std::future::pending::<()>().await;
+        });
+        let handle = task.abort_handle();
+        seats.add(&seat, task);
+        handle
+    }
+
+    #[tokio::test]
+    async fn a_flood_from_one_address_pushes_out_its_own_oldest() {
+        let mut seats = Seats::default();
+        let mut tasks =
+            vec![arrive(&mut seats, 1, None), arrive(&mut seats, 2, Some(Role::Viewer))];
+        tasks.extend((0..15).map(|_| arrive(&mut seats, 2, None)));
+        assert_eq!(seats.push_out_strangers().await, 2);
+        let closed: Vec<_> = (0..tasks.len()).filter(|&at| tasks[at].is_finished()).collect();
+        assert_eq!(closed, [2, 3]);
+    }
 
     #[tokio::test]
     async fn a_stranger_has_half_a_minute_an_idle_client_two_and_a_revoked_one_none() {
         let mut seats = Seats::default();
         let callers = [None, Some(Role::Operator), Some(Role::Viewer)];
-        let tasks = callers.map(|role| {
-            let seat = Seat::new([127, 0, 0, 1].into(), -1);
-            role.inspect(|&role| assert!(seat.take(&Caller::example(role))));
-            let held = seat.clone();
-            let task = tokio::spawn(async move {
-                let _held = held;
-                std::future::pending::<()>().await;
-            });
-            seats.add(&seat, task.abort_handle());
-            task
-        });
+        let tasks = callers.map(|role| arrive(&mut seats, 1, role));
         let mut lasted = [0; 3];
         while !seats.is_empty() {
             seats.sweep(|caller| caller.role() != Role::Viewer);
