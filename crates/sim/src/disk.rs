@@ -142,9 +142,13 @@ impl Disk for Handle {
         self.disk.borrow_mut().read()
     }
 
-    fn replace(&mut self, contents: &[u8]) -> io::Result<()> {
+    fn replace(&mut self, contents: &[u8], length: usize) -> io::Result<()> {
         self.survive()?;
-        self.disk.borrow_mut().replace(contents)
+        self.disk.borrow_mut().replace(contents, length)
+    }
+
+    fn lengthen(&mut self, length: usize) -> io::Result<()> {
+        self.disk.borrow_mut().lengthen(length)
     }
 
     fn append(&mut self, bytes: &[u8]) -> io::Result<()> {

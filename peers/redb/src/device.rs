@@ -11,6 +11,8 @@ pub struct Device(Arc<Mutex<State>>);
 #[derive(Debug, Default)]
 struct State {
     bytes: Vec<u8>,
+    /// Where the log's next append goes.
+    end: usize,
     before: Vec<u8>,
     recorded: Vec<Step>,
 }
@@ -95,14 +97,22 @@ impl baton_points::Disk for Device {
         Ok(self.state().bytes.clone())
     }
 
-    fn replace(&mut self, contents: &[u8]) -> io::Result<()> {
+    fn replace(&mut self, contents: &[u8], length: usize) -> io::Result<()> {
         self.state().bytes = contents.to_vec();
+        self.state().end = contents.len();
+        self.lengthen(length)
+    }
+
+    fn lengthen(&mut self, length: usize) -> io::Result<()> {
+        let end = self.state().bytes.len();
+        self.write(end, &vec![0; length - end]);
         Ok(())
     }
 
     fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
-        let end = self.state().bytes.len();
+        let end = self.state().end;
         self.write(end, bytes);
+        self.state().end += bytes.len();
         Ok(())
     }
 

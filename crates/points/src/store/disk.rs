@@ -9,10 +9,14 @@ pub trait Disk {
     /// All of it. A missing file is an empty one.
     fn read(&mut self) -> io::Result<Vec<u8>>;
 
-    /// Gives it new contents, and syncs them. A crash leaves either the old or the new.
-    fn replace(&mut self, contents: &[u8]) -> io::Result<()>;
+    /// Gives it new contents, with zeros after them up to `length`, and syncs it. A crash leaves
+    /// either the old or the new.
+    fn replace(&mut self, contents: &[u8], length: usize) -> io::Result<()>;
 
-    /// Adds to the end of what `replace` wrote. Until a sync, a crash may lose any part of it.
+    /// Adds zeros up to `length`. Until a sync, a crash may lose any of them.
+    fn lengthen(&mut self, length: usize) -> io::Result<()>;
+
+    /// Adds to the contents, over the zeros. Until a sync, a crash may lose any part of it.
     fn append(&mut self, bytes: &[u8]) -> io::Result<()>;
 
     /// Makes everything appended survive a crash.
@@ -49,15 +53,20 @@ impl Disk for FileDisk {
         }
     }
 
-    fn replace(&mut self, contents: &[u8]) -> io::Result<()> {
+    fn replace(&mut self, contents: &[u8], length: usize) -> io::Result<()> {
         self.file = None;
         let draft = self.path().with_extension("new");
         // On a full disk, half a draft would only hold space that others need.
-        let file = write_synced(&draft, contents).inspect_err(|_| drop(fs::remove_file(&draft)))?;
+        let file = write_synced(&draft, contents, length)
+            .inspect_err(|_| drop(fs::remove_file(&draft)))?;
         fs::rename(&draft, self.path())?;
         File::open(&self.directory)?.sync_all()?;
         self.file = Some(file);
         Ok(())
+    }
+
+    fn lengthen(&mut self, length: usize) -> io::Result<()> {
+        self.file()?.set_len(length as u64)
     }
 
     fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
@@ -69,9 +78,10 @@ impl Disk for FileDisk {
     }
 }
 
-fn write_synced(path: &Path, contents: &[u8]) -> io::Result<File> {
+fn write_synced(path: &Path, contents: &[u8], length: usize) -> io::Result<File> {
     let mut file = File::create(path)?;
     file.write_all(contents)?;
+    file.set_len(length as u64)?;
     file.sync_all()?;
     Ok(file)
 }
@@ -81,8 +91,12 @@ impl<D: Disk> Disk for &mut D {
         D::read(self)
     }
 
-    fn replace(&mut self, contents: &[u8]) -> io::Result<()> {
-        D::replace(self, contents)
+    fn replace(&mut self, contents: &[u8], length: usize) -> io::Result<()> {
+        D::replace(self, contents, length)
+    }
+
+    fn lengthen(&mut self, length: usize) -> io::Result<()> {
+        D::lengthen(self, length)
     }
 
     fn append(&mut self, bytes: &[u8]) -> io::Result<()> {

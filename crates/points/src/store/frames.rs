@@ -4,6 +4,9 @@
 //! one that rotted. A checksum cannot say which. So once a frame *has been synced*, a seal is
 //! appended: a bad frame with a seal anywhere after it was once good. The seal needs no sync of
 //! its own, since it reaches the disk with the next frame or the kernel's next flush.
+//!
+//! A file that is cut short loses its seals too. So a frame is written only over zeros that are
+//! synced already, and that go on past it: a torn frame ends in zeros, and never with the file.
 
 use serde::Serialize;
 
@@ -29,6 +32,12 @@ pub(super) fn seal(offset: usize) -> [u8; SEAL] {
     seal[..SEAL_TAG.len()].copy_from_slice(&SEAL_TAG);
     seal[SEAL_TAG.len()..].copy_from_slice(&(offset as u64).to_le_bytes());
     seal
+}
+
+/// The least length of a file with a frame that ends at `offset`. The next header must fit, since
+/// its zeros are what says that there is no next frame.
+pub(super) fn least_length(offset: usize) -> usize {
+    offset + SEAL + HEADER
 }
 
 fn checksum(offset: usize, payload: &[u8]) -> [u8; 4] {
@@ -63,6 +72,14 @@ impl<'a> Reader<'a> {
     /// A seal after a good frame holds nothing that we need, so damage to it is harmless.
     pub fn skip_seal(&mut self) {
         self.offset += SEAL;
+    }
+
+    /// Whether what could not be read runs off the end of the file.
+    pub fn is_cut_short(&self) -> bool {
+        let header = self.file.get(self.offset..).and_then(<[u8]>::split_first_chunk::<HEADER>);
+        header.is_none_or(|(&[a, b, c, d, ..], rest)| {
+            u32::from_le_bytes([a, b, c, d]) as usize > rest.len()
+        })
     }
 
     /// Whether what could not be read had been synced.

@@ -9,6 +9,9 @@ use super::Disk;
 pub struct MemoryDisk {
     bytes: Vec<u8>,
     synced: usize,
+    /// How far the file goes on in zeros, if beyond its bytes.
+    length: usize,
+    synced_length: usize,
     failing: bool,
 }
 
@@ -22,7 +25,8 @@ impl MemoryDisk {
             let end = rng.usize(start..=self.bytes.len());
             self.bytes[start..end].fill(0);
         }
-        self.synced = self.bytes.len();
+        self.length = rng.usize(self.synced_length..=self.length);
+        (self.synced, self.synced_length) = (self.bytes.len(), self.length);
     }
 
     /// Changes one byte, if there is one.
@@ -45,13 +49,21 @@ impl MemoryDisk {
 
 impl Disk for MemoryDisk {
     fn read(&mut self) -> io::Result<Vec<u8>> {
-        Ok(self.bytes.clone())
+        let mut file = self.bytes.clone();
+        file.resize(self.length.max(file.len()), 0);
+        Ok(file)
     }
 
-    fn replace(&mut self, contents: &[u8]) -> io::Result<()> {
+    fn replace(&mut self, contents: &[u8], length: usize) -> io::Result<()> {
         self.check()?;
-        self.bytes = contents.to_vec();
+        (self.bytes, self.length) = (contents.to_vec(), length);
         self.sync()
+    }
+
+    fn lengthen(&mut self, length: usize) -> io::Result<()> {
+        self.check()?;
+        self.length = length;
+        Ok(())
     }
 
     fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
@@ -62,7 +74,7 @@ impl Disk for MemoryDisk {
 
     fn sync(&mut self) -> io::Result<()> {
         self.check()?;
-        self.synced = self.bytes.len();
+        (self.synced, self.synced_length) = (self.bytes.len(), self.length);
         Ok(())
     }
 }

@@ -1,7 +1,7 @@
 //! A copy's points on disk: one checksummed file, appended to and now and then replaced whole.
 //!
 //! The file is a frame of [`Names`], a frame with an image of the whole state, and then one frame
-//! for each later save.
+//! for each later save. It ends in zeros, by which we know that its end has not been cut off.
 
 mod disk;
 mod frames;
@@ -19,7 +19,13 @@ use crate::record::{Label, Record};
 use crate::{Loss, Recovered, Save};
 
 /// Rises when a version of Baton writes what an older one cannot read. Older formats can be read.
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
+
+/// Files of earlier formats end with their last frame or seal, even if that is torn.
+const FIRST_FORMAT_WITH_ZEROS: u32 = 3;
+
+/// A file is made longer than it need be by one part in this many.
+const SPARE: usize = 8;
 
 /// Why a disk cannot be used at all. One that is empty or corrupt can: it has merely lost data.
 #[derive(Debug, thiserror::Error)]
@@ -48,8 +54,10 @@ pub struct Store<D> {
     disk: D,
     /// The first frame of every file that we write.
     heading: Vec<u8>,
-    /// The file's length, while we know it to be whole.
+    /// Where the next frame goes, while we know the file to be whole.
     end: Option<usize>,
+    /// Where the zeros after that end.
+    length: usize,
 }
 
 impl<D: Disk> Store<D> {
@@ -75,7 +83,7 @@ impl<D: Disk> Store<D> {
     }
 
     fn new(disk: D, names: &Names) -> Self {
-        Self { disk, heading: frames::frame(0, &(FORMAT, names)), end: None }
+        Self { disk, heading: frames::frame(0, &(FORMAT, names)), end: None, length: 0 }
     }
 
     /// Writes a save, and returns `Ok` only once it is synced.
@@ -86,11 +94,13 @@ impl<D: Disk> Store<D> {
             let image = frames::frame(self.heading.len(), &contents);
             let seal = frames::seal(self.heading.len() + image.len());
             let file = [&self.heading, &image, &seal[..]].concat();
-            self.disk.replace(&file)?;
+            self.length = with_spare(frames::least_length(self.heading.len() + image.len()));
+            self.disk.replace(&file, self.length)?;
             file.len()
         } else {
             let end = end.expect("an image follows every start and every error");
             let frame = frames::frame(end, &contents);
+            self.make_room(frames::least_length(end + frame.len()))?;
             self.disk.append(&frame)?;
             self.disk.sync()?;
             let seal = frames::seal(end + frame.len());
@@ -100,10 +110,25 @@ impl<D: Disk> Store<D> {
         Ok(())
     }
 
+    /// The file grows when half its spare is used, and so with a sync that is due anyway. Only a
+    /// large frame has to wait for one more.
+    fn make_room(&mut self, needed: usize) -> io::Result<()> {
+        let fits = needed <= self.length;
+        if needed + needed / SPARE / 2 > self.length {
+            self.length = with_spare(needed);
+            self.disk.lengthen(self.length)?;
+        }
+        if fits { Ok(()) } else { self.disk.sync() }
+    }
+
     /// The disk, for a simulator to break.
     pub fn disk_mut(&mut self) -> &mut D {
         &mut self.disk
     }
+}
+
+fn with_spare(length: usize) -> usize {
+    length + length / SPARE
 }
 
 /// Whatever precedes damage is still true, so it is kept for a survivor's sake.
@@ -114,7 +139,7 @@ fn recover(file: &[u8], names: &Names) -> Result<Recovered, OpenError> {
     };
     let mut recovered = Recovered::default();
     let mut reader = frames::Reader::new(file);
-    let Some(written_by) = reader.frame().map(read_heading).transpose()?.flatten() else {
+    let Some((format, written_by)) = reader.frame().map(read_heading).transpose()?.flatten() else {
         return lost(if file.is_empty() { Loss::Empty } else { Loss::Corrupt }, recovered);
     };
     let renumbering = written_by.renumbering_to(names)?;
@@ -128,17 +153,85 @@ fn recover(file: &[u8], names: &Names) -> Result<Recovered, OpenError> {
         has_image = true;
         reader.skip_seal();
     }
-    if has_image && !reader.is_sealed_ahead() {
+    let is_cut_short = format >= FIRST_FORMAT_WITH_ZEROS && reader.is_cut_short();
+    if has_image && !is_cut_short && !reader.is_sealed_ahead() {
         Ok(recovered)
     } else {
         lost(Loss::Corrupt, recovered)
     }
 }
 
-fn read_heading(payload: &[u8]) -> Result<Option<Names>, OpenError> {
+fn read_heading(payload: &[u8]) -> Result<Option<(u32, Names)>, OpenError> {
     match postcard::take_from_bytes(payload) {
-        Ok((1..=FORMAT, names)) => Ok(postcard::from_bytes(names).ok()),
+        Ok((format @ 1..=FORMAT, names)) => {
+            Ok(postcard::from_bytes(names).ok().map(|names| (format, names)))
+        }
         Ok((other, _)) => Err(OpenError::Format(other)),
         Err(_) => Ok(None),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_from_before_the_zeros_is_sound_without_them() {
+        let names = Names::of(&baton_model::example(3), CopyId(0));
+        let loss_in = |format: u32| {
+            let mut file = frames::frame(0, &(format, &names));
+            file.extend(frames::frame(file.len(), &(Label::default(), Vec::<Record>::new())));
+            file.extend(frames::seal(file.len()));
+            recover(&file, &names).unwrap().loss()
+        };
+        assert_eq!([2, 3].map(loss_in), [None, Some(Loss::Corrupt)]);
+    }
+
+    /// Keeps what a loss of power might leave just before each sync.
+    #[derive(Default)]
+    struct Flickering {
+        disk: MemoryDisk,
+        remains: Vec<MemoryDisk>,
+    }
+
+    impl Disk for Flickering {
+        fn read(&mut self) -> io::Result<Vec<u8>> {
+            self.disk.read()
+        }
+
+        fn replace(&mut self, contents: &[u8], length: usize) -> io::Result<()> {
+            self.disk.replace(contents, length)
+        }
+
+        fn lengthen(&mut self, length: usize) -> io::Result<()> {
+            self.disk.lengthen(length)
+        }
+
+        fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+            self.disk.append(bytes)
+        }
+
+        fn sync(&mut self) -> io::Result<()> {
+            for seed in 0..20 {
+                let mut disk = self.disk.clone();
+                disk.lose_power(seed);
+                self.remains.push(disk);
+            }
+            self.disk.sync()
+        }
+    }
+
+    #[test]
+    fn a_loss_of_power_while_the_file_grows_is_not_taken_for_a_cut() {
+        let line = baton_model::example(3);
+        let mut store = Store::new(Flickering::default(), &Names::of(&line, CopyId(0)));
+        for (nth, size) in [0, 1, 10_000, 1, 700, 700, 700, 700, 10_000].into_iter().enumerate() {
+            let records = vec![Record::Saved(crate::Version::INITIAL); size];
+            let (label, then_send) = (Label::default(), Vec::new());
+            store.save(&Save { is_image: nth == 0, label, records, then_send }).unwrap();
+        }
+        for disk in store.disk.remains {
+            assert_eq!(Store::open(disk, &line, CopyId(0)).unwrap().1.loss(), None);
+        }
     }
 }

@@ -1,4 +1,4 @@
-//! The file on disk: torn, corrupt, empty, foreign, and under a changed configuration.
+//! The file on disk: torn, corrupt, cut short, empty, foreign, and under a changed configuration.
 
 use std::sync::Arc;
 
@@ -8,7 +8,7 @@ use crate::harness::*;
 
 fn disk_of(bytes: &[u8]) -> MemoryDisk {
     let mut disk = MemoryDisk::default();
-    disk.replace(bytes).unwrap();
+    disk.replace(bytes, bytes.len()).unwrap();
     disk
 }
 
@@ -25,31 +25,46 @@ fn files() -> (Plane, Vec<u8>, Vec<u8>) {
         plane.disk(A).read().unwrap()
     };
     let (before, after) = (file_after(1.0), file_after(2.0));
-    assert!(after.starts_with(&before));
+    assert!(after.starts_with(without_zeros(&before)));
     (plane, before, after)
+}
+
+fn without_zeros(file: &[u8]) -> &[u8] {
+    &file[..=file.iter().rposition(|&byte| byte != 0).unwrap()]
+}
+
+/// Whether the damage is noticed, or leaves everything that the file held.
+fn is_noticed_or_harmless(plane: &Plane, file: &[u8], damaged: &[u8]) -> bool {
+    let contents =
+        |bytes: &[u8]| format!("{:?}", Store::open(disk_of(bytes), &plane.line, A).unwrap().1);
+    loss_of(plane, damaged) == Some(Loss::Corrupt) || contents(damaged) == contents(file)
 }
 
 #[test]
 fn a_flipped_bit_anywhere_is_corruption_or_costs_nothing() {
     let (plane, _, file) = files();
-    let contents =
-        |bytes: &[u8]| format!("{:?}", Store::open(disk_of(bytes), &plane.line, A).unwrap().1);
     for bit in 0..file.len() * 8 {
         let mut damaged = file.clone();
         damaged[bit / 8] ^= 1 << (bit % 8);
-        let is_noticed = loss_of(&plane, &damaged) == Some(Loss::Corrupt);
-        assert!(is_noticed || contents(&damaged) == contents(&file), "bit {bit}");
+        assert!(is_noticed_or_harmless(&plane, &file, &damaged), "bit {bit}");
+    }
+}
+
+#[test]
+fn a_file_cut_short_anywhere_is_corruption_or_costs_nothing() {
+    let (plane, _, file) = files();
+    for length in 1..file.len() {
+        assert!(is_noticed_or_harmless(&plane, &file, &file[..length]), "{length} bytes");
     }
 }
 
 #[test]
 fn a_last_record_torn_anywhere_is_not_corruption() {
     let (plane, before, after) = files();
-    for length in before.len()..=after.len() {
-        assert_eq!(loss_of(&plane, &after[..length]), None);
-        let mut zero_filled = after[..length].to_vec();
-        zero_filled.resize(after.len(), 0);
-        assert_eq!(loss_of(&plane, &zero_filled), None);
+    for written in without_zeros(&before).len()..=without_zeros(&after).len() {
+        let mut torn = after.clone();
+        torn[written..].fill(0);
+        assert_eq!(loss_of(&plane, &torn), None);
     }
 }
 
@@ -68,11 +83,12 @@ fn only_init_makes_a_disk_a_member_and_only_of_one_copy() {
 fn a_real_file_holds_what_was_last_replaced_and_appended() {
     let directory = tempfile::tempdir().unwrap();
     let mut disk = FileDisk::new(directory.path());
-    disk.replace(b"a long first image").unwrap();
-    disk.replace(b"image").unwrap();
+    disk.replace(b"a long first image", 20).unwrap();
+    disk.replace(b"image", 7).unwrap();
+    disk.lengthen(15).unwrap();
     disk.append(b", record").unwrap();
     disk.sync().unwrap();
-    assert_eq!(FileDisk::new(directory.path()).read().unwrap(), b"image, record");
+    assert_eq!(FileDisk::new(directory.path()).read().unwrap(), b"image, record\0\0");
 }
 
 #[test]
