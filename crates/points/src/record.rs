@@ -40,11 +40,11 @@ impl Record {
 pub enum Loss {
     /// It held nothing, not even the mark that `init` leaves.
     Empty,
-    /// Something that had been synced failed its checksum.
+    /// Something that had been synced failed its checksum, or was cut off.
     Corrupt,
     /// Another node remembers a later log position.
     Old,
-    /// It has been made good, but its copy has since answered only as a survivor. What it once showed
+    /// It has been made good, but its copy has not yet answered for a majority. What it once showed
     /// as unsaved is still gone. For every other purpose the disk is sound.
     Mended,
 }

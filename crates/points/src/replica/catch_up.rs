@@ -215,7 +215,7 @@ impl Replica {
         let label = &mut self.log.label;
         let remembered = label.remembered[self.me.index()];
         let leaps = label.loss().is_some() || remembered > label.position;
-        label.mark = self.continuity.mark_once_caught_up();
+        label.mark = label.mark.and(Some(Loss::Mended));
         label.position = label.position.max(remembered) + if leaps { POSITION_LEAP } else { 0 };
         label.step();
         self.log.touch();
@@ -246,7 +246,6 @@ impl Replica {
     }
 
     pub(super) fn announce_loss(&mut self) {
-        self.continuity.note_mark(self.log.label.mark);
         let Some(loss) = self.log.label.loss() else { return };
         self.report(Event::DiskLost(loss));
         if loss == Loss::Old {

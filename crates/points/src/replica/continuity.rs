@@ -11,10 +11,10 @@ use baton_model::{Epoch, LocalTime, PointId, PointKind};
 
 use super::Replica;
 use super::survivor::counter_after;
+use crate::Version;
 use crate::log::SaveNumber;
 use crate::publisher::incarnation_of_token;
 use crate::registers::Register;
-use crate::{Loss, Version};
 
 /// What some readings wait for before they may be given out.
 #[derive(Clone, Copy, Debug)]
@@ -28,9 +28,6 @@ pub(super) struct Continuity {
     pub awaited: SaveNumber,
     /// The first token of this life.
     token: Option<Epoch>,
-    /// Whether our disk has lost data, and whether an earlier life made that good under a token.
-    has_lost_data: bool,
-    was_mended: bool,
     /// When we last answered as a survivor, or not at all.
     doubted_at: LocalTime,
     /// The save that last took the mark off our disk.
@@ -45,8 +42,6 @@ impl Continuity {
             held,
             awaited: none,
             token: None,
-            has_lost_data: false,
-            was_mended: false,
             doubted_at: LocalTime::default(),
             unmarked_by: none,
         }
@@ -57,16 +52,6 @@ impl Continuity {
         if version > held.0 {
             *held = (version, save);
         }
-    }
-
-    pub fn note_mark(&mut self, mark: Option<Loss>) {
-        self.has_lost_data = mark.is_some();
-        self.was_mended |= mark == Some(Loss::Mended);
-    }
-
-    /// What stays on a disk that holds everything again.
-    pub fn mark_once_caught_up(&self) -> Option<Loss> {
-        (self.has_lost_data && (self.token.is_some() || self.was_mended)).then_some(Loss::Mended)
     }
 }
 
@@ -92,10 +77,8 @@ impl Replica {
         self.log.has_synced(save) || self.log.is_ailing()
     }
 
-    /// A token may come between the mending of our disk and our first answer, so it marks the disk too.
     pub(super) fn note_token(&mut self, epoch: Epoch) {
         self.continuity.token.get_or_insert(epoch);
-        self.log.label.mark = self.log.label.mark.or(self.continuity.mark_once_caught_up());
     }
 
     /// A loss is put behind us by our first answer for the majority, or else by time. That time lets
@@ -110,14 +93,18 @@ impl Replica {
 
     /// Between two tokens a mended copy is no survivor, but without a majority it must not go back.
     pub(super) fn answers_for_majority(&self) -> bool {
-        let is_mended = self.log.label.mark == Some(Loss::Mended);
+        let may_be_between_tokens = self.has_lost_data() && self.continuity.token.is_some();
         self.is_caught_up()
             && !self.survivor.is_surviving()
-            && (!is_mended || self.is_in_touch(self.now.local))
+            && (!may_be_between_tokens || self.is_in_touch(self.now.local))
+    }
+
+    /// Catching up does not bring back what was unsaved, so a mended disk counts too.
+    fn has_lost_data(&self) -> bool {
+        self.log.label.mark.is_some()
     }
 
     fn put_loss_behind(&mut self) {
-        (self.continuity.has_lost_data, self.continuity.was_mended) = (false, false);
         if self.log.label.mark.take().is_some() {
             self.log.touch();
             self.continuity.unmarked_by = self.log.barrier();
@@ -142,8 +129,6 @@ impl Replica {
     }
 
     fn token_since_loss(&self) -> Option<Epoch> {
-        self.continuity
-            .token
-            .filter(|_| self.continuity.has_lost_data && !self.answers_for_majority())
+        self.continuity.token.filter(|_| self.has_lost_data() && !self.answers_for_majority())
     }
 }

@@ -92,6 +92,37 @@ fn a_survivor_that_never_caught_up_sees_the_plant_and_keeps_its_writes_across_a_
     assert!(plane.copies().all(|copy| plane.shown(copy) == (1.0, Quality::Good)));
 }
 
+/// A has lost an unsaved value with its disk, has just caught up with no token, and is cut off again.
+fn with_a_mended_copy() -> Plane {
+    let mut plane = Plane::serving(small_line(3));
+    plane.save(A, 1.0);
+    plane.network.cut(A, &[B, C]);
+    plane.survive(A, false);
+    write_unsaved(&mut plane, 2.0);
+    plane.restart_with(A, MemoryDisk::default());
+    plane.network.heal();
+    plane.expect(A, Standing::Serving);
+    plane.network.cut(A, &[B, C]);
+    plane
+}
+
+#[test]
+fn a_wiped_survivor_that_caught_up_and_restarted_before_it_answered_does_not_go_back() {
+    let mut plane = with_a_mended_copy();
+    plane.cut_power(A);
+    plane.start(A);
+    plane.request(A, Request::Survive { epoch: Epoch::of_token(2, A), reseed: false });
+    let reading = plane.read(A, plane.recipe(0)).unwrap();
+    assert_eq!((reading.value, reading.in_use), (None, Some(1.0)));
+}
+
+#[test]
+fn a_mended_copy_that_has_had_no_token_answers_when_it_is_cut_off() {
+    let mut plane = with_a_mended_copy();
+    plane.run_for(ms(2_000));
+    assert_eq!(plane.shown(A), (1.0, Quality::Stale));
+}
+
 #[test]
 fn only_a_token_that_says_so_lets_empty_copies_reseed() {
     let mut plane = Plane::serving(small_line(3));
