@@ -26,7 +26,7 @@ The baseline, against which later figures are compared, is commit `c32ab63`. Thr
 
 - [The order of updates](the-order-of-updates.md): counters, crash vectors without numbered lives, and sensors that do not go backward.
 - [A survivor that restarts](a-survivor-that-restarts.md): reads that went backward, on good disks too, and the three cases that remain.
-- [Storing points](storing-points.md): a sealed log against redb, in cost and in 9,000 damaged files.
+- [Storing points](storing-points.md): a sealed log against redb, in cost and in 9,000 damaged files, and how it knows that it was cut short.
 - [Catching up](catching-up.md): seven holes in the first design, and 50,000 points in under 100 ms.
 - [One record for each action](one-record-for-each-action.md): why "look, then save" doses twice.
 - [Sharing a congested network](sharing-a-congested-network.md): the point plane starved the leases, and how it stopped.

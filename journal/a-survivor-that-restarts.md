@@ -73,6 +73,21 @@ And an older binary took the new mark for corruption, and discarded the log. The
 The outside check, on five machines, then rolled a survivor's disk back by one token, and no gateway noticed. A log position stood still until its copy had caught up, or else an old disk could outrun the evidence against it.
 A survivor now moves its position by fractions of a step. Gateways remember those too, and two million of them are less than the one step by which a peer would know the disk for old.
 
+## A last reading
+
+**One more way to lose the mark.** A disk was marked *mended* only if its copy had met a token since the loss. So a wiped survivor that caught up with no token, restarted before it had answered anyone,
+and was then given a token, showed the saved value below its lost `unsaved` one. The simulator cannot find this, because it reads every copy at the moment that it catches up, where a real one is silent for a lease.
+A test of the point plane alone does. Now every disk that catches up after a loss is marked, until its first answer for a majority or for two leases. The two flags that had shadowed the mark are gone.
+A mended copy must be in touch with a majority to answer only if it has had a token in this life, so an ordinary replacement that is cut off still gives its stale values.
+
+**A log cut short** was not like an old one after all, and [is now noticed](storing-points.md#a-torn-write-or-a-file-cut-short).
+
+**A race that was not there.** A read takes the point thread's lock twice, to read and then to keep, and a token that ended in between would take the mark off with no answer given.
+It cannot: only that thread takes the lock, doors included, nothing awaits between the two, and the second does not look at the news from the drive thread.
+
+Two things were seen and left. A mended copy that has had a token and is out of touch refuses reads as if it were catching up, while its status may say `serving` and cut off.
+And the two leases count from when the *points* have caught up, so a copy that cannot vote for all that time loses its mark without ever having said `serving`.
+
 ## What remains
 
 An `unsaved` value is on one disk. When that is lost and the majority returns, the copy must show what the majority has. Stamping the old value with a new version

@@ -41,9 +41,29 @@ A checksum cannot tell, which is why redb at its defaults lost the last commit i
 not synced itself: a bad frame with a seal after it was once good. What remains is a power cut that takes the last seal *and* a flipped byte in that same last frame. That
 looks like a disk one save old, and is left to the positions that other nodes remember. The comparison does not try that double fault, and two-phase commit would not have it.
 
+## A torn write, or a file cut short?
+Cutting a file takes its seals too, and leaves a perfect earlier log. The outside check did that to a survivor while every gateway restarted, and
+[11 values read backward](../outside/REPORT.md#findings). We first wrote that nothing could tell, and drafted an exception for the check. That was wrong: a restored backup is a
+file that we once wrote, but a cut one need not be.
+
+| Way to tell | |
+|---|---|
+| Distrust the log when the ceiling's file beside it is damaged | It would pass the check, which cuts every file, and miss a cut of the log alone |
+| Rewrite the length at the head of the file after each sync | A second page for every commit, where we now write one |
+| **Write frames only over zeros that are synced already** | A torn frame then ends in zeros, and only a cut one ends with the file |
+
+Only the last was built. The file is kept up to an eighth longer than its contents, as a hole, and grows with a sync that is due anyway; only a frame larger than all the spare waits for one more.
+A cut anywhere is now noticed, or takes nothing but zeros and the last seal. A tail that is *overwritten* with zeros still looks like an old disk.
+
+In three runs each of the comparison above, taken in turns on a busy machine, a commit of one point wrote 4.1 KiB before and after, and took 71–115 µs of CPU before and 40–83 after. Its p50 was
+0.22–0.53 ms and 0.12–0.38. So no cost shows. All 1,000 losses of power were still harmless.
+
+The run that had failed, seed 9306, passes with the check unchanged. That proves little: the copy reported no loss, so the same cut seems now to have taken only zeros. So for one experiment we aimed the check's cuts at the last 1,500 bytes of the contents, and
+restarted all the gateways each time, on 6 lines. `131f541` read backward 52 times, and the new log never outside the older exceptions.
+
 ## Smaller decisions
 - After any error the next save rewrites the whole file. A failed `fsync` may have dropped its pages, and a later one that succeeds says nothing about them.
 - The first save of a life rewrites it too. That syncs what was only in the cache, drops a torn tail and renumbers for a changed configuration, all without code of their own.
   So a copy cannot start on a disk that is full.
 - The file begins with the names of its points, since ids shift when the configuration changes.
-- Preallocating the file was tried later, and [did not help](what-a-write-costs.md).
+- Preallocating the file was tried later for speed, and [did not help](what-a-write-costs.md).
