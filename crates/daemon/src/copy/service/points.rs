@@ -47,7 +47,8 @@ impl Service {
         Ok(sample)
     }
 
-    /// The look that came before has called for the turn that begins the save.
+    /// The look that came before has called for the turn that begins the save. Nothing may await
+    /// between the two: what is kept depends on the state in which it was read.
     fn keep(&self, points: &[PointId]) -> Option<oneshot::Receiver<()>> {
         let mut thread = self.lock();
         let keeping = thread.replica.keep(points);
