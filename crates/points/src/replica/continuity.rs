@@ -28,7 +28,7 @@ pub(super) struct Continuity {
     pub awaited: SaveNumber,
     /// The first token of this life.
     token: Option<Epoch>,
-    /// When we last answered as a survivor, or not at all.
+    /// When we last answered as a survivor, out of touch, or not at all.
     doubted_at: LocalTime,
     /// The save that last took the mark off our disk.
     unmarked_by: SaveNumber,
@@ -81,10 +81,10 @@ impl Replica {
         self.continuity.token.get_or_insert(epoch);
     }
 
-    /// A loss is put behind us by our first answer for the majority, or else by time. That time lets
-    /// a start end, and one token follow another.
+    /// A loss is put behind us by our first answer for the majority, or else by time in touch with one.
+    /// That time lets a start end, which it cannot while we are cut off, and one token follow another.
     pub(super) fn tick_continuity(&mut self) {
-        if !self.answers_for_majority() {
+        if !self.answers_for_majority() || !self.is_in_touch(self.now.local) {
             self.continuity.doubted_at = self.now.local;
         } else if self.now.local - self.continuity.doubted_at >= self.line.timing.lease * 2 {
             self.put_loss_behind();

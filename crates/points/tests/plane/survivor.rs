@@ -117,6 +117,15 @@ fn a_wiped_survivor_that_caught_up_and_restarted_before_it_answered_does_not_go_
 }
 
 #[test]
+fn a_wiped_survivor_that_caught_up_and_was_then_long_cut_off_does_not_go_back() {
+    let mut plane = with_a_mended_copy();
+    plane.run_for(plane.line.timing.lease * 5);
+    plane.request(A, Request::Survive { epoch: Epoch::of_token(2, A), reseed: false });
+    let reading = plane.read(A, plane.recipe(0)).unwrap();
+    assert_eq!((reading.value, reading.in_use), (None, Some(1.0)));
+}
+
+#[test]
 fn a_mended_copy_that_has_had_no_token_answers_when_it_is_cut_off() {
     let mut plane = with_a_mended_copy();
     plane.run_for(ms(2_000));
