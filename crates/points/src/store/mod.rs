@@ -187,6 +187,21 @@ mod tests {
         assert_eq!([2, 3].map(loss_in), [None, Some(Loss::Corrupt)]);
     }
 
+    #[test]
+    fn a_file_from_before_the_zeros_may_end_anywhere_in_its_last_frame() {
+        let names = Names::of(&baton_model::example(3), CopyId(0));
+        let mut file = frames::frame(0, &(FIRST_FORMAT_WITH_ZEROS - 1, &names));
+        let mut save = || {
+            let records = vec![Record::Saved(crate::Version::INITIAL)];
+            file.extend(frames::frame(file.len(), &(Label::default(), records)));
+            file.extend(frames::seal(file.len()));
+            file.len()
+        };
+        for length in save()..=save() {
+            assert_eq!(recover(&file[..length], &names).unwrap().loss(), None, "{length} bytes");
+        }
+    }
+
     /// Keeps what a loss of power might leave just before each sync.
     #[derive(Default)]
     struct Flickering {
