@@ -41,13 +41,15 @@ class Disks:
 
 
 def spoil_file(file, how, chance):
+    """Damage falls short of any zeros at the end, where it would cost nothing."""
     content = bytearray(file.read_bytes())
+    written = len(content.rstrip(b"\0"))
     if how == "empty":
         file.unlink()
     elif how == "truncated":
-        file.write_bytes(content[:int(len(content) * chance.random())])
-    elif content:
-        content[chance.randrange(len(content))] ^= 1 << chance.randrange(8)
+        file.write_bytes(content[:int(written * chance.random())])
+    elif written:
+        content[chance.randrange(written)] ^= 1 << chance.randrange(8)
         file.write_bytes(content)
 
 
