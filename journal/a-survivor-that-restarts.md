@@ -88,6 +88,9 @@ It cannot: only that thread takes the lock, doors included, nothing awaits betwe
 Two things were seen and left. A mended copy that has had a token and is out of touch refuses reads as if it were catching up, while its status may say `serving` and cut off.
 And the two leases count from when the *points* have caught up, so a copy that cannot vote for all that time loses its mark without ever having said `serving`.
 
+A second reader showed that the latter reads backward: cut a wiped survivor off just after it has caught up, wait, and give it a token. The two leases now count only while the copy is in touch with a majority.
+What is left needs a copy that is in touch for all that time and still cannot vote, and that then becomes a survivor.
+
 ## What remains
 
 An `unsaved` value is on one disk. When that is lost and the majority returns, the copy must show what the majority has. Stamping the old value with a new version

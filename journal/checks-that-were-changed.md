@@ -139,3 +139,13 @@ Each was judged by someone who did not make the change.
   a survivor 10 s after a majority could return, and while that majority drove. Before the commit it stopped.
 
 Both are mended, [by a different rule](a-survivor-that-restarts.md#a-wrong-guess).
+
+## A log that ends in zeros
+
+Each was judged by someone who did not make the change to the log (`7a2f300`).
+
+| Check | As strict? |
+|---|---|
+| A last record torn anywhere is not corruption | For the new format, yes. The half that shortened the file is now a cut, by design. A test of power lost while the file grows takes its place, and fails when the sync before a large frame is removed. But nothing tore a log of the *older* format any more, which the first start after an upgrade reads. A test does again |
+| The drills' and the simulator's flipped bits | Yes. Both already aimed at written bytes only |
+| The outside check's cuts and flipped bits | No: up to one in nine fell on the zeros. They now fall short of them, with the same seeds |
