@@ -94,7 +94,8 @@ impl Streams {
 
     /// Whether we fetch slowly, to leave room in the network.
     pub fn are_held_back(&self) -> bool {
-        self.congestion.is_present() || self.streams.iter().any(|stream| stream.shown.is_wary())
+        self.congestion.is_present()
+            || self.streams.iter().any(|stream| stream.shown.is_held_back())
     }
 
     /// On first catching up, drops what we took from an era that has proved to be old.

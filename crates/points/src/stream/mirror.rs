@@ -19,8 +19,41 @@ const QUEUED: Duration = Duration::from_millis(50);
 /// Under congestion we ask for one page this often, of whatever is most out of date.
 const TRICKLE: Duration = Duration::from_millis(250);
 
-/// An answer that comes before this has met no queue. After any other, a wary mirror waits it out.
-const WARY_PAUSE: Range<Duration> = Duration::from_millis(20)..Duration::from_millis(500);
+/// An answer that comes before this has met no queue, so the next question need not wait.
+const PROMPT: Duration = Duration::from_millis(20);
+
+/// How fast we fetch what we missed. Congestion ends for every line at once, and whole windows
+/// from all of them would bring it back. So a slow pace lasts until we lack nothing of the era.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Pace {
+    Full,
+    /// The network has been losing datagrams.
+    AfterLoss,
+    /// The network has been slow, so it has a deep queue that we could fill.
+    AfterDelay,
+}
+
+impl Pace {
+    fn due_to(congestion: Congestion) -> Self {
+        match (congestion.was_slow(), congestion.is_present()) {
+            (true, _) => Self::AfterDelay,
+            (false, true) => Self::AfterLoss,
+            (false, false) => Self::Full,
+        }
+    }
+
+    /// The least time between questions, unless the answer was prompt.
+    fn pause(self) -> Duration {
+        match self {
+            Self::Full => Duration::ZERO,
+            Self::AfterLoss => TRICKLE,
+            Self::AfterDelay => TRICKLE * 2,
+        }
+    }
+}
+
+/// The most pages that a question asks for after loss. This is twice the trickle.
+const PAGES_AFTER_LOSS: usize = 2;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Mirror {
@@ -37,9 +70,7 @@ pub(crate) struct Mirror {
     window: Window,
     asked: LocalTime,
     is_awaiting: bool,
-    /// From when the network was slow until we lack nothing of that era. Whole windows of what we
-    /// missed meanwhile would fill its queue, so we ask for single pages, and pause after a slow one.
-    is_wary: bool,
+    pace: Pace,
 }
 
 impl Mirror {
@@ -54,7 +85,7 @@ impl Mirror {
             window: Window::default(),
             asked: LocalTime::default(),
             is_awaiting: false,
-            is_wary: false,
+            pace: Pace::Full,
         }
     }
 
@@ -63,8 +94,8 @@ impl Mirror {
         self.newest.era
     }
 
-    pub fn is_wary(&self) -> bool {
-        self.is_wary
+    pub fn is_held_back(&self) -> bool {
+        self.pace > Pace::Full
     }
 
     pub fn silence(&self, now: LocalTime) -> Duration {
@@ -81,7 +112,7 @@ impl Mirror {
     pub fn hear_origin(&mut self, now: LocalTime, mark: Mark) {
         if mark.era > self.newest.era {
             self.early.clear();
-            self.is_wary = false;
+            self.pace = Pace::Full;
         }
         (self.newest, self.heard) = (self.newest.max(mark), now);
     }
@@ -144,26 +175,24 @@ impl Mirror {
         let waited = now - self.asked;
         let is_expecting = self.is_awaiting && waited < PATIENCE;
         let is_trickling = congestion.is_present() && waited < TRICKLE + congestion.grace() * 2;
-        let is_pausing = self.is_wary && WARY_PAUSE.contains(&waited);
+        let is_pausing = (PROMPT..self.pace.pause()).contains(&waited);
         if is_expecting || is_pausing || is_trickling {
             return None;
         }
         let mut wants: Vec<Want> = self.table.wants(is_wanted);
-        self.is_wary = congestion.was_slow() || (self.is_wary && !wants.is_empty());
+        let lasting = if wants.is_empty() { Pace::Full } else { self.pace };
+        self.pace = lasting.max(Pace::due_to(congestion));
         (!wants.is_empty()).then(|| {
             (self.asked, self.is_awaiting) = (now, true);
-            if congestion.is_present() || self.is_wary {
+            if congestion.is_present() || self.pace == Pace::AfterDelay {
                 self.window.close();
                 wants.sort_by_key(|want| want.after);
                 wants.truncate(2);
                 return Fetch { wants, lost: None, limit: 1 };
             }
             let held = self.early.keys().copied().collect();
-            Fetch {
-                wants,
-                lost: Some(Lost { through: self.earlier[0].tick, held }),
-                limit: self.window.ask(),
-            }
+            let limit = if self.pace == Pace::Full { self.window.ask() } else { PAGES_AFTER_LOSS };
+            Fetch { wants, lost: Some(Lost { through: self.earlier[0].tick, held }), limit }
         })
     }
 
