@@ -133,12 +133,21 @@ impl Ticks {
     }
 }
 
-/// Runs `start` so that the threads it starts get cores before the plant's, if we are allowed that.
+/// What stands for equipment of its own, and so must not wait behind the plant for a core.
+#[derive(Clone, Copy)]
+pub(crate) enum Priority {
+    /// Level with the threads that drive.
+    Clients = -10,
+    /// Before every thread of the plant.
+    Network = -20,
+}
+
+/// Runs `start` so that the threads it starts have this priority, if we are allowed that.
 #[expect(unsafe_code)]
-pub(crate) fn with_priority<T: Send>(start: impl FnOnce() -> T + Send) -> T {
+pub(crate) fn with_priority<T: Send>(priority: Priority, start: impl FnOnce() -> T + Send) -> T {
     let favoured = || {
         // SAFETY: it takes no pointer. On Linux it affects this thread, and those that it starts.
-        unsafe { libc::nice(-10) };
+        unsafe { libc::nice(priority as i32) };
         start()
     };
     thread::scope(|scope| scope.spawn(favoured).join().expect("starting does not panic"))

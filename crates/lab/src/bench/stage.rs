@@ -17,7 +17,7 @@ use crate::clock;
 use crate::faults::{Fault, Injected, NodeFault, Traffic};
 use crate::load::{Load, Pressure, Tally, Targets, Workload};
 use crate::log_tails::LogTails;
-use crate::machine::{Cost, Ticks, Usage, with_priority};
+use crate::machine::{Cost, Priority, Ticks, Usage, with_priority};
 use crate::rig::Rig;
 
 /// For connections to open, and for a change of load or of network to have its effect.
@@ -94,7 +94,7 @@ impl<'a> Stage<'a> {
         let start = || Load::start(manifest, dir, timing, Workload::standard(), options.seed);
         // Real clients have machines of their own. Ours would wait behind a bursting plant's threads.
         let has_burst = options.burst || options.each_case().contains(&Case::Burst);
-        let load = if has_burst { with_priority(start) } else { start() }?;
+        let load = if has_burst { with_priority(Priority::Clients, start) } else { start() }?;
         load.add_watchers(options.watchers);
         if options.scrape {
             load.add_scrapers();

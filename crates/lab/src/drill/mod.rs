@@ -81,7 +81,7 @@ impl Drill {
     }
 
     fn judge(&self, findings: Findings) -> Result<Outcome> {
-        let Findings { span: (from, until), mut checks, claims, traffic, idle_percent } = findings;
+        let Findings { span: (from, until), mut checks, claims, .. } = findings;
         let judge_claims = |records: &Records, _: &_| -> Vec<_> {
             let of_line = claims.iter().filter(|(line, _)| *line == records.line);
             of_line.map(|(_, claim)| claim.check(records)).collect()
@@ -99,8 +99,9 @@ impl Drill {
             from,
             until,
             checks,
-            traffic,
-            idle_percent,
+            traffic: findings.traffic,
+            relay_late_ms: findings.relay_late_ms,
+            idle_percent: findings.idle_percent,
             audit,
             timeline: self.dir.join("timeline.html"),
         })

@@ -34,6 +34,8 @@ pub struct Outcome {
     pub checks: Vec<Check>,
     /// What the scenario's network did to the plant's datagrams.
     pub traffic: Option<Traffic>,
+    /// The most that the relay may have added to any bad network's delay. It excuses nothing.
+    pub relay_late_ms: Option<u64>,
     /// The share of the machine's CPU time that nobody used meanwhile.
     pub idle_percent: f64,
     /// The verdict on each promise.
@@ -73,18 +75,19 @@ impl fmt::Display for Check {
 impl fmt::Display for Outcome {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "{}", self.audit)?;
-        if let Some(Traffic { seconds, datagrams, overflowed, lost, relay_late_ms, .. }) =
-            self.traffic
-        {
+        if let Some(Traffic { seconds, datagrams, overflowed, lost, .. }) = self.traffic {
             let percent = |count| count as f64 * 100.0 / datagrams.max(1) as f64;
             writeln!(
                 f,
                 "network: {:.0} datagrams a second, {:.1}% lost on links, {:.1}% at the shared \
-                 queue; the relay was at most {relay_late_ms} ms late",
+                 queue",
                 datagrams as f64 / seconds,
                 percent(lost),
                 percent(overflowed),
             )?;
+        }
+        if let Some(late_ms) = self.relay_late_ms {
+            writeln!(f, "relay: at most {late_ms} ms later than the network asked for")?;
         }
         if self.idle_percent < CROWDED_PERCENT {
             let idle = self.idle_percent;

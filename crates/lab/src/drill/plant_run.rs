@@ -45,6 +45,7 @@ pub struct Findings {
     /// With their lines.
     pub claims: Vec<(String, Claim)>,
     pub traffic: Option<Traffic>,
+    pub relay_late_ms: Option<u64>,
     pub idle_percent: f64,
 }
 
@@ -132,7 +133,7 @@ impl<'a> PlantRun<'a> {
         }
         let Some(impaired) = impaired else { return Ok(()) };
         self.findings().traffic = Some(injector.traffic()?);
-        injector.heal(impaired)
+        self.end_bad_network(impaired)
     }
 
     fn follow_random(&self, mut rng: Rng, span: Duration) -> Result<()> {
@@ -172,9 +173,17 @@ impl<'a> PlantRun<'a> {
             let (conditions, span) = random::network(&mut rng);
             let impaired = conditions.map(|c| injector.inject(&Fault::Network(c))).transpose()?;
             thread::sleep(span.min(until - clock::now()));
-            impaired.map(|impaired| injector.heal(impaired)).transpose()?;
+            impaired.map(|impaired| self.end_bad_network(impaired)).transpose()?;
         }
         Ok(())
+    }
+
+    fn end_bad_network(&self, impaired: Injected) -> Result<()> {
+        let late_ms = self.rig.injector.traffic()?.relay_late_ms;
+        let mut findings = self.findings();
+        findings.relay_late_ms = findings.relay_late_ms.max(Some(late_ms));
+        drop(findings);
+        self.rig.injector.heal(impaired)
     }
 
     /// Restarts nodes that end by themselves, and says now and then how the plant is doing.

@@ -98,7 +98,8 @@ pub struct Traffic {
     pub overflowed: u64,
     /// How many were lost on their link.
     pub lost: u64,
-    /// The most by which the relay itself was late with one. It should be a few milliseconds.
+    /// The most by which the relay itself may have been late, to take one in or to hand it back.
+    /// It should be a few milliseconds.
     pub relay_late_ms: u64,
 }
 

@@ -22,6 +22,8 @@ pub use conditions::{Conditions, NamedNetwork, Traffic};
 use netlink::{Netlink, Rule};
 use relay::Relay;
 
+use crate::machine::{Priority, with_priority};
+
 const VOID: Device = Device { name: "void", table: 100, queue: 1 };
 const RELAY: Device = Device { name: "relay", table: 101, queue: 16_384 };
 
@@ -66,7 +68,8 @@ impl Network {
         let local = Rule { table: libc::RT_TABLE_LOCAL, ..Rule::default() };
         netlink.add_rule(Rule { priority: DELIVERED, ..local })?;
         netlink.delete_rule(local)?;
-        Ok(Self { netlink: netlink.into(), relay: Relay::start(queues)?, _void: void })
+        let relay = with_priority(Priority::Network, || Relay::start(queues))?;
+        Ok(Self { netlink: netlink.into(), relay, _void: void })
     }
 
     pub fn block(&self, block: Block) -> io::Result<()> {

@@ -37,6 +37,10 @@ impl Spell {
     fn of(weather: Weather) -> Self {
         Self { weather, began: Instant::now(), worst_lateness: Duration::ZERO }
     }
+
+    fn note_lateness(&mut self, lateness: Duration) {
+        self.worst_lateness = self.worst_lateness.max(lateness);
+    }
 }
 
 impl Relay {
@@ -45,7 +49,7 @@ impl Relay {
         let weather = Weather::new(Conditions::default(), Traffic::default(), 0);
         let spell = Arc::new(Mutex::new(Spell::of(weather)));
         for tun in queues {
-            let worker = Worker { tun, held: BinaryHeap::new() };
+            let worker = Worker { tun, held: BinaryHeap::new(), drained: Instant::now() };
             let spell = Arc::downgrade(&spell);
             thread::Builder::new().name("relay".into()).spawn(move || worker.run(&spell))?;
         }
@@ -71,6 +75,8 @@ fn lock(spell: &Mutex<Spell>) -> MutexGuard<'_, Spell> {
 struct Worker {
     tun: File,
     held: BinaryHeap<Reverse<(Instant, Vec<u8>)>>,
+    /// When the device last had nothing for us. No datagram has waited in it for longer.
+    drained: Instant,
 }
 
 impl Worker {
@@ -82,6 +88,7 @@ impl Worker {
             if taken == 0 && self.held.is_empty() {
                 // An interrupted wait only makes the next look earlier.
                 _ = poll(&mut [PollFd::new(self.tun.as_fd(), PollFlags::POLLIN)], IDLE_MS);
+                self.drained = Instant::now();
             } else if taken < BATCH {
                 thread::sleep(TICK);
             }
@@ -91,12 +98,16 @@ impl Worker {
     fn take_in(&mut self, spell: &Mutex<Spell>) -> usize {
         let mut buffer = [0; 2048];
         for taken in 0..BATCH {
-            let Ok(length) = self.tun.read(&mut buffer) else { return taken };
+            let Ok(length) = self.tun.read(&mut buffer) else {
+                self.drained = Instant::now();
+                return taken;
+            };
             let packet = &buffer[..length];
             let Some(link) = link_of(packet) else { continue };
             let mut spell = lock(spell);
             let now = Instant::now();
             let since = now - spell.began;
+            spell.note_lateness(now - self.drained);
             let delays = spell.weather.fate(since, link, length);
             drop(spell);
             for delay in delays.into_iter().flatten() {
@@ -111,8 +122,7 @@ impl Worker {
     fn hand_back(&mut self, spell: &Mutex<Spell>) {
         let now = Instant::now();
         if let Some(Reverse((due, _))) = self.held.peek() {
-            let worst = &mut lock(spell).worst_lateness;
-            *worst = now.saturating_duration_since(*due).max(*worst);
+            lock(spell).note_lateness(now.saturating_duration_since(*due));
         }
         while let Some(Reverse((_, packet))) = self.held.peek().filter(|next| next.0.0 <= now) {
             // What the kernel will not take is lost, as on any network.
