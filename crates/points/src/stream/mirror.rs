@@ -23,7 +23,8 @@ const TRICKLE: Duration = Duration::from_millis(250);
 const PROMPT: Duration = Duration::from_millis(20);
 
 /// How fast we fetch what we missed. Congestion ends for every line at once, and whole windows
-/// from all of them would bring it back. So a slow pace lasts until we lack nothing of the era.
+/// from all of them would bring it back. So we ask for single pages, until we lack
+/// nothing of the era.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Pace {
     Full,
@@ -51,9 +52,6 @@ impl Pace {
         }
     }
 }
-
-/// The most pages that a question asks for after loss. This is twice the trickle.
-const PAGES_AFTER_LOSS: usize = 2;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Mirror {
@@ -191,7 +189,7 @@ impl Mirror {
                 return Fetch { wants, lost: None, limit: 1 };
             }
             let held = self.early.keys().copied().collect();
-            let limit = if self.pace == Pace::Full { self.window.ask() } else { PAGES_AFTER_LOSS };
+            let limit = if self.pace == Pace::Full { self.window.ask() } else { 1 };
             Fetch { wants, lost: Some(Lost { through: self.earlier[0].tick, held }), limit }
         })
     }
