@@ -34,7 +34,7 @@ pub struct Outcome {
     pub checks: Vec<Check>,
     /// What the scenario's network did to the plant's datagrams.
     pub traffic: Option<Traffic>,
-    /// The most that the relay may have added to any bad network's delay. It excuses nothing.
+    /// How far the relay was seen to fall behind, on any bad network. It excuses nothing.
     pub relay_late_ms: Option<u64>,
     /// The share of the machine's CPU time that nobody used meanwhile.
     pub idle_percent: f64,
@@ -87,7 +87,7 @@ impl fmt::Display for Outcome {
             )?;
         }
         if let Some(late_ms) = self.relay_late_ms {
-            writeln!(f, "relay: at most {late_ms} ms later than the network asked for")?;
+            writeln!(f, "relay: seen up to {late_ms} ms behind")?;
         }
         if self.idle_percent < CROWDED_PERCENT {
             let idle = self.idle_percent;

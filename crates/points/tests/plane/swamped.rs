@@ -19,6 +19,13 @@ impl Loaded {
         Self { plane, writes: 0 }
     }
 
+    /// Each scan fits one datagram, as with four gateways, so that a lost datagram is a lost scan.
+    fn with_short_scans(copies: u8) -> Self {
+        let mut line = Self::new(copies);
+        line.plane.changes_per_scan = 125;
+        line
+    }
+
     /// Runs for some seconds, and says how many bytes were sent in each.
     fn run(&mut self, seconds: u32) -> f64 {
         let plane = &mut self.plane;
@@ -99,4 +106,32 @@ fn a_copy_that_starts_behind_a_queue_does_not_wait_for_every_sensor() {
     plane.run_for(ms(2_000));
     plane.network.delay = ms(30);
     assert!(plane.expect(C, Standing::Serving) < ms(5_000));
+}
+
+#[test]
+fn the_end_of_congestion_brings_no_surge_on_a_network_that_is_still_slow() {
+    for copies in [3, 5] {
+        let mut line = Loaded::with_short_scans(copies);
+        let healthy = line.run(3);
+        line.plane.network.congest();
+        line.run(15);
+        line.plane.network.loss = 0.0;
+        for _ in 0..10 {
+            let sent = line.run(1);
+            assert!(sent < healthy * 2.0, "{healthy} became {sent} with {copies} copies");
+        }
+    }
+}
+
+#[test]
+fn after_congestion_copies_converge_the_sooner_the_quicker_the_network() {
+    for (jitter, within) in [(0, 3_000), (20, 20_000), (60, 40_000)] {
+        let mut line = Loaded::with_short_scans(3);
+        line.plane.network.congest();
+        line.run(15);
+        (line.plane.network.loss, line.plane.network.jitter) = (0.0, ms(jitter));
+        (line.plane.changes_per_scan, line.plane.hosts[A.index()].holds) = (0, None);
+        line.plane.run_for(ms(within));
+        assert!(line.plane.has_converged(), "with {jitter} ms of jitter");
+    }
 }

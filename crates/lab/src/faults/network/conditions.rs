@@ -98,7 +98,7 @@ pub struct Traffic {
     pub overflowed: u64,
     /// How many were lost on their link.
     pub lost: u64,
-    /// The most by which the relay itself may have been late, to take one in or to hand it back.
+    /// The longest that the relay was seen to be behind, in taking them in or in handing them back.
     /// It should be a few milliseconds.
     pub relay_late_ms: u64,
 }

@@ -75,7 +75,7 @@ fn lock(spell: &Mutex<Spell>) -> MutexGuard<'_, Spell> {
 struct Worker {
     tun: File,
     held: BinaryHeap<Reverse<(Instant, Vec<u8>)>>,
-    /// When the device last had nothing for us. No datagram has waited in it for longer.
+    /// When we last found the device empty, or woke to find it not.
     drained: Instant,
 }
 
