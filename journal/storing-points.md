@@ -61,8 +61,9 @@ In three runs each of the comparison above, taken in turns on a busy machine, a 
 The run that had failed, seed 9306, passes with the check unchanged. That proves little: the copy reported no loss, so the same cut seems now to have taken only zeros. So for one experiment we aimed the check's cuts at the last 1,500 bytes of the contents, and
 restarted all the gateways each time, on 6 lines. `131f541` read backward 52 times, and the new log never outside the older exceptions.
 
-It has one price. A torn frame that reads as *rubbish*, and not as zeros, has a length that runs off the file. A second reader tried 1,000 such tails, and all were taken for a cut, where the older format let them pass.
-That loses nothing, but if a blackout did it to most of a line's disks, the line would wait for a token. A checksum of the length alone would tell the two apart, and has not been built.
+At first it had a price. A torn frame that reads as *rubbish*, and not as zeros, has a length that runs off the file. A second reader tried 1,000 such tails, and all were taken for a cut, where the older format let them pass.
+That loses nothing, but if a blackout did it to most of a line's disks, the line would wait for a token. Such a file still ends in its zeros, and a cut one does not,
+so that now decides. A cut that happened to fall just after 20 zero bytes of a frame would pass for an old disk.
 
 ## Smaller decisions
 - After any error the next save rewrites the whole file. A failed `fsync` may have dropped its pages, and a later one that succeeds says nothing about them.

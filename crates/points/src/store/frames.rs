@@ -74,11 +74,13 @@ impl<'a> Reader<'a> {
         self.offset += SEAL;
     }
 
-    /// Whether what could not be read runs off the end of the file.
+    /// Whether what could not be read runs off the end of the file. So does the length of a torn
+    /// frame that reads as rubbish, but then the zeros are still there.
     pub fn is_cut_short(&self) -> bool {
         let header = self.file.get(self.offset..).and_then(<[u8]>::split_first_chunk::<HEADER>);
         header.is_none_or(|(&[a, b, c, d, ..], rest)| {
             u32::from_le_bytes([a, b, c, d]) as usize > rest.len()
+                && !rest.ends_with(&[0; SEAL + HEADER])
         })
     }
 

@@ -69,6 +69,16 @@ fn a_last_record_torn_anywhere_is_not_corruption() {
 }
 
 #[test]
+fn a_last_record_that_reads_as_rubbish_is_not_corruption() {
+    let (mut plane, before, mut torn) = files();
+    let unsynced = without_zeros(&before).len()..without_zeros(&torn).len();
+    for _ in 0..1_000 {
+        plane.rng.fill(&mut torn[unsynced.clone()]);
+        assert_eq!(loss_of(&plane, &torn), None);
+    }
+}
+
+#[test]
 fn only_init_makes_a_disk_a_member_and_only_of_one_copy() {
     let (line, directory) = (small_line(3), tempfile::tempdir().unwrap());
     let disk = || FileDisk::new(directory.path());
