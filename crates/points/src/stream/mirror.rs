@@ -178,7 +178,10 @@ impl Mirror {
             return None;
         }
         let mut wants: Vec<Want> = self.table.wants(is_wanted);
-        let lasting = if wants.is_empty() { Pace::Full } else { self.pace };
+        // Single pages would all go to the blocks that we have, and leave the empty ones empty.
+        let is_starting =
+            self.pace == Pace::AfterLoss && wants.iter().any(|want| want.after.era == 0);
+        let lasting = if wants.is_empty() || is_starting { Pace::Full } else { self.pace };
         self.pace = lasting.max(Pace::due_to(congestion));
         (!wants.is_empty()).then(|| {
             (self.asked, self.is_awaiting) = (now, true);

@@ -1,6 +1,6 @@
 //! Networks that lose nothing, but whose queues are long. Leases wait in the same queues.
 
-use baton_model::{CopyId, Epoch};
+use baton_model::{CopyId, Epoch, PointId};
 use baton_points::{Error, MemoryDisk, Standing};
 
 use crate::harness::*;
@@ -133,5 +133,20 @@ fn after_congestion_copies_converge_the_sooner_the_quicker_the_network() {
         (line.plane.changes_per_scan, line.plane.hosts[A.index()].holds) = (0, None);
         line.plane.run_for(ms(within));
         assert!(line.plane.has_converged(), "with {jitter} ms of jitter");
+    }
+}
+
+#[test]
+fn a_copy_that_starts_as_congestion_ends_serves_with_every_sensor() {
+    for jitter in [20, 60] {
+        let mut plane = Loaded::with_short_scans(3).plane;
+        plane.network.congest();
+        plane.run_for(ms(15_000));
+        (plane.network.loss, plane.network.jitter) = (0.0, ms(jitter));
+        plane.restart_with(C, MemoryDisk::default());
+        plane.expect(C, Standing::Serving);
+        let sensors = plane.line.gateways[G1.index()].sensors.clone();
+        let missing = sensors.filter(|&id| plane.read(C, PointId(id)).unwrap().value.is_none());
+        assert_eq!(missing.count(), 0, "with {jitter} ms of jitter");
     }
 }
