@@ -149,3 +149,9 @@ Each was judged by someone who did not make the change to the log (`7a2f300`).
 | A last record torn anywhere is not corruption | For the new format, yes. The half that shortened the file is now a cut, by design. A test of power lost while the file grows takes its place, and fails when the sync before a large frame is removed. But nothing tore a log of the *older* format any more, which the first start after an upgrade reads. A test does again |
 | The drills' and the simulator's flipped bits | Yes. Both already aimed at written bytes only |
 | The outside check's cuts and flipped bits | No: up to one in nine fell on the zeros. They now fall short of them, with the same seeds |
+
+## A relay that could be starved
+
+After [a long drill failed](the-end-of-congestion.md#what-stopped-the-drill), the threads that play its network were given the highest priority (`709273e`). Someone who did not make the change found it as strict:
+G4 is promised on networks no worse than `congested`, the starved relay played a far worse one, and its lateness excuses nothing. They also found that the lateness it reports is no upper bound, since it leaves out the wait for a core after an idle spell,
+so the verdict no longer says "at most". The benchmark shares the relay, so its figures on bad networks were taken again.

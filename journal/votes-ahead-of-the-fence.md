@@ -75,3 +75,6 @@ Beside a lost gateway, the others must now all have complained for 350 ms, and 7
 ## What remains
 
 About 1 in 5,000 of the worst episodes on the saturated network still takes over 2 s, by up to 135 ms. In those that we read, one link lost everything for 150 to 700 ms near the end. With loss drawn at random, some such tail remains whatever the protocol.
+
+A lease also lapses now and then on the congested network with no fault: 7 times in 300 line-hours of virtual time. In the four that we traced, a gateway's link to the holder lost everything for 300 to 600 ms, and within a second either direction did again for 150 ms or more.
+We tried renewing at once when a gateway that had been quoted with an old stamp was heard again. That gave 9, so it was left out. Only a longer lease would make them much rarer, and it would lengthen every gap in which a gateway dies with the holder.

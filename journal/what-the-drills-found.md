@@ -125,9 +125,4 @@ At `8d55836`, seed 2028 **broke G4 in 117 of 1,596 checks**, and one token expir
 Thirty-four seconds of bad networks, the last thirteen congested, had just given way to one without a cap. By its delays afterwards that was the network that repeats a fifth of its datagrams and delays each by up to 50 ms. Inputs should then be at most 100 ms old.
 Their median age at 40 gateways was 78 ms half a second later, 297 after two seconds and 406 after three; and then output stopped. So a queue was growing that the drill had not asked for, and did not know of.
 
-We think that it was the relay's. When congestion ends, every line's sensors return to their full stream at once. In five such changes that we then made on purpose, traffic rose from 76,000 datagrams a second to as many as 119,000,
-each of the relay's four threads to 60% of a core, and the plant to 18 of its 26 cores. None failed, but a machine a third slower would have had no room, and at the moment of the failure this one was compiling on its other cores.
-The relay's intake holds 65,000 datagrams, which is half a second, and its reported lateness leaves out the time spent there. [One bad round of the benchmark](the-gap-measured.md#one-bad-round-on-the-busy-network) looks the same.
-
-**That is not proved, and the run stands as a failure.** If it is right, there are two faults. The drill played a worse network than it recorded. And the plant meets the end of congestion with a surge of half its traffic again,
-which a real switch with deep buffers could turn into the same outage. Lines should return to their full streams one by one. Neither has been mended.
+It was the relay's, as far as we can tell: the machine was out of processors, and the plant starved its own network. [The end of congestion](the-end-of-congestion.md) has the evidence, the change to the drill, and a change to Baton that came of it.
