@@ -126,3 +126,8 @@ Thirty-four seconds of bad networks, the last thirteen congested, had just given
 Their median age at 40 gateways was 78 ms half a second later, 297 after two seconds and 406 after three; and then output stopped. So a queue was growing that the drill had not asked for, and did not know of.
 
 It was the relay's, as far as we can tell: the machine was out of processors, and the plant starved its own network. [The end of congestion](the-end-of-congestion.md) has the evidence, the change to the drill, and a change to Baton that came of it.
+
+### The sixth run, with that seed again: passed
+
+At `e4b8c50`, with both changes, seed 2028 applied 48,729 faults, with 7,837 changes of holder and 3.4 million commands. Every promise held, G4 in all of its 1,492 checks, and no line was stuck. The relay was seen at most 132 ms behind.
+Nothing was compiling beside it this time, so this run alone does not show that the changes helped. [The runs on 12 cores](the-end-of-congestion.md#what-stopped-the-drill) do.
