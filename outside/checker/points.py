@@ -152,6 +152,23 @@ def live_points_converge(record, tally):
                           lambda: f"{last.copy} ends with {point} at {version} ({quality}), long after {owed}")
 
 
+@promise("P12 A copy that reaches Serving has the sensors", "returns of a copy on a sound network")
+def returning_copy_has_sensors(record, tally):
+    """It need not wait for a gateway that is silent, nor for long on a network that loses packets."""
+    def is_sound(state, copy):
+        return not (state.lossy or state.stopped & set(record.gateways) or any(copy in link for link in state.cut_points))
+
+    lives = set()
+    for read in record.answered("read"):
+        started = record.world.started(read.copy, read.ended)
+        if read.state == "serving" and (read.copy, started) not in lives:
+            lives.add((read.copy, started))
+            if all(is_sound(state, read.copy) for state in record.world.during(started, read.ended)):
+                tally.exercised += 1
+                missing = [point for point in record.targets.sensors if point in read.points and read.points[point][1] is None]
+                tally.require(not missing, read.ended, lambda: f"{read.copy} serves without {missing}")
+
+
 def versions_seen(record):
     """The version of each point and value: as the writer was told, or else as first read."""
     versions, written = {}, set(record.targets.written)

@@ -44,9 +44,9 @@ def doubt_is_shown(record, tally):
         tally.require(not good, read.ended, lambda: f"{read.copy}, {read.state}, calls {sorted(good)[:3]} good")
 
 
-@promise("S2 An emptied copy serves only after enough sound ones were heard", "emptied disks")
+@promise("S2 An emptied copy serves only after enough sound ones were heard", "disks emptied or cut short")
 def empty_disks_make_no_majority(record, tally):
-    emptied = [disk for disk in record.all("disk") if disk.how == "empty" and disk.node in record.copies]
+    emptied = [disk for disk in record.all("disk") if disk.how in ("empty", "truncated") and disk.node in record.copies]
     lost = [(disk, served_again(record, disk)) for disk in emptied]
     for disk, served in lost:
         tally.exercised += 1
