@@ -7,7 +7,7 @@ The baseline, against which later figures are compared, is commit `c32ab63`. Thr
 | Baseline | Gap after a failure, ms | Cores | MiB | Saved write, p99, ms |
 |---|---|---|---|---|
 | 1 line | 1,302 to 1,402 (three kills) | 0.12 to 0.13 | 22 to 23 | 2.5 to 2.6 |
-| 60 lines | median 1,402, p99 1,504, worst 1,617 (540 failures) | 9.1 to 9.5 | 1,054 | 4.6 to 6.4 |
+| 60 lines | median 1,402, p99 1,505, worst 1,602 (540 failures) | 8.2 to 9.6 | 1,054 | 3.9 to 24 |
 
 ## Who may drive
 

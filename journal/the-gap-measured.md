@@ -3,8 +3,9 @@
 Three designs on the same traffic, and etcd beside them. [Revoking a lease](takeover-by-fence.md) explains the design, and
 [Performance](../docs/performance.md) has the commands and the machine's noise.
 
-Every run had 60 lines of 3, 4 and 5 copies under the standard load, on an otherwise idle virtual machine with 32 AMD EPYC cores. Each fault struck all 60 holders at once.
-The baseline `c32ab63`, etcd and `561cb61` took turns, three runs each; three figures in a cell are those runs in order. Times are in ms. Every audit of the default design was clean.
+Every run had 60 lines of 3, 4 and 5 copies under the standard load, on an otherwise idle virtual machine with 32 AMD EPYC cores, or Intel Xeon where marked †. Each fault struck all 60 holders at once.
+The first table is of `e4b8c50`, whose kills, power cuts, stalls and handovers took turns with the baseline `c32ab63`. etcd's figures and the later sections are of `561cb61`, which took over in the same way.
+Three figures in a cell are three runs in order. Times are in ms. Every audit of the default design was clean.
 
 ![The gap's distribution](../docs/gap.svg)
 
@@ -14,39 +15,41 @@ The curves join 16 percentiles of 540 kills, power cuts and stalls for each desi
 
 | Case | Target | Baseline | Now | Verdict |
 |---|---|---|---|---|
-| Any failure, any network: worst | 2,000 | 1,617, healthy only | 170 healthy, 1,811 busy, 1,220 congested (1,260 of seven kinds on each) | met here; but see below |
-| Healthy: p99 | under 200 | 1,504 (540 failures, median 1,402) | **168** in each run (median 166) | met: no cycle lost |
-| One gateway long dead: p99 | under 200 | | 168 (360 failures, worst 168) | met |
-| In a tenfold burst: p99 | under 200 | | 176, 177, 170 (360 failures, worst 180) | met |
-| Planned handover: worst of 60 | p99 120 | 109, 113, 108 | 105, 107, 105 | met |
-| Rolling restart: worst of 60 | p99 120 | | 108, 104, 105 | met |
-| Busy: p99 | 500 | | **1,754**, 345, 453; then 366, 413, 380 | **missed in [one run of six](#one-bad-round-on-the-busy-network)** |
-| Needless takeovers, healthy | none in 30 line-hours | 2 in these runs | none in these runs, but 1 in a burst. At earlier commits, none in [60 line-hours](an-hour-under-load.md) without faults, and 7 in [30](../docs/several-machines.md) on crowded machines | met on a machine of its own |
-| The same, busy | 1 a line-hour | | **35** in that one round, and 3 in the rest of about 5 line-hours; none in the hour of them without faults | missed, if that round counts |
-| The same, congested | 1 a line-hour | | 1 in about 2.5 line-hours; none in the 0.5 without faults | met |
-| Congested, no fault: lapses | none | | none in 0.5 line-hours; **3** in [100 of virtual time](votes-ahead-of-the-fence.md#the-steps) | missed, rarely |
-| Congested, no fault: gaps | no worse than waiting | | longest 631, 606, 628, against 1,098, 1,159, 660; as many cycles lost | met |
-| Bump, % of span: worst | 1 | 0.28 | 0.14 healthy, 0.1 congested; **3** in that round | met but for that round |
-| Writes during a takeover: p99 | 50 | 4 to 83 | 4 to 14, in 21 rounds | met when healthy |
-| The same, in a planned handover | 50 | 51, 66, 101 | 37, 33, 35 | met |
-| The same, in a rolling restart | 50 | | 36, 38, 26 | met |
-| The holder's disk stalls; every disk; a catch-up; a burst | no cycle lost | | none lost; longest intervals 103, 122, 104, 124 | met |
+| Any failure, any network: worst | 2,000 | 1,602, healthy only | 174 healthy, 535 busy, 1,433 congested (1,260 of seven kinds on each) | met here; but see below |
+| Healthy: p99 | under 200 | 1,505 (540 failures, median 1,402) | **168** (median 166) | met: no cycle lost |
+| One gateway long dead: p99 | under 200 | | 168 (360 failures, worst 171) | met |
+| In a tenfold burst †: p99 | under 200 | | 170, 171, 187 (360 failures, worst 188) | met |
+| Planned handover: worst of 60 | p99 120 | 108, 111, 108 | 103, 104, 104 | met |
+| Rolling restart: worst of 60 | p99 120 | | 107, 118, 105; and 103 three times † | met. `561cb61` took 123 once † |
+| Busy: p99 | 500 | | 459, 390, 373 | met; but missed in [one earlier run](#one-bad-round-on-the-busy-network) |
+| Needless takeovers, healthy | none in 30 line-hours | 2 in these runs | none in these runs. At earlier commits, none in [60 line-hours](an-hour-under-load.md) without faults, and 7 in [30](../docs/several-machines.md) on crowded machines | met on a machine of its own |
+| The same, busy | 1 a line-hour | | none in about 2.5 line-hours | met; but 35 in that earlier round |
+| The same, congested | 1 a line-hour | | 2 in about 2.5 line-hours, one of them in the 0.5 without faults; 85 in 300 of virtual time | met |
+| Congested, no fault: lapses | none | | none in 0.5 line-hours; **7** in [300 of virtual time](votes-ahead-of-the-fence.md#what-remains) | **missed, rarely** |
+| Congested, no fault: gaps | no worse than waiting | | longest 798, 668, 676, against 1,098, 1,159, 660 at `561cb61`; as many cycles lost | met |
+| Bump, % of span: worst | 1 | 0.28 | 0.12 healthy, 0.11 busy, 0.13 congested | met; but 3 in that earlier round |
+| Writes during a takeover: p99 | 50 | 3 to 96 | 4 to 13, in 21 rounds | met when healthy; **missed** otherwise |
+| The same, in a planned handover | 50 | 71, 128, 55 | 36, 29, 30 | met |
+| The same, in a rolling restart | 50 | | **73, 64, 51**; and 9, 9, 7 † | **missed** on one machine of two |
+| The holder's disk stalls; every disk; a catch-up; a burst † | no cycle lost | | none lost; longest intervals 103, 115, 118, 136 | met |
 | Tuned etcd's median over ours | 5 | 0.8 | **6.9** (1,144 over 166) | met |
 
 - **The 2 s** held for a holder that fails by itself. When a gateway dies with it, on a congested network whose queue is full, [about 1 in 5,000](votes-ahead-of-the-fence.md#what-remains) of the worst episodes takes longer in virtual time.
-- **A burst now has a margin,** since [the threads that drive go first](failures-in-a-burst.md). But the load was again short of tenfold: of some 160,000 writes in a round, the benchmark's client left 38,000 to 41,000 unsent after
-  power cuts, and 400 to 4,200 after stalls. Up to 963 more were sent and failed. The client is capped by the limit on open files, which we did not record on this machine.
-- **The other needless takeovers** came while the plant was recovering from a round of faults. In the three whose logs we printed, the successor was replaced 0.8, 1.6 and 3.2 s after it took the line. We do not know why.
-  [The kind that followed a cut from peers](votes-ahead-of-the-fence.md#a-needless-takeover-mended-on-the-way) is gone: none in 360 such cuts on the busy network, against 2 in 180 for `bbd53f9`.
-- **Writes during a takeover** were a miss until [the fence's save](the-slowest-writes.md) was made cheap. They are still above 50 ms in a burst (89 to 186), when busy (113 to 186, and 1,618 in the bad round) and when congested (468 to 791). With no fault at all, their p99 on those networks is 104 and about 470.
-- **Congested, a holder that is cut from its peers usually loses its lease before it is replaced:** 189 to 209 of 240 windows lapsed in those rounds, though their median gap, about 415, is the shortest of the seven kinds.
+- **A burst has a margin,** since [the threads that drive go first](failures-in-a-burst.md). But the load was short of tenfold after power cuts, when the benchmark's client left 33,000 to 37,000 writes unsent. It is capped by the limit on open files.
+- **Writes during a takeover** were a miss until [the fence's save](the-slowest-writes.md) was made cheap. They are still above 50 ms in a burst (40 to 110), when busy (116 to 353) and when congested (467 to 814). With no fault at all, their p99 on those networks is 104 and about 470,
+  so no change to the takeover could meet the target there.
+- **Writes in a rolling restart** had a p99 of 26 to 38 at `561cb61`, on another EPYC machine. To see whether the new point log had slowed them, we ran both commits in turns †: 24, 11 and 9 for the old, and 9, 9 and 7 for the new. So we suspect that machine's disk, and have not shown it.
+- **Needless takeovers** at `561cb61` numbered five besides the bad round, and came while the plant was recovering from a round of faults. In the three whose logs we printed, the successor was replaced 0.8, 1.6 and 3.2 s after it took the line. We do not know why.
+  [The kind that followed a cut from peers](votes-ahead-of-the-fence.md#a-needless-takeover-mended-on-the-way) is gone.
+- **Congested, a holder that is cut from its peers usually loses its lease before it is replaced:** 179 to 195 of 240 windows lapsed in those rounds, though their median gap, about 415, is the shortest of the seven kinds.
+- **The worst busy gap, 535,** came in the first round of kills, in a run whose relay once went 582 ms without emptying its intake. The logs of these runs were not kept, so the samples that are explained below are those of `561cb61`.
 
 etcd 3.4.23 had a 10 ms heartbeat, a 100 ms election timeout and no load. Its medians were 983 to 1,139 when a worker was killed or frozen, alone or with a follower, and 1,500 to 1,559 when
 the Raft leader died too. Against the best of those the ratio is 5.9. Its harness has no silent power cut.
 
 ## One bad round on the busy network
 
-In the first busy run, the round that cut all 60 holders from their gateways went wrong across the plant. Its median gap was 1,013 and its worst 1,811, where other runs have about 310 and 400.
+In the first busy run of `561cb61`, the round that cut all 60 holders from their gateways went wrong across the plant. Its median gap was 1,013 and its worst 1,811, where other runs have about 310 and 400.
 There were 35 needless takeovers and 213 lapses, and 6,498 writes failed. In the five lines whose logs we printed, the first successor got its lease and was replaced 0.6 to 1.5 s later. The audit was clean. The records were not kept.
 
 Writes suffered as much as leases, so we suspect that all datagrams were held up or lost for a second or so. A bad network is a relay in the benchmark's own process, and the host withheld 48 core-seconds in that turn, against 26 and 18 in the other two.
@@ -59,7 +62,8 @@ To see whether the newer takeover had brought it, we ran the old and the new in 
 | `bbd53f9` | 307 | 475, 365, 412 | 582 | 2 | 34, 25, 18 | 15, 1, 6 |
 | `05c05e4` | 288 | 366, 413, 380 | 474 | none | 19, 23, 17 | 2, 5, 2 |
 
-It did not recur. `scripts/digest` now prints the relay's lateness, so that the next such round can be judged.
+It did not recur. Since then we have shown that [a plant can starve the relay](the-end-of-congestion.md#what-stopped-the-drill), with just these signs, and that the lateness above left out the wait at its intake. That is now the likely cause.
+The relay goes first now, and is still near its limit on this network: in the three latest runs its intake once went unemptied for 582, 293 and 142 ms.
 
 ## Three designs on three networks
 
@@ -130,7 +134,8 @@ Asking for the votes beside the fence has halved *lease*, from 130; what is left
 |---|---|---|---|---|---|
 | `a00349c`, and `b584d62` on bad networks | 167; 180 | worst 443 | worst 1,430 | | one handover took 125, and writes' p99 reached 373 in a rolling restart |
 | `bbd53f9` | 167; 172 | 304; 458 | 768; 1,299 | 216 | the long lease took 2,074 when congested, and the short one 412 at the median when healthy |
-| `561cb61`, as above | 166; 170 | 298; 1,811 | 712; 1,220 | 180 | |
+| `561cb61` | 166; 170 | 298; 1,811 | 712; 1,220 | 180 | |
 | `05c05e4` | 166; 171, in one run | 288; 474 | | | |
+| `e4b8c50` | 166; 174 | 288; 535 | 709; 1,433 | 188 † | the long lease took 1,152 at the median and 1,253 at worst, and the short one 326 and 430 †. The plot has these |
 
-The changes since `561cb61` are to survivors and their tokens, and to the shape of the code. Only one short lease has been tried.
+Only one short lease has been tried.
