@@ -131,3 +131,7 @@ It was the relay's, as far as we can tell: the machine was out of processors, an
 
 At `e4b8c50`, with both changes, seed 2028 applied 48,729 faults, with 7,837 changes of holder and 3.4 million commands. Every promise held, G4 in all of its 1,492 checks, and no line was stuck. The relay was seen at most 132 ms behind.
 Nothing was compiling beside it this time, so this run alone does not show that the changes helped. [The runs on 12 cores](the-end-of-congestion.md#what-stopped-the-drill) do.
+
+### The seventh run, with a new seed: passed
+
+At the same commit, seed 2029 applied 48,327 faults, with 7,546 changes of holder. Every promise held, G4 in all of its 1,485 checks, and no line was stuck. The relay was seen at most 87 ms behind.
