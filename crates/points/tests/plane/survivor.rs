@@ -106,23 +106,26 @@ fn with_a_mended_copy() -> Plane {
     plane
 }
 
-#[test]
-fn a_wiped_survivor_that_caught_up_and_restarted_before_it_answered_does_not_go_back() {
-    let mut plane = with_a_mended_copy();
-    plane.cut_power(A);
-    plane.start(A);
+#[track_caller]
+fn expect_no_older_value_under_a_new_token(plane: &mut Plane) {
     plane.request(A, Request::Survive { epoch: Epoch::of_token(2, A), reseed: false });
     let reading = plane.read(A, plane.recipe(0)).unwrap();
     assert_eq!((reading.value, reading.in_use), (None, Some(1.0)));
 }
 
 #[test]
+fn a_wiped_survivor_that_caught_up_and_restarted_before_it_answered_does_not_go_back() {
+    let mut plane = with_a_mended_copy();
+    plane.cut_power(A);
+    plane.start(A);
+    expect_no_older_value_under_a_new_token(&mut plane);
+}
+
+#[test]
 fn a_wiped_survivor_that_caught_up_and_was_then_long_cut_off_does_not_go_back() {
     let mut plane = with_a_mended_copy();
     plane.run_for(plane.line.timing.lease * 5);
-    plane.request(A, Request::Survive { epoch: Epoch::of_token(2, A), reseed: false });
-    let reading = plane.read(A, plane.recipe(0)).unwrap();
-    assert_eq!((reading.value, reading.in_use), (None, Some(1.0)));
+    expect_no_older_value_under_a_new_token(&mut plane);
 }
 
 #[test]
