@@ -155,3 +155,14 @@ Each was judged by someone who did not make the change to the log (`7a2f300`).
 After [a long drill failed](the-end-of-congestion.md#what-stopped-the-drill), the threads that play its network were given the highest priority (`709273e`). Someone who did not make the change found it as strict:
 G4 is promised on networks no worse than `congested`, the starved relay played a far worse one, and its lateness excuses nothing. They also found that the lateness it reports is no upper bound, since it leaves out the wait for a core after an idle spell,
 so the verdict no longer says "at most". The benchmark shares the relay, so its figures on bad networks were taken again.
+
+## A limit on the surge that was loosened
+
+The first test of [the end of congestion](the-end-of-congestion.md) capped the network at 1.5 times the healthy traffic, and allowed the point plane 1.4. The new pace sent 1.45. Before the test was committed, its author removed the cap and allowed 2.0.
+Someone else found that **less strict**: it guards against the old surge (2.8), but not against a queue that grows slowly, which is how `6cb50bf` did harm. No promise names 1.4, but that is no leave to move it.
+
+The first form is back, unchanged, beside the second. **It fails,** and is ignored until the pace is mended:
+
+```sh
+cargo test -p baton-points --test plane -- --ignored does_not_fill_a_queue
+```

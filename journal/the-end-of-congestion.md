@@ -55,3 +55,5 @@ Displayed sensors stay `stale` for longer, if the network is still slow. On virt
 
 Control does not use those values. We chose a late display over a stopped line, and the last row is the one that we are least sure of. A plant whose network always loses 4% would be better served by the old rule, if its queues are short.
 Lines could instead take turns to use whole windows. That was not built.
+
+The pace is not yet gentle enough for its own first test, [which fails](checks-that-were-changed.md#a-limit-on-the-surge-that-was-loosened).

@@ -1,4 +1,4 @@
-//! Networks that lose nothing, but whose queues are long. Leases wait in the same queues.
+//! Networks whose queues are long, or could be once congestion ends. Leases wait in the same queues.
 
 use baton_model::{CopyId, Epoch, PointId};
 use baton_points::{Error, MemoryDisk, Standing};
@@ -106,6 +106,22 @@ fn a_copy_that_starts_behind_a_queue_does_not_wait_for_every_sensor() {
     plane.run_for(ms(2_000));
     plane.network.delay = ms(30);
     assert!(plane.expect(C, Standing::Serving) < ms(5_000));
+}
+
+#[test]
+#[ignore = "fails, at 1.45 times: see journal/checks-that-were-changed.md"]
+fn the_end_of_congestion_does_not_fill_a_queue() {
+    for copies in [3, 5] {
+        let mut line = Loaded::with_short_scans(copies);
+        let healthy = line.run(3);
+        line.plane.network.congest();
+        line.run(15);
+        (line.plane.network.loss, line.plane.network.capacity) = (0.0, Some(healthy * 1.5));
+        for _ in 0..10 {
+            let sent = line.run(1);
+            assert!(sent < healthy * 1.4, "{healthy} became {sent} with {copies} copies");
+        }
+    }
 }
 
 #[test]
