@@ -1,13 +1,12 @@
 //! The point plane in a gateway.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use baton_model::{BootId, CopyId, Epoch, GatewayId, Line, NodeId, Now, PointId, Roster};
+use baton_model::{BootId, Epoch, GatewayId, Line, NodeId, Now, PointId, Roster};
 
 use crate::message::{Message, Part, remember};
 use crate::outbox::Outbox;
-use crate::stream::{Mark, Origin};
+use crate::stream::{Feed, Mark, Origin};
 use crate::version::mix;
 
 /// The low bits of an incarnation tell lives apart, and the high bits count them.
@@ -28,8 +27,8 @@ pub struct Publisher {
     /// The incarnation that the next scan will carry.
     era: u64,
     origin: Origin,
-    /// The copies that get no live pages, and fetch what they have room for.
-    congested: BTreeSet<CopyId>,
+    /// One for each copy.
+    feeds: Vec<Feed>,
     remembered: Vec<u64>,
     outbox: Outbox,
 }
@@ -44,7 +43,7 @@ impl Publisher {
             boot,
             era: incarnation_above(0, boot),
             origin: Origin::new(line.gateways[gateway.index()].sensors.clone()),
-            congested: BTreeSet::new(),
+            feeds: vec![Feed::default(); roster.copies.into()],
             remembered: vec![0; roster.copies.into()],
             outbox: Outbox::new(roster, boot),
         }
@@ -57,11 +56,11 @@ impl Publisher {
         self.origin.record(now.local, mark, changed);
         let pages = self.origin.publish(now.local);
         for copy in self.roster.copy_ids() {
-            let pages = if self.congested.contains(&copy) { &[][..] } else { &pages };
+            let pages = self.feeds[copy.index()].live(&pages);
             if pages.is_empty() || !self.outbox.has_met(copy) {
                 self.introduce(copy.into());
             }
-            for page in pages.iter().cloned() {
+            for page in pages {
                 self.outbox.post(copy, Part::Live { stream: self.stream, page });
             }
         }
@@ -74,11 +73,7 @@ impl Publisher {
         for part in message.parts {
             match part {
                 Part::Report { remembered, era, wants_answer, is_congested } => {
-                    if is_congested {
-                        self.congested.insert(copy);
-                    } else {
-                        self.congested.remove(&copy);
-                    }
+                    self.feeds[copy.index()].note_congestion(is_congested);
                     remember(&mut self.remembered, &remembered);
                     // Above an era that no gateway can have reached, the next would wrap round.
                     if era > self.era {
@@ -87,7 +82,7 @@ impl Publisher {
                     introduce |= wants_answer;
                 }
                 Part::Fetch { fetch, .. } => {
-                    let pages = self.origin.answer(now.local, &fetch);
+                    let pages = self.feeds[copy.index()].answer(now.local, &self.origin, &fetch);
                     self.outbox.send_fetched(from, self.stream, false, pages);
                 }
                 _ => {}
@@ -105,8 +100,9 @@ impl Publisher {
 
     fn introduce(&mut self, to: NodeId) {
         let remembered = self.remembered.clone();
-        let others = self.congested.iter().filter(|&&copy| to != copy.into());
-        let others_are_congested = others.count() + 1 >= self.roster.majority();
+        let others = self.roster.copy_ids().filter(|&copy| to != copy.into());
+        let congested = others.filter(|copy| self.feeds[copy.index()].is_congested());
+        let others_are_congested = congested.count() + 1 >= self.roster.majority();
         let mark = self.origin.newest();
         self.outbox.greet(to, Part::Remembered { remembered, mark, others_are_congested });
     }

@@ -92,12 +92,6 @@ impl Streams {
             && computed.all(|shown| shown.table.points_before(shown.era()) == 0)
     }
 
-    /// Whether we fetch slowly, to leave room in the network.
-    pub fn are_held_back(&self) -> bool {
-        self.congestion.is_present()
-            || self.streams.iter().any(|stream| stream.shown.is_held_back())
-    }
-
     /// On first catching up, drops what we took from an era that has proved to be old.
     pub fn open(&mut self) {
         if !mem::replace(&mut self.is_open, true) {
@@ -223,7 +217,7 @@ impl Replica {
     fn pages_for(&self, index: usize, relayed: bool, fetch: &Fetch) -> Vec<Page> {
         match &self.streams.streams[index] {
             Stream { shown, .. } if relayed => shown.relay(self.now.local, fetch),
-            Stream { ours: Some(ours), .. } => ours.answer(self.now.local, fetch),
+            Stream { ours: Some(ours), .. } => ours.answer(self.now.local, fetch, usize::MAX, 1),
             Stream { ours: None, .. } => Vec::new(),
         }
     }
@@ -254,7 +248,12 @@ impl Replica {
             if is_its_turn || !self.streams.congestion.is_present() {
                 self.publish(index);
             }
-            self.streams.streams[index].shown.tick();
+            let Streams { streams, congestion, is_open, .. } = &mut self.streams;
+            // A copy that is starting has only seconds in which to fill its empty blocks.
+            if congestion.is_present() && *is_open {
+                streams[index].shown.hold_back();
+            }
+            streams[index].shown.tick();
             self.fetch(index);
         }
     }

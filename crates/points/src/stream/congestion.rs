@@ -31,6 +31,9 @@ const TICKS_TO_BE_SURE: u32 = 3;
 const AFTER_QUEUE: u32 = 20;
 const AFTER_SLOW: u32 = 35;
 
+/// While we make room, we ask for each stream's pages this often, or half as often if it is slow.
+const PAUSE: Duration = Duration::from_millis(250);
+
 /// The share of the gateways' recent scans that never reached us, and how long the network takes.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Congestion {
@@ -99,6 +102,11 @@ impl Congestion {
     /// How much longer than usual to wait before asking again. The answer is probably in the queue.
     pub fn grace(self) -> Duration {
         self.queue.unwrap_or_default() * 2
+    }
+
+    /// The time between two questions about a stream, while we make room.
+    pub fn pause(self) -> Duration {
+        (PAUSE + self.grace() * 2).max(PAUSE * if self.was_slow() { 2 } else { 1 })
     }
 
     fn sample(&mut self, lost: f64) {

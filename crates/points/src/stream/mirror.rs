@@ -7,7 +7,7 @@ use std::time::Duration;
 use baton_model::LocalTime;
 
 use super::table::{Page, Table};
-use super::{Congestion, Fetch, Lost, Mark, PageId, RECENT_PAGES, Want};
+use super::{Congestion, Fetch, Limit, Lost, Mark, PageId, RECENT_PAGES, SPARE_PAGES, Want};
 use crate::window::Window;
 
 /// How long an answer may take before we ask again.
@@ -16,42 +16,8 @@ const PATIENCE: Duration = Duration::from_millis(150);
 /// An answer that takes longer than this has waited in a queue, which loses nothing until it is full.
 const QUEUED: Duration = Duration::from_millis(50);
 
-/// Under congestion we ask for one page this often, of whatever is most out of date.
-const TRICKLE: Duration = Duration::from_millis(250);
-
-/// An answer that comes before this has met no queue, so the next question need not wait.
-const PROMPT: Duration = Duration::from_millis(20);
-
-/// How fast we fetch what we missed. Congestion ends for every line at once, and whole windows
-/// from all of them would bring it back. So we ask for single pages, until we lack
-/// nothing of the era.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Pace {
-    Full,
-    /// The network has been losing datagrams.
-    AfterLoss,
-    /// The network has been slow, so it has a deep queue that we could fill.
-    AfterDelay,
-}
-
-impl Pace {
-    fn due_to(congestion: Congestion) -> Self {
-        match (congestion.was_slow(), congestion.is_present()) {
-            (true, _) => Self::AfterDelay,
-            (false, true) => Self::AfterLoss,
-            (false, false) => Self::Full,
-        }
-    }
-
-    /// The least time between questions, unless the answer was prompt.
-    fn pause(self) -> Duration {
-        match self {
-            Self::Full => Duration::ZERO,
-            Self::AfterLoss => TRICKLE,
-            Self::AfterDelay => TRICKLE * 2,
-        }
-    }
-}
+/// An answer that comes before this has met no queue, so there is room for another page.
+const PROMPT: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Debug)]
 pub(crate) struct Mirror {
@@ -68,7 +34,9 @@ pub(crate) struct Mirror {
     window: Window,
     asked: LocalTime,
     is_awaiting: bool,
-    pace: Pace,
+    /// Whether we still lack something that congestion kept from us. Congestion ends for every line
+    /// at once, and whole windows from all of them would bring it back.
+    is_held_back: bool,
 }
 
 impl Mirror {
@@ -83,7 +51,7 @@ impl Mirror {
             window: Window::default(),
             asked: LocalTime::default(),
             is_awaiting: false,
-            pace: Pace::Full,
+            is_held_back: false,
         }
     }
 
@@ -92,8 +60,8 @@ impl Mirror {
         self.newest.era
     }
 
-    pub fn is_held_back(&self) -> bool {
-        self.pace > Pace::Full
+    pub fn hold_back(&mut self) {
+        self.is_held_back = true;
     }
 
     pub fn silence(&self, now: LocalTime) -> Duration {
@@ -110,7 +78,7 @@ impl Mirror {
     pub fn hear_origin(&mut self, now: LocalTime, mark: Mark) {
         if mark.era > self.newest.era {
             self.early.clear();
-            self.pace = Pace::Full;
+            self.is_held_back = false;
         }
         (self.newest, self.heard) = (self.newest.max(mark), now);
     }
@@ -172,33 +140,37 @@ impl Mirror {
     ) -> Option<Fetch> {
         let waited = now - self.asked;
         let is_expecting = self.is_awaiting && waited < PATIENCE;
-        let is_trickling = congestion.is_present() && waited < TRICKLE + congestion.grace() * 2;
-        let is_pausing = (PROMPT..self.pace.pause()).contains(&waited);
-        if is_expecting || is_pausing || is_trickling {
+        if is_expecting || (congestion.is_present() && waited < congestion.pause()) {
             return None;
         }
         let mut wants: Vec<Want> = self.table.wants(is_wanted);
-        // Single pages would all go to the blocks that we have, and leave the empty ones empty.
-        let is_starting =
-            self.pace == Pace::AfterLoss && wants.iter().any(|want| want.after.era == 0);
-        let lasting = if wants.is_empty() || is_starting { Pace::Full } else { self.pace };
-        self.pace = lasting.max(Pace::due_to(congestion));
-        (!wants.is_empty()).then(|| {
-            (self.asked, self.is_awaiting) = (now, true);
-            if congestion.is_present() || self.pace == Pace::AfterDelay {
-                self.window.close();
-                wants.sort_by_key(|want| want.after);
-                wants.truncate(2);
-                return Fetch { wants, lost: None, limit: 1 };
-            }
-            let held = self.early.keys().copied().collect();
-            let limit = if self.pace == Pace::Full { self.window.ask() } else { 1 };
-            Fetch { wants, lost: Some(Lost { through: self.earlier[0].tick, held }), limit }
-        })
+        if wants.is_empty() {
+            self.is_held_back = false;
+            return None;
+        }
+        (self.asked, self.is_awaiting) = (now, true);
+        if congestion.is_present() {
+            self.window.close();
+            wants.sort_by_key(|want| want.after);
+            wants.truncate(2);
+            return Some(Fetch { wants, lost: None, limit: Limit::Pages(1) });
+        }
+        let limit = match (self.is_held_back, waited < PROMPT) {
+            (false, _) => Limit::Pages(self.window.ask()),
+            (true, true) => Limit::Pages(1),
+            (true, false) => Limit::Spare,
+        };
+        if self.is_held_back {
+            self.window.close();
+            // Each want takes a page of its own, and to name more would only lengthen the question.
+            wants.truncate(limit.given(SPARE_PAGES));
+        }
+        let held = self.early.keys().copied().collect();
+        Some(Fetch { wants, lost: Some(Lost { through: self.earlier[0].tick, held }), limit })
     }
 
     /// Answers a peer for which the origin is dead or out of reach.
     pub fn relay(&self, now: LocalTime, fetch: &Fetch) -> Vec<Page> {
-        self.table.pages(now, &fetch.wants, fetch.limit)
+        self.table.pages(now, &fetch.wants, fetch.limit.given(1))
     }
 }

@@ -6,10 +6,11 @@
 //!
 //! Loss must not multiply traffic, because leases share the network. So a mirror keeps pages that
 //! come after a gap, the origin sends again only those that were lost, and all that is asked for
-//! passes through a [`Window`](crate::window::Window). Under [`Congestion`] a gateway sends no live pages at all,
-//! and the copy fetches a trickle.
+//! passes through a [`Window`](crate::window::Window). Under [`Congestion`] a gateway sends no live
+//! pages at all, and the copy fetches a trickle. Afterwards its [`Feed`] is restored block by block.
 
 mod congestion;
+mod feed;
 mod mirror;
 mod origin;
 mod table;
@@ -19,12 +20,16 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::congestion::Congestion;
+pub(crate) use self::feed::Feed;
 pub(crate) use self::mirror::Mirror;
 pub(crate) use self::origin::Origin;
 pub(crate) use self::table::{Page, Sample};
 
 /// How many recent pages an origin can send again, and a mirror can hold after a gap.
 const RECENT_PAGES: usize = 48;
+
+/// The most pages that a stream saves up room for.
+const SPARE_PAGES: usize = 3;
 
 /// A moment in a stream. The default is before any.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -39,8 +44,25 @@ pub(crate) struct Fetch {
     wants: Vec<Want>,
     /// Present if the asker has been getting live pages, so that only the lost ones need be sent.
     lost: Option<Lost>,
-    /// The most pages to answer with.
-    limit: usize,
+    limit: Limit,
+}
+
+/// The most to answer with.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+enum Limit {
+    Pages(usize),
+    /// One page that was lost, and what else fits in the room that the stream takes when healthy.
+    Spare,
+}
+
+impl Limit {
+    /// In pages, at a node that has room for `spare` of them.
+    fn given(self, spare: usize) -> usize {
+        match self {
+            Self::Pages(pages) => pages,
+            Self::Spare => spare,
+        }
+    }
 }
 
 /// Which live pages an asker lacks.

@@ -53,15 +53,17 @@ impl Origin {
     }
 
     /// First the recent pages that were lost, then new ones for blocks that are further behind.
-    pub fn answer(&self, now: LocalTime, fetch: &Fetch) -> Vec<Page> {
+    /// The asker gets live pages for the blocks before `reach`, and there is room for `spare` pages.
+    pub fn answer(&self, now: LocalTime, fetch: &Fetch, reach: usize, spare: usize) -> Vec<Page> {
+        let limit = fetch.limit.given(spare);
         let Some(Lost { through, held }) = &fetch.lost else {
-            return self.table.pages(now, &fetch.wants, fetch.limit);
+            return self.table.pages(now, &fetch.wants, limit);
         };
         let is_recent = |want: &Want| {
             let oldest = self.recent.front();
             oldest.is_some_and(|(_, page)| {
                 page.mark.era == want.after.era && page.since <= want.after.tick
-            })
+            }) && want.blocks.end <= reach
         };
         let (near, far): (Vec<_>, Vec<_>) = fetch.wants.iter().cloned().partition(is_recent);
         let lost = self.recent.iter().filter(|(_, page)| {
@@ -69,9 +71,9 @@ impl Origin {
                 && !held.contains(&page.id())
                 && near.iter().any(|want| want.after < page.mark && page.overlaps(&want.blocks))
         });
-        let aged = lost.map(|(made, page)| page.clone().older_by(now - *made));
-        let mut pages: Vec<_> = aged.take(fetch.limit).collect();
-        pages.extend(self.table.pages(now, &far, fetch.limit - pages.len()));
+        let aged = lost.filter_map(|(made, page)| Some(page.before(reach)?.older_by(now - *made)));
+        let mut pages: Vec<_> = aged.take(fetch.limit.given(1)).collect();
+        pages.extend(self.table.pages(now, &far, limit.saturating_sub(pages.len())));
         pages
     }
 }

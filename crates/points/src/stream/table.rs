@@ -42,6 +42,23 @@ impl Page {
         (self.mark.tick, self.blocks.start)
     }
 
+    /// The first block after it.
+    pub(super) fn end(&self) -> usize {
+        self.blocks.end
+    }
+
+    /// What it says of the blocks before this one, if anything.
+    pub(super) fn before(&self, block: usize) -> Option<Self> {
+        let blocks = self.blocks.start..self.blocks.end.min(block);
+        let mut next = blocks.start * BLOCK;
+        let within = self.changes.iter().copied().take_while(|change| {
+            next += change.skip as usize + 1;
+            next <= blocks.end * BLOCK
+        });
+        let changes = within.collect();
+        (!blocks.is_empty()).then_some(Self { blocks, changes, ..*self })
+    }
+
     pub(super) fn overlaps(&self, blocks: &Range<usize>) -> bool {
         self.blocks.start < blocks.end && blocks.start < self.blocks.end
     }

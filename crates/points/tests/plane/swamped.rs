@@ -1,7 +1,7 @@
 //! Networks whose queues are long, or could be once congestion ends. Leases wait in the same queues.
 
 use baton_model::{CopyId, Epoch, PointId};
-use baton_points::{Error, MemoryDisk, Standing};
+use baton_points::{Error, MemoryDisk, Quality, Standing};
 
 use crate::harness::*;
 
@@ -109,7 +109,6 @@ fn a_copy_that_starts_behind_a_queue_does_not_wait_for_every_sensor() {
 }
 
 #[test]
-#[ignore = "fails, at 1.45 times: see journal/checks-that-were-changed.md"]
 fn the_end_of_congestion_does_not_fill_a_queue() {
     for copies in [3, 5] {
         let mut line = Loaded::with_short_scans(copies);
@@ -149,6 +148,21 @@ fn after_congestion_copies_converge_the_sooner_the_quicker_the_network() {
         (line.plane.changes_per_scan, line.plane.hosts[A.index()].holds) = (0, None);
         line.plane.run_for(ms(within));
         assert!(line.plane.has_converged(), "with {jitter} ms of jitter");
+    }
+}
+
+#[test]
+fn after_congestion_sensors_that_keep_changing_become_current_on_a_network_that_is_still_slow() {
+    for changes in [25, 125, 1_250] {
+        let mut plane = Loaded::with_short_scans(3).plane;
+        plane.network.congest();
+        plane.run_for(ms(15_000));
+        (plane.network.loss, plane.changes_per_scan) = (0.0, changes);
+        plane.run_for(ms(22_000));
+        let sensors = plane.line.gateways[G1.index()].sensors.clone();
+        let stale =
+            sensors.filter(|&id| plane.read(B, PointId(id)).unwrap().quality != Quality::Good);
+        assert_eq!(stale.count(), 0, "with {changes} changes in a scan");
     }
 }
 
