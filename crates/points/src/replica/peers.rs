@@ -20,6 +20,7 @@ use super::pulls::Transfer;
 use super::snapshots::Snapshot;
 use crate::Standing;
 use crate::message::{Cursor, Echo, Heartbeat, Message, Part, Source};
+use crate::stream::Mark;
 
 /// How long a copy goes unheard before it counts as out of reach.
 pub(super) const OUT_OF_REACH: Duration = Duration::from_secs(1);
@@ -40,6 +41,8 @@ pub(super) struct Peer {
     /// What its last two heartbeats' echoes showed. One slow message alone is no sign of a queue.
     round_trips: [Option<Duration>; 2],
     standing: Standing,
+    /// The newest that it holds of each stream.
+    pub marks: Vec<Mark>,
     /// When we last knew that we held everything that it shows.
     pub level: Option<LocalTime>,
     /// The last of our queries that it has answered.
@@ -69,6 +72,7 @@ impl Peer {
             to_echo: None,
             round_trips: [None; 2],
             standing: Standing::CatchingUp,
+            marks: Vec::new(),
             level: None,
             query: 0,
             helped: None,
@@ -153,7 +157,6 @@ impl Replica {
     pub(super) fn take_heartbeat(&mut self, from: CopyId, heartbeat: Heartbeat) {
         self.writes.raise_counter(heartbeat.counter);
         self.remember(&heartbeat.remembered);
-        self.compare_streams(from, &heartbeat.marks);
         let agrees = heartbeat.digest == self.digest();
         let (uptime, lag) = (self.uptime(), LAG_BEFORE_PULL + self.streams.congestion.grace());
         let peer = &mut self.peers[from.index()];
@@ -170,6 +173,7 @@ impl Replica {
         } else if peer.level.is_none_or(|level| self.now.local - level >= lag) {
             self.pull_to_converge(from);
         }
+        self.peers[from.index()].marks = heartbeat.marks;
     }
 
     pub(super) fn cursor(&self) -> Cursor {

@@ -92,6 +92,12 @@ impl Streams {
             && computed.all(|shown| shown.table.points_before(shown.era()) == 0)
     }
 
+    /// Whether we fetch slowly, to leave room in the network.
+    pub fn are_held_back(&self) -> bool {
+        self.congestion.is_present()
+            || self.streams.iter().any(|stream| stream.shown.is_held_back())
+    }
+
     /// On first catching up, drops what we took from an era that has proved to be old.
     pub fn open(&mut self) {
         if !mem::replace(&mut self.is_open, true) {
@@ -173,8 +179,10 @@ impl Replica {
         let (now, admitted) = (self.now.local, self.admitted_share());
         let Stream { shown, era, .. } = &self.streams.streams[index];
         let era = *era;
-        if shown.era() != era || shown.silence(now) >= ORIGIN_SILENCE || !self.may_show(index, era)
-        {
+        if shown.silence(now) >= ORIGIN_SILENCE {
+            return self.fetch_relayed(index);
+        }
+        if shown.era() != era || !self.may_show(index, era) {
             return;
         }
         let Streams { streams, congestion, .. } = &mut self.streams;
@@ -192,14 +200,14 @@ impl Replica {
 
     /// Anti-entropy for a stream whose origin is dead or out of our reach. A peer's page is safe
     /// only as an advance on a block that is safe already.
-    pub(super) fn compare_streams(&mut self, peer: CopyId, marks: &[Mark]) {
+    fn fetch_relayed(&mut self, index: usize) {
+        let newest =
+            |(peer, _): (CopyId, _)| Some((peer, *self.peers[peer.index()].marks.get(index)?));
+        let peers: Vec<_> = self.peers_in_reach().filter_map(newest).collect();
         let Streams { streams, congestion, is_open: true, .. } = &mut self.streams else { return };
-        for (index, (Stream { shown, .. }, &theirs)) in streams.iter_mut().zip(marks).enumerate() {
-            if shown.silence(self.now.local) >= ORIGIN_SILENCE
-                && let Some(fetch) = shown.fetch_relayed(self.now.local, theirs, *congestion)
-            {
-                self.outbox.send(peer, Part::Fetch { stream: index, relayed: true, fetch });
-            }
+        let shown = &mut streams[index].shown;
+        if let Some((peer, fetch)) = shown.fetch_relayed(self.now.local, &peers, *congestion) {
+            self.outbox.send(peer, Part::Fetch { stream: index, relayed: true, fetch });
         }
     }
 
@@ -249,8 +257,9 @@ impl Replica {
                 self.publish(index);
             }
             let Streams { streams, congestion, is_open, .. } = &mut self.streams;
-            // A copy that is starting has only seconds in which to fill its empty blocks.
-            if congestion.is_present() && *is_open {
+            // A copy that is starting has only seconds to fill its empty blocks, and may hurry
+            // unless there is a deep queue to fill.
+            if congestion.was_slow() || (congestion.is_present() && *is_open) {
                 streams[index].shown.hold_back();
             }
             streams[index].shown.tick();

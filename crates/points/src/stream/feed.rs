@@ -55,7 +55,10 @@ impl Feed {
     /// Answers a fetch. Live pages follow from now on, as far as the answer goes.
     pub fn answer(&mut self, now: LocalTime, origin: &Origin, fetch: &Fetch) -> Vec<Page> {
         let pages = origin.answer(now, fetch, self.reach, self.spare / ROUTINE_BYTES);
-        self.spare = self.spare.saturating_sub(size_of_encoded(&(fetch, &pages)));
+        // If refusals were charged too, the questions could use up the room before it made a page.
+        if !pages.is_empty() {
+            self.spare = self.spare.saturating_sub(size_of_encoded(&(fetch, &pages)));
+        }
         if !self.is_congested {
             self.reach = pages.iter().map(Page::end).fold(self.reach, usize::max);
         }

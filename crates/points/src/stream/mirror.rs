@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use baton_model::LocalTime;
+use baton_model::{CopyId, LocalTime};
 
 use super::table::{Page, Table};
-use super::{Congestion, Fetch, Limit, Lost, Mark, PageId, RECENT_PAGES, SPARE_PAGES, Want};
+use super::{Congestion, Fetch, Limit, Lost, Mark, PageId, RECENT_PAGES, SPARE_PAGES};
 use crate::window::Window;
 
 /// How long an answer may take before we ask again.
@@ -37,6 +37,8 @@ pub(crate) struct Mirror {
     /// Whether we still lack something that congestion kept from us. Congestion ends for every line
     /// at once, and whole windows from all of them would bring it back.
     is_held_back: bool,
+    /// While the origin is silent: the peer whose turn it is, and the block to ask it for next.
+    sweep: (CopyId, usize),
 }
 
 impl Mirror {
@@ -52,12 +54,17 @@ impl Mirror {
             asked: LocalTime::default(),
             is_awaiting: false,
             is_held_back: false,
+            sweep: (CopyId(0), 0),
         }
     }
 
     /// The era in which we last heard the origin.
     pub fn era(&self) -> u64 {
         self.newest.era
+    }
+
+    pub fn is_held_back(&self) -> bool {
+        self.is_held_back
     }
 
     pub fn hold_back(&mut self) {
@@ -94,7 +101,9 @@ impl Mirror {
             self.table.apply(*received, early, false);
             self.table.is_behind(early)
         });
-        if !relayed && self.table.is_behind(&page) {
+        if relayed {
+            self.sweep.1 = page.end();
+        } else if self.table.is_behind(&page) {
             self.early.insert(page.id(), (now, page));
             if self.early.len() > RECENT_PAGES {
                 self.early.pop_first();
@@ -115,62 +124,75 @@ impl Mirror {
 
     /// What to ask of the origin, within the first `share` of the stream.
     pub fn fetch(&mut self, now: LocalTime, share: f64, congestion: Congestion) -> Option<Fetch> {
-        let admitted = (self.table.blocks().len() as f64 * share) as usize;
-        let (era, overdue) = (self.newest.era, self.earlier[0]);
-        self.ask(now, congestion, |block, ours| {
-            block < admitted && (ours.era < era || ours < overdue)
-        })
-    }
-
-    /// What to ask of a peer that has come as far as `theirs`.
-    pub fn fetch_relayed(
-        &mut self,
-        now: LocalTime,
-        theirs: Mark,
-        congestion: Congestion,
-    ) -> Option<Fetch> {
-        self.ask(now, congestion, |_, ours| ours.era > 0 && ours < theirs)
-    }
-
-    fn ask(
-        &mut self,
-        now: LocalTime,
-        congestion: Congestion,
-        is_wanted: impl Fn(usize, Mark) -> bool,
-    ) -> Option<Fetch> {
-        let waited = now - self.asked;
-        let is_expecting = self.is_awaiting && waited < PATIENCE;
-        if is_expecting || (congestion.is_present() && waited < congestion.pause()) {
+        if !self.may_ask(now, congestion) {
             return None;
         }
-        let mut wants: Vec<Want> = self.table.wants(is_wanted);
+        let admitted = (self.table.blocks().len() as f64 * share) as usize;
+        let (era, overdue) = (self.newest.era, self.earlier[0]);
+        let mut wants =
+            self.table.wants(|block, ours| block < admitted && (ours.era < era || ours < overdue));
         if wants.is_empty() {
             self.is_held_back = false;
             return None;
         }
-        (self.asked, self.is_awaiting) = (now, true);
+        let limit = self.ask(now, congestion);
         if congestion.is_present() {
-            self.window.close();
             wants.sort_by_key(|want| want.after);
             wants.truncate(2);
-            return Some(Fetch { wants, lost: None, limit: Limit::Pages(1) });
+            return Some(Fetch { wants, lost: None, limit });
         }
-        let limit = match (self.is_held_back, waited < PROMPT) {
-            (false, _) => Limit::Pages(self.window.ask()),
-            (true, true) => Limit::Pages(1),
-            (true, false) => Limit::Spare,
-        };
         if self.is_held_back {
-            self.window.close();
             // Each want takes a page of its own, and to name more would only lengthen the question.
-            wants.truncate(limit.given(SPARE_PAGES));
+            wants.truncate(SPARE_PAGES);
         }
         let held = self.early.keys().copied().collect();
-        Some(Fetch { wants, lost: Some(Lost { through: self.earlier[0].tick, held }), limit })
+        Some(Fetch { wants, lost: Some(Lost { through: overdue.tick, held }), limit })
+    }
+
+    /// Which peer to ask, and for what, given how far each has come in its newest block. Any of them
+    /// may be ahead in any other block, so we go through the whole stream with one after another.
+    pub fn fetch_relayed(
+        &mut self,
+        now: LocalTime,
+        peers: &[(CopyId, Mark)],
+        congestion: Congestion,
+    ) -> Option<(CopyId, Fetch)> {
+        if !self.may_ask(now, congestion) {
+            return None;
+        }
+        let mut turns = [self.sweep, (CopyId(0), 0)]
+            .into_iter()
+            .flat_map(|from| peers.iter().map(move |&(peer, theirs)| (from, peer, theirs)));
+        let (peer, end, wants) = turns.find_map(|(from, peer, theirs)| {
+            let wants = self
+                .table
+                .wants(|block, ours| (peer, block) >= from && ours.era > 0 && ours < theirs);
+            Some((peer, wants.last()?.blocks.end, wants))
+        })?;
+        self.sweep = (peer, end);
+        Some((peer, Fetch { wants, lost: None, limit: self.ask(now, congestion) }))
+    }
+
+    fn may_ask(&self, now: LocalTime, congestion: Congestion) -> bool {
+        let waited = now - self.asked;
+        let is_expecting = self.is_awaiting && waited < PATIENCE;
+        let is_pausing = congestion.is_present() && waited < congestion.pause();
+        !is_expecting && !is_pausing
+    }
+
+    /// Notes that we ask, and says for how much.
+    fn ask(&mut self, now: LocalTime, congestion: Congestion) -> Limit {
+        let was_prompt = now - self.asked < PROMPT;
+        (self.asked, self.is_awaiting) = (now, true);
+        if !congestion.is_present() && !self.is_held_back {
+            return Limit::Pages(self.window.ask());
+        }
+        self.window.close();
+        if congestion.is_present() || was_prompt { Limit::Pages(1) } else { Limit::Spare }
     }
 
     /// Answers a peer for which the origin is dead or out of reach.
     pub fn relay(&self, now: LocalTime, fetch: &Fetch) -> Vec<Page> {
-        self.table.pages(now, &fetch.wants, fetch.limit.given(1))
+        self.table.pages(now, &fetch.wants, fetch.limit.in_pages(1))
     }
 }

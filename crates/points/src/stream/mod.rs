@@ -56,8 +56,8 @@ enum Limit {
 }
 
 impl Limit {
-    /// In pages, at a node that has room for `spare` of them.
-    fn given(self, spare: usize) -> usize {
+    /// At a node that can spare so many. One that keeps no account can always spare one.
+    fn in_pages(self, spare: usize) -> usize {
         match self {
             Self::Pages(pages) => pages,
             Self::Spare => spare,

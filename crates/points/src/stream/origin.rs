@@ -55,7 +55,7 @@ impl Origin {
     /// First the recent pages that were lost, then new ones for blocks that are further behind.
     /// The asker gets live pages for the blocks before `reach`, and there is room for `spare` pages.
     pub fn answer(&self, now: LocalTime, fetch: &Fetch, reach: usize, spare: usize) -> Vec<Page> {
-        let limit = fetch.limit.given(spare);
+        let limit = fetch.limit.in_pages(spare);
         let Some(Lost { through, held }) = &fetch.lost else {
             return self.table.pages(now, &fetch.wants, limit);
         };
@@ -72,7 +72,7 @@ impl Origin {
                 && near.iter().any(|want| want.after < page.mark && page.overlaps(&want.blocks))
         });
         let aged = lost.filter_map(|(made, page)| Some(page.before(reach)?.older_by(now - *made)));
-        let mut pages: Vec<_> = aged.take(fetch.limit.given(1)).collect();
+        let mut pages: Vec<_> = aged.take(fetch.limit.in_pages(1)).collect();
         pages.extend(self.table.pages(now, &far, limit.saturating_sub(pages.len())));
         pages
     }

@@ -42,6 +42,22 @@ impl Loaded {
     }
 }
 
+/// Three copies, after 15 s of congestion.
+fn congested_line(sensors: u32, seed: u64) -> Plane {
+    let mut plane = Plane::initialised(line_of(3, 400, sensors), seed);
+    plane.start_all();
+    plane.expect_all(Standing::Serving);
+    plane.changes_per_scan = 125;
+    plane.network.congest();
+    plane.run_for(ms(15_000));
+    plane
+}
+
+fn stale_sensors(plane: &mut Plane, copy: CopyId) -> usize {
+    let sensors = plane.line.gateways[G1.index()].sensors.clone();
+    sensors.filter(|&id| plane.read(copy, PointId(id)).unwrap().quality != Quality::Good).count()
+}
+
 #[test]
 fn a_slow_network_is_sent_less_than_a_healthy_one() {
     for delay in [250, 700, 2_000] {
@@ -159,10 +175,34 @@ fn after_congestion_sensors_that_keep_changing_become_current_on_a_network_that_
         plane.run_for(ms(15_000));
         (plane.network.loss, plane.changes_per_scan) = (0.0, changes);
         plane.run_for(ms(22_000));
-        let sensors = plane.line.gateways[G1.index()].sensors.clone();
-        let stale =
-            sensors.filter(|&id| plane.read(B, PointId(id)).unwrap().quality != Quality::Good);
-        assert_eq!(stale.count(), 0, "with {changes} changes in a scan");
+        assert_eq!(stale_sensors(&mut plane, B), 0, "with {changes} changes in a scan");
+    }
+}
+
+#[test]
+fn questions_that_go_unanswered_do_not_use_up_a_quiet_streams_room() {
+    for seed in 0..25 {
+        let mut plane = congested_line(1_000, seed);
+        (plane.network.loss, plane.changes_per_scan) = (0.03, 55);
+        plane.run_for(ms(30_000));
+        (plane.network.loss, plane.network.jitter) = (0.0, ms(0));
+        plane.run_for(ms(5_000));
+        for copy in plane.copies() {
+            assert_eq!(stale_sensors(&mut plane, copy), 0, "with seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn copies_that_congestion_left_ahead_in_different_blocks_converge_without_their_gateway() {
+    for after in [0, 2_000, 4_000] {
+        let mut plane = congested_line(11_500, after);
+        plane.network.loss = 0.0;
+        plane.run_for(ms(after));
+        plane.kill_gateway(G1);
+        (plane.network.jitter, plane.changes_per_scan) = (ms(0), 0);
+        plane.run_for(ms(10_000));
+        assert!(plane.has_converged(), "when it died {after} ms after the congestion");
     }
 }
 
