@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::ledger::Entry;
 use crate::record::{Label, Record};
 use crate::registers::Batch;
-use crate::stream::{Fetch, Mark, Page};
+use crate::stream::{Fetch, Mark, Page, Reply};
 use crate::{Standing, Version};
 
 /// Everything that one node has to say to another at one moment.
@@ -67,8 +67,8 @@ pub(crate) enum Part {
     Fetch { stream: usize, relayed: bool, fetch: Fetch },
     /// Some of a stream's newest values, from its origin.
     Live { stream: usize, page: Page },
-    /// One of the `of` pages that answer a fetch.
-    Fetched { stream: usize, relayed: bool, page: Page, of: usize },
+    /// One of the pages that answer a fetch.
+    Fetched { stream: usize, relayed: bool, page: Page, reply: Reply },
 
     /// From a copy to a gateway: log positions, and the gateway's highest known incarnation.
     Report { remembered: Vec<u64>, era: u64, wants_answer: bool, is_congested: bool },

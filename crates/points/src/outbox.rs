@@ -6,7 +6,7 @@ use baton_model::{BootId, NodeId, Roster};
 use serde::Serialize;
 
 use crate::message::{Message, Part};
-use crate::stream::Page;
+use crate::stream::{Fetch, Page};
 
 /// What the parts of one message may take if it is to fit in one datagram.
 pub(crate) const ROUTINE_BYTES: usize = 1_060;
@@ -95,11 +95,18 @@ impl Outbox {
     }
 
     /// Queues the answer to a fetch.
-    pub fn send_fetched(&mut self, node: NodeId, stream: usize, relayed: bool, pages: Vec<Page>) {
-        let of = pages.len();
-        pages
-            .into_iter()
-            .for_each(|page| self.send(node, Part::Fetched { stream, relayed, page, of }));
+    pub fn send_fetched(
+        &mut self,
+        node: NodeId,
+        stream: usize,
+        relayed: bool,
+        fetch: &Fetch,
+        pages: Vec<Page>,
+    ) {
+        let reply = fetch.reply(pages.len());
+        for page in pages {
+            self.send(node, Part::Fetched { stream, relayed, page, reply });
+        }
     }
 
     /// Queues a part for a node, met or not.

@@ -83,7 +83,7 @@ impl Publisher {
                 }
                 Part::Fetch { fetch, .. } => {
                     let pages = self.feeds[copy.index()].answer(now.local, &self.origin, &fetch);
-                    self.outbox.send_fetched(from, self.stream, false, pages);
+                    self.outbox.send_fetched(from, self.stream, false, &fetch, pages);
                 }
                 _ => {}
             }

@@ -273,8 +273,8 @@ impl Replica {
                 self.answer_fetch(from, stream, relayed, &fetch)
             }
             Part::Live { stream, page } => self.take_page(stream, false, page, None),
-            Part::Fetched { stream, relayed, page, of } => {
-                self.take_page(stream, relayed, page, Some(of))
+            Part::Fetched { stream, relayed, page, reply } => {
+                self.take_page(stream, relayed, page, Some(reply))
             }
             Part::Report { .. } | Part::Remembered { .. } => {
                 self.report(Event::Misfit(from.into()))
@@ -288,7 +288,9 @@ impl Replica {
                 self.streams.note_scan(from, page.mark);
                 self.take_page(stream, false, page, None);
             }
-            Part::Fetched { stream, page, of, .. } => self.take_page(stream, false, page, Some(of)),
+            Part::Fetched { stream, page, reply, .. } => {
+                self.take_page(stream, false, page, Some(reply))
+            }
             Part::Remembered { remembered, mark, others_are_congested } => {
                 if others_are_congested {
                     self.streams.congestion.note_others_have_it();

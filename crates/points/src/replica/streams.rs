@@ -14,7 +14,7 @@ use super::Replica;
 use crate::Version;
 use crate::message::Part;
 use crate::registers::Batch;
-use crate::stream::{Congestion, Fetch, Mark, Mirror, Origin, Page, Sample};
+use crate::stream::{Congestion, Fetch, Mark, Mirror, Origin, Page, Reply, Room, Sample};
 
 /// After this long without a word from an origin, we ask peers for its stream instead.
 const ORIGIN_SILENCE: Duration = Duration::from_millis(600);
@@ -95,7 +95,7 @@ impl Streams {
     /// Whether we fetch slowly, to leave room in the network.
     pub fn are_held_back(&self) -> bool {
         self.congestion.is_present()
-            || self.streams.iter().any(|stream| stream.shown.is_held_back())
+            || self.streams.iter().any(|stream| stream.shown.pace.is_held_back)
     }
 
     /// On first catching up, drops what we took from an era that has proved to be old.
@@ -153,8 +153,14 @@ impl Replica {
         era <= saved.major || self.survivor.is_surviving()
     }
 
-    /// Takes a live page, or one of the `of` pages that answer our fetch.
-    pub(super) fn take_page(&mut self, index: usize, relayed: bool, page: Page, of: Option<usize>) {
+    /// Takes a live page, or one that answers a fetch.
+    pub(super) fn take_page(
+        &mut self,
+        index: usize,
+        relayed: bool,
+        page: Page,
+        reply: Option<Reply>,
+    ) {
         let era = page.mark.era;
         if relayed {
             self.save_era(index, era);
@@ -168,8 +174,8 @@ impl Replica {
         if shown.take(self.now.local, page, relayed) {
             self.catch_up.note_progress(self.now.local);
         }
-        if let Some(of) = of {
-            shown.count_answer(self.now.local, of);
+        if let Some(reply) = reply {
+            shown.pace.count(self.now.local, reply);
         }
         self.fetch(index);
     }
@@ -191,8 +197,8 @@ impl Replica {
             self.streams.gateway_of(index).map_or(Epoch(era).owner().into(), NodeId::Gateway);
         if origin == self.me.into() {
             let pages = self.pages_for(index, false, &fetch);
-            let of = Some(pages.len());
-            pages.into_iter().for_each(|page| self.take_page(index, false, page, of));
+            let reply = Some(fetch.reply(pages.len()));
+            pages.into_iter().for_each(|page| self.take_page(index, false, page, reply));
         } else if self.roster.node_ids().any(|node| node == origin) {
             self.outbox.send(origin, Part::Fetch { stream: index, relayed: false, fetch });
         }
@@ -219,13 +225,13 @@ impl Replica {
         fetch: &Fetch,
     ) {
         let pages = self.pages_for(index, relayed, fetch);
-        self.outbox.send_fetched(from.into(), index, relayed, pages);
+        self.outbox.send_fetched(from.into(), index, relayed, fetch, pages);
     }
 
     fn pages_for(&self, index: usize, relayed: bool, fetch: &Fetch) -> Vec<Page> {
         match &self.streams.streams[index] {
             Stream { shown, .. } if relayed => shown.relay(self.now.local, fetch),
-            Stream { ours: Some(ours), .. } => ours.answer(self.now.local, fetch, usize::MAX, 1),
+            Stream { ours: Some(ours), .. } => ours.answer(self.now.local, fetch, Room::PLAIN),
             Stream { ours: None, .. } => Vec::new(),
         }
     }
@@ -260,7 +266,7 @@ impl Replica {
             // A copy that is starting has only seconds to fill its empty blocks, and may hurry
             // unless there is a deep queue to fill.
             if congestion.was_slow() || (congestion.is_present() && *is_open) {
-                streams[index].shown.hold_back();
+                streams[index].shown.pace.is_held_back = true;
             }
             streams[index].shown.tick();
             self.fetch(index);

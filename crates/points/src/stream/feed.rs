@@ -7,7 +7,7 @@
 
 use baton_model::LocalTime;
 
-use super::{Fetch, Origin, Page, SPARE_PAGES};
+use super::{Fetch, Origin, Page, Room, SPARE_PAGES};
 use crate::outbox::{ROUTINE_BYTES, size_of_encoded};
 
 /// To catch up, a stream may exceed its healthy size by one part in so many.
@@ -54,7 +54,8 @@ impl Feed {
 
     /// Answers a fetch. Live pages follow from now on, as far as the answer goes.
     pub fn answer(&mut self, now: LocalTime, origin: &Origin, fetch: &Fetch) -> Vec<Page> {
-        let pages = origin.answer(now, fetch, self.reach, self.spare / ROUTINE_BYTES);
+        let room = Room { reach: self.reach, spare_pages: self.spare / ROUTINE_BYTES };
+        let pages = origin.answer(now, fetch, room);
         // If refusals were charged too, the questions could use up the room before it made a page.
         if !pages.is_empty() {
             self.spare = self.spare.saturating_sub(size_of_encoded(&(fetch, &pages)));

@@ -6,22 +6,20 @@ use std::time::Duration;
 
 use baton_model::{CopyId, LocalTime};
 
+use super::pace::Pace;
 use super::table::{Page, Table};
-use super::{Congestion, Fetch, Limit, Lost, Mark, PageId, RECENT_PAGES, SPARE_PAGES};
-use crate::window::Window;
+use super::{Congestion, Fetch, Lost, Mark, PageId, Question, RECENT_PAGES, Room, SPARE_PAGES};
 
-/// How long an answer may take before we ask again.
-const PATIENCE: Duration = Duration::from_millis(150);
+/// The most runs of blocks to name in one message.
+const MAX_WANTS: usize = 32;
 
-/// An answer that takes longer than this has waited in a queue, which loses nothing until it is full.
-const QUEUED: Duration = Duration::from_millis(50);
-
-/// An answer that comes before this has met no queue, so there is room for another page.
-const PROMPT: Duration = Duration::from_millis(10);
+/// The first peer, and the first block.
+const START: (CopyId, usize) = (CopyId(0), 0);
 
 #[derive(Clone, Debug)]
 pub(crate) struct Mirror {
     pub table: Table,
+    pub pace: Pace,
     /// Pages that came after a gap, and when.
     early: BTreeMap<PageId, (LocalTime, Page)>,
     /// The newest mark that we have had from the origin.
@@ -31,12 +29,6 @@ pub(crate) struct Mirror {
     /// The newest mark that came unasked.
     live: Mark,
     heard: LocalTime,
-    window: Window,
-    asked: LocalTime,
-    is_awaiting: bool,
-    /// Whether we still lack something that congestion kept from us. Congestion ends for every line
-    /// at once, and whole windows from all of them would bring it back.
-    is_held_back: bool,
     /// While the origin is silent: the peer whose turn it is, and the block to ask it for next.
     sweep: (CopyId, usize),
 }
@@ -45,30 +37,19 @@ impl Mirror {
     pub fn new(ids: Range<u32>) -> Self {
         Self {
             table: Table::new(ids),
+            pace: Pace::default(),
             early: BTreeMap::new(),
             newest: Mark::default(),
             earlier: Default::default(),
             live: Mark::default(),
             heard: LocalTime::default(),
-            window: Window::default(),
-            asked: LocalTime::default(),
-            is_awaiting: false,
-            is_held_back: false,
-            sweep: (CopyId(0), 0),
+            sweep: START,
         }
     }
 
     /// The era in which we last heard the origin.
     pub fn era(&self) -> u64 {
         self.newest.era
-    }
-
-    pub fn is_held_back(&self) -> bool {
-        self.is_held_back
-    }
-
-    pub fn hold_back(&mut self) {
-        self.is_held_back = true;
     }
 
     pub fn silence(&self, now: LocalTime) -> Duration {
@@ -85,7 +66,7 @@ impl Mirror {
     pub fn hear_origin(&mut self, now: LocalTime, mark: Mark) {
         if mark.era > self.newest.era {
             self.early.clear();
-            self.is_held_back = false;
+            self.pace.is_held_back = false;
         }
         (self.newest, self.heard) = (self.newest.max(mark), now);
     }
@@ -102,7 +83,9 @@ impl Mirror {
             self.table.is_behind(early)
         });
         if relayed {
-            self.sweep.1 = page.end();
+            // The answer may have stopped short of what we asked for.
+            let (_, next_block) = &mut self.sweep;
+            *next_block = page.end();
         } else if self.table.is_behind(&page) {
             self.early.insert(page.id(), (now, page));
             if self.early.len() > RECENT_PAGES {
@@ -112,19 +95,9 @@ impl Mirror {
         renewed
     }
 
-    /// Counts a page of an answer that has `of` pages.
-    pub fn count_answer(&mut self, now: LocalTime, of: usize) {
-        if self.window.receive(of) {
-            self.is_awaiting = false;
-            if now - self.asked > QUEUED {
-                self.window.halve();
-            }
-        }
-    }
-
     /// What to ask of the origin, within the first `share` of the stream.
     pub fn fetch(&mut self, now: LocalTime, share: f64, congestion: Congestion) -> Option<Fetch> {
-        if !self.may_ask(now, congestion) {
+        if !self.pace.may_ask(now, congestion) {
             return None;
         }
         let admitted = (self.table.blocks().len() as f64 * share) as usize;
@@ -132,21 +105,19 @@ impl Mirror {
         let mut wants =
             self.table.wants(|block, ours| block < admitted && (ours.era < era || ours < overdue));
         if wants.is_empty() {
-            self.is_held_back = false;
+            self.pace.is_held_back = false;
             return None;
         }
-        let limit = self.ask(now, congestion);
+        let (question, limit) = (Question::at(now), self.pace.ask(now, congestion));
         if congestion.is_present() {
             wants.sort_by_key(|want| want.after);
             wants.truncate(2);
-            return Some(Fetch { wants, lost: None, limit });
+            return Some(Fetch { question, wants, lost: None, limit });
         }
-        if self.is_held_back {
-            // Each want takes a page of its own, and to name more would only lengthen the question.
-            wants.truncate(SPARE_PAGES);
-        }
-        let held = self.early.keys().copied().collect();
-        Some(Fetch { wants, lost: Some(Lost { through: overdue.tick, held }), limit })
+        // Each want takes a page of its own, so to name more would only lengthen the question.
+        wants.truncate(if self.pace.is_held_back { SPARE_PAGES } else { MAX_WANTS });
+        let lost = Lost { through: overdue.tick, held: self.early.keys().copied().collect() };
+        Some(Fetch { question, wants, lost: Some(lost), limit })
     }
 
     /// Which peer to ask, and for what, given how far each has come in its newest block. Any of them
@@ -157,42 +128,26 @@ impl Mirror {
         peers: &[(CopyId, Mark)],
         congestion: Congestion,
     ) -> Option<(CopyId, Fetch)> {
-        if !self.may_ask(now, congestion) {
+        if !self.pace.may_ask(now, congestion) {
             return None;
         }
-        let mut turns = [self.sweep, (CopyId(0), 0)]
-            .into_iter()
-            .flat_map(|from| peers.iter().map(move |&(peer, theirs)| (from, peer, theirs)));
-        let (peer, end, wants) = turns.find_map(|(from, peer, theirs)| {
-            let wants = self
-                .table
-                .wants(|block, ours| (peer, block) >= from && ours.era > 0 && ours < theirs);
-            Some((peer, wants.last()?.blocks.end, wants))
-        })?;
+        let first_wants = |from: (CopyId, usize)| {
+            peers.iter().find_map(|&(peer, theirs)| {
+                let is_wanted =
+                    |block, ours: Mark| (peer, block) >= from && ours.era > 0 && ours < theirs;
+                let mut wants = self.table.wants(is_wanted);
+                wants.truncate(MAX_WANTS);
+                Some((peer, wants.last()?.blocks.end, wants))
+            })
+        };
+        let (peer, end, wants) = first_wants(self.sweep).or_else(|| first_wants(START))?;
         self.sweep = (peer, end);
-        Some((peer, Fetch { wants, lost: None, limit: self.ask(now, congestion) }))
-    }
-
-    fn may_ask(&self, now: LocalTime, congestion: Congestion) -> bool {
-        let waited = now - self.asked;
-        let is_expecting = self.is_awaiting && waited < PATIENCE;
-        let is_pausing = congestion.is_present() && waited < congestion.pause();
-        !is_expecting && !is_pausing
-    }
-
-    /// Notes that we ask, and says for how much.
-    fn ask(&mut self, now: LocalTime, congestion: Congestion) -> Limit {
-        let was_prompt = now - self.asked < PROMPT;
-        (self.asked, self.is_awaiting) = (now, true);
-        if !congestion.is_present() && !self.is_held_back {
-            return Limit::Pages(self.window.ask());
-        }
-        self.window.close();
-        if congestion.is_present() || was_prompt { Limit::Pages(1) } else { Limit::Spare }
+        let (question, limit) = (Question::at(now), self.pace.ask(now, congestion));
+        Some((peer, Fetch { question, wants, lost: None, limit }))
     }
 
     /// Answers a peer for which the origin is dead or out of reach.
     pub fn relay(&self, now: LocalTime, fetch: &Fetch) -> Vec<Page> {
-        self.table.pages(now, &fetch.wants, fetch.limit.in_pages(1))
+        self.table.pages(now, &fetch.wants, fetch.limit.in_pages(Room::PLAIN))
     }
 }

@@ -13,10 +13,13 @@ mod congestion;
 mod feed;
 mod mirror;
 mod origin;
+mod pace;
 mod table;
 
 use std::ops::Range;
+use std::time::Duration;
 
+use baton_model::LocalTime;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::congestion::Congestion;
@@ -41,10 +44,39 @@ pub(crate) struct Mark {
 /// Asks for pages.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Fetch {
+    question: Question,
     wants: Vec<Want>,
     /// Present if the asker has been getting live pages, so that only the lost ones need be sent.
     lost: Option<Lost>,
     limit: Limit,
+}
+
+impl Fetch {
+    /// What goes with each page of an answer that has so many.
+    pub fn reply(&self, pages: usize) -> Reply {
+        Reply { to: self.question, pages }
+    }
+}
+
+/// Names a fetch by the low bits of its asker's clock, in microseconds, so that the answer is timed.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Question(u32);
+
+impl Question {
+    fn at(now: LocalTime) -> Self {
+        Self((now - LocalTime::default()).as_micros() as u32)
+    }
+
+    fn age(self, now: LocalTime) -> Duration {
+        Duration::from_micros(Self::at(now).0.wrapping_sub(self.0).into())
+    }
+}
+
+/// Which fetch a page answers, and how many do.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Reply {
+    to: Question,
+    pages: usize,
 }
 
 /// The most to answer with.
@@ -56,13 +88,25 @@ enum Limit {
 }
 
 impl Limit {
-    /// At a node that can spare so many. One that keeps no account can always spare one.
-    fn in_pages(self, spare: usize) -> usize {
+    fn in_pages(self, room: Room) -> usize {
         match self {
             Self::Pages(pages) => pages,
-            Self::Spare => spare,
+            Self::Spare => room.spare_pages,
         }
     }
+}
+
+/// What a node sends an asker anyway, and what it can send besides.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Room {
+    /// The blocks before this one get live pages.
+    reach: usize,
+    spare_pages: usize,
+}
+
+impl Room {
+    /// At a copy, which sends little and so keeps no account.
+    pub const PLAIN: Self = Self { reach: usize::MAX, spare_pages: 1 };
 }
 
 /// Which live pages an asker lacks.

@@ -6,7 +6,7 @@ use std::ops::Range;
 use baton_model::{LocalTime, PointId};
 
 use super::table::{Page, Table};
-use super::{Fetch, Lost, Mark, RECENT_PAGES, Want};
+use super::{Fetch, Lost, Mark, RECENT_PAGES, Room, Want};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Origin {
@@ -53,9 +53,8 @@ impl Origin {
     }
 
     /// First the recent pages that were lost, then new ones for blocks that are further behind.
-    /// The asker gets live pages for the blocks before `reach`, and there is room for `spare` pages.
-    pub fn answer(&self, now: LocalTime, fetch: &Fetch, reach: usize, spare: usize) -> Vec<Page> {
-        let limit = fetch.limit.in_pages(spare);
+    pub fn answer(&self, now: LocalTime, fetch: &Fetch, room: Room) -> Vec<Page> {
+        let limit = fetch.limit.in_pages(room);
         let Some(Lost { through, held }) = &fetch.lost else {
             return self.table.pages(now, &fetch.wants, limit);
         };
@@ -63,7 +62,7 @@ impl Origin {
             let oldest = self.recent.front();
             oldest.is_some_and(|(_, page)| {
                 page.mark.era == want.after.era && page.since <= want.after.tick
-            }) && want.blocks.end <= reach
+            }) && want.blocks.end <= room.reach
         };
         let (near, far): (Vec<_>, Vec<_>) = fetch.wants.iter().cloned().partition(is_recent);
         let lost = self.recent.iter().filter(|(_, page)| {
@@ -71,8 +70,9 @@ impl Origin {
                 && !held.contains(&page.id())
                 && near.iter().any(|want| want.after < page.mark && page.overlaps(&want.blocks))
         });
-        let aged = lost.filter_map(|(made, page)| Some(page.before(reach)?.older_by(now - *made)));
-        let mut pages: Vec<_> = aged.take(fetch.limit.in_pages(1)).collect();
+        let aged =
+            lost.filter_map(|(made, page)| Some(page.before(room.reach)?.older_by(now - *made)));
+        let mut pages: Vec<_> = aged.take(fetch.limit.in_pages(Room::PLAIN)).collect();
         pages.extend(self.table.pages(now, &far, limit.saturating_sub(pages.len())));
         pages
     }

@@ -15,9 +15,6 @@ const BLOCK: usize = 32;
 /// What a page's changes may take, leaving room for its other fields.
 const PAGE_BYTES: usize = ROUTINE_BYTES - 48;
 
-/// The most runs of blocks to name in one message.
-const MAX_WANTS: usize = 32;
-
 /// One point of a table.
 pub(crate) struct Sample {
     pub version: Version,
@@ -248,7 +245,7 @@ impl Table {
         renewed
     }
 
-    /// The first runs of wanted blocks, judged by each one's place and mark.
+    /// The runs of wanted blocks, judged by each one's place and mark.
     pub(super) fn wants(&self, is_wanted: impl Fn(usize, Mark) -> bool) -> Vec<Want> {
         let mut wants = Vec::<Want>::new();
         for (block, &Block { mark, .. }) in self.blocks.iter().enumerate() {
@@ -262,7 +259,6 @@ impl Table {
                 _ => wants.push(Want { blocks: block..block + 1, after: mark }),
             }
         }
-        wants.truncate(MAX_WANTS);
         wants
     }
 

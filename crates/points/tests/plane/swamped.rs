@@ -206,6 +206,48 @@ fn copies_that_congestion_left_ahead_in_different_blocks_converge_without_their_
     }
 }
 
+/// The most bytes in any of the next 20 s, as a multiple of a second of the same line in health.
+fn peak_traffic(impair: impl Fn(&mut Plane)) -> f64 {
+    let mut line = Loaded::new(3);
+    let healthy = line.run(3);
+    impair(&mut line.plane);
+    (0..20).map(|_| line.run(1)).fold(0.0, f64::max) / healthy
+}
+
+#[test]
+fn an_answer_that_comes_just_after_the_next_question_is_not_taken_for_a_prompt_one() {
+    for delay in 98..=104 {
+        let peak = peak_traffic(|plane| {
+            plane.network.congest();
+            plane.run_for(ms(10_000));
+            let network = &mut plane.network;
+            (network.loss, network.jitter, network.delay) = (0.0, ms(0), ms(delay));
+        });
+        assert!(peak < 1.5, "{peak} times healthy at {delay} ms");
+    }
+}
+
+#[test]
+fn repeated_answers_from_a_peer_do_not_set_off_more_questions() {
+    let peak = peak_traffic(|plane| {
+        plane.network.cut(G1, &[B]);
+        (plane.network.delay, plane.network.duplication) = (ms(50), 0.05);
+    });
+    assert!(peak < 2.0, "{peak} times healthy");
+}
+
+#[test]
+fn the_trickle_reaches_every_block_on_a_network_that_stays_slow() {
+    for seed in 0..3 {
+        let mut plane = congested_line(11_500, seed);
+        let network = &mut plane.network;
+        (network.loss, network.jitter, network.delay) = (0.0, ms(0), ms(150));
+        plane.changes_per_scan = 0;
+        plane.run_for(ms(120_000));
+        assert!(plane.has_converged(), "with seed {seed}");
+    }
+}
+
 #[test]
 fn a_copy_that_starts_as_congestion_ends_serves_with_every_sensor() {
     for jitter in [20, 60] {
