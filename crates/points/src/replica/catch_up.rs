@@ -158,7 +158,7 @@ impl Replica {
 
     fn has_fetched_bulk(&self) -> bool {
         let is_stuck = self.now.local - self.catch_up.progressed >= BULK_PATIENCE
-            || (self.streams.are_held_back() && self.time_fetching() >= self.bulk_limit());
+            || (self.streams.are_slow() && self.time_fetching() >= self.bulk_limit());
         self.catch_up.has_merged
             && self.admitted_points() as usize >= self.line.catalog.len()
             && (is_stuck || self.streams.are_complete())

@@ -92,9 +92,9 @@ impl Streams {
             && computed.all(|shown| shown.table.points_before(shown.era()) == 0)
     }
 
-    /// Whether we fetch slowly, to leave room in the network.
-    pub fn are_held_back(&self) -> bool {
-        self.congestion.is_present()
+    /// Whether we fetch slowly, because the network loses much or to leave room in it.
+    pub fn are_slow(&self) -> bool {
+        self.congestion.is_likely()
             || self.streams.iter().any(|stream| stream.shown.pace.is_held_back)
     }
 

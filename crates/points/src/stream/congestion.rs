@@ -99,6 +99,13 @@ impl Congestion {
         self.was_slow() || (self.is_lossy && self.since_loss < CLEAR_RUN)
     }
 
+    /// Whether it is present, or will be found if scans go on being lost as they have since our
+    /// start. To be sure of that takes seconds.
+    pub fn is_likely(self) -> bool {
+        let share_seen = f64::from(self.samples.clamp(MEMORY / 4, MEMORY)) / f64::from(MEMORY);
+        self.is_present() || self.loss > BEGINS * share_seen
+    }
+
     /// How much longer than usual to wait before asking again. The answer is probably in the queue.
     pub fn grace(self) -> Duration {
         self.queue.unwrap_or_default() * 2
