@@ -10,22 +10,28 @@ pub(crate) struct Window {
     size: usize,
     /// How many of the last answer's datagrams have come, of how many.
     answer: Option<(usize, usize)>,
+    /// Whether any answer came to the question before the last.
+    was_answered: bool,
 }
 
 impl Default for Window {
     fn default() -> Self {
-        Self { size: LARGEST, answer: None }
+        Self { size: LARGEST, answer: None, was_answered: false }
     }
 }
 
 impl Window {
     /// Gives up on the last answer, and says how many datagrams to ask for next.
     pub fn ask(&mut self) -> usize {
-        let lost = match self.answer.replace((0, 0)) {
+        let answer = self.answer.replace((0, 0));
+        let lost = match answer {
             None => 0,
+            // One silence among answers is most likely one lost question.
+            Some((0, _)) if self.was_answered => 2,
             Some((0, _)) => self.size / 2 + 2,
             Some((received, of)) => of.saturating_sub(received),
         };
+        self.was_answered = answer.is_some_and(|(received, _)| received > 0);
         self.size = (self.size + 2).saturating_sub(lost).clamp(1, LARGEST);
         self.size
     }
@@ -36,7 +42,7 @@ impl Window {
 
     /// Makes the next question one for a single datagram.
     pub fn close(&mut self) {
-        *self = Self { size: 0, answer: Some((0, 0)) };
+        *self = Self { size: 0, answer: Some((0, 0)), was_answered: false };
     }
 
     /// Counts one of an answer's `of` datagrams, and says whether they have all come.

@@ -94,7 +94,7 @@ impl Streams {
 
     /// Whether we fetch slowly, because the network loses much or to leave room in it.
     pub fn are_slow(&self) -> bool {
-        self.congestion.is_likely()
+        self.congestion.is_present_or_coming()
             || self.streams.iter().any(|stream| stream.shown.pace.is_held_back)
     }
 

@@ -101,8 +101,8 @@ impl Congestion {
 
     /// Whether it is present, or will be found if scans go on being lost as they have since our
     /// start. To be sure of that takes seconds.
-    pub fn is_likely(self) -> bool {
-        let share_seen = f64::from(self.samples.clamp(MEMORY / 4, MEMORY)) / f64::from(MEMORY);
+    pub fn is_present_or_coming(self) -> bool {
+        let share_seen = f64::from(self.samples.clamp(MEMORY / 2, MEMORY)) / f64::from(MEMORY);
         self.is_present() || self.loss > BEGINS * share_seen
     }
 

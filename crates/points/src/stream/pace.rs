@@ -7,11 +7,13 @@ use baton_model::LocalTime;
 use super::{Congestion, Limit, Question, Reply};
 use crate::window::Window;
 
-/// How long an answer may take before we ask again: the first, unless the last answer took longer.
-const PATIENCE: (Duration, Duration) = (Duration::from_millis(150), Duration::from_millis(400));
+/// We ask again when an answer is taking longer than the last one did, within these bounds.
+const LEAST_PATIENCE: Duration = Duration::from_millis(150);
+const MOST_PATIENCE: Duration = Duration::from_millis(400);
 
-/// An answer that takes longer than this has waited in a queue, which loses nothing until it is full.
-const QUEUED: Duration = Duration::from_millis(50);
+/// A page that takes this much longer than the quickest has waited in a queue, which loses nothing
+/// until it is full. Jitter alone can add nearly as much.
+const QUEUED: Duration = Duration::from_millis(125);
 
 /// An answer that comes before this has met no queue, so there is room for another page.
 const PROMPT: Duration = Duration::from_millis(10);
@@ -25,12 +27,13 @@ pub(crate) struct Pace {
     asked: LocalTime,
     is_awaiting: bool,
     round_trip: Duration,
+    quickest: Option<Duration>,
 }
 
 impl Pace {
     pub(super) fn may_ask(&self, now: LocalTime, congestion: Congestion) -> bool {
         let waited = now - self.asked;
-        let patience = (self.round_trip * 5 / 4).clamp(PATIENCE.0, PATIENCE.1);
+        let patience = (self.round_trip * 5 / 4).clamp(LEAST_PATIENCE, MOST_PATIENCE);
         let is_expecting = self.is_awaiting && waited < patience;
         let is_pausing = congestion.is_present() && waited < congestion.pause();
         !is_expecting && !is_pausing
@@ -51,11 +54,13 @@ impl Pace {
     /// prompt, and each would set off more.
     pub fn count(&mut self, now: LocalTime, reply: Reply) {
         self.round_trip = reply.to.age(now);
+        let quickest = self.quickest.map_or(self.round_trip, |so_far| so_far.min(self.round_trip));
+        self.quickest = Some(quickest);
+        if self.round_trip > quickest + QUEUED {
+            self.window.halve();
+        }
         if reply.to == Question::at(self.asked) && self.window.receive(reply.pages) {
             self.is_awaiting = false;
-            if self.round_trip > QUEUED {
-                self.window.halve();
-            }
         }
     }
 }

@@ -206,17 +206,23 @@ fn copies_that_congestion_left_ahead_in_different_blocks_converge_without_their_
     }
 }
 
-/// The most bytes in any of the next 20 s, as a multiple of a second of the same line in health.
+/// The most bytes in any of the next 40 s, as a multiple of a second of the same line in health.
 fn peak_traffic(impair: impl Fn(&mut Plane)) -> f64 {
-    let mut line = Loaded::new(3);
-    let healthy = line.run(3);
-    impair(&mut line.plane);
-    (0..20).map(|_| line.run(1)).fold(0.0, f64::max) / healthy
+    let mut plane = Loaded::new(3).plane;
+    let bytes_in_a_second = |plane: &mut Plane| {
+        plane.network.bytes = 0;
+        plane.run_for(ms(1_000));
+        plane.network.bytes as f64
+    };
+    plane.run_for(ms(1_000));
+    let healthy = bytes_in_a_second(&mut plane);
+    impair(&mut plane);
+    (0..40).map(|_| bytes_in_a_second(&mut plane)).fold(0.0, f64::max) / healthy
 }
 
 #[test]
 fn an_answer_that_comes_just_after_the_next_question_is_not_taken_for_a_prompt_one() {
-    for delay in 98..=104 {
+    for delay in 96..=106 {
         let peak = peak_traffic(|plane| {
             plane.network.congest();
             plane.run_for(ms(10_000));
