@@ -3,6 +3,9 @@
 /// Several streams' answers must fit in a socket's buffer together.
 const LARGEST: usize = 16;
 
+/// For how many questions a loss counts as recent.
+const AFTER_LOSS: u8 = 4;
+
 /// Shrinks by one for each datagram that is lost and grows by two with each question, so that we
 /// ask for little more than the network has just delivered.
 #[derive(Clone, Copy, Debug)]
@@ -12,11 +15,13 @@ pub(crate) struct Window {
     answer: Option<(usize, usize)>,
     /// Whether any answer came to the question before the last.
     was_answered: bool,
+    /// For how many more questions the last loss is recent.
+    after_loss: u8,
 }
 
 impl Default for Window {
     fn default() -> Self {
-        Self { size: LARGEST, answer: None, was_answered: false }
+        Self { size: LARGEST, answer: None, was_answered: false, after_loss: 0 }
     }
 }
 
@@ -32,8 +37,13 @@ impl Window {
             Some((received, of)) => of.saturating_sub(received),
         };
         self.was_answered = answer.is_some_and(|(received, _)| received > 0);
+        self.after_loss = if lost > 0 { AFTER_LOSS } else { self.after_loss.saturating_sub(1) };
         self.size = (self.size + 2).saturating_sub(lost).clamp(1, LARGEST);
         self.size
+    }
+
+    pub fn has_lost_lately(&self) -> bool {
+        self.after_loss > 0
     }
 
     pub fn halve(&mut self) {
@@ -42,7 +52,7 @@ impl Window {
 
     /// Makes the next question one for a single datagram.
     pub fn close(&mut self) {
-        *self = Self { size: 0, answer: Some((0, 0)), was_answered: false };
+        *self = Self { size: 0, answer: Some((0, 0)), was_answered: false, after_loss: 0 };
     }
 
     /// Counts one of an answer's `of` datagrams, and says whether they have all come.

@@ -11,9 +11,12 @@ use crate::window::Window;
 const LEAST_PATIENCE: Duration = Duration::from_millis(150);
 const MOST_PATIENCE: Duration = Duration::from_millis(400);
 
-/// A page that takes this much longer than the quickest has waited in a queue, which loses nothing
-/// until it is full. Jitter alone can add nearly as much.
-const QUEUED: Duration = Duration::from_millis(125);
+/// An answer that takes this much longer than the quickest has waited in a queue, which loses
+/// nothing until it is full.
+const QUEUED: Duration = Duration::from_millis(50);
+
+/// The same for any page, even where loss already keeps the window small and jitter adds as much.
+const QUEUED_LONG: Duration = Duration::from_millis(125);
 
 /// An answer that comes before this has met no queue, so there is room for another page.
 const PROMPT: Duration = Duration::from_millis(10);
@@ -56,11 +59,11 @@ impl Pace {
         self.round_trip = reply.to.age(now);
         let quickest = self.quickest.map_or(self.round_trip, |so_far| so_far.min(self.round_trip));
         self.quickest = Some(quickest);
-        if self.round_trip > quickest + QUEUED {
+        let is_last = reply.to == Question::at(self.asked) && self.window.receive(reply.pages);
+        self.is_awaiting &= !is_last;
+        let allowed = if is_last && !self.window.has_lost_lately() { QUEUED } else { QUEUED_LONG };
+        if self.round_trip > quickest + allowed {
             self.window.halve();
-        }
-        if reply.to == Question::at(self.asked) && self.window.receive(reply.pages) {
-            self.is_awaiting = false;
         }
     }
 }

@@ -206,40 +206,43 @@ fn copies_that_congestion_left_ahead_in_different_blocks_converge_without_their_
     }
 }
 
-/// The most bytes in any of the next 40 s, as a multiple of a second of the same line in health.
-fn peak_traffic(impair: impl Fn(&mut Plane)) -> f64 {
-    let mut plane = Loaded::new(3).plane;
-    let bytes_in_a_second = |plane: &mut Plane| {
-        plane.network.bytes = 0;
-        plane.run_for(ms(1_000));
-        plane.network.bytes as f64
+/// With clients' writes and without, no second of the next 40 has so many `times` the healthy traffic.
+fn assert_traffic_below(times: f64, impair: impl Fn(&mut Plane)) {
+    let without_writes = |line: &mut Loaded, seconds: u32| {
+        line.plane.network.bytes = 0;
+        line.plane.run_for(ms(1_000) * seconds);
+        line.plane.network.bytes as f64 / f64::from(seconds)
     };
-    plane.run_for(ms(1_000));
-    let healthy = bytes_in_a_second(&mut plane);
-    impair(&mut plane);
-    (0..40).map(|_| bytes_in_a_second(&mut plane)).fold(0.0, f64::max) / healthy
+    for run in [Loaded::run, without_writes] {
+        let mut line = Loaded::new(3);
+        let healthy = run(&mut line, 3);
+        impair(&mut line.plane);
+        for _ in 0..40 {
+            let sent = run(&mut line, 1);
+            let delay = line.plane.network.delay;
+            assert!(sent < healthy * times, "{healthy} became {sent} at {delay:?}");
+        }
+    }
 }
 
 #[test]
 fn an_answer_that_comes_just_after_the_next_question_is_not_taken_for_a_prompt_one() {
     for delay in 96..=106 {
-        let peak = peak_traffic(|plane| {
+        assert_traffic_below(1.5, |plane| {
             plane.network.congest();
             plane.run_for(ms(10_000));
             let network = &mut plane.network;
             (network.loss, network.jitter, network.delay) = (0.0, ms(0), ms(delay));
         });
-        assert!(peak < 1.5, "{peak} times healthy at {delay} ms");
     }
 }
 
 #[test]
 fn repeated_answers_from_a_peer_do_not_set_off_more_questions() {
-    let peak = peak_traffic(|plane| {
+    assert_traffic_below(2.0, |plane| {
         plane.network.cut(G1, &[B]);
         (plane.network.delay, plane.network.duplication) = (ms(50), 0.05);
     });
-    assert!(peak < 2.0, "{peak} times healthy");
 }
 
 #[test]
