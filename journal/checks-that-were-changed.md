@@ -161,8 +161,5 @@ so the verdict no longer says "at most". The benchmark shares the relay, so its 
 The first test of [the end of congestion](the-end-of-congestion.md) capped the network at 1.5 times the healthy traffic, and allowed the point plane 1.4. The new pace sent 1.45. Before the test was committed, its author removed the cap and allowed 2.0.
 Someone else found that **less strict**: it guards against the old surge (2.8), but not against a queue that grows slowly, which is how `6cb50bf` did harm. No promise names 1.4, but that is no leave to move it.
 
-The first form is back, unchanged, beside the second. **It fails,** and is ignored until the pace is mended:
-
-```sh
-cargo test -p baton-points --test plane -- --ignored does_not_fill_a_queue
-```
+The first form was put back, unchanged, and failed until [the pace was redesigned](the-end-of-congestion.md#a-slower-trickle-was-not-enough). It was right: with five copies, the pace that the looser form passed did fill the queue. Both forms now run and pass.
+Four readers of that work each confirmed that no older test had changed. One test that it added passed without its fix, and was widened; a reader found that this dropped its clients' writes, so it now runs both ways.
