@@ -1,7 +1,7 @@
 # Asking for pages
 
 **Problem.** Four hostile reviews of [the pace after congestion](the-end-of-congestion.md#a-slower-trickle-was-not-enough) tried the point plane with streams of full size, and with many seeds where our tests had one. Most of what they found was older than that change.
-Every figure here is on virtual time. "Before" is `e4b8c50`, and "now" is `9905663`.
+Figures are on virtual time unless machines are named. "Before" is `e4b8c50`, and "now" is `9905663`.
 
 ## Copies that never converged
 
@@ -14,6 +14,9 @@ That is enough while all blocks move together. But congestion leaves each copy w
 | With the new pace, which named only three runs | 4 |
 | The same, naming 32 | 26 |
 | Going through the whole stream with one peer after another (`d9050da`) | 45, within 4 s |
+
+[The outside check](../outside/REPORT.md) then tried it on ten machines. Of 475,875 dead gateways' sensors, 10,668 differed between copies before, and none does now.
+It also showed what remains: a copy that restarts takes no first value from a peer, lest its reads go backward, so it has none for what it had not fetched when the gateway died. G7 now says so.
 
 Peers could instead have sent each other every block's mark, but that is 360 marks for each stream. The sweep needs nothing new on the wire.
 

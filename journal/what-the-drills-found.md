@@ -135,3 +135,7 @@ Nothing was compiling beside it this time, so this run alone does not show that 
 ### The seventh run, with a new seed: passed
 
 At the same commit, seed 2029 applied 48,327 faults, with 7,546 changes of holder. Every promise held, G4 in all of its 1,485 checks, and no line was stuck. The relay was seen at most 87 ms behind.
+
+### The eighth run, with a new seed: passed
+
+At `9905663`, after [the pace was redesigned](the-end-of-congestion.md#a-slower-trickle-was-not-enough), seed 2030 applied over 49,500 faults, with 7,795 changes of holder. Every promise held, G4 in all of its 1,482 checks, and no line was stuck. The relay was seen at most 74 ms behind.
