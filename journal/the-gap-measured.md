@@ -4,7 +4,7 @@ Three designs on the same traffic, and etcd beside them. [Revoking a lease](take
 [Performance](../docs/performance.md) has the commands and the machine's noise.
 
 Every run had 60 lines of 3, 4 and 5 copies under the standard load, on an otherwise idle virtual machine with 32 AMD EPYC cores, or Intel Xeon where marked †. Each fault struck all 60 holders at once.
-The first table is of `e4b8c50`, whose kills, power cuts, stalls and handovers took turns with the baseline `c32ab63`. etcd's figures and the later sections are of `561cb61`, which took over in the same way.
+The first table is of `9905663`, whose healthy runs took turns with the baseline `c32ab63` and with etcd. The later sections are of `561cb61`, which took over in the same way.
 Three figures in a cell are three runs in order. Times are in ms. Every audit of the default design was clean.
 
 ![The gap's distribution](../docs/gap.svg)
@@ -15,37 +15,42 @@ The curves join 16 percentiles of 540 kills, power cuts and stalls for each desi
 
 | Case | Target | Baseline | Now | Verdict |
 |---|---|---|---|---|
-| Any failure, any network: worst | 2,000 | 1,602, healthy only | 174 healthy, 535 busy, 1,433 congested (1,260 of seven kinds on each) | met here; but see below |
-| Healthy: p99 | under 200 | 1,505 (540 failures, median 1,402) | **168** (median 166) | met: no cycle lost |
-| One gateway long dead: p99 | under 200 | | 168 (360 failures, worst 171) | met |
-| In a tenfold burst †: p99 | under 200 | | 170, 171, 187 (360 failures, worst 188) | met |
-| Planned handover: worst of 60 | p99 120 | 108, 111, 108 | 103, 104, 104 | met |
-| Rolling restart: worst of 60 | p99 120 | | 107, 118, 105; and 103 three times † | met. `561cb61` took 123 once † |
-| Busy: p99 | 500 | | 459, 390, 373 | met; but missed in [one earlier run](#one-bad-round-on-the-busy-network) |
-| Needless takeovers, healthy | none in 30 line-hours | 2 in these runs | none in these runs. At earlier commits, none in [60 line-hours](an-hour-under-load.md) without faults, and 7 in [30](../docs/several-machines.md) on crowded machines | met on a machine of its own |
-| The same, busy | 1 a line-hour | | none in about 2.5 line-hours | met; but 35 in that earlier round |
-| The same, congested | 1 a line-hour | | 2 in about 2.5 line-hours, one of them in the 0.5 without faults; 85 in 300 of virtual time | met |
-| Congested, no fault: lapses | none | | none in 0.5 line-hours; **7** in [300 of virtual time](votes-ahead-of-the-fence.md#what-remains) | **missed, rarely** |
-| Congested, no fault: gaps | no worse than waiting | | longest 798, 668, 676, against 1,098, 1,159, 660 at `561cb61`; as many cycles lost | met |
-| Bump, % of span: worst | 1 | 0.28 | 0.12 healthy, 0.11 busy, 0.13 congested | met; but 3 in that earlier round |
-| Writes during a takeover: p99 | 50 | 3 to 96 | 4 to 13, in 21 rounds | met when healthy; **missed** otherwise |
-| The same, in a planned handover | 50 | 71, 128, 55 | 36, 29, 30 | met |
-| The same, in a rolling restart | 50 | | **73, 64, 51**; and 9, 9, 7 † | **missed** on one machine of two |
-| The holder's disk stalls; every disk; a catch-up; a burst † | no cycle lost | | none lost; longest intervals 103, 115, 118, 136 | met |
-| Tuned etcd's median over ours | 5 | 0.8 | **6.9** (1,144 over 166) | met |
+| Any failure, any network: worst | 2,000 | 1,603, healthy only | 183 healthy, 413 busy, 1,212 congested (1,260 of seven kinds on each); 169, 395, 1,239 † | met here; but see below |
+| Healthy: p99 | under 200 | 1,507 (540 failures, median 1,403) | **170** (median 165); 166 † | met: no cycle lost |
+| One gateway long dead: p99 | under 200 | | 167 (360 failures, worst 168) | met |
+| In a tenfold burst: p99 | under 200 | | 169, 174, 174 (360 failures, worst 179) | met |
+| Planned handover: worst of 60 | p99 120 | 111, 108, 109; 105, 107, 109 † | 106, **130**, 104; 104, 104, 105 † | **missed** in one run of six |
+| Rolling restart: worst of 60 | p99 120 | | 111, 103, 109; 104, 103, 103 † | met. `561cb61` took 123 once † |
+| Busy: p99 | 500 | | 359, 353, 354; 349, 345, 355 † | met; but missed in [one earlier run](#one-bad-round-on-the-busy-network) |
+| Needless takeovers, healthy | none in 30 line-hours | | none in these runs. At earlier commits, none in [60 line-hours](an-hour-under-load.md) without faults, and 7 in [30](../docs/several-machines.md) on crowded machines | met on a machine of its own |
+| The same, busy | 1 a line-hour | | none in about 5 line-hours, on the two machines | met; but 35 in that earlier round |
+| The same, congested | 1 a line-hour | | 2 † in about 5 line-hours, none in the 1 without faults; 85 in 300 of virtual time, at `e4b8c50` | met |
+| Congested, no fault: lapses | none | | none in 1 line-hour; **7** in [300 of virtual time](votes-ahead-of-the-fence.md#what-remains), at `e4b8c50` | **missed, rarely** |
+| Congested, no fault: gaps | no worse than waiting | | longest 623, 690, 902 and 1,112, 1,124, 618 †, against 1,098, 1,159, 660 at `561cb61`; as many cycles lost | met |
+| Bump, % of span: worst | 1 | 0.27 | 0.14 on each network | met; but 3 in that earlier round |
+| Writes during a takeover: p99 | 50 | 2 to 33 | 2 to 23, in 42 rounds | met when healthy; **missed** otherwise |
+| The same, in a planned handover | 50 | 57, 48, 52; 43, 36, 48 † | 47, 37, 29; 18, 25, 20 † | met |
+| The same, in a rolling restart | 50 | | **50.2**, 21, 40; 21, 43, 21 † | **missed** narrowly, in one run of six |
+| The holder's disk stalls; every disk; a catch-up; a burst | no cycle lost | | none lost; longest intervals 128, 120, 122, 126 | met |
+| Tuned etcd's median over ours | 5 | 0.8 | **6.9** (1,141 over 165) | met |
 
 - **The 2 s** held for a holder that fails by itself. When a gateway dies with it, on a congested network whose queue is full, [about 1 in 5,000](votes-ahead-of-the-fence.md#what-remains) of the worst episodes takes longer in virtual time.
-- **A burst has a margin,** since [the threads that drive go first](failures-in-a-burst.md). But the load was short of tenfold after power cuts, when the benchmark's client left 33,000 to 37,000 writes unsent. It is capped by the limit on open files.
-- **Writes during a takeover** were a miss until [the fence's save](the-slowest-writes.md) was made cheap. They are still above 50 ms in a burst (40 to 110), when busy (116 to 353) and when congested (467 to 814). With no fault at all, their p99 on those networks is 104 and about 470,
+- **A burst has a margin,** since [the threads that drive go first](failures-in-a-burst.md). But the load was short of tenfold after power cuts, when the benchmark's client left 33,000 to 40,000 writes unsent. It is capped by the limit on open files.
+- **Writes during a takeover** were a miss until [the fence's save](the-slowest-writes.md) was made cheap. They are still above 50 ms in a burst (43 to 118), when busy (100 to 186) and when congested (460 to 779). With no fault at all, their p99 on those networks is 100 and about 470,
   so no change to the takeover could meet the target there.
-- **Writes in a rolling restart** had a p99 of 26 to 38 at `561cb61`, on another EPYC machine. To see whether the new point log had slowed them, we ran both commits in turns †: 24, 11 and 9 for the old, and 9, 9 and 7 for the new. So we suspect that machine's disk, and have not shown it.
+- **Writes in a rolling restart** had a p99 of 26 to 38 at `561cb61`, and of 51 to 73 at `e4b8c50`, each on another EPYC machine. To see whether the new point log had slowed them, we ran both commits in turns †: 24, 11 and 9 for the old, and 9, 9 and 7 for the new. So we suspect that machine's disk, and have not shown it.
 - **Needless takeovers** at `561cb61` numbered five besides the bad round, and came while the plant was recovering from a round of faults. In the three whose logs we printed, the successor was replaced 0.8, 1.6 and 3.2 s after it took the line. We do not know why.
   [The kind that followed a cut from peers](votes-ahead-of-the-fence.md#a-needless-takeover-mended-on-the-way) is gone.
-- **Congested, a holder that is cut from its peers usually loses its lease before it is replaced:** 179 to 195 of 240 windows lapsed in those rounds, though their median gap, about 415, is the shortest of the seven kinds.
-- **The worst busy gap, 535,** came in the first round of kills, in a run whose relay once went 582 ms without emptying its intake. The logs of these runs were not kept, so the samples that are explained below are those of `561cb61`.
+- **Congested, a holder that is cut from its peers usually loses its lease before it is replaced:** 167 to 196 of 240 windows lapsed in those rounds, though their median gap, about 420, is the shortest of the seven kinds.
+- **The handover of 130** was not the handover itself. The 16 longest intervals of that round all began within about 30 ms of each other, 4.2 s after the lines had changed hands, and the window of five seconds counts them.
+  We suspect the host, though an idle thread was only 2 ms late. In seven more turns, on [a starved host](../docs/performance.md#the-machine), `e4b8c50` took 133 to 173 and `9905663` took 120 to 155.
+- **The congested network's two gaps of 1.1 s with no fault** † made us suspect [the new pace](the-end-of-congestion.md). In four turns each, the longest were 601, 802, 622 and 601 at `e4b8c50`, and 689, 581, 674 and 636 at `9905663`, so they do not differ there.
+  But a setpoint reached its actuator later in every pair: a p99 of 434, 450, 471 and 460, against 430, 429, 425 and 449.
+- **The worst healthy gap, 183,** came in the turn in which the host withheld most: *elect* took 74 and *lease* 12, against [the usual](#the-worst-samples) 66 and 1. The worst busy one, 413, spent 300 in *elect*.
+  The worst congested one, 1,212, spent 904 there, and the second in turn took over.
 
-etcd 3.4.23 had a 10 ms heartbeat, a 100 ms election timeout and no load. Its medians were 983 to 1,139 when a worker was killed or frozen, alone or with a follower, and 1,500 to 1,559 when
-the Raft leader died too. Against the best of those the ratio is 5.9. Its harness has no silent power cut.
+etcd 3.4.23 had a 10 ms heartbeat, a 100 ms election timeout and no load. Its medians were 1,003 to 1,071 when a worker was killed or frozen, alone or with a follower, and 1,522 to 1,614 when
+the Raft leader died too. Against the best of those the ratio is 6.1. Its harness has no silent power cut.
 
 ## One bad round on the busy network
 
@@ -63,7 +68,7 @@ To see whether the newer takeover had brought it, we ran the old and the new in 
 | `05c05e4` | 288 | 366, 413, 380 | 474 | none | 19, 23, 17 | 2, 5, 2 |
 
 It did not recur. Since then we have shown that [a plant can starve the relay](the-end-of-congestion.md#what-stopped-the-drill), with just these signs, and that the lateness above left out the wait at its intake. That is now the likely cause.
-The relay goes first now, and is still near its limit on this network: in the three latest runs its intake once went unemptied for 582, 293 and 142 ms.
+The relay goes first now, and is still near its limit on this network: in three runs of `e4b8c50` its intake once went unemptied for 582, 293 and 142 ms, and in three of `9905663` for 40, 53 and 25.
 
 ## Three designs on three networks
 
@@ -136,6 +141,7 @@ Asking for the votes beside the fence has halved *lease*, from 130; what is left
 | `bbd53f9` | 167; 172 | 304; 458 | 768; 1,299 | 216 | the long lease took 2,074 when congested, and the short one 412 at the median when healthy |
 | `561cb61` | 166; 170 | 298; 1,811 | 712; 1,220 | 180 | |
 | `05c05e4` | 166; 171, in one run | 288; 474 | | | |
-| `e4b8c50` | 166; 174 | 288; 535 | 709; 1,433 | 188 † | the long lease took 1,152 at the median and 1,253 at worst, and the short one 326 and 430 †. The plot has these |
+| `e4b8c50` | 166; 174 | 288; 535 | 709; 1,433 | 188 † | the long lease took 1,152 at the median and 1,253 at worst, and the short one 326 and 430 † |
+| `9905663` | 165; 183 | 282; 413 | 707; 1,212 | 179 | the long lease took 1,145 and 1,254, and the short one 326 and 430. The plot has these |
 
 Only one short lease has been tried.
