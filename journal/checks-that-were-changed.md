@@ -163,3 +163,4 @@ Someone else found that **less strict**: it guards against the old surge (2.8), 
 
 The first form was put back, unchanged, and failed until [the pace was redesigned](the-end-of-congestion.md#a-slower-trickle-was-not-enough). It was right: with five copies, the pace that the looser form passed did fill the queue. Both forms now run and pass.
 Four readers of that work each confirmed that no older test had changed. One test that it added passed without its fix, and was widened; a reader found that this dropped its clients' writes, so it now runs both ways.
+A fifth found that this had moved the fault by a second, so that two of its eleven delays passed on the faulty code. It now runs in all three forms that it has had.

@@ -40,6 +40,13 @@ impl Loaded {
         }
         plane.network.bytes as f64 / f64::from(seconds)
     }
+
+    /// The same without clients' writes.
+    fn run_unwritten(&mut self, seconds: u32) -> f64 {
+        self.plane.network.bytes = 0;
+        self.plane.run_for(ms(1_000) * seconds);
+        self.plane.network.bytes as f64 / f64::from(seconds)
+    }
 }
 
 /// Three copies, after 15 s of congestion.
@@ -208,14 +215,14 @@ fn copies_that_congestion_left_ahead_in_different_blocks_converge_without_their_
 
 /// With clients' writes and without, no second of the next 40 has so many `times` the healthy traffic.
 fn assert_traffic_below(times: f64, impair: impl Fn(&mut Plane)) {
-    let without_writes = |line: &mut Loaded, seconds: u32| {
-        line.plane.network.bytes = 0;
-        line.plane.run_for(ms(1_000) * seconds);
-        line.plane.network.bytes as f64 / f64::from(seconds)
-    };
-    for run in [Loaded::run, without_writes] {
+    type Run = fn(&mut Loaded, u32) -> f64;
+    // Which delays set off a surge depends on when the fault begins.
+    let runs: [(Run, u64, u32); 3] =
+        [(Loaded::run, 0, 3), (Loaded::run_unwritten, 0, 3), (Loaded::run_unwritten, 1_000, 1)];
+    for (run, warm_up_ms, healthy_seconds) in runs {
         let mut line = Loaded::new(3);
-        let healthy = run(&mut line, 3);
+        line.plane.run_for(ms(warm_up_ms));
+        let healthy = run(&mut line, healthy_seconds);
         impair(&mut line.plane);
         for _ in 0..40 {
             let sent = run(&mut line, 1);
