@@ -21,7 +21,7 @@ def epochs_never_fall(record, tally):
             tally.exercised += after.epoch != before.epoch
             tally.require(after.epoch >= before.epoch, after.t, lambda: f"{gateway}: {before} then {after}",
                           unless=lambda: is_beyond_remembering(record, after))
-        for before, after in pairwise(command for command in commands if command.kind == "cycle"):
+        for before, after in pairwise(command for command in commands if command.kind != "action"):
             is_repeat = after.epoch == before.epoch and after.cycle <= before.cycle
             tally.require(not is_repeat, after.t, lambda: f"{gateway}: {before} then {after}")
 
@@ -59,7 +59,7 @@ def windows_do_not_overlap(record, tally):
                     window = None
                 if entry.why == "fenced":
                     fenced.add(entry.epoch)
-            elif entry.kind in ("cycle", "action"):
+            elif entry.kind in ("cycle", "hold", "action"):
                 tally.exercised += last_holder not in (None, entry.holder)
                 is_free = window is None or window.holder == entry.holder
                 tally.require(is_free, entry.t, lambda: f"{gateway}: {entry} in the window of {window}")
@@ -79,7 +79,7 @@ def cut_off_copy_is_silent(record, tally):
 @promise("O8 A command rests on fresh inputs", "cycles")
 def inputs_are_fresh(record, tally):
     for command in record.accepted():
-        if command.kind == "cycle":
+        if command.kind != "action":
             tally.exercised += 1
             tally.took(command.input_age_ms * 1e6)
             tally.require(command.input_age_ms * 1e6 <= record.timing.max_input_age, command.t, lambda: f"{command}")

@@ -17,6 +17,7 @@ REUNION = 1000 * MS
 
 @promise("T1 Output resumes within 2 s", "takeovers at a gateway")
 def output_resumes(record, tally):
+    """Only a computed command is output. A hold keeps the actuators where they are, as silence would."""
     conditions, end = Conditions(record), record.world.changes[-1].begun
     for gateway, commands in record.commands.items():
         cycles = [(c.t, c.holder) for c in commands if c.kind == "cycle"]

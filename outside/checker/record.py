@@ -35,7 +35,7 @@ class Record:
         self._rates = getattr(line, "rates", {})
         self.logs = {name: [Entry(**entry | {"gateway": name}) for entry in files[f"gateway-{name}"]]
                      for name in self.gateways}
-        self.commands = {name: [e for e in log if e.kind in ("cycle", "action")] for name, log in self.logs.items()}
+        self.commands = {name: [e for e in log if e.kind in ("cycle", "hold", "action")] for name, log in self.logs.items()}
         self.world = World(self.all("change"), self.copies)
         for grant in self.all("grant"):
             grant.epoch = self._token_epoch(grant)

@@ -2,7 +2,7 @@
 
 from checker.record import MS
 
-from .sound import EVERY_LINK, TOKEN, cycle, dose, emptied, read, rejected, status, watch, write
+from .sound import EVERY_LINK, TOKEN, cycle, dose, emptied, hold, read, rejected, status, watch, write
 
 
 def add(file, *entries):
@@ -35,12 +35,14 @@ def settled(**points):
 
 DOCTORED = [
     ("O1", "an old epoch is obeyed", add("gateway-g1", cycle(5650, 1, "a"))),
+    ("O1", "an old epoch holds the outputs", add("gateway-g1", hold(5650, 1, "a"))),
     ("O1", "a cycle is replayed", edit("gateway-g1", "cycle", 3100, cycle=3000)),
     ("O2", "two copies share an epoch", edit("gateway-g2", "cycle", 6000, holder="c")),
     ("O3", "one gateway has moved on while another has not", add("gateway-g2", cycle(4850, 2, "b"))),
     ("O4", "a window is never closed", drop("gateway-g1", 5000, 5000)),
     ("O4", "a fenced epoch is obeyed", add("gateway-g1", cycle(5100, 1, "a"))),
     ("O5", "a cut-off holder outlives its lease", add("gateway-g1", cycle(11_510, 2, "b"))),
+    ("O5", "or holds the outputs after it", add("gateway-g1", hold(11_510, 2, "b"))),
     ("O5", "a dead holder's command comes late", add("gateway-g1", cycle(6510, 1, "a"))),
     ("O5", "a holder drives with only its points connected", edit("faults", "change", 8000, cut_leases=EVERY_LINK)),
     ("O6", "a token outlives its time", add("gateway-g1", cycle(17_300, TOKEN, "b"))),
@@ -58,6 +60,8 @@ DOCTORED = [
     ("T1", "output waits for the points", both(edit("faults", "change", 20_000, cut_points=EVERY_LINK),
                                                drop("gateway-g2", 21_000, 23_000))),
     ("T1", "a takeover needs 2.1 s", drop("gateway-g1", 5500, 7000)),
+    ("T1", "a successor only holds the outputs for 2.1 s", both(drop("gateway-g1", 5500, 7000),
+                                                                add("gateway-g1", *(hold(ms, 2, "b") for ms in range(5500, 7000, 100))))),
     ("T1", "output never comes back", drop("gateway-g2", 21_000, 25_000)),
     ("T2", "outputs hold for ever", drop("gateway-g1", 13_950, 13_950)),
     ("T3", "a refusal is late", edit("clients", "write", 12_000, ended=14_001 * MS)),

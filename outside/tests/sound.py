@@ -48,6 +48,10 @@ def cycle(ms, epoch, holder):
     return {"kind": "cycle", "t": ms * MS, "epoch": epoch, "holder": holder, "cycle": ms, "input_age_ms": 1}
 
 
+def hold(ms, epoch, holder):
+    return cycle(ms, epoch, holder) | {"kind": "hold"}
+
+
 def dose(ms):
     return {"kind": "action", "t": ms * MS, "epoch": 1, "holder": "a", "id": "x", **DOSE}
 

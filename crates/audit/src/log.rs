@@ -31,7 +31,7 @@ pub enum LogEvent {
         #[serde(default)]
         actuators: Vec<Name>,
     },
-    /// It accepted a command for all its actuators.
+    /// It accepted outputs for all its actuators, computed from a scan.
     Cycle {
         /// The command's epoch.
         epoch: u64,
@@ -45,6 +45,16 @@ pub enum LogEvent {
         /// The outputs in percent of span. No promise depends on them, so they may be left out.
         #[serde(default)]
         values: Vec<f32>,
+    },
+    /// It accepted a command that only kept the outputs where they were. That ends no gap.
+    Hold {
+        /// The command's epoch.
+        epoch: u64,
+        /// The copy that sent it.
+        holder: Name,
+        /// Its number, in one series with the cycles', if the log gives it.
+        #[serde(default)]
+        cycle: Option<u64>,
     },
     /// It accepted a one-shot action.
     Action {

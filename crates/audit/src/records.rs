@@ -41,7 +41,7 @@ pub struct GatewayLog {
     pub clock_error: Duration,
 }
 
-/// An accepted cycle or action.
+/// An accepted cycle, hold or action.
 #[derive(Clone, Copy)]
 pub(crate) struct Command<'a> {
     pub t: Time,
@@ -108,10 +108,11 @@ impl Records {
     fn flaws(&self) -> Vec<String> {
         let line = &self.line;
         let mut flaws = Vec::new();
-        let driven = self.logs.values().any(|log| log.commands().next().is_some());
+        let mut events = self.logs.values().flat_map(|log| &log.records).map(|r| &r.event);
+        let driven = events.any(|e| matches!(e, LogEvent::Cycle { .. } | LogEvent::Action { .. }));
         let served = !self.reads.is_empty() || self.writes.iter().any(Write::is_saved);
         if !driven && (!served || !self.logs.is_empty() || self.run.is_some()) {
-            flaws.push(format!("{line}: nothing happened: no gateway accepted a command"));
+            flaws.push(format!("{line}: nothing happened: no gateway accepted a computed command"));
         }
         for (gateway, log) in &self.logs {
             if let Some(pair) = log.records.windows(2).find(|pair| pair[1].t < pair[0].t) {
@@ -160,7 +161,9 @@ impl LogRecord {
 
     pub(crate) fn command(&self) -> Option<Command<'_>> {
         match &self.event {
-            LogEvent::Cycle { epoch, holder, .. } | LogEvent::Action { epoch, holder, .. } => {
+            LogEvent::Cycle { epoch, holder, .. }
+            | LogEvent::Hold { epoch, holder, .. }
+            | LogEvent::Action { epoch, holder, .. } => {
                 Some(Command { t: self.t, epoch: *epoch, holder })
             }
             _ => None,

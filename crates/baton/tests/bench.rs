@@ -19,7 +19,7 @@ fn baton(arguments: &str, dir: &Path) -> (bool, Value) {
 fn a_benchmark_measures_and_audits_one_run_and_a_forged_command_fails_that_audit() {
     let dir = tempfile::tempdir().unwrap();
     let (is_clean, report) = baton(
-        "bench --case steady,kill --seconds 5 --rounds 1 --json --dir plant --samples gaps.csv \
+        "bench --case steady,kill --seconds 5 --rounds 1 --recipe-in-flight --json --dir plant --samples gaps.csv \
          --base-address 127.35.0.0",
         dir.path(),
     );
@@ -32,6 +32,7 @@ fn a_benchmark_measures_and_audits_one_run_and_a_forged_command_fails_that_audit
         assert!(steady.pointer(figure).and_then(Value::as_f64) > Some(0.0), "{figure}");
     }
     assert_eq!([&kill["gap_ms"]["count"], &kill["back_to_serving_ms"]["count"]], [1, 1]);
+    assert!(kill["recipes"]["saved_ms"]["count"].as_u64() >= Some(1), "{kill:#}");
     assert_eq!(fs::read_to_string(dir.path().join("gaps.csv")).unwrap().lines().count(), 2);
 
     // The killed holder's first command comes once more, at the very end of a gateway's log.
@@ -39,7 +40,7 @@ fn a_benchmark_measures_and_audits_one_run_and_a_forged_command_fails_that_audit
     let files = fs::read_dir(dir.path().join("plant/lines/line-01/g1/log")).unwrap();
     let log = files.map(|file| file.unwrap().path()).max().unwrap();
     let text = fs::read_to_string(&log).unwrap();
-    let stale = text.lines().find(|record| record.contains(r#""cycle""#)).unwrap();
+    let stale = text.lines().find(|record| record.contains(r#""kind":"cycle""#)).unwrap();
     writeln!(File::options().append(true).open(log).unwrap(), "{stale}").unwrap();
     let (is_clean, audit) = baton("audit plant --json", dir.path());
     assert!(!is_clean);

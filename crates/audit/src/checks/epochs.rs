@@ -40,7 +40,8 @@ fn epochs_never_fall(gateway: &Name, log: &GatewayLog, verdicts: &mut Verdicts<'
 fn cycles_rise(gateway: &Name, life: &[LogRecord], verdicts: &mut Verdicts<'_>) {
     let mut last = None;
     for record in life {
-        if let LogEvent::Cycle { epoch, cycle, .. } = record.event
+        if let LogEvent::Cycle { epoch, cycle, .. }
+        | LogEvent::Hold { epoch, cycle: Some(cycle), .. } = record.event
             && let Some((last_epoch, last_cycle)) = last.replace((epoch, cycle))
             && last_epoch == epoch
             && cycle <= last_cycle

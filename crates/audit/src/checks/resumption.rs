@@ -1,6 +1,6 @@
 //! G4: output resumes within 2 s.
 //!
-//! It is broken if a gateway accepted nothing during 2 s in which nothing new went wrong, and one
+//! It is broken if a gateway logged no cycle during 2 s in which nothing new went wrong, and one
 //! majority of caught-up copies reached each other and the gateways throughout.
 
 use std::time::Duration;
@@ -28,7 +28,7 @@ pub(super) fn check(
                 verdicts.fail(Promise::G4, start + LIMIT, || {
                     let ms = (until - from).as_millis();
                     format!(
-                        "{gateway} accepted nothing for {ms} ms from {from}, \
+                        "{gateway} accepted no computed command for {ms} ms from {from}, \
                          though a caught-up majority could drive it from {start}"
                     )
                 });

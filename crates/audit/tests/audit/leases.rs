@@ -39,6 +39,27 @@ fn a_cycle_may_not_be_accepted_twice() {
     Story::new().drive("a", 1, 0..500).drive_at("g1", "a", 1, 400..500).breaks(&[G1]);
 }
 
+#[test]
+fn a_hold_answers_for_its_epoch_like_any_command() {
+    Story::new().drive("b", 2, 0..500).hold("a", 1, 500..600).breaks(&[G1, G2]);
+    Story::new().drive("a", 1, 0..500).hold("a", 1, 400..500).breaks(&[G1]);
+    drives_without_a_majority_until(2500).hold("a", 1, 2500..2700).breaks(&[G3]);
+}
+
+#[test]
+fn a_hold_ends_no_gap_and_is_not_the_output_that_g4_promises() {
+    let mut story = Story::watched(9000);
+    story.drive("a", 1, 0..1000).fault(1000..9000, FaultKind::Down("a".into()));
+    story.hold("b", 2, 1100..3500).drive("b", 2, 3500..9000).breaks(&[G4]);
+    let gap = story.0.output_gap(at(1000), at(1000)).unwrap();
+    assert_eq!(gap.length(), Duration::from_millis(2600));
+}
+
+#[test]
+fn a_run_in_which_nothing_was_computed_fails() {
+    Story::new().hold("a", 1, 0..1000).breaks(&[]);
+}
+
 fn lingering_holder(mut story: Story) -> Story {
     story.drive_at("g1", "a", 1, 0..1000).drive_at("g1", "b", 2, 1000..2000);
     story.drive_at("g2", "a", 1, 50..1100).drive_at("g2", "b", 2, 1150..2000);

@@ -71,6 +71,15 @@ impl Story {
         self
     }
 
+    /// A command that computes nothing, every 100 ms at every gateway.
+    pub fn hold(&mut self, holder: &str, epoch: u64, span: Range<u64>) -> &mut Self {
+        for ms in span.step_by(100) {
+            let hold = LogEvent::Hold { epoch, holder: holder.into(), cycle: Some(ms) };
+            GATEWAYS.iter().for_each(|gateway| _ = self.log(gateway, ms, hold.clone()));
+        }
+        self
+    }
+
     pub fn drive(&mut self, holder: &str, epoch: u64, span: Range<u64>) -> &mut Self {
         self.drive_at("g1", holder, epoch, span.clone()).drive_at("g2", holder, epoch, span)
     }

@@ -43,6 +43,9 @@ pub struct Args {
     /// Multiply the clients' requests [default: the scenario's, or 1]
     #[arg(long, value_name = "TIMES")]
     load: Option<u8>,
+    /// Leave out the recipe of 2,400 points that each line gets once a minute
+    #[arg(long)]
+    no_recipe: bool,
     /// A new directory for the plant, its records and the timeline [default: drills/NAME-SEED]
     #[arg(long)]
     dir: Option<PathBuf>,
@@ -71,6 +74,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         plant: args.flags.over(&scenario.plant_options()?)?,
         network: args.network.map(Network::Named).or(scenario.network),
         load: args.load.or(scenario.load).unwrap_or(1),
+        has_recipe: !args.no_recipe,
         script: if is_random {
             Script::Random(args.duration)
         } else {

@@ -24,9 +24,12 @@ pub struct Args {
     /// For how long
     #[arg(long, default_value = "1m", value_parser = humantime::parse_duration)]
     duration: Duration,
-    /// Also send one-shot actions and recipes of several points
+    /// Also send one-shot actions and writes of several points
     #[arg(long)]
     actions: bool,
+    /// Leave out the recipe of 2,400 points that each line gets once a minute
+    #[arg(long)]
+    no_recipe: bool,
     /// Decides the requests [default: a new one]
     #[arg(long)]
     seed: Option<u64>,
@@ -41,7 +44,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let chosen = named.collect::<Result<Vec<_>>>()?;
     manifest.processes.retain(|process| chosen.is_empty() || chosen.contains(&process.line));
 
-    let standard = Workload::standard();
+    let standard = Workload::standard().with_recipe(!args.no_recipe);
     let visit = Visit {
         plant,
         manifest,

@@ -26,7 +26,9 @@ fn without_majority(flags: &str) -> Plant {
 fn assert_dark(plant: &Plant) {
     for gateway in ["g1", "g2"] {
         eventually(|| match plant.log(gateway).last() {
-            Some(LogEvent::Cycle { .. }) => Err(format!("output to stop at {gateway}")),
+            Some(LogEvent::Cycle { .. } | LogEvent::Hold { .. }) => {
+                Err(format!("output to stop at {gateway}"))
+            }
             _ => Ok(()),
         });
     }

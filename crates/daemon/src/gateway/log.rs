@@ -16,6 +16,8 @@ use crate::os::{random, threads};
 
 /// How much time one file covers.
 const ROTATE_AFTER: Duration = Duration::from_secs(300);
+/// A running line cannot be given another configuration, so it is always on its first.
+const REVISION: u64 = 1;
 
 /// The log of one life of a gateway. After an error it must not be used again.
 pub struct Log {
@@ -51,7 +53,7 @@ pub fn last_epoch_obeyed(dir: &Path, line: &Line) -> Option<Epoch> {
     }
     let obeyed = |text: &[u8]| {
         let Logged { kind, epoch } = serde_json::from_slice(text).ok()?;
-        (kind == "cycle" && line.roster().could_draw(epoch)).then_some(epoch)
+        (matches!(&*kind, "cycle" | "hold") && line.roster().could_draw(epoch)).then_some(epoch)
     };
     log_files::read_backward(dir).find_map(|file| file.rsplit(|&b| b == b'\n').find_map(obeyed))
 }
@@ -121,8 +123,15 @@ enum Entry<'a> {
         epoch: Epoch,
         holder: &'a str,
         cycle: u64,
+        revision: u64,
         input_age_ms: f64,
         values: &'a [f32],
+    },
+    Hold {
+        epoch: Epoch,
+        holder: &'a str,
+        cycle: u64,
+        input_age_ms: f64,
     },
     Action {
         epoch: Epoch,
@@ -159,10 +168,14 @@ impl<'a> Entry<'a> {
 
     fn of(record: &'a Record, line: &'a Line) -> Self {
         let owner = |epoch: Epoch| line.name_of(epoch.owner());
+        let ms = |age: Duration| age.as_micros() as f64 / 1e3;
         match *record {
             Record::Cycle { epoch, cycle, input_age, ref values } => {
-                let input_age_ms = input_age.as_micros() as f64 / 1e3;
-                Self::Cycle { epoch, holder: owner(epoch), cycle, input_age_ms, values }
+                let (holder, input_age_ms) = (owner(epoch), ms(input_age));
+                Self::Cycle { epoch, holder, cycle, revision: REVISION, input_age_ms, values }
+            }
+            Record::Hold { epoch, cycle, input_age } => {
+                Self::Hold { epoch, holder: owner(epoch), cycle, input_age_ms: ms(input_age) }
             }
             Record::Action { epoch, ref action } => Self::Action {
                 epoch,
@@ -217,6 +230,18 @@ mod tests {
     }
 
     #[test]
+    fn a_hold_is_no_cycle_but_its_epoch_was_obeyed() {
+        let (dir, line) = (tempfile::tempdir().unwrap(), Arc::new(baton_model::example(3)));
+        let mut log = Log::start(dir.path().into(), line.clone(), GatewayId(0), BootId(1)).unwrap();
+        let hold = Record::Hold { epoch: Epoch(9), cycle: 1, input_age: Duration::ZERO };
+        log.write(host_time(), &hold).unwrap();
+
+        let logged = &files(&dir)[0][1];
+        assert_eq!([&logged["kind"], &logged["holder"]], ["hold", "b"]);
+        assert_eq!(last_epoch_obeyed(dir.path(), &line), Some(Epoch(9)));
+    }
+
+    #[test]
     fn every_file_begins_with_a_start_and_a_restart_begins_a_file() {
         let (dir, line) = (tempfile::tempdir().unwrap(), Arc::new(baton_model::example(3)));
         let start = |boot| Log::start(dir.path().into(), line.clone(), GatewayId(0), BootId(boot));
@@ -234,7 +259,7 @@ mod tests {
         humantime::parse_rfc3339(wall.as_str().unwrap()).unwrap();
         let expected = json!({
             "t": later.as_nanos() as u64, "kind": "cycle", "epoch": 9, "holder": "b", "cycle": 4,
-            "input_age_ms": 1.5, "values": [0.1, 100.0],
+            "revision": 1, "input_age_ms": 1.5, "values": [0.1, 100.0],
         });
         assert_eq!(files[1][1], expected);
     }

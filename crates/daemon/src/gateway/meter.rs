@@ -39,7 +39,7 @@ impl Meter {
             }
             Record::Rejected { why, count, .. } => self.vitals.rejections[why as usize] += count,
             Record::SafeState => self.vitals.safe_states += 1,
-            Record::Action { .. } | Record::WindowClosed { .. } => {}
+            Record::Hold { .. } | Record::Action { .. } | Record::WindowClosed { .. } => {}
         }
     }
 

@@ -7,7 +7,7 @@ use baton_audit::{Closure, FaultKind, Gap, LineReport, LogEvent, Records, State,
 use super::loops::Loops;
 use super::stage::{Phase, Run};
 use super::strikes::Strike;
-use crate::load::{Fate, WriteSample};
+use crate::load::{Fate, Tally, WriteSample};
 use crate::statistics::ms;
 
 const CYCLE_MS: f64 = 100.0;
@@ -32,6 +32,10 @@ pub(super) struct Samples {
     pub writes: Vec<WriteSample>,
     /// Those that went first to another copy than the holder, while it was being replaced.
     pub takeover_writes: Vec<WriteSample>,
+    pub recipes: Vec<WriteSample>,
+    /// Strikes that fell between a recipe's sending and its last answer.
+    pub recipes_in_flight: u64,
+    pub holds: u64,
 }
 
 /// The output gap of one strike.
@@ -46,7 +50,7 @@ pub(super) struct GapSample {
 /// The samples for each of the run's phases.
 pub(super) fn line(run: &Run, records: &Records, report: &LineReport) -> Vec<Samples> {
     let loops = Loops::of(records, &run.targets.loops);
-    let writes = &run.tallies[records.line.as_str()].writes;
+    let Tally { writes, recipes, .. } = &run.tallies[records.line.as_str()];
     let measure = |phase: &Phase| {
         let span = || phase.from..phase.until;
         let needless = report.needless_takeovers.iter().filter(|&&t| phase.contains(t));
@@ -59,6 +63,7 @@ pub(super) fn line(run: &Run, records: &Records, report: &LineReport) -> Vec<Sam
             responses: loops.responses(span()).into_iter().map(ms).collect(),
             back_to_serving: back_to_serving(records, phase),
             writes: writes.iter().filter(|write| phase.contains(write.due)).cloned().collect(),
+            recipes: recipes.iter().filter(|write| phase.contains(write.due)).cloned().collect(),
             ..Samples::default()
         };
         samples.count_cycles(records, phase);
@@ -83,6 +88,7 @@ impl Samples {
             for record in log.records.iter().filter(|record| phase.contains(record.t)) {
                 match record.event {
                     LogEvent::Cycle { input_age_ms, .. } => self.input_ages.push(input_age_ms),
+                    LogEvent::Hold { .. } => self.holds += 1,
                     LogEvent::WindowClosed { why: Closure::Expired, .. } => self.lease_lapses += 1,
                     _ => {}
                 }
@@ -98,6 +104,8 @@ impl Samples {
             fault: *first,
             gap,
         }));
+        let is_in_flight = |recipe: &WriteSample| (recipe.due..recipe.ended).contains(first);
+        self.recipes_in_flight += u64::from(self.recipes.iter().any(is_in_flight));
         let mut successors = report.takeovers().map(|(_, new)| new.first);
         let succeeded = successors.find(|t| t >= first).unwrap_or(Time::NEVER);
         let takeover = *first..succeeded.min(*first + LONGEST_TAKEOVER);

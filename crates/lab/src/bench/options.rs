@@ -9,6 +9,7 @@ use clap::{Args, ValueEnum, value_parser};
 use serde::Serialize;
 
 use crate::faults::{Direction, Far, NamedNetwork, NodeFault};
+use crate::load::Workload;
 
 /// The flags of `baton bench`.
 #[derive(Args, Clone, Debug, Serialize)]
@@ -36,6 +37,12 @@ pub struct Options {
     /// Run every case in a burst: ten times the sensor changes, writes and reads
     #[arg(long)]
     pub burst: bool,
+    /// Leave out the recipe of 2,400 points that each line gets once a minute
+    #[arg(long)]
+    pub no_recipe: bool,
+    /// Also send each line a recipe just before each fault
+    #[arg(long)]
+    pub recipe_in_flight: bool,
     /// Keep this many consoles open on each line, each streaming 100 points five times a second
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub watchers: usize,
@@ -108,6 +115,11 @@ pub enum Case {
 }
 
 impl Options {
+    /// What the clients ask, outside bursts.
+    pub(super) fn workload(&self) -> Workload {
+        Workload::standard().with_recipe(!self.no_recipe)
+    }
+
     /// The cases to run, with groups spelled out.
     pub(super) fn each_case(&self) -> Vec<Case> {
         let members = |&asked: &Case| {

@@ -67,7 +67,7 @@ pub struct CaseReport {
     pub seconds: f64,
     /// One sample for each line that was struck, in each round.
     pub gap_ms: Option<Distribution>,
-    /// The longest time between cycles at any gateway.
+    /// The longest time between computed commands at any gateway.
     pub longest_interval_ms: f64,
     /// The share of those times within 100 ± 20 ms, on the worst line.
     pub on_time_percent: f64,
@@ -75,6 +75,8 @@ pub struct CaseReport {
     pub lost_cycles: u64,
     /// The most that one gateway lost in a row.
     pub most_lost_in_a_row: u64,
+    /// Commands that only kept the outputs where they were, summed over gateways. They end no gap.
+    pub holds: u64,
     /// Windows that ended because their lease expired, summed over gateways.
     pub lease_lapses: u64,
     /// Changes of holder with no fault aimed at it.
@@ -93,10 +95,14 @@ pub struct CaseReport {
     pub back_to_serving_ms: Option<Distribution>,
     /// From the end of a burst until a line's copies had converged.
     pub convergence_ms: Option<Distribution>,
-    /// The workload's writes.
+    /// The workload's writes, without its recipes.
     pub writes: Writes,
     /// Those of them that went to other copies while the holder was being replaced.
     pub takeover_writes: Writes,
+    /// The recipes.
+    pub recipes: Writes,
+    /// How many faults came while a recipe was unanswered on their line.
+    pub recipes_in_flight: u64,
     /// The writes of a peak or an overload.
     pub pressure: Option<Pressed>,
     /// What the plant used, in cases without faults.
@@ -216,6 +222,7 @@ impl CaseReport {
             on_time_percent: on_time.fold(100.0, f64::min),
             lost_cycles: sum(|line| line.lost_cycles),
             most_lost_in_a_row: cycles_lost_in(longest),
+            holds: sum(|line| line.holds),
             lease_lapses: sum(|line| line.lease_lapses),
             needless_takeovers: needless,
             needless_takeovers_per_line_hour: needless as f64 * 3600.0
@@ -229,6 +236,8 @@ impl CaseReport {
             convergence_ms: Distribution::of(phase.convergence.iter().copied().map(ms)),
             writes: Writes::new(&writes),
             takeover_writes: Writes::new(&takeover_writes),
+            recipes: Writes::new(&lines.iter().flat_map(|line| &line.recipes).collect::<Vec<_>>()),
+            recipes_in_flight: sum(|line| line.recipes_in_flight),
             pressure: (!pressed.is_empty()).then(|| Pressed::new(&pressed, phase, seconds)),
             cost: phase.cost.clone(),
             machine_lateness_ms: Distribution::of(lateness.map(|(_, late)| ms(*late))),

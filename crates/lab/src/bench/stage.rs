@@ -91,7 +91,7 @@ impl Case {
 impl<'a> Stage<'a> {
     pub fn set(rig: &'a Rig, dir: &Path, options: &'a Options) -> Result<Self> {
         let (manifest, timing) = (rig.manifest(), options.plant.timing());
-        let start = || Load::start(manifest, dir, timing, Workload::standard(), options.seed);
+        let start = || Load::start(manifest, dir, timing, options.workload(), options.seed);
         // Real clients have machines of their own. Ours would wait behind a bursting plant's threads.
         let has_burst = options.burst || options.each_case().contains(&Case::Burst);
         let load = if has_burst { with_priority(Priority::Clients, start) } else { start() }?;
@@ -205,7 +205,7 @@ impl<'a> Stage<'a> {
 
     fn set_burst(&self, is_on: bool) -> Result<()> {
         let factor = if is_on { BURST_FACTOR } else { 1.0 };
-        self.load.set_workload(Workload::standard().times(factor));
+        self.load.set_workload(self.options.workload().times(factor));
         self.load.set_everywhere(BURST, factor)
     }
 

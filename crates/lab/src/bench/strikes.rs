@@ -21,6 +21,9 @@ const AFTERMATH: Duration = Duration::from_secs(5);
 const STAGGER: Duration = Duration::from_secs(5);
 /// For every thread to be waiting when the moment comes.
 const LEAD: Duration = Duration::from_millis(200);
+/// A recipe that is to be in flight is sent up to this long before the fault, so that faults meet it
+/// at every stage. A healthy line takes about as long to save one.
+const RECIPE_LEAD: Duration = Duration::from_millis(20);
 /// A line whose last cycle is older than this has no holder to strike.
 const RECENT: Duration = Duration::from_millis(500);
 
@@ -42,7 +45,9 @@ impl Stage<'_> {
         let outcomes: Vec<_> = thread::scope(|scope| {
             let spawn = |line| {
                 let at = start + spread.mul_f64(rng.f64());
-                scope.spawn(move || self.strike_and_mend(case, line, at))
+                let has_recipe = self.options.recipe_in_flight;
+                let recipe_at = has_recipe.then(|| at - RECIPE_LEAD.mul_f64(rng.f64()));
+                scope.spawn(move || self.strike_and_mend(case, line, at, recipe_at))
             };
             let threads: Vec<_> = lines.into_iter().map(spawn).collect();
             threads
@@ -56,9 +61,19 @@ impl Stage<'_> {
         endings.into_iter().collect()
     }
 
-    fn strike_and_mend(&self, case: Case, line: &str, at: Time) -> (Option<Strike>, Result<()>) {
+    fn strike_and_mend(
+        &self,
+        case: Case,
+        line: &str,
+        at: Time,
+        recipe_at: Option<Time>,
+    ) -> (Option<Strike>, Result<()>) {
         // Catch up with the logs first, so that the last look is quick.
         self.log_tails.latest(line);
+        if let Some(recipe_at) = recipe_at {
+            sleep(recipe_at - clock::now());
+            self.load.send_recipe(line);
+        }
         sleep(at - clock::now());
         let holder = match self.holder(line) {
             Ok(holder) => holder,

@@ -4,8 +4,8 @@ use std::fmt::{self, Formatter};
 
 use baton_audit::Status;
 
-use super::options::typed;
-use super::report::{CaseReport, Pressed, Report};
+use super::options::{Case, typed};
+use super::report::{CaseReport, Pressed, Report, Writes};
 use crate::machine::CROWDED_PERCENT;
 use crate::statistics::Distribution;
 
@@ -18,8 +18,13 @@ impl fmt::Display for Report {
             write_row(f, "faults", ["n", "gap", "bump%", "write", "failed", "serving", "late"])?;
             struck.iter().try_for_each(|case| case.write_row(f))?;
             let needless: u64 = struck.iter().map(|case| case.needless_takeovers).sum();
-            writeln!(f, "needless takeovers meanwhile: {needless}")?;
+            let holds: u64 = struck.iter().map(|case| case.holds).sum();
+            writeln!(
+                f,
+                "needless takeovers meanwhile: {needless}; commands that only held: {holds}"
+            )?;
         }
+        self.cases.iter().try_for_each(|case| case.write_recipes(f))?;
         if let Some(Distribution { count, p50, p99, max, .. }) = self.failure_gap_ms {
             writeln!(
                 f,
@@ -30,7 +35,8 @@ impl fmt::Display for Report {
         if let count @ 1.. = crowded.count() {
             writeln!(f, "warning: the machine had no core to spare in {count} of the cases")?;
         }
-        self.write_verdict(f)
+        self.write_verdict(f)?;
+        self.write_last_line(f)
     }
 }
 
@@ -45,6 +51,8 @@ impl Report {
             (options.stagger, "staggered"),
             (options.dead_gateway, "a dead gateway"),
             (options.burst, "in a burst"),
+            (options.no_recipe, "no recipe"),
+            (options.recipe_in_flight, "a recipe in flight"),
             (options.modbus, "over Modbus"),
             (options.scrape, "scraped"),
         ];
@@ -66,7 +74,22 @@ impl Report {
         }
         let held: Vec<_> = with(Status::Held).map(|(promise, _)| format!("{promise:?}")).collect();
         let verdict = if self.is_clean() { "clean" } else { "FAILED, so no figure counts" };
-        write!(f, "audit: {verdict}; held: {}", held.join(" "))
+        writeln!(f, "audit: {verdict}; held: {}", held.join(" "))
+    }
+
+    /// The figures by which versions are compared, for whoever keeps only the end of the output.
+    fn write_last_line(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        write!(
+            f,
+            "result: {}, gap {} ms",
+            typed(&self.options.network),
+            spread(self.failure_gap_ms)
+        )?;
+        let steady = self.cases.iter().filter(|case| case.case == Case::Steady);
+        for cost in steady.filter_map(|case| case.cost.as_ref()) {
+            write!(f, ", {:.3} cores, {:.0} MiB", cost.cores, cost.pss_mib)?;
+        }
+        write!(f, ", {}", if self.is_clean() { "clean" } else { "FAILED" })
     }
 }
 
@@ -107,6 +130,24 @@ impl CaseReport {
         if let Some(cost) = &self.cost {
             write!(f, "\n  cost {:.3} cores ({:.3} copies), ", cost.cores, cost.copy_cores)?;
             write!(f, "{:.0} MiB ({:+.0})", cost.pss_mib, cost.pss_growth_mib)?;
+        }
+        writeln!(f)
+    }
+
+    fn write_recipes(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Writes { saved_ms, failed, .. } = self.recipes;
+        let saved = saved_ms.map_or(0, |times| times.count);
+        if saved + failed == 0 {
+            return Ok(());
+        }
+        write!(
+            f,
+            "recipes, {}: {saved} saved in {}, {failed} failed",
+            self.case,
+            spread(saved_ms)
+        )?;
+        if self.gap_ms.is_some() {
+            write!(f, ", {} in flight at a fault", self.recipes_in_flight)?;
         }
         writeln!(f)
     }

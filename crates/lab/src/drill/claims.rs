@@ -96,7 +96,9 @@ fn cycles_backward(log: &[LogRecord]) -> impl Iterator<Item = &LogRecord> {
 
 fn sender(record: &LogRecord) -> Option<&str> {
     match &record.event {
-        LogEvent::Cycle { holder, .. } | LogEvent::Action { holder, .. } => Some(holder),
+        LogEvent::Cycle { holder, .. }
+        | LogEvent::Hold { holder, .. }
+        | LogEvent::Action { holder, .. } => Some(holder),
         _ => None,
     }
 }

@@ -41,6 +41,8 @@ pub struct Drill {
     pub network: Option<Network>,
     /// The clients' requests, as a multiple of the standard load.
     pub load: u8,
+    /// Whether each line also gets a recipe once a minute.
+    pub has_recipe: bool,
     /// The seed of all that is left to chance, except the machine's own timing.
     pub seed: u64,
     /// The plant.

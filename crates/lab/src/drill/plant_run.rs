@@ -58,7 +58,8 @@ impl<'a> PlantRun<'a> {
         let manifest = init::init(&drill.dir, &drill.plant, &drill.binary)?;
         let rig = Rig::start(sandbox, &drill.dir, manifest, true)?;
         rig.injector.seed(drill.seed);
-        let workload = Workload::standard().with_actions().times(drill.load.into());
+        let standard = Workload::standard().with_recipe(drill.has_recipe);
+        let workload = standard.with_actions().times(drill.load.into());
         Ok(Self {
             log_tails: LogTails::new(rig.manifest()),
             load: Load::start(

@@ -51,7 +51,7 @@ pub struct Scenario {
 
 /// A network by name or in figures.
 #[derive(Clone, Copy, Debug, Deserialize)]
-#[serde(untagged, expecting = "expected healthy, busy, congested, or a table of conditions")]
+#[serde(untagged, expecting = "expected healthy, busy, lossy, congested, or a table of conditions")]
 pub enum Network {
     /// By name.
     Named(NamedNetwork),

@@ -52,7 +52,7 @@ impl Clients {
         first.iter().chain(later)
     }
 
-    pub async fn write(&self, order: Order<'_>, rng: &mut Rng) {
+    pub async fn write(&self, order: Order<'_>, rng: &mut Rng) -> WriteSample {
         let copies: Vec<_> = self.in_turn(rng).collect();
         let mut fate = Fate::Unanswered;
         for copy in &copies[..if order.is_pressure { 1 } else { copies.len() }] {
@@ -67,7 +67,7 @@ impl Clients {
         }
         let Order { due, is_pressure, .. } = order;
         let (copy, ended) = (copies[0].name.clone(), clock::now());
-        self.tally().writes.push(WriteSample { copy, due, ended, fate, is_pressure });
+        WriteSample { copy, due, ended, fate, is_pressure }
     }
 
     pub async fn write_at(&self, copy: &Lookout, values: &[(&Name, f64)]) -> Fate {

@@ -13,13 +13,14 @@ use tokio::runtime::Handle;
 
 use super::clients::{Clients, Order};
 use super::tally::{Fate, WriteSample};
-use super::targets::RECIPE;
+use super::targets::GROUP;
 use super::workload::Workload;
 use crate::clock;
 
 /// One write in this many steps a setpoint, for the measure "setpoint to actuator".
 const WRITES_PER_STEP: usize = 25;
 const IDLE_NAP: Duration = Duration::from_millis(20);
+const RECIPE_EVERY: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy)]
 pub(super) enum Request {
@@ -29,6 +30,7 @@ pub(super) enum Request {
     },
     /// The line's step with this number.
     Step(usize),
+    Recipe,
     Read,
     Dose,
 }
@@ -67,6 +69,7 @@ fn lock(workload: &Mutex<Option<Workload>>) -> MutexGuard<'_, Option<Workload>> 
 fn run(lines: &[Arc<Clients>], shared: &Mutex<Option<Workload>>, runtime: &Handle, mut rng: Rng) {
     let mut writes = vec![0; lines.len()];
     let mut due = clock::now();
+    let mut recipes = Recipes::new(lines.len(), due, rng.clone().fork());
     loop {
         let Some(workload) = *lock(shared) else { return };
         if workload.total() == 0.0 {
@@ -80,7 +83,38 @@ fn run(lines: &[Arc<Clients>], shared: &Mutex<Option<Workload>>, runtime: &Handl
             let line = rng.usize(..lines.len());
             let request = choose(workload, &mut writes[line], &mut rng);
             send(&lines[line], request, due, runtime, rng.fork());
+            if let Some(line) = recipes.take_due(due).filter(|_| workload.has_recipe) {
+                send(&lines[line], Request::Recipe, due, runtime, recipes.rng.fork());
+            }
         }
+    }
+}
+
+/// Whose turn it is for a recipe. Turns are evenly spaced, so that a short run gets its fair share.
+struct Recipes {
+    lines: usize,
+    spacing: Duration,
+    next_line: usize,
+    next_due: Time,
+    /// Apart from the other requests', which are thus the same with recipes and without.
+    rng: Rng,
+}
+
+impl Recipes {
+    fn new(lines: usize, now: Time, mut rng: Rng) -> Self {
+        let spacing = RECIPE_EVERY / lines as u32;
+        Self { lines, spacing, next_line: 0, next_due: now + spacing.mul_f64(rng.f64()), rng }
+    }
+
+    /// The line whose turn has come. Turns that passed while the clients were idle are skipped.
+    fn take_due(&mut self, now: Time) -> Option<usize> {
+        let mut line = None;
+        while self.next_due <= now {
+            line = Some(self.next_line);
+            self.next_line = (self.next_line + 1) % self.lines;
+            self.next_due = self.next_due + self.spacing;
+        }
+        line
     }
 }
 
@@ -101,7 +135,7 @@ fn choose(workload: Workload, writes: &mut usize, rng: &mut Rng) -> Request {
     if writes.is_multiple_of(WRITES_PER_STEP) {
         return Request::Step(*writes / WRITES_PER_STEP - 1);
     }
-    let size = if rng.f64() < workload.recipe_share { RECIPE } else { 1 };
+    let size = if rng.f64() < workload.group_share { GROUP } else { 1 };
     Request::Write { size, is_pressure: false }
 }
 
@@ -127,13 +161,21 @@ pub(super) async fn perform(clients: &Clients, request: Request, due: Time, rng:
     match request {
         Request::Write { size, is_pressure } => {
             let settings = targets.draw_settings(size, rng);
-            clients.write(Order { settings, offset: 0.0, due, is_pressure }, rng).await;
+            let write = clients.write(Order { settings, offset: 0.0, due, is_pressure }, rng).await;
+            clients.tally().writes.push(write);
         }
         Request::Step(number) => {
             let (round, probe) = (number / targets.probes.len(), number % targets.probes.len());
             let settings = &targets.probes[probe..=probe];
             let offset = if round.is_multiple_of(2) { settings[0].step() } else { 0.0 };
-            clients.write(Order { settings, offset, due, is_pressure: false }, rng).await;
+            let order = Order { settings, offset, due, is_pressure: false };
+            let write = clients.write(order, rng).await;
+            clients.tally().writes.push(write);
+        }
+        Request::Recipe => {
+            let order = Order { settings: &targets.recipe, offset: 0.0, due, is_pressure: false };
+            let write = clients.write(order, rng).await;
+            clients.tally().recipes.push(write);
         }
         Request::Read => clients.read(rng).await,
         Request::Dose => clients.dose(rng).await,
@@ -143,9 +185,25 @@ pub(super) async fn perform(clients: &Clients, request: Request, due: Time, rng:
 fn shed(clients: &Clients, request: Request, due: Time) {
     let mut tally = clients.tally();
     tally.shed += 1;
-    if let Request::Write { .. } | Request::Step(_) = request {
-        let is_pressure = matches!(request, Request::Write { is_pressure: true, .. });
-        let (copy, fate) = (Default::default(), Fate::Shed);
-        tally.writes.push(WriteSample { copy, due, ended: due, fate, is_pressure });
+    let is_pressure = matches!(request, Request::Write { is_pressure: true, .. });
+    let (copy, fate) = (Default::default(), Fate::Shed);
+    let write = WriteSample { copy, due, ended: due, fate, is_pressure };
+    match request {
+        Request::Write { .. } | Request::Step(_) => tally.writes.push(write),
+        Request::Recipe => tally.recipes.push(write),
+        Request::Read | Request::Dose => {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_line_gets_one_recipe_a_minute() {
+        let (mut recipes, mut counts) = (Recipes::new(7, Time(0), Rng::with_seed(1)), [0; 7]);
+        let three_minutes = (1..=18_000).map(|tick| Time(0) + Duration::from_millis(10) * tick);
+        three_minutes.filter_map(|now| recipes.take_due(now)).for_each(|line| counts[line] += 1);
+        assert_eq!(counts, [3; 7]);
     }
 }

@@ -50,6 +50,12 @@ impl Load {
         saved as f64 / span.as_secs_f64()
     }
 
+    /// Sends a line a recipe out of turn, and does not wait for the answer.
+    pub fn send_recipe(&self, line: &str) {
+        let (runtime, rng) = (self.runtime.handle(), self.fork_rng());
+        pacer::send(self.line(line), Request::Recipe, clock::now(), runtime, rng);
+    }
+
     /// Reads every point that the load may have written at one copy, and says whether it answered.
     pub fn probe(&self, line: &str, copy: &str) -> bool {
         let clients = self.line(line);

@@ -7,8 +7,10 @@ const MAX_EVIDENCE: usize = 5;
 /// How one line's clients fared. Whether the answers were true is for the audit to say.
 #[derive(Clone, Debug, Default)]
 pub struct Tally {
-    /// Every write, with its retries.
+    /// Every write but the recipes, with its retries.
     pub writes: Vec<WriteSample>,
+    /// Every recipe, with its retries.
+    pub recipes: Vec<WriteSample>,
     /// Reads that some copy answered.
     pub reads: u64,
     /// Reads that none did.

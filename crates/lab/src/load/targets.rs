@@ -9,8 +9,10 @@ use fastrand::Rng;
 
 const ZIPF_EXPONENT: f64 = 0.99;
 const POINTS_PER_READ: usize = 100;
-/// Reads take settings in the same groups as recipes do, so that they would see half a recipe.
-pub(super) const RECIPE: usize = 5;
+/// Reads take settings in the same groups as writes do, so that they would see half a batch.
+pub(super) const GROUP: usize = 5;
+/// The points of a recipe: all the parameters of a line of the usual size. A smaller line has fewer.
+const RECIPE_POINTS: usize = 2400;
 /// The generated points that take any value, and that no block reads.
 const PARAMETER_TAG: &str = "-RCP";
 /// The generated loops that get steps: they are quick, and disturb no other.
@@ -25,6 +27,8 @@ pub struct Targets {
     pub(super) settings: Vec<Setting>,
     /// Setpoints that are only ever stepped, so that each step can be found at the actuator.
     pub(super) probes: Vec<Setting>,
+    /// The parameters that a recipe sets.
+    pub(super) recipe: Vec<Setting>,
     /// Measured and computed points, the most wanted first.
     pub(super) live: Vec<Name>,
     /// Actuators that take actions.
@@ -36,6 +40,7 @@ pub struct Targets {
 }
 
 /// A written point, and the values that it may be given.
+#[derive(Clone)]
 pub(super) struct Setting {
     pub name: Name,
     low: f64,
@@ -82,11 +87,13 @@ impl Targets {
             "the load is made for the lines that `baton init` writes"
         );
         dosers.first().context("the line has no actuator that takes actions")?;
+        let parameters = settings.iter().filter(|setting| setting.name.contains(PARAMETER_TAG));
+        let recipe = parameters.take(RECIPE_POINTS).cloned().collect();
         let mut rng = Rng::with_seed(0);
         rng.shuffle(&mut settings);
         rng.shuffle(&mut live);
         let (setting_ranks, live_ranks) = (Zipf::new(settings.len()), Zipf::new(live.len()));
-        Ok(Self { settings, probes, live, dosers, loops, setting_ranks, live_ranks })
+        Ok(Self { settings, probes, recipe, live, dosers, loops, setting_ranks, live_ranks })
     }
 
     /// Whether each write of this setpoint is a step of 5% of its span, up and down by turns.
@@ -104,7 +111,7 @@ impl Targets {
     pub(super) fn draw_read(&self, rng: &mut Rng) -> [BTreeSet<&Name>; 2] {
         let (mut written, mut live) = (BTreeSet::new(), BTreeSet::new());
         while written.len() < POINTS_PER_READ / 2 {
-            written.extend(self.draw_settings(RECIPE, rng).iter().map(|setting| &setting.name));
+            written.extend(self.draw_settings(GROUP, rng).iter().map(|setting| &setting.name));
         }
         while written.len() + live.len() < POINTS_PER_READ {
             live.insert(&self.live[self.live_ranks.draw(rng)]);

@@ -5,27 +5,35 @@
 pub struct Workload {
     /// Writes a second.
     pub writes: f64,
-    /// The share of those that are a recipe of several points, and not one setpoint.
-    pub recipe_share: f64,
+    /// The share of those that are a group of several points, and not one setpoint.
+    pub group_share: f64,
     /// Reads a second, of 100 points each.
     pub reads: f64,
     /// One-shot actions a second.
     pub actions: f64,
+    /// Whether, beside those, the line gets a recipe once a minute: all its parameters in one batch.
+    pub has_recipe: bool,
 }
 
 impl Workload {
     /// A little above what a large commercial controller is rated for.
     pub fn standard() -> Self {
-        Self { writes: 50.0, reads: 10.0, ..Self::default() }
+        Self { writes: 50.0, reads: 10.0, has_recipe: true, ..Self::default() }
     }
 
     /// Also puts the promises about actions and batches to the test.
     #[must_use]
     pub fn with_actions(self) -> Self {
-        Self { actions: 1.0, recipe_share: 0.2, ..self }
+        Self { actions: 1.0, group_share: 0.2, ..self }
     }
 
-    /// The same mix, at a multiple of the rate.
+    /// The same, with the recipe or without.
+    #[must_use]
+    pub fn with_recipe(self, has_recipe: bool) -> Self {
+        Self { has_recipe, ..self }
+    }
+
+    /// The same mix, at a multiple of the rate. Recipes come no more often.
     #[must_use]
     pub fn times(self, factor: f64) -> Self {
         let [writes, reads, actions] = [self.writes, self.reads, self.actions].map(|r| r * factor);

@@ -10,7 +10,7 @@ use baton_admin::init;
 use baton_admin::manifest::Manifest;
 use serde::Serialize;
 
-use crate::load::{Fate, Load, Tally, Workload};
+use crate::load::{Fate, Load, Tally, Workload, WriteSample};
 use crate::statistics::{Distribution, ms};
 
 /// How long a line may take to be whole, before the load and after it.
@@ -39,6 +39,10 @@ pub struct Summary {
     pub saved_ms: Option<Distribution>,
     /// Writes that no copy saved.
     pub failed_writes: usize,
+    /// The same as `saved_ms`, for the recipes, which it leaves out.
+    pub recipe_saved_ms: Option<Distribution>,
+    /// Recipes that no copy saved.
+    pub failed_recipes: usize,
     /// Reads that some copy answered.
     pub reads: u64,
     /// Reads that none did.
@@ -71,12 +75,19 @@ impl Visit<'_> {
 
 impl Summary {
     fn of(tallies: &[Tally]) -> Self {
-        let writes = tallies.iter().flat_map(|tally| &tally.writes);
-        let (saved, failed): (Vec<_>, Vec<_>) = writes.partition(|w| w.fate == Fate::Saved);
+        let outcome = |of: fn(&Tally) -> &[WriteSample]| {
+            let writes = tallies.iter().flat_map(of);
+            let (saved, failed): (Vec<_>, Vec<_>) = writes.partition(|w| w.fate == Fate::Saved);
+            (Distribution::of(saved.iter().map(|write| ms(write.ended - write.due))), failed.len())
+        };
+        let (saved_ms, failed_writes) = outcome(|tally| &tally.writes);
+        let (recipe_saved_ms, failed_recipes) = outcome(|tally| &tally.recipes);
         let sum = |count: fn(&Tally) -> u64| tallies.iter().map(count).sum();
         Self {
-            saved_ms: Distribution::of(saved.iter().map(|write| ms(write.ended - write.due))),
-            failed_writes: failed.len(),
+            saved_ms,
+            failed_writes,
+            recipe_saved_ms,
+            failed_recipes,
             reads: sum(|tally| tally.reads),
             failed_reads: sum(|tally| tally.failed_reads),
             shed: sum(|tally| tally.shed),
@@ -87,12 +98,14 @@ impl Summary {
 
 impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        if let Some(Distribution { count, p50, p99, max, .. }) = self.saved_ms {
-            writeln!(f, "saved {count} writes: p50 {p50:.1} p99 {p99:.1} max {max:.1} ms")?;
+        for (what, times) in [("writes", self.saved_ms), ("recipes", self.recipe_saved_ms)] {
+            if let Some(Distribution { count, p50, p99, max, .. }) = times {
+                writeln!(f, "saved {count} {what}: p50 {p50:.1} p99 {p99:.1} max {max:.1} ms")?;
+            }
         }
-        let Self { failed_writes, reads, failed_reads, shed, .. } = self;
-        write!(f, "reads {reads}; failed: {failed_writes} writes, {failed_reads} reads; ")?;
-        write!(f, "never sent: {shed}")?;
+        let Self { failed_writes, failed_recipes, reads, failed_reads, shed, .. } = self;
+        write!(f, "reads {reads}; failed: {failed_writes} writes, {failed_recipes} recipes, ")?;
+        write!(f, "{failed_reads} reads; never sent: {shed}")?;
         self.problems.iter().try_for_each(|problem| write!(f, "\nPROBLEM {problem}"))
     }
 }

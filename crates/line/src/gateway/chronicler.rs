@@ -1,5 +1,6 @@
 //! A gateway's memory of who has driven it. Only a gateway sees both ends of a gap on one clock, so
-//! it keeps the record and tells the copies. Nothing is decided by it.
+//! it keeps the record and tells the copies. Nothing is decided by it. Only computed commands count:
+//! one that keeps the outputs where they are ends no gap.
 
 use std::collections::VecDeque;
 use std::time::Duration;

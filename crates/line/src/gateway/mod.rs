@@ -197,13 +197,16 @@ impl Gateway {
         self.drain_gate();
         match admission {
             Ok(Admission::Obey(input_age)) => {
-                self.chronicler.obeyed(now.local, epoch, cause);
                 let is_current = self.outdated.is_none_or(|scan| scan.precedes(warrant.scan));
-                let outputs = outputs.filter(|_| is_current);
-                let moves = outputs.map(|outputs| self.actuators.command(now.local, outputs));
+                let cycle = warrant.cycle;
+                let Some(outputs) = outputs.filter(|_| is_current) else {
+                    return self.log_and_move(Record::Hold { epoch, cycle, input_age });
+                };
+                self.chronicler.obeyed(now.local, epoch, cause);
+                let moves = self.actuators.command(now.local, outputs);
                 let values = self.actuators.outputs();
-                self.log_and_move(Record::Cycle { epoch, cycle: warrant.cycle, input_age, values });
-                self.retreat(moves.unwrap_or_default());
+                self.log_and_move(Record::Cycle { epoch, cycle, input_age, values });
+                self.retreat(moves);
             }
             Ok(Admission::Repeat) => {}
             Err(why) => {

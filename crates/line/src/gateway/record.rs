@@ -10,8 +10,10 @@ use baton_model::{Action, CopyId, Epoch, LocalTime};
 #[derive(Clone, Debug, PartialEq)]
 #[allow(missing_docs, reason = "the fields are those of the log's format")]
 pub enum Record {
-    /// An accepted command, with the outputs that it led to.
+    /// An accepted command that was computed from a scan, with the outputs that it led to.
     Cycle { epoch: Epoch, cycle: u64, input_age: Duration, values: Vec<f32> },
+    /// An accepted command that only kept the outputs where they were. It ends no gap.
+    Hold { epoch: Epoch, cycle: u64, input_age: Duration },
     /// An accepted one-shot action.
     Action { epoch: Epoch, action: Action },
     /// The end of a window.

@@ -189,7 +189,7 @@ impl Stage {
         }
     }
 
-    /// When one gateway accepted commands, and in which epochs.
+    /// When one gateway accepted computed commands, and in which epochs.
     pub fn commands(&self, at: GatewayId) -> impl DoubleEndedIterator<Item = (Duration, Epoch)> {
         self.log.iter().filter_map(move |(time, gateway, record)| match record {
             Record::Cycle { epoch, .. } if *gateway == at => Some((*time, *epoch)),
@@ -203,8 +203,10 @@ impl Stage {
 
     /// Whoever was obeyed in the last cycle or so.
     pub fn holder(&self) -> Option<CopyId> {
-        let last =
-            self.line.roster().gateway_ids().filter_map(|g| self.commands(g).next_back()).max();
+        let last = self.log.iter().rev().find_map(|(time, _, record)| match *record {
+            Record::Cycle { epoch, .. } | Record::Hold { epoch, .. } => Some((*time, epoch)),
+            _ => None,
+        });
         last.filter(|&(time, _)| self.time - time < ms(150)).map(|(_, epoch)| epoch.owner())
     }
 
@@ -303,7 +305,10 @@ impl Stage {
                     gateway.handle_fence_saved(fence);
                 }
                 GatewayEffect::Log(record) => {
-                    if let Record::Cycle { epoch, .. } | Record::Action { epoch, .. } = record {
+                    if let Record::Cycle { epoch, .. }
+                    | Record::Hold { epoch, .. }
+                    | Record::Action { epoch, .. } = record
+                    {
                         assert!(epoch >= self.newest_obeyed, "{id:?} went back to {epoch}");
                         self.newest_obeyed = epoch;
                     }

@@ -13,7 +13,7 @@ use crate::setup::{SPAN, STATION, Tank, VALVE};
 /// How far a takeover may move a loop's output, in percent of span.
 const MOST_BUMP: f32 = 1.0;
 
-/// A command that a gateway accepted.
+/// A computed command that a gateway accepted.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Accepted {
     /// When.

@@ -11,7 +11,7 @@ impl Judge {
     pub fn logged(&mut self, t: Time, gateway: GatewayId, record: Record, outputs: &[f32]) {
         self.watch_outputs(t, gateway, &record, outputs);
         match record {
-            Record::Cycle { epoch, .. } => {
+            Record::Cycle { epoch, .. } | Record::Hold { epoch, .. } => {
                 self.lost_since_token.retain(|&token, _| epoch.is_token() || token > epoch);
                 self.windows.insert(gateway, epoch);
             }
@@ -25,6 +25,11 @@ impl Judge {
                 cycle,
                 input_age_ms: input_age.as_secs_f64() * 1e3,
                 values,
+            },
+            Record::Hold { epoch, cycle, .. } => LogEvent::Hold {
+                epoch: epoch.0,
+                holder: self.name(epoch.owner()),
+                cycle: Some(cycle),
             },
             Record::Action { epoch, action: Action { id, actuator, value, duration, .. } } => {
                 LogEvent::Action {

@@ -82,7 +82,7 @@ impl Path {
                 Rejection::StaleInputs => Self::RejectedStaleInputs,
                 _ => return None,
             },
-            Record::Cycle { .. } => return None,
+            Record::Cycle { .. } | Record::Hold { .. } => return None,
         })
     }
 

@@ -186,7 +186,9 @@ impl World {
                     }
                     _ => trace!(self, Story, Some(node), "{record:?}"),
                 }
-                if let (Record::Cycle { epoch, .. }, true) = (&record, decided == self.now) {
+                if let Record::Cycle { epoch, .. } | Record::Hold { epoch, .. } = &record
+                    && decided == self.now
+                {
                     let others = self.line.roster().gateway_ids();
                     let awake =
                         others.filter(|&other| self.hosts[self.position(other)].is_up_to_date());

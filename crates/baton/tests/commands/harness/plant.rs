@@ -88,7 +88,9 @@ impl Plant {
     /// The epoch and holder of every command that a gateway has accepted.
     pub fn commands(&self, gateway: &str) -> Vec<(u64, String)> {
         let command = |event| match event {
-            LogEvent::Cycle { epoch, holder, .. } => Some((epoch, holder.to_string())),
+            LogEvent::Cycle { epoch, holder, .. } | LogEvent::Hold { epoch, holder, .. } => {
+                Some((epoch, holder.to_string()))
+            }
             _ => None,
         };
         self.log(gateway).into_iter().filter_map(command).collect()
@@ -115,7 +117,12 @@ impl Plant {
         load.settle().unwrap();
         for tally in load.finish().unwrap().values() {
             assert!(tally.nonsense.is_empty(), "{:?}", tally.nonsense);
-            let unsaved = tally.writes.iter().filter(|write| write.fate != Fate::Saved).count();
+            let unsaved = tally
+                .writes
+                .iter()
+                .chain(&tally.recipes)
+                .filter(|write| write.fate != Fate::Saved)
+                .count();
             assert!(unsaved == 0 && !tally.writes.is_empty(), "{unsaved} writes were not saved");
         }
         let report = baton_audit::audit_paths(&[dir], &Default::default()).unwrap();

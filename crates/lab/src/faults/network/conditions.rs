@@ -39,6 +39,8 @@ pub enum NamedNetwork {
     Healthy,
     /// 1% loss, up to 20 ms of jitter, and a 200 ms blackout each minute
     Busy,
+    /// 10% of datagrams lost, each independently, and no delay
+    Lossy,
     /// 10% loss in bursts, 30 ms of mean delay, and one short queue for all lines
     Congested,
 }
@@ -49,6 +51,7 @@ impl NamedNetwork {
         match self {
             Self::Healthy => None,
             Self::Busy => Some(Conditions::busy()),
+            Self::Lossy => Some(Conditions::lossy()),
             Self::Congested => Some(Conditions::congested()),
         }
     }
@@ -58,6 +61,11 @@ impl Conditions {
     /// A little loss and jitter, and a ring that reconverges once a minute.
     pub fn busy() -> Self {
         Self { loss_percent: 1.0, jitter_ms: 20.0, blackout_ms: 200.0, ..Self::default() }
+    }
+
+    /// Heavy loss and nothing else, which a message of many datagrams seldom gets through whole.
+    pub fn lossy() -> Self {
+        Self { loss_percent: 10.0, ..Self::default() }
     }
 
     /// Heavy loss in bursts, long delays, and hardly more bandwidth than the plant needs.
