@@ -1,7 +1,7 @@
 //! Whether an authentic message names only nodes and epochs that this line can have. Those that do
 //! not are dropped, so that a bug in one node cannot crash the others.
 
-use baton_model::{GatewayId, Gateways, Roster};
+use baton_model::{Epoch, GatewayId, Gateways, Roster};
 
 use crate::{Lease, Message, Quote, Report, Terms};
 
@@ -34,6 +34,28 @@ impl Message {
             | Self::Outranked(epoch)
             | Self::TokenRefused { epoch, .. }
             | Self::Invite { epoch, .. } => roster.could_draw(*epoch),
+        }
+    }
+
+    /// The highest epoch in it, which must be within its recipient's horizon.
+    pub(crate) fn highest_epoch(&self) -> Epoch {
+        match self {
+            Self::Recall { .. } | Self::Probe => Epoch::NONE,
+            Self::Memory { memory, .. } => memory.epoch().unwrap_or_default(),
+            Self::Canvass(canvass) => canvass.accused,
+            Self::Echo(report) => report.quote.fence,
+            Self::Fence(certificate) => certificate.body,
+            Self::Renew { lease, .. } | Self::Cosign { lease, .. } => {
+                lease.quotes.iter().map(|quote| quote.fence).fold(lease.epoch, Epoch::max)
+            }
+            Self::Backing { promised: epoch, .. }
+            | Self::Claim(epoch)
+            | Self::Doubt(epoch)
+            | Self::Promise { epoch, .. }
+            | Self::Vote { epoch, .. }
+            | Self::Outranked(epoch)
+            | Self::TokenRefused { epoch, .. }
+            | Self::Invite { epoch, .. } => *epoch,
         }
     }
 }

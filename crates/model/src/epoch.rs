@@ -25,9 +25,14 @@ impl Epoch {
     /// The last generation whose epochs stay below 2^53, so that JSON carries them exactly.
     pub const LAST_GENERATION: u32 = (1 << (53 - GENERATION_SHIFT)) - 1;
 
+    /// The lowest epoch of a generation.
+    pub const fn of_generation(generation: u32) -> Self {
+        Self((generation as u64) << GENERATION_SHIFT)
+    }
+
     /// The epoch of a token that opens `generation` for `survivor`.
     pub fn of_token(generation: u32, survivor: CopyId) -> Self {
-        Self(u64::from(generation) << GENERATION_SHIFT | u64::from(survivor.0))
+        Self(Self::of_generation(generation).0 | u64::from(survivor.0))
     }
 
     /// The epoch of `copy` in the round after this one.

@@ -141,7 +141,7 @@ impl Stamp {
 
     /// The earliest stamp after this one.
     pub fn next(self) -> Self {
-        Self { micros: self.micros + 1, ..self }
+        Self { micros: self.micros.saturating_add(1), ..self }
     }
 
     /// Whether the same life of the same process issued this stamp before `other`.

@@ -13,7 +13,7 @@ use crate::version::mix;
 const LIFE_BITS: u32 = 32;
 
 /// The highest bits are a token's generation, which leaves room for 32,768 lives between two tokens.
-const GENERATION_SHIFT: u32 = Epoch::LAST_GENERATION.leading_zeros() + u32::BITS;
+pub(crate) const GENERATION_SHIFT: u32 = Epoch::LAST_GENERATION.leading_zeros() + u32::BITS;
 
 /// Spreads one gateway's readings to every copy, and remembers the copies' log positions so that
 /// one which returns with an old disk is found out.

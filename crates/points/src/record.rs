@@ -76,6 +76,11 @@ impl Label {
         self.position = (self.position + 1).min(self.position | (STEP - 1));
     }
 
+    /// Whether a log can have come so far, and so has room to go on.
+    pub fn is_possible(&self) -> bool {
+        self.remembered.iter().chain([&self.position]).all(|&position| position < 1 << 63)
+    }
+
     /// The loss that has yet to be made good, if any.
     pub fn loss(&self) -> Option<Loss> {
         self.mark.filter(|&mark| mark != Loss::Mended)

@@ -68,5 +68,6 @@ impl EpochFile {
 fn read(path: &Path) -> Option<(String, Epoch)> {
     let text = checked::read(path)?;
     let (owner, epoch) = text.rsplit_once(' ')?;
-    Some((owner.to_owned(), Epoch(epoch.parse().ok()?)))
+    let epoch = Epoch(epoch.parse().ok()?);
+    (epoch < Epoch::of_generation(Epoch::LAST_GENERATION + 1)).then(|| (owner.to_owned(), epoch))
 }

@@ -14,6 +14,8 @@ use crate::os::clock;
 
 const PLAIN: &str = "jsonl";
 const COMPRESSED: &str = "gz";
+/// Of the number that begins a file's name.
+const DIGITS: usize = 10;
 
 /// A file that has not been written for this long is compressed.
 const COMPRESS_AFTER: Duration = Duration::from_secs(600);
@@ -35,7 +37,7 @@ pub fn create_next(dir: &Path) -> io::Result<File> {
     }
     let number = newest.map_or(0, |(number, _)| number) + 1;
     let time = humantime::format_rfc3339_seconds(clock::wall()).to_string();
-    let name = format!("{number:010}-{}.{PLAIN}", time.replace(['-', ':'], ""));
+    let name = format!("{number:0DIGITS$}-{}.{PLAIN}", time.replace(['-', ':'], ""));
     File::options().append(true).create_new(true).open(dir.join(name))
 }
 
@@ -106,7 +108,7 @@ fn list(dir: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
 
 fn number_of(path: &Path) -> Option<u64> {
     let (number, rest) = path.file_name()?.to_str()?.split_once('-')?;
-    rest.contains(PLAIN).then(|| number.parse().ok())?
+    (rest.contains(PLAIN) && number.len() <= DIGITS).then(|| number.parse().ok())?
 }
 
 #[cfg(test)]

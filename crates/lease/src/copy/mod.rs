@@ -13,7 +13,9 @@ mod term;
 mod voter;
 mod watch;
 
-use baton_model::{BootId, CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, Restart};
+use baton_model::{
+    BootId, CopyId, Epoch, GatewayId, Horizon, Line, LocalTime, NodeId, Now, Restart,
+};
 
 use self::campaign::Campaign;
 use self::ceiling::Ceiling;
@@ -42,6 +44,7 @@ pub struct Elector {
     me: CopyId,
     restart: Restart,
     out: Outbox,
+    horizon: Horizon,
     rng: fastrand::Rng,
     /// Present until the newest epoch is known for certain.
     recall: Option<Recall>,
@@ -86,6 +89,7 @@ impl Elector {
         Self {
             me,
             restart: line.restart,
+            horizon: Horizon::new(ceiling.unwrap_or_default(), now.local),
             out: Outbox::new(line, me.into(), boot, notary),
             rng: fastrand::Rng::with_seed(boot.0),
             recall: Some(Recall::new(now, line.timing.lease)),
@@ -112,7 +116,9 @@ impl Elector {
 
     /// Takes a message from a node of this line.
     pub fn handle_message(&mut self, now: Now, from: NodeId, message: Message) {
-        if !message.fits(self.out.roster) {
+        if !message.fits(self.out.roster)
+            || !self.horizon.admits(now.local, message.highest_epoch())
+        {
             return;
         }
         self.out.wake_at(now.local);
@@ -145,7 +151,10 @@ impl Elector {
     /// Takes the report that came with a gateway's scan.
     pub fn handle_report(&mut self, now: Now, from: GatewayId, report: Report) {
         self.out.wake_at(now.local);
-        if report.fits(self.out.roster, from) && self.watch.hear(now, report) {
+        if report.fits(self.out.roster, from)
+            && self.horizon.admits(now.local, report.quote.fence)
+            && self.watch.hear(now, report)
+        {
             let survival = self.survival.as_mut().map(|survival| &mut survival.term);
             for term in self.term.iter_mut().chain(survival) {
                 term.handle_report(now.local, &report, &self.watch);

@@ -4,7 +4,9 @@ mod admit;
 mod cosign;
 mod pulse;
 
-use baton_model::{BootId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, Stamp, Takeover};
+use baton_model::{
+    BootId, Epoch, GatewayId, Horizon, Line, LocalTime, NodeId, Now, Stamp, Takeover,
+};
 
 pub use self::admit::{Admission, Rejection, Warrant};
 use self::cosign::HeldToken;
@@ -21,6 +23,7 @@ use crate::{Certificate, Closure, Effect, Event, Lease, Message, Notary, Quote, 
 pub struct Gate {
     me: GatewayId,
     out: Outbox,
+    horizon: Horizon,
     /// Present until the newest epoch is known. Nothing is obeyed meanwhile.
     recall: Option<Recall>,
     /// The newest epoch seen. Nothing older is obeyed.
@@ -77,6 +80,7 @@ impl Gate {
     ) -> Self {
         Self {
             me,
+            horizon: Horizon::new(saved_fence.unwrap_or_default(), now.local),
             out: Outbox::new(line, me.into(), boot, notary),
             recall: Some(Recall::new(now, line.timing.lease)),
             fence: saved_fence.unwrap_or_default(),
@@ -96,7 +100,9 @@ impl Gate {
 
     /// Takes a message from a node of this line.
     pub fn handle_message(&mut self, now: Now, from: NodeId, message: Message) {
-        if !message.fits(self.out.roster) {
+        if !message.fits(self.out.roster)
+            || !self.horizon.admits(now.local, message.highest_epoch())
+        {
             return;
         }
         if self.is_silent(now) {

@@ -102,7 +102,7 @@ impl Replica {
             Some(Entry::Open { promised, .. }) => promised.major,
             _ => 0,
         };
-        self.begin_phase(id, Version::written(highest + 1, self.me, self.boot), None);
+        self.begin_phase(id, Version::written(highest.saturating_add(1), self.me, self.boot), None);
     }
 
     fn begin_phase(&mut self, id: &ActionId, ballot: Version, action: Option<Action>) {

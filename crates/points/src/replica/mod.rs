@@ -3,6 +3,7 @@
 mod actions;
 mod catch_up;
 mod continuity;
+mod horizon;
 mod latches;
 mod peers;
 mod pending;
@@ -22,7 +23,9 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_model::{BootId, CopyId, GatewayId, Line, LocalTime, NodeId, Now, Roster};
+use baton_model::{
+    BootId, CopyId, Epoch, GatewayId, Horizon, Line, LocalTime, NodeId, Now, Roster,
+};
 
 use self::actions::Actions;
 use self::catch_up::CatchUp;
@@ -72,6 +75,7 @@ pub struct Replica {
     restarts_seen: u64,
     round: u64,
     round_trip: RoundTrip,
+    horizon: Horizon,
 
     registers: Registers,
     ledger: Ledger,
@@ -123,6 +127,7 @@ impl Replica {
             restarts_seen: 0,
             round: 0,
             round_trip: RoundTrip::default(),
+            horizon: Horizon::new(Epoch::NONE, now.local),
             ledger: Ledger::default(),
             streams,
             log: Log::new(label, registers.len()),
@@ -144,6 +149,7 @@ impl Replica {
             line,
         };
         replica.announce_loss();
+        let records: Vec<_> = records.into_iter().map(|r| replica.with_room_above(r)).collect();
         replica.absorb(records);
         replica
     }
@@ -304,9 +310,11 @@ impl Replica {
         }
     }
 
-    /// Whether every id in a part exists here. Nodes do not lie, but one may be misconfigured.
-    fn fits(&self, part: &Part) -> bool {
+    /// Whether every id in a part exists here, and every version can have been reached.
+    fn fits(&mut self, part: &Part) -> bool {
         match part {
+            Part::Heartbeat(heartbeat) => self.believes_counter(heartbeat.counter),
+            Part::Counter { counter, .. } => self.believes_counter(*counter),
             Part::Propose { batch, .. } | Part::Learn(batch) => self.batch_fits(batch),
             Part::Chunk(chunk) => {
                 chunk.index < chunk.count && chunk.records.iter().all(|r| self.record_fits(r))

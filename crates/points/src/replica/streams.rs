@@ -141,7 +141,7 @@ impl Replica {
     }
 
     fn save_era(&mut self, stream: usize, era: u64) {
-        if era > self.streams.era_of(stream) {
+        if era > self.streams.era_of(stream) && self.believes_era(stream, era) {
             let values = vec![(self.registers.of_stream(stream), 0.0)];
             self.write_back(Batch { version: Version::of_era(era, stream), values });
         }

@@ -18,7 +18,7 @@ use crate::record::Record;
 use crate::registers::{Batch, Register};
 use crate::{Error, Event, MAX_BATCH, Standing, Ticket, Version, Written};
 
-const GENERATION_SHIFT: u32 = 44;
+pub(super) const GENERATION_SHIFT: u32 = 44;
 
 /// Writes are refused while this much is unsaved. A batch is dropped once it is all overwritten.
 const MAX_WEIGHT: usize = 40 * MAX_BATCH;

@@ -78,17 +78,17 @@ impl Replica {
         }
     }
 
-    pub(super) fn record_fits(&self, record: &Record) -> bool {
+    pub(super) fn record_fits(&mut self, record: &Record) -> bool {
         match record {
-            Record::Shown(register, ..) => (register.0 as usize) < self.registers.len(),
+            Record::Shown(register, version, _) => self.believes(*register, *version),
             Record::Pending(batch) => self.batch_fits(batch),
             Record::Action(_, entry, _) => self.entry_fits(entry),
             Record::Saved(_) | Record::Unsaved(_) => false,
         }
     }
 
-    pub(super) fn batch_fits(&self, batch: &Batch) -> bool {
-        batch.values.iter().all(|(register, _)| (register.0 as usize) < self.registers.len())
+    pub(super) fn batch_fits(&mut self, batch: &Batch) -> bool {
+        batch.values.iter().all(|&(register, _)| self.believes(register, batch.version))
     }
 
     pub(super) fn entry_fits(&self, entry: &Entry) -> bool {

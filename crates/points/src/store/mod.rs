@@ -145,7 +145,8 @@ fn recover(file: &[u8], names: &Names) -> Result<Recovered, OpenError> {
     let renumbering = written_by.renumbering_to(names)?;
     let mut has_image = false;
     while let Some(payload) = reader.frame() {
-        let Ok((label, records)) = postcard::from_bytes::<(Label, Vec<Record>)>(payload) else {
+        let contents = postcard::from_bytes::<(Label, Vec<Record>)>(payload).ok();
+        let Some((label, records)) = contents.filter(|(label, _)| label.is_possible()) else {
             return lost(Loss::Corrupt, recovered);
         };
         recovered.label = label;

@@ -3,6 +3,7 @@
 mod early_votes;
 mod points;
 mod restarts;
+mod stolen_keys;
 mod survivors;
 mod takeovers;
 mod tokens;

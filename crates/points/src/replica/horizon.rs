@@ -1,0 +1,167 @@
+//! Which counters and eras of other nodes we believe. [`Horizon`] says why there is a limit.
+
+use baton_model::{Epoch, Horizon};
+
+use super::Replica;
+use super::survivor::GENERATION_SHIFT as COUNTER_SHIFT;
+use crate::Version;
+use crate::publisher::GENERATION_SHIFT as INCARNATION_SHIFT;
+use crate::record::Record;
+use crate::registers::Register;
+
+/// Each kind of number has a token's generation in its high bits, as an epoch has.
+const EPOCH_SHIFT: u32 = Epoch::of_generation(1).0.trailing_zeros();
+
+impl Replica {
+    pub(super) fn believes_counter(&mut self, counter: u64) -> bool {
+        self.horizon.admits(self.now.local, as_epoch(counter, COUNTER_SHIFT))
+    }
+
+    pub(super) fn believes_era(&mut self, stream: usize, era: u64) -> bool {
+        let shift = self.shift_of(self.registers.of_stream(stream));
+        self.horizon.admits(self.now.local, as_epoch(era, shift))
+    }
+
+    /// Whether the register exists, and can have come as far as this version.
+    pub(super) fn believes(&mut self, register: Register, version: Version) -> bool {
+        (register.0 as usize) < self.registers.len()
+            && self.horizon.admits(self.now.local, as_epoch(version.major, self.shift_of(register)))
+    }
+
+    /// Takes a record from our own disk. Earlier releases believed anything, so it may have a version
+    /// that leaves no room. That is moved to the middle of the range, to the same place at every copy.
+    pub(super) fn with_room_above(&mut self, mut record: Record) -> Record {
+        let (register, version) = match &mut record {
+            Record::Shown(register, version, _) => (*register, version),
+            Record::Pending(batch) | Record::Unsaved(batch) if !batch.values.is_empty() => {
+                (batch.values[0].0, &mut batch.version)
+            }
+            _ => return record,
+        };
+        let shift = self.shift_of(register);
+        if as_epoch(version.major, shift) >= Epoch::of_generation(Epoch::LAST_GENERATION) {
+            let halfway = Horizon::HALFWAY.0 << (shift - EPOCH_SHIFT);
+            version.major = halfway + version.major % (1 << shift);
+        }
+        self.horizon.extend_to(as_epoch(version.major, shift));
+        record
+    }
+
+    fn shift_of(&self, register: Register) -> u32 {
+        match self.registers.stream_of(register) {
+            None => COUNTER_SHIFT,
+            Some(stream) if stream < self.roster.gateways.into() => INCARNATION_SHIFT,
+            Some(_) => EPOCH_SHIFT,
+        }
+    }
+}
+
+fn as_epoch(number: u64, generation_shift: u32) -> Epoch {
+    Epoch(number >> (generation_shift - EPOCH_SHIFT))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use baton_model::{BootId, CopyId, NodeId, Now, PointId};
+
+    use super::*;
+    use crate::message::Part;
+    use crate::registers::Batch;
+    use crate::{Effect, Message, Recovered, Written};
+
+    /// Three copies on a perfect network, with disks that take no time.
+    struct Trio {
+        copies: Vec<Replica>,
+        now: Now,
+        written: Vec<Written>,
+    }
+
+    impl Trio {
+        fn start(disks: [Recovered; 3]) -> Self {
+            let (line, now) = (Arc::new(baton_model::example(3)), Now::default());
+            let start = |(me, disk)| {
+                Replica::new(line.clone(), CopyId(me), BootId(me.into()), 0, disk, now)
+            };
+            let mut trio =
+                Self { copies: (0..).zip(disks).map(start).collect(), now, written: vec![] };
+            trio.run_for(20);
+            trio
+        }
+
+        fn run_for(&mut self, seconds: u32) {
+            for at in (0..3).cycle().take(300 * seconds as usize) {
+                self.now = self.now + Duration::from_millis(10) / 3;
+                self.copies[at].handle_timeout(self.now);
+                while let Some(effect) = self.copies[at].poll_effect() {
+                    self.perform(at, effect);
+                }
+            }
+        }
+
+        fn perform(&mut self, at: usize, effect: Effect) {
+            match effect {
+                Effect::Send { to: NodeId::Copy(to), message } => {
+                    self.copies[to.index()].handle_message(
+                        self.now,
+                        CopyId(at as u8).into(),
+                        message,
+                    );
+                }
+                Effect::Save(save) => {
+                    self.copies[at].handle_saved(self.now, Ok(()));
+                    for (to, message) in save.then_send {
+                        self.perform(at, Effect::Send { to, message });
+                    }
+                }
+                Effect::Written(_, written) => self.written.push(written.unwrap()),
+                _ => {}
+            }
+        }
+
+        fn assert_each_copy_takes_a_write_that_all_show(&mut self) {
+            for (at, value) in [1.0, 2.0, 3.0].into_iter().enumerate() {
+                self.copies[at].handle_write(self.now, vec![(PointId(0), value)]).unwrap();
+                self.run_for(2);
+                let Written { version, saved } = self.written.pop().unwrap();
+                let shows = |copy: &Replica| copy.registers.get(Register(0)) == (version, value);
+                assert!(saved && self.copies.iter().all(shows));
+            }
+        }
+    }
+
+    /// Each edge of the range, and of what is believed.
+    fn high_versions() -> impl Iterator<Item = Version> {
+        let edges = [u64::MAX, 1 << 63, 1 << 61, (1 << 60) + (1 << 45), 1 << 60];
+        let counters = edges.into_iter().flat_map(|edge| [edge, edge - 1]);
+        counters.map(|counter| Version::written(counter, CopyId(2), BootId(2)))
+    }
+
+    #[test]
+    fn writes_go_on_after_a_copy_has_claimed_the_highest_version() {
+        for version in high_versions() {
+            let mut trio = Trio::start(Default::default());
+            for to in 0..2 {
+                let parts = vec![Part::Learn(Batch { version, values: vec![(Register(0), 9.0)] })];
+                let (from, to_life) = (BootId(2), Some(BootId(to as u64)));
+                let lie = Message { from, restarts_seen: 0, to: to_life, parts, is_quiet: false };
+                trio.copies[to].handle_message(trio.now, CopyId(2).into(), lie);
+            }
+            trio.run_for(2);
+            trio.assert_each_copy_takes_a_write_that_all_show();
+        }
+    }
+
+    #[test]
+    fn writes_go_on_from_disks_that_hold_the_highest_version() {
+        for version in high_versions() {
+            let records = vec![Record::Shown(Register(0), version, 9.0)];
+            let poisoned = Recovered { records, ..Recovered::default() };
+            let mut trio = Trio::start([poisoned.clone(), poisoned, Recovered::default()]);
+            assert!(trio.copies.iter().all(|copy| copy.registers.get(Register(0)).1 == 9.0));
+            trio.assert_each_copy_takes_a_write_that_all_show();
+        }
+    }
+}

@@ -1,0 +1,28 @@
+//! Whoever has a node's key can say anything in its name. None of it may outlast the thief.
+
+use baton_model::Horizon;
+
+use super::*;
+
+#[test]
+fn the_line_can_still_move_after_a_node_has_claimed_the_highest_epoch() {
+    let last_round = Epoch((1 << 53) - 8);
+    for epoch in [last_round, Horizon::HALFWAY, Horizon::HALFWAY.rounds_later(1 << 34)] {
+        let mut story = Story::driven(Setup::default());
+        let lies = [baton_lease::Message::Outranked(epoch), baton_lease::Message::Claim(epoch)];
+        let lies = lies.map(|lie| postcard::to_stdvec(&baton_line::Message::Lease(lie)).unwrap());
+        let mut lies = lies.into_iter().cycle().take(200);
+        story.world.forge(move |plane, bytes| {
+            if let Some(lie) = (plane == Plane::Lease).then(|| lies.next()).flatten() {
+                *bytes = lie;
+            }
+        });
+        story.wait(10_000);
+        story.restart(&[A, B, C, G1, G2]);
+        story.wait(5_000);
+        let holder = story.holder_at(G1).unwrap_or_else(|| panic!("nobody drives after {epoch}"));
+        story.inject(Fault::Kill(holder));
+        story.wait(2_000);
+        assert!(story.holder_at(G1).is_some_and(|successor| successor != holder));
+    }
+}
