@@ -6,8 +6,9 @@ use super::*;
 
 #[test]
 fn the_line_can_still_move_after_a_node_has_claimed_the_highest_epoch() {
-    let last_round = Epoch((1 << 53) - 8);
-    for epoch in [last_round, Horizon::HALFWAY, Horizon::HALFWAY.rounds_later(1 << 34)] {
+    let near_the_end = [1, 100].map(|rounds| Epoch((1 << 53) - 8 * rounds));
+    let believed = [0, 1 << 33].map(|rounds| Horizon::HALFWAY.rounds_later(rounds));
+    for epoch in [near_the_end, believed].concat() {
         let mut story = Story::driven(Setup::default());
         let lies = [baton_lease::Message::Outranked(epoch), baton_lease::Message::Claim(epoch)];
         let lies = lies.map(|lie| postcard::to_stdvec(&baton_line::Message::Lease(lie)).unwrap());
