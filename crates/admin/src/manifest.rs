@@ -5,7 +5,8 @@ use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use baton_daemon::api::Directory;
+use baton_api::Directory;
+use baton_api::client::Endpoint;
 use baton_daemon::layout::{LineDir, NodeDir, PlantDir};
 use baton_model::Line;
 use serde::{Deserialize, Serialize};
@@ -205,6 +206,17 @@ impl Process {
     /// Its name in the whole plant.
     pub fn process_id(&self) -> ProcessId {
         ProcessId::new(&self.line, &self.id)
+    }
+}
+
+/// Where the process answers, which must be a copy.
+impl From<&Process> for Endpoint {
+    fn from(copy: &Process) -> Self {
+        Self {
+            id: copy.id.clone(),
+            root: copy.http.clone().unwrap_or_default(),
+            authority: copy.authority.clone().unwrap_or_default(),
+        }
     }
 }
 

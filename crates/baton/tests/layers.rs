@@ -9,7 +9,7 @@ const LAYERS: &[&[&str]] = &[
     &["model"],
     &["wire", "plant"],
     &["lease", "points", "control"],
-    &["line"],
+    &["line", "api"],
     &["daemon", "sim"],
     &["admin"],
     &["lab"],
@@ -18,11 +18,11 @@ const LAYERS: &[&[&str]] = &[
 
 /// The same for the daemon's own modules.
 const DAEMON: &[&[&str]] = &[
+    &["api"],
     &["os", "layout", "tls"],
     &["disk"],
     &["node"],
     &["access", "transport"],
-    &["api"],
     &["copy", "gateway"],
     &["http", "doors"],
     &["run", "provision"],

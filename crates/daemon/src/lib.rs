@@ -18,7 +18,6 @@
 //! wait-free queues and atomic words.
 
 pub mod access;
-pub mod api;
 pub mod layout;
 pub mod provision;
 pub mod tls;
@@ -33,6 +32,7 @@ mod os;
 mod run;
 mod transport;
 
+pub use baton_api as api;
 pub use disk::EpochFile;
 pub use node::{NodeOptions, RELOAD_EVERY};
 pub use run::{run_copy, run_gateway};

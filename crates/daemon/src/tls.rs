@@ -1,18 +1,18 @@
 //! A plant's own certificate authority, and the certificates that it gives to copies.
 
 use std::net::IpAddr;
-use std::sync::Arc;
 
 use anyhow::Result;
+pub use baton_api::tls::client;
+use baton_api::tls::provider;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose,
 };
 use time::{Duration, OffsetDateTime};
-use tokio_rustls::rustls::crypto::{CryptoProvider, ring};
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use tokio_rustls::rustls::{self, ClientConfig, RootCertStore, ServerConfig};
+use tokio_rustls::rustls::{self, ServerConfig};
 
 /// An expired certificate locks every operator out, so they outlast the hardware. Each rotation of
 /// keys renews those of the copies.
@@ -80,19 +80,4 @@ pub(crate) fn server(text: &str) -> Result<ServerConfig, rustls::Error> {
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
         .with_single_cert(chain.map_err(|_| lacks("sound certificate"))?, key)
-}
-
-/// Trusts the authorities in `pem` and no others. A damaged one vouches for nobody.
-pub fn client(pem: &str) -> ClientConfig {
-    let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(CertificateDer::pem_slice_iter(pem.as_bytes()).flatten());
-    let tls = ClientConfig::builder_with_provider(provider()).with_safe_default_protocol_versions();
-    tls.expect("ring has suites for each version")
-        .with_root_certificates(roots)
-        .with_no_client_auth()
-}
-
-#[expect(deprecated, reason = "it lacks post-quantum key exchange, as do the links between nodes")]
-fn provider() -> Arc<CryptoProvider> {
-    Arc::new(ring::default_provider())
 }

@@ -5,36 +5,11 @@ use std::num::NonZeroU32;
 
 use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+
+pub use crate::api::Role;
 
 /// Requests a second, at each copy, for a token that is not an engineer's and names no rate.
 const USUAL_RATE: NonZeroU32 = NonZeroU32::new(1000).unwrap();
-
-/// What a token may do. Each role may do all that those before it may.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Serialize,
-    Deserialize,
-    ToSchema,
-    clap::ValueEnum,
-    strum::Display,
-)]
-#[serde(rename_all = "snake_case")]
-#[strum(serialize_all = "snake_case")]
-pub enum Role {
-    /// Reads points, status and metrics
-    Viewer,
-    /// Also writes setpoints, modes and recipes, deals with alarms and runs actions
-    Operator,
-    /// Also tunes loops, moves the line and delivers the arbiter's tokens
-    Engineer,
-}
 
 /// The bearer tokens that a line accepts, by the name of their owner.
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]

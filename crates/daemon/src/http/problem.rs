@@ -1,31 +1,14 @@
-//! Every error leaves as `application/problem+json`.
+//! Turns refusals, and bodies that cannot be read, into a [`Problem`].
 
 use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{FromRequest, Request};
 use axum::http::StatusCode;
-use axum::http::header::CONTENT_TYPE;
-use axum::response::{IntoResponse, Response};
 use serde::de::DeserializeOwned;
 
+pub use crate::api::PROBLEM_JSON;
 use crate::api::Problem;
 use crate::copy::Refusal;
-
-pub const PROBLEM_JSON: &str = "application/problem+json";
-
-impl Problem {
-    pub(super) fn new(status: StatusCode, detail: impl Into<String>) -> Self {
-        let title = status.canonical_reason().unwrap_or_default().to_owned();
-        Self { title, status: status.as_u16(), detail: detail.into() }
-    }
-}
-
-impl IntoResponse for Problem {
-    fn into_response(self) -> Response {
-        let status = StatusCode::from_u16(self.status).expect("it was made from a status");
-        (status, [(CONTENT_TYPE, PROBLEM_JSON)], Json(self)).into_response()
-    }
-}
 
 impl From<Refusal> for Problem {
     fn from(refusal: Refusal) -> Self {

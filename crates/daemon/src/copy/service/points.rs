@@ -9,9 +9,7 @@ use tokio::sync::oneshot;
 
 use super::{Refusal, Service};
 use crate::access::{Caller, Role};
-use crate::api::{
-    ActionRequest, ActionState, Quality, ReadRequest, Reading, Readings, State, Written,
-};
+use crate::api::{ActionRequest, ActionState, ReadRequest, Reading, Readings, State, Written};
 use crate::copy::change_log::{self, Change};
 use crate::copy::point_thread::{PointThread, Waiters};
 
@@ -174,22 +172,4 @@ async fn wait_for<T>(answer: Result<Answer<T>, Error>) -> Result<T, Error> {
 
 fn unknown(kind: &str, name: &str) -> Refusal {
     Refusal::Invalid(format!("this line has no {kind} {name:.80}; its catalog lists those it has"))
-}
-
-impl From<points::Reading> for Reading {
-    fn from(reading: points::Reading) -> Self {
-        Self {
-            value: reading.value,
-            version: reading.version.map(|version| version.to_string()),
-            quality: match reading.quality {
-                points::Quality::Good => Quality::Good,
-                points::Quality::Unconfirmed => Quality::Unconfirmed,
-                points::Quality::Stale => Quality::Stale,
-                points::Quality::Unsaved => Quality::Unsaved,
-                points::Quality::Bad => Quality::Bad,
-            },
-            age_ms: reading.age.map(|age| age.as_millis() as u64),
-            in_use: reading.in_use,
-        }
-    }
 }

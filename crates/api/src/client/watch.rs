@@ -5,8 +5,9 @@ use std::time::Duration;
 use reqwest::Response;
 use tokio::time::timeout;
 
+use super::Error;
 use super::copy::parse;
-use super::{Error, Readings};
+use crate::Readings;
 
 /// A copy speaks every second, so one that is silent for this long is frozen or cut off.
 const LONGEST_SILENCE: Duration = Duration::from_millis(2500);

@@ -9,11 +9,11 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::json;
 
-use super::{
-    ActionAnswer, ActionRequest, ActionState, Catalog, Problem, Readings, Status, Watch,
-    WatchRequest, Written,
+use super::Watch;
+use crate::{
+    ActionAnswer, ActionRequest, ActionState, Catalog, Problem, Readings, Status, WatchRequest,
+    Written, tls,
 };
-use crate::manifest::Process;
 
 /// Longer than any copy takes to give up on a majority.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(4);
@@ -64,6 +64,17 @@ struct Write<'a> {
     points: BTreeMap<&'a str, &'a f64>,
 }
 
+/// Where a copy answers.
+#[derive(Clone, Debug)]
+pub struct Endpoint {
+    /// Its name on its line.
+    pub id: String,
+    /// The root of its API.
+    pub root: String,
+    /// The certificate, in PEM, of the authority that vouches for it if it speaks TLS.
+    pub authority: String,
+}
+
 /// A client of one copy. Clones share their connections, which are kept alive.
 #[derive(Clone, Debug)]
 pub struct CopyClient {
@@ -75,20 +86,18 @@ pub struct CopyClient {
 }
 
 impl CopyClient {
-    /// A client of the process `copy`, which must be a copy.
-    pub fn new(copy: &Process, token: &str) -> Self {
+    /// A client of `copy`, which shows it `token`.
+    pub fn new(copy: impl Into<Endpoint>, token: &str) -> Self {
+        let Endpoint { id, root, authority } = copy.into();
         let http = reqwest::Client::builder()
-            .tls_backend_preconfigured(baton_daemon::tls::client(
-                copy.authority.as_deref().unwrap_or_default(),
-            ))
+            .tls_backend_preconfigured(tls::client(&authority))
             .no_proxy()
             .retry(reqwest::retry::never())
             .connect_timeout(CONNECT_TIMEOUT)
             .pool_idle_timeout(IDLE_TIMEOUT)
             .build()
             .expect("it loads nothing from the system");
-        let root = copy.http.clone().unwrap_or_default();
-        Self { http, id: copy.id.clone(), root, token: token.into(), timeout: DEFAULT_TIMEOUT }
+        Self { http, id, root, token: token.into(), timeout: DEFAULT_TIMEOUT }
     }
 
     /// The same client, giving up on each request after `timeout`.

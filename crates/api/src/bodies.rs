@@ -1,7 +1,5 @@
 //! The bodies of the HTTP API, for the server and its clients alike.
 
-mod operator;
-
 use std::collections::BTreeMap;
 
 use baton_lease::{Petition, Token};
@@ -9,8 +7,7 @@ use baton_wire::Editions;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-pub use self::operator::*;
-use crate::access::Role;
+use crate::Role;
 
 pub use baton_points::MAX_BATCH;
 
@@ -68,7 +65,7 @@ pub struct Status {
 
 impl Status {
     /// All this in one line.
-    pub(crate) fn summary(&self) -> String {
+    pub fn summary(&self) -> String {
         let state = <&str>::from(self.state).replace('_', " ");
         let holder = self.holder.iter().map(|holder| format!("{holder} drives"));
         let waits = self.waiting.iter().map(|wait| wait.reason.clone());
@@ -218,6 +215,24 @@ pub struct Reading {
     /// control is using. It may be older than what this copy showed before.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub in_use: Option<f64>,
+}
+
+impl From<baton_points::Reading> for Reading {
+    fn from(reading: baton_points::Reading) -> Self {
+        Self {
+            value: reading.value,
+            version: reading.version.map(|version| version.to_string()),
+            quality: match reading.quality {
+                baton_points::Quality::Good => Quality::Good,
+                baton_points::Quality::Unconfirmed => Quality::Unconfirmed,
+                baton_points::Quality::Stale => Quality::Stale,
+                baton_points::Quality::Unsaved => Quality::Unsaved,
+                baton_points::Quality::Bad => Quality::Bad,
+            },
+            age_ms: reading.age.map(|age| age.as_millis() as u64),
+            in_use: reading.in_use,
+        }
+    }
 }
 
 /// How far a value can be trusted.

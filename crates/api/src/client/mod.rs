@@ -1,0 +1,8 @@
+//! The HTTP client: [`CopyClient`] asks one copy once.
+
+mod copy;
+mod watch;
+
+pub use copy::{CopyClient, Endpoint, Error};
+pub use reqwest::Method;
+pub use watch::Watch;

@@ -1,0 +1,14 @@
+//! A copy's HTTP API as both its ends know it: the bodies, and a client.
+
+pub mod client;
+pub mod tls;
+
+mod bodies;
+mod operator;
+mod problem;
+mod role;
+
+pub use self::bodies::*;
+pub use self::operator::*;
+pub use self::problem::PROBLEM_JSON;
+pub use self::role::Role;
