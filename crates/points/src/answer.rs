@@ -6,7 +6,7 @@ use baton_model::PointId;
 
 use crate::Version;
 
-/// The most points in one write. A batch travels as one message, so that it arrives whole.
+/// The most points in one write. It is 50 kB, which a congested network can still carry to a majority in time.
 pub const MAX_BATCH: usize = 5_000;
 
 /// The longest id of an action, in bytes.

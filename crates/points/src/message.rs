@@ -1,6 +1,7 @@
 //! What travels on the point plane.
 
 use baton_model::{ActionId, BootId};
+use baton_wire::Packet;
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::Entry;
@@ -43,6 +44,10 @@ pub(crate) enum Part {
     Counter { query: u64, counter: u64 },
     /// Sync this batch. A copy that is catching up acknowledges only write-backs.
     Propose { round: u64, batch: Batch, write_back: bool },
+    /// The same for a large batch, which the recipient probably has.
+    Offer { round: u64, version: Version, write_back: bool },
+    /// I lack the batch that you offered.
+    Want(Version),
     /// That batch, or a later value for each of its points, is on my disk.
     Synced { round: u64, version: Version },
     /// That batch is saved: show it.
@@ -51,10 +56,13 @@ pub(crate) enum Part {
     /// A saved batch, for a copy that has not acknowledged it.
     Learn(Batch),
 
-    /// Asks for a snapshot, or for more of one.
+    /// Asks for a snapshot.
     Pull(Pull),
-    /// A piece of a snapshot.
-    Chunk(Box<Chunk>),
+    /// The answer.
+    Snapshot(Box<Snapshot>),
+
+    /// A piece of a part that is too large for a datagram, or the receipt for one.
+    Packet(Packet),
 
     /// Join this entry into your ledger, sync it, and tell me the result.
     Consider { round: u64, id: ActionId, entry: Box<Entry> },
@@ -127,16 +135,18 @@ pub(crate) struct Pull {
     /// The asker has everything saved up to here, or all of it if the digests are equal.
     pub since: Cursor,
     pub digest: u64,
-    pub chunks: Vec<usize>,
+    /// Large batches that the asker holds or shows.
+    pub has: Vec<Version>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Chunk {
+pub(crate) struct Snapshot {
     pub source: Source,
-    pub index: usize,
-    pub count: usize,
-    /// How many chunks were sent with this one.
-    pub of: usize,
+    /// The saved values, gathered by version. These may be only what is left of each batch.
+    pub shown: Vec<Batch>,
+    /// Those of the asker's large batches that are saved.
+    pub saved: Vec<Version>,
+    /// Pending batches, and the ledger.
     pub records: Vec<Record>,
 }
 
@@ -145,8 +155,6 @@ pub(crate) struct Chunk {
 pub(crate) struct Source {
     /// The number of the pull that it answers.
     pub pull: u64,
-    /// Tells apart two snapshots for one pull, whose chunks must not be mixed.
-    pub snapshot: u64,
     pub cursor: Cursor,
     pub standing: Standing,
     pub label: Label,

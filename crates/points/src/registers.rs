@@ -16,7 +16,14 @@ pub(crate) struct Batch {
     pub values: Vec<(Register, f64)>,
 }
 
+/// The most values that are sure to fit in one datagram.
+const MOST_IN_A_DATAGRAM: usize = 90;
+
 impl Batch {
+    pub fn is_large(&self) -> bool {
+        self.values.len() > MOST_IN_A_DATAGRAM
+    }
+
     /// Roughly its size, in values.
     pub fn weight(&self) -> usize {
         self.values.len() + 4

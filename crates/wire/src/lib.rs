@@ -3,7 +3,10 @@
 //! An [`Endpoint`] is one node's end of one plane. It turns messages into datagrams of at most
 //! [`MAX_DATAGRAM`] bytes and back. It may lose a message, but it delivers none twice, none that
 //! was altered, and none from outside the line. It does no I/O and reads no clock.
+//!
+//! A [`Courier`] carries what is too large to be lost and sent again whole.
 
+mod courier;
 mod dropped;
 mod endpoint;
 mod fragments;
@@ -14,6 +17,7 @@ mod link;
 mod replay;
 mod session;
 
+pub use courier::{Courier, MAX_CARRIED, Packet};
 pub use dropped::Dropped;
 pub use endpoint::{Datagram, Endpoint, Plane, TooLarge};
 pub use keyring::Keyring;

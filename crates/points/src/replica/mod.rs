@@ -4,6 +4,7 @@ mod actions;
 mod catch_up;
 mod continuity;
 mod horizon;
+mod large;
 mod latches;
 mod peers;
 mod pending;
@@ -31,6 +32,7 @@ use self::actions::Actions;
 use self::catch_up::CatchUp;
 use self::continuity::Continuity;
 pub use self::continuity::Keeping;
+use self::large::Large;
 use self::latches::Latches;
 use self::peers::Peer;
 use self::pending::Pending;
@@ -89,6 +91,7 @@ pub struct Replica {
     latches: Latches,
     actions: Actions,
     pulls: Pulls,
+    large: Large,
     catch_up: CatchUp,
     survivor: Survivor,
     settings: Settings,
@@ -139,6 +142,7 @@ impl Replica {
             latches: Latches::default(),
             actions: Actions::default(),
             pulls: Pulls::default(),
+            large: Large::default(),
             catch_up: CatchUp::new(roster, now.local),
             survivor: Survivor::default(),
             settings: Settings::default(),
@@ -194,6 +198,7 @@ impl Replica {
     /// Call this at the [deadline](Self::deadline). An early call does no harm.
     pub fn handle_timeout(&mut self, now: Now) {
         self.now = now;
+        self.large.courier.handle_timeout(now.local);
         let ticks = now.local >= self.next_tick;
         if ticks {
             self.next_tick = now.local + TICK;
@@ -211,7 +216,8 @@ impl Replica {
 
     /// When to call [`Self::handle_timeout`] next.
     pub fn deadline(&self) -> LocalTime {
-        self.next_retry.map_or(self.next_tick, |retry| retry.min(self.next_tick))
+        let timers = [self.next_retry, self.large.courier.deadline()];
+        timers.into_iter().flatten().fold(self.next_tick, LocalTime::min)
     }
 
     /// The next thing to do.
@@ -235,6 +241,7 @@ impl Replica {
         if self.streams.congestion.has_queue() && !self.has_just_ticked {
             return None;
         }
+        self.flush_packets();
         let next = self.outbox.poll(self.restarts_seen);
         self.has_just_ticked &= next.is_some();
         next.map(|(to, message)| Effect::Send { to, message })
@@ -246,7 +253,6 @@ impl Replica {
         self.streams.congestion.note_round_trip(self.shortest_round_trip());
         self.expire_tickets();
         self.sweep_ledger();
-        self.drop_idle_snapshots();
         self.tick_survivor();
         self.tick_continuity();
         self.tick_latches();
@@ -267,11 +273,16 @@ impl Replica {
             Part::Propose { round, batch, write_back } => {
                 self.take_proposal(from, round, batch, write_back);
             }
+            Part::Offer { round, version, write_back } => {
+                self.take_offer(from, round, version, write_back);
+            }
+            Part::Want(version) => self.take_want(from, version),
             Part::Synced { round, version } => self.take_synced(from, round, version),
             Part::Saved(version) => self.show_pending(version),
             Part::Learn(batch) => self.learn(batch),
             Part::Pull(pull) => self.answer_pull(from, &pull),
-            Part::Chunk(chunk) => self.take_chunk(from, *chunk),
+            Part::Snapshot(snapshot) => self.merge(from, *snapshot),
+            Part::Packet(packet) => self.take_packet(from, packet),
             Part::Consider { round, id, entry } => self.consider(from, round, id, &entry),
             Part::Considered { round, id, entry } => self.take_vote(from, round, &id, &entry),
             Part::Decided { id, entry } => self.learn_entry(&id, &entry, Duration::ZERO),
@@ -316,8 +327,9 @@ impl Replica {
             Part::Heartbeat(heartbeat) => self.believes_counter(heartbeat.counter),
             Part::Counter { counter, .. } => self.believes_counter(*counter),
             Part::Propose { batch, .. } | Part::Learn(batch) => self.batch_fits(batch),
-            Part::Chunk(chunk) => {
-                chunk.index < chunk.count && chunk.records.iter().all(|r| self.record_fits(r))
+            Part::Snapshot(snapshot) => {
+                snapshot.shown.iter().all(|batch| self.batch_fits(batch))
+                    && snapshot.records.iter().all(|record| self.record_fits(record))
             }
             Part::Consider { entry, .. }
             | Part::Considered { entry, .. }

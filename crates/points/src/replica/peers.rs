@@ -17,7 +17,6 @@ use baton_model::{Copies, CopyId, LocalTime};
 
 use super::Replica;
 use super::pulls::Transfer;
-use super::snapshots::Snapshot;
 use crate::Standing;
 use crate::message::{Cursor, Echo, Heartbeat, Message, Part, Source};
 use crate::stream::Mark;
@@ -28,6 +27,9 @@ pub(super) const OUT_OF_REACH: Duration = Duration::from_secs(1);
 /// How long we lag a peer before we pull. A heartbeat that is ahead of us usually shows a write
 /// in flight, which needs no help.
 const LAG_BEFORE_PULL: Duration = Duration::from_millis(250);
+
+/// How much longer, while something large is arriving. A pull would fetch it a second time.
+const LAG_WHILE_RECEIVING: Duration = Duration::from_secs(2);
 
 /// What we know of the present life of another copy.
 #[derive(Clone, Debug)]
@@ -59,8 +61,8 @@ pub(super) struct Peer {
     pub answered: LocalTime,
     /// Its last snapshot that we merged, pending batches included.
     pub merged: Option<Source>,
-    /// What it is pulling from us.
-    pub snapshot: Option<Snapshot>,
+    /// The number of its newest pull from us.
+    pub pulled: u64,
 }
 
 impl Peer {
@@ -81,7 +83,7 @@ impl Peer {
             transfer: None,
             answered: now,
             merged: None,
-            snapshot: None,
+            pulled: 0,
         }
     }
 
@@ -109,6 +111,7 @@ impl Replica {
         if is_new_life {
             *peer = Peer::new(self.now.local);
             self.restarts_seen += 1;
+            self.large.courier.forget(from.into());
             self.withheld.retain(|withheld| withheld.to != from);
         }
         let ends_round = is_new_life || message.restarts_seen > peer.restarts_seen;
@@ -159,6 +162,7 @@ impl Replica {
         self.remember(&heartbeat.remembered);
         let agrees = heartbeat.digest == self.digest();
         let (uptime, lag) = (self.uptime(), LAG_BEFORE_PULL + self.streams.congestion.grace());
+        let lag = if self.is_receiving() { lag + LAG_WHILE_RECEIVING } else { lag };
         let peer = &mut self.peers[from.index()];
         peer.time(self.now.local, uptime, &heartbeat);
         peer.standing = heartbeat.standing;

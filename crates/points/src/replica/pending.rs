@@ -11,6 +11,7 @@ use std::time::Duration;
 use baton_model::{Copies, CopyId, LocalTime};
 
 use super::Replica;
+use super::large::Subject;
 use crate::log::SaveNumber;
 use crate::message::Part;
 use crate::record::Record;
@@ -118,6 +119,9 @@ impl Replica {
 
     /// Begins to save a write that has just been stamped.
     pub(super) fn propose_write(&mut self, batch: Batch, ticket: Ticket, helpers: Copies) {
+        if batch.is_large() {
+            return self.propose_large_write(batch, ticket, helpers);
+        }
         let version = batch.version;
         self.hold(batch);
         let retry = self.begin_retry(self.pending.round_trip.hedge());
@@ -125,6 +129,17 @@ impl Replica {
         let held = self.pending.get_mut(version);
         (held.ticket, held.first_try, held.retry) = (Some(ticket), Some(first_try), retry);
         self.propose(version, |peer| helpers.contains(peer));
+    }
+
+    /// Every copy needs it in the end, and the courier serves the helpers first.
+    fn propose_large_write(&mut self, batch: Batch, ticket: Ticket, helpers: Copies) {
+        let version = batch.version;
+        self.hold(batch);
+        let retry = self.begin_retry(self.round_trip.patience());
+        let held = self.pending.get_mut(version);
+        (held.ticket, held.synced, held.retry) = (Some(ticket), Some(Copies::default()), retry);
+        let (first, rest): (Vec<_>, _) = self.others().partition(|&peer| helpers.contains(peer));
+        first.into_iter().chain(rest).for_each(|peer| self.take_want(peer, version));
     }
 
     /// Holds a batch, and has a majority sync it without delay.
@@ -150,12 +165,26 @@ impl Replica {
 
     fn propose(&mut self, version: Version, is_asked: impl Fn(CopyId) -> bool) {
         let synced = *self.pending.get_mut(version).synced.get_or_insert_default();
-        let Held { batch, ticket, .. } = &self.pending.held[&version];
-        let write_back = !ticket.is_some_and(|ticket| self.tickets.is_open(ticket));
+        let (round, write_back) = (self.round, self.is_write_back(version));
+        let batch = &self.pending.held[&version].batch;
         for peer in self.others().filter(|&peer| is_asked(peer) && !synced.contains(peer)) {
-            let batch = batch.clone();
-            self.outbox.send(peer, Part::Propose { round: self.round, batch, write_back });
+            if !batch.is_large() {
+                self.outbox.send(peer, Part::Propose { round, batch: batch.clone(), write_back });
+            } else if !self.large.courier.is_sending(peer.into(), &Subject::Batch(version)) {
+                self.outbox.send(peer, Part::Offer { round, version, write_back });
+            }
         }
+    }
+
+    fn is_write_back(&self, version: Version) -> bool {
+        !self.pending.held[&version].ticket.is_some_and(|ticket| self.tickets.is_open(ticket))
+    }
+
+    pub(super) fn take_want(&mut self, from: CopyId, version: Version) {
+        let Some(Held { batch, .. }) = self.pending.held.get(&version) else { return };
+        let (batch, write_back) = (batch.clone(), self.is_write_back(version));
+        let proposal = Part::Propose { round: self.round, batch, write_back };
+        self.send_large(from, Subject::Batch(version), &proposal);
     }
 
     /// A new round has begun, so every acknowledgement must be given again.
@@ -183,7 +212,28 @@ impl Replica {
         write_back: bool,
     ) {
         let version = batch.version;
+        if self.registers.cover(&batch) {
+            self.large.note_shown(&batch);
+        }
         self.hold(batch);
+        self.acknowledge(from, round, version, write_back);
+    }
+
+    pub(super) fn take_offer(
+        &mut self,
+        from: CopyId,
+        round: u64,
+        version: Version,
+        write_back: bool,
+    ) {
+        if self.pending.held.contains_key(&version) || self.large.has_shown(version) {
+            self.acknowledge(from, round, version, write_back);
+        } else if !self.is_receiving() {
+            self.outbox.send(from, Part::Want(version));
+        }
+    }
+
+    fn acknowledge(&mut self, from: CopyId, round: u64, version: Version, write_back: bool) {
         if write_back || self.is_caught_up() {
             // If we show it or a later value already, that may not be on our disk yet.
             self.log.hasten_deferred();
@@ -192,6 +242,10 @@ impl Replica {
     }
 
     pub(super) fn take_synced(&mut self, from: CopyId, round: u64, version: Version) {
+        if self.large.has_shown(version) {
+            // The news that it is saved overtook the batch.
+            return self.outbox.send(from, Part::Saved(version));
+        }
         let held = self.pending.held.get_mut(&version).filter(|_| round == self.round);
         let Some(Held { synced: Some(synced), first_try, ticket, .. }) = held else { return };
         synced.insert(from);
@@ -219,7 +273,7 @@ impl Replica {
         }
         let holder = self.streams.holder();
         for peer in self.others() {
-            let news = if synced.contains(peer) {
+            let news = if synced.contains(peer) || batch.is_large() {
                 Part::Saved(version)
             } else {
                 Part::Learn(batch.clone())
@@ -261,6 +315,7 @@ impl Replica {
     }
 
     fn show_batch(&mut self, batch: &Batch) {
+        self.large.note_shown(batch);
         for &(register, value) in &batch.values {
             self.show(register, batch.version, value);
         }

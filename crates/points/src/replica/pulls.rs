@@ -1,19 +1,16 @@
 //! Pulls what a peer has and we lack. One mechanism serves anti-entropy, catching up, a new
 //! holder's refresh and a survivor's return.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_model::{CopyId, Epoch};
 
 use super::{Peer, Replica};
-use crate::message::{Chunk, Part, Pull, Scope, Source};
-use crate::record::Record;
+use crate::message::{Part, Pull, Scope, Snapshot, Source};
 use crate::retry::Retry;
-use crate::window::Window;
 use crate::{Notice, Standing};
 
-/// How long chunks may take before we ask again.
+/// How long a snapshot may take before we ask again.
 const PATIENCE: Duration = Duration::from_millis(200);
 
 /// A new holder computes nothing until its refresh is done, so that is asked again soon.
@@ -22,8 +19,6 @@ const REFRESH_RETRY: Duration = Duration::from_millis(15);
 #[derive(Clone, Debug, Default)]
 pub(super) struct Pulls {
     begun: u64,
-    /// How many snapshots we have taken for others.
-    pub snapshots: u64,
     refresh: Option<(Epoch, Survey)>,
 }
 
@@ -37,11 +32,6 @@ pub(super) struct Survey {
 #[derive(Clone, Debug)]
 pub(super) struct Transfer {
     pull: Pull,
-    snapshot: u64,
-    /// How many chunks it has. Before the first, it may have any number.
-    count: usize,
-    chunks: BTreeMap<usize, Vec<Record>>,
-    window: Window,
     retry: Retry,
 }
 
@@ -78,7 +68,12 @@ impl Replica {
         }
         self.pulls.refresh = Some((epoch, self.survey_from_now()));
         if !epoch.is_token() {
-            self.others().for_each(|peer| self.pull(peer, Scope::Pending));
+            for peer in self.others() {
+                // A large snapshot that was begun afresh at every refresh would never arrive.
+                if self.peers[peer.index()].transfer.is_none() || !self.is_receiving_from(peer) {
+                    self.pull(peer, Scope::Pending);
+                }
+            }
         }
         self.finish_refresh();
     }
@@ -133,22 +128,13 @@ impl Replica {
             scope: if self.standing == Standing::Serving { scope } else { all },
             since: cursor,
             digest: self.digest(),
-            chunks: Vec::new(),
+            has: self.large_batches(),
         };
-        let (chunks, window, retry) = Default::default();
-        let transfer = Transfer { pull, snapshot: 0, count: usize::MAX, chunks, window, retry };
-        self.peers[peer.index()].transfer = Some(transfer);
-        self.ask_for_next_window(peer);
-    }
-
-    fn ask_for_next_window(&mut self, peer: CopyId) {
         let delay = if self.pulls.refresh.is_some() { REFRESH_RETRY } else { PATIENCE };
         let retry = Retry::after(self.now.local, delay);
         self.wake_at(retry.at());
-        if let Some(transfer) = &mut self.peers[peer.index()].transfer {
-            transfer.retry = retry;
-            self.outbox.send(peer, transfer.ask());
-        }
+        self.outbox.send(peer, Part::Pull(pull.clone()));
+        self.peers[peer.index()].transfer = Some(Transfer { pull, retry });
     }
 
     pub(super) fn retry_pulls(&mut self) {
@@ -158,40 +144,21 @@ impl Replica {
         for peer in self.others() {
             let Some(transfer) = &mut self.peers[peer.index()].transfer else { continue };
             if transfer.retry.fire(self.now.local, grace) {
-                self.outbox.send(peer, transfer.ask());
+                self.outbox.send(peer, Part::Pull(transfer.pull.clone()));
             }
             let at = transfer.retry.at();
             self.wake_at(at);
         }
     }
 
-    pub(super) fn take_chunk(&mut self, from: CopyId, chunk: Chunk) {
-        let Chunk { source, index, count, of, records } = chunk;
-        let peer = &mut self.peers[from.index()];
-        let Some(transfer) = &mut peer.transfer else { return };
-        if source.pull != transfer.pull.number || source.snapshot < transfer.snapshot {
-            return;
-        }
-        if source.snapshot > transfer.snapshot {
-            (transfer.snapshot, transfer.count) = (source.snapshot, count);
-            transfer.chunks.clear();
-        }
-        peer.answered = self.now.local;
-        let is_news = transfer.chunks.insert(index, records).is_none();
-        let ends_window = is_news && transfer.window.receive(of);
-        if let Some(transfer) = peer.transfer.take_if(|t| t.chunks.len() == t.count) {
-            self.merge(from, source, transfer);
-        } else if ends_window {
-            self.ask_for_next_window(from);
-        }
-    }
-
-    fn merge(&mut self, from: CopyId, source: Source, transfer: Transfer) {
-        self.absorb(transfer.chunks.into_values().flatten());
+    pub(super) fn merge(&mut self, from: CopyId, snapshot: Snapshot) {
+        let is_answered = |transfer: &mut Transfer| transfer.pull.number == snapshot.source.pull;
+        let Some(transfer) = self.peers[from.index()].transfer.take_if(is_answered) else { return };
+        let source = self.absorb_snapshot(snapshot);
         self.remember(&source.label.remembered);
         let peer = &mut self.peers[from.index()];
         peer.cursor = peer.cursor.max(source.cursor);
-        peer.level = Some(self.now.local);
+        (peer.level, peer.answered) = (Some(self.now.local), self.now.local);
         if let Scope::All { .. } = transfer.pull.scope {
             peer.open_cursor = source.cursor.actions;
         }
@@ -201,13 +168,5 @@ impl Replica {
         self.catch_up.note_merge(self.now.local);
         self.finish_refresh();
         self.finish_return();
-    }
-}
-
-impl Transfer {
-    fn ask(&mut self) -> Part {
-        let missing = (0..self.count).filter(|index| !self.chunks.contains_key(index));
-        self.pull.chunks = missing.take(self.window.ask()).collect();
-        Part::Pull(self.pull.clone())
     }
 }

@@ -1,70 +1,68 @@
-//! Answers a peer's pull with our state at one moment, cut into chunks that each fit a datagram.
+//! Answers a peer's pull with our state at one moment, less what the peer says that it has.
 
-use std::collections::VecDeque;
-use std::time::Duration;
+use std::collections::BTreeMap;
 
-use baton_model::{CopyId, LocalTime};
+use baton_model::CopyId;
 
 use super::Replica;
-use crate::message::{Chunk, Cursor, Part, Pull, Scope, Source};
-use crate::outbox::{ROUTINE_BYTES, size_of_encoded, take_fitting};
+use super::large::Subject;
+use crate::message::{Cursor, Part, Pull, Scope, Snapshot, Source};
+use crate::outbox::{ROUTINE_BYTES, size_of_encoded};
 use crate::record::Record;
-
-/// How long a snapshot is kept after it was last asked for.
-const KEEP: Duration = Duration::from_secs(2);
-
-/// What a chunk's index and counts may take.
-const CHUNK_OVERHEAD: usize = 12;
-
-#[derive(Clone, Debug)]
-pub(super) struct Snapshot {
-    source: Source,
-    chunks: Vec<Vec<Record>>,
-    asked: LocalTime,
-}
+use crate::registers::Batch;
 
 impl Replica {
     pub(super) fn answer_pull(&mut self, from: CopyId, pull: &Pull) {
-        let kept = self.peers[from.index()].snapshot.take();
-        // A delayed pull must not cost the asker the snapshot that it has since begun to fetch.
-        let kept = kept.filter(|snapshot| snapshot.source.pull >= pull.number);
-        let mut snapshot = kept.unwrap_or_else(|| self.take_snapshot(pull));
-        if snapshot.source.pull == pull.number {
-            snapshot.asked = self.now.local;
-            let count = snapshot.chunks.len();
-            let mut indexes: Vec<_> = pull.chunks.iter().copied().filter(|&i| i < count).collect();
-            if indexes.is_empty() {
-                // It asks for chunks of a longer snapshot that we no longer have. Show it this one.
-                indexes.push(0);
-            }
-            let of = indexes.len();
-            for index in indexes {
-                let (source, records) = (snapshot.source.clone(), snapshot.chunks[index].clone());
-                self.outbox
-                    .send(from, Part::Chunk(Box::new(Chunk { source, index, count, of, records })));
-            }
+        let subject = Subject::Snapshot(pull.number);
+        let newest = &mut self.peers[from.index()].pulled;
+        *newest = pull.number.max(*newest);
+        if pull.number < *newest || self.large.courier.has_in_hand(from.into(), &subject) {
+            return;
         }
-        self.peers[from.index()].snapshot = Some(snapshot);
+        self.large.courier.cancel(from.into(), |older| matches!(older, Subject::Snapshot(_)));
+        let part = Part::Snapshot(Box::new(self.take_snapshot(pull)));
+        if size_of_encoded(&part) <= ROUTINE_BYTES {
+            self.outbox.send(from, part);
+        } else {
+            self.send_large(from, subject, &part);
+        }
     }
 
-    fn take_snapshot(&mut self, pull: &Pull) -> Snapshot {
-        self.pulls.snapshots += 1;
+    fn take_snapshot(&self, pull: &Pull) -> Snapshot {
         let source = Source {
             pull: pull.number,
-            snapshot: self.pulls.snapshots,
             cursor: self.cursor(),
             standing: self.standing,
             label: self.log.label.clone(),
             is_seed: self.survivor.is_seed(),
         };
         let since = if pull.digest == self.digest() { self.cursor() } else { pull.since };
-        let mut records = VecDeque::from(self.records(since, pull.scope));
-        let bytes = ROUTINE_BYTES - size_of_encoded(&source) - CHUNK_OVERHEAD;
-        let mut chunks = vec![take_fitting(&mut records, bytes)];
-        while !records.is_empty() {
-            chunks.push(take_fitting(&mut records, bytes));
+        let mut shown = BTreeMap::<_, Vec<_>>::new();
+        let mut records = Vec::new();
+        for record in self.records(since, pull.scope) {
+            match record {
+                Record::Shown(at, version, value) => {
+                    shown.entry(version).or_default().push((at, value));
+                }
+                Record::Pending(batch) if pull.has.contains(&batch.version) => {}
+                other => records.push(other),
+            }
         }
-        Snapshot { source, chunks, asked: self.now.local }
+        let saved = pull.has.iter().copied().filter(|has| shown.remove(has).is_some()).collect();
+        let shown = shown.into_iter().map(|(version, values)| Batch { version, values }).collect();
+        Snapshot { source, shown, saved, records }
+    }
+
+    /// Takes all of a snapshot at once, so that no reader sees a part of a batch.
+    pub(super) fn absorb_snapshot(&mut self, snapshot: Snapshot) -> Source {
+        let Snapshot { source, shown, saved, records } = snapshot;
+        // Its source showed each batch whole, or later values, so now we do too.
+        shown.iter().for_each(|batch| self.large.note_shown(batch));
+        let shown = shown.into_iter().flat_map(|Batch { version, values }| {
+            values.into_iter().map(move |(at, value)| Record::Shown(at, version, value))
+        });
+        self.absorb(shown.chain(saved.into_iter().map(Record::Saved)).chain(records));
+        source
     }
 
     /// What we know to be saved after a cursor, and all that may be saved within a scope.
@@ -76,11 +74,5 @@ impl Replica {
         let open_since = if let Scope::All { open_since } = scope { open_since } else { u64::MAX };
         let actions = self.ledger.records(self.now.patient, since.actions, open_since);
         shown.chain(pending.cloned().map(Record::Pending)).chain(actions).collect()
-    }
-
-    pub(super) fn drop_idle_snapshots(&mut self) {
-        for peer in &mut self.peers {
-            peer.snapshot.take_if(|snapshot| self.now.local - snapshot.asked > KEEP);
-        }
     }
 }

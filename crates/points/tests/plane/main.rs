@@ -6,6 +6,7 @@ mod catching_up;
 mod harness;
 mod lost_disks;
 mod random_faults;
+mod recipes;
 mod store;
 mod streams;
 mod survivor;

@@ -1,0 +1,106 @@
+//! The messages that one peer is sending us.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use baton_model::LocalTime;
+
+use super::{GIVE_UP_AFTER, MAX_CARRIED, MAX_MESSAGES, PIECE_BYTES, Piece, Receipt, WINDOW};
+
+/// A message is remembered until its sender must have given up, even on a slow clock.
+const REMEMBER_FOR: Duration = GIVE_UP_AFTER.saturating_mul(2);
+
+/// After this long without a piece, a message may have been cancelled. It is two or three retries.
+const STALLED_AFTER: Duration = Duration::from_millis(500);
+
+/// What one peer may make us hold: the largest message, and one that it has replaced.
+const MAX_PIECES: usize = 2 * MAX_CARRIED / PIECE_BYTES;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Incoming {
+    messages: BTreeMap<u64, Message>,
+    pieces: usize,
+    owed_receipts: BTreeSet<u64>,
+}
+
+/// Once it is whole it keeps no pieces, and only answers repeats.
+#[derive(Clone, Debug)]
+struct Message {
+    count: u32,
+    pieces: BTreeMap<u32, Vec<u8>>,
+    receipt: Receipt,
+    heard: LocalTime,
+}
+
+impl Incoming {
+    pub fn take(&mut self, now: LocalTime, piece: Piece) -> Option<Vec<u8>> {
+        let is_sane = piece.index < piece.count && piece.bytes.len() <= PIECE_BYTES;
+        if !is_sane || self.pieces >= MAX_PIECES {
+            return None;
+        }
+        self.make_room_for(piece.message);
+        let message = self.messages.entry(piece.message).or_insert_with(|| Message {
+            count: piece.count,
+            pieces: BTreeMap::new(),
+            receipt: Receipt { message: piece.message, ..Receipt::default() },
+            heard: now,
+        });
+        if piece.count != message.count {
+            return None;
+        }
+        self.owed_receipts.insert(piece.message);
+        self.pieces += usize::from(message.add(now, piece));
+        if !message.is_whole() || message.pieces.is_empty() {
+            return None;
+        }
+        self.pieces -= message.pieces.len();
+        Some(std::mem::take(&mut message.pieces).into_values().flatten().collect())
+    }
+
+    /// The oldest goes. It is most likely whole, and otherwise lost.
+    fn make_room_for(&mut self, message: u64) {
+        if self.messages.len() >= 2 * MAX_MESSAGES && !self.messages.contains_key(&message) {
+            self.pieces -= self.messages.pop_first().map_or(0, |(_, oldest)| oldest.pieces.len());
+        }
+    }
+
+    pub fn poll_receipt(&mut self) -> Option<Receipt> {
+        let mut owed = std::iter::from_fn(|| self.owed_receipts.pop_first());
+        owed.find_map(|message| Some(self.messages.get(&message)?.receipt.clone()))
+    }
+
+    pub fn is_receiving(&self, now: LocalTime) -> bool {
+        let flows = |message: &Message| !message.is_whole() && now - message.heard < STALLED_AFTER;
+        self.pieces > 0 && self.messages.values().any(flows)
+    }
+
+    /// Forgets old messages, and says whether any is left.
+    pub fn expire(&mut self, now: LocalTime) -> bool {
+        self.messages.retain(|_, message| now - message.heard < REMEMBER_FOR);
+        self.pieces = self.messages.values().map(|message| message.pieces.len()).sum();
+        !self.messages.is_empty()
+    }
+}
+
+impl Message {
+    /// Takes a piece, and says whether it is new.
+    fn add(&mut self, now: LocalTime, piece: Piece) -> bool {
+        let Receipt { first_missing, latest, sent_us, .. } = &mut self.receipt;
+        (self.heard, *sent_us) = (now, piece.sent_us);
+        let is_new = piece.index >= *first_missing && !self.pieces.contains_key(&piece.index);
+        if is_new {
+            self.pieces.insert(piece.index, piece.bytes);
+        }
+        while self.pieces.contains_key(first_missing) {
+            *first_missing += 1;
+        }
+        latest.insert(0, piece.index);
+        latest.retain(|index| index > first_missing);
+        latest.truncate(2 * WINDOW);
+        is_new
+    }
+
+    fn is_whole(&self) -> bool {
+        self.receipt.first_missing == self.count
+    }
+}

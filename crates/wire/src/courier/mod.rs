@@ -1,0 +1,185 @@
+//! Carries messages of any size in pieces that are acknowledged separately.
+//!
+//! A message that travels as [fragments](crate::Endpoint::send) is lost with any one of them: at
+//! 10% loss, one of 24 kB gets through once in nine tries. A courier sends again only what was lost.
+//!
+//! Its share of the network is fixed and not estimated. A node has [`WINDOW`] pieces on their way at
+//! most, and one more for each peer, however many messages wait. So it is as quick as a healthy network
+//! allows, slows down as a queue grows, and cannot fill a queue that the leases share.
+
+mod incoming;
+mod outgoing;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_model::{LocalTime, NodeId};
+use serde::{Deserialize, Serialize};
+
+use self::incoming::Incoming;
+use self::outgoing::Outgoing;
+
+/// The bytes of a message in one piece, which leaves room in a datagram for a plane's own header.
+const PIECE_BYTES: usize = 1_024;
+
+/// The largest message. A snapshot with as many actions as a copy remembers takes half of it.
+pub const MAX_CARRIED: usize = 32 << 20;
+
+/// With their headers these are 9 kB. One line's queue on the congested network holds 14.
+const WINDOW: usize = 8;
+
+/// How many messages may be on their way to one peer. More are lost, as any message may be.
+const MAX_MESSAGES: usize = 512;
+
+/// After this long without a receipt, a peer is taken for gone and its messages are lost.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
+
+/// What couriers say to each other. Each fits in one datagram, and may be lost, late or repeated.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Packet(Content);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Content {
+    Piece(Piece),
+    Receipt(Receipt),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Piece {
+    /// Never used twice in one life of the sender.
+    message: u64,
+    index: u32,
+    count: u32,
+    /// How long the sender had had the message. The receipt echoes it, which times the round trip.
+    sent_us: u64,
+    bytes: Vec<u8>,
+}
+
+/// Each receipt repeats the last few, so that to lose one costs nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Receipt {
+    message: u64,
+    /// Every piece before this has come.
+    first_missing: u32,
+    /// And these, which came last.
+    latest: Vec<u32>,
+    sent_us: u64,
+}
+
+/// One node's large messages, to and from all its peers. It does no I/O and reads no clock.
+///
+/// A message arrives whole or not at all, in no particular order. The sender names each by a
+/// *subject*, so that a protocol which repeats itself until it is answered does not start it afresh.
+#[derive(Clone, Debug)]
+pub struct Courier<Subject> {
+    outgoing: BTreeMap<NodeId, Outgoing<Subject>>,
+    incoming: BTreeMap<NodeId, Incoming>,
+    messages: u64,
+}
+
+impl<Subject> Default for Courier<Subject> {
+    fn default() -> Self {
+        Self { outgoing: BTreeMap::new(), incoming: BTreeMap::new(), messages: 0 }
+    }
+}
+
+impl<Subject: PartialEq> Courier<Subject> {
+    /// Begins to send a message, unless one on this subject is on its way to that peer or has only
+    /// just arrived. `bytes` is called only if it is needed.
+    pub fn send(
+        &mut self,
+        now: LocalTime,
+        to: NodeId,
+        subject: Subject,
+        bytes: impl FnOnce() -> Vec<u8>,
+    ) {
+        if !self.has_in_hand(to, &subject) {
+            self.messages += 1;
+            self.outgoing.entry(to).or_default().begin(now, self.messages, subject, bytes());
+        }
+    }
+
+    /// Whether a message on this subject is on its way to a peer.
+    pub fn is_sending(&self, to: NodeId, subject: &Subject) -> bool {
+        self.outgoing.get(&to).is_some_and(|outgoing| outgoing.is_sending(subject))
+    }
+
+    /// Whether it is on its way, or arrived so lately that the peer may have asked for it before.
+    pub fn has_in_hand(&self, to: NodeId, subject: &Subject) -> bool {
+        self.is_sending(to, subject)
+            || self.outgoing.get(&to).is_some_and(|outgoing| outgoing.has_delivered(subject))
+    }
+
+    /// Stops sending the messages to a peer that are no longer wanted.
+    pub fn cancel(&mut self, to: NodeId, is_unwanted: impl Fn(&Subject) -> bool) {
+        if let Some(outgoing) = self.outgoing.get_mut(&to) {
+            outgoing.cancel(is_unwanted);
+        }
+    }
+
+    /// Call this before taking a packet from another life of a peer than the last. Each life numbers
+    /// its messages afresh, and the pieces of two must not be mixed.
+    pub fn forget(&mut self, peer: NodeId) {
+        self.outgoing.remove(&peer);
+        self.incoming.remove(&peer);
+    }
+
+    /// Whether some of a message from this peer has come lately, and more is to come.
+    pub fn is_receiving(&self, now: LocalTime, from: NodeId) -> bool {
+        self.incoming.get(&from).is_some_and(|incoming| incoming.is_receiving(now))
+    }
+
+    /// Takes a packet, and returns the message that it completes.
+    pub fn handle_packet(
+        &mut self,
+        now: LocalTime,
+        from: NodeId,
+        Packet(content): Packet,
+    ) -> Option<Vec<u8>> {
+        match content {
+            Content::Piece(piece) => self.incoming.entry(from).or_default().take(now, piece),
+            Content::Receipt(receipt) => {
+                self.outgoing.get_mut(&from)?.take(now, &receipt);
+                None
+            }
+        }
+    }
+
+    /// Call this at the [deadline](Self::deadline), and now and then to free memory.
+    pub fn handle_timeout(&mut self, now: LocalTime) {
+        self.outgoing.retain(|_, outgoing| outgoing.expire(now));
+        self.incoming.retain(|_, incoming| incoming.expire(now));
+    }
+
+    /// When a piece will be taken for lost.
+    pub fn deadline(&self) -> Option<LocalTime> {
+        self.outgoing.values().filter_map(Outgoing::deadline).min()
+    }
+
+    /// The next packet to send.
+    pub fn poll_packet(&mut self, now: LocalTime) -> Option<(NodeId, Packet)> {
+        let mut incoming = self.incoming.iter_mut();
+        let receipt = incoming.find_map(|(&to, incoming)| Some((to, incoming.poll_receipt()?)));
+        if let Some((to, receipt)) = receipt {
+            return Some((to, Packet(Content::Receipt(receipt))));
+        }
+        let (to, message) = self.next_in_turn()?;
+        let piece = self.outgoing.get_mut(&to)?.next_piece(now, message)?;
+        Some((to, Packet(Content::Piece(piece))))
+    }
+
+    /// Each peer's oldest message always moves, so that none starves. The window goes to whichever
+    /// has least left, so that a short message does not wait for a long one, and so that a message to
+    /// several peers reaches the first of them as soon as it can.
+    fn next_in_turn(&self) -> Option<(NodeId, u64)> {
+        let peers = || self.outgoing.iter();
+        peers().find_map(|(&to, outgoing)| Some((to, outgoing.oldest_if_idle()?))).or_else(|| {
+            let beyond_the_first = peers().map(|(_, peer)| peer.in_flight().saturating_sub(1));
+            if beyond_the_first.sum::<usize>() >= WINDOW {
+                return None;
+            }
+            let shortest = peers().filter_map(|(&to, peer)| Some((peer.shortest()?, to))).min();
+            shortest.map(|((_, message), to)| (to, message))
+        })
+    }
+}

@@ -1,0 +1,155 @@
+//! Large messages between couriers, on virtual time.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_model::{CopyId, LocalTime, NodeId};
+use baton_wire::{Courier, Packet};
+
+const A: NodeId = NodeId::Copy(CopyId(0));
+const B: NodeId = NodeId::Copy(CopyId(1));
+const C: NodeId = NodeId::Copy(CopyId(2));
+const STEP: Duration = Duration::from_millis(1);
+
+struct Network {
+    now: LocalTime,
+    couriers: BTreeMap<NodeId, Courier<&'static str>>,
+    rng: fastrand::Rng,
+    loss: f64,
+    duplication: f64,
+    delay_ms: std::ops::Range<u64>,
+    in_flight: Vec<(LocalTime, NodeId, NodeId, Packet)>,
+    bytes_sent: usize,
+    arrived: Vec<(NodeId, Vec<u8>)>,
+}
+
+impl Network {
+    fn new(seed: u64) -> Self {
+        Self {
+            now: LocalTime::default(),
+            couriers: [A, B, C].map(|node| (node, Courier::default())).into(),
+            rng: fastrand::Rng::with_seed(seed),
+            loss: 0.0,
+            duplication: 0.0,
+            delay_ms: 1..2,
+            in_flight: Vec::new(),
+            bytes_sent: 0,
+            arrived: Vec::new(),
+        }
+    }
+
+    fn send(&mut self, to: NodeId, subject: &'static str, length: usize) -> Vec<u8> {
+        let bytes: Vec<_> = (0..length).map(|_| self.rng.u8(..)).collect();
+        self.couriers.get_mut(&A).unwrap().send(self.now, to, subject, || bytes.clone());
+        bytes
+    }
+
+    fn run_ms(&mut self, millis: u32) {
+        (0..millis).for_each(|_| self.step());
+    }
+
+    fn step(&mut self) {
+        self.now = self.now + STEP;
+        for (_, from, to, packet) in self.in_flight.extract_if(.., |packet| packet.0 <= self.now) {
+            let Some(courier) = self.couriers.get_mut(&to) else { continue };
+            self.arrived.extend(courier.handle_packet(self.now, from, packet).map(|m| (to, m)));
+        }
+        for (&from, courier) in &mut self.couriers {
+            courier.handle_timeout(self.now);
+            while let Some((to, packet)) = courier.poll_packet(self.now) {
+                self.bytes_sent += postcard::to_stdvec(&packet).unwrap().len();
+                for _ in 0..1 + usize::from(self.rng.f64() < self.duplication) {
+                    let arrival = self.now + STEP * self.rng.u64(self.delay_ms.clone()) as u32;
+                    if self.rng.f64() >= self.loss {
+                        self.in_flight.push((arrival, from, to, packet.clone()));
+                    }
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_message_of_any_size_arrives_whole_and_once_through_loss_repeats_and_reordering() {
+    for (seed, length) in (0..).zip([0, 1, 1_023, 1_024, 1_025, 50_000, 300_000].repeat(5)) {
+        let mut network = Network::new(seed);
+        (network.loss, network.duplication, network.delay_ms) = (0.2, 0.2, 1..60);
+        let sent = network.send(B, "recipe", length);
+        network.run_ms(20_000);
+        assert!(network.arrived == [(B, sent)], "seed {seed}, {length} bytes");
+    }
+}
+
+#[test]
+fn little_more_than_what_was_lost_is_sent_again() {
+    let mut network = Network::new(1);
+    network.loss = 0.1;
+    network.send(B, "snapshot", 500_000);
+    network.run_ms(10_000);
+    assert_eq!(network.arrived.len(), 1);
+    assert!(network.bytes_sent < 625_000, "{} bytes", network.bytes_sent);
+}
+
+#[test]
+fn a_subject_that_is_repeated_on_its_way_or_just_after_is_sent_once() {
+    let mut network = Network::new(1);
+    for _ in 0..100 {
+        network.send(B, "recipe", 50_000);
+        network.run_ms(5);
+    }
+    assert_eq!(network.arrived.len(), 1);
+    network.run_ms(1_000);
+    network.send(B, "recipe", 50_000);
+    network.run_ms(100);
+    assert_eq!(network.arrived.len(), 2);
+}
+
+#[test]
+fn however_much_waits_only_a_window_of_it_is_in_the_network() {
+    let mut network = Network::new(1);
+    network.delay_ms = 40..41;
+    for subject in ["one", "two", "three"] {
+        network.send(B, subject, 50_000);
+        network.send(C, subject, 50_000);
+    }
+    for _ in 0..5_000 {
+        network.step();
+        assert!(network.in_flight.len() <= 10);
+    }
+    assert_eq!(network.arrived.len(), 6);
+}
+
+#[test]
+fn a_short_message_does_not_wait_for_a_long_one() {
+    let mut network = Network::new(1);
+    network.send(B, "snapshot", 500_000);
+    network.run_ms(5);
+    let short = network.send(B, "recipe", 3_000);
+    network.run_ms(1_000);
+    assert!(network.arrived.len() == 2 && network.arrived[0] == (B, short));
+}
+
+#[test]
+fn a_dead_peer_does_not_keep_a_message_from_a_live_one_and_is_given_up() {
+    let mut network = Network::new(1);
+    network.couriers.remove(&B);
+    network.send(B, "recipe", 20_000);
+    let sent = network.send(C, "snapshot", 500_000);
+    network.run_ms(500);
+    assert!(network.arrived == [(C, sent)]);
+    network.run_ms(3_000);
+    assert_eq!(network.couriers[&A].deadline(), None);
+}
+
+#[test]
+fn the_pieces_of_a_senders_two_lives_are_not_mixed() {
+    let mut network = Network::new(1);
+    network.send(B, "recipe", 50_000);
+    network.run_ms(4);
+    network.in_flight.clear();
+    network.couriers.insert(A, Courier::default());
+    network.couriers.get_mut(&B).unwrap().forget(A);
+    let second = network.send(B, "recipe", 50_000);
+    network.run_ms(1_000);
+    assert!(network.arrived == [(B, second)]);
+}
