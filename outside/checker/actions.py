@@ -22,7 +22,7 @@ def answers_are_true(record, tally):
             matching = [run for run in runs if dose(run) == ask.dose]
             if ask.code == 409:
                 holds = not matching
-            elif ask.state == "done":
+            elif ask.state in ("done", "cut"):
                 holds = any(run.t < ask.ended for run in matching)
             elif ask.state in ("expired", "refused"):
                 holds = not runs
@@ -55,6 +55,22 @@ def actions_need_a_majority(record, tally):
         tally.exercised += any(ask.code and not could_be_saved(asks, ask.ended) for ask in asks)
         if taken := [run.t for run in runs] + [ask.ended for ask in asks if ask.code == 200]:
             tally.require(could_be_saved(asks, min(taken)), min(taken), lambda: f"{identity} was taken: {asks[0]}")
+
+
+@promise("A5 An action ended as its client was told", "answers that told of an end", needs_sound_disks=True)
+def ends_are_true(record, tally):
+    ends = defaultdict(list)
+    for entry in (entry for log in record.logs.values() for entry in log if entry.kind in ("action_done", "action_cut")):
+        ends[entry.id].append(entry)
+    for ask in record.all("action"):
+        if ask.state == "cut":
+            holds = any(end.kind == "action_cut" and end.ran_ms == ask.ran_ms and end.t < ask.ended for end in ends[ask.id])
+        elif ask.state == "done" and not ask.running:
+            holds = any(end.kind == "action_done" and end.ran_ms >= ask.dose["duration_ms"] and end.t < ask.ended for end in ends[ask.id])
+        else:
+            continue
+        tally.exercised += 1
+        tally.require(holds, ask.ended, lambda: f"{ask}, but the log shows {ends[ask.id]}")
 
 
 def by_id(record):

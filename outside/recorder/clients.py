@@ -153,7 +153,8 @@ class Clients:
 
     def _ask(self, connection, identity, dose):
         call, body = connection.call("PUT", f"/v1/actions/{identity}", dose)
-        self.journal.write("action", **call, id=identity, dose=dose, state=body.get("state"))
+        self.journal.write("action", **call, id=identity, dose=dose, state=body.get("state"),
+                           running=body.get("running", False), ran_ms=body.get("ran_ms"))
         return call["code"] == 409 or call["code"] == 200 and body["state"] != "pending"
 
 

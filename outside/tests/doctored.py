@@ -9,7 +9,7 @@ def add(file, *entries):
     return lambda files: files[file].extend(entries)
 
 
-def edit(file, kind, ms, **fields):
+def edit(file, kind, ms, /, **fields):
     def doctor(files):
         next(e for e in files[file] if e["kind"] == kind and e.get("t", e.get("begun")) == ms * MS).update(fields)
     return doctor
@@ -113,4 +113,7 @@ DOCTORED = [
     ("A2", "a dose that expired ran", edit("clients", "action", 3600, state="expired")),
     ("A3", "a dose runs late", edit("gateway-g1", "action", 3550, t=8500 * MS)),
     ("A4", "a survivor takes a dose", edit("clients", "action", 16_100, code=200, state="pending")),
+    ("A5", "a dose that was cut is called done", edit("gateway-g1", "action_done", 3570, kind="action_cut", ran_ms=9)),
+    ("A5", "a dose is called done before it is", edit("gateway-g1", "action_done", 3570, t=4000 * MS)),
+    ("A5", "a whole dose is called cut", edit("clients", "action", 3600, state="cut", ran_ms=9)),
 ]

@@ -289,14 +289,26 @@ pub struct ActionRequest {
 pub struct ActionAnswer {
     /// Where it stands.
     pub state: ActionState,
+    /// With `done`: its gateway has yet to say that it ran for its whole time, so it may still be cut.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub running: bool,
+    /// With `cut`: for how long the gateway is sure to have held it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ran_ms: Option<u64>,
+    /// With `cut`: `interlock`, `safe_state`, `device_lost` or `gateway_restart`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub why: Option<baton_model::Cut>,
 }
 
 /// Where an action stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ActionState {
-    /// The gateway accepted it.
+    /// The gateway accepted it. Unless it is `running`, it ran for its whole time.
     Done,
+    /// It began, and was ended early.
+    Cut,
     /// It is saved and may still run.
     Pending,
     /// Its deadline passed first. It never ran and never will.

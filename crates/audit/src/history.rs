@@ -145,8 +145,15 @@ pub struct Action {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ActionAnswer {
-    /// It ran.
+    /// It ran for its whole time.
     Done,
+    /// It began, and its end is not known yet.
+    Running,
+    /// It was ended early.
+    Cut {
+        /// After how long.
+        ran_ms: u64,
+    },
     /// It is saved, and may run until its deadline.
     Pending,
     /// It never ran and never will: its deadline passed.

@@ -72,6 +72,18 @@ pub enum LogEvent {
         /// For how long.
         duration_ms: u64,
     },
+    /// An action ran for its whole time.
+    ActionDone {
+        /// The client's name for it.
+        id: Name,
+    },
+    /// An action was ended early.
+    ActionCut {
+        /// The client's name for it.
+        id: Name,
+        /// After how long.
+        ran_ms: u64,
+    },
     /// A holder's window ended.
     WindowClosed {
         /// The window's epoch.

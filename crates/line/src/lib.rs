@@ -12,5 +12,5 @@ mod gateway;
 mod message;
 
 pub use driver::{Driver, DriverEffect};
-pub use gateway::{Chronicle, Gateway, GatewayEffect, Inputs, Record, Tenure};
+pub use gateway::{Chronicle, Gateway, GatewayEffect, Inputs, LoggedAction, Record, Tenure};
 pub use message::{Command, Message, Outputs, Readback, Scan};

@@ -26,7 +26,7 @@ pub struct Action {
 }
 
 impl Action {
-    /// The longest that one may run. Nothing but an interlock or the safe state ends an action early,
+    /// The longest that one may run. Nobody can call an action back,
     /// so a slip of the finger must not hold a valve for days.
     pub const LONGEST: Duration = Duration::from_secs(3600);
 
@@ -36,10 +36,10 @@ impl Action {
     }
 }
 
-/// How an action ended.
+/// What a gateway says of an action. Disks hold these by number, so a new one goes last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Outcome {
-    /// The gateway accepted it.
+    /// It ran for its whole time.
     Done,
     /// Its deadline passed first. It never ran and never will.
     Expired,
@@ -47,4 +47,36 @@ pub enum Outcome {
     Refused,
     /// The gateway has restarted or forgotten. It may have run, and will not run now.
     Unknown,
+    /// The gateway accepted it, and has yet to say how it ended.
+    Running,
+    /// It was ended early.
+    Cut {
+        /// For how long the gateway is sure to have held it.
+        ran: Duration,
+        /// What ended it.
+        why: Cut,
+    },
+    /// The gateway remembers another action of this id. This one never ran and never will.
+    Reused,
+}
+
+impl Outcome {
+    /// Whether there is nothing more to learn from the gateway.
+    pub fn is_final(self) -> bool {
+        self != Self::Running
+    }
+}
+
+/// What ended an action early.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cut {
+    /// The gateway stopped. A real device may have gone on until its watchdog tripped.
+    GatewayRestart,
+    /// Its device fell silent or refused a write, and may have gone on in the same way.
+    DeviceLost,
+    /// Commands stopped, and the gateway moved its actuators to their safe state.
+    SafeState,
+    /// One of its actuator's interlocks came to hold.
+    Interlock,
 }

@@ -18,7 +18,7 @@ mod simulation;
 mod time;
 mod timing;
 
-pub use action::{Action, ActionId, Outcome};
+pub use action::{Action, ActionId, Cut, Outcome};
 pub use blocks::{
     Alarm, Command, Comparison, Condition, Confirmation, Feedforward, Journal, Leg, Loop,
     LoopPoints, Mode, Motor, OnOff, Priority, Remote, Target, Tracking,

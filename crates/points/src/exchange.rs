@@ -34,7 +34,7 @@ pub enum Notice {
         /// Computed points that have a value.
         computed: Vec<(PointId, f32)>,
     },
-    /// An action is saved and has no outcome yet: pursue it.
+    /// An action is saved and has not ended yet: pursue it.
     Action(Action),
     /// An action's outcome is known: pursue it no more.
     Settled(ActionId),

@@ -53,15 +53,19 @@ impl Entry {
         }
     }
 
-    /// How much it tells. A gateway's word beats `Unknown`, which only says that it has forgotten.
-    fn rank(&self) -> u64 {
-        match self {
-            Self::Open { .. } => 0,
-            Self::Saved { outcome: None, .. } => 1,
-            Self::Saved { outcome: Some(Outcome::Unknown), .. } => 2,
-            Self::Saved { outcome: Some(Outcome::Expired), .. } => 3,
-            Self::Saved { outcome: Some(Outcome::Refused), .. } => 4,
-            Self::Saved { outcome: Some(Outcome::Done), .. } => 5,
+    /// How much it tells. A gateway's last word beats `Unknown`, which only says that it has
+    /// forgotten. A log that has lost its tail shows too short a run, so the longest is the true one.
+    fn rank(&self) -> [u64; 3] {
+        let Self::Saved { outcome, .. } = self else { return [0; 3] };
+        match *outcome {
+            None => [1, 0, 0],
+            Some(Outcome::Running) => [2, 0, 0],
+            Some(Outcome::Unknown) => [3, 0, 0],
+            Some(Outcome::Reused) => [4, 0, 0],
+            Some(Outcome::Expired) => [5, 0, 0],
+            Some(Outcome::Refused) => [6, 0, 0],
+            Some(Outcome::Cut { ran, why }) => [7, ran.as_millis() as u64, why as u64],
+            Some(Outcome::Done) => [8, 0, 0],
         }
     }
 
@@ -69,10 +73,10 @@ impl Entry {
         matches!(self, Self::Saved { .. })
     }
 
-    /// The action, if it is saved and has no outcome yet.
+    /// The action, if it is saved and has not ended yet.
     pub fn to_pursue(&self) -> Option<&Action> {
         match self {
-            Self::Saved { action, outcome: None } => Some(action),
+            Self::Saved { action, outcome: None | Some(Outcome::Running) } => Some(action),
             _ => None,
         }
     }
@@ -93,7 +97,7 @@ impl Entry {
 
     /// Its share of the digest, which covers only what is saved.
     fn hash_at(&self, id: &ActionId) -> u64 {
-        if self.is_saved() { mix(id.0.bytes().map(u64::from).chain([self.rank()])) } else { 0 }
+        if self.is_saved() { mix(id.0.bytes().map(u64::from).chain(self.rank())) } else { 0 }
     }
 }
 

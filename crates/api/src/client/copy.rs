@@ -11,8 +11,7 @@ use serde_json::json;
 
 use super::Watch;
 use crate::{
-    ActionAnswer, ActionRequest, ActionState, Catalog, Problem, Readings, Status, WatchRequest,
-    Written, tls,
+    ActionAnswer, ActionRequest, Catalog, Problem, Readings, Status, WatchRequest, Written, tls,
 };
 
 /// Longer than any copy takes to give up on a majority.
@@ -141,10 +140,8 @@ impl CopyClient {
     }
 
     /// Asks for a one-shot action, or how it went. This is safe to repeat, at any copy.
-    pub async fn act(&self, id: &str, action: &ActionRequest) -> Result<ActionState, Error> {
-        let answer: ActionAnswer =
-            self.call(Method::PUT, &format!("/v1/actions/{id}"), action).await?;
-        Ok(answer.state)
+    pub async fn act(&self, id: &str, action: &ActionRequest) -> Result<ActionAnswer, Error> {
+        self.call(Method::PUT, &format!("/v1/actions/{id}"), action).await
     }
 
     /// Moves the line to the copy `to`.

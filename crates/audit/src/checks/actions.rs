@@ -24,6 +24,8 @@ struct Acceptance<'a> {
 struct Story<'a> {
     attempts: Vec<&'a Action>,
     acceptances: Vec<Acceptance<'a>>,
+    /// The answers that the logged ends bear out.
+    ends: Vec<ActionAnswer>,
 }
 
 pub(super) fn check(records: &Records, verdicts: &mut Verdicts<'_>) {
@@ -60,16 +62,23 @@ fn stories(records: &Records) -> BTreeMap<&Name, Story<'_>> {
     }
     for (gateway, log) in &records.logs {
         for record in &log.records {
-            if let LogEvent::Action { id, actuator, value, duration_ms, .. } = &record.event {
-                stories.entry(id).or_default().acceptances.push(Acceptance {
-                    gateway,
-                    t: record.t,
-                    clock_error: log.clock_error,
-                    actuator,
-                    value: *value,
-                    duration_ms: *duration_ms,
-                });
-            }
+            let (id, end) = match &record.event {
+                LogEvent::Action { id, actuator, value, duration_ms, .. } => {
+                    stories.entry(id).or_default().acceptances.push(Acceptance {
+                        gateway,
+                        t: record.t,
+                        clock_error: log.clock_error,
+                        actuator,
+                        value: *value,
+                        duration_ms: *duration_ms,
+                    });
+                    continue;
+                }
+                LogEvent::ActionDone { id } => (id, ActionAnswer::Done),
+                LogEvent::ActionCut { id, ran_ms } => (id, ActionAnswer::Cut { ran_ms: *ran_ms }),
+                _ => continue,
+            };
+            stories.entry(id).or_default().ends.push(end);
         }
     }
     stories.values_mut().for_each(|story| story.acceptances.sort_by_key(|ran| ran.t));
@@ -112,10 +121,16 @@ fn answers_were_true(id: &Name, story: &Story<'_>, verdicts: &mut Verdicts<'_>) 
     for Action { call, answer, .. } in &story.attempts {
         let (copy, t) = (&call.copy, call.ended);
         match answer {
-            Some(ActionAnswer::Done) => {
+            Some(
+                told @ (ActionAnswer::Done | ActionAnswer::Running | ActionAnswer::Cut { .. }),
+            ) => {
                 let had_run = ran.is_some_and(|ran| ran.t - ran.clock_error <= t);
                 verdicts.test(Promise::G8, t, had_run, || {
-                    format!("{copy} said that {id} was done, but no gateway had run it")
+                    format!("{copy} answered {told:?} for {id}, but no gateway had run it")
+                });
+                let ended_so = *told == ActionAnswer::Running || story.ends.contains(told);
+                verdicts.test(Promise::G8, t, ended_so, || {
+                    format!("{copy} answered {told:?} for {id}, but its log shows {:?}", story.ends)
                 });
             }
             Some(never @ (ActionAnswer::Expired | ActionAnswer::Refused)) => {

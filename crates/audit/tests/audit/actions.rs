@@ -45,15 +45,15 @@ fn an_action_may_not_run_again_after_the_gateway_restarts() {
 
 #[test]
 fn an_action_runs_only_as_it_was_asked_for() {
-    line().ask(100, Some(Done)).run(150, 50.0).keeps(G8);
-    line().ask(100, Some(Done)).run(150, 60.0).breaks(&[G8]);
-    line().ask(100, Some(Done)).run(50, 50.0).breaks(&[G8]);
+    line().ask(100, Some(Running)).run(150, 50.0).keeps(G8);
+    line().ask(100, Some(Running)).run(150, 60.0).breaks(&[G8]);
+    line().ask(100, Some(Running)).run(50, 50.0).breaks(&[G8]);
 }
 
 #[test]
 fn a_client_is_told_the_truth() {
-    line().ask(100, Some(Done)).breaks(&[G8]);
-    line().ask(100, Some(Done)).run(300, 50.0).breaks(&[G8]);
+    line().ask(100, Some(Running)).breaks(&[G8]);
+    line().ask(100, Some(Running)).run(300, 50.0).breaks(&[G8]);
     line().ask(100, Some(Expired)).keeps(G8);
     line().ask(100, Some(Expired)).run(300, 50.0).breaks(&[G8]);
     line().ask(100, Some(Refused)).run(150, 50.0).breaks(&[G8]);
@@ -65,4 +65,25 @@ fn the_deadline_counts_from_no_later_than_the_first_answer() {
     line().ask(100, Some(Pending)).run(5700, 50.0).keeps(G8);
     line().ask(100, Some(Pending)).ask(5000, Some(Pending)).run(5800, 50.0).breaks(&[G8]);
     line().ask(100, None).run(15_000, 50.0).keeps(G8);
+}
+
+#[test]
+fn a_client_is_told_how_its_action_ended() {
+    let ended = |end: &LogEvent, told| {
+        let mut story = line();
+        story
+            .ask(100, Some(Running))
+            .run(150, 50.0)
+            .log("g1", 160, end.clone())
+            .ask(300, Some(told));
+        story
+    };
+    let done = LogEvent::ActionDone { id: "dose".into() };
+    let cut = LogEvent::ActionCut { id: "dose".into(), ran_ms: 4 };
+    ended(&done, Done).keeps(G8);
+    ended(&cut, Cut { ran_ms: 4 }).keeps(G8);
+    ended(&cut, Done).breaks(&[G8]);
+    ended(&cut, Cut { ran_ms: 8 }).breaks(&[G8]);
+    ended(&done, Cut { ran_ms: 4 }).breaks(&[G8]);
+    line().ask(100, Some(Done)).run(150, 50.0).breaks(&[G8]);
 }

@@ -4,7 +4,8 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
-use baton_admin::client::{ActionRequest, ActionState, Error, LineClient};
+use baton_admin::client::{ActionAnswer, ActionRequest, ActionState, Error, LineClient};
+use baton_model::Cut;
 use serde_json::json;
 
 use crate::block_on;
@@ -13,6 +14,9 @@ use crate::target::Target;
 
 /// Well past an action's deadline, by which its gateway has settled it one way or the other.
 const PATIENCE: Duration = Duration::from_secs(12);
+/// The bounds of the pause before asking again.
+const SOONEST: Duration = Duration::from_millis(100);
+const LATEST: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -26,6 +30,9 @@ pub struct Args {
     /// The action's name. The same name never runs twice [default: a new one]
     #[arg(long, value_parser = parse_id)]
     id: Option<String>,
+    /// Return when it has ended, not when it has begun
+    #[arg(long)]
+    wait: bool,
     #[command(flatten)]
     target: Target,
     #[command(flatten)]
@@ -33,37 +40,80 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let Args { actuator, value, duration_ms, id, target, format } = args;
+    let Args { actuator, value, duration_ms, id, wait, target, format } = args;
     let action = ActionRequest { actuator, value, duration_ms };
     let id = id.unwrap_or_else(|| format!("act-{:016x}", fastrand::u64(..)));
-    let state = block_on(async {
+    let started = Instant::now();
+    let answer = block_on(async {
         let line = target.connect().await?;
         // Said first, so that whoever interrupts us can still ask again without a second dose.
         anstream::eprintln!("action {id}: to ask again, repeat this command with --id {id}");
-        pursue(&line, &id, &action).await
+        pursue(&line, &id, &action, wait).await
     })?;
 
-    let text = match state {
-        ActionState::Done => format!("done: {} at {value}% for {duration_ms} ms", action.actuator),
+    let mut report = json!(answer);
+    report["id"] = id.into();
+    format.report(&report, describe(answer, &action, started.elapsed()))?;
+    let is_well = answer.state == ActionState::Done && !(wait && answer.running);
+    Ok(if is_well { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn describe(answer: ActionAnswer, action: &ActionRequest, took: Duration) -> String {
+    let ActionRequest { actuator, value, duration_ms } = action;
+    let is_too_soon = took < Duration::from_millis(*duration_ms);
+    match answer.state {
+        ActionState::Done if answer.running => format!(
+            "started: {actuator} at {value}%, and its gateway has not yet said how it ended; \
+             ask again, or use --wait"
+        ),
+        ActionState::Done if is_too_soon => {
+            format!(
+                "done when this id was first given: {actuator} at {value}% for {duration_ms} ms"
+            )
+        }
+        ActionState::Done => format!("done: {actuator} at {value}% for {duration_ms} ms"),
+        ActionState::Cut => {
+            let ran_ms = answer.ran_ms.unwrap_or_default();
+            let why = answer.why.map_or("it ended early", explain);
+            format!("cut: {actuator} at {value}% for {ran_ms} ms of {duration_ms}: {why}")
+        }
         ActionState::Pending => "pending: its gateway has not said whether it ran".into(),
         ActionState::Expired => "expired: it reached no gateway in time, and will never run".into(),
         ActionState::Refused => "refused: the actuator is busy or interlocked; it never ran".into(),
         ActionState::Unknown => "unknown: it may have run, so check the process first".into(),
-    };
-    format.report(&json!({ "id": id, "state": state }), text)?;
-    Ok(if state == ActionState::Done { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
 }
 
-async fn pursue(line: &LineClient, id: &str, action: &ActionRequest) -> Result<ActionState> {
+fn explain(cut: Cut) -> &'static str {
+    match cut {
+        Cut::Interlock => "an interlock ended it",
+        Cut::SafeState => "commands stopped, and the outputs went to their safe state",
+        Cut::DeviceLost => "its device was lost, so check the process for how much went in",
+        Cut::GatewayRestart => "its gateway stopped, so check the process for how much went in",
+    }
+}
+
+async fn pursue(
+    line: &LineClient,
+    id: &str,
+    action: &ActionRequest,
+    to_its_end: bool,
+) -> Result<ActionAnswer> {
     let started = Instant::now();
+    let patience =
+        PATIENCE + Duration::from_millis(if to_its_end { action.duration_ms } else { 0 });
+    let is_open = |answer: &ActionAnswer| {
+        answer.state == ActionState::Pending || to_its_end && answer.running
+    };
     loop {
         let answer = line.any(async |copy| copy.act(id, action).await).await;
-        let out_of_time = started.elapsed() > PATIENCE;
+        let out_of_time = started.elapsed() > patience;
         match answer {
-            Ok(state) if state != ActionState::Pending || out_of_time => return Ok(state),
+            Ok(answer) if !is_open(&answer) || out_of_time => return Ok(answer),
             Err(error) if error.downcast_ref().is_some_and(Error::is_final) => return Err(error),
             Err(error) if out_of_time => return Err(anyhow!("{id} may or may not run: {error:#}")),
-            _ => tokio::time::sleep(Duration::from_millis(100)).await,
+            // Each request is a line in the copy's record of changes, so a long wait asks less often.
+            _ => tokio::time::sleep((started.elapsed() / 10).clamp(SOONEST, LATEST)).await,
         }
     }
 }

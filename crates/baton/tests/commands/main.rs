@@ -6,6 +6,7 @@ mod bad_input;
 mod console;
 mod control;
 mod deployment;
+mod doses;
 mod first_line;
 mod floods;
 mod guide;

@@ -9,6 +9,7 @@ use baton_line::{Gateway, GatewayEffect, Inputs};
 use baton_model::{BootId, GatewayId, Io, Now};
 
 use super::log::{self, Log};
+use super::logged_actions;
 use super::meter::Meter;
 use super::point_thread::Changed;
 use crate::disk::{DataDir, EpochSaver};
@@ -68,7 +69,8 @@ impl DriveThread {
 
     fn begin_life(&mut self) -> io::Result<Life> {
         let (line, boot) = (self.node.line.clone(), BootId(random::number()));
-        let log = Log::start(self.log_dir.clone(), line.clone(), self.me, boot)?;
+        let actions = logged_actions::read(&self.log_dir);
+        let log = Log::start(self.log_dir.clone(), line.clone(), self.me, boot, &actions)?;
         let fence = self.data.epoch_file.load();
         tracing::info!(fence = fence.map(|fence| fence.0), "gateway {} starts", self.node.name());
         let (notary, now) = (self.node.notary(), self.clock.now());
@@ -76,6 +78,7 @@ impl DriveThread {
         if let Some(epoch) = log::last_epoch_obeyed(&self.log_dir, &self.node.line) {
             gateway.handle_logged(epoch);
         }
+        actions.into_iter().for_each(|action| gateway.handle_logged_action(action));
         Ok(Life { gateway, log })
     }
 

@@ -6,11 +6,12 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use baton_line::Record;
-use baton_model::{BootId, Epoch, GatewayId, Line};
+use baton_line::{LoggedAction, Record};
+use baton_model::{BootId, Cut, Epoch, GatewayId, Line};
 use serde::{Deserialize, Serialize};
 
 use super::log_files;
+use super::logged_actions::{Carried, Unended};
 use crate::os::clock::{self, host_time};
 use crate::os::{random, threads};
 
@@ -26,20 +27,30 @@ pub struct Log {
     me: GatewayId,
     boot: BootId,
     file: LogFile,
+    unended: Unended,
 }
 
 impl Log {
     /// Begins a new file, so that nothing is ever appended to a line that a crash tore.
-    pub fn start(dir: PathBuf, line: Arc<Line>, me: GatewayId, boot: BootId) -> io::Result<Self> {
-        let file = LogFile::begin(&dir, host_time(), Entry::start(&line, me, boot))?;
-        Ok(Self { dir, line, me, boot, file })
+    pub fn start(
+        dir: PathBuf,
+        line: Arc<Line>,
+        me: GatewayId,
+        boot: BootId,
+        earlier: &[LoggedAction],
+    ) -> io::Result<Self> {
+        let (t, unended) = (host_time(), Unended::new(earlier));
+        let file = LogFile::begin(&dir, t, Entry::start(&line, me, boot, unended.at(t)))?;
+        Ok(Self { dir, line, me, boot, file, unended })
     }
 
     /// Logs what was decided at `t`, on the host's clock.
     pub fn write(&mut self, t: Duration, record: &Record) -> io::Result<()> {
         if t.saturating_sub(self.file.begun) >= ROTATE_AFTER {
-            self.file = LogFile::begin(&self.dir, t, Entry::start(&self.line, self.me, self.boot))?;
+            let start = Entry::start(&self.line, self.me, self.boot, self.unended.at(t));
+            self.file = LogFile::begin(&self.dir, t, start)?;
         }
+        self.unended.note(t, self.boot, record);
         self.file.append(t, Entry::of(record, &self.line))
     }
 }
@@ -118,6 +129,8 @@ enum Entry<'a> {
         gateway: &'a str,
         boot: String,
         actuators: Vec<&'a str>,
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        running: Vec<Carried>,
     },
     Cycle {
         epoch: Epoch,
@@ -141,6 +154,15 @@ enum Entry<'a> {
         value: f32,
         duration_ms: u64,
     },
+    ActionDone {
+        id: &'a str,
+        ran_ms: u64,
+    },
+    ActionCut {
+        id: &'a str,
+        ran_ms: u64,
+        why: Cut,
+    },
     WindowClosed {
         epoch: Epoch,
         holder: &'a str,
@@ -156,13 +178,14 @@ enum Entry<'a> {
 }
 
 impl<'a> Entry<'a> {
-    fn start(line: &'a Line, me: GatewayId, boot: BootId) -> Self {
+    fn start(line: &'a Line, me: GatewayId, boot: BootId, running: Vec<Carried>) -> Self {
         Self::Start {
             line: &line.name,
             gateway: line.name_of(me),
             // As text, because JSON's numbers are exact only below 2^53.
             boot: format!("{:016x}", boot.0),
             actuators: line.actuators_of(me).iter().map(|actuator| &*actuator.name).collect(),
+            running,
         }
     }
 
@@ -185,6 +208,14 @@ impl<'a> Entry<'a> {
                 value: action.value,
                 duration_ms: action.duration.as_millis() as u64,
             },
+            Record::ActionEnded { ref id, ran, cut } => {
+                let (id, ran_ms) = (&*id.0, ran.as_millis() as u64);
+                cut.map_or(Self::ActionDone { id, ran_ms }, |why| Self::ActionCut {
+                    id,
+                    ran_ms,
+                    why,
+                })
+            }
             Record::WindowClosed { epoch, why } => {
                 Self::WindowClosed { epoch, holder: owner(epoch), why: why.into() }
             }
@@ -212,7 +243,8 @@ mod tests {
     #[test]
     fn the_last_epoch_obeyed_is_found_behind_rejections_torn_lines_and_idle_lives() {
         let (dir, line) = (tempfile::tempdir().unwrap(), Arc::new(baton_model::example(3)));
-        let start = |boot| Log::start(dir.path().into(), line.clone(), GatewayId(0), BootId(boot));
+        let start =
+            |boot| Log::start(dir.path().into(), line.clone(), GatewayId(0), BootId(boot), &[]);
         let mut log = start(1).unwrap();
         assert_eq!(last_epoch_obeyed(dir.path(), &line), None);
 
@@ -232,7 +264,8 @@ mod tests {
     #[test]
     fn a_hold_is_no_cycle_but_its_epoch_was_obeyed() {
         let (dir, line) = (tempfile::tempdir().unwrap(), Arc::new(baton_model::example(3)));
-        let mut log = Log::start(dir.path().into(), line.clone(), GatewayId(0), BootId(1)).unwrap();
+        let mut log =
+            Log::start(dir.path().into(), line.clone(), GatewayId(0), BootId(1), &[]).unwrap();
         let hold = Record::Hold { epoch: Epoch(9), cycle: 1, input_age: Duration::ZERO };
         log.write(host_time(), &hold).unwrap();
 
@@ -244,7 +277,8 @@ mod tests {
     #[test]
     fn every_file_begins_with_a_start_and_a_restart_begins_a_file() {
         let (dir, line) = (tempfile::tempdir().unwrap(), Arc::new(baton_model::example(3)));
-        let start = |boot| Log::start(dir.path().into(), line.clone(), GatewayId(0), BootId(boot));
+        let start =
+            |boot| Log::start(dir.path().into(), line.clone(), GatewayId(0), BootId(boot), &[]);
         let (input_age, values) = (Duration::from_micros(1500), vec![0.1, 100.0]);
         let cycle = Record::Cycle { epoch: Epoch(9), cycle: 4, input_age, values };
         let mut log = start(1).unwrap();

@@ -39,7 +39,10 @@ impl Meter {
             }
             Record::Rejected { why, count, .. } => self.vitals.rejections[why as usize] += count,
             Record::SafeState => self.vitals.safe_states += 1,
-            Record::Hold { .. } | Record::Action { .. } | Record::WindowClosed { .. } => {}
+            Record::Hold { .. }
+            | Record::ActionEnded { .. }
+            | Record::Action { .. }
+            | Record::WindowClosed { .. } => {}
         }
     }
 

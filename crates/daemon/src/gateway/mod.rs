@@ -3,6 +3,7 @@
 mod drive_thread;
 mod log;
 mod log_files;
+mod logged_actions;
 mod meter;
 mod modbus;
 mod point_thread;

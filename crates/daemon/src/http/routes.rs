@@ -125,7 +125,7 @@ async fn act(
     FreshBody(request): FreshBody<ActionRequest>,
 ) -> Answer<ActionAnswer> {
     let Path(id) = id.map_err(|error| Problem::new(error.status(), error.body_text()))?;
-    Ok(Json(ActionAnswer { state: service.act(&caller, &id, &request).await? }))
+    Ok(Json(service.act(&caller, &id, &request).await?))
 }
 
 /// Moves the line to another copy, and answers once that copy drives.

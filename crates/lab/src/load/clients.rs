@@ -200,8 +200,10 @@ pub(super) fn audited(state: State) -> audit::State {
     }
 }
 
-fn audited_action(state: ActionState) -> ActionAnswer {
-    match state {
+fn audited_action(answer: baton_admin::client::ActionAnswer) -> ActionAnswer {
+    match answer.state {
+        ActionState::Done if answer.running => ActionAnswer::Running,
+        ActionState::Cut => ActionAnswer::Cut { ran_ms: answer.ran_ms.unwrap_or_default() },
         ActionState::Done => ActionAnswer::Done,
         ActionState::Pending => ActionAnswer::Pending,
         ActionState::Expired => ActionAnswer::Expired,

@@ -105,7 +105,9 @@ impl Driver {
                     self.tasks[gateway.index()].handle_scan(now.local, scan, &mut self.program);
                 }
             }
-            (NodeId::Gateway(_), Message::Outcome(id, outcome)) if self.pursuits.end(&id) => {
+            (NodeId::Gateway(_), Message::Outcome(id, outcome))
+                if self.pursuits.hear(&id, outcome) =>
+            {
                 self.request(Request::Outcome(id, outcome));
             }
             (NodeId::Gateway(gateway), Message::Chronicle(chronicle)) => {

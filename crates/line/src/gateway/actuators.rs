@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use baton_model::{GatewayId, Line, LocalTime};
+use baton_model::{Action, Cut, GatewayId, Line, LocalTime};
 
 use crate::{Outputs, Readback};
 
@@ -21,6 +21,8 @@ pub(super) struct Actuators {
     /// Whether control has had its say in the open window.
     is_controlled: bool,
     running: Vec<Running>,
+    /// The actions that have ended since the gateway last asked.
+    ended: Vec<Ended>,
     /// When the safe state comes, unless a command does first.
     hold_until: Option<LocalTime>,
     /// Whether we, or a device by itself, have gone to the safe state since the last command.
@@ -43,8 +45,24 @@ struct Actuator {
 #[derive(Debug)]
 struct Running {
     position: usize,
-    value: f32,
-    until: LocalTime,
+    action: Action,
+    since: LocalTime,
+    /// Whether its device has been out of reach, or was found elsewhere.
+    is_lost: bool,
+}
+
+/// An action that has just ended, early or not.
+#[derive(Debug)]
+pub(super) struct Ended {
+    pub action: Action,
+    pub ran: Duration,
+    pub cut: Option<Cut>,
+}
+
+impl Running {
+    fn until(&self) -> LocalTime {
+        self.since + self.action.duration
+    }
 }
 
 impl Actuators {
@@ -67,6 +85,7 @@ impl Actuators {
             interlocked: Vec::new(),
             is_controlled: false,
             running: Vec::new(),
+            ended: Vec::new(),
             hold_until: Some(now + line.timing.hold),
             after_safe_state: false,
         }
@@ -79,7 +98,7 @@ impl Actuators {
     /// What the devices should be given.
     pub fn outputs(&self) -> Vec<f32> {
         let mut outputs = self.commanded();
-        self.running.iter().for_each(|action| outputs[action.position] = action.value);
+        self.running.iter().for_each(|running| outputs[running.position] = running.action.value);
         outputs
     }
 
@@ -96,13 +115,12 @@ impl Actuators {
     /// the command were withdrawn before it had left.
     pub fn command(&mut self, now: LocalTime, outputs: Outputs) -> Vec<(usize, f32)> {
         let Outputs { values, interlocked } = outputs;
-        let is_cut = |action: &mut Running| interlocked.contains(&(action.position as u16));
-        let cut = self.running.extract_if(.., is_cut);
-        let moves = cut.map(|action| (action.position, values[action.position])).collect();
         for (actuator, value) in self.each.iter_mut().zip(values) {
             actuator.stays_safe &= actuator.safe == Some(value);
             actuator.commanded = value;
         }
+        let is_interlocked = |running: &Running| interlocked.contains(&(running.position as u16));
+        let moves = self.end(now, Some(Cut::Interlock), is_interlocked);
         self.interlocked = interlocked;
         self.is_controlled = true;
         self.hold_until = Some(now + self.hold);
@@ -112,6 +130,7 @@ impl Actuators {
 
     pub fn lose(&mut self, positions: &[usize]) {
         positions.iter().for_each(|&position| self.each[position].is_lost = true);
+        self.running.iter_mut().for_each(|r| r.is_lost |= positions.contains(&r.position));
     }
 
     /// Control is to go on from where a device has its actuators. If its watchdog has put them in
@@ -124,6 +143,10 @@ impl Actuators {
             if !actuator.stays_safe && !actuator.takes_actions {
                 actuator.commanded = value;
             }
+        }
+        for Running { position, action, is_lost, .. } in &mut self.running {
+            *is_lost |=
+                found.iter().any(|&(at, value)| at == *position && !is_near(value, action.value));
         }
         self.is_controlled = false;
     }
@@ -146,14 +169,18 @@ impl Actuators {
         self.is_controlled.then_some(is_free)
     }
 
-    pub fn start_action(&mut self, position: usize, value: f32, until: LocalTime) {
-        self.running.push(Running { position, value, until });
+    pub fn start_action(&mut self, now: LocalTime, position: usize, action: Action) {
+        self.running.push(Running { position, action, since: now, is_lost: false });
     }
 
-    /// Returns the moves back from the actions that have ended.
+    /// Returns the moves back from the actions whose device is lost, or whose time is up.
     pub fn end_actions(&mut self, now: LocalTime) -> Vec<(usize, f32)> {
-        let ended = self.running.extract_if(.., |action| now >= action.until);
-        ended.map(|action| (action.position, self.each[action.position].commanded)).collect()
+        let lost = self.end(now, Some(Cut::DeviceLost), |running| running.is_lost);
+        [lost, self.end(now, None, |running| now >= running.until())].concat()
+    }
+
+    pub fn take_ended(&mut self) -> Vec<Ended> {
+        std::mem::take(&mut self.ended)
     }
 
     /// Returns the moves to the safe state, if its time has just come.
@@ -163,13 +190,28 @@ impl Actuators {
             let actuator = &mut self.each[position];
             (actuator.commanded, actuator.stays_safe) = (value, true);
         }
-        self.running.clear();
+        self.end(now, Some(Cut::SafeState), |_| true);
         (self.is_controlled, self.after_safe_state) = (false, true);
         Some(self.safe_state.clone())
     }
 
     pub fn deadline(&self) -> Option<LocalTime> {
-        self.running.iter().map(|action| action.until).chain(self.hold_until).min()
+        self.running.iter().map(Running::until).chain(self.hold_until).min()
+    }
+
+    /// The only way for an action to end, so that none ends untold. Returns the moves back.
+    fn end(
+        &mut self,
+        now: LocalTime,
+        cut: Option<Cut>,
+        is_over: impl Fn(&Running) -> bool,
+    ) -> Vec<(usize, f32)> {
+        let over = self.running.extract_if(.., |running| is_over(running));
+        let end = |Running { position, action, since, .. }| {
+            self.ended.push(Ended { action, ran: now - since, cut });
+            (position, self.each[position].commanded)
+        };
+        over.map(end).collect()
     }
 
     fn commanded(&self) -> Vec<f32> {
@@ -182,7 +224,6 @@ impl Actuators {
 
     /// Whether a device has all its actuators in their safe state, where we did not leave them.
     fn watchdog_has_tripped(&self, found: &[(usize, f32)]) -> bool {
-        let is_near = |one: f32, other: f32| (one - other).abs() <= ROUNDING;
         let mut any_has_moved = false;
         for &(position, value) in found {
             let Actuator { safe: Some(safe), commanded, was_found, .. } = self.each[position]
@@ -196,6 +237,10 @@ impl Actuators {
         }
         any_has_moved
     }
+}
+
+fn is_near(one: f32, other: f32) -> bool {
+    (one - other).abs() <= ROUNDING
 }
 
 #[cfg(test)]

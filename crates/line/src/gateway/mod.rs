@@ -13,16 +13,17 @@ use std::time::Duration;
 
 use baton_lease::{self as lease, Admission, Audience, Gate, Notary};
 use baton_model::{
-    Action, BootId, CopyId, Epoch, Finding, GatewayId, Line, LocalTime, NodeId, Now, Outcome, Stamp,
+    Action, ActionId, BootId, CopyId, Cut, Epoch, Finding, GatewayId, Line, LocalTime, NodeId, Now,
+    Outcome, Stamp,
 };
 
-use self::actuators::Actuators;
+use self::actuators::{Actuators, Ended};
 use self::chronicler::Chronicler;
 pub use self::chronicler::{Chronicle, Tenure};
 pub use self::inputs::Inputs;
 use self::metronome::Metronome;
-pub use self::record::Record;
 use self::record::Rejections;
+pub use self::record::{LoggedAction, Record};
 use self::verdicts::Verdicts;
 use crate::{Command, Message, Scan};
 
@@ -97,6 +98,16 @@ impl Gateway {
     /// An earlier life's log shows that it obeyed this epoch. Call this before any other input.
     pub fn handle_logged(&mut self, epoch: Epoch) {
         self.gate.handle_logged(epoch);
+    }
+
+    /// An earlier life's log shows this action. If it shows no end, the restart has ended it.
+    pub fn handle_logged_action(&mut self, logged: LoggedAction) {
+        let LoggedAction { boot, id, ran, has_ended, cut } = logged;
+        let cut = if has_ended { cut } else { Some(Cut::GatewayRestart) };
+        self.verdicts.inherit(boot, id.clone(), ending(ran, cut));
+        if !has_ended {
+            self.effects.push_front(GatewayEffect::Log(Record::ActionEnded { id, ran, cut }));
+        }
     }
 
     /// Whether it is time to scan the I/O and call [`Self::handle_scan`].
@@ -237,14 +248,28 @@ impl Gateway {
         };
         let is_fit = self.line.actuators[action.actuator.index()].actions
             && Action::is_in_range(action.value, action.duration);
-        let outcome = if is_free && is_fit { Outcome::Done } else { Outcome::Refused };
+        let outcome = if is_free && is_fit { Outcome::Running } else { Outcome::Refused };
         self.verdicts.decide(now, &action, outcome);
-        if outcome == Outcome::Done {
-            self.actuators.start_action(position, action.value, now + action.duration);
+        if outcome == Outcome::Running {
+            self.actuators.start_action(now, position, action.clone());
             self.log_and_move(Record::Action { epoch, action: action.clone() });
         }
+        self.tell_outcome(&action.id, outcome);
+    }
+
+    fn tell_outcome(&mut self, id: &ActionId, outcome: Outcome) {
         for copy in self.line.roster().copy_ids() {
-            self.send(copy, Message::Outcome(action.id.clone(), outcome));
+            self.send(copy, Message::Outcome(id.clone(), outcome));
+        }
+    }
+
+    /// Logs and tells the ends of actions. This comes before the moves that end them.
+    fn report_ended_actions(&mut self) {
+        for Ended { action, ran, cut } in self.actuators.take_ended() {
+            let (id, outcome) = (action.id.clone(), ending(ran, cut));
+            self.effects.push_back(GatewayEffect::Log(Record::ActionEnded { id, ran, cut }));
+            self.verdicts.end(&action, outcome);
+            self.tell_outcome(&action.id, outcome);
         }
     }
 
@@ -252,12 +277,12 @@ impl Gateway {
     fn catch_up(&mut self, now: LocalTime) {
         self.gate.expire(now);
         self.drain_gate();
+        let moves = self.actuators.end_actions(now);
+        self.retreat(moves);
         if let Some(moves) = self.actuators.fall_safe(now) {
             self.effects.push_back(GatewayEffect::Log(Record::SafeState));
             self.retreat(moves);
         }
-        let moves = self.actuators.end_actions(now);
-        self.retreat(moves);
         self.effects.extend(self.rejections.sums(now).map(GatewayEffect::Log));
     }
 
@@ -312,16 +337,22 @@ impl Gateway {
 
     fn log_and_move(&mut self, record: Record) {
         self.effects.push_back(GatewayEffect::Log(record));
+        self.report_ended_actions();
         self.effects.push_back(GatewayEffect::Permit(self.gate.open_until()));
         self.effects.push_back(GatewayEffect::Move(self.actuators.outputs()));
     }
 
     /// Only these actuators move: the others' values may be a command that never left.
     fn retreat(&mut self, moves: Vec<(usize, f32)>) {
+        self.report_ended_actions();
         self.effects.extend((!moves.is_empty()).then_some(GatewayEffect::Retreat(moves)));
     }
 
     fn send(&mut self, to: impl Into<NodeId>, message: Message) {
         self.effects.push_back(GatewayEffect::Send(to.into(), message));
     }
+}
+
+fn ending(ran: Duration, cut: Option<Cut>) -> Outcome {
+    cut.map_or(Outcome::Done, |why| Outcome::Cut { ran, why })
 }

@@ -2,7 +2,7 @@
 
 use baton_line::Record;
 use baton_model::Takeover::Fence;
-use baton_model::{Action, ActionId, ActuatorId, Finding, Outcome};
+use baton_model::{Action, ActionId, ActuatorId, Cut, Finding, Outcome};
 use baton_points::{Notice, Request};
 
 use crate::stage::{A, B, C, G1, Stage, ms};
@@ -98,4 +98,22 @@ fn a_second_dose_is_refused_while_the_first_runs() {
         stage.run(ms(100));
     }
     assert_eq!((doses(&stage), last_outcome(&stage)), (1, Some(Outcome::Refused)));
+}
+
+#[test]
+fn a_dose_whose_device_is_lost_or_found_at_rest_is_cut_and_stays_off() {
+    for finding in [Finding::Lost(vec![0, 1]), Finding::Found(vec![(0, 50.0), (1, 0.0)])] {
+        let mut stage = Stage::held_by_a(3, Fence);
+        let dose = dose(&mut stage, "batch-7");
+        stage.notify(&dose);
+        stage.run(ms(300));
+        stage.gateway(G1).handle_finding(finding);
+        stage.run(ms(200));
+        assert_eq!(stage.outputs[&G1][1], 0.0);
+        let outcome = last_outcome(&stage);
+        let Some(Outcome::Cut { ran, why: Cut::DeviceLost }) = outcome else {
+            panic!("{outcome:?}")
+        };
+        assert!((ms(290)..=ms(400)).contains(&ran), "{ran:?}");
+    }
 }

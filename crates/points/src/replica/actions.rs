@@ -8,7 +8,7 @@ use baton_model::{Action, ActionId, ActuatorId, Copies, CopyId, LocalTime, Now, 
 
 use super::Replica;
 use super::tickets::Asker;
-use crate::ledger::Entry;
+use crate::ledger::{ACTION_RETENTION, Entry};
 use crate::log::SaveNumber;
 use crate::message::Part;
 use crate::record::Record;
@@ -48,6 +48,15 @@ struct Attempt {
 impl Actions {
     pub fn is_idle(&self) -> bool {
         self.attempts.is_empty()
+    }
+}
+
+impl Client {
+    /// Whether the record should have been forgotten, by the gateway's clock. A copy that was down
+    /// meanwhile brings it back, and its outcome must not pass for that of a new request.
+    fn comes_long_after(&self, action: &Action) -> bool {
+        let age = self.stamp.and_then(|stamp| stamp.since(action.stamp));
+        age.is_some_and(|age| age > ACTION_RETENTION)
     }
 }
 
@@ -210,6 +219,8 @@ impl Replica {
         for client in self.actions.clients.remove(id).unwrap_or_default() {
             if (client.actuator, client.value, client.duration) != body {
                 self.answer_action(client.ticket, Err(Error::Conflict));
+            } else if client.comes_long_after(&action) {
+                self.answer_action(client.ticket, Ok(Some(Outcome::Reused)));
             } else if outcome.is_some() || self.now.local - client.since >= WAIT_FOR_OUTCOME {
                 self.answer_action(client.ticket, Ok(outcome));
             } else {

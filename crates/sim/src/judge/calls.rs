@@ -155,6 +155,10 @@ impl Judge {
             answer: match answer {
                 Some(Answer::Acted(None)) => Some(ActionAnswer::Pending),
                 Some(Answer::Acted(Some(Outcome::Done))) => Some(ActionAnswer::Done),
+                Some(Answer::Acted(Some(Outcome::Running))) => Some(ActionAnswer::Running),
+                Some(Answer::Acted(Some(Outcome::Cut { ran, .. }))) => {
+                    Some(ActionAnswer::Cut { ran_ms: ran.as_millis() as u64 })
+                }
                 Some(Answer::Acted(Some(Outcome::Expired))) => Some(ActionAnswer::Expired),
                 Some(Answer::Acted(Some(Outcome::Refused))) => Some(ActionAnswer::Refused),
                 Some(Answer::Acted(Some(Outcome::Unknown))) => Some(ActionAnswer::Unknown),

@@ -41,6 +41,10 @@ impl Judge {
                     duration_ms: duration.as_millis() as u64,
                 }
             }
+            Record::ActionEnded { id, cut: None, .. } => LogEvent::ActionDone { id: id.0.into() },
+            Record::ActionEnded { id, ran, .. } => {
+                LogEvent::ActionCut { id: id.0.into(), ran_ms: ran.as_millis() as u64 }
+            }
             Record::WindowClosed { epoch, why } => LogEvent::WindowClosed {
                 epoch: epoch.0,
                 holder: self.name(epoch.owner()),

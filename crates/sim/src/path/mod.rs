@@ -76,6 +76,7 @@ paths! {
     CaughtUpProvisional: "a copy is Provisional",
     Reseeded: "a copy starts from a survivor's points",
     ActionRun: "a gateway accepts an action, and has not yet said so",
+    ActionCut: "a gateway ends an action early",
     ActionPending: "a client is told that its action is pending",
     ActionExpired: "a client is told that its action expired",
     ActionRefused: "a client is told that its action was refused",

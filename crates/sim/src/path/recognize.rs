@@ -70,6 +70,7 @@ impl Path {
     fn of_record(record: &Record) -> Option<Self> {
         Some(match record {
             Record::Action { .. } => Self::ActionRun,
+            Record::ActionEnded { cut: Some(_), .. } => Self::ActionCut,
             Record::SafeState => Self::SafeState,
             Record::WindowClosed { why: Closure::Expired, .. } => Self::WindowExpired,
             Record::WindowClosed { why: Closure::Fenced, .. } => Self::WindowFenced,
@@ -82,7 +83,7 @@ impl Path {
                 Rejection::StaleInputs => Self::RejectedStaleInputs,
                 _ => return None,
             },
-            Record::Cycle { .. } | Record::Hold { .. } => return None,
+            Record::Cycle { .. } | Record::Hold { .. } | Record::ActionEnded { .. } => return None,
         })
     }
 

@@ -194,6 +194,7 @@ impl World {
                         others.filter(|&other| self.hosts[self.position(other)].is_up_to_date());
                     self.judge.check_windows(self.now, gateway, *epoch, &awake.collect::<Vec<_>>());
                 }
+                self.hosts[at].action_log.note(decided, &record);
                 self.judge.logged(decided, gateway, record, &self.hosts[at].outputs);
             }
         }

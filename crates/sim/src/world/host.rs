@@ -11,6 +11,7 @@ use baton_model::{BootId, Line, NodeId, Now};
 use baton_points::{Keeping, Publisher, Replica, Standing};
 use fastrand::Rng;
 
+use super::action_log::ActionLog;
 use crate::Plane;
 use crate::clock::HostClock;
 use crate::disk::DataDir;
@@ -24,6 +25,7 @@ pub(super) struct Host {
     pub disk: DataDir,
     /// Where a gateway's devices stand.
     pub outputs: Vec<f32>,
+    pub action_log: ActionLog,
     pub faults: HostFaults,
     pub process: Option<Process>,
     pub spins: [u32; 2],
@@ -63,6 +65,7 @@ impl Host {
             clock: HostClock::new(),
             disk: DataDir::new(line, node),
             outputs,
+            action_log: ActionLog::default(),
             faults: HostFaults::default(),
             process: None,
             spins: [0; 2],
@@ -83,8 +86,12 @@ impl Host {
                 ]
             }
             NodeId::Gateway(me) => {
-                let gateway =
+                let mut gateway: Box<Gateway> =
                     Gateway::new(line.clone(), me, boot, epoch, &self.outputs, notary, now).into();
+                self.action_log
+                    .begin_life()
+                    .into_iter()
+                    .for_each(|a| gateway.handle_logged_action(a));
                 let (inputs, tank) = (Inputs::new(line, me), tanks[me.index()].clone());
                 [
                     Machine::Gateway { gateway, inputs, tank, scans: 0 },

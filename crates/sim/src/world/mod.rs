@@ -1,5 +1,6 @@
 //! One line and all that surrounds it: hosts, network, disks and true time.
 
+mod action_log;
 mod effects;
 mod faults;
 mod host;

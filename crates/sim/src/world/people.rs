@@ -44,9 +44,20 @@ impl World {
 
     /// Asks for dose number `number` at a gateway's pump. Asking again is a retry.
     pub fn dose(&mut self, copy: CopyId, gateway: GatewayId, number: u32) -> CallId {
+        self.dose_for(copy, gateway, number, ms(20 + u64::from(number % 4) * 100))
+    }
+
+    /// The same, for a time of the caller's choosing.
+    pub fn dose_for(
+        &mut self,
+        copy: CopyId,
+        gateway: GatewayId,
+        number: u32,
+        duration: Duration,
+    ) -> CallId {
         let id = ActionId(format!("dose-{}-{number}", gateway.0 + 1));
         let pump = self.tanks[gateway.index()].pump;
-        let dose = Dose { id, pump, value: 100.0, duration: ms(20 + u64::from(number % 4) * 100) };
+        let dose = Dose { id, pump, value: 100.0, duration };
         let call = self.judge.asked(self.now, copy, Asked::Dose(dose.clone()));
         trace!(self, Story, Some(copy.into()), "call {}: {}", call.0, dose.id.0);
         let status = self.hosts[copy.index()].elector(self.now).map(|(e, now)| e.status(now));

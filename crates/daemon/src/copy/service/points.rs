@@ -9,7 +9,9 @@ use tokio::sync::oneshot;
 
 use super::{Refusal, Service};
 use crate::access::{Caller, Role};
-use crate::api::{ActionRequest, ActionState, ReadRequest, Reading, Readings, State, Written};
+use crate::api::{
+    ActionAnswer, ActionRequest, ActionState, ReadRequest, Reading, Readings, State, Written,
+};
 use crate::copy::change_log::{self, Change};
 use crate::copy::point_thread::{PointThread, Waiters};
 
@@ -94,12 +96,12 @@ impl Service {
         caller: &Caller,
         id: &str,
         request: &ActionRequest,
-    ) -> Result<ActionState, Refusal> {
+    ) -> Result<ActionAnswer, Refusal> {
         let actuator = self.line().actuator_named(&request.actuator);
         let actuator = actuator.ok_or_else(|| unknown("actuator", &request.actuator))?;
         let change = Change::Action { id: &id[..id.floor_char_boundary(MAX_ACTION_ID)], request };
         let work = self.pursue(ActionId(id.into()), actuator, request);
-        let outcome = |&state: &_| change_log::Outcome::Answered { state };
+        let outcome = |&ActionAnswer { state, .. }: &_| change_log::Outcome::Answered { state };
         self.on_behalf_of(caller, Role::Operator, change, work, outcome).await
     }
 
@@ -108,7 +110,7 @@ impl Service {
         id: ActionId,
         actuator: ActuatorId,
         request: &ActionRequest,
-    ) -> Result<ActionState, Refusal> {
+    ) -> Result<ActionAnswer, Refusal> {
         let line = self.line();
         let (value, duration) = (request.value as f32, Duration::from_millis(request.duration_ms));
         let answer = self.change(|thread, now| {
@@ -120,13 +122,7 @@ impl Service {
             let ticket = thread.replica.handle_action(now, id, actuator, value, duration, stamp)?;
             Ok(enlist(ticket, &mut thread.actions))
         });
-        Ok(match wait_for(answer).await.map_err(|error| self.refusal(error))? {
-            None => ActionState::Pending,
-            Some(Outcome::Done) => ActionState::Done,
-            Some(Outcome::Expired) => ActionState::Expired,
-            Some(Outcome::Refused) => ActionState::Refused,
-            Some(Outcome::Unknown) => ActionState::Unknown,
-        })
+        action_answer(wait_for(answer).await.map_err(|error| self.refusal(error))?)
     }
 
     pub(super) fn find(&self, name: &str) -> Result<PointId, Refusal> {
@@ -168,6 +164,26 @@ fn enlist<T>(ticket: Ticket, waiters: &mut Waiters<T>) -> Answer<T> {
 
 async fn wait_for<T>(answer: Result<Answer<T>, Error>) -> Result<T, Error> {
     answer?.await.expect("every ticket is answered")
+}
+
+fn action_answer(outcome: Option<Outcome>) -> Result<ActionAnswer, Refusal> {
+    let just = |state| ActionAnswer { state, running: false, ran_ms: None, why: None };
+    Ok(match outcome {
+        None => just(ActionState::Pending),
+        Some(Outcome::Running) => ActionAnswer { running: true, ..just(ActionState::Done) },
+        Some(Outcome::Done) => just(ActionState::Done),
+        Some(Outcome::Cut { ran, why }) => {
+            let ran_ms = Some(ran.as_millis() as u64);
+            ActionAnswer { ran_ms, why: Some(why), ..just(ActionState::Cut) }
+        }
+        Some(Outcome::Expired) => just(ActionState::Expired),
+        Some(Outcome::Refused) => just(ActionState::Refused),
+        Some(Outcome::Unknown) => just(ActionState::Unknown),
+        Some(Outcome::Reused) => {
+            let words = "this id was used over an hour ago, and nothing has run now; use a new id";
+            return Err(Refusal::Conflict(words.into()));
+        }
+    })
 }
 
 fn unknown(kind: &str, name: &str) -> Refusal {

@@ -1,5 +1,6 @@
 //! Each story brings about one interleaving on purpose, and ends with the audit's verdict.
 
+mod doses;
 mod early_votes;
 mod points;
 mod restarts;

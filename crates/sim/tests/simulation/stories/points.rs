@@ -139,8 +139,10 @@ fn a_dose_that_is_retried_elsewhere_after_its_gateway_restarted_runs_once() {
     story.restart(&[A, G1]);
     story.wait(3_000);
     assert!(story.holder_at(G1).is_some());
-    story.world.dose(copy(C), GatewayId(0), 1);
+    let retry = story.world.dose(copy(C), GatewayId(0), 1);
     story.wait(1_000);
-    assert_eq!((story.times(Path::ActionRun), story.times(Path::ActionUnknown)), (1, 1));
+    let cut = baton_model::Outcome::Cut { ran: ms(0), why: baton_model::Cut::GatewayRestart };
+    assert_eq!(story.world.answer(retry), Some(baton_sim::Answer::Acted(Some(cut))));
+    assert_eq!(story.times(Path::ActionRun), 1);
     story.end();
 }
