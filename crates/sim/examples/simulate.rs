@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 use std::time::Instant;
 
-use baton_sim::{Detail, run, search};
+use baton_sim::{Detail, Hazard, run, search};
 use clap::Parser;
 
 /// Runs Baton's protocols under faults drawn from seeds.
@@ -21,6 +21,9 @@ struct Args {
     /// Stop after this many have failed.
     #[arg(long, default_value_t = 20)]
     most_failures: usize,
+    /// Have only these hazards: Noise, NamedNetworks, Flapping, LargeBatches. It may name none.
+    #[arg(long, num_args = 0.., value_parser = hazard)]
+    hazards: Option<Vec<Hazard>>,
     /// Run only this seed, and print its trace.
     #[arg(long)]
     replay: Option<u64>,
@@ -29,16 +32,24 @@ struct Args {
     messages: bool,
 }
 
+fn hazard(name: &str) -> Result<Hazard, &'static str> {
+    let is_named = |hazard: &Hazard| format!("{hazard:?}").eq_ignore_ascii_case(name);
+    Hazard::ALL.iter().copied().find(is_named).ok_or("no such hazard")
+}
+
 fn main() -> ExitCode {
     let args = Args::parse();
+    let hazards = args.hazards.as_deref().unwrap_or(Hazard::ENABLED);
     let is_clean = if let Some(seed) = args.replay {
-        let verdict = run(seed, if args.messages { Detail::Messages } else { Detail::Story });
+        let verdict =
+            run(seed, hazards, if args.messages { Detail::Messages } else { Detail::Story });
         print!("{verdict}");
         verdict.violations.is_empty()
     } else {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let (threads, began) = (args.threads.unwrap_or(cores), Instant::now());
-        let summary = search(args.from..args.from + args.seeds, threads, args.most_failures);
+        let summary =
+            search(args.from..args.from + args.seeds, hazards, threads, args.most_failures);
         println!("{summary}, in {:.0?} on {threads} threads", began.elapsed());
         summary.failures.is_empty()
     };

@@ -15,6 +15,8 @@ pub enum Damage {
     Empty,
     /// A byte has changed in one of its files, or in both.
     Corrupt,
+    /// The file with its ceiling or fence is gone, and nothing else.
+    NoEpoch,
     /// It is as it was at a backup.
     Old,
 }
@@ -110,6 +112,7 @@ impl DataDir {
         let mut points = self.points.borrow_mut();
         match damage {
             Damage::Empty => (self.epoch, *points) = (None, MemoryDisk::default()),
+            Damage::NoEpoch => self.epoch = None,
             Damage::Old => {
                 let backup = rng.choice(&self.backups).expect("there is always one backup");
                 (self.epoch, *points) = backup.clone();

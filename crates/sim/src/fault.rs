@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use baton_audit::{FaultKind, Name};
-use baton_model::{CopyId, Line, NodeId};
+use baton_model::{CopyId, GatewayId, Line, NodeId};
 
-use crate::Conditions;
+use crate::{Conditions, Device};
 
 /// Each node has a thread and a socket for each plane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,7 +57,7 @@ pub enum Fault {
     Cut(Links),
     /// These links keep everything until the fault is healed, and then deliver it.
     Clog(Links),
-    /// All links lose, delay and repeat messages.
+    /// All links lose, delay and repeat datagrams.
     Network(Conditions),
     /// The node's syncs hang.
     DiskStall(NodeId),
@@ -65,6 +65,8 @@ pub enum Fault {
     DiskFull(NodeId),
     /// A gateway has a write in flight, which its device does not answer.
     DeviceStall(NodeId),
+    /// A gateway cannot reach one of its devices.
+    DeviceLost(GatewayId, Device),
     /// The node's clocks are wrong by this many percent. At -100 they stand still.
     ClockRate(NodeId, i32),
 }
@@ -81,6 +83,7 @@ impl Fault {
     pub(crate) fn victim(&self) -> Option<NodeId> {
         match *self {
             Self::Terminate(copy) => Some(copy.into()),
+            Self::DeviceLost(gateway, _) => Some(gateway.into()),
             Self::Kill(node)
             | Self::PowerCut(node)
             | Self::Stall(node, _)

@@ -8,6 +8,8 @@ mod agenda;
 mod clock;
 mod disk;
 mod fault;
+mod field;
+mod history;
 mod judge;
 mod network;
 mod notary;
@@ -20,12 +22,14 @@ mod world;
 
 pub use disk::Damage;
 pub use fault::{Fault, FaultId, Links, Plane};
+pub use field::Device;
+pub use history::History;
 pub use judge::{Accepted, Answer, CallId, Verdict};
-pub use network::Conditions;
+pub use network::{Conditions, Queue, Traffic, datagram_sizes};
 pub use path::{Path, Tally};
 pub use search::{Summary, search};
-pub use setup::Setup;
-pub use swarm::run;
+pub use setup::{PUMP, STATION, Setup, VALVE};
+pub use swarm::{Hazard, run};
 pub use world::{Detail, Moment, World};
 
 /// So many milliseconds.

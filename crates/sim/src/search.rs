@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use baton_audit::{Promise, Time};
 
-use crate::{Detail, Path, Tally, Verdict, run};
+use crate::{Detail, Hazard, Path, Tally, Verdict, run};
 
 /// How many failures a summary spells out.
 const MOST_SHOWN: usize = 40;
@@ -36,19 +36,20 @@ pub struct Summary {
 /// A machine that loops for ever cannot be stopped, so its thread is left behind.
 pub fn search(
     seeds: impl Iterator<Item = u64> + Send + 'static,
+    hazards: &[Hazard],
     threads: usize,
     most_failures: usize,
 ) -> Summary {
     let seeds = Arc::new(Mutex::new(seeds));
     let (news, inbox) = mpsc::channel();
     for _ in 0..threads {
-        let (seeds, news) = (Arc::clone(&seeds), news.clone());
+        let (seeds, news, hazards) = (Arc::clone(&seeds), news.clone(), hazards.to_vec());
         let next_seed = move || seeds.lock().expect("taking a seed cannot panic").next();
         std::thread::spawn(move || -> Option<()> {
             loop {
                 let seed = next_seed()?;
                 news.send((seed, None)).ok()?;
-                news.send((seed, Some(run(seed, Detail::Nothing)))).ok()?;
+                news.send((seed, Some(run(seed, &hazards, Detail::Nothing)))).ok()?;
             }
         });
     }

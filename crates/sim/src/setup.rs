@@ -8,10 +8,12 @@ use baton_model::{ActuatorId, GatewayId, Line, PointId, Restart, Takeover};
 /// The top of every written point's span. Each write has a whole number below it to itself.
 pub(crate) const SPAN: f64 = 100_000.0;
 
-/// Positions among one gateway's outputs.
-pub(crate) const VALVE: usize = 0;
-pub(crate) const STATION: usize = 1;
-const PUMP: u16 = 2;
+/// The position of the loop's valve among a gateway's outputs.
+pub const VALVE: usize = 0;
+/// The position of the valve that follows the hand station.
+pub const STATION: usize = 1;
+/// The position of the dosing pump.
+pub const PUMP: usize = 2;
 
 /// What a line is like before anything goes wrong.
 #[derive(Clone, Debug)]
@@ -28,6 +30,16 @@ pub struct Setup {
     pub catch_up_rate: Option<u32>,
     /// How many recipe points there are behind each gateway.
     pub recipe_points: u32,
+    /// What each loop's flow meter reads. Below the setpoint of 60, the valve creeps open.
+    pub flow: f32,
+    /// How far a reading of the flow may be off, in percent of span.
+    pub noise_percent: f32,
+    /// How many sensors there are behind each gateway that only operators look at: `T1-TI00001` and on.
+    pub displayed_sensors: u32,
+    /// How many of those change in each scan.
+    pub changes_per_scan: usize,
+    /// Changes to the line's file, each a text in it and what replaces that.
+    pub amendments: &'static [(&'static str, &'static str)],
     /// The longest that a healthy disk takes to sync.
     pub sync_time: Duration,
     /// Whether every message is encoded and decoded on its way.
@@ -43,6 +55,11 @@ impl Default for Setup {
             restart: Restart::Provisional,
             catch_up_rate: None,
             recipe_points: 3,
+            flow: 50.0,
+            noise_percent: 0.0,
+            displayed_sensors: 0,
+            changes_per_scan: 0,
+            amendments: &[],
             sync_time: Duration::from_millis(2),
             encodes: true,
         }
@@ -55,10 +72,12 @@ pub(crate) struct Tank {
     /// Written, and followed by an actuator, so that each command shows which write it rests on.
     pub station: PointId,
     pub recipe: Vec<PointId>,
-    /// The loop's measurement. It stays below the setpoint, so the valve creeps open at 1% a second.
+    /// The loop's measurement. By default the valve creeps open at 1% a second.
     pub flow: PointId,
     /// Measured, and different in most scans.
     pub temperature: PointId,
+    /// Measured, and read by no block.
+    pub displayed: Vec<PointId>,
     /// Computed.
     pub valve_output: PointId,
     /// Takes doses.
@@ -68,6 +87,10 @@ pub(crate) struct Tank {
 impl Setup {
     pub(crate) fn line(&self) -> Line {
         let Self { gateways, recipe_points, .. } = self;
+        let displayed = match self.displayed_sensors {
+            0 => String::new(),
+            count => format!(", {{ name = 'TI{{00001..{count:05}}}', span = [0, 100] }}"),
+        };
         let names: Vec<_> = (1..=*gateways).map(|number| format!("g{number}")).collect();
         let mut text = format!(
             r#"name = "sim"
@@ -75,8 +98,8 @@ impl Setup {
             name = "T{{1..{gateways}}}"
             gateways = {names:?}
             points = [{{ name = "HS", span = [0, {SPAN}], initial = 0 }},
-                      {{ name = "RCP{{001..{recipe_points:03}}}", span = [0, {SPAN}], initial = 0 }}]
-            sensors = [{{ name = "FT", span = [0, 100] }}, {{ name = "TE", span = [0, 100] }}]
+                      {{ name = "RCP{{0001..{recipe_points:04}}}", span = [0, {SPAN}], initial = 0 }}]
+            sensors = [{{ name = "FT", span = [0, 100] }}, {{ name = "TE", span = [0, 100] }}{displayed}]
             actuators = [{{ name = "FV", safe = 0, rest = 30 }},
                          {{ name = "HV", safe = "hold", follows = "HS" }},
                          {{ name = "DP", safe = 0, actions = true }}]
@@ -88,6 +111,10 @@ impl Setup {
         for ((kind, name), host) in nodes.zip(1..) {
             writeln!(text, "[[{kind}]]\nname = '{name}'\naddress = '127.0.0.{host}'")
                 .expect("a string takes any text");
+        }
+        for (old, new) in self.amendments {
+            assert!(text.contains(old), "the line's file has no {old}");
+            text = text.replacen(old, new, 1);
         }
         let line = Line::parse("simulated line", &text).unwrap_or_else(|error| panic!("{error}"));
         let Self { takeover, restart, catch_up_rate, .. } = *self;
@@ -101,11 +128,12 @@ impl Setup {
         };
         Tank {
             station: point("HS"),
-            recipe: (1..=self.recipe_points).map(|n| point(&format!("RCP{n:03}"))).collect(),
+            recipe: (1..=self.recipe_points).map(|n| point(&format!("RCP{n:04}"))).collect(),
             flow: point("FT"),
             temperature: point("TE"),
+            displayed: (1..=self.displayed_sensors).map(|n| point(&format!("TI{n:05}"))).collect(),
             valve_output: point("FIC.OUT"),
-            pump: ActuatorId(line.gateways[gateway.index()].actuators.start + PUMP),
+            pump: ActuatorId(line.gateways[gateway.index()].actuators.start + PUMP as u16),
         }
     }
 }

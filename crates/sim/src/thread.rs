@@ -10,8 +10,9 @@ use baton_line::{Driver, DriverEffect, Gateway, GatewayEffect, Inputs};
 use baton_model::{Clock, CopyId, Epoch, LocalTime, NodeId, Now, PointId, Stamp};
 use baton_points::{Effect, Notice, Publisher, Replica, Request, Ticket};
 
+use crate::field::Field;
 use crate::judge::Dose;
-use crate::setup::Tank;
+use crate::network::{MOST_NODES, Reassembly};
 use crate::{Answer, CallId};
 
 /// How long a copy that was asked to stop tries to give the line away.
@@ -47,7 +48,7 @@ pub(crate) enum Output {
 
 pub(crate) enum Machine {
     Driver { driver: Box<Driver>, leaving_since: Option<LocalTime> },
-    Gateway { gateway: Box<Gateway>, inputs: Inputs, tank: Tank, scans: u32 },
+    Gateway { gateway: Box<Gateway>, inputs: Inputs },
     Replica { replica: Box<Replica>, tickets: BTreeMap<Ticket, CallId> },
     Publisher(Box<Publisher>),
 }
@@ -55,6 +56,8 @@ pub(crate) enum Machine {
 pub(crate) struct Thread {
     pub machine: Machine,
     pub clock: Clock,
+    /// By sender.
+    pub reassembly: [Reassembly; MOST_NODES],
     pub inbox: VecDeque<Input>,
     /// What the last step decided on and the thread has not yet done, perhaps for a stall.
     pub outbox: VecDeque<Output>,
@@ -70,6 +73,7 @@ impl Thread {
         Self {
             machine,
             clock: Clock::new(readings),
+            reassembly: Default::default(),
             inbox: VecDeque::new(),
             outbox: VecDeque::new(),
             stepped: (t, Now::default()),
@@ -79,16 +83,16 @@ impl Thread {
     }
 
     /// Feeds the machine all that waits, then lets it do what is due.
-    pub fn step(&mut self, t: Time, readings: [Duration; 2], io_is_settled: bool) {
+    pub fn step(&mut self, t: Time, readings: [Duration; 2], field: Option<&mut Field>) {
         let now = self.clock.advance(readings);
         self.stepped = (t, now);
-        if let Machine::Gateway { gateway, .. } = &mut self.machine {
-            gateway.handle_settled(now, io_is_settled);
+        if let (Machine::Gateway { gateway, .. }, Some(field)) = (&mut self.machine, &field) {
+            gateway.handle_settled(now, !field.devices.is_stalled);
         }
         for input in self.inbox.drain(..) {
             self.outbox.extend(self.machine.feed(now, input));
         }
-        self.machine.act(t, now, &mut self.outbox);
+        self.machine.act(t, now, field, &mut self.outbox);
     }
 
     /// How long it may sleep after its last step, on its own clock.
@@ -136,7 +140,7 @@ impl Machine {
         None
     }
 
-    fn act(&mut self, t: Time, now: Now, outbox: &mut VecDeque<Output>) {
+    fn act(&mut self, t: Time, now: Now, field: Option<&mut Field>, outbox: &mut VecDeque<Output>) {
         match self {
             Self::Driver { driver, leaving_since } => {
                 if driver.deadline() <= now.local {
@@ -147,12 +151,15 @@ impl Machine {
                     |since| now.local - since >= LONGEST_LEAVE || driver.elector().may_stop(now);
                 outbox.extend(leaving_since.is_some_and(may_stop).then_some(Output::Exit));
             }
-            Self::Gateway { gateway, inputs, tank, scans } => {
-                let changed = gateway.scan_is_due(now).then(|| scan(tank, scans));
-                if let Some(changed) = &changed {
-                    inputs.update(changed);
+            Self::Gateway { gateway, inputs } => {
+                let field = field.filter(|_| gateway.scan_is_due(now));
+                let changed = field.map(|field| {
+                    let (changed, findings) = field.scan();
+                    inputs.update(&changed);
+                    findings.into_iter().for_each(|finding| gateway.handle_finding(finding));
                     gateway.handle_scan(now, t - Time(0), inputs);
-                }
+                    changed
+                });
                 gateway.handle_timeout(now);
                 outbox.extend(std::iter::from_fn(|| gateway.poll_effect()).map(Output::Gateway));
                 outbox.extend(changed.map(Output::Readings));
@@ -216,13 +223,4 @@ fn answer_or_pass(effect: Effect, tickets: &mut BTreeMap<Ticket, CallId>) -> Out
     };
     let call = tickets.remove(&ticket).expect("a ticket was answered twice");
     Output::Answer(call, answer.unwrap_or_else(Answer::Failed))
-}
-
-/// The readings that changed. Every fourth scan has none.
-fn scan(tank: &Tank, scans: &mut u32) -> Vec<(PointId, f32)> {
-    *scans += 1;
-    let flow = (*scans == 1).then_some((tank.flow, 50.0));
-    let temperature =
-        (!scans.is_multiple_of(4)).then_some((tank.temperature, (*scans % 100) as f32));
-    flow.into_iter().chain(temperature).collect()
 }

@@ -5,6 +5,7 @@
 
 mod clients;
 mod dice;
+mod hazards;
 mod nemesis;
 mod recovery;
 mod strikes;
@@ -15,16 +16,18 @@ use baton_model::{Restart, Takeover};
 
 use self::clients::Clients;
 use self::dice::Dice;
+pub use self::hazards::Hazard;
+use self::hazards::Hazards;
 use self::nemesis::Nemesis;
 use crate::{Detail, Setup, Verdict, World, ms};
 
 /// Runs one seed. The same seed and the same code always give the same run.
-pub fn run(seed: u64, detail: Detail) -> Verdict {
-    let mut dice = Dice::new(seed);
-    let mut world = World::new(draw_setup(&mut dice), dice.seed(), detail);
+pub fn run(seed: u64, hazards: &[Hazard], detail: Detail) -> Verdict {
+    let (mut dice, mut hazards) = (Dice::new(seed), Hazards::draw(seed, hazards));
+    let mut world = World::new(hazards.amend(draw_setup(&mut dice)), dice.seed(), detail);
     let ending = catch_unwind(AssertUnwindSafe(|| {
         let mut nemesis = Nemesis::new(&mut world, dice.fork());
-        storm(&mut world, &mut nemesis, &mut dice);
+        storm(&mut world, &mut nemesis, &mut hazards, &mut dice);
         recovery::require(&mut world, nemesis.dead_gateway, &mut dice)
     }));
     let complaint = ending.unwrap_or_else(|panic| {
@@ -51,19 +54,21 @@ fn draw_setup(dice: &mut Dice) -> Setup {
         recipe_points: if is_large { 600 } else { dice.pick(&[2, 3, 6]) },
         sync_time: ms(dice.pick(&[1, 5, 40])),
         encodes: dice.one_in(8),
+        ..Setup::default()
     }
 }
 
-fn storm(world: &mut World, nemesis: &mut Nemesis, dice: &mut Dice) {
+fn storm(world: &mut World, nemesis: &mut Nemesis, hazards: &mut Hazards, dice: &mut Dice) {
     let mut clients = Clients::new(world, dice.fork());
     let end = world.now() + ms(7_000) + dice.up_to(ms(11_000));
     while world.now() < end {
-        let next = nemesis.next_time().min(clients.next_time()).min(end);
+        let next = nemesis.next_time().min(clients.next_time()).min(hazards.next_time()).min(end);
         match world.run_to(next, nemesis.traps()) {
             Some(moment) => nemesis.ambush(world, moment),
             None => {
                 nemesis.act(world);
                 clients.act(world);
+                hazards.act(world);
             }
         }
     }

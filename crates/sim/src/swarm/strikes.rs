@@ -154,6 +154,7 @@ impl Nemesis {
             duplication: self.dice.pick(&[0.0, 0.1, 0.5]),
             delay: ms(self.dice.pick(&[1, 30, 150, 800])),
             stragglers: self.dice.pick(&[0.0, 0.02, 0.2]),
+            ..Conditions::HEALTHY
         }
     }
 

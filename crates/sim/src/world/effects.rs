@@ -7,22 +7,15 @@ use baton_lease::Readiness;
 use baton_line::{DriverEffect, GatewayEffect, Message, Record};
 use baton_model::{CopyId, Epoch, GatewayId, NodeId};
 use baton_points::{Effect, Notice, Standing};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 
 use super::host::Process;
 use super::{Event, World, trace};
-use crate::network::{Link, up_to};
+use crate::network::up_to;
 use crate::thread::{Input, Machine, Output};
 use crate::{Path, Plane, ms};
 
 /// How often a sync that hangs or fails is looked at again.
 const SYNC_RETRY: Duration = ms(20);
-/// The most that the transport carries as one message.
-const LARGEST_MESSAGE: usize = 64 * 1024;
-
-/// How long a quiet message may lie unread.
-const QUIET_LAG: Duration = Duration::from_millis(100);
 
 impl World {
     /// Looks at what a step has decided, before any of it is done.
@@ -59,7 +52,9 @@ impl World {
         let node = self.hosts[at].node;
         let path = Path::of(&output);
         match (output, node) {
-            (Output::Driver(effect), _) => self.perform_for_driver(at, decided, effect),
+            (Output::Driver(effect), NodeId::Copy(copy)) => {
+                self.perform_for_driver(copy, decided, effect)
+            }
             (Output::Gateway(effect), NodeId::Gateway(gateway)) => {
                 self.perform_for_gateway(gateway, decided, effect);
             }
@@ -72,12 +67,15 @@ impl World {
                 self.judge.answered(self.now, call, answer);
             }
             (Output::TakenBySurvivor(call), _) => self.judge.taken_by_survivor(call),
-            (Output::TokenRefused(why), _) => trace!(self, Story, Some(node), "refuses: {why}"),
+            (Output::TokenRefused(why), NodeId::Copy(copy)) => {
+                trace!(self, Story, Some(node), "refuses: {why}");
+                self.history.refusals.push((self.now, copy, why));
+            }
             (Output::Exit, _) => {
                 trace!(self, Story, Some(node), "exits");
                 self.stop(at);
             }
-            (output, _) => unreachable!("{output:?} is not a copy's"),
+            (output, _) => unreachable!("{output:?} is not for {node:?}"),
         }
         if let Some(path) = path {
             self.reach(path, node);
@@ -134,19 +132,23 @@ impl World {
         }
     }
 
-    fn perform_for_driver(&mut self, at: usize, decided: Time, effect: DriverEffect) {
+    fn perform_for_driver(&mut self, copy: CopyId, decided: Time, effect: DriverEffect) {
+        let at = copy.index();
         match effect {
             DriverEffect::Send(to, message) => {
                 self.send(at, to, Plane::Lease, message, Input::Lease)
             }
             DriverEffect::SaveCeiling(ceiling) => self.save_epoch(at, ceiling),
             DriverEffect::ForgetCeiling => self.hosts[at].disk.forget_epoch(),
-            DriverEffect::Chronicle(..) => {}
+            DriverEffect::Chronicle(from, chronicle) => {
+                self.history.chronicles.insert((from, copy), chronicle);
+            }
             DriverEffect::Points(request) => {
                 self.enqueue(at, Plane::Points, Input::Request(request));
             }
             DriverEffect::Event(event) => {
                 trace!(self, Story, Some(self.hosts[at].node), "{event:?}");
+                self.history.lease_events.push((decided, copy, event));
                 if let baton_lease::Event::Elected(epoch, _) = event {
                     self.judge.elected(decided, epoch);
                 }
@@ -164,11 +166,9 @@ impl World {
                 self.send(at, to, Plane::Lease, message, Input::Lease);
             }
             GatewayEffect::SaveFence(fence) => self.save_epoch(at, fence),
-            GatewayEffect::Move(outputs) => self.hosts[at].outputs = outputs,
-            GatewayEffect::Retreat(moves) => {
-                moves.into_iter().for_each(|(of, value)| self.hosts[at].outputs[of] = value);
-            }
-            GatewayEffect::Permit(_) => {}
+            GatewayEffect::Move(outputs) => self.field(gateway).devices.write(outputs),
+            GatewayEffect::Retreat(moves) => self.field(gateway).devices.retreat(moves),
+            GatewayEffect::Permit(until) => self.field(gateway).devices.permit = until,
             GatewayEffect::Ready(fence) => {
                 trace!(self, Story, Some(node), "is ready, with fence {fence}");
                 if let Some(process) = &mut self.hosts[at].process {
@@ -195,7 +195,9 @@ impl World {
                     self.judge.check_windows(self.now, gateway, *epoch, &awake.collect::<Vec<_>>());
                 }
                 self.hosts[at].action_log.note(decided, &record);
-                self.judge.logged(decided, gateway, record, &self.hosts[at].outputs);
+                self.history.log.push((decided, gateway, record.clone()));
+                let field = self.hosts[at].field.as_ref().expect("every gateway has a field");
+                self.judge.logged(decided, gateway, record, &field.devices.known);
             }
         }
     }
@@ -228,42 +230,13 @@ impl World {
                 if let baton_points::Event::Misfit(from) = event {
                     self.judge.accuse(self.now, format!("{node:?} took {from:?} for a misfit"));
                 }
+                if let NodeId::Copy(copy) = node {
+                    self.history.point_events.push((self.now, copy, event));
+                }
             }
             Effect::Written(..) | Effect::Acted(..) => {
                 unreachable!("answers have their own output")
             }
-        }
-    }
-
-    fn send<M: Clone + Serialize + DeserializeOwned>(
-        &mut self,
-        from: usize,
-        to: NodeId,
-        plane: Plane,
-        mut message: M,
-        wrap: fn(NodeId, M) -> Input,
-    ) {
-        let (sender, link) = (self.hosts[from].node, Link { plane, from, to: self.position(to) });
-        assert_ne!(sender, to, "a machine sent a message to itself");
-        if self.setup.encodes {
-            let bytes = postcard::to_stdvec(&message).expect("a message can be encoded");
-            assert!(bytes.len() <= LARGEST_MESSAGE, "a message of {} bytes", bytes.len());
-            message = postcard::from_bytes(&bytes).expect("a message can be decoded");
-        }
-        if let Some(forge) = &mut self.forger {
-            let mut bytes = postcard::to_stdvec(&message).expect("a message can be encoded");
-            forge(plane, &mut bytes);
-            let Ok(forged) = postcard::from_bytes(&bytes) else { return };
-            message = forged;
-        }
-        let departures = self.network.departures(self.now, link, &mut self.rng);
-        for message in std::iter::repeat_n(message, departures) {
-            let input = wrap(sender, message);
-            let mut time = self.now + self.network.delay(&mut self.rng);
-            if matches!(&input, Input::Points(_, message) if message.is_quiet()) {
-                time = time + up_to(QUIET_LAG, &mut self.rng);
-            }
-            self.agenda.push(time, Event::Arrive(link, input));
         }
     }
 

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use baton_model::NodeId;
+use baton_model::{Epoch, GatewayId, NodeId};
 
 use super::host::HostFaults;
-use super::{Event, World, trace};
+use super::{World, trace};
 use crate::network::{Link, Passage};
 use crate::thread::Input;
 use crate::{Damage, Fault, FaultId, Links, Path, Plane};
@@ -68,6 +68,18 @@ impl World {
         self.hosts[at].disk.keep_only_last_backup();
     }
 
+    /// From now on, a gateway's log outlives its processes, whatever befalls its disk.
+    pub fn keep_log(&mut self, gateway: GatewayId) {
+        let at = self.position(gateway);
+        let last = self.last_accepted(gateway);
+        self.hosts[at].logged = Some(last.map_or(Epoch::NONE, |last| last.epoch));
+    }
+
+    /// The ceiling or fence that is on a node's disk.
+    pub fn epoch_on_disk(&self, node: NodeId) -> Option<Epoch> {
+        self.hosts[self.position(node)].disk.epoch
+    }
+
     /// Damages the disk of a node that is down.
     pub fn damage(&mut self, node: NodeId, damage: Damage) {
         let at = self.position(node);
@@ -108,18 +120,17 @@ impl World {
             if std::mem::replace(&mut host.faults, faults) != faults {
                 host.clock.set(self.now, faults.clock_error_percent, faults.is_suspended);
                 host.disk.set_full(faults.disk_is_full);
+                if let Some(field) = &mut host.field {
+                    field.devices.is_stalled = faults.device_is_stalled;
+                    field.devices.set_lost(faults.device_is_lost);
+                }
                 self.wake_host(at);
             }
             if self.hosts[at].process.is_none() && !faults.is_kept_down {
                 self.start(at);
             }
         }
-        let is_free =
-            |(link, _): &mut (Link, Input)| self.network.passage(*link) != Passage::Clogged;
-        for (link, input) in self.clogged.extract_if(.., is_free) {
-            let time = self.now + self.network.delay(&mut self.rng);
-            self.agenda.push(time, Event::Arrive(link, input));
-        }
+        self.unclog();
     }
 
     pub(super) fn stop(&mut self, at: usize) {
@@ -136,9 +147,11 @@ impl World {
     }
 
     fn start(&mut self, at: usize) {
+        if let (NodeId::Gateway(gateway), Some(_)) = (self.hosts[at].node, self.hosts[at].logged) {
+            self.keep_log(gateway);
+        }
         let host = &mut self.hosts[at];
-        let (node, boot) =
-            (host.node, host.start(self.now, &self.line, &self.tanks, &mut self.rng));
+        let (node, boot) = (host.node, host.start(self.now, &self.line, &mut self.rng));
         trace!(self, Story, Some(node), "starts as {boot:?} with {:?}", self.hosts[at].disk.epoch);
         self.judge.node_started(self.now, node, boot);
         self.wake_host(at);
@@ -176,6 +189,7 @@ fn add_fault(faults: &mut HostFaults, fault: &Fault) {
         Fault::DiskStall(_) => faults.disk_is_stalled = true,
         Fault::DiskFull(_) => faults.disk_is_full = true,
         Fault::DeviceStall(_) => faults.device_is_stalled = true,
+        Fault::DeviceLost(_, device) => faults.device_is_lost[device as usize] = true,
         Fault::ClockRate(_, percent) => faults.clock_error_percent = percent,
         Fault::Cut(_) | Fault::Clog(_) | Fault::Network(_) => {}
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use baton_audit::{Read, Time};
 use baton_lease::{Elector, Signer};
 use baton_line::{Driver, Gateway, Inputs};
-use baton_model::{BootId, Line, NodeId, Now};
+use baton_model::{BootId, Epoch, Line, NodeId, Now};
 use baton_points::{Keeping, Publisher, Replica, Standing};
 use fastrand::Rng;
 
@@ -15,16 +15,19 @@ use super::action_log::ActionLog;
 use crate::Plane;
 use crate::clock::HostClock;
 use crate::disk::DataDir;
+use crate::field::{Devices, Field, Sensors};
 use crate::notary::HashNotary;
-use crate::setup::Tank;
+use crate::setup::{Setup, Tank};
 use crate::thread::{Machine, Thread};
 
 pub(super) struct Host {
     pub node: NodeId,
     pub clock: HostClock,
     pub disk: DataDir,
-    /// Where a gateway's devices stand.
-    pub outputs: Vec<f32>,
+    /// A gateway's devices and sensors.
+    pub field: Option<Field>,
+    /// The last epoch in a gateway's log, if a story has it keep one from life to life.
+    pub logged: Option<Epoch>,
     pub action_log: ActionLog,
     pub faults: HostFaults,
     pub process: Option<Process>,
@@ -42,6 +45,8 @@ pub(super) struct HostFaults {
     pub disk_is_stalled: bool,
     pub disk_is_full: bool,
     pub device_is_stalled: bool,
+    /// By device.
+    pub device_is_lost: [bool; 2],
     pub clock_error_percent: i32,
 }
 
@@ -55,16 +60,20 @@ pub(super) struct Process {
 }
 
 impl Host {
-    pub fn new(line: &Line, node: NodeId) -> Self {
-        let outputs = match node {
-            NodeId::Copy(_) => Vec::new(),
-            NodeId::Gateway(id) => line.actuators_of(id).iter().map(|a| a.rest).collect(),
+    pub fn new(setup: &Setup, line: &Line, tanks: &[Tank], node: NodeId, seed: u64) -> Self {
+        let field = match node {
+            NodeId::Copy(_) => None,
+            NodeId::Gateway(id) => Some(Field {
+                devices: Devices::new(line, id),
+                sensors: Sensors::new(setup, &tanks[id.index()], !seed ^ u64::from(id.0)),
+            }),
         };
         Self {
             node,
             clock: HostClock::new(),
             disk: DataDir::new(line, node),
-            outputs,
+            field,
+            logged: None,
             action_log: ActionLog::default(),
             faults: HostFaults::default(),
             process: None,
@@ -72,7 +81,7 @@ impl Host {
         }
     }
 
-    pub fn start(&mut self, t: Time, line: &Arc<Line>, tanks: &[Tank], rng: &mut Rng) -> BootId {
+    pub fn start(&mut self, t: Time, line: &Arc<Line>, rng: &mut Rng) -> BootId {
         let (boot, now, epoch) = (BootId(rng.u64(..)), Now::default(), self.disk.epoch);
         let notary = Box::new(HashNotary(Signer::Node(self.node)));
         let machines = match self.node {
@@ -86,15 +95,17 @@ impl Host {
                 ]
             }
             NodeId::Gateway(me) => {
-                let mut gateway: Box<Gateway> =
-                    Gateway::new(line.clone(), me, boot, epoch, &self.outputs, notary, now).into();
+                let field = self.field.as_mut().expect("every gateway has a field");
+                field.reconnect();
+                let outputs = &field.devices.outputs;
+                let mut gateway = Gateway::new(line.clone(), me, boot, epoch, outputs, notary, now);
+                self.logged.into_iter().for_each(|epoch| gateway.handle_logged(epoch));
                 self.action_log
                     .begin_life()
                     .into_iter()
                     .for_each(|a| gateway.handle_logged_action(a));
-                let (inputs, tank) = (Inputs::new(line, me), tanks[me.index()].clone());
                 [
-                    Machine::Gateway { gateway, inputs, tank, scans: 0 },
+                    Machine::Gateway { gateway: gateway.into(), inputs: Inputs::new(line, me) },
                     Machine::Publisher(Publisher::new(line.clone(), me, boot).into()),
                 ]
             }
@@ -124,6 +135,13 @@ impl Host {
 
     pub fn thread(&mut self, plane: Plane) -> Option<&mut Thread> {
         self.process.as_mut().map(|process| &mut process.threads[plane as usize])
+    }
+
+    /// Gives a thread its step. Returns how long it may then sleep, on its own clock.
+    pub fn step(&mut self, t: Time, plane: Plane) -> Option<Duration> {
+        let thread = &mut self.process.as_mut()?.threads[plane as usize];
+        thread.step(t, self.clock.read(t), self.field.as_mut());
+        thread.sleep()
     }
 
     /// A copy's elector and the time on its clock, if its thread could answer now.

@@ -5,7 +5,9 @@ mod effects;
 mod faults;
 mod host;
 mod people;
+mod plant;
 mod trace;
+mod transport;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,15 +22,13 @@ pub use self::trace::Detail;
 use self::trace::{Trace, trace};
 use crate::agenda::Agenda;
 use crate::judge::Judge;
-use crate::network::{Link, Network, Passage, up_to};
+use crate::network::{Datagram, Link, Network, up_to};
 use crate::setup::Tank;
 use crate::thread::Input;
-use crate::{Fault, FaultId, Path, Plane, Setup, Tally, Verdict};
+use crate::{Fault, FaultId, History, Path, Plane, Setup, Tally, Verdict};
 
 /// A socket's buffer, in messages.
 const SOCKET_BUFFER: usize = 256;
-/// What all clogged links together can hold, in messages.
-const CLOG_BUFFER: usize = 4_096;
 /// A thread that wakes this often in a row with nothing to wait for would burn a core.
 const MOST_SPINS: u32 = 1_000;
 
@@ -43,11 +43,12 @@ pub struct World {
     agenda: Agenda<Event>,
     hosts: Vec<Host>,
     network: Network,
-    clogged: Vec<(Link, Input)>,
+    clogged: Vec<(Link, Datagram)>,
     forger: Option<Forger>,
     faults: BTreeMap<FaultId, Fault>,
     /// The arbiter's count of its tokens.
     generation: u32,
+    history: History,
     tally: Tally,
     traps: Vec<Path>,
     sprung: Option<Moment>,
@@ -67,7 +68,7 @@ pub struct Moment {
 
 /// Hosts are named by their positions, copies first.
 enum Event {
-    Arrive(Link, Input),
+    Arrive(Link, Datagram),
     /// Something from within the host, for one life of its process.
     Hand(usize, Plane, BootId, Input),
     Wake(usize, Plane),
@@ -83,7 +84,10 @@ impl World {
         let tanks: Vec<_> = roster.gateway_ids().map(|id| setup.tank(&line, id)).collect();
         let mut world = Self {
             judge: Judge::new(Arc::clone(&line), &tanks),
-            hosts: roster.node_ids().map(|node| Host::new(&line, node)).collect(),
+            hosts: roster
+                .node_ids()
+                .map(|node| Host::new(&setup, &line, &tanks, node, seed))
+                .collect(),
             now: Time(0),
             rng: Rng::with_seed(seed),
             agenda: Agenda::new(),
@@ -92,6 +96,7 @@ impl World {
             forger: None,
             faults: BTreeMap::new(),
             generation: 0,
+            history: History::default(),
             tally: Tally::default(),
             traps: Vec::new(),
             sprung: None,
@@ -141,10 +146,16 @@ impl World {
         &self.tally
     }
 
+    /// What the nodes have logged and reported so far.
+    pub fn history(&self) -> &History {
+        &self.history
+    }
+
     /// Judges all that has happened.
-    pub fn verdict(self) -> Verdict {
+    pub fn verdict(mut self) -> Verdict {
         let (violations, report) = self.judge.conclude(self.now);
-        Verdict { violations, report, tally: self.tally, trace: self.trace.text, lasted: self.now }
+        let trace = std::mem::take(&mut self.trace.text);
+        Verdict { violations, report, tally: self.tally, trace, lasted: self.now }
     }
 
     pub(crate) fn reach(&mut self, path: Path, node: NodeId) {
@@ -163,13 +174,7 @@ impl World {
 
     fn handle(&mut self, event: Event) {
         match event {
-            Event::Arrive(link, input) => match self.network.passage(link) {
-                Passage::Open => self.deliver(link.to, link.plane, input),
-                Passage::Clogged if self.clogged.len() < CLOG_BUFFER => {
-                    self.clogged.push((link, input));
-                }
-                Passage::Clogged | Passage::Cut => {}
-            },
+            Event::Arrive(link, datagram) => self.arrive(link, datagram),
             Event::Hand(at, plane, boot, input) if self.hosts[at].boot() == Some(boot) => {
                 self.deliver(at, plane, input);
             }
@@ -208,14 +213,12 @@ impl World {
         if self.hosts[at].faults.is_stalled[plane as usize] || !self.drain(at, plane) {
             return;
         }
-        let (node, readings) = (self.hosts[at].node, self.hosts[at].clock.read(self.now));
-        let is_settled = !self.hosts[at].faults.device_is_stalled;
+        let node = self.hosts[at].node;
         let Some(thread) = self.hosts[at].thread(plane) else { return };
         for input in &thread.inbox {
             trace!(self, Messages, Some(node), "<- {input:?}");
         }
-        thread.step(self.now, readings, is_settled);
-        let sleep = thread.sleep();
+        let sleep = self.hosts[at].step(self.now, plane);
         self.inspect_step(at, plane);
         self.give_kept_reads(at);
         if !self.drain(at, plane) {

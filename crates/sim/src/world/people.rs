@@ -60,7 +60,7 @@ impl World {
         let dose = Dose { id, pump, value: 100.0, duration };
         let call = self.judge.asked(self.now, copy, Asked::Dose(dose.clone()));
         trace!(self, Story, Some(copy.into()), "call {}: {}", call.0, dose.id.0);
-        let status = self.hosts[copy.index()].elector(self.now).map(|(e, now)| e.status(now));
+        let status = self.lease_status(copy);
         let view = status.and_then(|status| status.gateways[gateway.index()]);
         let stamp = view.filter(|view| view.age < STAMP_AGE).map(|view| view.report.quote.stamp);
         self.ask(copy, Plane::Points, Input::Act(call, dose, stamp));
@@ -86,6 +86,11 @@ impl World {
     /// What a copy says of its points, if it answers.
     pub fn status(&mut self, copy: CopyId) -> Option<Status> {
         self.hosts[copy.index()].replica(self.now).map(|(replica, now)| replica.status(now))
+    }
+
+    /// What a copy says of the lease, if it answers.
+    pub fn lease_status(&mut self, copy: CopyId) -> Option<baton_lease::Status> {
+        self.hosts[copy.index()].elector(self.now).map(|(elector, now)| elector.status(now))
     }
 
     /// Asks a copy to move the line to another, or to any other.

@@ -55,3 +55,12 @@ impl Trace {
         writeln!(self.text, "{seconds:10.6} {who:<2} {words}").expect("a string takes any text");
     }
 }
+
+/// A story that fails an assertion of its own shows how it got there.
+impl Drop for Trace {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            print!("{}", self.text);
+        }
+    }
+}

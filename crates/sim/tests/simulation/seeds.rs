@@ -1,15 +1,15 @@
-use baton_sim::{Detail, Summary, run, search};
+use baton_sim::{Detail, Hazard, Summary, run, search};
 
-fn run_all(seeds: impl Iterator<Item = u64> + Send + 'static) -> Summary {
+fn run_all(seeds: impl Iterator<Item = u64> + Send + 'static, hazards: &[Hazard]) -> Summary {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let summary = search(seeds, cores.min(8), 10);
+    let summary = search(seeds, hazards, cores.min(8), 10);
     assert!(summary.failures.is_empty(), "{summary}\nscripts/simulate --replay SEED tells more");
     summary
 }
 
 #[test]
 fn a_fixed_set_of_seeds_breaks_no_promise_and_reaches_every_path() {
-    let summary = run_all(0..2_000);
+    let summary = run_all(0..2_000, Hazard::ENABLED);
     assert_eq!(summary.reached.missed(), [], "{summary}");
     assert!(summary.promises.values().all(|&(checked, _)| checked > 0), "{summary}");
 }
@@ -19,17 +19,20 @@ fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("../../failed-seeds.txt").lines();
     let numbers = lines.flat_map(|line| line.split('#').next().unwrap().split_whitespace());
     let seeds: Vec<u64> = numbers.map(|number| number.parse().unwrap()).collect();
-    assert!(run_all(seeds.into_iter()).runs > 0);
+    // Most of them failed before there were hazards.
+    for hazards in [&[], Hazard::ENABLED] {
+        assert!(run_all(seeds.clone().into_iter(), hazards).runs > 0);
+    }
 }
 
 #[test]
 fn a_seed_replays_exactly_however_closely_it_is_watched() {
     for seed in 0..4 {
-        let [first, second] = [(); 2].map(|()| run(seed, Detail::Messages));
+        let [first, second] = [(); 2].map(|()| run(seed, Hazard::ALL, Detail::Messages));
         assert!(first.trace.lines().count() > 1_000);
         assert!(first.trace == second.trace, "seed {seed} told two stories");
-        let unwatched = run(seed, Detail::Nothing);
+        let unwatched = run(seed, Hazard::ALL, Detail::Nothing);
         assert_eq!((first.report, first.tally), (unwatched.report, unwatched.tally));
     }
-    assert_ne!(run(0, Detail::Story).trace, run(1, Detail::Story).trace);
+    assert_ne!(run(0, &[], Detail::Story).trace, run(1, &[], Detail::Story).trace);
 }

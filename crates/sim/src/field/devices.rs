@@ -1,0 +1,135 @@
+//! Devices that take time to answer, and come and go.
+
+use std::ops::Range;
+
+use baton_model::{Finding, GatewayId, Line, LocalTime};
+
+use crate::setup::PUMP;
+
+/// One of the two devices behind each gateway.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Device {
+    /// The loop's valve and its flow meter, and the hand station's valve.
+    Valves,
+    /// The dosing pump, and any actuators that a story adds after it.
+    Pump,
+}
+
+impl Device {
+    pub(crate) const BOTH: [Self; 2] = [Self::Valves, Self::Pump];
+}
+
+pub(crate) struct Devices {
+    /// Where the actuators stand, by position.
+    pub outputs: Vec<f32>,
+    /// Where the gateway last put them or found them.
+    pub known: Vec<f32>,
+    /// Until when the holder's writes may leave, on the gateway's clock.
+    pub permit: Option<LocalTime>,
+    /// Whether a write is in flight and unanswered. The holder's later ones never leave.
+    pub is_stalled: bool,
+    safe: Vec<Option<f32>>,
+    /// By device, as are the next two.
+    is_lost: [bool; 2],
+    is_known_lost: [bool; 2],
+    /// Whether it has been out of reach since it was last read back.
+    was_away: [bool; 2],
+    /// The gateway's own moves, which wait for a device that is away.
+    retreats: Vec<(usize, f32)>,
+}
+
+impl Devices {
+    pub fn new(line: &Line, gateway: GatewayId) -> Self {
+        let actuators = line.actuators_of(gateway);
+        let outputs: Vec<_> = actuators.iter().map(|actuator| actuator.rest).collect();
+        Self {
+            known: outputs.clone(),
+            outputs,
+            permit: None,
+            is_stalled: false,
+            safe: actuators.iter().map(|actuator| actuator.safe).collect(),
+            is_lost: [false; 2],
+            is_known_lost: [false; 2],
+            was_away: [false; 2],
+            retreats: Vec::new(),
+        }
+    }
+
+    pub fn is_lost(&self, device: Device) -> bool {
+        self.is_lost[device as usize]
+    }
+
+    pub fn set_lost(&mut self, is_lost: [bool; 2]) {
+        self.is_lost = is_lost;
+        self.was_away = [0, 1].map(|device| self.was_away[device] || is_lost[device]);
+    }
+
+    /// Does what the device's own watchdog does when it hears no gateway.
+    pub fn trip_watchdog(&mut self, device: Device) {
+        for position in self.positions(device) {
+            self.outputs[position] = self.safe[position].unwrap_or(self.outputs[position]);
+        }
+    }
+
+    /// Moves the actuators for the holder. A device that is away misses it.
+    pub fn write(&mut self, outputs: Vec<f32>) {
+        if self.is_stalled {
+            return;
+        }
+        for (position, &value) in outputs.iter().enumerate() {
+            if !self.is_away(position) {
+                self.outputs[position] = value;
+            }
+        }
+        self.known = outputs;
+    }
+
+    pub fn retreat(&mut self, moves: Vec<(usize, f32)>) {
+        for (position, value) in moves {
+            self.known[position] = value;
+            if self.is_away(position) {
+                self.retreats.push((position, value));
+            } else {
+                self.outputs[position] = value;
+            }
+        }
+    }
+
+    /// A device that has returned is read back, and then given the retreats that waited for it.
+    pub fn scan(&mut self) -> Vec<Finding> {
+        let findings = Device::BOTH.into_iter().filter_map(|device| self.look_at(device)).collect();
+        let waiting = std::mem::take(&mut self.retreats);
+        self.retreat(waiting);
+        findings
+    }
+
+    pub fn reconnect(&mut self) {
+        (self.permit, self.is_known_lost) = (None, [false; 2]);
+        self.known.clone_from(&self.outputs);
+        self.retreats.clear();
+    }
+
+    fn look_at(&mut self, device: Device) -> Option<Finding> {
+        let (at, positions) = (device as usize, self.positions(device));
+        let was_known_lost = std::mem::replace(&mut self.is_known_lost[at], self.is_lost[at]);
+        if self.is_lost[at] {
+            return (!was_known_lost).then(|| Finding::Lost(positions.collect()));
+        }
+        std::mem::take(&mut self.was_away[at]).then(|| {
+            self.known[positions.clone()].copy_from_slice(&self.outputs[positions.clone()]);
+            Finding::Found(positions.map(|position| (position, self.outputs[position])).collect())
+        })
+    }
+
+    fn is_away(&self, position: usize) -> bool {
+        let device = if position < PUMP { Device::Valves } else { Device::Pump };
+        self.was_away[device as usize]
+    }
+
+    fn positions(&self, device: Device) -> Range<usize> {
+        match device {
+            Device::Valves => 0..PUMP,
+            Device::Pump => PUMP..self.outputs.len(),
+        }
+    }
+}

@@ -1,0 +1,28 @@
+//! What lies behind one gateway: its devices and their sensors. They outlive its processes.
+
+mod devices;
+mod sensors;
+
+use baton_model::{Finding, PointId};
+
+pub use self::devices::Device;
+pub(crate) use self::devices::Devices;
+pub(crate) use self::sensors::Sensors;
+
+pub(crate) struct Field {
+    pub devices: Devices,
+    pub sensors: Sensors,
+}
+
+impl Field {
+    /// The readings that changed, and the devices that were lost or found, since the last scan.
+    pub fn scan(&mut self) -> (Vec<(PointId, f32)>, Vec<Finding>) {
+        (self.sensors.scan(self.devices.is_lost(Device::Valves)), self.devices.scan())
+    }
+
+    /// A new process knows nothing of what the last one was told.
+    pub fn reconnect(&mut self) {
+        self.sensors.reconnect();
+        self.devices.reconnect();
+    }
+}

@@ -1,0 +1,22 @@
+//! What the nodes have logged and reported, for stories to read.
+
+use std::collections::BTreeMap;
+
+use baton_audit::Time;
+use baton_line::{Chronicle, Record};
+use baton_model::{CopyId, GatewayId};
+
+/// All that the nodes have told of, in order.
+#[derive(Debug, Default)]
+pub struct History {
+    /// The gateways' logs.
+    pub log: Vec<(Time, GatewayId, Record)>,
+    /// What the copies reported of elections and leases.
+    pub lease_events: Vec<(Time, CopyId, baton_lease::Event)>,
+    /// What they reported of their points.
+    pub point_events: Vec<(Time, CopyId, baton_points::Event)>,
+    /// The tokens that a copy turned down as soon as it saw them.
+    pub refusals: Vec<(Time, CopyId, baton_lease::TokenError)>,
+    /// What each gateway last told each copy of the past.
+    pub chronicles: BTreeMap<(GatewayId, CopyId), Chronicle>,
+}

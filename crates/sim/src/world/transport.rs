@@ -1,0 +1,134 @@
+//! Messages on their way from one node's thread to another's.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use baton_audit::Time;
+use baton_model::NodeId;
+use postcard::ser_flavors::Size;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::{Event, World};
+use crate::network::{Datagram, Fragmented, Link, Passage, datagram_sizes, up_to};
+use crate::thread::Input;
+use crate::{Plane, Traffic, ms};
+
+/// What all clogged links together can hold, in datagrams.
+const CLOG_BUFFER: usize = 4_096;
+/// How long a quiet message may lie unread.
+const QUIET_LAG: Duration = ms(100);
+
+impl World {
+    /// What has been sent on a plane since this was last asked.
+    pub fn take_traffic(&mut self, plane: Plane) -> Traffic {
+        std::mem::take(&mut self.network.traffic[plane as usize])
+    }
+
+    /// How long a datagram that is sent now would wait in the network's queue.
+    pub fn queueing(&self) -> Duration {
+        self.network.queueing(self.now)
+    }
+
+    /// Has a node send what its machines did not, as a node with a bug could.
+    pub fn slip_in(&mut self, from: NodeId, to: NodeId, message: baton_line::Message) {
+        self.send(self.position(from), to, Plane::Lease, message, Input::Lease);
+    }
+
+    pub(super) fn send<M: Clone + Serialize + DeserializeOwned>(
+        &mut self,
+        from: usize,
+        to: NodeId,
+        plane: Plane,
+        message: M,
+        wrap: fn(NodeId, M) -> Input,
+    ) {
+        let (sender, link) = (self.hosts[from].node, Link { plane, from, to: self.position(to) });
+        assert_ne!(sender, to, "a machine sent a message to itself");
+        let bytes = postcard::serialize_with_flavor(&message, Size::default());
+        // The daemon puts a byte before a message of the point plane, to tell it from its own.
+        let bytes = bytes.expect("a message can be encoded") + usize::from(plane == Plane::Points);
+        let Some(message) = self.encode_and_decode(plane, message) else { return };
+        let sizes = datagram_sizes(bytes);
+        self.network.count_message(plane, sizes.len());
+        if sizes.len() > 1 {
+            return self.send_fragments(link, wrap(sender, message), sizes);
+        }
+        let Some(left) = self.network.departure(self.now, link, sizes.sum(), &mut self.rng) else {
+            return;
+        };
+        let copies = 1 + usize::from(self.network.duplicates(&mut self.rng));
+        for message in std::iter::repeat_n(message, copies) {
+            let input = wrap(sender, message);
+            let time = left + self.network.delay(&mut self.rng) + self.time_unread(&input);
+            self.carry(time, link, Datagram::Whole(input));
+        }
+    }
+
+    pub(super) fn arrive(&mut self, link: Link, datagram: Datagram) {
+        match self.network.passage(link) {
+            Passage::Open => {
+                let thread = self.hosts[link.to].thread(link.plane);
+                if let Some(input) = thread.and_then(|t| t.reassembly[link.from].add(datagram)) {
+                    self.deliver(link.to, link.plane, input);
+                }
+            }
+            Passage::Clogged if self.clogged.len() < CLOG_BUFFER => {
+                self.clogged.push((link, datagram));
+            }
+            Passage::Clogged | Passage::Cut => {}
+        }
+    }
+
+    /// Lets go of what links that are no longer clogged had kept.
+    pub(super) fn unclog(&mut self) {
+        let is_free = |(link, _): &mut (Link, _)| self.network.passage(*link) != Passage::Clogged;
+        for (link, datagram) in self.clogged.extract_if(.., is_free).collect::<Vec<_>>() {
+            let time = self.now + self.network.delay(&mut self.rng);
+            self.carry(time, link, datagram);
+        }
+    }
+
+    fn send_fragments(
+        &mut self,
+        link: Link,
+        input: Input,
+        sizes: impl ExactSizeIterator<Item = usize>,
+    ) {
+        let unread = self.time_unread(&input);
+        let message = Fragmented::new(input, sizes.len());
+        for size in sizes {
+            if let Some(left) = self.network.departure(self.now, link, size, &mut self.rng) {
+                let time = left + self.network.delay(&mut self.rng) + unread;
+                self.carry(time, link, Datagram::Fragment(Rc::clone(&message)));
+            }
+        }
+    }
+
+    fn carry(&mut self, until: Time, link: Link, datagram: Datagram) {
+        self.agenda.push(until, Event::Arrive(link, datagram));
+    }
+
+    fn time_unread(&mut self, input: &Input) -> Duration {
+        match input {
+            Input::Points(_, message) if message.is_quiet() => up_to(QUIET_LAG, &mut self.rng),
+            _ => Duration::ZERO,
+        }
+    }
+
+    /// Returns nothing if a forger has made the message undecodable.
+    fn encode_and_decode<M>(&mut self, plane: Plane, message: M) -> Option<M>
+    where
+        M: Serialize + DeserializeOwned,
+    {
+        if !self.setup.encodes && self.forger.is_none() {
+            return Some(message);
+        }
+        let mut bytes = postcard::to_stdvec(&message).expect("a message can be encoded");
+        let Some(forge) = &mut self.forger else {
+            return Some(postcard::from_bytes(&bytes).expect("a message can be decoded"));
+        };
+        forge(plane, &mut bytes);
+        postcard::from_bytes(&bytes).ok()
+    }
+}
