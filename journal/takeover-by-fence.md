@@ -49,7 +49,7 @@ the holder again too. The evidence is as strong as before, and a cycle earlier.
 ## Bad networks
 
 Real runs take minutes for a hundred failures, so we put the same three networks on virtual time
-(`cargo test -p baton-line -- --ignored --nocapture`), without their shared queue. Before any change it gave
+(`cargo test -p baton-sim survey -- --ignored --nocapture`), without their shared queue. Before any change it gave
 medians of 362 and 1,066 ms, where nine real lines gave 375 and 1,162 over all kinds of failure. Each row is 4,000 kills, and 10
 line-hours without a fault, and includes the rows above.
 
@@ -73,7 +73,7 @@ What virtual time could not show was the shared queue. See
 ## Three doubts about congestion
 
 Short real runs left three questions, each resting on one or three events. Virtual time gives enough of them
-(`cargo test -p baton-line survey_without_faults -- --ignored --nocapture`).
+(`cargo test -p baton-sim survey_without_faults -- --ignored --nocapture`).
 
 **Does fencing lengthen the gaps when nothing fails?** In three real runs of 10 s its longest gap had been 40 to 142 ms worse than with waiting. It does not. Over 600 minutes each, a minute's longest
 gap had a median of 531 ms with the fence and 532 without, and a p99 of 743 and 764. Those gaps are single bursts of loss on one link, which no design of takeover touches.

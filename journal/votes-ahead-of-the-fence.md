@@ -36,7 +36,7 @@ Each cell is 3,000 runs on the saturated network: the median in ms, and **how ma
 | ...and quote no gateway that has not answered (`35a178e`) | 1,562; **2** | 1,298; **0** | 1,618; **2** | 1,376; **1** |
 | A fence shows that a gateway hears (`0fb9358`), of 6,000 | 1,561; **1** | 1,293; **0** | 1,618; **1** | 1,374; **2** |
 
-`cargo test -p baton-line survey_of_lost -- --ignored --nocapture` runs these cases on the present code, 3,000 times each. We found each step by reading every message of the slowest runs.
+`cargo test -p baton-sim survey_of_lost -- --ignored --nocapture` runs these cases on the present code, 3,000 times each. We found each step by reading every message of the slowest runs.
 
 - **A stale word held up the fence.** The claimant fenced only when *every* voter had said that a fence would free it. One such message lost, and it never fenced at all.
 - **A deaf gateway was quoted afresh** between the end of its window and its seventh complaint, because four places each had their own idea of deafness. Now a gateway is quoted afresh only within four cycles of showing that it hears.

@@ -14,7 +14,7 @@ The logs also showed inputs 170 ms old where our model of that network gave 60. 
 
 ## Options
 
-We added that network to the stories as *saturated*, and both faults (`cargo test -p baton-line survey_of_lost -- --ignored --nocapture`). It was far worse than two in 1,539 had suggested.
+We added that network to the stories as *saturated*, and both faults (`cargo test -p baton-sim survey_of_lost -- --ignored --nocapture`). It was far worse than two in 1,539 had suggested.
 Each cell is 1,000 runs: the median and p99 in ms, and **how many took over 2 s**. Each row includes those above it.
 
 | One gateway lost to the holder | Congested | Saturated | Congested, and another dies | Saturated, and another dies |

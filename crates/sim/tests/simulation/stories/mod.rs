@@ -1,9 +1,17 @@
 //! Each story brings about one interleaving on purpose, and ends with the audit's verdict.
 
+mod bad_networks;
+mod chronicles;
+mod devices;
 mod doses;
 mod early_votes;
+mod holders;
+mod observing;
+mod outages;
 mod points;
+mod pumps;
 mod restarts;
+mod returning;
 mod stolen_keys;
 mod survivors;
 mod takeovers;
@@ -11,9 +19,10 @@ mod tokens;
 
 use std::time::Duration;
 
+use baton_audit::Time;
 use baton_lease::Token;
-use baton_model::{CopyId, Epoch, GatewayId, NodeId};
-use baton_sim::{Damage, Detail, Fault, FaultId, Links, Path, Plane, Setup, World, ms};
+use baton_model::{CopyId, Epoch, GatewayId, NodeId, Takeover};
+use baton_sim::{Conditions, Damage, Detail, Fault, FaultId, Links, Path, Plane, Setup, World, ms};
 
 const A: NodeId = NodeId::Copy(CopyId(0));
 const B: NodeId = NodeId::Copy(CopyId(1));
@@ -23,17 +32,44 @@ const E: NodeId = NodeId::Copy(CopyId(4));
 const G1: NodeId = NodeId::Gateway(GatewayId(0));
 const G2: NodeId = NodeId::Gateway(GatewayId(1));
 const G3: NodeId = NodeId::Gateway(GatewayId(2));
+const G4: NodeId = NodeId::Gateway(GatewayId(3));
+
+/// A healthy network on which every message takes exactly a millisecond.
+const QUIET: Conditions = Conditions { latency: ms(1), jitter: ms(0), ..Conditions::HEALTHY };
+/// The flow at which the loops leave their valves alone, and where those then stand.
+const SETPOINT: f32 = 60.0;
+const AT_REST: [f32; 3] = [30.0, 0.0, 0.0];
 
 struct Story {
     world: World,
     /// The plane whose links are cut and clogged, if not both.
     plane: Option<Plane>,
+    /// Gaps and counts leave out what happened before this.
+    since: Time,
 }
 
 impl Story {
     /// A line whose nodes have only just started.
     fn cold(setup: Setup) -> Self {
-        Self { world: World::new(setup, 0, Detail::Story), plane: None }
+        Self::seeded(setup, 0)
+    }
+
+    fn seeded(setup: Setup, seed: u64) -> Self {
+        Self { world: World::new(setup, seed, Detail::Story), plane: None, since: Time(0) }
+    }
+
+    /// A line on a quiet network that has only ever been driven by A, and whose outputs are at rest.
+    fn steady(setup: Setup, seed: u64) -> Self {
+        let mut story = Self::seeded(Setup { flow: SETPOINT, ..setup }, seed);
+        story.inject(Fault::Network(QUIET));
+        story.wait(3_000);
+        assert_eq!(story.holder(), Some(A));
+        story
+    }
+
+    /// The same, with two gateways.
+    fn of(copies: u8, takeover: Takeover) -> Self {
+        Self::steady(Setup { copies, takeover, ..Setup::default() }, 0)
     }
 
     /// A line that A has been driving for a while.
@@ -56,6 +92,17 @@ impl Story {
         moment.unwrap_or_else(|| panic!("{path:?} never came")).node
     }
 
+    /// Runs until a condition holds, looking every millisecond. Returns how long that took.
+    #[track_caller]
+    fn within(&mut self, millis: u64, mut holds: impl FnMut(&mut Self) -> bool) -> Duration {
+        let began = self.world.now();
+        while !holds(self) {
+            assert!(self.world.now() - began < ms(millis), "it did not come within {millis} ms");
+            self.wait(1);
+        }
+        self.world.now() - began
+    }
+
     fn inject(&mut self, fault: Fault) -> Vec<FaultId> {
         vec![self.world.inject(fault)]
     }
@@ -66,6 +113,19 @@ impl Story {
 
     fn heal(&mut self, faults: Vec<FaultId>) {
         faults.into_iter().for_each(|id| self.world.heal(id));
+    }
+
+    /// Mends every link, and wakes every thread.
+    fn reconnect(&mut self) {
+        for (id, fault) in self.world.faults() {
+            if matches!(fault, Fault::Cut(_) | Fault::Clog(_) | Fault::Stall(..)) {
+                self.world.heal(id);
+            }
+        }
+    }
+
+    fn kill(&mut self, nodes: &[NodeId]) -> Vec<FaultId> {
+        self.inject_at(nodes, Fault::Kill)
     }
 
     fn cut(&mut self, from: &[NodeId], to: &[NodeId]) -> Vec<FaultId> {
@@ -98,8 +158,7 @@ impl Story {
 
     /// The epoch that the gateway has obeyed within the last two cycles.
     fn epoch_at(&self, gateway: NodeId) -> Option<Epoch> {
-        let NodeId::Gateway(gateway) = gateway else { panic!("{gateway:?} is no gateway") };
-        let last = self.world.last_accepted(gateway)?;
+        let last = self.world.last_accepted(self::gateway(gateway))?;
         (self.world.now() - last.t < ms(200)).then_some(last.epoch)
     }
 
@@ -112,6 +171,7 @@ impl Story {
     }
 
     fn end(self) {
+        self.assert_that_epochs_never_overlapped();
         let verdict = self.world.verdict();
         assert!(verdict.violations.is_empty(), "{verdict}");
     }
@@ -125,4 +185,9 @@ fn on_the_lease_plane(mut story: Story) -> Story {
 fn copy(node: NodeId) -> CopyId {
     let NodeId::Copy(copy) = node else { panic!("{node:?} is no copy") };
     copy
+}
+
+fn gateway(node: NodeId) -> GatewayId {
+    let NodeId::Gateway(gateway) = node else { panic!("{node:?} is no gateway") };
+    gateway
 }

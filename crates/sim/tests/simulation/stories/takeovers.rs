@@ -1,5 +1,3 @@
-use baton_model::Takeover;
-
 use super::*;
 
 fn in_both_modes(gateways: u8, tell: impl Fn(Story)) {

@@ -1,0 +1,145 @@
+//! A dose runs once at most.
+
+use baton_line::Message;
+use baton_model::Takeover::Fence;
+use baton_model::{Cut, Outcome};
+use baton_sim::{Answer, CallId, Device, PUMP};
+
+use super::*;
+
+impl Story {
+    /// Asks for a dose of a second at G1. Asking again is a retry.
+    pub(super) fn dose_at(&mut self, node: NodeId, number: u32) -> CallId {
+        self.world.dose_for(copy(node), gateway(G1), number, ms(1_000))
+    }
+
+    /// Asks B for dose 1, and runs until G1 has begun it.
+    pub(super) fn begin_dose(&mut self) {
+        self.dose_at(B, 1);
+        assert_eq!(self.until(Path::ActionRun), G1);
+        self.wait(0);
+        assert_eq!(self.pump(), 100.0);
+    }
+
+    /// How many doses have run, and what a client that asks B about this one is told.
+    pub(super) fn doses_and_outcome(&mut self, number: u32) -> (u64, Option<Outcome>) {
+        let call = self.dose_at(B, number);
+        self.wait(100);
+        let outcome = match self.world.answer(call) {
+            Some(Answer::Acted(outcome)) => outcome,
+            _ => None,
+        };
+        (self.times(Path::ActionRun), outcome)
+    }
+
+    pub(super) fn pump(&mut self) -> f32 {
+        self.outputs(G1)[PUMP]
+    }
+
+    /// While this is on, no copy hears how an action ended, so each holder orders it again.
+    fn lose_outcomes(&mut self, is_on: bool) {
+        self.world.forge(move |plane, bytes| {
+            let is_outcome = || matches!(postcard::from_bytes(bytes), Ok(Message::Outcome(..)));
+            if is_on && plane == Plane::Lease && is_outcome() {
+                bytes.clear();
+            }
+        });
+    }
+}
+
+#[test]
+fn a_dose_that_a_successor_repeats_runs_once_and_for_its_whole_time() {
+    let mut story = Story::of(3, Fence);
+    story.lose_outcomes(true);
+    story.begin_dose();
+    story.wait(10);
+    story.kill(&[A]);
+    story.wait(700);
+    assert_eq!(story.holder(), Some(B));
+    story.lose_outcomes(false);
+    story.wait(280);
+    assert_eq!(story.pump(), 100.0);
+    story.wait(20);
+    assert_eq!(story.pump(), 0.0);
+    assert_eq!(story.doses_and_outcome(1), (1, Some(Outcome::Done)));
+    story.end();
+}
+
+#[test]
+fn a_gateway_that_has_restarted_says_unknown_and_does_not_dose_again() {
+    let mut story = Story::of(3, Fence);
+    story.lose_outcomes(true);
+    story.begin_dose();
+    story.wait(10);
+    story.restart(&[G1]);
+    story.lose_outcomes(false);
+    story.wait(1);
+    assert_eq!(story.pump(), 0.0, "the dose ran on through the crash");
+    story.wait(3_000);
+    assert_eq!(story.doses_and_outcome(1), (1, Some(Outcome::Unknown)));
+    story.end();
+}
+
+#[test]
+fn a_pump_that_holds_in_the_safe_state_does_not_hold_a_dose() {
+    let amendments = &[(r#""DP", safe = 0"#, r#""DP", safe = "hold""#)];
+    let mut story = Story::steady(Setup { amendments, ..Setup::default() }, 0);
+    let safe_state = story.world.line().safe_state(gateway(G1));
+    assert!(safe_state.contains(&(PUMP, 0.0)), "a failed log would leave it dosing");
+
+    story.begin_dose();
+    story.kill(&[A, B, C]);
+    story.restart(&[G1]);
+    story.wait(1);
+    assert_eq!(story.pump(), 0.0, "the dose ran on through the crash");
+
+    story.find_at_g1(Device::Pump, &[(PUMP, 80.0)]);
+    story.wait(100);
+    assert_eq!(story.pump(), 0.0, "the dose ran on at a device that was out of reach");
+    story.end();
+}
+
+#[test]
+fn a_dose_that_misses_its_deadline_never_runs() {
+    let mut story = Story::of(3, Fence);
+    story.part(&[A, B, C], &[G1]);
+    story.dose_at(B, 1);
+    story.wait(5_000);
+    story.reconnect();
+    story.wait(2_000);
+    assert_eq!(story.doses_and_outcome(1), (0, Some(Outcome::Expired)));
+    story.end();
+}
+
+#[test]
+fn a_second_dose_is_refused_while_the_first_runs() {
+    let mut story = Story::of(3, Fence);
+    story.begin_dose();
+    story.wait(100);
+    assert_eq!(story.doses_and_outcome(2), (1, Some(Outcome::Refused)));
+    story.end();
+}
+
+#[test]
+fn a_dose_whose_device_is_lost_or_found_at_rest_is_cut_and_stays_off() {
+    for is_found in [false, true] {
+        let mut story = Story::of(3, Fence);
+        story.begin_dose();
+        story.wait(290);
+        let lost = story.inject(Fault::DeviceLost(gateway(G1), Device::Pump));
+        if is_found {
+            story.world.trip_watchdog(gateway(G1), Device::Pump);
+        } else {
+            story.wait(100);
+        }
+        story.heal(lost);
+        story.wait(200);
+        assert_eq!(story.pump(), 0.0);
+        let (_, outcome) = story.doses_and_outcome(1);
+        let Some(Outcome::Cut { ran, why: Cut::DeviceLost }) = outcome else {
+            panic!("{outcome:?}")
+        };
+        assert!((ms(290)..=ms(400)).contains(&ran), "{ran:?}");
+        story.end();
+    }
+}
