@@ -34,9 +34,8 @@ impl Hazard {
     pub const ALL: &[Self] =
         &[Self::Noise, Self::NamedNetworks, Self::Flapping, Self::LargeBatches];
 
-    /// Those that seeds have unless they are told otherwise. Large batches are left out until no
-    /// message is resent whole: on a lossy network they keep a copy from catching up.
-    pub const ENABLED: &[Self] = &[Self::Noise, Self::NamedNetworks, Self::Flapping];
+    /// Those that seeds have unless they are told otherwise.
+    pub const ENABLED: &[Self] = Self::ALL;
 
     /// In one of how many seeds it appears.
     fn rarity(self) -> u32 {

@@ -28,7 +28,8 @@ fn worst_gap_of_every_failure(takeover: Takeover) -> Duration {
         story.wait(4_000);
         assert_eq!(story.holder(), Some(B));
         assert_eq!(story.outputs(G1), AT_REST, "the takeover bumped an output");
-        worst = worst.max(story.gap());
+        worst = worst.max(story.takeover_gap(&[G1, G2]));
+        assert!(story.gap() < ms(2_000));
         story.end();
     }
     worst
@@ -108,7 +109,8 @@ fn a_gateway_that_is_long_dead_delays_nothing() {
     story.wait(4_000);
     story.kill(&[A]);
     story.wait(1_000);
-    assert!(story.gap_at(G1) < ms(200), "{:?}", story.gap_at(G1));
+    let gap = story.takeover_gap(&[G1]);
+    assert!(gap < ms(200), "{gap:?}");
     story.end();
 }
 
@@ -163,7 +165,8 @@ fn an_absent_copy_is_passed_over() {
     story.kill(&[A]);
     story.wait(1_000);
     assert_eq!(story.holder(), Some(C));
-    assert!(story.gap() < ms(180), "{:?}", story.gap());
+    let gap = story.takeover_gap(&[G1, G2]);
+    assert!(gap < ms(180), "{gap:?}");
     story.end();
 }
 
@@ -184,7 +187,8 @@ fn a_takeover_waits_for_no_disk() {
     story.inject_at(&story.nodes(), Fault::DiskStall);
     story.kill(&[A]);
     story.wait(1_000);
-    assert!(story.gap() < ms(200), "{:?}", story.gap());
+    let gap = story.takeover_gap(&[G1, G2]);
+    assert!(gap < ms(200), "{gap:?}");
     story.end();
 }
 
@@ -196,7 +200,8 @@ fn a_handover_at_any_moment_keeps_the_rhythm() {
         story.wait(501);
         assert_eq!(story.holder(), Some(to));
     }
-    assert!(story.gap() <= ms(110), "{:?}", story.gap());
+    let gap = story.takeover_gap(&[G1, G2]);
+    assert!(gap <= ms(110), "{gap:?}");
     story.end();
 }
 
@@ -246,7 +251,8 @@ fn a_holder_that_dies_between_two_gateways_commands_loses_no_cycle() {
     story.wait(51);
     story.kill(&[A]);
     story.wait(1_000);
-    assert!(story.gap() < ms(200), "{:?}", story.gap());
+    let gap = story.takeover_gap(&[G1, G2]);
+    assert!(gap < ms(200), "{gap:?}");
     story.end();
 }
 
