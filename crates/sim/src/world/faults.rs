@@ -68,11 +68,17 @@ impl World {
         self.hosts[at].disk.keep_only_last_backup();
     }
 
-    /// From now on, a gateway's log outlives its processes, whatever befalls its disk.
+    /// From now on, a gateway that starts finds the last epoch in its log, whatever befalls its disk.
     pub fn keep_log(&mut self, gateway: GatewayId) {
         let at = self.position(gateway);
         let last = self.last_accepted(gateway);
         self.hosts[at].logged = Some(last.map_or(Epoch::NONE, |last| last.epoch));
+    }
+
+    /// A gateway's log is gone, so its next life knows of no action.
+    pub fn lose_log(&mut self, gateway: GatewayId) {
+        let at = self.position(gateway);
+        (self.hosts[at].logged, self.hosts[at].action_log) = Default::default();
     }
 
     /// The ceiling or fence that is on a node's disk.

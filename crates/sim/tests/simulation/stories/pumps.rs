@@ -66,11 +66,12 @@ fn a_dose_that_a_successor_repeats_runs_once_and_for_its_whole_time() {
 }
 
 #[test]
-fn a_gateway_that_has_restarted_says_unknown_and_does_not_dose_again() {
+fn a_gateway_that_has_restarted_without_its_log_says_unknown_and_does_not_dose_again() {
     let mut story = Story::of(3, Fence);
     story.lose_outcomes(true);
     story.begin_dose();
     story.wait(10);
+    story.world.lose_log(gateway(G1));
     story.restart(&[G1]);
     story.lose_outcomes(false);
     story.wait(1);
