@@ -1,15 +1,4 @@
-//! Any text as each kind of key file, and as the file of bearer tokens.
+//! Gives libFuzzer's cases to [`baton_fuzz::keys::run`].
 #![no_main]
 
-use baton_daemon::access::ApiTokens;
-use baton_wire::{ArbiterKey, NodeKey, PublicKeys};
-
-libfuzzer_sys::fuzz_target!(|text: &str| {
-    drop((NodeKey::from_text(text), ArbiterKey::from_text(text)));
-    if let Ok(tokens) = ApiTokens::from_text(text) {
-        assert_eq!(ApiTokens::from_text(&tokens.to_text()), Ok(tokens));
-    }
-    if let Ok(keys) = PublicKeys::from_text(text) {
-        assert_eq!(PublicKeys::from_text(&keys.to_text()), Ok(keys));
-    }
-});
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| baton_fuzz::keys::run(bytes));

@@ -1,7 +1,4 @@
-//! Authentic messages with any content, fed to the drivers and gateways of a running line.
+//! Gives libFuzzer's cases to [`baton_fuzz::messages::on_the_lease_plane`].
 #![no_main]
 
-use baton_fuzz::{Step, run_line};
-use baton_sim::Plane;
-
-libfuzzer_sys::fuzz_target!(|input: (bool, Vec<Step>)| run_line(Plane::Lease, input.0, input.1));
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| baton_fuzz::messages::on_the_lease_plane(bytes));

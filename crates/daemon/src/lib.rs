@@ -34,5 +34,6 @@ mod transport;
 
 pub use baton_api as api;
 pub use disk::EpochFile;
+pub use gateway::{last_epoch_obeyed, read_device};
 pub use node::{NodeOptions, RELOAD_EVERY};
 pub use run::{run_copy, run_gateway};

@@ -69,10 +69,11 @@ fn on_point_thread(format: Diagnostics, main: impl Future<Output = Result<()>>) 
     // The OPC UA library has a line for every bad packet, and may quote it.
     let ours =
         Targets::new().with_default(LevelFilter::INFO).with_target("opcua", LevelFilter::OFF);
-    tracing::dispatcher::set_global_default(match format {
+    // Where several nodes share a process, as under the fuzzer, the first one's serves them all.
+    _ = tracing::dispatcher::set_global_default(match format {
         Diagnostics::Text => diagnostics.finish().with(ours).into(),
         Diagnostics::Json => diagnostics.json().flatten_event(true).finish().with(ours).into(),
-    })?;
+    });
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
         tokio::select! {

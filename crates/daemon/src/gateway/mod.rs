@@ -15,8 +15,10 @@ use baton_points::Publisher;
 use baton_wire::Plane;
 
 use self::drive_thread::DriveThread;
+pub use self::log::last_epoch_obeyed;
 use self::meter::Meter;
 use self::modbus::Modbus;
+pub use self::modbus::read_device;
 use self::point_thread::PointThread;
 use crate::disk::EpochSaver;
 use crate::node::{Node, NodeOptions};

@@ -5,11 +5,12 @@ use std::time::Duration;
 use anyhow::{Context as _, Result, bail};
 use baton_model::modbus::{Device, Table};
 use nix::sys::socket::{setsockopt, sockopt};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio_modbus::client::{Client, Context, tcp};
 use tokio_modbus::{ExceptionCode, Request, Response, Slave};
 
-use super::channels::Block;
+use super::channels::{self, Block};
 use crate::os::threads::Timer;
 
 /// What a device made of a request. After a refusal the connection is still good.
@@ -20,6 +21,24 @@ pub struct Connection {
     client: Option<Context>,
     timeout: Duration,
     timer: Timer,
+}
+
+/// What a connection runs over.
+pub trait Stream: AsyncRead + AsyncWrite + std::fmt::Debug + Send + Unpin + 'static {}
+
+impl<T: AsyncRead + AsyncWrite + std::fmt::Debug + Send + Unpin + 'static> Stream for T {}
+
+/// Reads a device's sensors over any stream, and writes its outputs. This is how its answers are fuzzed.
+pub async fn read_device(stream: impl Stream, device: &Device) -> Result<Vec<f32>> {
+    let (mut connection, mut readings) = (Connection::over(stream, device, Timer::new()?), vec![]);
+    for block in channels::blocks(&device.inputs) {
+        let words = connection.read(&block).await?.ok();
+        readings.extend(words.iter().flat_map(|words| block.decode(words)).map(channels::checked));
+    }
+    for block in channels::blocks(&device.outputs) {
+        _ = connection.write(&block, block.encode(|_| 0.0)).await?;
+    }
+    Ok(readings)
 }
 
 impl Connection {
@@ -34,7 +53,12 @@ impl Connection {
         // these it forgets the write when we close or die, and soon after the timeout if we are frozen.
         setsockopt(&stream, sockopt::Linger, &libc::linger { l_onoff: 1, l_linger: 0 })?;
         setsockopt(&stream, sockopt::TcpUserTimeout, &(timeout.as_millis() as u32))?;
-        Ok(Self { client: Some(tcp::attach_slave(stream, Slave(device.unit_id))), timeout, timer })
+        Ok(Self::over(stream, device, timer))
+    }
+
+    fn over(stream: impl Stream, device: &Device, timer: Timer) -> Self {
+        let client = Some(tcp::attach_slave(stream, Slave(device.unit_id)));
+        Self { client, timeout: device.timeout, timer }
     }
 
     /// Gives one word for each address, be it a register or a bit.

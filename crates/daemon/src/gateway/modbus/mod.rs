@@ -17,6 +17,7 @@ use std::time::Duration;
 use baton_model::modbus::Device;
 use baton_model::{Deadline, Finding, GatewayId, Io, Line, PointId};
 
+pub use self::connection::read_device;
 use self::desk::{Command, Desk, Orders};
 use self::link::Link;
 use crate::os::clock::{deadline_in, left_until};

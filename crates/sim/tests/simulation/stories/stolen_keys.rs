@@ -1,5 +1,6 @@
 //! Whoever has a node's key can say anything in its name. None of it may outlast the thief.
 
+use baton_line::Message;
 use baton_model::Horizon;
 
 use super::*;
@@ -10,15 +11,19 @@ fn the_line_can_still_move_after_a_node_has_claimed_the_highest_epoch() {
     let believed = [0, 1 << 33].map(|rounds| Horizon::HALFWAY.rounds_later(rounds));
     for epoch in [near_the_end, believed].concat() {
         let mut story = Story::driven(Setup::default());
-        let lies = [baton_lease::Message::Outranked(epoch), baton_lease::Message::Claim(epoch)];
-        let lies = lies.map(|lie| postcard::to_stdvec(&baton_line::Message::Lease(lie)).unwrap());
-        let mut lies = lies.into_iter().cycle().take(200);
+        let mut lies = 0..20;
         story.world.forge(move |plane, bytes| {
-            if let Some(lie) = (plane == Plane::Lease).then(|| lies.next()).flatten() {
-                *bytes = lie;
+            if plane == Plane::Lease
+                && let Ok(Message::Beacon(mut report)) = postcard::from_bytes(bytes)
+                && lies.next().is_some()
+            {
+                report.quote.fence = epoch;
+                *bytes = postcard::to_stdvec(&Message::Beacon(report)).unwrap();
             }
         });
-        story.wait(10_000);
+        story.wait(300);
+        story.restart(&[A]);
+        story.wait(5_000);
         story.restart(&[A, B, C, G1, G2]);
         story.wait(5_000);
         let holder = story.holder_at(G1).unwrap_or_else(|| panic!("nobody drives after {epoch}"));

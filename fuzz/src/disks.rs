@@ -1,0 +1,117 @@
+//! Any bytes as a point log and as the small files beside it, with checksums that are right or wrong.
+//! The copy that starts from them then takes a write.
+
+use std::fs;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use baton_daemon::EpochFile;
+use baton_model::{BootId, CopyId, Epoch, Line, Now, PointId};
+use baton_points::{Disk, Effect, MemoryDisk, Replica, Request, Store};
+use tempfile::TempDir;
+
+use crate::{Edit, case};
+
+const ME: CopyId = CopyId(0);
+const HEADER: usize = 8;
+const SEAL: usize = 12;
+/// A whole log ends in zeros.
+const ZEROS: usize = 64;
+
+static LINE: LazyLock<Arc<Line>> = LazyLock::new(|| Arc::new(baton_model::example(3)));
+
+/// The frames of a log that has been in use.
+static GENUINE: LazyLock<Vec<Vec<u8>>> = LazyLock::new(|| {
+    let mut disk = MemoryDisk::default();
+    Store::init(&mut disk, &LINE, ME).unwrap();
+    start_from(&mut disk);
+    payloads(&disk.read().unwrap())
+});
+
+thread_local! {
+    static DIR: TempDir = tempfile::tempdir().unwrap();
+}
+
+#[derive(arbitrary::Arbitrary)]
+enum Case {
+    PointLog { edits: Vec<(u8, Edit)>, damage: Option<Edit>, more_frames: Vec<Vec<u8>> },
+    Ceiling(Vec<Edit>),
+}
+
+/// Runs one case.
+pub fn run(bytes: &[u8]) {
+    match case(bytes) {
+        Some(Case::PointLog { edits, damage, more_frames }) => {
+            let mut payloads = GENUINE.clone();
+            for (frame, edit) in edits {
+                edit.apply(&mut payloads[usize::from(frame) % GENUINE.len()]);
+            }
+            let mut file = framed(payloads.iter().chain(&more_frames));
+            damage.iter().for_each(|edit| edit.apply(&mut file));
+            let mut disk = MemoryDisk::default();
+            disk.replace(&file, file.len() + ZEROS).unwrap();
+            start_from(&mut disk);
+        }
+        Some(Case::Ceiling(edits)) => DIR.with(|dir| load_ceiling(dir, &edits)),
+        None => {}
+    }
+}
+
+fn payloads(mut file: &[u8]) -> Vec<Vec<u8>> {
+    let mut payloads = Vec::new();
+    while let length @ 1.. = u32::from_le_bytes(*file.first_chunk().unwrap()) as usize {
+        let seal = if payloads.is_empty() { 0 } else { SEAL };
+        payloads.push(file[HEADER..][..length].to_vec());
+        file = &file[HEADER + length + seal..];
+    }
+    payloads
+}
+
+fn framed<'a>(payloads: impl Iterator<Item = &'a Vec<u8>>) -> Vec<u8> {
+    let mut file = Vec::new();
+    for (position, payload) in payloads.enumerate() {
+        let sum = crc32fast::hash(&[&(file.len() as u64).to_le_bytes()[..], payload].concat());
+        file.extend([payload.len() as u32, sum].map(u32::to_le_bytes).as_flattened());
+        file.extend(payload);
+        if position > 0 {
+            file.extend([&b"SEAL"[..], &(file.len() as u64).to_le_bytes()].concat());
+        }
+    }
+    file
+}
+
+/// As a survivor, which needs nobody else to take a write.
+fn start_from(disk: &mut MemoryDisk) {
+    let Ok((mut store, recovered)) = Store::open(disk, &LINE, ME) else { return };
+    let mut now = Now::default();
+    let mut replica = Replica::new(LINE.clone(), ME, BootId(1), 0, recovered, now);
+    replica.handle_request(now, Request::Survive { epoch: Epoch::of_token(1, ME), reseed: true });
+    replica.handle_write(now, vec![(PointId(0), 1.0)]).expect("a survivor takes writes");
+    let mut is_written = false;
+    for _ in 0..2 {
+        while let Some(effect) = replica.poll_effect() {
+            match effect {
+                Effect::Save(save) => replica.handle_saved(now, store.save(&save)),
+                Effect::Written(_, written) => is_written = written.is_ok(),
+                _ => {}
+            }
+        }
+        now = now + Duration::from_secs(1);
+        replica.handle_timeout(now);
+    }
+    assert!(is_written);
+}
+
+fn load_ceiling(dir: &TempDir, edits: &[Edit]) {
+    let ceiling = EpochFile::new(dir.path(), &LINE, ME.into());
+    let mut text = format!("example/a {:020}", 8192).into_bytes();
+    edits.iter().for_each(|edit| edit.apply(&mut text));
+    let checked = [&text, format!(" {:08x}\n", crc32fast::hash(&text)).as_bytes()].concat();
+    for contents in [text, checked] {
+        fs::write(ceiling.path(), contents).unwrap();
+        drop(ceiling.other_owner());
+        assert!(
+            ceiling.load().is_none_or(|ceiling| ceiling.generation() <= Epoch::LAST_GENERATION)
+        );
+    }
+}
