@@ -10,9 +10,9 @@ const FRESH_MS = 500;
 const RETRY_MS = 200;
 const UNKNOWN = { value: null, quality: "pending" };
 
-/** A survivor that has lost its disk vouches for no setting, but the operator must see what the plant runs on. */
-const orInUse = (reading) =>
-  reading?.in_use === undefined ? reading : { ...reading, value: reading.in_use, quality: "unconfirmed" };
+/** The operator must see what the plant runs on, even where a survivor cannot vouch for it. The quality says so. */
+const withLatest = (reading) =>
+  reading && { ...reading, value: reading.unsaved ?? reading.value ?? reading.last_known ?? null };
 
 export class Live {
   #line;
@@ -72,7 +72,7 @@ export class Live {
 
   #take(readings) {
     this.#isFlowing = true;
-    for (const [name, point] of this.#points) point.latest = orInUse(readings[name]) ?? point.latest;
+    for (const [name, point] of this.#points) point.latest = withLatest(readings[name]) ?? point.latest;
     this.#record();
   }
 

@@ -7,6 +7,7 @@ from itertools import accumulate
 from .record import MS
 from .tally import promise
 
+INITIAL = 50
 SPREADING = 2000 * MS
 # A write that gets a 503 may still take effect, unless the answer says one of these.
 NO_EFFECT = ("catching up", "nothing has changed", "nothing was changed")
@@ -39,7 +40,7 @@ def returning_copy_has_saved_writes(record, tally):
         if call.state == "catching_up":
             catching_up[call.copy] = call.begun
         elif call.kind == "read" and call.state != "survivor":
-            for point, (_, version, _) in call.points.items():
+            for point, (_, version, *_) in call.points.items():
                 if owed := saved.before(point, max(started, catching_up.get(call.copy, 0))):
                     lives.add((call.copy, started))
                     tally.require((version or "") >= owed, call.ended,
@@ -65,7 +66,7 @@ def batches_are_whole(record, tally):
     last = {}
     for read in record.answered("read"):
         for group in record.targets.groups:
-            values = {read.points[point][0] for point in group if point in read.points}
+            values = {all_values(read.points[point]) for point in group if point in read.points}
             tally.exercised += last.get((read.copy, group[0]), values) != values
             last[read.copy, group[0]] = values
             tally.require(len(values) <= 1, read.ended, lambda: f"{read.copy} shows {values} in the batch of {group[0]}")
@@ -79,12 +80,18 @@ def values_are_genuine(record, tally):
         tally.require(not write.spoiled or write.code not in (200, 202), write.ended, lambda: f"{write} was taken")
     versions = versions_seen(record)
     for read in record.answered("read"):
-        for point, (value, version, _) in read.points.items():
-            if point in written and not is_initial(value, version):
-                write = writes.get(value)
-                is_genuine = write and point in write.points and write.begun < read.ended and not was_refused(write)
-                tally.require(is_genuine and versions[point, value] == version, read.ended,
-                              lambda: f"{read.copy} shows {point}={value} at {version}, from {write}")
+        def is_genuine(point, value):
+            write = writes.get(value)
+            return write and point in write.points and write.begun < read.ended and not was_refused(write)
+
+        for point in read.points.keys() & written:
+            value, version, _, *apart = read.points[point]
+            if (version or not apart) and not is_initial(value, version):
+                tally.require(is_genuine(point, value) and versions[point, value] == version, read.ended,
+                              lambda: f"{read.copy} shows {point}={value} at {version}, from {writes.get(value)}")
+            for field, other in (apart[0] if apart else {}).items():
+                tally.require(is_genuine(point, other) or (field, other) == ("last_known", INITIAL), read.ended,
+                              lambda: f"{read.copy} shows {point}={other} as {field}, from {writes.get(other)}")
 
 
 @promise("P6 Copies converge, with nothing saved lost", "points with a saved write", needs_sound_disks=True)
@@ -115,8 +122,8 @@ def nothing_shows_unsaved(record, tally):
     tally.exercised = sum(not could_be_saved(record, write, write.ended) for write in unshown.values())
     written = set(record.targets.written)
     for read in record.answered("read"):
-        for point, (value, _, quality) in read.points.items():
-            if point in written and value in unshown and quality != "unsaved" and read.state != "survivor":
+        for point, (value, _, quality, *_) in read.points.items():
+            if point in written and value in unshown:
                 write = unshown.pop(value)
                 tally.require(could_be_saved(record, write, read.ended), read.ended,
                               lambda: f"{read.copy} shows {point}={value} as {quality}, from {write}")
@@ -146,7 +153,7 @@ def live_points_converge(record, tally):
         earlier = [read for read in reads if healed <= read.begun and read.ended <= last.begun - SPREADING]
         for point in last.points.keys() - written:
             owed = max((read.points[point][1] or "" for read in earlier if point in read.points), default="")
-            _, version, quality = last.points[point]
+            _, version, quality, *_ = last.points[point]
             tally.exercised += bool(owed)
             tally.require((version or "") >= owed and quality == "good", last.ended,
                           lambda: f"{last.copy} ends with {point} at {version} ({quality}), long after {owed}")
@@ -169,13 +176,19 @@ def returning_copy_has_sensors(record, tally):
                 tally.require(not missing, read.ended, lambda: f"{read.copy} serves without {missing}")
 
 
+def all_values(reading):
+    value, _, _, *apart = reading
+    apart = apart[0] if apart else {}
+    return value, apart.get("unsaved"), apart.get("last_known")
+
+
 def versions_seen(record):
     """The version of each point and value: as the writer was told, or else as first read."""
     versions, written = {}, set(record.targets.written)
     for write in record.all("write"):
         versions |= {(point, write.value): version for point, version in write.answer.get("versions", {}).items()}
     for read in record.answered("read"):
-        for point, (value, version, _) in read.points.items():
+        for point, (value, version, *_) in read.points.items():
             if point in written:
                 versions.setdefault((point, value), version)
     return versions
@@ -187,7 +200,7 @@ def was_refused(write):
 
 
 def is_initial(value, version):
-    return value == 50 and not version.strip("0-")
+    return value == INITIAL and not (version or "?").strip("0-")
 
 
 def could_be_saved(record, write, by):

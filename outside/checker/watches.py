@@ -3,6 +3,7 @@
 from collections import defaultdict
 from itertools import pairwise
 
+from .points import all_values
 from .record import MS
 from .tally import promise
 
@@ -15,12 +16,12 @@ def watches_are_ordered(record, tally):
     for event in record.all("watch"):
         view = views[event.copy, event.stream]
         tally.exercised += 1
-        for point, (_, version, _) in event.points.items():
-            tally.require(point not in view or (version or "") >= (view[point][1] or ""), event.t,
+        for point, (_, version, _, *apart) in event.points.items():
+            tally.require(point not in view or (version is None and apart) or (version or "") >= (view[point][1] or ""), event.t,
                           lambda: f"{event.copy} sent {point} at {version} after {view[point][1]}")
         view |= event.points
         for group in record.targets.groups:
-            values = {view[point][0] for point in group if point in view}
+            values = {all_values(view[point]) for point in group if point in view}
             tally.require(len(values) <= 1, event.t, lambda: f"{event.copy} sent {values} in the batch of {group[0]}")
 
 

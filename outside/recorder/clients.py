@@ -120,7 +120,7 @@ class Clients:
                                    **{key: body.get(key) for key in ("state", "epoch", "holder", "driven")})
             was_answered = self._read_once(connection, self.targets.for_read(chance) if was_answered else everything)
             if not was_answered and body.get("state") == "survivor":
-                # One that has lost its disk may refuse some points, and must still be right about the rest.
+                # If it refuses some points, it must still be right about the rest.
                 for names in (self.targets.live, [chance.choice(self.targets.hot)], [chance.choice(self.targets.cold)]):
                     self._read_once(connection, names)
         self._read_once(connection, everything, settled=True)

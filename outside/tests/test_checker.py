@@ -91,27 +91,20 @@ class Checker(unittest.TestCase):
         self.assertEqual(verdict("g2", "g3"), [True, False])
         self.assertEqual(verdict("g3", "a"), [True, False])
 
-    def test_a_survivor_may_go_backward_only_on_an_old_disk_that_no_running_node_knows(self):
-        def verdict(how, down):
-            faults = [edit("faults", "disk", 6000, how=how), edit("faults", "change", 5000, down=down)]
-            return outcome(tallies(*faults, add("clients", read(8900, "a", 50, "0", state="survivor")))["P2"])
-
-        self.assertEqual(verdict("old", ["a", "b", "c", "g1", "g2"]), "exception")
-        self.assertEqual(verdict("old", ["a", "b", "c", "g1"]), "breach")
-        self.assertEqual(verdict("empty", ["a", "b", "c", "g1", "g2"]), "breach")
-
-    def test_an_unsaved_value_may_vanish_only_with_its_disk_and_never_at_the_survivor(self):
-        def verdict(*doctors):
-            return outcome(tallies(add("clients", read(4000, "a", 7, "v7", quality="unsaved")), *doctors)["P2"])
-
-        self.assertEqual(verdict(), "exception")
-        self.assertEqual(verdict(edit("faults", "disk", 6000, node="c")), "breach")
-        self.assertEqual(verdict(edit("clients", "read", 9100, state="survivor")), "breach")
-
-    def test_a_survivors_sensor_may_go_backward_only_if_a_gateway_has_forgotten_too(self):
+    def test_no_loss_of_its_disk_lets_a_survivor_go_backward(self):
+        for how in ("old", "empty"):
+            faults = [edit("faults", "disk", 6000, how=how), edit("faults", "change", 5000, down=["a", "b", "c", "g1", "g2"])]
+            self.assertEqual(outcome(tallies(*faults, add("clients", read(8900, "a", 50, "0", state="survivor")))["P2"]), "breach")
         ahead = add("clients", read(4000, "a", 1, "v1", state="survivor") | {"points": {"sensor": [1, "010000", "good"]}})
-        self.assertEqual(outcome(tallies(ahead)["P2"]), "breach")
-        self.assertEqual(outcome(tallies(ahead, add("faults", emptied(6500, "g1")))["P2"]), "exception")
+        self.assertEqual(outcome(tallies(ahead, add("faults", emptied(6500, "g1")))["P2"]), "breach")
+
+    def test_only_a_survivor_that_has_restarted_may_give_a_written_point_no_value(self):
+        def verdict(ms, state, promise="P2", last_known=1):
+            points = {"P": [None, None, "stale", {"last_known": last_known}]}
+            return outcome(tallies(add("clients", read(ms, "a", None, None, state=state) | {"points": points}))[promise])
+
+        self.assertEqual([verdict(8900, "survivor"), verdict(8900, "serving"), verdict(4000, "survivor")], [None, "breach", "breach"])
+        self.assertEqual([verdict(8900, "survivor", "P5"), verdict(8900, "survivor", "P5", last_known=9)], [None, "breach"])
 
     def test_a_handover_need_not_wait_for_a_gateway_that_has_just_started_unless_it_claims_it(self):
         def verdict(started, driven):

@@ -186,9 +186,6 @@ pub struct ReadRequest {
     /// The names of the points.
     #[schema(example = json!(["R01-RCP001", "R01-FT101"]))]
     pub points: Vec<String>,
-    /// Whether a written point may come with `in_use` in place of a value. If not, such a read gets a 503.
-    #[serde(default)]
-    pub accept_in_use: bool,
 }
 
 /// The answer to a read.
@@ -203,7 +200,7 @@ pub struct Readings {
 /// One point's value.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Reading {
-    /// The value, if it has one yet.
+    /// The value, if this copy can vouch for one. At one copy it never goes backward.
     pub value: Option<f64>,
     /// Its place in the fixed order. A point's versions sort bytewise.
     pub version: Option<String>,
@@ -211,10 +208,19 @@ pub struct Reading {
     pub quality: Quality,
     /// How old it is.
     pub age_ms: Option<u64>,
-    /// Only at a survivor whose disk has lost data, for a written point that has no `value`: what
-    /// control is using. It may be older than what this copy showed before.
+    /// Something newer that a survivor took, and of which no majority knows. Control uses it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub in_use: Option<f64>,
+    pub unsaved: Option<f64>,
+    /// In place of `value`, something that may be older than what this copy showed before it restarted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_known: Option<f64>,
+}
+
+impl Reading {
+    /// The newest that the copy has, which is what a display shows beside the `quality`.
+    pub fn latest(&self) -> Option<f64> {
+        self.unsaved.or(self.value).or(self.last_known)
+    }
 }
 
 impl From<baton_points::Reading> for Reading {
@@ -230,7 +236,8 @@ impl From<baton_points::Reading> for Reading {
                 baton_points::Quality::Bad => Quality::Bad,
             },
             age_ms: reading.age.map(|age| age.as_millis() as u64),
-            in_use: reading.in_use,
+            unsaved: reading.unsaved,
+            last_known: reading.last_known,
         }
     }
 }
@@ -247,7 +254,7 @@ pub enum Quality {
     Stale,
     /// This copy is provisional or a survivor, and may lack a saved write.
     Unconfirmed,
-    /// It was written to a survivor, and no majority has it.
+    /// The newest is in `unsaved`: a survivor took it, and no majority has it.
     Unsaved,
 }
 

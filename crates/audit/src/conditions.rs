@@ -9,9 +9,6 @@ use crate::{Call, Fault, FaultKind, Name, Promise, Records, Run, State, Time};
 /// How far a clock's rate may be wrong before the lease's timing fails.
 const DRIFT_PERCENT: f64 = 10.0;
 
-/// How long after a hung or full disk is mended its copy may still be behind with it.
-const DISK_RECOVERY: Duration = Duration::from_millis(500);
-
 /// The longest real time that a span can last on a clock that is within bounds.
 pub(crate) fn on_slowest_clock(span: Duration) -> Duration {
     span.div_f64(1.0 - DRIFT_PERCENT / 100.0)
@@ -89,29 +86,6 @@ impl<'a> Conditions<'a> {
         self.outages(node).any(|outage| outage.overlaps(from, until))
     }
 
-    /// Whether a node's disk may have been replaced by an older one in this span.
-    pub fn was_rolled_back(&self, node: &str, from: Time, until: Time) -> bool {
-        let mut faults = self.faults.iter().filter(|fault| fault.overlaps(from, until));
-        faults.any(|fault| matches!(&fault.what, FaultKind::DiskRolledBack(of) if of == node))
-    }
-
-    /// Whether it may have lost data in this span, in that way or any other.
-    pub fn was_damaged(&self, node: &str, from: Time, until: Time) -> bool {
-        let mut faults = self.faults.iter().filter(|fault| fault.overlaps(from, until));
-        faults.any(|fault| matches!(&fault.what, FaultKind::DiskLost(of) if of == node))
-            || self.was_rolled_back(node, from, until)
-    }
-
-    /// Whether a copy's disk was neither hung nor full while it answered a call.
-    pub fn disk_kept_up(&self, call: &Call) -> bool {
-        let is_ailing = |fault: &&Fault| match &fault.what {
-            FaultKind::DiskStalled(of) | FaultKind::DiskFull(of) => *of == call.copy,
-            _ => false,
-        };
-        let mut ailments = self.faults.iter().filter(is_ailing);
-        !ailments.any(|fault| fault.overlaps(call.begun - DISK_RECOVERY, call.ended))
-    }
-
     /// Whether a copy had said in its present life that it was caught up, and did not take it back.
     pub fn was_caught_up(&self, copy: &str, from: Time, until: Time) -> bool {
         let seen = self.seen(copy);
@@ -122,14 +96,6 @@ impl<'a> Conditions<'a> {
         let mut since = seen[last..].iter().take_while(|(call, _)| call.begun <= until);
         !self.was_down(copy, seen[last].0.begun, until)
             && since.all(|(_, state)| matches!(state, State::Serving | State::Provisional))
-    }
-
-    /// When a copy was last asked, before this time, and said that it was caught up.
-    pub fn last_caught_up(&self, copy: &str, before: Time) -> Time {
-        let seen = self.seen(copy).iter().take_while(|(call, _)| call.begun < before);
-        let caught_up =
-            seen.filter(|(_, state)| matches!(state, State::Serving | State::Provisional));
-        caught_up.last().map_or(Time(0), |(call, _)| call.begun)
     }
 
     /// When copies answered, in this span.

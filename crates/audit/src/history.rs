@@ -110,6 +110,9 @@ pub struct Reading {
     pub value: Option<f64>,
     /// Its version, if it has one.
     pub version: Option<Name>,
+    /// What a survivor gave apart from the value, because no majority has it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unsaved: Option<f64>,
 }
 
 /// Where a reading's value came from.
@@ -118,8 +121,6 @@ pub struct Reading {
 pub enum Origin {
     /// A written point.
     Written,
-    /// A point of any kind, marked as a value that a survivor took and no majority has.
-    Unsaved,
     /// A measured or computed point, which has no value for a while after a start.
     Live,
 }

@@ -69,16 +69,16 @@ pub fn warn_unless_serving(state: State) {
 
 /// A value with its unit, to the precision that a person can use.
 pub fn value(reading: &Reading, unit: &str) -> String {
-    let Some(value) = reading.value.or(reading.in_use) else { return "-".into() };
+    let Some(value) = reading.latest() else { return "-".into() };
     let decimals = if value.abs() < 1.0 { 5 } else { 3 };
     let digits = format!("{value:.decimals$}");
     format!("{} {unit}", digits.trim_end_matches('0').trim_end_matches('.')).trim_end().into()
 }
 
 pub fn quality(reading: &Reading) -> String {
-    let word = match reading.in_use {
-        Some(_) => "in use, may be old".into(),
-        None => format!("{:?}", reading.quality).to_lowercase(),
+    let word = match reading.last_known {
+        Some(_) if reading.unsaved.is_none() => "last known, may be old".into(),
+        _ => format!("{:?}", reading.quality).to_lowercase(),
     };
     if reading.quality == Quality::Good { word } else { styled(DOUBTFUL, word) }
 }

@@ -25,25 +25,37 @@ pub struct Written {
     pub saved: bool,
 }
 
-/// One point, as this copy shows it.
+/// One point, as this copy shows it. Only `value` has a version, and only it never goes backward.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Reading {
-    /// Its value, unless it has none yet or its sensor is faulty.
+    /// Its value, unless this copy can vouch for none or its sensor is faulty.
     pub value: Option<f64>,
-    /// Its version, unless it has no value yet.
+    /// That value's version.
     pub version: Option<Version>,
-    /// How far it can be trusted.
+    /// How far the [latest](Self::latest) can be trusted.
     pub quality: Quality,
-    /// How long ago this copy last knew the value to be current. A steady value stays young.
+    /// How long ago this copy last knew it to be current. A steady value stays young.
     pub age: Option<Duration>,
-    /// What control uses for a written point that has no value, because the copy is a survivor whose
-    /// disk has lost data. It may be older than what the copy showed before.
-    pub in_use: Option<f64>,
+    /// Something newer that a survivor took, and of which no majority knows.
+    pub unsaved: Option<f64>,
+    /// In place of `value`, something that may be older than what this copy showed before a restart.
+    pub last_known: Option<f64>,
 }
 
 impl Reading {
-    pub(crate) const NONE: Self =
-        Self { value: None, version: None, quality: Quality::Bad, age: None, in_use: None };
+    pub(crate) const NONE: Self = Self {
+        value: None,
+        version: None,
+        quality: Quality::Bad,
+        age: None,
+        unsaved: None,
+        last_known: None,
+    };
+
+    /// The newest that this copy has. For a written point, it is what control uses here.
+    pub fn latest(&self) -> Option<f64> {
+        self.unsaved.or(self.value).or(self.last_known)
+    }
 }
 
 /// How far a reading can be trusted, from best to worst.

@@ -10,8 +10,7 @@
 //! | saved | synced on a majority's disks |
 //! | shown | known here to be saved, and so given to readers |
 //! | pending | held here, and perhaps saved |
-//! | unsaved | given to readers by a survivor, without a majority |
-//! | kept | on this copy's own disk, so that it will be there after a restart |
+//! | unsaved | used by a survivor without a majority, and given to readers apart from the value |
 //! | round | a span in which we learned of no restart; acknowledgements count only within one |
 //! | stream | one gateway's sensors, or what its cycles compute; never on disk |
 //! | era | a stream's origin: a gateway's incarnation, or a holder's epoch |
@@ -41,7 +40,7 @@ pub use ledger::ACTION_RETENTION;
 pub use message::Message;
 pub use publisher::Publisher;
 pub use record::{Loss, Recovered, Save};
-pub use replica::{Keeping, Replica};
+pub use replica::Replica;
 pub use status::{Status, Waiting};
 pub use store::{Disk, FileDisk, MemoryDisk, OpenError, Store};
 pub use version::Version;

@@ -10,9 +10,6 @@ const GROWTH: usize = 8;
 /// How long a deferred record waits for another's sync before it gets its own.
 const DEFERRED_TICKS: u32 = 3;
 
-/// A disk has hung once a save has been in flight at this many ticks.
-const HUNG_TICKS: u32 = 3;
-
 /// A save's place in this life's sequence of saves.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct SaveNumber(u64);
@@ -34,7 +31,6 @@ pub(crate) struct Log {
     synced: SaveNumber,
     /// The position of the save in flight.
     in_flight: Option<u64>,
-    ticks_in_flight: u32,
     synced_position: u64,
     error: Option<String>,
     resting: bool,
@@ -54,7 +50,6 @@ impl Log {
             begun: SaveNumber(0),
             synced: SaveNumber(0),
             in_flight: None,
-            ticks_in_flight: 0,
             synced_position: 0,
             error: None,
             resting: false,
@@ -88,11 +83,6 @@ impl Log {
         self.dirty |= self.deferred.is_some();
     }
 
-    /// Asks for a save, unless it has begun.
-    pub fn hasten(&mut self, save: SaveNumber) {
-        self.dirty |= save > self.begun;
-    }
-
     /// Asks for a save, if only of the label.
     pub fn touch(&mut self) {
         self.dirty = true;
@@ -101,11 +91,6 @@ impl Log {
     /// The save after which everything recorded so far is synced.
     pub fn barrier(&self) -> SaveNumber {
         SaveNumber(self.begun.0 + u64::from(self.dirty))
-    }
-
-    /// The save that will carry whatever is recorded now, even if it is deferred.
-    pub fn next_save(&self) -> SaveNumber {
-        SaveNumber(self.begun.0 + 1)
     }
 
     pub fn has_synced(&self, barrier: SaveNumber) -> bool {
@@ -118,11 +103,6 @@ impl Log {
 
     pub fn error(&self) -> Option<&str> {
         self.error.as_deref()
-    }
-
-    /// Whether the disk fails or has hung.
-    pub fn is_ailing(&self) -> bool {
-        self.error.is_some() || self.ticks_in_flight >= HUNG_TICKS
     }
 
     /// Whether something waits for a save that has not begun.
@@ -168,7 +148,7 @@ impl Log {
             (self.dirty, self.room, self.resting) = (true, None, true);
             self.records.clear();
         }
-        (self.error, self.ticks_in_flight) = (error, 0);
+        self.error = error;
     }
 
     /// Lets a failed disk be tried again, and deferred records grow due.
@@ -176,6 +156,5 @@ impl Log {
         self.deferred = self.deferred.map(|ticks| ticks.saturating_sub(1));
         self.dirty |= self.deferred == Some(0);
         self.resting = false;
-        self.ticks_in_flight = self.ticks_in_flight.saturating_add(self.in_flight.is_some().into());
     }
 }

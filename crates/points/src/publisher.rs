@@ -12,7 +12,7 @@ use crate::version::mix;
 /// The low bits of an incarnation tell lives apart, and the high bits count them.
 const LIFE_BITS: u32 = 32;
 
-/// The highest bits are a token's generation, which leaves room for 32,768 lives between two tokens.
+/// Earlier releases put a token's generation in the highest bits, and disks may still hold those.
 pub(crate) const GENERATION_SHIFT: u32 = Epoch::LAST_GENERATION.leading_zeros() + u32::BITS;
 
 /// Spreads one gateway's readings to every copy, and remembers the copies' log positions so that
@@ -106,11 +106,6 @@ impl Publisher {
         let mark = self.origin.newest();
         self.outbox.greet(to, Part::Remembered { remembered, mark, others_are_congested });
     }
-}
-
-/// An incarnation above all that came before a token, for a survivor that has forgotten those.
-pub(crate) fn incarnation_of_token(token: Epoch) -> u64 {
-    u64::from(token.generation()) << GENERATION_SHIFT
 }
 
 fn incarnation_above(era: u64, boot: BootId) -> u64 {

@@ -44,8 +44,7 @@ pub enum Loss {
     Corrupt,
     /// Another node remembers a later log position.
     Old,
-    /// It has been made good, but its copy has not yet answered for a majority. What it once showed
-    /// as unsaved is still gone. For every other purpose the disk is sound.
+    /// It has been made good, and is sound. Only earlier releases wrote this.
     Mended,
 }
 

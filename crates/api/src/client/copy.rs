@@ -54,7 +54,6 @@ impl Error {
 #[derive(Serialize)]
 struct Read<'a> {
     points: Vec<&'a str>,
-    accept_in_use: bool,
 }
 
 /// The same for a write.
@@ -120,10 +119,10 @@ impl CopyClient {
         self.get("/v1/catalog").await
     }
 
-    /// Reads points by name. A survivor that has lost its disk may give `in_use` in place of a value.
+    /// Reads points by name.
     pub async fn read(&self, names: &[impl AsRef<str>]) -> Result<Readings, Error> {
         let points = names.iter().map(AsRef::as_ref).collect();
-        self.call(Method::POST, "/v1/read", &Read { points, accept_in_use: true }).await
+        self.call(Method::POST, "/v1/read", &Read { points }).await
     }
 
     /// Begins to watch points. The timeout covers only that beginning.

@@ -15,6 +15,7 @@ pub(super) fn check(records: &Records, index: &WriteIndex<'_>, verdicts: &mut Ve
         for reading in &read.points {
             let Some(writes) = index.of_point(&reading.point) else { continue };
             was_written(&read.call, reading, writes, verdicts);
+            unsaved_was_written(&read.call, reading, writes, verdicts);
             if let Some(t) = owed_from.filter(|_| reading.origin == Origin::Written) {
                 shows_saved_writes(&read.call, reading, writes, t, verdicts);
             }
@@ -49,6 +50,20 @@ fn shows_saved_writes(
             describe(saved.version),
             saved.write.call.ended
         )
+    });
+}
+
+fn unsaved_was_written(
+    call: &Call,
+    reading: &Reading,
+    writes: &PointWrites<'_>,
+    verdicts: &mut Verdicts<'_>,
+) {
+    let Some(value) = reading.unsaved else { return };
+    let mut sources = writes.with_value(value).map(|source| source.write);
+    let was_sent = sources.any(|w| w.call.begun <= call.ended && w.answer != WriteAnswer::Refused);
+    verdicts.test(Promise::G5, call.ended, was_sent, || {
+        format!("{} showed {} = {value} as unsaved, which nobody wrote", call.copy, reading.point)
     });
 }
 

@@ -35,6 +35,7 @@ impl Story {
 
     fn read(&mut self, copy: &str, span: Range<u64>, shown: &[Entry<'_>]) -> &mut Self {
         let reading = |&(point, value, v): &Entry<'_>| Reading {
+            unsaved: None,
             point: point.into(),
             origin: Origin::Written,
             value: Some(value),
@@ -95,8 +96,8 @@ fn a_survivor_may_lack_saved_writes_and_show_unsaved_ones() {
     let mut story = two_saved_writes();
     story.restart("b", 150..300).write(500..501, Unsaved, &[("p", 3.0, "v9")]);
     story.read("b", 400..401, &[OLD]).but(|read| read.state = State::Survivor);
-    story.read("b", 600..601, &[("p", 3.0, "v9")]).but(|read| {
-        (read.state, read.points[0].origin) = (State::Survivor, Origin::Unsaved);
+    story.read("b", 600..601, &[OLD]).but(|read| {
+        (read.state, read.points[0].unsaved) = (State::Survivor, Some(3.0));
     });
     story.fault(740..750, FaultKind::DiskLost("b".into()));
     story.restart("b", 700..800).read("b", 900..901, &[("p", 3.0, "v3")]).settled().keeps(G5);
@@ -218,79 +219,32 @@ fn settled_copies_must_agree_on_a_write_in_doubt() {
 }
 
 #[test]
-fn a_lost_disk_may_take_a_sensor_below_what_a_survivor_showed_but_not_below_what_came_before() {
-    let after_restart = |shown| {
-        let mut story = line();
-        story.read("b", 100..101, &[NEW]).read("b", 200..201, &[("p", 4.0, "v4")]);
-        story.but(|read| read.state = State::Survivor);
-        story.fault(340..350, FaultKind::DiskLost("b".into()));
-        story.restart("b", 300..400).read("b", 500..501, &[shown]);
-        story.0.reads.iter_mut().for_each(|read| read.points[0].origin = Origin::Live);
-        story
-    };
-    after_restart(("p", 3.0, "v3")).keeps(G6);
-    after_restart(OLD).breaks(&[G6]);
+fn nothing_that_befalls_its_disk_lets_a_copy_go_back() {
+    use FaultKind::{DiskFull, DiskLost, DiskRolledBack, DiskStalled};
+    for fault in [DiskFull, DiskLost, DiskRolledBack, DiskStalled] {
+        for origin in [Origin::Written, Origin::Live] {
+            let mut story = line();
+            story.read("b", 2_000..2_001, &[NEW]).fault(1_000..3_500, fault("b".into()));
+            story.restart("b", 3_000..4_000).read("b", 5_000..5_001, &[OLD]);
+            for read in &mut story.0.reads {
+                (read.state, read.points[0].origin) = (State::Survivor, origin);
+            }
+            story.breaks(&[G6]);
+        }
+    }
 }
 
 #[test]
-fn an_unsaved_value_may_vanish_only_with_its_disk() {
+fn only_a_survivor_that_has_restarted_may_have_no_value_for_a_written_point() {
     let mut story = line();
-    story.read("b", 100..101, &[NEW]).but(|read| read.points[0].origin = Origin::Unsaved);
-    story.read("b", 500..501, &[OLD]).but(|read| read.points[0].origin = Origin::Live);
-    story.breaks(&[G6]);
-    story.restart("b", 300..400).read("b", 600..601, &[OLD]);
-    story.but(|read| read.points[0].origin = Origin::Live).breaks(&[G6]);
-    story.fault(340..350, FaultKind::DiskLost("b".into())).keeps(G6);
-}
-
-#[test]
-fn a_restarted_survivor_may_go_back_only_if_its_disk_had_hung_filled_or_been_rolled_back() {
-    let after = |fault: fn(Name) -> FaultKind, during| {
-        let mut story = line();
-        story.read("b", 100..101, &[OLD]).read("b", 2_000..2_001, &[NEW]);
-        story.restart("b", 3_000..4_000).read("b", 5_000..5_001, &[OLD]);
-        story.but(|read| read.state = State::Survivor).fault(during, fault("b".into()));
-        story
-    };
-    after(FaultKind::Other, 3_400..3_500).breaks(&[G6]);
-    after(FaultKind::DiskLost, 3_400..3_500).breaks(&[G6]);
-    after(FaultKind::DiskStalled, 1_000..1_400).breaks(&[G6]);
-    after(FaultKind::DiskStalled, 1_000..2_500).keeps(G6);
-    after(FaultKind::DiskFull, 1_000..2_500).keeps(G6);
-    after(FaultKind::DiskRolledBack, 3_400..3_500).keeps(G6);
-}
-
-#[test]
-fn only_a_survivor_whose_disk_was_damaged_may_have_no_value_for_a_written_point() {
-    let mut story = line();
-    story.read("b", 100..101, &[OLD]).read("b", 150..151, &[NEW]);
-    story.restart("b", 300..400).read("b", 500..501, &[("p", 0.0, "")]);
+    story.read("b", 150..151, &[NEW]).read("b", 500..501, &[("p", 0.0, "")]);
     story.but(|read| read.state = State::Survivor).breaks(&[G6]);
-    story.fault(340..350, FaultKind::DiskLost("b".into())).keeps(G6);
+    story.restart("b", 300..400).read("b", 100..101, &[OLD]).keeps(G6);
     story.read("b", 600..601, &[("p", 0.0, "")]).breaks(&[G6]);
 }
 
 #[test]
-fn damage_from_before_a_copy_last_served_excuses_no_missing_value() {
-    let mut story = line();
-    story.restart("b", 20..60).fault(30..40, FaultKind::DiskLost("b".into()));
-    story.read("b", 100..101, &[OLD]).read("b", 150..151, &[NEW]);
-    story.restart("b", 300..400).read("b", 500..501, &[("p", 0.0, "")]);
-    story.but(|read| read.state = State::Survivor).breaks(&[G6]);
-}
-
-#[test]
-fn an_unsaved_value_that_was_lost_with_its_disk_binds_a_survivor_until_it_has_served_again() {
-    let after = |has_served| {
-        let mut story = line();
-        story.read("b", 100..101, &[NEW]).but(|read| read.points[0].origin = Origin::Unsaved);
-        story.restart("b", 300..400).fault(340..350, FaultKind::DiskLost("b".into()));
-        if has_served {
-            story.read("b", 500..501, &[OLD]).but(|read| read.points[0].origin = Origin::Live);
-        }
-        story.read("b", 600..601, &[OLD]).but(|read| read.state = State::Survivor);
-        story
-    };
-    after(false).breaks(&[G6]);
-    after(true).keeps(G6);
+fn an_unsaved_value_is_one_that_somebody_wrote() {
+    let mut story = two_saved_writes();
+    story.read("b", 600..601, &[NEW]).but(|read| read.points[0].unsaved = Some(7.0)).breaks(&[G5]);
 }

@@ -33,7 +33,7 @@ pub fn run(Args { file, target, format }: Args) -> Result<ExitCode> {
         let points = backup::read(&line, &names).await?;
         if let Some(name) = names.iter().find(|&&name| !points.contains_key(name)) {
             bail!(
-                "the survivor has lost its disk, and does not know the saved value of {name}: \
+                "the survivor has restarted, and does not know the saved value of {name}: \
                  bring back a majority, or restore an earlier backup"
             );
         }

@@ -93,7 +93,8 @@ async fn open(line: &LineClient, request: &WatchRequest) -> Result<Watch> {
 /// The copy that we fall back on may lag the one that died, and we must not show time going back.
 fn is_news(shown: Option<&Reading>, new: &Reading) -> bool {
     shown.is_none_or(|old| {
-        new.version >= old.version && (new.value, new.quality) != (old.value, old.quality)
+        let is_behind = new.version < old.version && new.unsaved.or(new.last_known).is_none();
+        !is_behind && (new.latest(), new.quality) != (old.latest(), old.quality)
     })
 }
 
@@ -122,7 +123,7 @@ mod tests {
 
     fn reading(version: &str, value: f64, quality: Quality) -> Reading {
         let (value, version) = (Some(value), Some(version.into()));
-        Reading { value, version, quality, age_ms: None, in_use: None }
+        Reading { value, version, quality, age_ms: None, unsaved: None, last_known: None }
     }
 
     #[test]

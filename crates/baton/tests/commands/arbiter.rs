@@ -73,7 +73,9 @@ fn a_survivor_drives_until_the_majority_returns_and_its_writes_are_then_saved() 
     );
     assert_eq!(plant.wait_for_command("g2", "c"), epoch.0);
     assert_eq!(plant.site.json(&format!("set {RECIPE}=33"))["saved"], false);
-    assert_eq!(plant.site.json(&format!("get {RECIPE}"))["points"][RECIPE]["quality"], "unsaved");
+    let reading = &plant.site.json(&format!("get {RECIPE}"))["points"][RECIPE];
+    assert!(reading["quality"] == "unsaved" && reading["unsaved"] == 33.0, "{reading}");
+    assert_ne!(reading["value"], 33.0);
 
     plant.restart(&["a", "b"]);
     let status = plant.site.wait_for_health("healthy");

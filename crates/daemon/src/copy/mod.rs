@@ -93,7 +93,6 @@ fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
         history: Default::default(),
         writes: Default::default(),
         actions: Default::default(),
-        reads: Vec::new(),
         metrics: Metrics::new(node, &traffic),
     })
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_model::{CopyId, Line, LocalTime, Now, Outcome};
-use baton_points::{Effect, Error, Keeping, Notice, Replica, Request, Ticket, Written};
+use baton_points::{Effect, Error, Notice, Replica, Request, Ticket, Written};
 use tokio::sync::oneshot;
 
 use super::drive_thread::{FromDrive, ToDrive, View};
@@ -36,8 +36,6 @@ pub struct PointThread {
     pub history: History,
     pub writes: Waiters<Written>,
     pub actions: Waiters<Option<Outcome>>,
-    /// Reads that wait for the disk, which is never for long.
-    pub reads: Vec<(Keeping, oneshot::Sender<()>)>,
     pub metrics: Metrics,
 }
 
@@ -64,7 +62,6 @@ impl PointThread {
             self.start.note_points(now.local, points.standing, points.age);
         }
         self.perform_effects(now);
-        self.release_reads();
         self.to_drive.flush();
         if self.log.set_awaited(self.replica.awaits_save()) {
             return Duration::ZERO;
@@ -97,11 +94,6 @@ impl PointThread {
             }
         }
         now
-    }
-
-    fn release_reads(&mut self) {
-        let kept = self.reads.extract_if(.., |(keeping, _)| self.replica.is_kept(*keeping));
-        kept.for_each(|(_, reader)| reader.send(()).unwrap_or_default());
     }
 
     fn perform_effects(&mut self, now: Now) {

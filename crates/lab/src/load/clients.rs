@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use baton_admin::client::{ActionRequest, ActionState, CopyClient, Error, Quality, State};
+use baton_admin::client::{ActionRequest, ActionState, CopyClient, Error, State};
 use baton_audit::{self as audit, ActionAnswer, Call, Name, Origin, Record, Time, WriteAnswer};
 use fastrand::Rng;
 use tokio::sync::Semaphore;
@@ -126,13 +126,10 @@ impl Clients {
                 self.note_nonsense(copy, &format!("a read left out {point}"));
                 continue;
             };
-            let origin = match shown.quality {
-                Quality::Unsaved => Origin::Unsaved,
-                _ if index >= written.len() => Origin::Live,
-                _ => Origin::Written,
-            };
+            let origin = if index < written.len() { Origin::Written } else { Origin::Live };
             let (point, version) = (point.clone(), shown.version.as_ref().map(Name::from));
-            points.push(audit::Reading { point, origin, value: shown.value, version });
+            let (value, unsaved) = (shown.value, shown.unsaved);
+            points.push(audit::Reading { point, origin, value, version, unsaved });
         }
         Some(audit::Read { call, state: audited(answer.state), settled: false, points })
     }

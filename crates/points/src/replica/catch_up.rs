@@ -215,7 +215,7 @@ impl Replica {
         let label = &mut self.log.label;
         let remembered = label.remembered[self.me.index()];
         let leaps = label.loss().is_some() || remembered > label.position;
-        label.mark = label.mark.and(Some(Loss::Mended));
+        label.mark = None;
         label.position = label.position.max(remembered) + if leaps { POSITION_LEAP } else { 0 };
         label.step();
         self.log.touch();

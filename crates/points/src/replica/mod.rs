@@ -2,7 +2,6 @@
 
 mod actions;
 mod catch_up;
-mod continuity;
 mod horizon;
 mod large;
 mod latches;
@@ -30,8 +29,6 @@ use baton_model::{
 
 use self::actions::Actions;
 use self::catch_up::CatchUp;
-use self::continuity::Continuity;
-pub use self::continuity::Keeping;
 use self::large::Large;
 use self::latches::Latches;
 use self::peers::Peer;
@@ -83,7 +80,6 @@ pub struct Replica {
     ledger: Ledger,
     streams: Streams,
     log: Log,
-    continuity: Continuity,
 
     tickets: Tickets,
     writes: Writes,
@@ -134,7 +130,6 @@ impl Replica {
             ledger: Ledger::default(),
             streams,
             log: Log::new(label, registers.len()),
-            continuity: Continuity::new(registers.len()),
             registers,
             tickets: Tickets::default(),
             writes: Writes::default(),
@@ -254,7 +249,6 @@ impl Replica {
         self.expire_tickets();
         self.sweep_ledger();
         self.tick_survivor();
-        self.tick_continuity();
         self.tick_latches();
         self.tick_heartbeats();
         self.tick_streams();

@@ -1,4 +1,10 @@
 //! What readers and operators see.
+//!
+//! A `value` is given only if it is saved, and only by a life that has caught up. So every later life
+//! finds it at a majority before it gives any, and no read goes backward whatever befalls our own disk.
+//! A survivor may meet neither condition. What it has goes in other fields, which promise nothing.
+
+use std::time::Duration;
 
 use baton_model::{Now, PointId};
 
@@ -14,7 +20,6 @@ const STALE_CYCLES: u32 = 10;
 
 impl Replica {
     /// Reads points, all at one moment. An id that the catalog lacks has no value.
-    /// Readings for a client must then be [kept](Self::keep).
     pub fn read(&self, now: Now, points: &[PointId]) -> Result<Vec<Reading>, Error> {
         self.check_answering()?;
         let (written_age, is_surviving) =
@@ -27,39 +32,41 @@ impl Replica {
             _ => (Quality::Unconfirmed, Quality::Unconfirmed),
         };
         let read = |&point: &PointId| match self.registers.of_point(point) {
-            Some(register) => {
-                let (version, value) = self.written_value(register);
-                if self.may_be_backward(point, version) {
-                    return Reading { in_use: Some(value), ..Reading::NONE };
-                }
-                let is_unsaved = self.survivor.value_of(register).is_some();
-                let quality = if is_unsaved { Quality::Unsaved } else { best_written };
-                Reading {
-                    value: Some(value),
-                    version: Some(version),
-                    quality,
-                    age: Some(written_age),
-                    in_use: None,
-                }
-            }
+            Some(register) => self.read_written(register, written_age, best_written),
             None => self.read_streamed(now, point, best_streamed),
         };
         Ok(points.iter().map(read).collect())
     }
 
+    fn read_written(&self, register: Register, age: Duration, best: Quality) -> Reading {
+        let (version, value) = self.registers.get(register);
+        let saved = if self.is_caught_up() {
+            Reading { value: Some(value), version: Some(version), quality: best, ..Reading::NONE }
+        } else {
+            Reading { last_known: Some(value), quality: Quality::Stale, ..Reading::NONE }
+        };
+        let unsaved = self.survivor.value_of(register).map(|(_, unsaved)| unsaved);
+        let quality = unsaved.map_or(saved.quality, |_| Quality::Unsaved);
+        Reading { unsaved, quality, age: Some(age), ..saved }
+    }
+
     fn read_streamed(&self, now: Now, point: PointId, best: Quality) -> Reading {
         let sample = self.streams.get(now.local, point);
-        let sample = sample.filter(|(_, sample)| !self.may_be_backward(point, sample.version));
         let Some((stream, Sample { version, value, age })) = sample else { return Reading::NONE };
         let value = value.is_finite().then_some(value.into());
-        let quality = match value {
-            None => Quality::Bad,
-            // We took it under a token that has since ended, and its era is still not saved.
-            Some(_) if !self.may_show(stream, version.major) => Quality::Unsaved,
-            Some(_) if age >= self.line.timing.cycle * STALE_CYCLES => Quality::Stale,
-            Some(_) => best,
+        let is_live = age < self.line.timing.cycle * STALE_CYCLES;
+        let mut reading = Reading { age: Some(age), ..Reading::NONE };
+        let quality = if self.is_caught_up() && self.is_era_saved(stream, version.major) {
+            (reading.value, reading.version) = (value, Some(version));
+            if is_live { best } else { Quality::Stale }
+        } else if is_live {
+            reading.unsaved = value;
+            Quality::Unsaved
+        } else {
+            reading.last_known = value;
+            Quality::Stale
         };
-        Reading { value, version: Some(version), quality, age: Some(age), in_use: None }
+        Reading { quality: value.map_or(Quality::Bad, |_| quality), ..reading }
     }
 
     pub(super) fn written_value(&self, register: Register) -> (Version, f64) {
@@ -67,7 +74,7 @@ impl Replica {
     }
 
     pub(super) fn check_answering(&self) -> Result<(), Error> {
-        let answers = self.answers_for_majority() || self.survivor.is_surviving();
+        let answers = self.is_caught_up() || self.survivor.is_surviving();
         answers.then_some(()).ok_or(Error::CatchingUp)
     }
 

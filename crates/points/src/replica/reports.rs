@@ -53,7 +53,7 @@ impl Replica {
     fn report_for(&self, gateway: GatewayId) -> Part {
         Part::Report {
             remembered: self.log.label.remembered.clone(),
-            era: self.streams.era_of(gateway.index()).max(self.least_incarnation()),
+            era: self.streams.era_of(gateway.index()),
             is_congested: self.streams.congestion.is_present(),
             wants_answer: !self.catch_up.vouching[gateway.index()],
         }

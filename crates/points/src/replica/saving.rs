@@ -47,7 +47,6 @@ impl Replica {
         self.log.is_dirty()
             || self.standing < Standing::Serving
             || self.survivor.is_syncing()
-            || !self.log.has_synced(self.continuity.awaited)
             || !self.withheld.is_empty()
             || !self.actions.is_idle()
             || self.pending.has_any_synced_by(self.roster.majority() - 1)

@@ -149,8 +149,11 @@ impl Replica {
 
     /// A survivor can save nothing, and its operator needs to see the plant all the same.
     pub(super) fn may_show(&self, stream: usize, era: u64) -> bool {
-        let saved = self.registers.get(self.registers.of_stream(stream)).0;
-        era <= saved.major || self.survivor.is_surviving()
+        self.is_era_saved(stream, era) || self.survivor.is_surviving()
+    }
+
+    pub(super) fn is_era_saved(&self, stream: usize, era: u64) -> bool {
+        era <= self.registers.get(self.registers.of_stream(stream)).0.major
     }
 
     /// Takes a live page, or one that answers a fetch.

@@ -79,7 +79,7 @@ impl Survivor {
 }
 
 /// The start of the lower half of a token's generation, or for a majority's epoch, of the upper half.
-pub(super) fn counter_after(epoch: Epoch) -> u64 {
+fn counter_after(epoch: Epoch) -> u64 {
     let is_upper = epoch.generation() > 0 && !epoch.is_token();
     u64::from(epoch.generation()) << GENERATION_SHIFT
         | u64::from(is_upper) << (GENERATION_SHIFT - 1)
@@ -87,7 +87,6 @@ pub(super) fn counter_after(epoch: Epoch) -> u64 {
 
 impl Replica {
     pub(super) fn survive(&mut self, epoch: Epoch, reseed: bool) {
-        self.note_token(epoch);
         self.survivor.token = Some(Token { reseed });
         self.order_after_token_of(epoch);
         // Nobody can tell us whether these were saved, so they are the best that we have.

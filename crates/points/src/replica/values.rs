@@ -68,10 +68,8 @@ impl Replica {
         }
     }
 
-    /// Keeps our counter, and each stream's era, at or above every version that we hold. The next save
-    /// must carry a version that is new here.
+    /// Keeps our counter, and each stream's era, at or above every version that we hold.
     pub(super) fn note_version(&mut self, register: Register, version: Version) {
-        self.continuity.note(register, version, self.log.next_save());
         match self.registers.stream_of(register) {
             Some(stream) => self.streams.note_era(stream, version.major),
             None => self.writes.raise_counter(version.major),

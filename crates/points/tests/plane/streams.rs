@@ -82,14 +82,15 @@ fn a_restarted_gateways_readings_come_later_in_the_order_even_after_a_blackout()
 }
 
 #[test]
-fn what_a_survivor_took_from_a_restarted_gateway_is_unsaved_once_the_token_ends() {
+fn what_a_survivor_took_from_a_restarted_gateway_is_unsaved_during_and_after_the_token() {
     let mut plane = Plane::serving(small_line(3));
     plane.network.cut(A, &[B, C]);
     plane.network.cut(G1, &[B, C]);
     plane.survive(A, false);
     plane.start_gateway(G1);
     plane.run_for(ms(1_500));
-    assert_eq!(plane.read(A, plane.sensor(G1)).unwrap().quality, Quality::Good);
+    let reading = plane.read(A, plane.sensor(G1)).unwrap();
+    assert!(reading.version.is_none() && reading.unsaved.is_some());
     plane.request(A, Request::StopSurviving);
     assert_eq!(plane.read(A, plane.sensor(G1)).unwrap().quality, Quality::Unsaved);
 }

@@ -8,7 +8,9 @@ use crate::harness::*;
 fn write_unsaved(plane: &mut Plane, value: f64) -> Version {
     let written = plane.write(A, &[plane.recipe(0)], value).unwrap();
     assert!(!written.saved);
-    assert_eq!((plane.shown(A), plane.setting(A)), ((value, Quality::Unsaved), Some(value)));
+    let reading = plane.read(A, plane.recipe(0)).unwrap();
+    assert_eq!((reading.unsaved, reading.quality), (Some(value), Quality::Unsaved));
+    assert!(reading.value != Some(value) && plane.setting(A) == Some(value));
     written.version
 }
 
@@ -80,10 +82,13 @@ fn a_survivor_that_never_caught_up_sees_the_plant_and_keeps_its_writes_across_a_
     plane.request(A, Request::Refresh(Epoch::of_token(1, A)));
     assert!(matches!(plane.hosts[A.index()].notices.last(), Some(Notice::Refreshed { .. })));
     let reading = plane.read(A, plane.recipe(0)).unwrap();
-    assert_eq!((reading.value, reading.quality, reading.in_use), (None, Quality::Bad, Some(0.0)));
+    assert_eq!(
+        (reading.value, reading.quality, reading.last_known),
+        (None, Quality::Stale, Some(0.0))
+    );
     write_unsaved(&mut plane, 1.0);
     plane.run_for(ms(200));
-    assert_eq!(plane.read(A, plane.sensor(G1)).unwrap().quality, Quality::Good);
+    assert_eq!(plane.read(A, plane.sensor(G1)).unwrap().quality, Quality::Unsaved);
 
     plane.cut_power(A);
     plane.start_all();
@@ -107,10 +112,10 @@ fn with_a_mended_copy() -> Plane {
 }
 
 #[track_caller]
-fn expect_no_older_value_under_a_new_token(plane: &mut Plane) {
+fn expect_under_a_new_token(plane: &mut Plane, value: Option<f64>) {
     plane.request(A, Request::Survive { epoch: Epoch::of_token(2, A), reseed: false });
     let reading = plane.read(A, plane.recipe(0)).unwrap();
-    assert_eq!((reading.value, reading.in_use), (None, Some(1.0)));
+    assert_eq!((reading.value, reading.latest()), (value, Some(1.0)));
 }
 
 #[test]
@@ -118,14 +123,14 @@ fn a_wiped_survivor_that_caught_up_and_restarted_before_it_answered_does_not_go_
     let mut plane = with_a_mended_copy();
     plane.cut_power(A);
     plane.start(A);
-    expect_no_older_value_under_a_new_token(&mut plane);
+    expect_under_a_new_token(&mut plane, None);
 }
 
 #[test]
 fn a_wiped_survivor_that_caught_up_and_was_then_long_cut_off_does_not_go_back() {
     let mut plane = with_a_mended_copy();
     plane.run_for(plane.line.timing.lease * 5);
-    expect_no_older_value_under_a_new_token(&mut plane);
+    expect_under_a_new_token(&mut plane, Some(1.0));
 }
 
 #[test]
@@ -154,14 +159,14 @@ fn only_a_token_that_says_so_lets_empty_copies_reseed() {
 }
 
 #[test]
-fn a_read_waits_for_the_disk_but_not_for_one_that_hangs() {
+fn a_disk_that_hangs_does_not_blind_a_reader_nor_take_a_survivor_back() {
     let mut plane = Plane::serving(small_line(3));
     plane.hosts[C.index()].is_disk_stalled = true;
     plane.save(A, 1.0);
     plane.run_for(ms(5));
     assert_eq!(plane.shown(C), (1.0, Quality::Good));
-    let point = plane.recipe(0);
-    let keeping = plane.replica(C).keep(&[point]);
-    let waited = plane.run_until(ms(500), |plane| plane.replica(C).is_kept(keeping));
-    assert!(waited.is_some_and(|waited| waited > ms(100)), "{waited:?}");
+    plane.blackout();
+    plane.start(C);
+    plane.survive(C, false);
+    assert_eq!(plane.read(C, plane.recipe(0)).unwrap().value, None);
 }

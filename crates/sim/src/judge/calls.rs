@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use baton_audit::{self as audit, ActionAnswer, Name, Origin, State, Time, WriteAnswer};
 use baton_model::{ActionId, ActuatorId, CopyId, Outcome, PointId, PointKind};
-use baton_points::{Error, Quality, Reading, Version, Written};
+use baton_points::{Error, Reading, Version, Written};
 
 use super::Judge;
 
@@ -82,29 +82,26 @@ impl Judge {
         self.exchanges[call.0 - 1].answer.map(|(_, answer)| answer)
     }
 
-    /// The record of a read, which counts once it is [given](Self::read_given).
     pub fn read(
-        &self,
+        &mut self,
         t: Time,
         copy: CopyId,
         state: State,
         settled: bool,
         readings: &[(PointId, Reading)],
-    ) -> audit::Read {
+    ) {
         let points = readings.iter().map(|(point, reading)| audit::Reading {
             point: self.names[point].clone(),
-            origin: match (self.line.catalog.kind(*point), reading.quality) {
-                (_, Quality::Unsaved) => Origin::Unsaved,
-                (PointKind::Written, _) => Origin::Written,
+            origin: match self.line.catalog.kind(*point) {
+                PointKind::Written => Origin::Written,
                 _ => Origin::Live,
             },
             value: reading.value,
             version: reading.version.map(spell),
+            unsaved: reading.unsaved,
         });
-        audit::Read { call: self.call(copy, t, t), state, settled, points: points.collect() }
-    }
-
-    pub fn read_given(&mut self, read: audit::Read) {
+        let read =
+            audit::Read { call: self.call(copy, t, t), state, settled, points: points.collect() };
         self.records.reads.push(read);
     }
 

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_audit::{Read, Time};
+use baton_audit::Time;
 use baton_lease::{Elector, Signer};
 use baton_line::{Driver, Gateway, Inputs};
 use baton_model::{BootId, Epoch, Line, NodeId, Now};
-use baton_points::{Keeping, Publisher, Replica, Standing};
+use baton_points::{Publisher, Replica, Standing};
 use fastrand::Rng;
 
 use super::action_log::ActionLog;
@@ -55,8 +55,6 @@ pub(super) struct Process {
     pub threads: [Thread; 2],
     /// How far each plane last said that it could be trusted.
     pub standing: [Standing; 2],
-    /// Reads that wait for the disk. No client gets them if the process ends first.
-    pub reads: Vec<(Keeping, Read)>,
 }
 
 impl Host {
@@ -112,7 +110,7 @@ impl Host {
         };
         let threads = machines.map(|machine| Thread::new(machine, self.clock.read(t), t));
         let standing = [Standing::CatchingUp; 2];
-        self.process = Some(Process { boot, threads, standing, reads: Vec::new() });
+        self.process = Some(Process { boot, threads, standing });
         boot
     }
 

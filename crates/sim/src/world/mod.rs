@@ -220,7 +220,6 @@ impl World {
         }
         let sleep = self.hosts[at].step(self.now, plane);
         self.inspect_step(at, plane);
-        self.give_kept_reads(at);
         if !self.drain(at, plane) {
             return;
         }

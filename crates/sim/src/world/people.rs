@@ -8,11 +8,10 @@ use baton_model::{ActionId, CopyId, GatewayId, PointId};
 use baton_points::{Reading, Status};
 
 use super::effects::state;
-use super::host::Process;
 use super::{World, trace};
 use crate::judge::{Asked, Dose};
 use crate::notary::HashNotary;
-use crate::thread::{Input, Machine};
+use crate::thread::Input;
 use crate::{Accepted, Answer, CallId, Path, Plane, ms};
 
 const CLIENT_DELAY: Duration = Duration::from_micros(100);
@@ -132,17 +131,10 @@ impl World {
         let watched = self.judge.watched();
         let readings = replica.read(now, watched).ok()?;
         let readings: Vec<_> = watched.iter().copied().zip(readings).collect();
-        let keeping = replica.keep(watched);
-        let (is_kept, status) = (replica.is_kept(keeping), replica.status(now));
+        let status = replica.status(now);
         let said = if status.surviving { State::Survivor } else { state(status.standing) };
         trace!(self, Messages, Some(copy.into()), "shows {readings:?}");
-        let read = self.judge.read(self.now, copy, said, settled, &readings);
-        if is_kept || settled {
-            self.judge.read_given(read);
-        } else if let Some(process) = &mut self.hosts[copy.index()].process {
-            process.reads.push((keeping, read));
-            self.wake_after(copy.index(), Plane::Points, Duration::ZERO);
-        }
+        self.judge.read(self.now, copy, said, settled, &readings);
         if said == State::Provisional {
             self.see_state(self.now, copy, said);
         }
@@ -151,15 +143,6 @@ impl World {
             self.see_state(self.now + Duration::from_nanos(1), copy, self.state_of(copy));
         }
         Some(readings)
-    }
-
-    pub(super) fn give_kept_reads(&mut self, at: usize) {
-        let Some(Process { threads, reads, .. }) = &mut self.hosts[at].process else { return };
-        let Machine::Replica { replica, .. } = &threads[Plane::Points as usize].machine else {
-            return;
-        };
-        let kept = reads.extract_if(.., |(keeping, _)| replica.is_kept(*keeping));
-        kept.for_each(|(_, read)| self.judge.read_given(read));
     }
 
     fn ask(&mut self, copy: CopyId, plane: Plane, input: Input) {

@@ -71,10 +71,7 @@ impl Service {
     fn at_panel<'a, T>(&'a self, show: impl FnOnce(&Panel<'a, Reader>) -> T) -> Result<T, Refusal> {
         let shown = self.look(|thread, now| {
             open_state(thread, now)?;
-            let read = |id| {
-                let reading = thread.replica.read(now, &[id]).ok()?.pop()?;
-                reading.value.or(reading.in_use)
-            };
+            let read = |id| thread.replica.read(now, &[id]).ok()?.pop()?.latest();
             Ok(show(&Panel::new(self.line(), &read)))
         });
         shown.map_err(|error| self.refusal(error))

@@ -17,46 +17,20 @@ use crate::copy::point_thread::{PointThread, Waiters};
 
 impl Service {
     pub async fn read(&self, request: ReadRequest) -> Result<Readings, Refusal> {
-        let ReadRequest { points: names, accept_in_use } = request;
+        let ReadRequest { points: names } = request;
         let ids: Vec<_> = names.iter().map(|name| self.find(name)).collect::<Result<_, _>>()?;
         let (state, readings) = self.sample(&ids).await?;
-        let doubtful = readings.iter().position(|reading| reading.in_use.is_some());
-        if let Some(at) = doubtful.filter(|_| !accept_in_use) {
-            return Err(Refusal::Unavailable(format!(
-                "{}: this survivor's disk has lost data, so its value may be older than one that it \
-                 showed before; write it again, or read with \"accept_in_use\": true",
-                names[at]
-            )));
-        }
         let readings = readings.into_iter().map(Reading::from);
         Ok(Readings { state, points: names.into_iter().zip(readings).collect() })
     }
 
-    /// The copy's state and the readings of these points, all at one moment. It waits until
-    /// they are on our disk, so that no restart takes them back.
+    /// The copy's state and the readings of these points, all at one moment.
     pub async fn sample(
         &self,
         points: &[PointId],
     ) -> Result<(State, Vec<points::Reading>), Refusal> {
-        let sample = self
-            .look(|thread, now| Ok((open_state(thread, now)?, thread.replica.read(now, points)?)))
-            .map_err(|error| self.refusal(error))?;
-        if let Some(kept) = self.keep(points) {
-            kept.await.expect("every read is released");
-        }
-        Ok(sample)
-    }
-
-    /// The look that came before has called for the turn that begins the save. Nothing may await
-    /// between the two: what is kept depends on the state in which it was read.
-    fn keep(&self, points: &[PointId]) -> Option<oneshot::Receiver<()>> {
-        let mut thread = self.lock();
-        let keeping = thread.replica.keep(points);
-        (!thread.replica.is_kept(keeping)).then(|| {
-            let (reader, kept) = oneshot::channel();
-            thread.reads.push((keeping, reader));
-            kept
-        })
+        self.look(|thread, now| Ok((open_state(thread, now)?, thread.replica.read(now, points)?)))
+            .map_err(|error| self.refusal(error))
     }
 
     pub async fn write(

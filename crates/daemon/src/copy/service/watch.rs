@@ -127,7 +127,7 @@ impl Watcher {
         let Self { service, points, given, .. } = self;
         let (state, readings) = service.sample(points).await?;
         let news = points.iter().zip(given).zip(readings).filter_map(|((&id, given), reading)| {
-            let shown = (reading.value.or(reading.in_use), reading.quality);
+            let shown = (reading.latest(), reading.quality);
             let is_news = given.replace(shown) != Some(shown);
             is_news.then(|| (service.line().catalog.point(id).name.to_owned(), reading.into()))
         });

@@ -46,8 +46,9 @@ impl Shown {
 }
 
 fn value_and_status(reading: Option<&Reading>) -> (Option<f64>, StatusCode) {
-    reading
-        .map_or((None, StatusCode::BadOutOfService), |reading| (reading.value, status_of(reading)))
+    reading.map_or((None, StatusCode::BadOutOfService), |reading| {
+        (reading.latest(), status_of(reading))
+    })
 }
 
 fn status_of(reading: &Reading) -> StatusCode {

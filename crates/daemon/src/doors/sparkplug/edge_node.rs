@@ -156,7 +156,7 @@ impl Told {
             Quality::Unconfirmed | Quality::Stale | Quality::Unsaved => STALE,
             Quality::Bad => BAD,
         };
-        Self { value: reading.value, quality }
+        Self { value: reading.latest(), quality }
     }
 
     fn to_metric(self, id: PointId, now: u64, with_quality: bool) -> Metric {

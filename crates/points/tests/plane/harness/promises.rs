@@ -40,7 +40,6 @@ struct Seen {
     saved_at_start: Versions,
     saved_at_refresh: Versions,
     settings: BTreeMap<PointId, f64>,
-    is_surviving: bool,
 }
 
 impl Promises {
@@ -82,11 +81,7 @@ impl Promises {
         let seen = &mut self.copies[copy.index()];
         match request {
             Request::Refresh(_) => seen.saved_at_refresh = self.saved.clone(),
-            Request::Survive { reseed, .. } => {
-                seen.is_surviving = true;
-                self.may_lose_writes |= reseed;
-            }
-            Request::StopSurviving => seen.is_surviving = false,
+            Request::Survive { reseed, .. } => self.may_lose_writes |= reseed,
             _ => {}
         }
     }
@@ -152,12 +147,11 @@ impl Promises {
     pub fn check_reads(&mut self, now: Now, copy: CopyId, replica: &Replica) {
         let Ok(readings) = replica.read(now, &self.ids) else { return };
         let seen = &mut self.copies[copy.index()];
-        let is_bound = !seen.is_surviving && !self.may_lose_writes;
         for (&point, reading) in self.ids.iter().zip(&readings) {
             let Some(version) = reading.version else { continue };
             let first = *self.values.entry((point, version)).or_insert(reading.value);
             assert_eq!(first, reading.value, "one version of {point:?} has two values");
-            if is_bound {
+            if !self.may_lose_writes {
                 let saved = seen.saved_at_start.get(&point).copied();
                 assert!(saved <= Some(version), "{copy:?} lacks a saved write of {point:?}");
                 assert!(
@@ -165,8 +159,6 @@ impl Promises {
                     "{copy:?} went back on {point:?} from {:?} to {reading:?}",
                     seen.read[&point]
                 );
-            }
-            if is_bound && reading.quality != Quality::Unsaved {
                 seen.read.insert(point, version);
             }
             let write = reading.value.and_then(|value| self.writes.get_mut(&value.to_bits()));

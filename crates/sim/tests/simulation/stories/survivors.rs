@@ -21,7 +21,7 @@ impl Story {
 }
 
 #[test]
-fn a_survivor_shows_a_write_that_it_did_not_help_to_save_and_showed_just_before_a_blackout() {
+fn a_survivor_does_not_go_below_a_write_that_it_showed_just_before_a_blackout() {
     let mut story = Story::driven(Setup::default());
     let write = story.write_at(A);
     while story.shown_at(C) != Some(write.value()) {
@@ -31,12 +31,13 @@ fn a_survivor_shows_a_write_that_it_did_not_help_to_save_and_showed_just_before_
     story.inject_at(&[A, B], Fault::PowerCut);
     story.restart(&[C, G1, G2]);
     story.make_survivor(C);
-    assert_eq!(story.shown_at(C), Some(write.value()));
+    let [station, ..] = story.readings_at(C);
+    assert!(station.value.is_none() && station.last_known.is_some(), "{station:?}");
     story.end();
 }
 
 #[test]
-fn a_survivor_whose_disk_is_empty_or_old_gives_a_setpoint_no_value_until_it_is_written_again() {
+fn a_survivor_whose_disk_is_empty_or_old_gives_a_setpoint_no_value_but_says_what_it_drives_on() {
     for damage in [Damage::Empty, Damage::Old] {
         let mut story = Story::driven(Setup::default());
         let before = story.write_at(A);
@@ -47,17 +48,23 @@ fn a_survivor_whose_disk_is_empty_or_old_gives_a_setpoint_no_value_until_it_is_w
         story.make_survivor(C);
         let driven = story.world.last_accepted(GatewayId(0)).unwrap().station;
         let [station, ..] = story.readings_at(C);
-        assert_eq!((station.value, station.version, station.in_use), (None, None, Some(driven)));
+        assert_eq!(
+            (station.value, station.version, station.last_known),
+            (None, None, Some(driven))
+        );
 
         let after = story.write_at(C);
         story.wait(100);
-        assert_eq!(story.shown_at(C), Some(after.value()));
+        let [station, ..] = story.readings_at(C);
+        assert_eq!((station.value, station.unsaved), (None, Some(after.value())));
+        story.wait(300);
+        assert_eq!(story.world.last_accepted(GatewayId(0)).unwrap().station, after.value());
         story.end();
     }
 }
 
 #[test]
-fn a_survivor_that_lost_its_disk_in_a_blackout_shows_sensors_and_outputs_later_than_before() {
+fn a_survivor_that_lost_its_disk_in_a_blackout_shows_sensors_and_outputs_apart_from_their_values() {
     let mut story = Story::driven(Setup::default());
     // A gateway's incarnation rises as it restarts, and only the copies remember how far.
     for _ in 0..5 {
@@ -70,8 +77,10 @@ fn a_survivor_that_lost_its_disk_in_a_blackout_shows_sensors_and_outputs_later_t
     story.restart(&[G1, G2]);
     story.make_survivor(C);
     let [_, later_sensor, later_output] = story.readings_at(C);
-    assert!(sensor.version.is_some() && later_sensor.version > sensor.version);
-    assert!(output.version.is_some() && later_output.version > output.version);
+    assert!(sensor.version.is_some() && output.version.is_some());
+    for later in [later_sensor, later_output] {
+        assert!(later.version.is_none() && later.unsaved.is_some(), "{later:?}");
+    }
     story.end();
 }
 
@@ -85,7 +94,7 @@ fn a_survivor_that_lost_an_unsaved_value_shows_no_older_one_when_it_catches_up_u
     story.make_survivor(C);
     let unsaved = story.write_at(C);
     story.wait(100);
-    assert_eq!(story.shown_at(C), Some(unsaved.value()));
+    assert_eq!(story.readings_at(C)[0].unsaved, Some(unsaved.value()));
     story.wait(1);
 
     story.restart_with(C, Damage::Empty);
@@ -99,9 +108,10 @@ fn a_survivor_that_lost_an_unsaved_value_shows_no_older_one_when_it_catches_up_u
 }
 
 /// C lost an unsaved value with its disk, has caught up under another token, and is cut off again.
-fn with_a_mended_survivor() -> Story {
+/// It shows the saved value, which comes with it.
+fn with_a_mended_survivor() -> (Story, Option<f64>) {
     let mut story = Story::driven(Setup::default());
-    story.write_at(A);
+    let saved = Some(story.write_at(A).value());
     story.wait(1_000);
     let points = story.part(&[C], &[A, B]);
     story.plane = Some(Plane::Lease);
@@ -110,20 +120,20 @@ fn with_a_mended_survivor() -> Story {
     story.make_survivor(C);
     let unsaved = story.write_at(C);
     story.wait(200);
-    assert_eq!(story.shown_at(C), Some(unsaved.value()));
+    assert_eq!(story.readings_at(C)[0].unsaved, Some(unsaved.value()));
     story.restart_with(C, Damage::Empty);
     story.make_survivor(C);
     story.heal(points);
     story.wait(5_000);
-    assert_eq!(story.shown_at(C), None);
+    assert_eq!(story.shown_at(C), saved);
     story.plane = None;
     story.part(&[C], &[A, B]);
-    story
+    (story, saved)
 }
 
 #[test]
 fn a_wiped_survivor_that_caught_up_under_its_token_and_restarted_does_not_go_back() {
-    let mut story = with_a_mended_survivor();
+    let (mut story, _) = with_a_mended_survivor();
     story.restart(&[C]);
     story.make_survivor(C);
     assert_eq!(story.shown_at(C), None);
@@ -132,20 +142,20 @@ fn a_wiped_survivor_that_caught_up_under_its_token_and_restarted_does_not_go_bac
 
 #[test]
 fn a_wiped_survivor_that_caught_up_does_not_go_back_when_its_token_is_renewed() {
-    let mut story = with_a_mended_survivor();
+    let (mut story, saved) = with_a_mended_survivor();
     story.wait(4_000);
     let token = story.token_for(C, ms(60_000));
     story.world.present(copy(C), token);
     for _ in 0..500 {
         story.wait(1);
-        assert_eq!(story.shown_at(C), None);
+        assert_eq!(story.shown_at(C), saved);
     }
     assert_eq!(story.holder_at(G1), Some(C));
     story.end();
 }
 
 #[test]
-fn gateways_notice_when_a_survivor_that_never_caught_up_is_given_an_old_disk() {
+fn a_survivor_that_never_caught_up_and_is_given_an_old_disk_does_not_go_back() {
     let mut story = Story::driven(Setup::default());
     story.inject_at(&[A, B], Fault::PowerCut);
     story.restart(&[C]);
@@ -155,7 +165,7 @@ fn gateways_notice_when_a_survivor_that_never_caught_up_is_given_an_old_disk() {
     story.make_survivor(C);
     let unsaved = story.write_at(C);
     story.wait(500);
-    assert_eq!(story.shown_at(C), Some(unsaved.value()));
+    assert_eq!(story.readings_at(C)[0].unsaved, Some(unsaved.value()));
     story.wait(1);
     story.restart_with(C, Damage::Old);
     story.make_survivor(C);
@@ -165,7 +175,7 @@ fn gateways_notice_when_a_survivor_that_never_caught_up_is_given_an_old_disk() {
 
 #[test]
 fn a_mended_survivor_does_not_go_back_between_a_reseeding_token_and_a_plain_one() {
-    let mut story = with_a_mended_survivor();
+    let (mut story, saved) = with_a_mended_survivor();
     for reseed in [true, false] {
         story.wait(4_000);
         let terms = story.world.petition(copy(C), ms(60_000), reseed).unwrap();
@@ -173,9 +183,29 @@ fn a_mended_survivor_does_not_go_back_between_a_reseeding_token_and_a_plain_one(
         story.world.present(copy(C), token);
         for t in 0..500 {
             story.wait(1);
-            assert_eq!(story.shown_at(C), None, "reseed {reseed}, after {t} ms");
+            assert_eq!(story.shown_at(C), saved, "reseed {reseed}, after {t} ms");
         }
     }
+    story.end();
+}
+
+#[test]
+fn a_survivors_write_is_shown_apart_until_it_is_saved_and_its_loss_takes_no_value_back() {
+    let mut story = Story::driven(Setup::default());
+    let saved = Some(story.write_at(A).value());
+    story.wait(1_000);
+    let down = story.inject_at(&[A, B], Fault::PowerCut);
+    story.make_survivor(C);
+    let unsaved = story.write_at(C);
+    story.wait(100);
+    let [station, ..] = story.readings_at(C);
+    assert_eq!((station.value, station.unsaved), (saved, Some(unsaved.value())));
+    story.wait(1);
+    story.restart_with(C, Damage::Empty);
+    story.heal(down);
+    story.wait(8_000);
+    let [station, ..] = story.readings_at(C);
+    assert_eq!((station.value, station.unsaved), (saved, None));
     story.end();
 }
 
@@ -223,14 +253,14 @@ fn tokens_that_never_take_effect_do_not_keep_a_copy_a_survivor() {
 
 #[test]
 fn a_mended_survivor_does_not_go_back_while_its_next_token_is_slow_to_take_effect() {
-    let mut story = with_a_mended_survivor();
+    let (mut story, saved) = with_a_mended_survivor();
     story.wait(4_000);
     let token = story.token_for(C, ms(60_000));
     let cut = story.part(&[C], &[G2]);
     story.world.present(copy(C), token);
     for t in 0..500 {
         story.wait(10);
-        assert_eq!(story.shown_at(C), None, "after {t}0 ms");
+        assert_eq!(story.shown_at(C), saved, "after {t}0 ms");
     }
     story.heal(cut);
     story.wait(5_000);
