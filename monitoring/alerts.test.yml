@@ -257,3 +257,16 @@ tests:
             exp_annotations:
               summary: "a of l cannot record who changes what"
               remedy: "Make room on the disk that holds its changes."
+
+  - interval: 30s
+    input_series:
+      - {series: 'baton_gateway_faulty_devices{line="l",copy="a",gateway="g1"}', values: 0x20 1x30}
+    alert_rule_test:
+      - {alertname: BatonDeviceFault, eval_time: 5m}
+      - alertname: BatonDeviceFault
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: critical, line: l, gateway: g1}
+            exp_annotations:
+              summary: "A device behind g1 of l is silent, or refuses requests"
+              remedy: "`baton status` names it. Its actuators may not be where control wants them."

@@ -26,6 +26,14 @@ groups:
           summary: "{{ $labels.gateway }} of {{ $labels.line }} went to its safe state"
           remedy: "Find why commands stopped, then reset what has tripped."
 
+      - alert: BatonDeviceFault
+        expr: max by (line, gateway) (baton_gateway_faulty_devices) > 0
+        for: 5s
+        labels: {severity: critical}
+        annotations:
+          summary: "A device behind {{ $labels.gateway }} of {{ $labels.line }} is silent, or refuses requests"
+          remedy: "`baton status` names it. Its actuators may not be where control wants them."
+
       - alert: BatonLongOutputGap
         expr: >-
           max by (line, gateway) (increase(baton_gateway_gap_seconds_count[5m])

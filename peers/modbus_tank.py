@@ -3,15 +3,17 @@
     python modbus_tank.py ADDRESS PORT
 
 It starts in balance, with its heater at 37%. If its heartbeat stands still for five seconds, its
-watchdog turns the heater and the pump off.
+watchdog turns the heater and the pump off. SIGUSR1 makes it refuse writes to its heater, or take them again.
 """
 
 import asyncio
 import json
+import signal
 import struct
 import sys
 import time
 
+from pymodbus.constants import ExcCodes
 from pymodbus.server import ModbusTcpServer
 from pymodbus.simulator import DataType, SimData, SimDevice
 
@@ -25,7 +27,10 @@ STEP_S, LAG_S, WATCHDOG_S = 0.02, 2.0, 5.0
 class Tank:
     def __init__(self):
         self.heater, self.pump, self.temperature = 37.0, True, 60.0
-        self.fed_at = None
+        self.fed_at, self.is_locked = None, False
+
+    def turn_key(self):
+        self.is_locked = not self.is_locked
 
     async def run(self):
         while True:
@@ -41,6 +46,8 @@ class Tank:
             record(pump=self.pump)
         elif written and address == HEARTBEAT:
             self.fed_at = time.monotonic()
+        elif written and self.is_locked:
+            return ExcCodes.DEVICE_FAILURE
         elif written:
             self.heater = written[0] * 100 / FULL_SCALE
             record(heater=self.heater)
@@ -60,6 +67,7 @@ def record(**what):
 
 async def main(address, port):
     tank = Tank()
+    asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, tank.turn_key)
     coils, discrete = ([SimData(0, values=[False] * 16, datatype=DataType.BITS)] for _ in range(2))
     holding = [SimData(at, datatype=DataType.REGISTERS) for at in (0, HEARTBEAT)]
     inputs = [SimData(0, count=5, datatype=DataType.REGISTERS)]

@@ -134,16 +134,18 @@ function hears(peers) {
   return h(".chips", "Hears", peers.map(chip));
 }
 
-function gatewayCard(line, { status }, { name, link, silent_ms }) {
+function gatewayCard(line, { status }, { name, link, silent_ms, simulated, faulty_devices = {} }) {
+  const faults = Object.entries(faulty_devices);
   const isDriven = status.driven.includes(name);
   const trouble =
     link === "up" ? "Not driven" : link === "silent" && silent_ms ? `Silent for ${span(silent_ms)}` : words(link);
   const last = line.holders[0]?.gaps_ms[name];
   return h(
     ".node.gateway",
-    { class: !isDriven && "high" },
-    h("header", h("b", `Gateway ${name}`)),
+    { class: (!isDriven || faults.length > 0) && "high" },
+    h("header", h("b", `Gateway ${name}`), simulated && h("small", "Simulated")),
     h(".state", isDriven ? `Obeys ${status.holder ?? "the holder"}` : [symbol("high"), trouble]),
+    faults.map(([device, fault]) => h(".state", symbol("high"), `${device}: ${words(fault)}`)),
     h("small", last ? `Last gap ${gap(last)}` : "No gap seen"),
   );
 }

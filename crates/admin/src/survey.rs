@@ -1,6 +1,6 @@
 //! How a line is doing, put together from what each of its copies says.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 
 use futures_util::{StreamExt, stream};
@@ -30,7 +30,7 @@ pub struct LineSurvey {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Health {
-    /// Every copy is serving, and every gateway is driven.
+    /// Every copy is serving, every gateway is driven, and no device is faulty.
     Healthy,
     /// It is driven, but something is missing.
     Degraded,
@@ -66,6 +66,10 @@ pub struct GatewaySurvey {
     pub heard: bool,
     /// Whether it is taking commands.
     pub driven: bool,
+    /// Whether it simulates its devices.
+    pub simulated: bool,
+    /// Its devices that are silent, or refuse requests.
+    pub faulty_devices: BTreeSet<String>,
 }
 
 /// Asks every copy of these lines.
@@ -105,13 +109,22 @@ impl LineSurvey {
         let gateways = gateways.map(|(id, pid)| {
             let hears = |s: &Status| s.gateways.iter().any(|g| g.name == id && g.link == Link::Up);
             let driven = holder.is_some() && witnesses().any(|s| s.driven.contains(&id));
-            GatewaySurvey { heard: witnesses().any(hears), driven, id, pid }
+            let views = || witnesses().flat_map(|s| &s.gateways).filter(|g| g.name == id);
+            let simulated = views().any(|g| g.simulated);
+            let faulty_devices = views().flat_map(|g| g.faulty_devices.keys().cloned()).collect();
+            GatewaySurvey {
+                heard: witnesses().any(hears),
+                driven,
+                simulated,
+                faulty_devices,
+                id,
+                pid,
+            }
         });
         let gateways: Vec<_> = gateways.collect();
 
         let content = statuses().filter(|s| s.state == State::Serving && s.holder == holder);
-        let whole =
-            content.count() == copies.len() && gateways.iter().all(|gateway| gateway.driven);
+        let whole = content.count() == copies.len() && gateways.iter().all(GatewaySurvey::is_well);
         let health = match (&holder, holders_own.map(|status| status.state)) {
             _ if statuses().next().is_none() => Health::Unreachable,
             (None, _) => Health::NoOutput,
@@ -134,6 +147,13 @@ impl LineSurvey {
             }
         }
         waits
+    }
+}
+
+impl GatewaySurvey {
+    /// Whether commands reach all its actuators.
+    pub fn is_well(&self) -> bool {
+        self.driven && self.faulty_devices.is_empty()
     }
 }
 

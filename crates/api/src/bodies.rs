@@ -94,6 +94,13 @@ pub struct Neighbour {
     /// The keys that a gateway last said it had.
     #[schema(value_type = Option<Object>)]
     pub keys: Option<Editions>,
+    /// Whether it is a gateway that last said it simulates its devices.
+    #[serde(default)]
+    pub simulated: bool,
+    /// A gateway's devices that are `silent`, or `refuses_writes` or `refuses_reads`, by name.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = BTreeMap<String, String>)]
+    pub faulty_devices: BTreeMap<String, baton_model::DeviceFault>,
 }
 
 /// Whether another node is heard.

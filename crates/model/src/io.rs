@@ -1,5 +1,7 @@
 //! The one interface between a gateway and its devices.
 
+use serde::{Deserialize, Serialize};
+
 use crate::{Deadline, PointId};
 
 /// A gateway's sensors and actuators: the simulated plant, or real I/O.
@@ -38,12 +40,29 @@ pub trait Io {
     fn take_findings(&mut self) -> Vec<Finding> {
         Vec::new()
     }
+
+    /// The devices that were amiss at the last scan, by name, for operators to see.
+    fn faults(&self) -> Vec<(String, DeviceFault)> {
+        Vec::new()
+    }
+}
+
+/// What is amiss with a device.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DeviceFault {
+    /// It does not answer, or never has.
+    Silent,
+    /// It refuses to take an output, or the heartbeat.
+    RefusesWrites,
+    /// It refuses to give an input.
+    RefusesReads,
 }
 
 /// News of one device's actuators.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Finding {
-    /// Those at these positions are out of reach.
+    /// Those at these positions are out of reach, or their device refuses to move them.
     Lost(Vec<usize>),
     /// They are in reach, and this is where they stand.
     Found(Vec<(usize, f32)>),

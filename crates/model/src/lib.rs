@@ -29,7 +29,7 @@ pub use doors::{Broker, ClientCertificates, Mqtt, OpcUa};
 pub use epoch::Epoch;
 pub use horizon::Horizon;
 pub use ids::{ActuatorId, BootId, CopyId, GatewayId, NodeId, PointId, Roster};
-pub use io::{Finding, Io};
+pub use io::{DeviceFault, Finding, Io};
 pub use line::{Actuator, CopyConfig, GatewayConfig, Line, Restart, Takeover};
 pub use sets::{Copies, Gateways};
 pub use simulation::{Influence, Reactor, Response, Simulation};

@@ -8,7 +8,7 @@ copy = [
   { name = "b", address = "127.0.0.2" },
   { name = "c", address = "127.0.0.3" },
 ]
-gateway = [{ name = "g1", address = "127.0.0.4" }, { name = "g2", address = "127.0.0.5" }]
+gateway = [{ name = "g1", address = "127.0.0.4", simulate = true }, { simulate = true, name = "g2", address = "127.0.0.5" }]
 [timing]
 lease_ms = 1500
 [[unit]]
@@ -190,4 +190,14 @@ fn a_condition_that_could_never_work_is_refused() {
         15,
         "only an actuator that takes",
     );
+}
+
+#[test]
+fn a_gateway_simulates_only_if_its_file_says_so() {
+    check_refused("simulate = true, name", "name", 7, "g2 has no devices");
+    let silent = VALID.replace(", simulate = true", "").replace("simulate = true, ", "");
+    let error = Line::parse("line.toml", &silent).unwrap_err().to_string();
+    assert!(error.contains("`simulate = true`"), "{error}");
+    let by_sensors = silent.replace("[0, 200]", "[0, 200], simulate = { start = 1 }");
+    Line::parse("line.toml", &by_sensors).unwrap();
 }

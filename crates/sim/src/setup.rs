@@ -99,7 +99,8 @@ impl Setup {
             gateways = {names:?}
             points = [{{ name = "HS", span = [0, {SPAN}], initial = 0 }},
                       {{ name = "RCP{{0001..{recipe_points:04}}}", span = [0, {SPAN}], initial = 0 }}]
-            sensors = [{{ name = "FT", span = [0, 100] }}, {{ name = "TE", span = [0, 100] }}{displayed}]
+            sensors = [{{ name = "FT", span = [0, 100] }},
+                       {{ name = "TE", span = [0, 100], simulate = {{ start = 0 }} }}{displayed}]
             actuators = [{{ name = "FV", safe = 0, rest = 30 }},
                          {{ name = "HV", safe = "hold", follows = "HS" }},
                          {{ name = "DP", safe = 0, actions = true }}]

@@ -25,7 +25,7 @@ impl Workload {
     pub fn new(points: usize, commits: usize) -> Self {
         let mut text = format!(
             "name = 'line'
-            gateway = [{{ name = 'g1', address = '127.0.0.11' }}]
+            gateway = [{{ name = 'g1', address = '127.0.0.11', simulate = true }}]
             [[unit]]
             name = 'R01'
             gateways = ['g1']

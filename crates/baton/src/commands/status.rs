@@ -90,7 +90,8 @@ fn one_line(manifest: &Manifest, line: &LineSurvey) -> String {
     let gateways =
         line.gateways.iter().zip(manifest.gateways(&line.line)).map(|(gateway, process)| {
             let state = gateway_state(gateway);
-            format!("{}\tgateway\t{state}\t{}\t{}", gateway.id, pid(gateway.pid), process.address)
+            let role = if gateway.simulated { "gateway (simulated)" } else { "gateway" };
+            format!("{}\t{role}\t{state}\t{}\t{}", gateway.id, pid(gateway.pid), process.address)
         });
     let driven = line.holder.as_ref().map(|id| format!(", driven by {id} in epoch {}", line.epoch));
     format!(
@@ -107,14 +108,18 @@ fn many_lines(lines: &[LineSurvey]) -> String {
         let serving =
             |copy: &&CopySurvey| copy.status.as_ref().is_some_and(|s| s.state == State::Serving);
         let (well, ill): (Vec<_>, Vec<_>) = line.copies.iter().partition(serving);
-        let (driven, idle): (Vec<_>, Vec<_>) = line.gateways.iter().partition(|g| g.driven);
+        let driven = line.gateways.iter().filter(|gateway| gateway.driven);
         let ill = ill.iter().map(|copy| format!("{} {}", copy.id, state(copy)));
-        let idle = idle
+        let idle = line
+            .gateways
             .iter()
-            .filter(|gateway| line.holder.is_some() || !gateway.heard)
+            .filter(|gateway| !gateway.is_well() && (line.holder.is_some() || !gateway.heard))
             .map(|gateway| format!("{} {}", gateway.id, gateway_state(gateway)));
-        let notes: Vec<_> =
-            ill.chain(idle).filter(|_| line.health != Health::Unreachable).collect();
+        let notes: Vec<_> = ill
+            .chain(idle)
+            .chain(simulated(line))
+            .filter(|_| line.health != Health::Unreachable)
+            .collect();
         format!(
             "{}\t{}\t{}\t{}\t{}/{}\t{}/{}\t{}",
             line.line,
@@ -123,7 +128,7 @@ fn many_lines(lines: &[LineSurvey]) -> String {
             line.epoch,
             well.len(),
             line.copies.len(),
-            driven.len(),
+            driven.count(),
             line.gateways.len(),
             notes.join(", ")
         )
@@ -135,6 +140,15 @@ fn many_lines(lines: &[LineSurvey]) -> String {
     let tally: Vec<_> = tally.iter().map(|(&kind, n)| format!("{n} {}", health(kind))).collect();
     let table = print::table("LINE\tHEALTH\tHOLDER\tEPOCH\tSERVING\tDRIVEN\t", rows);
     format!("{table}\n\n{} lines: {}", lines.len(), tally.join(", "))
+}
+
+fn simulated(line: &LineSurvey) -> Option<String> {
+    let names: Vec<_> = line.gateways.iter().filter(|g| g.simulated).map(|g| &*g.id).collect();
+    match names.len() {
+        0 => None,
+        all if all == line.gateways.len() => Some("simulated".into()),
+        _ => Some(format!("{} simulated", names.join(","))),
+    }
 }
 
 /// What the worst lines are waiting for, and what the operator can do.
@@ -176,6 +190,7 @@ fn state(copy: &CopySurvey) -> String {
 
 fn gateway_state(gateway: &GatewaySurvey) -> String {
     match (gateway.driven, gateway.heard) {
+        (true, _) if !gateway.is_well() => styled(BAD, "device fault"),
         (true, _) => styled(GOOD, "driven"),
         (false, true) => styled(DOUBTFUL, "not driven"),
         (false, false) => styled(BAD, "silent"),

@@ -9,7 +9,7 @@ use nix::sys::signal::Signal;
 use serde_json::Value;
 
 use crate::guide;
-use crate::harness::{Plant, Running, Site, eventually, peer};
+use crate::harness::{Plant, Running, Site, block_on, eventually, peer};
 
 const GUIDE: &str = include_str!("../../../../docs/modbus.md");
 const DEVICE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../peers/modbus_tank.py");
@@ -147,4 +147,61 @@ fn without_a_holder_the_safe_state_is_written_until_one_comes() {
     wait_for_writes(&device, 10);
     assert!(heater(&device)[before..].iter().all(|&value| value == 0.0));
     assert!(writes(&device, "watchdog").is_empty());
+}
+
+/// Whether control marks the output of an actuator that is out of reach.
+const OUTPUTS_GO_BAD: bool = false;
+
+/// The line is degraded, and everything that an operator might look at says why.
+fn assert_faulty(plant: &Plant, trouble: &str) {
+    let words = format!("device rack1 behind g1 {trouble}");
+    for copy in ["a", "b", "c"].map(|copy| plant.client(copy)) {
+        eventually(|| {
+            let overview: Value = block_on(copy.get("/v1/overview")).map_err(|e| e.to_string())?;
+            let alarms = overview["system_alarms"].to_string();
+            let is_raised = alarms.contains("SYS-DEVICE-rack1") && alarms.contains(&words);
+            is_raised.then_some(()).ok_or(format!("an alarm that {words}: {alarms}"))
+        });
+        let metrics = block_on(copy.metrics()).unwrap();
+        assert!(metrics.contains("baton_gateway_faulty_devices{gateway=\"g1\"} 1"), "{metrics}");
+    }
+    plant.site.wait_for_health("degraded");
+    let status = plant.site.ok("status");
+    assert!(status.contains(&words) && !status.contains("simulated"), "{status}");
+    if OUTPUTS_GO_BAD {
+        wait_for_quality(&plant.site, "T1-TIC.OUT", "bad");
+    }
+}
+
+fn assert_mended(plant: &Plant) {
+    plant.site.wait_for_health("healthy");
+    wait_for_quality(&plant.site, "T1-TIC.OUT", "good");
+}
+
+#[test]
+fn a_silent_device_degrades_its_line_even_if_its_gateway_has_never_heard_it() {
+    let (plant, device) = tank();
+    device.signal(Signal::SIGSTOP);
+    assert_faulty(&plant, "is silent");
+    let commands = plant.commands("g1").len();
+    plant.restart(&["g1"]);
+    eventually(|| {
+        (plant.commands("g1").len() > commands + 30).then_some(()).ok_or("cycles".into())
+    });
+    assert_faulty(&plant, "is silent");
+    device.signal(Signal::SIGCONT);
+    assert_mended(&plant);
+}
+
+#[test]
+fn a_device_that_refuses_writes_degrades_its_line_until_it_takes_them() {
+    let (plant, device) = tank();
+    wait_for_writes(&device, 5);
+    device.signal(Signal::SIGUSR1);
+    assert_faulty(&plant, "refuses writes");
+    assert_eq!(plant.site.json("get T1-TEMP")["points"]["T1-TEMP"]["quality"], "good");
+    device.signal(Signal::SIGUSR1);
+    assert_mended(&plant);
+    wait_for_writes(&device, 5);
+    assert!(writes(&device, "pump").iter().all(|is_on| is_on == true), "its neighbour was upset");
 }

@@ -143,7 +143,8 @@ impl DriveThread {
     fn publish(&mut self, changed: Changed) {
         self.node.heart.beat();
         if let Some(vitals) = self.meter.report(self.clock.now().local, self.transport.editions()) {
-            self.vitals.post(vitals);
+            let is_simulated = self.node.line.gateways[self.me.index()].devices.is_empty();
+            self.vitals.post(Vitals { is_simulated, faulty_devices: self.io.faults(), ..vitals });
             self.vitals.flush();
         }
         self.scans.send(changed);

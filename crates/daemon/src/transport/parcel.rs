@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use baton_lease::Rejection;
+use baton_model::DeviceFault;
 use baton_wire::{Dropped, Editions};
 use serde::{Deserialize, Serialize};
 use strum::EnumCount;
@@ -26,6 +27,9 @@ pub struct Vitals {
     pub rejections: [u64; Rejection::COUNT],
     pub safe_states: u64,
     pub dropped: [u64; Dropped::COUNT],
+    /// Its own file decides these two, and a copy's may say otherwise.
+    pub is_simulated: bool,
+    pub faulty_devices: Vec<(String, DeviceFault)>,
 }
 
 /// A histogram.

@@ -75,6 +75,7 @@ tables! {
         quiet_port: Option<NonZeroU16>,
         http_port: Option<NonZeroU16>,
         opcua_port: Option<NonZeroU16>,
+        #[serde(default)] simulate: bool,
     }
 
     Device {

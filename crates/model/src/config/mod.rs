@@ -66,6 +66,7 @@ fn resolve(file: &file::File) -> Checked<Line> {
     blocks::resolve(&units, &mut line)?;
     simulation::resolve(&units, &mut line)?;
     devices::resolve(file, &mut line)?;
+    simulation::check_intended(file, &line)?;
     Ok(line)
 }
 

@@ -45,6 +45,12 @@ struct Taken {
 
 impl Taken {
     fn copy(&mut self, node: &Node, file: &File) -> Checked<CopyConfig> {
+        require!(
+            !node.simulate,
+            &node.name,
+            "a copy has no devices",
+            "move `simulate` to a gateway"
+        );
         Ok(CopyConfig {
             name: self.name(node)?,
             lease: self.socket(node, node.lease_port, LEASE_PORT)?,

@@ -31,6 +31,25 @@ pub fn resolve(units: &[Unit<'_>], line: &mut Line) -> Checked<()> {
     Ok(())
 }
 
+/// A forgotten `[[modbus]]` table must not turn a real gateway into one that makes its readings up.
+pub fn check_intended(file: &file::File, line: &Line) -> Checked<()> {
+    let responses = &line.simulation.responses;
+    let is_all_simulated = file.modbus.is_empty() && !responses.is_empty();
+    for (node, gateway) in file.gateway.iter().zip(&line.gateways) {
+        let has_responses = responses.iter().any(|r| gateway.sensors.contains(&r.sensor.0));
+        let is_unused = gateway.sensors.is_empty() && gateway.actuators.is_empty();
+        let is_intended = node.simulate || has_responses || is_all_simulated;
+        let name = &node.name;
+        require!(
+            !gateway.devices.is_empty() || is_intended || is_unused,
+            name,
+            "gateway {name} has no devices",
+            "give it a [[modbus]] table, or add `simulate = true` to it if its readings are to be made up"
+        );
+    }
+    Ok(())
+}
+
 fn response(
     unit: &Unit<'_>,
     line: &Line,

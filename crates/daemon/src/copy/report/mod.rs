@@ -3,6 +3,7 @@
 pub mod events;
 pub mod system_alarms;
 
+mod devices;
 mod history;
 mod metrics;
 mod status;

@@ -99,7 +99,18 @@ impl PointThread {
             _ => Link::Silent,
         };
         let silent_ms = silence.map(|silence| silence.as_millis() as u64);
-        let keys = self.metrics.gateways.keys_of(node);
-        Neighbour { name: self.line.name_of(node).to_owned(), link, silent_ms, keys }
+        let vitals = self.metrics.gateways.vitals_of(node);
+        Neighbour {
+            name: self.line.name_of(node).to_owned(),
+            link,
+            silent_ms,
+            keys: vitals.as_ref().map(|vitals| vitals.keys),
+            simulated: vitals.as_ref().is_some_and(|vitals| vitals.is_simulated),
+            faulty_devices: vitals
+                .filter(|_| link == Link::Up)
+                .into_iter()
+                .flat_map(|v| v.faulty_devices)
+                .collect(),
+        }
     }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use baton_model::{Line, Priority};
 
+use super::devices;
 use super::history::Lateness;
 use crate::api::{Link, Overview, State, SystemAlarm};
 
@@ -25,6 +26,10 @@ pub fn all(line: &Line, seen: &Overview, late: impl Iterator<Item = Lateness>) -
         late.map(|late| late_cycle(line, &late)),
     ];
     let mut alarms: Vec<_> = of_line.into_iter().flatten().chain(gateways(seen)).collect();
+    alarms.extend(devices::troubles(&seen.status).map(|(device, trouble)| {
+        let text = format!("The {}", trouble.reason);
+        alarm(&format!("DEVICE-{device}"), Priority::High, text, &trouble.remedy)
+    }));
     alarms.sort_by_key(|alarm| std::cmp::Reverse(alarm.priority));
     alarms
 }

@@ -4,6 +4,7 @@ use baton_lease::{self as lease, Readiness};
 use baton_model::{Line, NodeId};
 use baton_points::{self as points, Waiting};
 
+use super::devices;
 use crate::api::{Link, State, Status, Wait};
 
 const NOTHING: &str = "nothing; this passes by itself";
@@ -33,7 +34,11 @@ pub fn all(
         )
     });
     let own = [stuck, disk, catching_up, starting, levelling, for_majority(status, points, lease)];
-    own.into_iter().flatten().chain(for_neighbours(status)).collect()
+    own.into_iter()
+        .flatten()
+        .chain(for_neighbours(status))
+        .chain(devices::troubles(status).map(|(_, wait)| wait))
+        .collect()
 }
 
 fn for_points(line: &Line, status: &Status, points: &points::Status, waiting: &Waiting) -> Wait {

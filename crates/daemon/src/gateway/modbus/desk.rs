@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
-use baton_model::Deadline;
+use baton_model::{Deadline, DeviceFault};
 
 use crate::os::threads::Doorbell;
 
@@ -40,6 +40,9 @@ pub struct Report {
     pub found: Arc<[f32]>,
     pub readings: Vec<f32>,
     pub fresh_until: Deadline,
+    /// The positions of the outputs whose last write it refused.
+    pub refused: Vec<usize>,
+    pub fault: Option<DeviceFault>,
 }
 
 pub struct Desk {

@@ -10,8 +10,9 @@ use baton_model::modbus::{Channel, Device, Table};
 use baton_model::{Deadline, LocalTime, Timing};
 
 use super::channels::{self, Block};
-use super::connection::{Answer, Connection};
+use super::connection::Connection;
 use super::desk::{Desk, Report};
+use super::refusals::Refusals;
 use crate::os::clock::{SystemClock, deadline_in, left_until};
 use crate::os::threads::{Listener, Timer};
 
@@ -41,7 +42,7 @@ impl Link {
         Ok(Self {
             bell: Listener::new(desk.link_bell.clone())?,
             timer: Timer::new()?,
-            refusals: Refusals { device: device.name.clone(), told: Vec::new() },
+            refusals: Refusals::new(device.name.clone()),
             device,
             timing,
             desk,
@@ -77,7 +78,6 @@ impl Link {
         let found = self.read_back(connection).await?;
         self.poll(connection, &found).await?;
         self.is_down = false;
-        self.refusals.told.clear();
         tracing::info!("device {} is in reach", self.device.name);
         loop {
             self.write_command(connection).await?;
@@ -119,14 +119,15 @@ impl Link {
         let fresh_until = deadline_in(self.timing.max_input_age);
         let mut readings = Vec::with_capacity(self.device.inputs.len());
         for block in channels::blocks(&self.device.inputs) {
-            match self.refusals.note("read", &block, connection.read(&block).await?) {
+            match self.refusals.note_read(&block, connection.read(&block).await?) {
                 Some(words) => readings.extend(block.decode(&words).map(channels::checked)),
                 None => readings.extend(block.channels.iter().map(|_| f32::NAN)),
             }
         }
         self.poll_took = stopwatch.now().local - LocalTime::default();
         let (connection, found) = (self.connections, found.clone());
-        self.desk.file(Some(Report { connection, found, readings, fresh_until }));
+        let (refused, fault) = (self.refusals.outputs(&self.device), self.refusals.fault());
+        self.desk.file(Some(Report { connection, found, readings, fresh_until, refused, fault }));
         Ok(())
     }
 
@@ -140,7 +141,7 @@ impl Link {
             self.beat = self.beat.wrapping_add(1);
             let block =
                 Block::<usize> { table: Table::Holding, first: address, count: 1, channels: &[] };
-            self.refusals.note("write", &block, connection.write(&block, vec![self.beat]).await?);
+            self.refusals.note_write(&block, connection.write(&block, vec![self.beat]).await?);
         }
         Ok(())
     }
@@ -160,7 +161,7 @@ impl Link {
             };
             let words =
                 block.encode(|at| *orders.retreats.get(&at).unwrap_or(&command.outputs[at]));
-            self.refusals.note("write", &block, connection.write(&block, words).await?);
+            self.refusals.note_write(&block, connection.write(&block, words).await?);
         }
         self.has_commanded = true;
         Ok(())
@@ -174,26 +175,8 @@ impl Link {
         let outputs: Vec<_> = self.device.outputs.iter().filter(retreats).copied().collect();
         for block in channels::blocks(&outputs) {
             let words = block.encode(|at| orders.retreats[&at]);
-            self.refusals.note("write", &block, connection.write(&block, words).await?);
+            self.refusals.note_write(&block, connection.write(&block, words).await?);
         }
         Ok(())
-    }
-}
-
-/// The blocks that a device has refused since it was last reached. Each is told of once.
-struct Refusals {
-    device: String,
-    told: Vec<(Table, u16)>,
-}
-
-impl Refusals {
-    fn note<T, A>(&mut self, verb: &str, block: &Block<'_, T>, answer: Answer<A>) -> Option<A> {
-        if let Err(why) = &answer
-            && !self.told.contains(&(block.table, block.first))
-        {
-            self.told.push((block.table, block.first));
-            tracing::error!("device {} will not {verb} {block}: {why}", self.device);
-        }
-        answer.ok()
     }
 }

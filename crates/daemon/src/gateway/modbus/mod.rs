@@ -7,6 +7,7 @@ mod channels;
 mod connection;
 mod desk;
 mod link;
+mod refusals;
 #[cfg(test)]
 mod tests;
 
@@ -15,10 +16,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_model::modbus::Device;
-use baton_model::{Deadline, Finding, GatewayId, Io, Line, PointId};
+use baton_model::{Deadline, DeviceFault, Finding, GatewayId, Io, Line, PointId};
 
 pub use self::connection::read_device;
-use self::desk::{Command, Desk, Orders};
+use self::desk::{Command, Desk, Orders, Report};
 use self::link::Link;
 use crate::os::clock::{deadline_in, left_until};
 use crate::os::threads::{self, Doorbell};
@@ -42,6 +43,9 @@ struct Remote {
     connection: Option<u64>,
     /// What the last scan made of each input.
     readings: Vec<f32>,
+    /// The positions that it was refusing at the last scan, and what was amiss then.
+    refused: Vec<usize>,
+    fault: Option<DeviceFault>,
 }
 
 impl Modbus {
@@ -65,6 +69,8 @@ impl Modbus {
                 orders: Orders::default(),
                 connection: None,
                 readings,
+                refused: Vec::new(),
+                fault: Some(DeviceFault::Silent),
             });
         }
         threads::spawn_urgent("modbus", priority, move || {
@@ -87,14 +93,17 @@ impl Io for Modbus {
         self.findings.clear();
         let is_first = !std::mem::replace(&mut self.has_scanned, true);
         for device in &mut self.devices {
-            let finding = device.read(is_first, changed);
-            if let Some(Finding::Found(found)) = &finding {
-                for (position, value) in found {
-                    self.outputs[*position] =
-                        *device.orders.retreats.get(position).unwrap_or(value);
+            let report = device.desk.report();
+            device.read(report.as_deref(), is_first, changed);
+            for finding in device.findings(report.as_deref(), &self.outputs) {
+                if let Finding::Found(found) = &finding {
+                    for (position, value) in found {
+                        self.outputs[*position] =
+                            *device.orders.retreats.get(position).unwrap_or(value);
+                    }
                 }
+                self.findings.push(finding);
             }
-            self.findings.extend(finding);
             device.orders.next_scan = Some(deadline_in(self.cycle));
             device.desk.order(&device.orders);
         }
@@ -144,29 +153,43 @@ impl Io for Modbus {
     fn take_findings(&mut self) -> Vec<Finding> {
         std::mem::take(&mut self.findings)
     }
+
+    fn faults(&self) -> Vec<(String, DeviceFault)> {
+        self.devices.iter().filter_map(|d| d.fault.map(|f| (d.config.name.clone(), f))).collect()
+    }
 }
 
 impl Remote {
-    fn read(&mut self, all: bool, changed: &mut Vec<(PointId, f32)>) -> Option<Finding> {
-        let report = self.desk.report();
-        let connection = report.as_ref().map(|report| report.connection);
+    /// Losses are told at every scan, since the gateway may have begun a life that has not heard.
+    fn findings(&mut self, report: Option<&Report>, outputs: &[f32]) -> Vec<Finding> {
+        let connection = report.map(|report| report.connection);
         let is_news = std::mem::replace(&mut self.connection, connection) != connection;
         let positions = self.config.outputs.iter().map(|&(position, _)| position);
-        let finding = match &report {
-            Some(report) => is_news
-                .then(|| Finding::Found(positions.zip(report.found.iter().copied()).collect())),
-            // At every scan, since the gateway may have begun a new life that has not been told.
-            None => Some(Finding::Lost(positions.collect())),
-        };
+        self.fault = report.map_or(Some(DeviceFault::Silent), |report| report.fault);
+        let Some(report) = report else { return vec![Finding::Lost(positions.collect())] };
+
+        let mut relented = std::mem::replace(&mut self.refused, report.refused.clone());
+        relented.retain(|position| !self.refused.contains(position));
+        let mut findings = Vec::new();
+        if is_news {
+            findings.push(Finding::Found(positions.zip(report.found.iter().copied()).collect()));
+        } else if !relented.is_empty() {
+            // It has just taken a write, so they stand where they were last told to.
+            findings.push(Finding::Found(relented.iter().map(|&at| (at, outputs[at])).collect()));
+        }
+        findings.extend((!self.refused.is_empty()).then(|| Finding::Lost(self.refused.clone())));
+        findings
+    }
+
+    fn read(&mut self, report: Option<&Report>, all: bool, changed: &mut Vec<(PointId, f32)>) {
         let report = report.filter(|report| !left_until(report.fresh_until).is_zero());
         for (at, (&(point, _), last)) in
             self.config.inputs.iter().zip(&mut self.readings).enumerate()
         {
-            let reading = report.as_ref().map_or(f32::NAN, |report| report.readings[at]);
+            let reading = report.map_or(f32::NAN, |report| report.readings[at]);
             if std::mem::replace(last, reading).to_bits() != reading.to_bits() || all {
                 changed.push((point, reading));
             }
         }
-        finding
     }
 }

@@ -177,3 +177,11 @@ fn a_device_that_talks_nonsense_is_never_found() {
         answers == 3000
     });
 }
+
+#[test]
+fn a_device_that_has_never_answered_is_silent_and_its_outputs_are_lost() {
+    let (mut io, _listener) = gateway(AMPLE);
+    io.scan(&mut Vec::new());
+    assert_eq!(io.take_findings(), [Finding::Lost(vec![0, 1])]);
+    assert_eq!(io.faults(), [("rack".into(), DeviceFault::Silent)]);
+}

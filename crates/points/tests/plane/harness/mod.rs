@@ -32,7 +32,7 @@ pub const fn ms(millis: u64) -> Duration {
 pub fn line_of(copies: u8, written: u32, sensors: u32) -> Line {
     let mut text = format!(
         "name = 'line'
-        gateway = [{{ name = 'g1', address = '127.31.0.11' }}, {{ name = 'g2', address = '127.31.0.12' }}]
+        gateway = [{{ name = 'g1', address = '127.31.0.11', simulate = true }}, {{ name = 'g2', address = '127.31.0.12', simulate = true }}]
         [[unit]]
         name = 'T{{1..2}}'
         gateways = ['g1', 'g2']

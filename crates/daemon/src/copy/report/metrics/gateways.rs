@@ -6,11 +6,12 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use baton_lease::Rejection;
 use baton_model::{Line, NodeId};
-use baton_wire::{Dropped, Editions};
+use baton_wire::Dropped;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, MetricEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
 use strum::VariantArray;
 
 use crate::transport::{Spread, Vitals};
@@ -32,8 +33,8 @@ impl Gateways {
         self.heard().insert(from, vitals);
     }
 
-    pub fn keys_of(&self, node: NodeId) -> Option<Editions> {
-        self.heard().get(&node).map(|vitals| vitals.keys)
+    pub fn vitals_of(&self, node: NodeId) -> Option<Vitals> {
+        self.heard().get(&node).cloned()
     }
 
     fn heard(&self) -> MutexGuard<'_, BTreeMap<NodeId, Vitals>> {
@@ -56,7 +57,7 @@ impl Gateways {
 
 impl Collector for Gateways {
     fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
-        use MetricType::{Counter, Histogram};
+        use MetricType::{Counter, Gauge, Histogram};
         let encoder = &mut encoder;
         let about = ("gateway_gap_seconds", Histogram, "From one accepted command to the next.");
         self.family(encoder, about, |family, gateway, vitals| {
@@ -69,6 +70,15 @@ impl Collector for Gateways {
         let about = ("gateway_safe_states", Counter, "Times that outputs fell to the safe state.");
         self.family(encoder, about, |family, gateway, vitals| {
             count(family, &[("gateway", gateway)], vitals.safe_states)
+        })?;
+        let about =
+            ("gateway_faulty_devices", Gauge, "Devices that are silent, or refuse requests.");
+        self.family(encoder, about, |family, gateway, vitals| {
+            gauge(family, gateway, vitals.faulty_devices.len() as i64)
+        })?;
+        let about = ("gateway_simulated", Gauge, "Whether a gateway simulates its devices.");
+        self.family(encoder, about, |family, gateway, vitals| {
+            gauge(family, gateway, vitals.is_simulated.into())
         })?;
         let about = ("gateway_rejections", Counter, "Commands that were not obeyed.");
         self.family(encoder, about, |family, gateway, vitals| {
@@ -89,6 +99,10 @@ impl fmt::Debug for Gateways {
 
 fn count(family: &mut MetricEncoder<'_>, labels: &Labels<'_>, count: u64) -> fmt::Result {
     ConstCounter::new(count).encode(family.encode_family(&labels)?)
+}
+
+fn gauge(family: &mut MetricEncoder<'_>, gateway: &str, value: i64) -> fmt::Result {
+    ConstGauge::new(value).encode(family.encode_family(&[("gateway", gateway)])?)
 }
 
 fn by_reason(
