@@ -64,6 +64,12 @@ pub struct Status {
 }
 
 impl Status {
+    /// Whether its file is not the line's. The gateways' is, since they obey no copy with another.
+    pub fn runs_other_logic(&self) -> bool {
+        let any_is = |link| self.gateways.iter().any(|gateway| gateway.link == link);
+        any_is(Link::OtherConfiguration) && !any_is(Link::Up)
+    }
+
     /// All this in one line.
     pub fn summary(&self) -> String {
         let state = <&str>::from(self.state).replace('_', " ");

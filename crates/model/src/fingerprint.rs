@@ -1,6 +1,89 @@
 //! Digests that tell one configuration from another. They catch mistakes, not forgeries.
 
+use std::collections::BTreeSet;
+use std::fmt::Debug;
+
 use serde::Serialize;
+
+use crate::{Alarm, CopyConfig, GatewayConfig, Line, PointId};
+
+impl Line {
+    /// A digest of all that two nodes must agree on before they talk: what each id means, the timing,
+    /// and whatever can change an output. So only a copy with a gateway's own logic can drive it.
+    ///
+    /// Blocks go in whole, and the other parts are taken apart without `..`. So a new field is either
+    /// in, or does not compile until someone has decided.
+    pub fn fingerprint(&self) -> u64 {
+        let Self {
+            name,
+            timing,
+            copies,
+            gateways,
+            actuators,
+            catalog,
+            loops,
+            motors,
+            alarms,
+            // It follows from the catalog.
+            journal: _,
+            // These decide how soon a copy drives, but not what it commands.
+            takeover: _,
+            restart: _,
+            catch_up_rate: _,
+            mqtt: _,
+            simulation: _,
+        } = self;
+        let copies: Vec<_> = copies.iter().map(shared_by_copy).collect();
+        let gateways: Vec<_> = gateways.iter().map(shared_by_gateway).collect();
+        let names = (catalog.fingerprint(), catalog.fingerprint_of(0..catalog.len() as u32));
+
+        let blocks = (actuators, loops, motors);
+        let mut used = points_in(&blocks);
+        let alarms = alarms_that_feed(&mut used, alarms);
+        let scales: Vec<_> =
+            used.iter().map(|&id| (catalog.span(id), catalog.initial(id))).collect();
+        fingerprint(&(name, timing, copies, gateways, names, blocks, alarms, scales))
+    }
+}
+
+/// Addresses may differ between hosts.
+fn shared_by_copy(copy: &CopyConfig) -> impl Serialize {
+    let CopyConfig { name, lease: _, points: _, quiet: _, http: _, opcua: _ } = copy;
+    name
+}
+
+/// Only the gateway itself uses its devices' map.
+fn shared_by_gateway(gateway: &GatewayConfig) -> impl Serialize {
+    let GatewayConfig {
+        name,
+        sensors,
+        inputs,
+        actuators,
+        devices: _,
+        lease: _,
+        points: _,
+        quiet: _,
+    } = gateway;
+    (name, sensors, inputs, actuators)
+}
+
+/// The alarms whose state is among the `used` points, to which theirs are added. Any other alarm
+/// moves nothing, so its limits can be changed one node at a time.
+fn alarms_that_feed<'a>(used: &mut BTreeSet<PointId>, alarms: &'a [Alarm]) -> Vec<&'a Alarm> {
+    let (mut others, mut feeding) = (Vec::from_iter(alarms), Vec::new());
+    let own = |alarm: &Alarm| [alarm.active, alarm.acknowledged, alarm.shelve, alarm.shelved];
+    while let Some(at) = others.iter().position(|a| own(a).iter().any(|id| used.contains(id))) {
+        used.extend(points_in(others[at]));
+        feeding.push(others.remove(at));
+    }
+    feeding
+}
+
+/// Every point that a value mentions. Its derived `Debug` visits each field, as no list by hand would.
+fn points_in(value: &impl Debug) -> BTreeSet<PointId> {
+    let number = |rest: &str| rest.split_once(')')?.0.parse().ok().map(PointId);
+    format!("{value:?}").split("PointId(").skip(1).filter_map(number).collect()
+}
 
 /// FNV-1a over postcard's encoding. Both are specified, so every build and platform agrees.
 pub(crate) fn fingerprint(value: &impl Serialize) -> u64 {

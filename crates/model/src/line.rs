@@ -5,7 +5,6 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::fingerprint::fingerprint;
 use crate::modbus::Device;
 use crate::{
     ActuatorId, Alarm, Catalog, Condition, GatewayId, Journal, Loop, Motor, Mqtt, NodeId, OpcUa,
@@ -108,7 +107,7 @@ pub struct GatewayConfig {
 }
 
 /// A valve, pump or heater. Its output is in percent of span.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize)]
 pub struct Actuator {
     /// Its tag.
     pub name: String,
@@ -137,17 +136,6 @@ impl Line {
     /// How many nodes the line has.
     pub fn roster(&self) -> Roster {
         Roster { copies: self.copies.len() as u8, gateways: self.gateways.len() as u8 }
-    }
-
-    /// A digest of all that two nodes must agree on before they can trust each other's messages:
-    /// what each id means, and the timing. Addresses, tuning and limits are no part of it.
-    pub fn fingerprint(&self) -> u64 {
-        let nodes: Vec<_> = self.roster().node_ids().map(|id| (id, self.name_of(id))).collect();
-        let scans: Vec<_> = self.gateways.iter().map(|g| (&g.sensors, &g.inputs)).collect();
-        let actuators: Vec<_> = self.actuators.iter().map(|a| (&a.name, a.gateway)).collect();
-        let points = self.catalog.fingerprint_of(0..self.catalog.len() as u32);
-        let written = self.catalog.fingerprint();
-        fingerprint(&(&self.name, self.timing, nodes, scans, actuators, points, written))
     }
 
     /// A node's name on the line.

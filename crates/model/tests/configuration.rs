@@ -129,9 +129,9 @@ fn a_short_lease_is_unwise_but_safe() {
 }
 
 #[test]
-fn the_fingerprint_follows_the_meaning_of_ids_and_the_timing_alone() {
+fn the_fingerprint_follows_the_meaning_of_ids_and_the_timing() {
     let same = |from, to| edited(from, to).unwrap().fingerprint() == valid().fingerprint();
-    assert!(same("gain = 2", "gain = 3") && same("127.0.0.2", "10.0.0.2"));
+    assert!(same("127.0.0.2", "10.0.0.2"));
     assert!(!same("P{08..12}", "P{09..13}") && !same("TE{1..9}", "TE{1..8}"));
     assert!(!same("T2-TE4", "T2-TE5") && !same("1500", "1400"));
     assert!(!same("[\"g1\", \"g2\"]", "[\"g2\", \"g1\"]"));

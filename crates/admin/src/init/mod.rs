@@ -1,5 +1,6 @@
 //! Writes a new plant: its configuration, keys, data directories and manifest.
 
+mod edits;
 mod options;
 mod placement;
 mod shares;
@@ -15,6 +16,7 @@ use baton_daemon::provision;
 use baton_model::{ConfigError, Line};
 use rayon::prelude::*;
 
+pub use self::edits::check_edit;
 pub use baton_model::{Restart, Takeover};
 pub use options::{Copies, PlantOptions};
 pub use placement::Hosts;

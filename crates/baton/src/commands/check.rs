@@ -69,7 +69,8 @@ impl Report {
     fn check_together(&mut self, files: &[PathBuf]) {
         let mut lines = Vec::new();
         for path in files {
-            match LineFile::load(path) {
+            let fits = |file: LineFile| init::check_edit(path, &file.line).map(|()| file);
+            match LineFile::load(path).map_err(Into::into).and_then(fits) {
                 Ok(file) => lines.push(file),
                 Err(error) => self.errors.push(error.to_string()),
             }

@@ -179,6 +179,9 @@ fn health(health: Health) -> String {
 }
 
 fn state(copy: &CopySurvey) -> String {
+    if copy.status.as_ref().is_some_and(|status| status.runs_other_logic()) {
+        return styled(BAD, "other logic");
+    }
     match copy.status.as_ref().map(|status| status.state) {
         Some(State::Serving) => styled(GOOD, "serving"),
         Some(State::Provisional) => styled(DOUBTFUL, "provisional"),

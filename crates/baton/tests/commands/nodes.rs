@@ -12,7 +12,7 @@ use baton_audit::LogEvent;
 use nix::libc::O_NONBLOCK;
 use serde_json::Value;
 
-use crate::harness::{Plant, RECIPE, block_on, eventually, id};
+use crate::harness::{Plant, RECIPE, Site, block_on, eventually, id};
 
 #[track_caller]
 fn wait_for_status(plant: &Plant, copy: &str, is_so: impl Fn(&Status) -> bool) -> Status {
@@ -130,6 +130,54 @@ fn a_copy_with_another_configuration_is_kept_out_and_both_sides_say_why() {
     fs::write(&path, config).unwrap();
     plant.restart(&["c"]);
     plant.site.wait_for_health("healthy");
+}
+
+#[test]
+fn a_copy_with_a_reversed_loop_never_drives_and_no_token_can_make_it() {
+    let plant = Plant::start("");
+    let path = plant.site.path("plant/lines/line-01/line.toml");
+    let config = fs::read_to_string(&path).unwrap();
+    assert!(config.contains("direct = true"));
+    fs::write(&path, config.replacen("direct = true", "direct = false", 1)).unwrap();
+    plant.restart(&["c"]);
+    wait_for_status(&plant, "c", Status::runs_other_logic);
+    plant.site.wait_for_health("degraded");
+    let before = plant.commands("g1").len();
+
+    let status = plant.site.ok("status");
+    assert!(status.contains("will never drive") && !status.contains("arbiter"), "{status}");
+    assert!(!plant.site.output("handover --to c").status.success());
+    plant.kill(&["a", "b"]);
+    plant.site.fails("arbiter grant plant --survivor c --yes", "another configuration");
+    assert!(plant.commands("g1")[before..].iter().all(|(_, holder)| holder != "c"));
+}
+
+#[test]
+fn check_refuses_an_edit_that_the_plant_could_not_start_on() {
+    let site = Site::new();
+    site.ok(&format!("init plant --base-address {}", site.base()));
+    let path = site.path("plant/lines/line-01/line.toml");
+    let config = fs::read_to_string(&path).unwrap();
+    let copy =
+        |name, host| format!("[[copy]]\nname = '{name}'\naddress = '{}'\n", site.address(host));
+    for (edited, complaint) in [
+        (format!("{config}\n{}{}", copy("d", 100), copy("e", 101)), "d, e"),
+        (config.replacen("\"line-01\"", "\"resin\"", 1), "made as line-01"),
+        (config.replacen(&site.address(1), "192.0.2.1", 1), "certificate"),
+    ] {
+        fs::write(&path, edited).unwrap();
+        site.fails("check plant", complaint);
+        site.fails("check plant/lines/line-01/line.toml", "`baton init");
+    }
+    fs::write(&path, config).unwrap();
+    site.ok("check plant");
+}
+
+#[test]
+fn status_marks_a_simulated_gateway() {
+    let plant = Plant::start("");
+    wait_for_status(&plant, "a", |status| status.gateways.iter().all(|gateway| gateway.simulated));
+    assert!(plant.site.ok("status").contains("gateway (simulated)"));
 }
 
 #[test]

@@ -5,13 +5,15 @@ use serde::{Deserialize, Serialize};
 use crate::{Condition, GatewayId, PointId};
 
 /// An alarm. All of its state is in written points, so it is as durable as a setpoint.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize)]
 pub struct Alarm {
     /// Its tag.
     pub name: String,
     /// What it tells the operator.
+    #[serde(skip)]
     pub text: String,
     /// How urgent it is.
+    #[serde(skip)]
     pub priority: Priority,
     /// The gateway whose scans run it.
     pub gateway: GatewayId,

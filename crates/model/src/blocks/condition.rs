@@ -1,9 +1,11 @@
 //! The tests that permissives, interlocks and alarms are made of.
 
+use serde::Serialize;
+
 use crate::PointId;
 
 /// A comparison of one point with a number, written in the file as `"TT201 > 95"`.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize)]
 pub struct Condition {
     /// The point, of any kind.
     pub point: PointId,
@@ -12,11 +14,12 @@ pub struct Condition {
     /// With what.
     pub limit: f64,
     /// As the file has it, to show to an operator.
+    #[serde(skip)]
     pub text: Box<str>,
 }
 
 /// How a [`Condition`] compares.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub enum Comparison {
     /// `>`
     Above,

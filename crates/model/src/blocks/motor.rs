@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::{ActuatorId, Condition, PointId};
 
 /// A motor or an on/off valve. Its output is 100, or 0, which is the passive state.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize)]
 pub struct Motor {
     /// Its tag, which is its actuator's.
     pub name: String,
@@ -37,7 +37,7 @@ impl Motor {
 }
 
 /// On/off control. Between the two thresholds nothing changes.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize)]
 pub struct OnOff {
     /// The sensor that it watches.
     pub pv: PointId,
@@ -48,7 +48,7 @@ pub struct OnOff {
 }
 
 /// A device's answer to its output.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize)]
 pub struct Confirmation {
     /// What holds while it runs, or is open.
     pub when: Condition,

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::{ActuatorId, Condition, PointId};
 
 /// A PID loop.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize)]
 pub struct Loop {
     /// Its tag.
     pub name: String,
@@ -34,7 +34,7 @@ pub struct Loop {
 }
 
 /// The points that a loop brings with it. Each is named after the loop, with the suffix shown.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize)]
 pub struct LoopPoints {
     /// `.SP`, written: the setpoint in automatic. Its span also limits a remote setpoint.
     pub setpoint: PointId,
@@ -71,7 +71,7 @@ impl Loop {
 }
 
 /// Where a loop's output goes.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize)]
 pub enum Target {
     /// To one actuator, or to several in a split range.
     Legs(Vec<Leg>),
@@ -80,7 +80,7 @@ pub enum Target {
 }
 
 /// An actuator, and the part of a loop's output that strokes it.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize)]
 pub struct Leg {
     /// The actuator.
     pub actuator: ActuatorId,
@@ -91,7 +91,7 @@ pub struct Leg {
 }
 
 /// Where a loop's setpoint comes from in [`Mode::Cascade`].
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize)]
 pub enum Remote {
     /// From the loop whose [`Target::Inner`] it is.
     Outer,
@@ -105,7 +105,7 @@ pub enum Remote {
 }
 
 /// A disturbance that is added to a loop's output.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize)]
 pub struct Feedforward {
     /// The sensor that measures it.
     pub from: PointId,
@@ -114,7 +114,7 @@ pub struct Feedforward {
 }
 
 /// An override of a loop's output.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize)]
 pub struct Tracking {
     /// It applies while any of these holds.
     pub when: Vec<Condition>,

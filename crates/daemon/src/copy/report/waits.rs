@@ -18,6 +18,13 @@ pub fn all(
     lease: &lease::Status,
     is_stuck: bool,
 ) -> Vec<Wait> {
+    // Whatever else it lacks follows from this, and the usual remedies would do harm.
+    if status.runs_other_logic() {
+        return vec![wait(
+            "it runs another configuration than the gateways, so it will never drive",
+            "give it their line.toml and restart it; to change the logic, restart every node with the new file",
+        )];
+    }
     let stuck = is_stuck.then(|| wait("its drive thread is not running", "restart this copy"));
     let disk = points.disk_error.as_ref().map(|error| {
         wait(format!("its disk takes no writes: {error}"), "make room on the disk, or replace it")

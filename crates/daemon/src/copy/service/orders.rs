@@ -49,6 +49,11 @@ impl Service {
 
     pub async fn token_request(&self, caller: &Caller) -> Result<TokenRequest, Refusal> {
         self.require(caller, Role::Engineer)?;
+        if self.status().runs_other_logic() {
+            let words =
+                "it runs another configuration than the gateways, so no token can make it drive";
+            return Err(Refusal::Conflict(format!("{words}; give it their line.toml first")));
+        }
         let timer = &mut new_timer()?;
         Ok(TokenRequest {
             petition: self.order(timer, |elector, now| elector.petition(now)).await?,
