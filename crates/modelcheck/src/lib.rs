@@ -8,6 +8,7 @@
 
 pub mod action;
 pub mod drift;
+pub mod ending;
 pub mod lease;
 pub mod points;
 pub mod token;

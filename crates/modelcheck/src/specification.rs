@@ -58,7 +58,8 @@ pub enum Guarantee {
     OneRecordPerAction,
     /// G8: an action is never accepted after its deadline.
     ActionMeetsDeadline,
-    /// G8: an action that is said never to have run has not, and never does.
+    /// G8: an action that is said never to have run has not, and never does. One that is said to be
+    /// done, or cut, was.
     OutcomeIsTrue,
 }
 

@@ -90,8 +90,9 @@ fn one_line(manifest: &Manifest, line: &LineSurvey) -> String {
     let gateways =
         line.gateways.iter().zip(manifest.gateways(&line.line)).map(|(gateway, process)| {
             let state = gateway_state(gateway);
-            let role = if gateway.simulated { "gateway (simulated)" } else { "gateway" };
-            format!("{}\t{role}\t{state}\t{}\t{}", gateway.id, pid(gateway.pid), process.address)
+            let (pid, address) = (pid(gateway.pid), process.address);
+            let note = if gateway.simulated { " (simulated)" } else { "" };
+            format!("{}\tgateway\t{state}\t{pid}\t{address}{note}", gateway.id)
         });
     let driven = line.holder.as_ref().map(|id| format!(", driven by {id} in epoch {}", line.epoch));
     format!(

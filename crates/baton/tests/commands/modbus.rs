@@ -22,16 +22,16 @@ pub fn start_device(site: &Site) -> Running {
     device
 }
 
-fn start_line(site: Site) -> Plant {
+fn make_line(site: Site) -> Site {
     fs::write(site.path("tank.toml"), guide::line_file(GUIDE, &site)).unwrap();
     site.ok("init plant --from tank.toml");
-    Plant::run(site)
+    site
 }
 
 fn tank() -> (Plant, Running) {
     let site = Site::new();
     let device = start_device(&site);
-    (start_line(site), device)
+    (Plant::run(make_line(site)), device)
 }
 
 /// Every value that the device has been given for one output.
@@ -116,7 +116,8 @@ fn a_frozen_device_has_bad_readings_and_stops_neither_cycles_nor_a_takeover() {
 
 #[test]
 fn a_device_that_comes_late_is_taken_as_it_stands() {
-    let plant = start_line(Site::new());
+    let plant = Plant::run_until(make_line(Site::new()), r#""driven":true"#);
+    assert_faulty(&plant, "is silent");
     wait_for_quality(&plant.site, "T1-TEMP", "bad");
     let device = start_device(&plant.site);
     wait_for_writes(&device, 10);

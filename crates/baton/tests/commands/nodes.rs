@@ -155,7 +155,7 @@ fn a_copy_with_a_reversed_loop_never_drives_and_no_token_can_make_it() {
 #[test]
 fn check_refuses_an_edit_that_the_plant_could_not_start_on() {
     let site = Site::new();
-    site.ok(&format!("init plant --base-address {}", site.base()));
+    site.ok(&format!("init plant {}", site.base()));
     let path = site.path("plant/lines/line-01/line.toml");
     let config = fs::read_to_string(&path).unwrap();
     let copy =
@@ -177,7 +177,7 @@ fn check_refuses_an_edit_that_the_plant_could_not_start_on() {
 fn status_marks_a_simulated_gateway() {
     let plant = Plant::start("");
     wait_for_status(&plant, "a", |status| status.gateways.iter().all(|gateway| gateway.simulated));
-    assert!(plant.site.ok("status").contains("gateway (simulated)"));
+    assert!(plant.site.ok("status").contains("(simulated)"));
 }
 
 #[test]

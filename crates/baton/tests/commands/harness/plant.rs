@@ -37,12 +37,17 @@ impl Plant {
 
     /// Starts the plant that has been made at a site.
     pub fn run(site: Site) -> Self {
+        Self::run_until(site, r#""health":"healthy""#)
+    }
+
+    /// The same, until the JSON status has these words once for each line.
+    pub fn run_until(site: Site, words: &str) -> Self {
         let supervisor = Supervisor::new(site.manifest(), &site.path("plant/output"));
         supervisor.start_all().unwrap();
         eventually(|| {
             let report = text(site.output("status --json").stdout);
-            let healthy = report.matches(r#""health":"healthy""#).count();
-            if healthy == supervisor.manifest().lines().len() { Ok(()) } else { Err(report) }
+            let ready = report.matches(words).count();
+            if ready == supervisor.manifest().lines().len() { Ok(()) } else { Err(report) }
         });
         Self { supervisor, site }
     }
