@@ -29,6 +29,8 @@ The baseline, against which later figures are compared, is commit `c32ab63`. Thr
 - [Storing points](storing-points.md): a sealed log against redb, in cost and in 9,000 damaged files, and how it knows that it was cut short.
 - [Catching up](catching-up.md): seven holes in the first design, and 50,000 points in under 100 ms.
 - [One record for each action](one-record-for-each-action.md): why "look, then save" doses twice.
+- [How an action ended](how-an-action-ended.md): "accepted" was taken for "done", and an old id for a new one.
+- [Whose logic is the line's](whose-logic-is-the-lines.md): a fingerprint that cannot miss a field, and what else looked healthy and was not.
 - [Sharing a congested network](sharing-a-congested-network.md): the point plane starved the leases, and how it stopped.
 - [Behind a deep queue](behind-a-deep-queue.md): a network that delays and loses nothing kept a plant dark for good, and five steps that ended it.
 - [The end of congestion](the-end-of-congestion.md): an outage that was the drill's own, a surge that was ours, a smoothing that made it worse, and live pages that nobody could use.

@@ -63,6 +63,19 @@ fn a_dose_whose_gateway_restarts_is_cut_at_that_lifes_last_record() {
 }
 
 #[test]
+fn a_dose_whose_gateway_restarts_without_its_log_is_unknown_and_does_not_run_again() {
+    let mut story = Story::driven(Setup::default());
+    assert_eq!(story.ask_for_dose(B), Outcome::Running);
+    let down = story.inject(Fault::PowerCut(G1));
+    story.world.lose_log(GatewayId(0));
+    story.heal(down);
+    story.wait(5_000);
+    assert_eq!([A, B, C].map(|at| story.ask_for_dose(at)), [Outcome::Unknown; 3]);
+    assert_eq!(story.times(Path::ActionRun), 1);
+    story.end();
+}
+
+#[test]
 fn an_id_that_only_the_gateway_remembers_is_refused() {
     let mut story = Story::driven(Setup::default());
     assert_eq!(story.ask_for_dose(B), Outcome::Running);
