@@ -28,6 +28,7 @@ The baseline, against which later figures are compared, is commit `c32ab63`. Thr
 - [A survivor that restarts](a-survivor-that-restarts.md): reads that went backward, on good disks too, and the three cases that remain.
 - [Storing points](storing-points.md): a sealed log against redb, in cost and in 9,000 damaged files, and how it knows that it was cut short.
 - [Catching up](catching-up.md): seven holes in the first design, and 50,000 points in under 100 ms.
+- [A vote before the sensors](a-vote-before-the-sensors.md): a restarting standby held up a takeover for 3.2 s, for two reasons.
 - [One record for each action](one-record-for-each-action.md): why "look, then save" doses twice.
 - [How an action ended](how-an-action-ended.md): "accepted" was taken for "done", and an old id for a new one.
 - [Whose logic is the line's](whose-logic-is-the-lines.md): a fingerprint that cannot miss a field, and what else looked healthy and was not.

@@ -32,13 +32,16 @@ def output_resumes(record, tally):
 
 
 class Conditions:
-    """Output is owed while nothing new fails, and the same serving majority reach each other and the gateways."""
+    """Output is owed while nothing new fails, and the same majority reach each other and the gateways.
+
+    Each of them must be serving, or be restarting with a sound disk."""
 
     def __init__(self, record):
         self.record = record
         self.serving = {copy: self._serving_spans(copy) for copy in record.copies}
+        self.restarting = {copy: self._sound_restarts(copy) for copy in record.copies}
         self.starting = {gateway: self._silent_starts(gateway) for gateway in record.gateways}
-        spans = [span for spans in (*self.serving.values(), *self.starting.values()) for span in spans]
+        spans = [span for spans in (*self.serving.values(), *self.restarting.values(), *self.starting.values()) for span in spans]
         spans += [(change.begun, change.struck) for change in record.world.changes]
         self.moments = sorted({t for span in spans for t in span})
 
@@ -63,7 +66,19 @@ class Conditions:
             return False
         nodes = {*majority, gateway, *self._drivable(state)}
         is_cut = any(set(link) <= nodes and set(link) & set(majority) for link in state.cut_leases)
-        return not is_cut and not nodes & state.stopped and all(within(self.serving[copy], t) for copy in majority)
+        return not is_cut and not nodes & state.stopped and all(self._counts(copy, majority, state, t) for copy in majority)
+
+    def _counts(self, copy, majority, state, t):
+        """A restarting copy must fetch the saved writes and sync them, and hear from half the gateways.
+
+        If none of the majority is serving, it is a blackout, and they wait for the other copies."""
+        if within(self.serving[copy], t):
+            return True
+        gateways = self.record.gateways
+        vouching = [g for g in gateways if g not in state.stopped and not {(g, copy), (copy, g)} & state.cut_points]
+        can_fetch = not state.lossy and not any(set(link) <= set(majority) for link in state.cut_points)
+        can_restart = can_fetch and not set(majority) & set(state.full) and 2 * len(vouching) >= len(gateways)
+        return can_restart and within(self.restarting[copy], t) and any(within(self.serving[other], t) for other in majority)
 
     def _drivable(self, state):
         """Any other gateway has failed, whether it is down, paused, deaf or mute. That excuses nothing at the rest."""
@@ -94,6 +109,17 @@ class Conditions:
                 elif life is not None:
                     spans[-1][1] = call.ended
         return spans
+
+    def _sound_restarts(self, copy):
+        """From the first answer of each life to its last, unless the disk was spoiled since the copy last served."""
+        lives, served = {}, 0
+        for call in self.record.answered("status"):
+            if call.copy == copy and self.record.restart == "provisional":
+                spoiling = self.record.last_spoiling(copy, call.ended)
+                if not spoiling or spoiling.t < served:
+                    lives.setdefault(self.record.world.started(copy, call.ended), [call.ended, None])[1] = call.ended
+                served = call.begun if call.state == "serving" else served
+        return list(lives.values())
 
     def _silent_starts(self, gateway):
         """A gateway that has just started obeys nobody for up to two leases."""

@@ -17,6 +17,7 @@ pub(crate) fn on_slowest_clock(span: Duration) -> Duration {
 pub(crate) struct Conditions<'a> {
     pub run: Option<&'a Run>,
     pub faults: &'a [Fault],
+    statuses: &'a [(Call, State)],
     /// What each copy said of itself, in the order of asking.
     sightings: BTreeMap<&'a str, Vec<(&'a Call, State)>>,
     /// While a voter's clock was too fast or a gateway's too slow, and until its effects ended.
@@ -38,6 +39,7 @@ impl<'a> Conditions<'a> {
         let mut conditions = Self {
             run: records.run.as_ref(),
             faults: &records.faults,
+            statuses: &records.statuses,
             sightings,
             unsafe_clocks: Spans::default(),
             wrong_clocks: Spans::default(),
@@ -96,6 +98,30 @@ impl<'a> Conditions<'a> {
         let mut since = seen[last..].iter().take_while(|(call, _)| call.begun <= until);
         !self.was_down(copy, seen[last].0.begun, until)
             && since.all(|(_, state)| matches!(state, State::Serving | State::Provisional))
+    }
+
+    /// Whether a node's disk may have lost data in this span.
+    pub fn was_damaged(&self, node: &str, from: Time, until: Time) -> bool {
+        let mut faults = self.faults.iter().filter(|fault| fault.overlaps(from, until));
+        faults.any(|fault| match &fault.what {
+            FaultKind::DiskLost(of) | FaultKind::DiskRolledBack(of) => of == node,
+            _ => false,
+        })
+    }
+
+    /// Whether a copy had answered at all in its present life.
+    pub fn was_running(&self, copy: &str, from: Time, until: Time) -> bool {
+        let last = self.seen(copy).iter().rfind(|(call, _)| call.ended <= from);
+        last.is_some_and(|(call, _)| !self.was_down(copy, call.begun, until))
+    }
+
+    /// When a copy's status last said, before this time, that it was serving. A read speaks only
+    /// for its points, and not for its epochs.
+    pub fn last_served(&self, copy: &str, before: Time) -> Time {
+        let served = self.statuses.iter().filter(|(call, state)| {
+            call.copy.as_str() == copy && call.begun < before && *state == State::Serving
+        });
+        served.map(|(call, _)| call.begun).max().unwrap_or(Time(0))
     }
 
     /// When copies answered, in this span.

@@ -21,6 +21,10 @@ pub struct Run {
     pub lease_ms: u64,
     /// How long an action may wait to be accepted.
     pub action_deadline_ms: u64,
+    /// Whether a restarting copy counts toward G4's majority. It does not if the line's restart is
+    /// strict, or its catch-up rate is too low to fetch the written points in half a lease.
+    #[serde(default)]
+    pub restarts_count: bool,
 }
 
 /// One fault, from its start to its end. For an instant's work, `until` is when it was done.
@@ -91,6 +95,8 @@ pub enum FaultKind {
         /// Whether copies with lost disks may start from the survivor's points.
         reseed: bool,
     },
+    /// The point plane alone was cut or stalled somewhere. Only a restarting copy needs it to vote.
+    Points,
     /// Something that excuses nothing, such as a step of the wall clock or a burst of load.
     Other(Name),
 }

@@ -65,6 +65,12 @@ mod with_three_four_and_five_copies {
     }
 }
 
+mod with_a_standby_restarting {
+    drills! { 1 lines:
+        output_is_back_within_2_s_whenever_the_holder_dies: "restarting-standby", "G2 G4";
+    }
+}
+
 mod waiting_out_the_lease {
     drills! { 3 lines:
         output_is_back_within_2_s_of_a_kill: "kill --copies mixed --takeover wait", "G2 G4";

@@ -37,8 +37,10 @@ pub enum Event {
     DiskFailing(String),
     /// The disk takes writes again.
     DiskRecovered,
-    /// This copy has become Provisional or Serving.
+    /// This copy has become Provisional or Serving, and so may vote and drive.
     CaughtUp(Basis),
+    /// It has the sensors too, and so answers clients.
+    Opened,
     /// A copy restarted, so acknowledgements of unfinished writes no longer count.
     AcknowledgementsDiscarded,
     /// This copy finished saving a write that had been left pending.

@@ -87,6 +87,8 @@ pub(crate) enum Part {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Heartbeat {
     pub standing: Standing,
+    /// What the sender tells its clients.
+    pub public_standing: Standing,
     /// Whether the sender has heard the recipient lately.
     pub hears_you: bool,
     /// The sender's clock, in milliseconds since its start.

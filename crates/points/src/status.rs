@@ -9,7 +9,8 @@ use crate::{Loss, Standing};
 /// The state of one copy's points.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Status {
-    /// How far they can be trusted.
+    /// How far they can be trusted. Until the sensors have come this is CatchingUp, though the copy
+    /// may already vote.
     pub standing: Standing,
     /// Whether a token has made this copy the survivor. It then answers whatever its standing.
     pub surviving: bool,

@@ -98,8 +98,7 @@ impl Fault {
         }
     }
 
-    /// What the audit is told. Nothing that befalls the point plane alone excuses a late command.
-    /// A node's time down is recorded when it really stops and starts.
+    /// What the audit is told. A node's time down is recorded when it really stops and starts.
     pub(crate) fn for_audit(&self, line: &Line) -> FaultKind {
         let name = |node: &NodeId| Name::new(line.name_of(*node));
         match self {
@@ -120,6 +119,7 @@ impl Fault {
             Self::ClockRate(node, percent) => {
                 FaultKind::ClockRate { node: name(node), percent: (*percent).into() }
             }
+            Self::Cut(_) | Self::Clog(_) | Self::Stall(..) | Self::Lag(..) => FaultKind::Points,
             _ => FaultKind::Other(Name::default()),
         }
     }

@@ -1,7 +1,8 @@
 //! G4: output resumes within 2 s.
 //!
 //! It is broken if a gateway logged no cycle during 2 s in which nothing new went wrong, and one
-//! majority of caught-up copies reached each other and the gateways throughout.
+//! majority of copies reached each other and the gateways throughout. One must have caught up,
+//! and the rest may be restarting with sound disks.
 
 use std::time::Duration;
 
@@ -29,7 +30,7 @@ pub(super) fn check(
                     let ms = (until - from).as_millis();
                     format!(
                         "{gateway} accepted no computed command for {ms} ms from {from}, \
-                         though a caught-up majority could drive it from {start}"
+                         though a majority could drive it from {start}"
                     )
                 });
             }
@@ -190,17 +191,39 @@ impl<'a> Chance<'a> {
         !self.faults.iter().any(|fault| fault.what.blocks(a, b) || fault.what.blocks(b, a))
     }
 
+    /// Whether a copy is running on a disk that lacks nothing, with half the gateways there to say
+    /// so, and nothing keeps it from fetching the saved writes, or the others from syncing its ceiling.
+    fn restarts_soundly(&self, copy: &Name) -> bool {
+        let hinders =
+            |fault: &&Fault| matches!(fault.what, FaultKind::DiskStalled(_) | FaultKind::Points);
+        // A simulated disk can be lost in the very instant of an answer.
+        let last_served = self.conditions.last_served(copy, self.from) - Duration::from_nanos(1);
+        let vouches = |gateway: &&Name| self.are_linked(copy, gateway);
+        self.run.restarts_count
+            && 2 * self.run.gateways.iter().filter(vouches).count() >= self.run.gateways.len()
+            && self.conditions.was_running(copy, self.from, self.until)
+            && !self.conditions.was_damaged(copy, last_served, self.until)
+            && !self.faults.iter().any(hinders)
+    }
+
     fn has_majority_for(&self, gateway: &Name) -> bool {
         let Run { copies, gateways, .. } = self.run;
         // A gateway that no copy reaches is as good as dead, and the others must carry on.
         let is_needed = |g: &&Name| *g == gateway || copies.iter().any(|c| self.are_linked(c, g));
         let is_able = |copy: &&Name| {
             self.is_fit(copy)
-                && self.conditions.was_caught_up(copy, self.from, self.until)
+                && (self.conditions.was_caught_up(copy, self.from, self.until)
+                    || self.restarts_soundly(copy))
                 && gateways.iter().filter(is_needed).all(|g| self.are_linked(copy, g))
         };
         let able: Vec<_> = copies.iter().filter(is_able).collect();
-        self.has_clique(&able, self.run.majority())
+        // If all of them are restarting, it is a blackout, and they wait a little for the rest.
+        let is_caught_up =
+            |copy: &&&Name| self.conditions.was_caught_up(copy, self.from, self.until);
+        able.iter().filter(is_caught_up).any(|first| {
+            let others = able.iter().filter(|c| c != &first && self.are_linked(first, c));
+            self.has_clique(&others.copied().collect::<Vec<_>>(), self.run.majority() - 1)
+        })
     }
 
     /// Whether `size` of these copies are all linked with one another.

@@ -176,12 +176,25 @@ fn output_is_not_owed_while_its_conditions_fail() {
     let unmet = |story: &mut Story| story.has(G4, Status::NotExercised);
     unmet(resumes_at(6000).cut(0..5000, &["b"], &["c"]));
     unmet(resumes_at(6000).cut(0..5000, &["c"], &["g1"]));
-    unmet(resumes_at(6000).status("c", 500, State::CatchingUp));
     unmet(resumes_at(6000).fault(100..200, FaultKind::Down("c".into())));
     unmet(resumes_at(6000).fault(0..5000, FaultKind::Network { severe: true }));
     unmet(
         resumes_at(6000).fault(0..5000, FaultKind::ClockRate { node: "b".into(), percent: -20.0 }),
     );
+}
+
+#[test]
+fn a_restarting_copy_counts_unless_its_disk_is_bad_or_the_line_is_strict() {
+    let restarting = || {
+        let mut story = resumes_at(6000);
+        story.fault(400..450, FaultKind::Down("c".into())).status("c", 500, State::CatchingUp);
+        story
+    };
+    restarting().breaks(&[G4]);
+    restarting().fault(420..421, FaultKind::DiskLost("c".into())).has(G4, Status::NotExercised);
+    let mut strict = restarting();
+    strict.0.run.as_mut().unwrap().restarts_count = false;
+    strict.has(G4, Status::NotExercised);
 }
 
 #[test]

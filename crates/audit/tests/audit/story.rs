@@ -39,6 +39,7 @@ impl Story {
             gateways: names(&GATEWAYS),
             lease_ms: 1500,
             action_deadline_ms: 5000,
+            restarts_count: true,
         }));
         COPIES.iter().for_each(|copy| _ = story.status(copy, 0, State::Serving));
         story

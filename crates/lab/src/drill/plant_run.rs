@@ -62,13 +62,7 @@ impl<'a> PlantRun<'a> {
         let workload = standard.with_actions().times(drill.load.into());
         Ok(Self {
             log_tails: LogTails::new(rig.manifest()),
-            load: Load::start(
-                rig.manifest(),
-                &drill.dir,
-                drill.plant.timing(),
-                workload,
-                drill.seed,
-            )?,
+            load: Load::start(rig.manifest(), &drill.dir, &drill.plant, workload, drill.seed)?,
             has_network: sandbox.lacks().is_none(),
             began: clock::now(),
             findings: Mutex::default(),

@@ -25,7 +25,7 @@ macro_rules! named {
 pub const NAMED: &[(&str, &str)] = &named! {
     "stalled-holder" "congested-network" "catch-up" "deep-queue"
     "kill" "power-cut" "partition" "no-majority" "brief-stall" "frozen-holder"
-    "stuck-drive" "rolling-restart"
+    "stuck-drive" "rolling-restart" "restarting-standby"
     "one-way-cuts" "lost-gateways" "deaf-copy" "flapping-copy" "dead-gateway" "two-of-four"
     "stalled-disks" "full-disk" "lost-copy-disk" "lost-gateway-disk" "unconfirmed-rollback"
     "blackout" "provisional" "strict" "arbiter" "two-tokens" "reseed" "restarted-survivor"

@@ -20,9 +20,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use baton_admin::client::{CopyClient, State};
+use baton_admin::init::PlantOptions;
 use baton_admin::manifest::{Manifest, Process, ProcessId};
 use baton_audit::{Fault, Record, Run, Time};
-use baton_model::Timing;
+use baton_model::Restart;
 use fastrand::Rng;
 use futures_util::future::join_all;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
@@ -58,12 +59,12 @@ pub struct Load {
 }
 
 impl Load {
-    /// Begins the run of a plant that `init` generated and that is under control, with this
-    /// timing. Histories go to `history` in the plant's directory.
+    /// Begins the run of a plant that `init` generated and that is under control, with these
+    /// options. Histories go to `history` in the plant's directory.
     pub fn start(
         manifest: &Manifest,
         plant: &Path,
-        timing: Timing,
+        options: &PlantOptions,
         workload: Workload,
         seed: u64,
     ) -> Result<Self> {
@@ -98,7 +99,7 @@ impl Load {
         {
             runtime.spawn(async move { line.copies[copy].watch(&line).await });
         }
-        let runs = names.iter().map(|line| begin_run(manifest, line, timing)).collect();
+        let runs = names.iter().map(|line| begin_run(manifest, line, options)).collect();
         let mut rng = Rng::with_seed(seed);
         let pacer = Pacer::start(lines.clone(), workload, runtime.handle().clone(), rng.fork());
         Ok(Self { runtime, lines, runs, most_in_flight, pacer, recorder, rng: Mutex::new(rng) })
@@ -199,12 +200,16 @@ impl Load {
     }
 }
 
+/// Points a second at which a generated line's written points take well under half a lease.
+const BRISK_CATCH_UP: u32 = 18_000;
+
 /// Each unanswered request holds a connection. As many again may lie idle after an outage.
 fn most_in_flight(lines: usize, most_files: usize) -> usize {
     (lines * IN_FLIGHT_PER_LINE).min(most_files / 2).max(LEAST_IN_FLIGHT)
 }
 
-fn begin_run(manifest: &Manifest, line: &str, timing: Timing) -> Run {
+fn begin_run(manifest: &Manifest, line: &str, options: &PlantOptions) -> Run {
+    let timing = options.timing();
     Run {
         from: clock::now(),
         until: Time::NEVER,
@@ -212,5 +217,7 @@ fn begin_run(manifest: &Manifest, line: &str, timing: Timing) -> Run {
         gateways: manifest.gateways(line).map(|gateway| gateway.id.as_str().into()).collect(),
         lease_ms: timing.lease.as_millis() as u64,
         action_deadline_ms: timing.action_deadline.as_millis() as u64,
+        restarts_count: options.restart == Restart::Provisional
+            && options.catch_up_rate.is_none_or(|rate| rate >= BRISK_CATCH_UP),
     }
 }

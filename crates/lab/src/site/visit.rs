@@ -63,7 +63,7 @@ impl Visit<'_> {
         )?;
         let history = records.join("history");
         ensure!(!history.exists(), "{} exists: name a new directory", history.display());
-        let load = Load::start(&manifest, records, options.timing(), workload, seed)?;
+        let load = Load::start(&manifest, records, &options, workload, seed)?;
         sleep(span);
         let whole = |line| load.wait_until_serving(line, PATIENCE);
         let ending = manifest.lines().into_iter().try_for_each(whole).and_then(|()| load.settle());

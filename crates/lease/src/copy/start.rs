@@ -53,9 +53,14 @@ impl Elector {
         if !self.is_caught_up {
             return;
         }
+        // After a blackout the missing copies are likely to be starting too. But a line that has a
+        // live voter, and stands still for want of us, has only 2 s.
+        let has_stopped = recall.answers().any(|memory| matches!(memory, Memory::Live(_)))
+            && self.watch.grievance(now.local).is_some();
+        let wait = if has_stopped { self.out.timing.cycle / 2 } else { self.out.timing.lease / 3 };
         let may_settle = self.voter.is_none()
             && self.restart == Restart::Provisional
-            && recall.asked_for(now) >= self.out.timing.lease / 3;
+            && recall.asked_for(now) >= wait;
         let promised = match certain(recall, ours, roster) {
             Some(promised) => {
                 self.recall = None;

@@ -1,8 +1,8 @@
 //! From a start to Serving, trusting nothing on our own disk.
 //!
-//! The bulk is fetched first. The snapshots that count are asked for only then, and all within
-//! one round, so they are recent, and come from lives that overlapped. Whatever was pending in
-//! them is written back, and all of it is synced here, before the standing changes.
+//! The bulk of the written points is fetched first. The snapshots that count are asked for only then,
+//! and all within one round, so they are recent, and come from lives that overlapped. Whatever was
+//! pending in them is written back, and all of it is synced here, before the standing changes.
 
 use std::time::Duration;
 
@@ -15,17 +15,6 @@ use crate::message::{Source, remember};
 use crate::record::STEP;
 use crate::{Basis, Event, Loss, Notice, Standing, Waiting};
 
-/// How long the bulk may make no progress before we go on without it. Points that are missing
-/// then have no value until their source returns.
-const BULK_PATIENCE: Duration = Duration::from_millis(750);
-
-/// How long we wait for a bulk that only trickles in. The line needs our vote more than a reader
-/// needs every sensor.
-const BULK_LIMIT: Duration = Duration::from_secs(5);
-
-/// The same, while the line stands still for want of our vote. A start is silent for longer anyway.
-const BULK_LIMIT_WHEN_NEEDED: Duration = Duration::from_secs(1);
-
 /// A log position that must pass all those remembered jumps by this much, to clear any that are
 /// remembered only by a node out of reach.
 const POSITION_LEAP: u64 = STEP << 28;
@@ -36,8 +25,7 @@ pub(super) struct CatchUp {
     stage: Stage,
     /// When we first heard another copy, from which the catch-up rate counts.
     pacing_from: Option<LocalTime>,
-    progressed: LocalTime,
-    has_merged: bool,
+    pub has_merged: bool,
     /// Which gateways have told this life what positions they remember.
     pub vouching: Vec<bool>,
 }
@@ -57,20 +45,8 @@ impl CatchUp {
             started: now,
             stage: Stage::Fetching,
             pacing_from: None,
-            progressed: now,
             has_merged: false,
             vouching: vec![false; roster.gateways.into()],
-        }
-    }
-
-    pub fn note_progress(&mut self, now: LocalTime) {
-        self.progressed = now;
-    }
-
-    pub fn note_merge(&mut self, now: LocalTime) {
-        if !self.has_merged {
-            self.has_merged = true;
-            self.note_progress(now);
         }
     }
 }
@@ -82,22 +58,7 @@ impl Basis {
 }
 
 impl Replica {
-    /// The share of each stream that may be fetched by now. Written points come first, and then all
-    /// streams together, so that a slow one has the whole time.
-    pub(super) fn admitted_share(&self) -> f64 {
-        let written = self.registers.points();
-        let streamed = self.line.catalog.len() as u32 - written;
-        f64::from(self.admitted_points().saturating_sub(written)) / f64::from(streamed.max(1))
-    }
-
-    /// How many points may have been fetched by now.
-    fn admitted_points(&self) -> u32 {
-        let rate = self.line.catch_up_rate.filter(|_| !self.survivor.is_surviving());
-        let (Stage::Fetching, Some(rate)) = (self.catch_up.stage, rate) else { return u32::MAX };
-        (self.time_fetching().as_secs_f64() * f64::from(rate)) as u32
-    }
-
-    fn time_fetching(&self) -> Duration {
+    pub(super) fn time_fetching(&self) -> Duration {
         self.catch_up.pacing_from.map_or(Duration::ZERO, |from| self.now.local - from)
     }
 
@@ -119,8 +80,7 @@ impl Replica {
                 // The first snapshot is large. After it, digests spare us most of the others.
                 let flows =
                     |p: &Peer| p.transfer.is_some() && self.now.local - p.answered < TICK * 2;
-                self.admitted_points() >= self.registers.points()
-                    && if self.catch_up.has_merged { again } else { !self.peers.iter().any(flows) }
+                self.admitted_points() >= self.registers.points() && !self.peers.iter().any(flows)
             }
             Stage::Merging(survey) => again || self.merged_from(peer, survey).is_none(),
             Stage::WritingBack { .. } | Stage::Syncing { .. } => again,
@@ -129,10 +89,10 @@ impl Replica {
     }
 
     pub(super) fn advance_catch_up(&mut self) {
-        if self.standing == Standing::Serving {
+        if self.public_standing() == Standing::Serving {
             return;
         }
-        if matches!(self.catch_up.stage, Stage::Fetching) && self.has_fetched_bulk() {
+        if matches!(self.catch_up.stage, Stage::Fetching) && self.catch_up.has_merged {
             self.begin_merging();
         }
         if let Stage::Merging(survey) = self.catch_up.stage
@@ -153,20 +113,8 @@ impl Replica {
             self.report(Event::CaughtUp(basis));
             self.change_standing(basis.standing());
         }
+        self.advance_opening(false);
         self.pull_for_surveys(false);
-    }
-
-    fn has_fetched_bulk(&self) -> bool {
-        let is_stuck = self.now.local - self.catch_up.progressed >= BULK_PATIENCE
-            || (self.streams.are_slow() && self.time_fetching() >= self.bulk_limit());
-        self.catch_up.has_merged
-            && self.admitted_points() as usize >= self.line.catalog.len()
-            && (is_stuck || self.streams.are_complete())
-    }
-
-    fn bulk_limit(&self) -> Duration {
-        let voters = self.peers_in_reach().filter(|&(_, standing)| standing > Standing::CatchingUp);
-        if self.is_majority(voters.count(), false) { BULK_LIMIT } else { BULK_LIMIT_WHEN_NEEDED }
     }
 
     /// The best grounds that the survey gives so far.
@@ -260,6 +208,7 @@ impl Replica {
             Standing::Provisional | Standing::CatchingUp => self.begin_merging(),
         }
         self.streams.open();
+        self.advance_opening(true);
         self.notify(Notice::Standing(standing));
         self.others().for_each(|peer| self.send_heartbeat(peer));
         self.finish_refresh();
@@ -267,6 +216,7 @@ impl Replica {
 
     pub(super) fn waiting(&self) -> Option<Waiting> {
         Some(match self.catch_up.stage {
+            _ if self.public_standing() < self.standing => Waiting::Fetching,
             Stage::Done => return None,
             Stage::Fetching if self.peers_in_reach().next().is_some() => Waiting::Fetching,
             Stage::Fetching => Waiting::Copies(self.others().collect()),
@@ -291,16 +241,6 @@ impl Replica {
             Waiting::Gateways(silent.collect())
         } else {
             Waiting::Copies(unmerged)
-        }
-    }
-
-    pub(super) fn fetched_points(&self) -> usize {
-        match self.catch_up.stage {
-            Stage::Fetching if self.catch_up.has_merged => {
-                self.line.catalog.len() - self.streams.missing_sensors()
-            }
-            Stage::Fetching => 0,
-            _ => self.line.catalog.len(),
         }
     }
 }

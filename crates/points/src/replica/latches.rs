@@ -47,7 +47,7 @@ impl Replica {
         let values: Vec<_> =
             owed.iter().take(MAX_BATCH).map(|(&register, &(value, _))| (register, value)).collect();
         self.latches.owed = owed;
-        if !values.is_empty() && self.check_answering().is_ok() {
+        if !values.is_empty() && (self.is_caught_up() || self.survivor.is_surviving()) {
             self.latches.writing = self.begin_write(values, Asker::Control).ok();
         }
     }

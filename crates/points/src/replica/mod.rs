@@ -5,6 +5,7 @@ mod catch_up;
 mod horizon;
 mod large;
 mod latches;
+mod opening;
 mod peers;
 mod pending;
 mod pulls;
@@ -31,6 +32,7 @@ use self::actions::Actions;
 use self::catch_up::CatchUp;
 use self::large::Large;
 use self::latches::Latches;
+use self::opening::Opening;
 use self::peers::Peer;
 use self::pending::Pending;
 use self::pulls::Pulls;
@@ -89,6 +91,7 @@ pub struct Replica {
     pulls: Pulls,
     large: Large,
     catch_up: CatchUp,
+    opening: Opening,
     survivor: Survivor,
     settings: Settings,
     reported: Reported,
@@ -139,6 +142,7 @@ impl Replica {
             pulls: Pulls::default(),
             large: Large::default(),
             catch_up: CatchUp::new(roster, now.local),
+            opening: Opening::Filling(now.local),
             survivor: Survivor::default(),
             settings: Settings::default(),
             reported: Reported::default(),

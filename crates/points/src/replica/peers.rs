@@ -43,6 +43,8 @@ pub(super) struct Peer {
     /// What its last two heartbeats' echoes showed. One slow message alone is no sign of a queue.
     round_trips: [Option<Duration>; 2],
     standing: Standing,
+    /// What it tells its clients.
+    public_standing: Standing,
     /// The newest that it holds of each stream.
     pub marks: Vec<Mark>,
     /// When we last knew that we held everything that it shows.
@@ -74,6 +76,7 @@ impl Peer {
             to_echo: None,
             round_trips: [None; 2],
             standing: Standing::CatchingUp,
+            public_standing: Standing::CatchingUp,
             marks: Vec::new(),
             level: None,
             query: 0,
@@ -145,6 +148,7 @@ impl Replica {
     fn heartbeat(&self, to: CopyId) -> Part {
         Part::Heartbeat(Heartbeat {
             standing: self.standing,
+            public_standing: self.public_standing(),
             hears_you: self.peers_in_reach().any(|(peer, _)| peer == to),
             sent_ms: self.uptime().as_millis() as u64,
             echo: self.peers[to.index()].echo(self.now.local),
@@ -165,7 +169,7 @@ impl Replica {
         let lag = if self.is_receiving() { lag + LAG_WHILE_RECEIVING } else { lag };
         let peer = &mut self.peers[from.index()];
         peer.time(self.now.local, uptime, &heartbeat);
-        peer.standing = heartbeat.standing;
+        (peer.standing, peer.public_standing) = (heartbeat.standing, heartbeat.public_standing);
         if heartbeat.hears_you {
             peer.heard_us = Some(self.now.local);
         }
@@ -210,6 +214,10 @@ impl Replica {
             let peer = &self.peers[copy.index()];
             (self.now.local - peer.heard? < OUT_OF_REACH).then_some((copy, peer.standing))
         })
+    }
+
+    pub(super) fn public_standing_of(&self, peer: CopyId) -> (CopyId, Standing) {
+        (peer, self.peers[peer.index()].public_standing)
     }
 
     /// One slow peer is that peer's trouble. If all are slow, there is a queue in the network.

@@ -104,11 +104,15 @@ impl Replica {
     /// Pulls from the idle peers that some survey lacks. A peer's standing may improve, so on a
     /// tick, those whose answers have not been good enough are asked `again`.
     pub(super) fn pull_for_surveys(&mut self, again: bool) {
-        let surveys = [self.pulls.refresh.map(|(_, survey)| survey), self.survivor.survey];
+        let refresh = self.pulls.refresh.map(|(_, survey)| survey);
+        let surveys = [refresh, self.survivor.survey, self.opening.survey()];
         for peer in self.others() {
             let lacks = |&survey: &Survey| again && !self.has_caught_up_answer(peer, survey);
+            let is_unasked = |survey| self.merged_from(peer, survey).is_none();
             if self.peers[peer.index()].transfer.is_none()
-                && (surveys.iter().flatten().any(lacks) || self.catch_up_wants(peer, again))
+                && (surveys.iter().flatten().any(lacks)
+                    || self.opening.survey().is_some_and(is_unasked)
+                    || self.catch_up_wants(peer, again))
             {
                 self.pull(peer, Scope::Pending);
             }
@@ -165,7 +169,9 @@ impl Replica {
         if transfer.pull.scope >= Scope::Pending {
             peer.merged = Some(source);
         }
-        self.catch_up.note_merge(self.now.local);
+        if !std::mem::replace(&mut self.catch_up.has_merged, true) {
+            self.opening.note_progress(self.now.local);
+        }
         self.finish_refresh();
         self.finish_return();
     }

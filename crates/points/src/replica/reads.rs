@@ -74,21 +74,21 @@ impl Replica {
     }
 
     pub(super) fn check_answering(&self) -> Result<(), Error> {
-        let answers = self.is_caught_up() || self.survivor.is_surviving();
+        let answers = self.public_standing() > Standing::CatchingUp || self.survivor.is_surviving();
         answers.then_some(()).ok_or(Error::CatchingUp)
     }
 
     /// How far the points can be trusted, and what this copy waits for.
     pub fn status(&self, now: Now) -> Status {
         Status {
-            standing: self.standing,
+            standing: self.public_standing(),
             surviving: self.survivor.is_surviving(),
             waiting: self.waiting(),
             fetched: self.fetched_points(),
             points: self.line.catalog.len(),
             cut_off: self.is_cut_off(now.local),
             age: self.written_age(now.local),
-            peers: self.peers_in_reach().collect(),
+            peers: self.peers_in_reach().map(|(peer, _)| self.public_standing_of(peer)).collect(),
             loss: self.log.label.loss(),
             disk_error: self.log.error().map(str::to_owned),
             position: self.log.synced_position() / STEP,

@@ -175,7 +175,7 @@ impl Replica {
         }
         let shown = &mut self.streams.streams[index].shown;
         if shown.take(self.now.local, page, relayed) {
-            self.catch_up.note_progress(self.now.local);
+            self.opening.note_progress(self.now.local);
         }
         if let Some(reply) = reply {
             shown.pace.count(self.now.local, reply);
@@ -265,10 +265,11 @@ impl Replica {
             if is_its_turn || !self.streams.congestion.is_present() {
                 self.publish(index);
             }
-            let Streams { streams, congestion, is_open, .. } = &mut self.streams;
+            let is_open = self.public_standing() > crate::Standing::CatchingUp;
+            let Streams { streams, congestion, .. } = &mut self.streams;
             // A copy that is starting has only seconds to fill its empty blocks, and may hurry
             // unless there is a deep queue to fill.
-            if congestion.was_slow() || (congestion.is_present() && *is_open) {
+            if congestion.was_slow() || (congestion.is_present() && is_open) {
                 streams[index].shown.pace.is_held_back = true;
             }
             streams[index].shown.tick();

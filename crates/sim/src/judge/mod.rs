@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use baton_audit::{Call, Fault, FaultKind, Name, Records, Report, Run, State, Time};
 use baton_lease::Terms;
-use baton_model::{BootId, CopyId, Epoch, GatewayId, Line, NodeId, PointId};
+use baton_model::{BootId, CopyId, Epoch, GatewayId, Line, NodeId, PointId, PointKind, Restart};
 
 use self::calls::Exchange;
 pub use self::calls::{Answer, CallId};
@@ -228,6 +228,7 @@ impl Judge {
             gateways: roster.gateway_ids().map(|gateway| self.name(gateway)).collect(),
             lease_ms: timing.lease.as_millis() as u64,
             action_deadline_ms: timing.action_deadline.as_millis() as u64,
+            restarts_count: self.restarts_count(),
         });
         let report = self.records.judge();
         let broken = report.verdicts.iter().flat_map(|(promise, verdict)| {
@@ -235,6 +236,13 @@ impl Judge {
         });
         let violations = broken.chain(report.flaws.clone()).chain(self.violations).collect();
         (violations, report)
+    }
+
+    fn restarts_count(&self) -> bool {
+        let Line { catalog, catch_up_rate, restart, timing, .. } = &*self.line;
+        let written = catalog.range_of(PointKind::Written).len() as f64;
+        let fetching = catch_up_rate.map_or(0.0, |rate| written / f64::from(rate));
+        *restart == Restart::Provisional && fetching <= timing.lease.as_secs_f64() / 2.0
     }
 
     fn leave_assumptions(&mut self, t: Time) -> bool {

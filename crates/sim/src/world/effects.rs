@@ -202,6 +202,17 @@ impl World {
         }
     }
 
+    fn see_points_standing(&mut self, at: usize) {
+        let host = &mut self.hosts[at];
+        let (NodeId::Copy(copy), Some(process)) = (host.node, &mut host.process) else { return };
+        let thread = &process.threads[Plane::Points as usize];
+        let Machine::Replica { replica, .. } = &thread.machine else { return };
+        process.standing[Plane::Points as usize] = replica.status(thread.stepped.1).standing;
+        self.report_state(copy);
+        // The first answer is the likeliest to be stale.
+        self.read(copy);
+    }
+
     fn perform_for_points(&mut self, at: usize, effect: Effect) {
         let node = self.hosts[at].node;
         match effect {
@@ -215,18 +226,16 @@ impl World {
             }
             Effect::Notice(notice) => {
                 self.hosts[at].disk.epoch_is_condemned |= notice == Notice::OldDisk;
-                if let (&Notice::Standing(standing), NodeId::Copy(copy), Some(process)) =
-                    (&notice, node, &mut self.hosts[at].process)
-                {
-                    process.standing[Plane::Points as usize] = standing;
-                    self.report_state(copy);
-                    // The first answer is the likeliest to be stale.
-                    self.read(copy);
+                if let Notice::Standing(_) = notice {
+                    self.see_points_standing(at);
                 }
                 self.enqueue(at, Plane::Lease, Input::Notice(notice));
             }
             Effect::Event(event) => {
                 trace!(self, Story, Some(node), "{event:?}");
+                if event == baton_points::Event::Opened {
+                    self.see_points_standing(at);
+                }
                 if let baton_points::Event::Misfit(from) = event {
                     self.judge.accuse(self.now, format!("{node:?} took {from:?} for a misfit"));
                 }

@@ -115,7 +115,8 @@ impl Plant {
     pub fn assert_undisturbed_by(&self, during: impl FnOnce()) {
         let (dir, workload) = (self.site.path("plant"), Workload::standard().with_actions());
         let manifest = self.supervisor.manifest();
-        let load = Load::start(manifest, &dir, Default::default(), workload.times(2.0), 1).unwrap();
+        let load =
+            Load::start(manifest, &dir, &Default::default(), workload.times(2.0), 1).unwrap();
         let from = baton_lab::clock::now();
         during();
         let until = baton_lab::clock::now();

@@ -10,6 +10,7 @@ mod observing;
 mod outages;
 mod points;
 mod pumps;
+mod restarting_standby;
 mod restarts;
 mod returning;
 mod stolen_keys;
