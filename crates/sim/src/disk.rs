@@ -100,6 +100,14 @@ impl DataDir {
         self.points.borrow_mut().lose_power(rng.u64(..));
     }
 
+    pub fn point_file(&self) -> Vec<u8> {
+        self.points.borrow_mut().read().expect("reading never fails")
+    }
+
+    pub fn replace_point_file(&mut self, bytes: &[u8]) {
+        self.points.borrow_mut().replace(bytes, bytes.len()).expect("the disk is not full");
+    }
+
     pub fn back_up(&mut self) {
         self.backups.push((self.epoch, self.points.borrow().clone()));
     }

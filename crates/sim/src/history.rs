@@ -15,6 +15,8 @@ pub struct History {
     pub lease_events: Vec<(Time, CopyId, baton_lease::Event)>,
     /// What they reported of their points.
     pub point_events: Vec<(Time, CopyId, baton_points::Event)>,
+    /// What each copy's points have told its driving side in its present life, apart from being in touch.
+    pub notices: BTreeMap<CopyId, Vec<baton_points::Notice>>,
     /// The tokens that a copy turned down as soon as it saw them.
     pub refusals: Vec<(Time, CopyId, baton_lease::TokenError)>,
     /// What each gateway last told each copy of the past.

@@ -44,6 +44,8 @@ pub struct Setup {
     pub sync_time: Duration,
     /// Whether every message is encoded and decoded on its way.
     pub encodes: bool,
+    /// Whether every point is read and checked after every step of every copy. That is slow.
+    pub scrutinises: bool,
 }
 
 impl Default for Setup {
@@ -62,6 +64,7 @@ impl Default for Setup {
             amendments: &[],
             sync_time: Duration::from_millis(2),
             encodes: true,
+            scrutinises: false,
         }
     }
 }

@@ -58,6 +58,8 @@ pub(crate) struct Thread {
     pub clock: Clock,
     /// By sender.
     pub reassembly: [Reassembly; MOST_NODES],
+    /// Quiet messages, which lie here until something else wakes the thread.
+    pub unread: Vec<Input>,
     pub inbox: VecDeque<Input>,
     /// What the last step decided on and the thread has not yet done, perhaps for a stall.
     pub outbox: VecDeque<Output>,
@@ -74,6 +76,7 @@ impl Thread {
             machine,
             clock: Clock::new(readings),
             reassembly: Default::default(),
+            unread: Vec::new(),
             inbox: VecDeque::new(),
             outbox: VecDeque::new(),
             stepped: (t, Now::default()),
@@ -89,7 +92,7 @@ impl Thread {
         if let (Machine::Gateway { gateway, .. }, Some(field)) = (&mut self.machine, &field) {
             gateway.handle_settled(now, !field.devices.is_stalled);
         }
-        for input in self.inbox.drain(..) {
+        for input in self.unread.drain(..).chain(self.inbox.drain(..)) {
             self.outbox.extend(self.machine.feed(now, input));
         }
         self.machine.act(t, now, field, &mut self.outbox);

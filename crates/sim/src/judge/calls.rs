@@ -51,6 +51,10 @@ impl CallId {
     pub fn value(self) -> f64 {
         self.0 as f64
     }
+
+    pub(super) fn of_value(value: f64) -> Self {
+        Self(value as usize)
+    }
 }
 
 impl Answer {
@@ -66,7 +70,9 @@ impl Answer {
 impl Judge {
     pub fn asked(&mut self, begun: Time, copy: CopyId, asked: Asked) -> CallId {
         self.exchanges.push(Exchange { copy, begun, asked, is_with_survivor: false, answer: None });
-        CallId(self.exchanges.len())
+        let call = CallId(self.exchanges.len());
+        self.scrutiny.iter_mut().for_each(|scrutiny| scrutiny.asked(call));
+        call
     }
 
     /// A survivor's write has no promised place in the order, whether or not it gets an answer.
@@ -76,6 +82,7 @@ impl Judge {
 
     pub fn answered(&mut self, t: Time, call: CallId, answer: Answer) {
         self.exchanges[call.0 - 1].answer = Some((t, answer));
+        self.scrutinise_answer(t, call, answer);
     }
 
     pub fn answer(&self, call: CallId) -> Option<Answer> {

@@ -4,6 +4,7 @@
 mod calls;
 mod control;
 mod logs;
+mod scrutiny;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -18,6 +19,7 @@ pub use self::calls::{Answer, CallId};
 pub(crate) use self::calls::{Asked, Dose};
 pub use self::control::Accepted;
 use self::control::Control;
+use self::scrutiny::Scrutiny;
 use crate::setup::Tank;
 use crate::{Damage, FaultId, Tally};
 
@@ -54,6 +56,7 @@ pub(crate) struct Judge {
     names: BTreeMap<PointId, Name>,
     exchanges: Vec<Exchange>,
     control: Control,
+    scrutiny: Option<Scrutiny>,
     outages: BTreeMap<NodeId, FaultId>,
     windows: BTreeMap<GatewayId, Epoch>,
     /// Each token's epoch, with each gateway that it leaves out.
@@ -69,7 +72,7 @@ pub(crate) struct Judge {
 }
 
 impl Judge {
-    pub fn new(line: Arc<Line>, tanks: &[Tank]) -> Self {
+    pub fn new(line: Arc<Line>, tanks: &[Tank], scrutinises: bool) -> Self {
         let watched = tanks.iter().flat_map(|tank| {
             let recipe = tank.recipe.iter().step_by(tank.recipe.len().div_ceil(MOST_WATCHED));
             [&tank.station, &tank.temperature, &tank.valve_output].into_iter().chain(recipe)
@@ -82,6 +85,7 @@ impl Judge {
             watched,
             exchanges: Vec::new(),
             control: Control::new(tanks),
+            scrutiny: scrutinises.then(Scrutiny::default),
             outages: BTreeMap::new(),
             windows: BTreeMap::new(),
             left_out: BTreeSet::new(),
@@ -129,6 +133,7 @@ impl Judge {
         }
         match node {
             NodeId::Copy(copy) => {
+                self.scrutiny.iter_mut().for_each(|scrutiny| scrutiny.started(copy));
                 self.records.statuses.push((self.call(copy, t, t), State::CatchingUp))
             }
             NodeId::Gateway(gateway) => self.log_start(t, gateway, boot),
@@ -142,8 +147,12 @@ impl Judge {
         if state == State::Serving {
             self.disk_mended(copy.into());
         }
+        state == State::Provisional && self.has_a_copy_with_an_old_disk() && self.leave_assumptions(t)
+    }
+
+    pub fn has_a_copy_with_an_old_disk(&self) -> bool {
         let is_old = |(node, damage)| matches!((node, damage), (&NodeId::Copy(_), &Damage::Old));
-        state == State::Provisional && self.damaged.iter().any(is_old) && self.leave_assumptions(t)
+        self.damaged.iter().any(is_old)
     }
 
     pub fn clock_stepped(&mut self, t: Time, node: NodeId, ms: i64) {

@@ -10,10 +10,8 @@ use crate::thread::Input;
 const LARGEST_MESSAGE: usize = 64 * 1024;
 /// The bytes of a message that one datagram carries.
 const LARGEST_FRAGMENT: usize = 1_172;
-/// What sealing adds to each.
-const SEAL: usize = 28;
-/// What UDP and IPv4 add.
-const HEADERS: usize = 28;
+/// What the seal adds to each, and UDP and IPv4.
+pub(super) const OVERHEAD: usize = 28 + 28;
 /// The most messages of one sender that wait for fragments. One more pushes out the oldest.
 const MOST_WAITING: usize = 8;
 
@@ -21,7 +19,7 @@ const MOST_WAITING: usize = 8;
 pub fn datagram_sizes(bytes: usize) -> impl ExactSizeIterator<Item = usize> {
     assert!(bytes <= LARGEST_MESSAGE, "a message of {bytes} bytes");
     let count = bytes.div_ceil(LARGEST_FRAGMENT).max(1);
-    (0..count).map(move |n| (bytes - n * LARGEST_FRAGMENT).min(LARGEST_FRAGMENT) + SEAL + HEADERS)
+    (0..count).map(move |n| (bytes - n * LARGEST_FRAGMENT).min(LARGEST_FRAGMENT) + OVERHEAD)
 }
 
 pub(crate) enum Datagram {

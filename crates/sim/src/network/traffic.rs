@@ -3,6 +3,8 @@
 use std::ops::Add;
 use std::time::Duration;
 
+use super::datagram::OVERHEAD;
+
 /// What nodes have sent, whether or not it arrived.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Traffic {
@@ -19,6 +21,11 @@ pub struct Traffic {
 }
 
 impl Traffic {
+    /// The bytes of the messages alone.
+    pub fn payload(self) -> usize {
+        self.bytes - self.datagrams * OVERHEAD
+    }
+
     /// Bytes a second, if all this was sent in `span`.
     pub fn rate(self, span: Duration) -> f64 {
         self.bytes as f64 / span.as_secs_f64()

@@ -229,6 +229,7 @@ impl World {
                 if let Notice::Standing(_) = notice {
                     self.see_points_standing(at);
                 }
+                self.note_notice(at, &notice);
                 self.enqueue(at, Plane::Lease, Input::Notice(notice));
             }
             Effect::Event(event) => {

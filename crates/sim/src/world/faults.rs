@@ -86,6 +86,11 @@ impl World {
         self.hosts[self.position(node)].disk.epoch
     }
 
+    /// Whether the guarantees would still hold after this damage.
+    pub fn may_damage(&self, node: NodeId, damage: Damage) -> bool {
+        self.judge.may_damage(node, damage)
+    }
+
     /// Damages the disk of a node that is down.
     pub fn damage(&mut self, node: NodeId, damage: Damage) {
         let at = self.position(node);
@@ -159,6 +164,9 @@ impl World {
         let host = &mut self.hosts[at];
         let (node, boot) = (host.node, host.start(self.now, &self.line, &mut self.rng));
         trace!(self, Story, Some(node), "starts as {boot:?} with {:?}", self.hosts[at].disk.epoch);
+        if let NodeId::Copy(copy) = node {
+            self.history.notices.insert(copy, Vec::new());
+        }
         self.judge.node_started(self.now, node, boot);
         self.wake_host(at);
     }

@@ -6,6 +6,7 @@ mod faults;
 mod host;
 mod people;
 mod plant;
+mod probes;
 mod trace;
 mod transport;
 
@@ -69,6 +70,8 @@ pub struct Moment {
 /// Hosts are named by their positions, copies first.
 enum Event {
     Arrive(Link, Datagram),
+    /// It has passed whatever may obstruct its link.
+    Straggle(Link, Datagram),
     /// Something from within the host, for one life of its process.
     Hand(usize, Plane, BootId, Input),
     Wake(usize, Plane),
@@ -83,7 +86,7 @@ impl World {
         let roster = line.roster();
         let tanks: Vec<_> = roster.gateway_ids().map(|id| setup.tank(&line, id)).collect();
         let mut world = Self {
-            judge: Judge::new(Arc::clone(&line), &tanks),
+            judge: Judge::new(Arc::clone(&line), &tanks, setup.scrutinises),
             hosts: roster
                 .node_ids()
                 .map(|node| Host::new(&setup, &line, &tanks, node, seed))
@@ -175,6 +178,7 @@ impl World {
     fn handle(&mut self, event: Event) {
         match event {
             Event::Arrive(link, datagram) => self.arrive(link, datagram),
+            Event::Straggle(link, datagram) => self.receive(link, datagram),
             Event::Hand(at, plane, boot, input) if self.hosts[at].boot() == Some(boot) => {
                 self.deliver(at, plane, input);
             }
@@ -200,6 +204,9 @@ impl World {
         if is_datagram && thread.inbox.len() >= SOCKET_BUFFER {
             return;
         }
+        if matches!(&input, Input::Points(_, message) if message.is_quiet()) {
+            return thread.unread.extend((thread.unread.len() < SOCKET_BUFFER).then_some(input));
+        }
         thread.inbox.push_back(input);
         if lag.is_zero() {
             self.run_thread(at, plane);
@@ -215,10 +222,20 @@ impl World {
         }
         let node = self.hosts[at].node;
         let Some(thread) = self.hosts[at].thread(plane) else { return };
-        for input in &thread.inbox {
+        for input in thread.unread.iter().chain(&thread.inbox) {
             trace!(self, Messages, Some(node), "<- {input:?}");
         }
+        if let NodeId::Copy(copy) = node {
+            for input in &thread.inbox {
+                if let Input::Request(request) = input {
+                    self.judge.scrutinise_request(copy, request);
+                }
+            }
+        }
         let sleep = self.hosts[at].step(self.now, plane);
+        if plane == Plane::Points && self.setup.scrutinises {
+            self.scrutinise(at);
+        }
         self.inspect_step(at, plane);
         if !self.drain(at, plane) {
             return;

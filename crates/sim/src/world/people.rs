@@ -27,6 +27,21 @@ impl World {
 
     /// Writes to all of `points` a value that no other write has: the call's number.
     pub fn write(&mut self, copy: CopyId, points: &[PointId]) -> CallId {
+        self.write_batch(copy, points, |call| vec![call.value(); points.len()])
+    }
+
+    /// Writes values of the caller's choosing. The audit can judge that only if the write is refused.
+    pub fn write_values(&mut self, copy: CopyId, batch: &[(PointId, f64)]) -> CallId {
+        let (points, values): (Vec<_>, _) = batch.iter().copied().unzip();
+        self.write_batch(copy, &points, |_| values)
+    }
+
+    fn write_batch(
+        &mut self,
+        copy: CopyId,
+        points: &[PointId],
+        values: impl FnOnce(CallId) -> Vec<f64>,
+    ) -> CallId {
         let call = self.judge.asked(self.now, copy, Asked::Write(points.to_vec()));
         trace!(
             self,
@@ -36,7 +51,7 @@ impl World {
             call.0,
             &points[..points.len().min(8)]
         );
-        let batch = points.iter().map(|&point| (point, call.value())).collect();
+        let batch = points.iter().copied().zip(values(call)).collect();
         self.ask(copy, Plane::Points, Input::Write(call, batch));
         call
     }
@@ -54,7 +69,18 @@ impl World {
         number: u32,
         duration: Duration,
     ) -> CallId {
-        let id = ActionId(format!("dose-{}-{number}", gateway.0 + 1));
+        self.dose_named(copy, gateway, &format!("dose-{}-{number}", gateway.0 + 1), duration)
+    }
+
+    /// The same, under an id of the caller's choosing.
+    pub fn dose_named(
+        &mut self,
+        copy: CopyId,
+        gateway: GatewayId,
+        id: &str,
+        duration: Duration,
+    ) -> CallId {
+        let id = ActionId(id.into());
         let pump = self.tanks[gateway.index()].pump;
         let dose = Dose { id, pump, value: 100.0, duration };
         let call = self.judge.asked(self.now, copy, Asked::Dose(dose.clone()));
@@ -145,7 +171,7 @@ impl World {
         Some(readings)
     }
 
-    fn ask(&mut self, copy: CopyId, plane: Plane, input: Input) {
+    pub(super) fn ask(&mut self, copy: CopyId, plane: Plane, input: Input) {
         self.hand(copy.index(), plane, self.now + CLIENT_DELAY, input);
     }
 }

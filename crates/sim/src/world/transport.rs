@@ -10,14 +10,12 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::{Event, World};
-use crate::network::{Datagram, Fragmented, Link, Passage, datagram_sizes, up_to};
+use crate::network::{Datagram, Fragmented, Link, Passage, datagram_sizes};
 use crate::thread::Input;
-use crate::{Plane, Traffic, ms};
+use crate::{Plane, Traffic};
 
 /// What all clogged links together can hold, in datagrams.
 const CLOG_BUFFER: usize = 4_096;
-/// How long a quiet message may lie unread.
-const QUIET_LAG: Duration = ms(100);
 
 impl World {
     /// What has been sent on a plane since this was last asked.
@@ -28,6 +26,16 @@ impl World {
     /// How long a datagram that is sent now would wait in the network's queue.
     pub fn queueing(&self) -> Duration {
         self.network.queueing(self.now)
+    }
+
+    /// What clogged links hold now arrives after `span`, whatever becomes of those links meanwhile.
+    /// Returns how many datagrams that is.
+    pub fn hold_up_the_clogged(&mut self, span: Duration) -> usize {
+        let count = self.clogged.len();
+        for (link, datagram) in self.clogged.drain(..) {
+            self.agenda.push(self.now + span, Event::Straggle(link, datagram));
+        }
+        count
     }
 
     /// Has a node send what its machines did not, as a node with a bug could.
@@ -60,23 +68,25 @@ impl World {
         let copies = 1 + usize::from(self.network.duplicates(&mut self.rng));
         for message in std::iter::repeat_n(message, copies) {
             let input = wrap(sender, message);
-            let time = left + self.network.delay(&mut self.rng) + self.time_unread(&input);
+            let time = left + self.network.delay(&mut self.rng);
             self.carry(time, link, Datagram::Whole(input));
         }
     }
 
     pub(super) fn arrive(&mut self, link: Link, datagram: Datagram) {
         match self.network.passage(link) {
-            Passage::Open => {
-                let thread = self.hosts[link.to].thread(link.plane);
-                if let Some(input) = thread.and_then(|t| t.reassembly[link.from].add(datagram)) {
-                    self.deliver(link.to, link.plane, input);
-                }
-            }
+            Passage::Open => self.receive(link, datagram),
             Passage::Clogged if self.clogged.len() < CLOG_BUFFER => {
                 self.clogged.push((link, datagram));
             }
             Passage::Clogged | Passage::Cut => {}
+        }
+    }
+
+    pub(super) fn receive(&mut self, link: Link, datagram: Datagram) {
+        let thread = self.hosts[link.to].thread(link.plane);
+        if let Some(input) = thread.and_then(|thread| thread.reassembly[link.from].add(datagram)) {
+            self.deliver(link.to, link.plane, input);
         }
     }
 
@@ -95,11 +105,10 @@ impl World {
         input: Input,
         sizes: impl ExactSizeIterator<Item = usize>,
     ) {
-        let unread = self.time_unread(&input);
         let message = Fragmented::new(input, sizes.len());
         for size in sizes {
             if let Some(left) = self.network.departure(self.now, link, size, &mut self.rng) {
-                let time = left + self.network.delay(&mut self.rng) + unread;
+                let time = left + self.network.delay(&mut self.rng);
                 self.carry(time, link, Datagram::Fragment(Rc::clone(&message)));
             }
         }
@@ -107,13 +116,6 @@ impl World {
 
     fn carry(&mut self, until: Time, link: Link, datagram: Datagram) {
         self.agenda.push(until, Event::Arrive(link, datagram));
-    }
-
-    fn time_unread(&mut self, input: &Input) -> Duration {
-        match input {
-            Input::Points(_, message) if message.is_quiet() => up_to(QUIET_LAG, &mut self.rng),
-            _ => Duration::ZERO,
-        }
     }
 
     /// Returns nothing if a forger has made the message undecodable.

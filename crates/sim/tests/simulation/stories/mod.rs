@@ -1,22 +1,32 @@
 //! Each story brings about one interleaving on purpose, and ends with the audit's verdict.
 
 mod bad_networks;
+mod catching_up;
 mod chronicles;
+mod clients;
+mod dense_faults;
 mod devices;
 mod doses;
 mod early_votes;
 mod holders;
+mod ledger;
+mod lost_disks;
 mod observing;
 mod outages;
+mod point_files;
 mod points;
+mod pulls;
 mod pumps;
 mod restarting_standby;
 mod restarts;
 mod returning;
+mod settings;
 mod stolen_keys;
 mod survivors;
 mod takeovers;
 mod tokens;
+mod unsaved;
+mod writes;
 
 use std::time::Duration;
 

@@ -117,8 +117,7 @@ fn a_restarted_gateway_is_driven_again_while_the_other_carries_on() {
 
 /// B is about to learn from the others' points that its disk is from before a saved write.
 fn restart_b_from_a_backup(story: &mut Story) {
-    story.world.back_up(B);
-    story.world.keep_only_last_backup(B);
+    story.back_up(B);
     let write = story.write_at(B);
     story.wait(1_000);
     assert!(story.world.answer(write).and_then(Answer::saved).is_some());

@@ -1,0 +1,165 @@
+//! The point plane's promises, checked after every step of every copy, on every point.
+//!
+//! The audit sees only what clients happen to read. This misses nothing, but is too slow for a large line.
+
+use std::collections::BTreeMap;
+
+use baton_audit::Time;
+use baton_model::{Action, ActionId, CopyId, PointId, PointKind};
+use baton_points::{Notice, Reading, Request, Version};
+
+use super::{Answer, Asked, CallId, Judge};
+
+type Versions = BTreeMap<PointId, Version>;
+type Finding = Result<(), String>;
+
+#[derive(Debug, Default)]
+pub(super) struct Scrutiny {
+    /// The latest saved version of each point.
+    saved: Versions,
+    /// For each write, the latest version of anything that was saved before it began.
+    comes_after: BTreeMap<CallId, Option<Version>>,
+    /// The version that each write has been seen to have.
+    versions: BTreeMap<CallId, Version>,
+    values: BTreeMap<(PointId, Version), Option<f64>>,
+    actions: BTreeMap<ActionId, Action>,
+    copies: BTreeMap<CopyId, Seen>,
+}
+
+#[derive(Debug, Default)]
+struct Seen {
+    /// What it has shown, in any life.
+    shown: Versions,
+    last_readings: Vec<Reading>,
+    saved_at_start: Versions,
+    saved_at_refresh: Versions,
+    /// The writes that control has been given in this life.
+    settings: BTreeMap<PointId, CallId>,
+}
+
+impl Scrutiny {
+    pub fn started(&mut self, copy: CopyId) {
+        let seen = self.copies.entry(copy).or_default();
+        let (shown, saved_at_start) = (std::mem::take(&mut seen.shown), self.saved.clone());
+        *seen = Seen { shown, saved_at_start, ..Seen::default() };
+    }
+
+    pub fn asked(&mut self, call: CallId) {
+        self.comes_after.insert(call, self.saved.values().max().copied());
+    }
+
+    fn saved(&mut self, call: CallId, version: Version, points: &[PointId]) -> Finding {
+        self.versions.insert(call, version);
+        for &point in points {
+            self.saved.entry(point).and_modify(|v| *v = version.max(*v)).or_insert(version);
+        }
+        let is_in_order = self.comes_after[&call] < Some(version);
+        check(is_in_order, || format!("write {} came earlier than one saved before it", call.0))
+    }
+
+    fn shows(&mut self, copy: CopyId, point: PointId, version: Version) -> Finding {
+        let seen = self.copies.entry(copy).or_default();
+        let is_current = seen.saved_at_start.get(&point) <= Some(&version);
+        check(is_current, || format!("{copy:?} lacks a saved write of {point:?}"))?;
+        let before = seen.shown.insert(point, version);
+        check(before <= Some(version), || format!("{copy:?} went back on {point:?} to {version}"))
+    }
+
+    fn is_told(&mut self, copy: CopyId, notice: &Notice) -> Finding {
+        let seen = self.copies.entry(copy).or_default();
+        let version_of = |call: Option<&CallId>| self.versions.get(call?);
+        match notice {
+            Notice::Settings(values) => values.iter().try_for_each(|&(point, value)| {
+                let call = CallId::of_value(value);
+                let before = seen.settings.insert(point, call).filter(|_| value != 0.0);
+                let versions = version_of(before.as_ref()).zip(version_of(Some(&call)));
+                check(versions.is_none_or(|(a, b)| a < b), || format!("{point:?} was set back"))
+            }),
+            Notice::Refreshed { epoch, .. } if !epoch.is_token() => {
+                seen.saved_at_refresh.iter().try_for_each(|(point, saved)| {
+                    let setting = seen.settings.get(point).filter(|call| call.0 > 0);
+                    let has_it =
+                        setting.is_some() && version_of(setting).is_none_or(|v| v >= saved);
+                    check(has_it, || format!("a refresh missed a write of {point:?}"))
+                })
+            }
+            Notice::Action(action) => {
+                let first = self.actions.entry(action.id.clone()).or_insert_with(|| action.clone());
+                check(first == action, || format!("two records of {} were saved", action.id.0))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Judge {
+    /// Takes what a copy would answer now to a read of every point.
+    pub fn scrutinise_readings(&mut self, t: Time, copy: CopyId, readings: Vec<Reading>) {
+        let Some(mut scrutiny) = self.scrutiny.take() else { return };
+        if scrutiny.copies.entry(copy).or_default().last_readings != readings {
+            for point in self.line.catalog.ids() {
+                let finding = self.check_reading(&mut scrutiny, copy, point, &readings);
+                self.note(t, finding);
+            }
+            scrutiny.copies.entry(copy).or_default().last_readings = readings;
+        }
+        self.scrutiny = Some(scrutiny);
+    }
+
+    pub fn scrutinise_request(&mut self, copy: CopyId, request: &Request) {
+        if let (Some(scrutiny), Request::Refresh(_)) = (&mut self.scrutiny, request) {
+            scrutiny.copies.entry(copy).or_default().saved_at_refresh = scrutiny.saved.clone();
+        }
+    }
+
+    pub fn scrutinise_notice(&mut self, t: Time, copy: CopyId, notice: &Notice) {
+        let finding = self.scrutiny.as_mut().map_or(Ok(()), |s| s.is_told(copy, notice));
+        self.note(t, finding.map_err(|what| format!("at {copy:?}, {what}")));
+    }
+
+    pub(super) fn scrutinise_answer(&mut self, t: Time, call: CallId, answer: Answer) {
+        if let (Some(scrutiny), Some(version), Asked::Write(points)) =
+            (&mut self.scrutiny, answer.saved(), &self.exchanges[call.0 - 1].asked)
+        {
+            let finding = scrutiny.saved(call, version, points);
+            self.note(t, finding);
+        }
+    }
+
+    fn check_reading(
+        &self,
+        scrutiny: &mut Scrutiny,
+        copy: CopyId,
+        point: PointId,
+        readings: &[Reading],
+    ) -> Finding {
+        let Reading { value, version: Some(version), .. } = readings[point.index()] else {
+            return Ok(());
+        };
+        let first = *scrutiny.values.entry((point, version)).or_insert(value);
+        check(first == value, || format!("{version} of {point:?} has two values"))?;
+        scrutiny.shows(copy, point, version)?;
+        let is_written = self.line.catalog.kind(point) == PointKind::Written;
+        let call = value.filter(|_| is_written && version > Version::INITIAL).map(CallId::of_value);
+        let exchange = call.and_then(|call| self.exchanges.get(call.0.checked_sub(1)?));
+        let (Some(call), Some(Asked::Write(batch))) = (call, exchange.map(|e| &e.asked)) else {
+            return Ok(());
+        };
+        if !batch.contains(&point) {
+            return Ok(());
+        }
+        scrutiny.versions.insert(call, version);
+        let is_whole = batch.iter().all(|other| readings[other.index()].version >= Some(version));
+        check(is_whole, || format!("{copy:?} shows a part of write {}", call.0))
+    }
+
+    fn note(&mut self, t: Time, finding: Finding) {
+        if let (Err(what), false) = (finding, self.is_beyond_assumptions()) {
+            self.accuse(t, format!("scrutiny: {what}"));
+        }
+    }
+}
+
+fn check(holds: bool, otherwise: impl FnOnce() -> String) -> Finding {
+    if holds { Ok(()) } else { Err(otherwise()) }
+}

@@ -1,0 +1,66 @@
+//! Ways into a copy that no client has, for stories about its points.
+
+use std::time::Duration;
+
+use baton_model::{CopyId, NodeId, PointId};
+use baton_points::{Error, Notice, Reading, Request, Standing};
+
+use super::World;
+use crate::Plane;
+use crate::thread::Input;
+
+impl World {
+    /// Reads any points at a copy that runs. As in the daemon, it first takes in what has come
+    /// quietly. The audit is not told.
+    pub fn look(&mut self, copy: CopyId, points: &[PointId]) -> Result<Vec<Reading>, Error> {
+        let at = copy.index();
+        if self.hosts[at].thread(Plane::Points).is_some_and(|thread| !thread.unread.is_empty()) {
+            self.run_to(self.now, &[]);
+            self.run_thread(at, Plane::Points);
+        }
+        let (replica, now) = self.hosts[at].replica(self.now).expect("the copy runs");
+        replica.read(now, points)
+    }
+
+    /// Asks something of a copy's points as its driving side would.
+    pub fn slip_in_request(&mut self, copy: CopyId, request: Request) {
+        self.hand(copy.index(), Plane::Points, self.now, Input::Request(request));
+    }
+
+    /// From now on, the longest that a healthy disk takes to sync.
+    pub fn set_sync_time(&mut self, longest: Duration) {
+        self.setup.sync_time = longest;
+    }
+
+    /// The file in which a copy keeps its points.
+    pub fn point_file(&self, copy: CopyId) -> Vec<u8> {
+        self.hosts[copy.index()].disk.point_file()
+    }
+
+    /// Replaces that file while the copy is down. The audit is not told.
+    pub fn replace_point_file(&mut self, copy: CopyId, bytes: &[u8]) {
+        let host = &mut self.hosts[copy.index()];
+        assert!(host.process.is_none(), "a file is replaced only while its copy is down");
+        host.disk.replace_point_file(bytes);
+    }
+
+    pub(super) fn scrutinise(&mut self, at: usize) {
+        let NodeId::Copy(copy) = self.hosts[at].node else { return };
+        let points: Vec<_> = self.line.catalog.ids().collect();
+        let Some((replica, now)) = self.hosts[at].replica(self.now) else { return };
+        // A Provisional copy is only as good as the disks that it rests on.
+        let is_excused = self.judge.has_a_copy_with_an_old_disk()
+            && replica.status(now).standing == Standing::Provisional;
+        if let (Ok(readings), false) = (replica.read(now, &points), is_excused) {
+            self.judge.scrutinise_readings(self.now, copy, readings);
+        }
+    }
+
+    pub(super) fn note_notice(&mut self, at: usize, notice: &Notice) {
+        let NodeId::Copy(copy) = self.hosts[at].node else { return };
+        self.judge.scrutinise_notice(self.now, copy, notice);
+        if *notice != Notice::InTouch {
+            self.history.notices.entry(copy).or_default().push(notice.clone());
+        }
+    }
+}

@@ -1,0 +1,189 @@
+//! Copies that start, and have to catch up.
+
+use baton_model::{PointId, Restart};
+use baton_points::{Error, Quality, Standing, Waiting};
+
+use super::clients::*;
+use super::*;
+
+/// A line of 50,000 points.
+fn full(catch_up_rate: Option<u32>) -> Setup {
+    Setup { catch_up_rate, displayed_sensors: 22_998, changes_per_scan: 1, ..with_points(4_000) }
+}
+
+/// The same, with 5,000 changes a second, and a version of its own for every written point.
+fn busy(catch_up_rate: Option<u32>) -> Story {
+    let mut story = Story::serving(full(catch_up_rate));
+    story.world.set_changes_per_scan(250);
+    for point in story.world.writable_points() {
+        story.write(A, &[point]).1.unwrap();
+    }
+    story
+}
+
+#[track_caller]
+fn assert_has_every_sensor(story: &mut Story, node: NodeId) {
+    let gateways = story.world.line().gateways.iter();
+    let sensors: Vec<_> =
+        gateways.flat_map(|gateway| gateway.sensors.clone()).map(PointId).collect();
+    let readings = story.world.look(copy(node), &sensors).unwrap();
+    assert_eq!(readings.iter().filter(|reading| reading.quality != Quality::Good).count(), 0);
+}
+
+#[test]
+fn a_copy_answers_nothing_until_it_has_fetched_all_points_at_the_catch_up_rate() {
+    let mut story = busy(Some(18_000));
+    story.restart_with(C, Damage::Empty);
+    story.wait(2_700);
+    let status = story.status(C);
+    assert_eq!(status.waiting, Some(Waiting::Fetching));
+    assert!((40_000..=18 * 2_700).contains(&status.fetched));
+    assert_eq!(story.read(C, story.recipe(0)), Err(Error::CatchingUp));
+    assert_eq!(story.write(C, &[story.recipe(0)]).1, Err(Error::CatchingUp));
+
+    story.part(&[C], &[A, B]);
+    let value = story.save(A);
+    story.reconnect();
+    assert!(story.expect(C, Standing::Serving) < ms(300));
+    assert_eq!(story.shown(C), (value, Quality::Good));
+    assert_has_every_sensor(&mut story, C);
+    story.end();
+}
+
+#[test]
+fn without_a_limit_catching_up_waits_for_no_timer_and_fetches_each_point_once() {
+    let mut story = busy(None);
+    story.world.take_traffic(Plane::Points);
+    story.restart_with(C, Damage::Empty);
+    assert!(story.expect(C, Standing::Serving) < ms(20));
+    assert_has_every_sensor(&mut story, C);
+    let traffic = story.world.take_traffic(Plane::Points);
+    assert!(traffic.payload() < 46_000 * 7 + 4_000 * 30, "{traffic:?}");
+    assert_eq!(traffic.most_fragments, 1);
+    story.end();
+}
+
+#[test]
+fn catching_up_finishes_on_a_congested_network() {
+    let mut story = busy(Some(18_000));
+    story.inject(Fault::Network(STRAINED));
+    story.restart_with(C, Damage::Empty);
+    assert!(story.expect(C, Standing::Serving) < ms(5_000));
+    assert_has_every_sensor(&mut story, C);
+    story.end();
+}
+
+#[test]
+fn on_an_overloaded_network_a_copy_serves_first_and_fetches_sensors_at_a_trickle() {
+    let mut story = Story::serving(full(None));
+    let value = story.save(A);
+    let overload = story.inject(Fault::Network(Conditions { loss: 0.25, ..STRAINED }));
+    story.restart_with(C, Damage::Empty);
+    story.expect(C, Standing::Serving);
+    assert_eq!(story.shown(C).0, value);
+    let last_sensor = story.world.line().catalog.ids().last().unwrap();
+    assert_eq!(story.read(C, last_sensor).unwrap().quality, Quality::Bad);
+
+    story.heal(overload);
+    story.wait(3_000);
+    assert_has_every_sensor(&mut story, C);
+    story.end();
+}
+
+#[test]
+fn after_a_blackout_an_overloaded_network_does_not_keep_the_line_waiting_for_its_sensors() {
+    let mut story = Story::serving(full(None));
+    let value = story.save(A);
+    let overload = story.inject(Fault::Network(Conditions { loss: 0.25, ..FAST }));
+    story.blackout();
+    story.start_all();
+    story.wait(3_000);
+    let mut serving = story.copies();
+    serving.retain(|&node| story.status(node).standing == Standing::Serving);
+    assert!(serving.len() >= 2, "{serving:?}");
+    assert!(serving.iter().all(|&node| story.shown(node).0 == value));
+
+    story.heal(overload);
+    story.wait(3_000);
+    [A, B, C].into_iter().for_each(|node| assert_has_every_sensor(&mut story, node));
+    story.end();
+}
+
+#[test]
+fn catching_up_finishes_without_a_dead_gateways_points() {
+    let mut story = Story::serving(small(3));
+    story.kill(&[G2, C]);
+    story.start(&[C]);
+    story.expect(C, Standing::Serving);
+    assert_eq!(story.read(C, story.world.point("T1-FT")).unwrap().quality, Quality::Good);
+    let reading = story.read(C, story.world.point("T2-FT")).unwrap();
+    assert_eq!((reading.value, reading.version, reading.quality), (None, None, Quality::Bad));
+    story.end();
+}
+
+#[test]
+fn a_blackout_loses_no_saved_write() {
+    for copies in 3..=5 {
+        let mut story = Story::serving(small(copies));
+        let value = story.save(A);
+        story.blackout();
+        story.start_all();
+        story.expect_all(Standing::Serving);
+        story.assert_that_all_show(value);
+        story.end();
+    }
+}
+
+/// After a blackout, C does not come back. Returns the value that was saved before it.
+fn one_copy_short(restart: Restart) -> (Story, f64) {
+    let mut story = Story::serving(Setup { restart, ..small(3) });
+    let value = story.save(A);
+    story.blackout();
+    story.start(&[A, B, G1, G2]);
+    (story, value)
+}
+
+#[test]
+fn a_bare_majority_is_provisional_after_a_lease_and_serving_when_the_rest_return() {
+    let (mut story, first) = one_copy_short(Restart::Provisional);
+    assert!(story.expect(A, Standing::Provisional) >= story.world.line().timing.lease);
+    story.expect(B, Standing::Provisional);
+    assert_eq!(story.shown(B), (first, Quality::Unconfirmed));
+    let second = story.save(B);
+    assert_eq!(story.status(A).waiting, Some(Waiting::Copies(ids(&[C]))));
+
+    story.start(&[C]);
+    story.expect_all(Standing::Serving);
+    assert_eq!(story.shown(C), (second, Quality::Good));
+    story.end();
+}
+
+#[test]
+fn a_strict_line_waits_for_the_missing_copy() {
+    let (mut story, _) = one_copy_short(Restart::Strict);
+    assert_eq!(story.expect_stuck(A), Waiting::Copies(ids(&[C])));
+    story.start(&[C]);
+    story.expect_all(Standing::Serving);
+    story.end();
+}
+
+#[test]
+fn provisional_needs_half_the_gateways() {
+    let (mut story, _) = one_copy_short(Restart::Provisional);
+    story.kill(&[G1, G2]);
+    assert_eq!(story.expect_stuck(A), Waiting::Gateways(vec![gateway(G1), gateway(G2)]));
+    story.start(&[G2]);
+    story.expect(A, Standing::Provisional);
+    story.end();
+}
+
+#[test]
+fn a_copy_that_cannot_sync_what_it_fetched_is_not_serving() {
+    let mut story = Story::serving(small(3));
+    story.restart_with(C, Damage::Empty);
+    let full = story.inject(Fault::DiskFull(C));
+    assert_eq!(story.expect_stuck(C), Waiting::Disk);
+    story.heal(full);
+    story.expect(C, Standing::Serving);
+    story.end();
+}

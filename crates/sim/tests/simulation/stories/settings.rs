@@ -1,0 +1,68 @@
+//! What the driving side asks of its copy's points.
+
+use baton_points::{Notice, Request};
+
+use super::clients::*;
+use super::writes::saved_but_shown_nowhere;
+use super::*;
+
+impl Story {
+    /// Has A's points refresh as if it had just been elected again.
+    fn refresh_a(&mut self) -> Epoch {
+        let epoch = self.epoch().next_for(copy(A));
+        self.world.slip_in_request(copy(A), Request::Refresh(epoch));
+        epoch
+    }
+
+    fn a_is_refreshed(&self, for_epoch: Epoch) -> bool {
+        let is_it =
+            |n: &Notice| matches!(n, Notice::Refreshed { epoch, .. } if *epoch == for_epoch);
+        self.notices(A).iter().any(is_it)
+    }
+}
+
+#[test]
+fn a_refresh_finds_a_pending_write_in_one_round_trip_without_a_disk() {
+    let (mut story, value) = saved_but_shown_nowhere();
+    story.inject_at(&[A, B], Fault::DiskStall);
+    let epoch = story.refresh_a();
+    story.world.run_for(HOP * 2);
+    assert!(story.a_is_refreshed(epoch));
+    assert_eq!((story.setting(A), story.shown(A).0), (Some(value), 0.0));
+    story.end();
+}
+
+#[test]
+fn a_copy_that_is_catching_up_does_not_count_toward_a_refresh() {
+    let (mut story, _) = saved_but_shown_nowhere();
+    story.restart_with(B, Damage::Empty);
+    let epoch = story.refresh_a();
+    story.wait(5_000);
+    assert!(!story.a_is_refreshed(epoch));
+    story.end();
+}
+
+#[test]
+fn control_saves_a_value_as_a_client_would() {
+    let mut story = Story::serving(small(3));
+    story.world.slip_in_request(copy(A), Request::Save(vec![(story.recipe(0), 9.0)]));
+    story.wait(10);
+    assert_eq!((story.setting(A), story.shown(C).0), (Some(9.0), 9.0));
+    story.end();
+}
+
+#[test]
+fn controls_write_outlasts_a_cut_but_does_not_undo_a_later_one() {
+    let mut story = Story::serving(small(3));
+    let (latch, reset) = (story.recipe(2), story.recipe(3));
+    story.part(&[A], &[B, C]);
+    story.world.slip_in_request(copy(A), Request::Save(vec![(latch, 9.0), (reset, 9.0)]));
+    let (later, answer) = story.write(B, &[reset]);
+    answer.unwrap();
+    story.wait(5_000);
+    story.reconnect();
+    story.wait(3_000);
+    let shown = [latch, reset].map(|point| story.read(C, point).unwrap().value);
+    assert_eq!(shown, [Some(9.0), Some(later)]);
+    story.end();
+}
