@@ -212,13 +212,23 @@ fn with_a_deaf_gateway(network: Network, seed: u64) -> Story {
     story
 }
 
+/// About three times in a thousand, this network keeps every command from a gateway that does hear
+/// for seven cycles. That is a lost gateway, and a reason to move.
 #[test]
 fn a_deaf_gateway_on_a_bad_network_does_not_move_the_line() {
-    for seed in 0..10 {
+    for seed in 0..100 {
         let mut story = with_a_deaf_gateway(Saturated, seed);
-        let epoch = story.epoch();
+        let began = story.world.now();
         story.wait(10_000);
-        assert_eq!(story.epoch(), epoch, "seed {seed}");
+        let elections = story.reports(|event| matches!(event, Event::Elected(..)));
+        for &elected in elections.iter().filter(|&&t| t > began) {
+            let was_starved = |gateway| {
+                let times: Vec<_> = story.commands(gateway).map(|(t, _)| t).collect();
+                let starves = |pair: &[Time]| pair[0] + ms(700) < pair[1].min(elected);
+                times.windows(2).any(|pair| starves(pair) && pair[1] > elected - ms(500))
+            };
+            assert!([G2, G3, G4].into_iter().any(was_starved), "seed {seed}");
+        }
         story.end();
     }
 }
