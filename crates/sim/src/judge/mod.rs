@@ -147,7 +147,9 @@ impl Judge {
         if state == State::Serving {
             self.disk_mended(copy.into());
         }
-        state == State::Provisional && self.has_a_copy_with_an_old_disk() && self.leave_assumptions(t)
+        state == State::Provisional
+            && self.has_a_copy_with_an_old_disk()
+            && self.leave_assumptions(t)
     }
 
     pub fn has_a_copy_with_an_old_disk(&self) -> bool {

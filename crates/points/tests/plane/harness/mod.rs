@@ -12,8 +12,8 @@ use std::time::Duration;
 use baton_model::*;
 use baton_points::*;
 
-pub use self::clients::Answer;
-pub use self::network::Network;
+use self::clients::Answer;
+use self::network::Network;
 use self::promises::Promises;
 
 pub const A: CopyId = CopyId(0);
