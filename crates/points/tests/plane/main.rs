@@ -3,6 +3,5 @@
 
 #[allow(dead_code, reason = "its other stories are now the simulator's")]
 mod harness;
-mod recipes;
 mod streams;
 mod swamped;

@@ -18,6 +18,7 @@ mod points;
 mod pulls;
 mod pumps;
 mod restarting_standby;
+mod recipes;
 mod restarts;
 mod returning;
 mod settings;

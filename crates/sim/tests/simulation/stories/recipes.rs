@@ -1,0 +1,162 @@
+//! Batches of many datagrams, on networks that lose some.
+//!
+//! `cargo test -p baton-sim survey_of_recipes -- --ignored --nocapture` prints how long they take.
+
+use baton_points::MAX_BATCH;
+use baton_sim::{Answer, CallId};
+
+use super::*;
+
+const RECIPE: usize = 2_400;
+
+/// What a line of full size sends when it is healthy, in bytes a second.
+const HEALTHY_RATE: f64 = 230_000.0;
+
+/// Each value of a batch takes this much.
+const VALUE_BYTES: usize = 10;
+
+fn named_networks() -> [(&'static str, Conditions); 4] {
+    [
+        ("healthy", Conditions::HEALTHY),
+        ("busy", Conditions::BUSY),
+        ("lossy", Conditions::LOSSY),
+        ("congested", Conditions::congested(HEALTHY_RATE)),
+    ]
+}
+
+/// A line of three, four or five copies that has had time to learn its network.
+fn line(network: Conditions, seed: u64) -> Story {
+    let (copies, recipe_points) = (3 + (seed % 3) as u8, MAX_BATCH as u32 / 2);
+    let mut story = Story::steady(Setup { copies, recipe_points, ..Setup::default() }, seed);
+    story.inject(Fault::Network(network));
+    for _ in 0..20 {
+        story.write_at(B);
+        story.wait(100);
+    }
+    story.wait(1_000);
+    story.world.take_traffic(Plane::Points);
+    story.forget();
+    story
+}
+
+impl Story {
+    /// G1's hand station is among the points.
+    fn write_recipe_at(&mut self, node: NodeId, points: usize) -> CallId {
+        let all = self.world.writable_points();
+        self.world.write(copy(node), &all[..points])
+    }
+
+    /// How long it takes to save, unless it fails.
+    fn time_to_save(&mut self, write: CallId) -> Option<Duration> {
+        let began = self.world.now();
+        while self.world.answer(write).is_none() {
+            self.wait(1);
+        }
+        self.world.answer(write).and_then(Answer::saved).map(|_| self.world.now() - began)
+    }
+
+    fn all_show(&mut self, write: CallId) -> bool {
+        self.copies().into_iter().all(|node| self.shown_at(node) == Some(write.value()))
+    }
+}
+
+#[test]
+fn a_recipe_is_saved_on_every_named_network_and_goes_to_each_copy_about_once() {
+    for ((name, network), seed) in named_networks().into_iter().cycle().zip(0..48) {
+        let mut story = line(network, seed);
+        story.wait(3_000);
+        let usual = story.world.take_traffic(Plane::Points).bytes as usize;
+        let write = story.write_recipe_at(B, RECIPE);
+        let took = story.time_to_save(write).unwrap_or_else(|| panic!("{name}, seed {seed}"));
+        story.world.run_for(ms(3_000) - took);
+        assert!(story.all_show(write), "{name}, seed {seed}");
+        let extra = story.world.take_traffic(Plane::Points).bytes as usize - usual;
+        let each = extra / (story.copies().len() - 1);
+        assert!(each < 2 * RECIPE * VALUE_BYTES, "{name}, seed {seed}: {each} bytes for each copy");
+        story.end();
+    }
+}
+
+#[test]
+fn the_largest_batch_is_saved_on_a_lossy_network() {
+    for seed in 0..12 {
+        let mut story = line(Conditions::LOSSY, seed);
+        let write = story.write_recipe_at(B, MAX_BATCH);
+        assert!(story.time_to_save(write).is_some(), "seed {seed}");
+        story.end();
+    }
+}
+
+#[test]
+fn a_copy_that_lost_its_disk_fetches_the_largest_batch_on_every_named_network() {
+    for ((name, network), seed) in named_networks().into_iter().cycle().zip(0..12) {
+        let mut story = line(Conditions::HEALTHY, seed);
+        let write = story.write_recipe_at(B, MAX_BATCH);
+        story.wait(500);
+        story.inject(Fault::Network(network));
+        story.restart_with(C, Damage::Empty);
+        story.wait(8_000);
+        assert!(story.all_show(write), "{name}, seed {seed}");
+        story.end();
+    }
+}
+
+#[test]
+fn recipes_one_after_another_on_a_slow_link_cost_no_cycle() {
+    let mut story = line(Conditions::deep_queue(HEALTHY_RATE * 1.25), 2);
+    for _ in 0..10 {
+        let write = story.write_recipe_at(B, MAX_BATCH);
+        assert!(story.time_to_save(write).is_some());
+    }
+    assert!(story.gap() < ms(200), "{:?}", story.gap());
+    story.end();
+}
+
+#[test]
+fn a_pending_recipe_is_not_sent_again_to_a_copy_that_holds_it() {
+    let mut story = line(Conditions::HEALTHY, 0);
+    story.inject_at(&[A, B, C], Fault::DiskFull);
+    story.write_recipe_at(B, MAX_BATCH);
+    story.wait(100);
+    story.world.take_traffic(Plane::Points);
+    story.world.hand_over(copy(A), Some(copy(C)));
+    story.wait(1_000);
+    assert_eq!(story.holder(), Some(C));
+    let bytes = story.world.take_traffic(Plane::Points).bytes as usize;
+    assert!(bytes < MAX_BATCH * VALUE_BYTES, "{bytes} bytes");
+    story.end();
+}
+
+#[test]
+fn the_pieces_of_a_recipe_are_not_mixed_with_those_of_its_writers_last_life() {
+    let mut story = line(QUIET, 0);
+    story.write_recipe_at(B, MAX_BATCH);
+    story.wait(6);
+    story.restart(&[B]);
+    story.wait(2_500);
+    let second = story.write_recipe_at(B, MAX_BATCH);
+    assert!(story.time_to_save(second).is_some());
+    story.wait(500);
+    assert!(story.all_show(second));
+    story.end();
+}
+
+#[test]
+#[ignore = "a measurement, which takes minutes"]
+fn survey_of_recipes() {
+    const SEEDS: u64 = 300;
+    for (name, network) in named_networks() {
+        for points in [1, RECIPE, MAX_BATCH] {
+            let save = |seed| {
+                let mut story = line(network, seed);
+                let write = story.write_recipe_at(B, points);
+                story.time_to_save(write)
+            };
+            let mut times: Vec<_> = (0..SEEDS).filter_map(save).collect();
+            times.sort();
+            let at = |percent| times.get(times.len() * percent / 100);
+            let (saved, p50, p99) = (times.len(), at(50), at(99));
+            println!("{name}, {points} points: {saved} of {SEEDS} saved; p50 {p50:?}, p99 {p99:?}");
+        }
+    }
+}
