@@ -37,6 +37,10 @@ fn main() -> ExitCode {
         check("points-two-writes", Points { writes: 2, ..no_blackout }),
         check("points-blackout", Points { writes: 2, restarts: AtMost(1), ..POINTS }),
         check("points-four-copies", Points { copies: 4, restarts: AtMost(3), ..no_blackout }),
+        check(
+            "points-withdrawn",
+            Points { withdraws: true, proposals: 2, restarts: AtMost(2), ..POINTS },
+        ),
         check("points-five-copies", Points { copies: 5, ..no_blackout }),
         check("action-three-ballots", Actions { ballots: 3, lost_disks: Unlimited, without: None }),
     ];

@@ -10,6 +10,7 @@ const LINE: Points = Points::BASE;
 const STRICT: Points = Points { disks: Disks::Old, restart: Restart::Strict, ..LINE };
 const NO_BLACKOUT: Points = Points { blackouts: false, restarts: AtMost(2), ..LINE };
 const TWO_WRITES: Points = Points { writes: 2, proposals: 2, restarts: AtMost(1), ..NO_BLACKOUT };
+const WITHDRAWN: Points = Points { withdraws: true, proposals: 2, restarts: AtMost(1), ..LINE };
 const FOUR: Points = Points { copies: 4, ..NO_BLACKOUT };
 
 #[test]
@@ -38,6 +39,12 @@ fn five_copies_keep_a_saved_write() {
 }
 
 #[test]
+fn to_withdraw_a_failed_write_loses_none_that_is_saved() {
+    common::holds(WITHDRAWN);
+    common::holds(Points { copies: 4, blackouts: false, ..WITHDRAWN });
+}
+
+#[test]
 fn limit_a_provisional_start_is_only_as_good_as_its_disks() {
     common::breaks(Guarantee::SavedIsNeverLost, Points { disks: Disks::Old, ..NO_BLACKOUT });
 }
@@ -56,6 +63,9 @@ common::each_rule_is_needed! {
     without_merging_all_at_a_cold_start: ColdStartMergesAll keeps SavedIsNeverLost in STRICT;
     without_disks_for_a_provisional_start: ProvisionalNeedsDisks keeps SavedIsNeverLost in LINE;
     without_syncing_the_lost_mark: LostMarkIsSynced keeps SavedIsNeverLost in LINE;
+    without_witnesses_for_what_is_set_aside: SetAsideNeedsWitnesses keeps SavedIsNeverLost in LINE;
+    without_the_writer_letting_go_first: WriterLetsGoFirst keeps SavedIsNeverLost in WITHDRAWN;
+    without_being_bound_by_a_write_back: WriteBackBinds keeps SavedIsNeverLost in WITHDRAWN;
     without_write_back: WriteBack keeps SavedIsNeverLost in LINE;
     without_a_sync_before_serving: SyncBeforeServing keeps SavedIsNeverLost in NO_BLACKOUT;
 }

@@ -45,6 +45,8 @@ pub enum Event {
     AcknowledgementsDiscarded,
     /// This copy finished saving a write that had been left pending.
     WroteBack,
+    /// This copy let go of a write that had failed.
+    Withdrew,
     /// A majority is back, and this many of a survivor's writes are being saved.
     WritingAgain(usize),
     /// A point was saved elsewhere while this copy, as survivor, held an unsaved value for it.

@@ -83,6 +83,12 @@ impl Log {
         self.dirty |= self.deferred.is_some();
     }
 
+    /// Asks for an image, because something that was recorded no longer holds.
+    pub fn rewrite(&mut self) {
+        (self.dirty, self.room) = (true, None);
+        self.records.clear();
+    }
+
     /// Asks for a save, if only of the label.
     pub fn touch(&mut self) {
         self.dirty = true;

@@ -56,6 +56,11 @@ pub(crate) enum Part {
     /// A saved batch, for a copy that has not acknowledged it.
     Learn(Batch),
 
+    /// These writes of mine have failed, and I count no acknowledgement that you gave for them.
+    Withdraw(Vec<Version>),
+    /// I have heard that.
+    Withdrawn(Vec<Version>),
+
     /// Asks for a snapshot.
     Pull(Pull),
     /// The answer.
@@ -150,6 +155,8 @@ pub(crate) struct Snapshot {
     pub saved: Vec<Version>,
     /// Pending batches, and the ledger.
     pub records: Vec<Record>,
+    /// What a starting source has set aside, if the asker is starting too.
+    pub set_aside: Vec<Batch>,
 }
 
 /// A copy, at the moment of a snapshot.

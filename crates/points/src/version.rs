@@ -26,6 +26,11 @@ impl Version {
         Self { major: counter, author: copy.0, minor: boot.0 }
     }
 
+    /// The copy that took a write. An era's version names none that exists.
+    pub(crate) fn writer(self) -> CopyId {
+        CopyId(self.author)
+    }
+
     pub(crate) fn streamed(era: u64, tick: u64) -> Self {
         Self { major: era, author: 0, minor: tick }
     }

@@ -35,7 +35,7 @@ impl Points {
         }
         state.copies[copy] = Replica {
             standing: Standing::CatchingUp,
-            held: disk,
+            set_aside: disk,
             disk,
             is_marked,
             has_bad_disk: last.has_bad_disk || fate != Disks::Kept,
@@ -57,6 +57,7 @@ impl Points {
         if self.exchange(state, copy, from, seen) {
             let (source, copy) = (state.copies[from], &mut state.copies[copy]);
             (copy.held, copy.shown) = (copy.held.max(source.held), copy.shown.max(source.shown));
+            copy.set_aside = copy.set_aside.max(source.set_aside);
             let is_witness =
                 source.standing == Standing::Serving || !self.keeps(Rule::WitnessesAreServing);
             copy.round.merged.insert(from);
@@ -89,6 +90,10 @@ impl Points {
         seen.reach(WITNESSES, by_witnesses);
         seen.reach(COLD_START, is_cold_start && !by_witnesses);
         seen.reach(PROVISIONAL, !is_certain);
+        if !by_witnesses && self.keeps(Rule::SetAsideNeedsWitnesses) {
+            copy.held = copy.held.max(copy.set_aside);
+        }
+        copy.set_aside = if by_witnesses { copy.set_aside } else { Version::default() };
         copy.goal = Some((standing, copy.held));
         (copy.round.merged, copy.round.serving, copy.round.sound) = (Set::default(), 0, 0);
         copy.round.tidy();
@@ -110,6 +115,8 @@ impl Points {
             copy.disk = copy.held;
         }
         (copy.standing, copy.is_marked, copy.owed) = (standing, false, Version::default());
+        copy.set_aside = Version::default();
+        copy.is_bound = self.withdraws && copy.held > Version::default();
         copy.has_bad_disk &= standing < Standing::Serving;
         Some(())
     }

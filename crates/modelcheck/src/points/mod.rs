@@ -32,6 +32,8 @@ pub struct Points {
     pub disks: Disks,
     /// The line's setting.
     pub restart: Restart,
+    /// Whether the one write may fail and be withdrawn.
+    pub withdraws: bool,
     /// The rule to leave out.
     pub without: Option<Rule>,
 }
@@ -67,6 +69,12 @@ pub enum Rule {
     WriteBack,
     /// What was merged is synced before the mark is cleared.
     SyncBeforeServing,
+    /// What was pending on a starting copy's disk is given up only on the word of witnesses.
+    SetAsideNeedsWitnesses,
+    /// No copy lets go of a write before its writer has.
+    WriterLetsGoFirst,
+    /// A copy that has acknowledged a write-back never lets go of the write.
+    WriteBackBinds,
 }
 
 /// What can happen. Copies and writes are numbered from 0.
@@ -79,6 +87,8 @@ pub enum Step {
     Acknowledge { copy: usize, to: usize, write: usize },
     /// A proposer hears no more acknowledgements.
     Abandon { copy: usize },
+    /// A copy lets go of a write that has failed.
+    LetGo { copy: usize },
     /// A copy restarts.
     Restart { copy: usize, disk: Disks },
     /// All copies restart.
@@ -93,6 +103,7 @@ pub enum Step {
 
 const ALL_SAVED: &str = "every write is saved";
 const DISCARDED: &str = "a round's end discards an acknowledgement";
+const LET_GO: &str = "a helper lets go of a write that it had synced";
 const WITNESSES: &str = "a copy catches up from witnesses";
 const COLD_START: &str = "a copy catches up by a cold start";
 const PROVISIONAL: &str = "a copy becomes provisional";
@@ -109,6 +120,7 @@ impl Points {
         blackouts: true,
         disks: Disks::Lost,
         restart: Restart::Provisional,
+        withdraws: false,
         without: None,
     };
 
@@ -144,6 +156,7 @@ impl Specification for Points {
         }
         for copy in 0..self.copies {
             steps.extend(self.disks.cases().map(|disk| Step::Restart { copy, disk }));
+            steps.extend(self.withdraws.then_some(Step::LetGo { copy }));
             steps.extend([Step::Abandon { copy }, Step::Conclude { copy }, Step::Serve { copy }]);
         }
         steps
@@ -156,6 +169,7 @@ impl Specification for Points {
                 self.acknowledge(state, (copy, to), write, seen)?;
             }
             Step::Abandon { copy } => state.copies[copy].round.drop_proposal(),
+            Step::LetGo { copy } => self.let_go(state, copy, seen)?,
             Step::Restart { copy, disk } => self.restart(state, copy, disk)?,
             Step::Blackout => self.blackout(state)?,
             Step::Merge { copy, from } => self.merge(state, copy, from, seen)?,
@@ -174,6 +188,7 @@ impl Specification for Points {
             self.restart == Restart::Provisional && (self.copies != 4 || self.blackouts);
         milestones.extend(can_settle.then_some(PROVISIONAL));
         milestones.extend((self.disks >= Disks::Lost).then_some(RECOVERED));
+        milestones.extend(self.withdraws.then_some(LET_GO));
         milestones
     }
 

@@ -16,6 +16,9 @@ pub struct State {
     /// The writes that some copy has counted a majority for.
     pub(super) saved: Set,
     pub(super) restarts: Budget,
+    /// Whether some copy has been the writer, and whether it has withdrawn the write.
+    pub(super) has_had_writer: bool,
+    pub(super) is_withdrawn: bool,
 }
 
 /// The default is the initial value's. Writes may begin in any order, so ties break either way.
@@ -41,6 +44,12 @@ pub(super) struct Replica {
     pub shown: Version,
     /// The highest version that it has had to sync. Any more would only help.
     pub disk: Version,
+    /// What was on the disk of a starting copy, its own or another's. Witnesses make it needless.
+    pub set_aside: Version,
+    /// Whether it is the one that took the write, and has not yet given up.
+    pub is_writer: bool,
+    /// Whether anyone but the writer may rely on its holding the write.
+    pub is_bound: bool,
     /// Whether the disk says that it has lost data.
     pub is_marked: bool,
     /// Whether it has.
@@ -93,11 +102,14 @@ impl Round {
 impl State {
     pub(super) fn new(bounds: &Points) -> Self {
         assert!(bounds.copies <= COPIES && bounds.writes <= WRITES);
+        assert!(!bounds.withdraws || bounds.writes == 1, "a copy holds only its highest version");
         Self {
             copies: [Replica::default(); COPIES],
             writes: [None; WRITES],
             saved: Set::default(),
             restarts: bounds.restarts,
+            has_had_writer: !bounds.withdraws,
+            is_withdrawn: false,
         }
     }
 

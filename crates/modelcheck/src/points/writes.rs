@@ -1,7 +1,7 @@
 //! Saving and reading, and the rounds within which answers count.
 
 use super::state::{Replica, Round, Standing, State, Version};
-use super::{ALL_SAVED, DISCARDED, Points, Rule};
+use super::{ALL_SAVED, DISCARDED, LET_GO, Points, Rule};
 use crate::set::Set;
 use crate::specification::require;
 use crate::{Guarantee, Observer};
@@ -36,6 +36,12 @@ impl Points {
         seen: &mut Observer,
     ) -> Option<()> {
         let version = state.writes[write].filter(|_| !state.saved.contains(write))?;
+        if !std::mem::replace(&mut state.has_had_writer, true) {
+            state.copies[proposer].is_writer = true;
+        }
+        let is_write_back = copy != proposer && !state.copies[proposer].is_writer;
+        state.copies[copy].is_bound |=
+            self.withdraws && is_write_back && self.keeps(Rule::WriteBackBinds);
         let counts = self.exchange(state, proposer, copy, seen);
         for holder in [proposer, copy] {
             state.copies[holder].held = state.copies[holder].held.max(version);
@@ -57,6 +63,19 @@ impl Points {
         }
         let proposing = state.copies.iter().filter(|copy| copy.round.proposal.is_some());
         require(proposing.count() <= self.proposals)
+    }
+
+    /// The writer goes first. Its word may reach the others at any time after, and more than once.
+    pub(super) fn let_go(&self, state: &mut State, copy: usize, seen: &mut Observer) -> Option<()> {
+        let (copy, none) = (&mut state.copies[copy], Version::default());
+        let least = if copy.is_writer { Standing::Provisional } else { Standing::Serving };
+        require(copy.standing >= least && copy.shown == none && !copy.is_bound)?;
+        require(copy.is_writer || state.is_withdrawn || !self.keeps(Rule::WriterLetsGoFirst))?;
+        seen.reach(LET_GO, !copy.is_writer && copy.disk > none);
+        state.is_withdrawn |= copy.is_writer;
+        (copy.held, copy.disk, copy.is_writer) = (none, none, false);
+        copy.round.drop_proposal();
+        Some(())
     }
 
     /// A reader looks at every copy that would answer, after every step.

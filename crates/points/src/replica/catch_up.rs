@@ -98,6 +98,9 @@ impl Replica {
         if let Stage::Merging(survey) = self.catch_up.stage
             && let Some(basis) = self.basis(survey).filter(|basis| basis.standing() > self.standing)
         {
+            if basis != Basis::Witnesses {
+                self.take_up_set_aside();
+            }
             self.catch_up.stage = Stage::WritingBack { basis, arrivals: self.pending.arrivals };
             self.write_back_all();
         }
@@ -204,7 +207,10 @@ impl Replica {
     fn change_standing(&mut self, standing: Standing) {
         self.standing = standing;
         match standing {
-            Standing::Serving => self.catch_up.stage = Stage::Done,
+            Standing::Serving => {
+                self.catch_up.stage = Stage::Done;
+                self.discard_set_aside();
+            }
             Standing::Provisional | Standing::CatchingUp => self.begin_merging(),
         }
         self.streams.open();

@@ -82,6 +82,10 @@ impl Replica {
         self.others().any(|peer| self.is_receiving_from(peer))
     }
 
+    pub(super) fn has_large(&self, version: Version) -> bool {
+        self.pending.holds(version) || self.large.has_shown(version)
+    }
+
     /// Some of the large batches that we hold or show, which a snapshot need not bring.
     pub(super) fn large_batches(&self) -> Vec<Version> {
         let pending = self.pending.batches().filter(|batch| batch.is_large());

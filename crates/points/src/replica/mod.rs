@@ -17,6 +17,7 @@ mod streams;
 mod survivor;
 mod tickets;
 mod values;
+mod withdrawal;
 mod writes;
 
 use std::collections::VecDeque;
@@ -42,6 +43,7 @@ use self::streams::Streams;
 use self::survivor::Survivor;
 use self::tickets::Tickets;
 use self::values::Settings;
+use self::withdrawal::Withdrawals;
 use self::writes::Writes;
 use crate::ledger::Ledger;
 use crate::log::Log;
@@ -86,6 +88,7 @@ pub struct Replica {
     tickets: Tickets,
     writes: Writes,
     pending: Pending,
+    withdrawals: Withdrawals,
     latches: Latches,
     actions: Actions,
     pulls: Pulls,
@@ -137,6 +140,7 @@ impl Replica {
             tickets: Tickets::default(),
             writes: Writes::default(),
             pending: Pending::default(),
+            withdrawals: Withdrawals::default(),
             latches: Latches::default(),
             actions: Actions::default(),
             pulls: Pulls::default(),
@@ -154,6 +158,7 @@ impl Replica {
         replica.announce_loss();
         let records: Vec<_> = records.into_iter().map(|r| replica.with_room_above(r)).collect();
         replica.absorb(records);
+        replica.set_aside_recovered();
         replica
     }
 
@@ -251,6 +256,7 @@ impl Replica {
         self.log.tick();
         self.streams.congestion.note_round_trip(self.shortest_round_trip());
         self.expire_tickets();
+        self.tick_withdrawals();
         self.sweep_ledger();
         self.tick_survivor();
         self.tick_latches();
@@ -278,6 +284,8 @@ impl Replica {
             Part::Synced { round, version } => self.take_synced(from, round, version),
             Part::Saved(version) => self.show_pending(version),
             Part::Learn(batch) => self.learn(batch),
+            Part::Withdraw(versions) => self.take_withdrawal(from, versions),
+            Part::Withdrawn(versions) => self.take_withdrawn(from, &versions),
             Part::Pull(pull) => self.answer_pull(from, &pull),
             Part::Snapshot(snapshot) => self.merge(from, *snapshot),
             Part::Packet(packet) => self.take_packet(from, packet),
@@ -326,7 +334,7 @@ impl Replica {
             Part::Counter { counter, .. } => self.believes_counter(*counter),
             Part::Propose { batch, .. } | Part::Learn(batch) => self.batch_fits(batch),
             Part::Snapshot(snapshot) => {
-                snapshot.shown.iter().all(|batch| self.batch_fits(batch))
+                snapshot.shown.iter().chain(&snapshot.set_aside).all(|batch| self.batch_fits(batch))
                     && snapshot.records.iter().all(|record| self.record_fits(record))
             }
             Part::Consider { entry, .. }

@@ -35,7 +35,7 @@ const LAG_WHILE_RECEIVING: Duration = Duration::from_secs(2);
 #[derive(Clone, Debug)]
 pub(super) struct Peer {
     restarts_seen: u64,
-    heard: Option<LocalTime>,
+    pub heard: Option<LocalTime>,
     /// When it last said that it hears us.
     heard_us: Option<LocalTime>,
     /// Its newest heartbeat's reading of its clock, and when that came.

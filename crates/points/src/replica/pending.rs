@@ -2,7 +2,8 @@
 //!
 //! A client's write goes first to just enough *helpers*, and to the rest only if those are slow.
 //! The rest otherwise learn of it once it is saved, which costs them no wake-up and no sync. Any
-//! copy that holds a batch can finish saving it, and does so if the batch stays pending.
+//! copy that holds a batch can finish saving it, and does so if the batch stays pending, unless
+//! its writer [withdraws](super::withdrawal) it.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -12,12 +13,13 @@ use baton_model::{Copies, CopyId, LocalTime};
 
 use super::Replica;
 use super::large::Subject;
+use super::withdrawal::LEFT_TO_WRITER;
 use crate::log::SaveNumber;
 use crate::message::Part;
 use crate::record::Record;
 use crate::registers::Batch;
 use crate::retry::{Retry, RoundTrip};
-use crate::{Event, Ticket, Version, Written};
+use crate::{Event, Standing, Ticket, Version, Written};
 
 /// How long another copy's batch stays pending before we write it back, on top of the time for
 /// which its own copy waits for answers.
@@ -48,6 +50,9 @@ struct Held {
     ticket: Option<Ticket>,
     first_try: Option<FirstTry>,
     retry: Retry,
+    /// Until when it is left to its writer. `None` once anybody else may rely on our having it: another
+    /// proposer, one of our own earlier lives, or control.
+    revocable: Option<LocalTime>,
 }
 
 /// A client's write, until any copy has been asked twice.
@@ -77,6 +82,25 @@ impl Pending {
         self.held.values().map(|held| &held.batch)
     }
 
+    pub fn holds(&self, version: Version) -> bool {
+        self.held.contains_key(&version)
+    }
+
+    pub fn is_revocable(&self, version: Version) -> bool {
+        self.held.get(&version).is_some_and(|held| held.revocable.is_some())
+    }
+
+    pub fn make_irrevocable(&mut self, version: Version) {
+        self.held.entry(version).and_modify(|held| held.revocable = None);
+    }
+
+    /// Our own writes that have failed, and that we may withdraw.
+    pub fn failed(&self, has_failed: impl Fn(Ticket) -> bool) -> Vec<Version> {
+        let is_ours =
+            |held: &&Held| held.revocable.is_some() && held.ticket.is_some_and(&has_failed);
+        self.held.values().filter(is_ours).map(|held| held.batch.version).collect()
+    }
+
     /// Whether any of the first so many batches to arrive is still pending.
     pub fn has_any_among(&self, arrivals: u64) -> bool {
         self.held.values().any(|held| held.arrival <= arrivals)
@@ -98,23 +122,38 @@ impl Pending {
 impl Replica {
     /// Keeps a batch that may be saved, unless it adds nothing.
     pub(super) fn hold(&mut self, batch: Batch) {
-        if self.registers.cover(&batch) || self.pending.held.contains_key(&batch.version) {
+        if self.registers.cover(&batch) || self.pending.holds(batch.version) {
             return;
         }
         batch.values.iter().for_each(|&(register, _)| self.note_version(register, batch.version));
         self.log.record(Record::Pending(batch.clone()));
         self.pending.arrivals += 1;
         self.pending.weight += batch.weight();
+        // Before we are Serving, it may be one that an earlier life of ours acknowledged.
+        let is_new_to_us = self.standing == Standing::Serving || self.has_stamped(batch.version);
         let held = Held {
             arrival: self.pending.arrivals,
             save: self.log.barrier(),
             synced: None,
             ticket: None,
             first_try: None,
-            retry: Retry::after(self.now.local, WRITE_BACK_AFTER + self.round_trip.patience()),
+            retry: self.write_back_timer(),
+            revocable: is_new_to_us.then(|| self.now.local + LEFT_TO_WRITER),
             batch,
         };
         self.pending.held.insert(held.batch.version, held);
+    }
+
+    fn has_stamped(&self, version: Version) -> bool {
+        version == Version::written(version.major, self.me, self.boot)
+    }
+
+    fn write_back_timer(&self) -> Retry {
+        Retry::after(self.now.local, WRITE_BACK_AFTER + self.round_trip.patience())
+    }
+
+    pub(super) fn drop_pending(&mut self, version: Version) {
+        self.pending.weight -= self.pending.held.remove(&version).map_or(0, |h| h.batch.weight());
     }
 
     /// Begins to save a write that has just been stamped.
@@ -146,7 +185,8 @@ impl Replica {
     pub(super) fn write_back(&mut self, batch: Batch) {
         let version = batch.version;
         self.hold(batch);
-        if self.pending.held.contains_key(&version) {
+        self.pending.make_irrevocable(version);
+        if self.pending.holds(version) {
             self.propose_anew(version, |_| true);
         }
     }
@@ -226,7 +266,7 @@ impl Replica {
         version: Version,
         write_back: bool,
     ) {
-        if self.pending.held.contains_key(&version) || self.large.has_shown(version) {
+        if self.has_large(version) {
             self.acknowledge(from, round, version, write_back);
         } else if !self.is_receiving() {
             self.outbox.send(from, Part::Want(version));
@@ -234,6 +274,9 @@ impl Replica {
     }
 
     fn acknowledge(&mut self, from: CopyId, round: u64, version: Version, write_back: bool) {
+        if write_back {
+            self.pending.make_irrevocable(version);
+        }
         if write_back || self.is_caught_up() {
             // If we show it or a later value already, that may not be on our disk yet.
             self.log.hasten_deferred();
@@ -294,7 +337,7 @@ impl Replica {
     /// Takes a batch that was saved without us.
     pub(super) fn learn(&mut self, batch: Batch) {
         let version = batch.version;
-        if self.pending.held.contains_key(&version) {
+        if self.pending.holds(version) {
             self.show_pending(version);
         } else if !self.registers.cover(&batch) {
             self.show_batch(&batch);
@@ -328,10 +371,31 @@ impl Replica {
         }
     }
 
+    /// While we are out of touch we put off every write-back that we may, so that when we return the
+    /// writer has a moment in which to withdraw it.
+    pub(super) fn put_off_write_backs(&mut self) {
+        let (timer, until) = (self.write_back_timer(), self.now.local + LEFT_TO_WRITER);
+        let others = self.pending.held.values_mut().filter(|held| held.ticket.is_none());
+        for held in others.filter(|held| held.revocable.is_some()) {
+            (held.retry, held.revocable, held.synced) = (timer, Some(until), None);
+        }
+    }
+
+    /// A write-back makes a batch irrevocable at whoever takes it, so its writer comes first.
+    fn is_write_back_early(&self, version: Version) -> bool {
+        let Held { revocable: Some(until), ticket: None, .. } = self.pending.held[&version] else {
+            return false;
+        };
+        self.is_left_to_writer(version, until)
+    }
+
     pub(super) fn retry_proposals(&mut self) {
         self.drop_covered();
         let grace = self.streams.congestion.grace();
         for version in self.pending.versions_where(|held| held.retry.fire(self.now.local, grace)) {
+            if self.is_write_back_early(version) {
+                continue;
+            }
             match &mut self.pending.get_mut(version).first_try {
                 Some(FirstTry { helpers, has_asked_the_rest: asked @ false, .. }) => {
                     *asked = true;

@@ -158,6 +158,10 @@ impl Replica {
     pub(super) fn merge(&mut self, from: CopyId, snapshot: Snapshot) {
         let is_answered = |transfer: &mut Transfer| transfer.pull.number == snapshot.source.pull;
         let Some(transfer) = self.peers[from.index()].transfer.take_if(is_answered) else { return };
+        if !transfer.pull.has.iter().all(|&version| self.has_large(version)) {
+            // The snapshot leaves out a batch that we have let go since we asked.
+            return self.pull(from, transfer.pull.scope.min(Scope::Pending));
+        }
         let source = self.absorb_snapshot(snapshot);
         self.remember(&source.label.remembered);
         let peer = &mut self.peers[from.index()];

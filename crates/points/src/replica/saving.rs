@@ -74,6 +74,7 @@ impl Replica {
         }
         let image = self.log.wants_image().then(|| {
             let mut records = self.records(Cursor::default(), Scope::All { open_since: 0 });
+            records.extend(self.withdrawals.set_aside().cloned().map(Record::Pending));
             records.extend(self.survivor.batches().cloned().map(Record::Unsaved));
             records
         });

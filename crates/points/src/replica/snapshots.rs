@@ -50,12 +50,15 @@ impl Replica {
         }
         let saved = pull.has.iter().copied().filter(|has| shown.remove(has).is_some()).collect();
         let shown = shown.into_iter().map(|(version, values)| Batch { version, values }).collect();
-        Snapshot { source, shown, saved, records }
+        let is_starting = matches!(pull.scope, Scope::All { .. });
+        let set_aside = self.withdrawals.set_aside().filter(|_| is_starting).cloned().collect();
+        Snapshot { source, shown, saved, records, set_aside }
     }
 
     /// Takes all of a snapshot at once, so that no reader sees a part of a batch.
     pub(super) fn absorb_snapshot(&mut self, snapshot: Snapshot) -> Source {
-        let Snapshot { source, shown, saved, records } = snapshot;
+        let Snapshot { source, shown, saved, records, set_aside } = snapshot;
+        set_aside.into_iter().for_each(|batch| self.set_aside(batch));
         // Its source showed each batch whole, or later values, so now we do too.
         shown.iter().for_each(|batch| self.large.note_shown(batch));
         let shown = shown.into_iter().flat_map(|Batch { version, values }| {

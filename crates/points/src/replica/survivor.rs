@@ -90,6 +90,7 @@ impl Replica {
         self.survivor.token = Some(Token { reseed });
         self.order_after_token_of(epoch);
         // Nobody can tell us whether these were saved, so they are the best that we have.
+        self.take_up_set_aside();
         let pending: Vec<_> = self.pending.batches().cloned().collect();
         pending.into_iter().for_each(|batch| self.show_unsaved(batch, true));
     }

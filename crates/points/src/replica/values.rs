@@ -60,6 +60,7 @@ impl Replica {
 
     /// Lets control use a value that may not be saved yet, unless it has had a later one.
     pub(super) fn set_early(&mut self, register: Register, version: Version, value: f64) {
+        self.pending.make_irrevocable(version);
         let shown = self.registers.get(register).0;
         let told = self.settings.ahead.get(&register).copied().unwrap_or(shown);
         if let Some(point) = self.registers.point_of(register).filter(|_| version > told) {

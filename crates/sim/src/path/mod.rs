@@ -66,6 +66,7 @@ paths! {
     WrittenAgain: "a survivor's writes go to a majority",
     WriteConflict: "a survivor's write meets a majority's",
     WroteBack: "a pending write is saved by another copy",
+    Withdrew: "a copy lets go of a write that failed",
     AcknowledgementsDiscarded: "a restart voids acknowledgements",
     DiskFoundEmpty: "a copy finds its disk empty",
     DiskFoundCorrupt: "a copy finds its disk corrupt",

@@ -99,6 +99,7 @@ impl Path {
             PointEvent::CaughtUp(Basis::Reseed) => Self::Reseeded,
             PointEvent::AcknowledgementsDiscarded => Self::AcknowledgementsDiscarded,
             PointEvent::WroteBack => Self::WroteBack,
+            PointEvent::Withdrew => Self::Withdrew,
             PointEvent::WritingAgain(_) => Self::WrittenAgain,
             PointEvent::Conflict { .. } => Self::WriteConflict,
             _ => return None,

@@ -42,6 +42,6 @@ pub fn report_points(event: &points::Event, line: &Line, metrics: &Metrics) {
         }
         SaveRefused(why) => warn!("a value that control wanted saved was not: {why}"),
         Misfit(_) => drop(metrics.misfits.inc()),
-        AcknowledgementsDiscarded | WroteBack => {}
+        AcknowledgementsDiscarded | WroteBack | Withdrew => {}
     }
 }

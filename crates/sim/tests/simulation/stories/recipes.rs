@@ -65,12 +65,12 @@ fn a_recipe_is_saved_on_every_named_network_and_goes_to_each_copy_about_once() {
     for ((name, network), seed) in named_networks().into_iter().cycle().zip(0..48) {
         let mut story = line(network, seed);
         story.wait(3_000);
-        let usual = story.world.take_traffic(Plane::Points).bytes as usize;
+        let usual = story.world.take_traffic(Plane::Points).bytes;
         let write = story.write_recipe_at(B, RECIPE);
         let took = story.time_to_save(write).unwrap_or_else(|| panic!("{name}, seed {seed}"));
         story.world.run_for(ms(3_000) - took);
         assert!(story.all_show(write), "{name}, seed {seed}");
-        let extra = story.world.take_traffic(Plane::Points).bytes as usize - usual;
+        let extra = story.world.take_traffic(Plane::Points).bytes - usual;
         let each = extra / (story.copies().len() - 1);
         assert!(each < 2 * RECIPE * VALUE_BYTES, "{name}, seed {seed}: {each} bytes for each copy");
         story.end();
@@ -122,7 +122,7 @@ fn a_pending_recipe_is_not_sent_again_to_a_copy_that_holds_it() {
     story.world.hand_over(copy(A), Some(copy(C)));
     story.wait(1_000);
     assert_eq!(story.holder(), Some(C));
-    let bytes = story.world.take_traffic(Plane::Points).bytes as usize;
+    let bytes = story.world.take_traffic(Plane::Points).bytes;
     assert!(bytes < MAX_BATCH * VALUE_BYTES, "{bytes} bytes");
     story.end();
 }

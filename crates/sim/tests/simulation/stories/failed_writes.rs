@@ -1,0 +1,178 @@
+//! A write whose client was told that it failed does not take effect long afterwards.
+
+use baton_points::Error;
+use baton_sim::{Answer, CallId};
+
+use super::*;
+
+const LONG: u64 = 60_000;
+
+fn line_of(copies: u8) -> Story {
+    let mut story = Story::steady(Setup { copies, ..Setup::default() }, 0);
+    story.plane = Some(Plane::Points);
+    story
+}
+
+impl Story {
+    /// Begins a write at B, and stops when B has stamped it and not yet told anybody.
+    fn stamp_write_at_b(&mut self) -> CallId {
+        let write = self.write_at(B);
+        assert_eq!(self.until(Path::PointSaveBegun), B);
+        write
+    }
+
+    #[track_caller]
+    fn await_failure(&mut self, write: CallId) {
+        let failed = Some(Answer::Failed(Error::NoMajority));
+        assert!((0..2_000).any(|_| {
+            self.wait(1);
+            self.world.answer(write) == failed
+        }));
+    }
+
+    fn pending_at(&mut self, node: NodeId) -> usize {
+        self.world.status(copy(node)).expect("it runs").pending
+    }
+
+    /// Ends the story, in which every copy and the valve must have come to this value.
+    #[track_caller]
+    fn end_with_station_at(mut self, value: f64) {
+        self.wait(8_000);
+        for node in self.copies() {
+            assert_eq!((self.shown_at(node), self.pending_at(node)), (Some(value), 0), "{node:?}");
+        }
+        assert_eq!(self.world.last_accepted(GatewayId(0)).unwrap().station, value);
+        self.end();
+    }
+}
+
+#[test]
+fn a_failed_write_stays_failed_when_its_copy_is_reconnected() {
+    let mut story = line_of(3);
+    let write = story.stamp_write_at_b();
+    let cut = story.part(&[B], &[A, C]);
+    story.await_failure(write);
+    story.wait(LONG);
+    story.heal(cut);
+    story.end_with_station_at(0.0);
+}
+
+#[test]
+fn a_failed_write_stays_failed_when_its_copy_is_killed_at_once_and_restarts_later() {
+    let mut story = line_of(3);
+    let write = story.stamp_write_at_b();
+    let cut = story.part(&[B], &[A, C]);
+    story.await_failure(write);
+    let down = story.inject(Fault::PowerCut(B));
+    story.heal(cut);
+    story.wait(LONG);
+    story.heal(down);
+    story.end_with_station_at(0.0);
+}
+
+#[test]
+fn a_failed_write_stays_failed_when_its_copy_restarts_while_another_is_away() {
+    let mut story = line_of(3);
+    let write = story.stamp_write_at_b();
+    let cut = story.part(&[B], &[A, C]);
+    story.await_failure(write);
+    story.wait(20);
+    let down = story.inject(Fault::PowerCut(B));
+    story.heal(cut);
+    story.wait(LONG);
+    let away = story.inject(Fault::PowerCut(C));
+    story.heal(down);
+    story.wait(8_000);
+    story.heal(away);
+    story.end_with_station_at(0.0);
+}
+
+#[test]
+fn a_write_that_was_never_answered_does_not_come_back_with_its_copy() {
+    let mut story = line_of(3);
+    story.stamp_write_at_b();
+    let cut = story.part(&[B], &[A, C]);
+    story.wait(500);
+    let down = story.inject(Fault::Kill(B));
+    story.heal(cut);
+    story.wait(LONG);
+    story.heal(down);
+    story.end_with_station_at(0.0);
+}
+
+/// Of five copies, B and C hold B's write, and are cut off from the rest.
+fn with_a_write_at_a_minority() -> (Story, CallId, Vec<FaultId>) {
+    let mut story = line_of(5);
+    let write = story.stamp_write_at_b();
+    let cut = story.part(&[B, C], &[A, D, E]);
+    story.wait(200);
+    assert_eq!(story.pending_at(C), 1);
+    (story, write, cut)
+}
+
+#[test]
+fn a_write_that_failed_on_the_smaller_side_of_a_partition_stays_failed() {
+    let (mut story, write, cut) = with_a_write_at_a_minority();
+    story.await_failure(write);
+    story.wait(LONG);
+    story.heal(cut);
+    story.end_with_station_at(0.0);
+}
+
+#[test]
+fn a_helper_that_was_away_when_the_write_failed_is_told_before_it_spreads_it() {
+    let (mut story, write, cut) = with_a_write_at_a_minority();
+    let apart = story.part(&[B], &[C]);
+    story.await_failure(write);
+    story.wait(LONG);
+    story.heal([cut, apart].concat());
+    story.end_with_station_at(0.0);
+}
+
+#[test]
+fn two_copies_that_return_together_with_a_failed_write_do_not_bring_it_back() {
+    let (mut story, _, cut) = with_a_write_at_a_minority();
+    let down = story.inject_at(&[B, C], Fault::PowerCut);
+    story.heal(cut);
+    story.wait(LONG);
+    story.heal(down);
+    story.end_with_station_at(0.0);
+}
+
+/// B's acknowledgement and C's own disk are C's majority. If B then let go, one lost disk would do.
+#[test]
+fn a_write_that_another_copy_has_counted_on_is_not_withdrawn() {
+    let mut story = line_of(3);
+    story.part(&[A], &[B]);
+    let a_from_c = story.part(&[A], &[C]);
+    let write = story.stamp_write_at_b();
+    let deaf = story.cut(&[C], &[B]);
+    story.wait(20);
+    let mute = story.cut(&[B], &[C]);
+    story.wait(300);
+    story.heal(deaf);
+    story.wait(500);
+    story.heal([mute, a_from_c].concat());
+    story.wait(3_000);
+    assert_eq!(story.shown_at(C), Some(write.value()));
+    story.end();
+}
+
+/// No design can do better. Had C's acknowledgement reached B, the client would have been told "saved",
+/// and A and C would have seen exactly the same.
+#[test]
+fn limit_a_failed_write_that_may_have_been_saved_takes_effect_when_a_majority_is_next_together() {
+    let mut story = line_of(3);
+    let a_from_the_rest = story.part(&[A], &[B, C]);
+    let write = story.stamp_write_at_b();
+    let deaf = story.cut(&[C], &[B]);
+    story.wait(20);
+    let mute = story.cut(&[B], &[C]);
+    story.await_failure(write);
+    let down = story.inject(Fault::PowerCut(B));
+    story.wait(LONG);
+    story.heal([a_from_the_rest, deaf, mute].concat());
+    story.wait(3_000);
+    story.heal(down);
+    story.end_with_station_at(write.value());
+}
