@@ -55,6 +55,9 @@ pub enum LogEvent {
         /// Its number, in one series with the cycles', if the log gives it.
         #[serde(default)]
         cycle: Option<u64>,
+        /// Where it kept them, if the log says.
+        #[serde(default)]
+        values: Vec<f32>,
     },
     /// It accepted a one-shot action.
     Action {

@@ -75,7 +75,8 @@ impl Story {
     /// A command that computes nothing, every 100 ms at every gateway.
     pub fn hold(&mut self, holder: &str, epoch: u64, span: Range<u64>) -> &mut Self {
         for ms in span.step_by(100) {
-            let hold = LogEvent::Hold { epoch, holder: holder.into(), cycle: Some(ms) };
+            let hold =
+                LogEvent::Hold { epoch, holder: holder.into(), cycle: Some(ms), values: vec![] };
             GATEWAYS.iter().for_each(|gateway| _ = self.log(gateway, ms, hold.clone()));
         }
         self

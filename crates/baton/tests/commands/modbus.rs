@@ -89,7 +89,9 @@ fn a_loop_closes_through_a_real_device_and_survives_its_holder() {
     assert!(writes(&device, "pump").iter().all(|is_on| is_on == true));
     assert_ne!(plant.commands("g1").last().unwrap().1, holder);
     let mut accepted = plant.log("g1").into_iter().filter_map(|event| match event {
-        LogEvent::Cycle { values, .. } => Some(f64::from(values[0])),
+        LogEvent::Cycle { values, .. } | LogEvent::Hold { values, .. } => {
+            Some(f64::from(values[0]))
+        }
         _ => None,
     });
     for value in written {

@@ -145,6 +145,7 @@ enum Entry<'a> {
         holder: &'a str,
         cycle: u64,
         input_age_ms: f64,
+        values: &'a [f32],
     },
     Action {
         epoch: Epoch,
@@ -197,9 +198,13 @@ impl<'a> Entry<'a> {
                 let (holder, input_age_ms) = (owner(epoch), ms(input_age));
                 Self::Cycle { epoch, holder, cycle, revision: REVISION, input_age_ms, values }
             }
-            Record::Hold { epoch, cycle, input_age } => {
-                Self::Hold { epoch, holder: owner(epoch), cycle, input_age_ms: ms(input_age) }
-            }
+            Record::Hold { epoch, cycle, input_age, ref values } => Self::Hold {
+                epoch,
+                holder: owner(epoch),
+                cycle,
+                input_age_ms: ms(input_age),
+                values,
+            },
             Record::Action { epoch, ref action } => Self::Action {
                 epoch,
                 holder: owner(epoch),
@@ -266,7 +271,8 @@ mod tests {
         let (dir, line) = (tempfile::tempdir().unwrap(), Arc::new(baton_model::example(3)));
         let mut log =
             Log::start(dir.path().into(), line.clone(), GatewayId(0), BootId(1), &[]).unwrap();
-        let hold = Record::Hold { epoch: Epoch(9), cycle: 1, input_age: Duration::ZERO };
+        let hold =
+            Record::Hold { epoch: Epoch(9), cycle: 1, input_age: Duration::ZERO, values: vec![] };
         log.write(host_time(), &hold).unwrap();
 
         let logged = &files(&dir)[0][1];

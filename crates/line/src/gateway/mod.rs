@@ -211,7 +211,8 @@ impl Gateway {
                 let is_current = self.outdated.is_none_or(|scan| scan.precedes(warrant.scan));
                 let cycle = warrant.cycle;
                 let Some(outputs) = outputs.filter(|_| is_current) else {
-                    return self.log_and_move(Record::Hold { epoch, cycle, input_age });
+                    let values = self.actuators.outputs();
+                    return self.log_and_move(Record::Hold { epoch, cycle, input_age, values });
                 };
                 self.chronicler.obeyed(now.local, epoch, cause);
                 let moves = self.actuators.command(now.local, outputs);

@@ -13,7 +13,7 @@ pub enum Record {
     /// An accepted command that was computed from a scan, with the outputs that it led to.
     Cycle { epoch: Epoch, cycle: u64, input_age: Duration, values: Vec<f32> },
     /// An accepted command that only kept the outputs where they were. It ends no gap.
-    Hold { epoch: Epoch, cycle: u64, input_age: Duration },
+    Hold { epoch: Epoch, cycle: u64, input_age: Duration, values: Vec<f32> },
     /// An accepted one-shot action.
     Action { epoch: Epoch, action: Action },
     /// The end of an action, early or not.

@@ -26,10 +26,11 @@ impl Judge {
                 input_age_ms: input_age.as_secs_f64() * 1e3,
                 values,
             },
-            Record::Hold { epoch, cycle, .. } => LogEvent::Hold {
+            Record::Hold { epoch, cycle, values, .. } => LogEvent::Hold {
                 epoch: epoch.0,
                 holder: self.name(epoch.owner()),
                 cycle: Some(cycle),
+                values,
             },
             Record::Action { epoch, action: Action { id, actuator, value, duration, .. } } => {
                 LogEvent::Action {
