@@ -9,6 +9,10 @@ The baseline, against which later figures are compared, is commit `c32ab63`. Thr
 | 1 line | 1,302 to 1,402 (three kills) | 0.12 to 0.13 | 22 to 23 | 2.5 to 2.6 |
 | 60 lines | median 1,402, p99 1,505, worst 1,602 (540 failures) | 8.2 to 9.6 | 1,054 | 3.9 to 24 |
 
+The second round of work starts from commit `2895020`, the first whose gaps count only computed commands and whose load has a recipe.
+On 60 lines and a healthy network its gap has a median of 200 ms and a p99 of 201 to 208, at 5.6 to 7.8 cores and 1,109 to 1,118 MiB.
+Gaps in entries from before it are [too short](commands-that-computed-nothing.md).
+
 ## Who may drive
 
 - [Timing a lease under drift and pauses](lease-timing.md): whose clock, which margin, and when to renew.
@@ -64,6 +68,7 @@ The baseline, against which later figures are compared, is commit `c32ab63`. Thr
 ## Checking it
 
 - [What records can prove](what-records-can-prove.md), and what they cannot: leases that nobody sees, and a promise that is mostly conditions.
+- [Commands that computed nothing](commands-that-computed-nothing.md): why five checks passed a lost cycle, the gap counted again, and a thousand takeovers beside a twin.
 - [Injecting faults from outside](injecting-faults-from-outside.md): routing rules, a relay and a preloaded library, with no root and no other program.
 - [Measuring from outside](measuring-from-outside.md): a thousand failures in three minutes, a bump with no twin run, and four wrong guesses at a collapse.
 - [The outside check on several machines](the-outside-check-on-several-machines.md): exact times from a rough list of outages, and exceptions that are counted.
