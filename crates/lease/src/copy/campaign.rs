@@ -18,6 +18,8 @@ pub(super) struct Campaign {
     attempt: Stamp,
     began: LocalTime,
     grievance: Grievance,
+    /// The gateways that we heard at our last step.
+    reach: Gateways,
     accused_still_drives: bool,
     /// Whether our points have long been out of touch with a majority.
     pub is_out_of_touch: bool,
@@ -58,6 +60,7 @@ impl Campaign {
             attempt: out.stamp(now),
             began: now,
             grievance,
+            reach: Gateways::default(),
             accused_still_drives: false,
             is_out_of_touch: false,
             bound,
@@ -119,6 +122,7 @@ impl Campaign {
         rng: &mut fastrand::Rng,
         out: &mut Outbox,
     ) -> Progress {
+        self.ask_afresh_if_we_offer_less(now, watch, out);
         if let Some(next) = self.next_phase(now, watch, out) {
             (self.phase, self.phase_began, self.next_retry) = (next, now, now);
         }
@@ -144,6 +148,19 @@ impl Campaign {
         }
         self.ask_if_due(now, needed_for, watch, out);
         Progress::Running(self)
+    }
+
+    /// We were backed for reaching more gateways than the accused serves. If we have since lost all
+    /// that it does serve, we would only trade one dark gateway for another, after waiting out a lease.
+    fn ask_afresh_if_we_offer_less(&mut self, now: LocalTime, watch: &Watch, out: &Outbox) {
+        let (reach, forsaken) = (watch.reach(now), self.grievance.forsaken);
+        let before = std::mem::replace(&mut self.reach, reach);
+        if let Phase::Canvassing { backers, .. } = &mut self.phase
+            && !before.without(reach).is_empty()
+            && reach.without(forsaken).is_empty()
+        {
+            (*backers, self.attempt, self.next_retry) = (Copies::default(), out.stamp(now), now);
+        }
     }
 
     fn is_hopeless(&self, now: LocalTime, watch: &Watch, out: &Outbox) -> bool {

@@ -128,7 +128,8 @@ fn a_copy_that_reaches_more_gateways_takes_the_line_and_keeps_it() {
 }
 
 #[test]
-fn that_copy_has_the_line_in_time_even_if_jitter_lets_one_that_reaches_fewer_go_first() {
+fn a_copy_that_was_backed_for_a_gateway_that_it_has_since_lost_does_not_go_first() {
+    // In lockstep it never does. With jitter it may ask just before it stops counting that gateway.
     for phase in (0..300).step_by(10) {
         let mut story = Story::of(3, Fence);
         story.inject(Fault::Network(Conditions { latency: ms(1), ..Conditions::HEALTHY }));
@@ -137,6 +138,7 @@ fn that_copy_has_the_line_in_time_even_if_jitter_lets_one_that_reaches_fewer_go_
         story.part(&[B], &[G1]);
         story.wait(4_000);
         assert!(story.holder() == Some(C) && story.gap() < ms(2_000), "phase {phase}");
+        assert!(story.takeover_gap(&[G1]) < ms(200), "phase {phase}");
         story.end();
     }
 }

@@ -6,7 +6,7 @@ use baton_line::Record;
 use super::*;
 
 /// A successor still waits for its points before it computes, and so loses a cycle. With this off,
-/// the six stories that ask for [`Story::takeover_gap`] fail with gaps of 200 ms. It must go.
+/// the stories that ask for [`Story::takeover_gap`] fail with gaps of 200 ms. It must go.
 const A_HOLD_ENDS_A_TAKEOVERS_GAP: bool = true;
 
 impl Story {
