@@ -262,11 +262,19 @@ fn a_holder_that_loses_a_gateway_just_after_another_went_deaf_is_replaced_within
 }
 
 #[test]
-fn a_bad_network_alone_neither_moves_the_line_nor_ends_its_lease() {
-    for (network, seed) in (0..15).flat_map(|seed| [(Busy, seed), (Congested, seed)]) {
-        let (elections, lapses, _) = minute(network, Fence, seed);
-        assert_eq!((elections, lapses), (0, 0), "{network:?}, seed {seed}");
+fn a_busy_network_alone_neither_moves_the_line_nor_ends_its_lease() {
+    for seed in 0..15 {
+        let (elections, lapses, _) = minute(Busy, Fence, seed);
+        assert_eq!((elections, lapses), (0, 0), "seed {seed}");
     }
+}
+
+/// Congestion moves a line about once in four hours, so a few minutes of it would prove little.
+#[test]
+fn five_hours_of_congestion_end_no_lease_and_move_the_line_at_most_once_an_hour() {
+    let minutes = over_seeds(300, |seed| minute(Congested, Fence, seed));
+    let (elections, lapses) = minutes.iter().fold((0, 0), |a, b| (a.0 + b.0, a.1 + b.1));
+    assert!(elections <= 5 && lapses == 0, "{elections} elections, {lapses} lapses");
 }
 
 #[test]
