@@ -39,7 +39,7 @@ fn hazard(name: &str) -> Result<Hazard, &'static str> {
 
 fn main() -> ExitCode {
     let args = Args::parse();
-    let hazards = args.hazards.as_deref().unwrap_or(Hazard::ENABLED);
+    let hazards = args.hazards.as_deref().unwrap_or(Hazard::ALL);
     let is_clean = if let Some(seed) = args.replay {
         let verdict =
             run(seed, hazards, if args.messages { Detail::Messages } else { Detail::Story });

@@ -34,9 +34,6 @@ impl Hazard {
     pub const ALL: &[Self] =
         &[Self::Noise, Self::NamedNetworks, Self::Flapping, Self::LargeBatches];
 
-    /// Those that seeds have unless they are told otherwise.
-    pub const ENABLED: &[Self] = Self::ALL;
-
     /// In one of how many seeds it appears.
     fn rarity(self) -> u32 {
         match self {

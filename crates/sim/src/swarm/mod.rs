@@ -21,10 +21,17 @@ use self::hazards::Hazards;
 use self::nemesis::Nemesis;
 use crate::{Detail, Setup, Verdict, World, ms};
 
+/// Checking every point after every step doubles a seed's time, so only one in this many does.
+const SCRUTINY_RARITY: u64 = 4;
+/// And only if it has no more recipe points than this behind each gateway.
+const SHORT_RECIPE: u32 = 6;
+
 /// Runs one seed. The same seed and the same code always give the same run.
 pub fn run(seed: u64, hazards: &[Hazard], detail: Detail) -> Verdict {
     let (mut dice, mut hazards) = (Dice::new(seed), Hazards::draw(seed, hazards));
-    let mut world = World::new(hazards.amend(draw_setup(&mut dice)), dice.seed(), detail);
+    let setup = hazards.amend(draw_setup(&mut dice));
+    let scrutinises = seed.is_multiple_of(SCRUTINY_RARITY) && setup.recipe_points <= SHORT_RECIPE;
+    let mut world = World::new(Setup { scrutinises, ..setup }, dice.seed(), detail);
     let ending = catch_unwind(AssertUnwindSafe(|| {
         let mut nemesis = Nemesis::new(&mut world, dice.fork());
         storm(&mut world, &mut nemesis, &mut hazards, &mut dice);
@@ -51,7 +58,7 @@ fn draw_setup(dice: &mut Dice) -> Setup {
         takeover: dice.pick(&[Takeover::Fence, Takeover::Wait]),
         restart: dice.pick(&[Restart::Provisional, Restart::Provisional, Restart::Strict]),
         catch_up_rate: dice.one_in(3).then(|| dice.pick(&rates)),
-        recipe_points: if is_large { 600 } else { dice.pick(&[2, 3, 6]) },
+        recipe_points: if is_large { 600 } else { dice.pick(&[2, 3, SHORT_RECIPE]) },
         sync_time: ms(dice.pick(&[1, 5, 40])),
         encodes: dice.one_in(8),
         ..Setup::default()

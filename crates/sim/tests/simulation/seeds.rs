@@ -9,7 +9,7 @@ fn run_all(seeds: impl Iterator<Item = u64> + Send + 'static, hazards: &[Hazard]
 
 #[test]
 fn a_fixed_set_of_seeds_breaks_no_promise_and_reaches_every_path() {
-    let summary = run_all(0..2_000, Hazard::ENABLED);
+    let summary = run_all(0..2_000, Hazard::ALL);
     assert_eq!(summary.reached.missed(), [], "{summary}");
     assert!(summary.promises.values().all(|&(checked, _)| checked > 0), "{summary}");
 }
@@ -20,7 +20,7 @@ fn every_seed_that_ever_failed_passes() {
     let numbers = lines.flat_map(|line| line.split('#').next().unwrap().split_whitespace());
     let seeds: Vec<u64> = numbers.map(|number| number.parse().unwrap()).collect();
     // Most of them failed before there were hazards.
-    for hazards in [&[], Hazard::ENABLED] {
+    for hazards in [&[], Hazard::ALL] {
         assert!(run_all(seeds.clone().into_iter(), hazards).runs > 0);
     }
 }
