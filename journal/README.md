@@ -74,6 +74,7 @@ Gaps in entries from before it are [too short](commands-that-computed-nothing.md
 - [The outside check on several machines](the-outside-check-on-several-machines.md): exact times from a rough list of outages, and exceptions that are counted.
 - [Model checking, and a hostile reading](model-check.md): where the guarantees end, three rules wrongly thought needed, and the bugs that only reading found.
 - [Bugs found by simulation](bugs-found-by-simulation.md): seventeen, most in the time a takeover takes, and two places where the promises end.
+- [One simulator](one-simulator.md): two harnesses that faked a plane, what they had hidden, and where each of their tests went.
 - [What the drills found](what-the-drills-found.md): a congestion collapse, a reseed that never ended, and three missing rules that the first drills did not notice.
 - [Late reviews](late-reviews.md): a second reader for the last protocol changes, the four bugs found, and verdicts on tests that were changed after failing.
 - [Reading the product as a newcomer](reading-the-product.md): a dose that outlived a crash, found where one thing was worked out twice; and what was left alone.
