@@ -6,6 +6,7 @@ use baton_audit::Status;
 
 use super::options::{Case, typed};
 use super::report::{CaseReport, Pressed, Report, Writes};
+use crate::faults::Traffic;
 use crate::machine::CROWDED_PERCENT;
 use crate::statistics::Distribution;
 
@@ -29,6 +30,13 @@ impl fmt::Display for Report {
             writeln!(
                 f,
                 "output gap of {count} failures: p50 {p50:.1} p99 {p99:.1} max {max:.1} ms"
+            )?;
+        }
+        if let Some(Traffic { seconds, datagrams, relay_late_ms, .. }) = self.traffic {
+            let rate = datagrams as f64 / seconds;
+            writeln!(
+                f,
+                "the network's relay: {rate:.0} datagrams/s, at worst {relay_late_ms} ms late"
             )?;
         }
         let crowded = self.cases.iter().filter(|case| case.machine_idle_percent < CROWDED_PERCENT);
