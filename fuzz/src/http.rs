@@ -16,6 +16,7 @@ use baton_daemon::{NodeOptions, provision};
 use baton_model::{Line, NodeId};
 use clap::{Args, Command, FromArgMatches};
 use nix::poll::{PollFd, PollFlags, poll};
+use nix::sys::signal::{SigSet, Signal};
 use nix::sys::socket::{setsockopt, sockopt};
 use tempfile::TempDir;
 
@@ -80,6 +81,8 @@ fn split<'a>(bytes: &'a [u8], mark: &[u8; 2]) -> Option<(&'a [u8], &'a [u8])> {
 
 /// The example's line, on loopback addresses of this process's own.
 fn start_line() -> (SocketAddr, TempDir) {
+    // Rust sees to this only in a program whose `main` is its own.
+    SigSet::from(Signal::SIGPIPE).thread_block().unwrap();
     let [.., high, low] = std::process::id().to_be_bytes();
     let block = format!("127.{}.{low}.", high | 0x80);
     let copy = |(name, host)| format!("[[copy]]\nname = '{name}'\naddress = '{block}{host}'\n");
