@@ -1,7 +1,7 @@
 // Signs in, shows the page that the address names, and redraws it when there is news.
 
 import { draw } from "./dom.js";
-import { hasToken, signIn } from "./model/api.js";
+import { hasToken, signInWithCode } from "./model/api.js";
 import { openPlant } from "./model/plant.js";
 import { announce, news, sleep } from "./model/tasks.js";
 import { alarmsPage } from "./views/alarms.js";
@@ -53,23 +53,28 @@ function show(plant) {
   announce();
 }
 
-function takeTokenFromAddress() {
-  const token = new URLSearchParams(location.hash.slice(1)).get("token");
-  if (token) signIn(token);
-  return token;
-}
+const codeInAddress = () => new URLSearchParams(location.hash.slice(1)).get("code");
 
 async function connect() {
+  let refusal = null;
+  const code = codeInAddress();
+  if (code) {
+    history.replaceState(null, "", "/");
+    await signInWithCode(code).catch((error) => (refusal = error.message));
+  }
   while (hasToken()) {
     try {
       return await openPlant();
     } catch (error) {
-      if (error.status === 401) break;
+      if (error.status === 401) {
+        refusal = error.message.includes("expired") ? error.message : "that token is not accepted";
+        break;
+      }
       view = () => notice(`No copy answers: ${error.message}. Still trying…`);
       await sleep(1000);
     }
   }
-  view = () => signInForm(hasToken());
+  view = () => signInForm(refusal);
 }
 
 async function keepFiles() {
@@ -81,10 +86,9 @@ async function keepFiles() {
 
 news.addEventListener("change", redraw);
 setInterval(redraw, REDRAW_EVERY_MS);
-takeTokenFromAddress();
 // Some browsers allow no worker, and then only a reload needs the copy that served the page.
 keepFiles().catch(() => {});
 const plant = await connect();
-addEventListener("hashchange", () => (takeTokenFromAddress() ? location.reload() : plant && show(plant)));
+addEventListener("hashchange", () => (codeInAddress() ? location.reload() : plant && show(plant)));
 if (plant?.lines.length === 1 && !location.hash) history.replaceState(null, "", link(plant.lines[0].name));
 if (plant) show(plant);

@@ -61,6 +61,9 @@ Gaps in entries from before it are [too short](commands-that-computed-nothing.md
 - [Running a plant from one command](running-a-plant-from-one-command.md): no stray processes, no blind writes, shares without disks, and when to ask for a token.
 - [A console with no server of its own](a-console-with-no-server.md): a collapse at 600 lines, a stream that queues nothing, and a ramp that takeovers set back.
 - [Guarding the doors](guarding-the-doors.md): new keys without a restart, a flood that took a line, one that kept operators out, and what fuzzing a live line found.
+- [A share for each token](a-share-for-each-token.md): why charging afterwards fails, and an answer that is memory until it has left.
+- [Signing in without a token in the address](signing-in.md): a one-time code among copies that share nothing, and an authority that can vouch for nobody else.
+- [Numbers that only rise](numbers-that-only-rise.md): why no fixed limit saves a line from one message with the highest version.
 - [A whole line over Modbus](a-whole-line-over-modbus.md): how the benchmark got devices, and what they, TLS, scraping and consoles cost.
 - [Doors for SCADA and historians](doors-for-scada.md): a shut door that cost 1.7 MB in every process, a panic that stops only its door, and seven things that the OPC UA library did not do.
 - [What a watchdog should watch](what-a-watchdog-should-watch.md): never restart a node for what a restart cannot mend, and testing units where systemd does not run.

@@ -270,3 +270,16 @@ tests:
             exp_annotations:
               summary: "A device behind g1 of l is silent, or refuses requests"
               remedy: "`baton status` names it. Its actuators may not be where control wants them."
+
+  - interval: 30s
+    input_series:
+      - {series: 'baton_certificate_expiry_seconds{line="l",copy="a"}', values: 7776600x50}
+    alert_rule_test:
+      - {alertname: BatonCertificateExpiring, eval_time: 5m}
+      - alertname: BatonCertificateExpiring
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: warning, line: l}
+            exp_annotations:
+              summary: "The certificates of l expire within 90 days"
+              remedy: "Run `baton renew`, and give browsers and other clients the new authority.pem."

@@ -162,3 +162,10 @@ groups:
         annotations:
           summary: "{{ $labels.copy }} of {{ $labels.line }} cannot record who changes what"
           remedy: "Make room on the disk that holds its changes."
+
+      - alert: BatonCertificateExpiring
+        expr: min by (line) (baton_certificate_expiry_seconds) - time() < 90 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificates of {{ $labels.line }} expire within 90 days"
+          remedy: "Run `baton renew`, and give browsers and other clients the new authority.pem."

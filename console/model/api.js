@@ -2,6 +2,8 @@
 
 /** A copy answers from memory, so one that takes this long is frozen or cut off. */
 export const PROMPTLY_MS = 1500;
+/** A code cannot be tried twice, so its answer is worth waiting for. */
+const SIGN_IN_MS = 20000;
 /** A stream speaks every second. */
 const LONGEST_SILENCE_MS = 2500;
 
@@ -13,10 +15,14 @@ export class Refusal extends Error {
   }
 }
 
-/** The token lasts as long as the tab, and is kept out of the address bar and its history. */
+/** The token lasts as long as the tab, and is never part of an address. */
 export function signIn(token) {
   sessionStorage.setItem("token", token.trim());
-  history.replaceState(null, "", "/");
+}
+
+/** Only the copy that served the page knows the code. The token that it gives is good at every copy. */
+export async function signInWithCode(code) {
+  signIn((await call(location.origin, "/sign-in", { body: { code }, patience: SIGN_IN_MS })).token);
 }
 
 export const hasToken = () => Boolean(sessionStorage.getItem("token"));

@@ -38,7 +38,7 @@ function source(line) {
 
 export const notice = (text) => h("p.notice", text);
 
-export function signInForm(wasRefused) {
+export function signInForm(refusal) {
   const onsubmit = (event) => {
     event.preventDefault();
     signIn(event.target.elements[0].value);
@@ -50,10 +50,10 @@ export function signInForm(wasRefused) {
     h("h1", "Baton"),
     h(
       "p",
-      wasRefused && h("b", "That token is not accepted. "),
-      "Open the address that ",
-      h("code", "baton up"),
-      " printed, or enter a token from ",
+      refusal && h("b", `You are not signed in: ${refusal}. `),
+      "Open a link from ",
+      h("code", "baton console"),
+      ", or enter a token from ",
       h("code", "baton token add"),
       ".",
     ),

@@ -3,10 +3,12 @@
 use std::fmt;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use baton_api::Directory;
 use baton_api::client::Endpoint;
+use baton_daemon::access::sign_in_code;
 use baton_daemon::layout::{LineDir, NodeDir, PlantDir};
 use baton_model::Line;
 use serde::{Deserialize, Serialize};
@@ -22,7 +24,7 @@ pub const FILE_NAME: &str = "processes.json";
 pub struct Manifest {
     /// An engineer's bearer token.
     pub token: String,
-    /// A URL that opens the console, signed in.
+    /// A URL that opens the console, signed in. It works once.
     pub console: String,
     /// Every process, line by line, with each line's copies first.
     pub processes: Vec<Process>,
@@ -112,12 +114,11 @@ impl Manifest {
         Ok(manifest)
     }
 
-    /// Makes `token` the one that commands and the console use.
-    pub(crate) fn sign_in(&mut self, token: String) -> Result<()> {
-        let first = self.processes.iter().find_map(|process| process.http.as_ref());
-        // A browser sends no fragment to the server, so the token stays out of every access log.
-        self.console = format!("{}/#token={token}", first.context("a plant needs a line")?);
-        self.token = token;
+    /// Gives `console` a new code, which lasts until it is used. `dir` is where `baton init` ran.
+    pub fn renew_console_link(&mut self, dir: &Path) -> Result<()> {
+        let first = self.processes.iter().find(|process| process.kind == Kind::Copy);
+        self.console =
+            first.context("a plant needs a line")?.console_link(dir, &self.token, None)?;
         Ok(())
     }
 
@@ -190,6 +191,18 @@ impl Process {
         let text = |path: &Path| path.display().to_string();
         self.argv = vec![text(binary), command.into(), text(node.path())];
         (self.data, self.log) = (node.data(), log);
+    }
+
+    /// A URL that signs in to this copy's console with `token`, once.
+    pub fn console_link(
+        &self,
+        plant: &Path,
+        token: &str,
+        expires: Option<SystemTime>,
+    ) -> Result<String> {
+        let root = self.http.as_ref().context("only a copy serves the console")?;
+        // A browser sends no fragment to the server, so the code stays out of every access log.
+        Ok(format!("{root}/#code={}", sign_in_code(&self.node_dir(plant), token, expires)?))
     }
 
     /// The directory of its keys, which in a split plant lies in its host's share.

@@ -25,9 +25,7 @@ pub fn arbiter(plant: &PlantDir) -> Result<ArbiterKey> {
 /// The plant's certificate authority, which is made if there is none yet.
 pub fn authority(plant: &PlantDir) -> Result<Authority> {
     if !plant.authority_key().exists() {
-        let (key, certificate) = Authority::generate()?;
-        create(&plant.authority(), &certificate, PUBLIC)?;
-        create(&plant.authority_key(), &key, SECRET)?;
+        create(&plant.authority_key(), &Authority::generate()?, SECRET)?;
     }
     read_text(&plant.authority_key(), Authority::from_text)
 }

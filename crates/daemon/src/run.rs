@@ -26,7 +26,7 @@ pub fn run_copy(options: NodeOptions) -> Result<()> {
         let NodeId::Copy(me) = node.id else {
             bail!("{} is a gateway; start it with `baton gateway`", node.name());
         };
-        let access = Access::watch(&node)?;
+        let access = Access::watch(&node, &node.changes_dir(&options))?;
         let data = node.open_data(&options)?;
         let door = http::Door::open(&node, node.line.copies[me.index()].http)?;
         let service = copy::start(&node, me, data, access, &options)?;

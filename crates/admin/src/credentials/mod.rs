@@ -3,19 +3,21 @@
 //! All of it is done to files, which nodes take up within a second. No credential can be changed
 //! over the network, so a stolen token cannot be used to make another.
 
+mod certificates;
 mod rotation;
 mod tokens;
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use baton_daemon::layout::{LineDir, PlantDir};
-use baton_daemon::provision;
 
 pub use baton_daemon::access::{Grant, Role};
+pub use baton_daemon::tls::CERTIFICATE_LIFE;
+pub(crate) use certificates::certify;
 pub use rotation::Step;
 
 use crate::files;
@@ -78,17 +80,4 @@ impl Credentials {
         ensure!(status.success(), "`{command}` failed ({status}): the hosts may lack the change");
         Ok(())
     }
-}
-
-/// Gives these copies new certificates from the plant's authority, and makes their clients use TLS.
-pub(crate) fn certify<'a>(dir: &Path, copies: impl Iterator<Item = &'a mut Process>) -> Result<()> {
-    let plant = PlantDir::new(dir);
-    for copy in copies {
-        let name = copy.process_id().to_string();
-        let pem = provision::authority(&plant)?.issue(&name, copy.address)?;
-        files::write_private(&copy.node_dir(dir).certificate(), pem.as_bytes())?;
-        copy.authority = Some(fs::read_to_string(plant.authority())?);
-        copy.http = copy.http.as_ref().map(|root| root.replacen("http:", "https:", 1));
-    }
-    Ok(())
 }

@@ -15,7 +15,7 @@ use baton_wire::{ArbiterKey, Editions, NodeKey, PublicKey, PublicKeys};
 use futures_util::future::join_all;
 use tokio::time::sleep;
 
-use super::{Credentials, certify};
+use super::Credentials;
 use crate::client::{LineClient, Link};
 use crate::files;
 use crate::manifest::Process;
@@ -111,11 +111,13 @@ impl Credentials {
 
     fn switch(&mut self, lines: &[&str]) -> Result<()> {
         self.switch_arbiter()?;
-        let copies = self.manifest.processes.iter_mut().filter(|copy| copy.authority.is_some());
         // Without the authority's key, the certificates are someone else's to renew.
         if PlantDir::new(&self.dir).authority_key().exists() {
-            certify(&self.dir, copies.filter(|copy| lines.contains(&&*copy.line)))?;
+            self.certify_copies_of(lines)?;
         }
+        // The console's link was sealed with a key that is about to go.
+        self.manifest.renew_console_link(&self.dir)?;
+        self.manifest.save(&self.dir)?;
         lines.iter().try_for_each(|line| {
             let mut old = self.public_keys(line)?;
             let new = old.also.take().context("another edition has gone from the public keys")?;

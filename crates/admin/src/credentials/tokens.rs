@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
+use std::time::SystemTime;
 use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
@@ -28,6 +29,7 @@ impl Credentials {
         name: &str,
         role: Role,
         rate: Option<NonZeroU32>,
+        expires: Option<SystemTime>,
     ) -> Result<String> {
         let is_plain = |c: char| c.is_ascii_alphanumeric() || "-_.@".contains(c);
         ensure!(
@@ -42,7 +44,9 @@ impl Credentials {
             );
         }
         let token = provision::new_api_token();
-        self.set_grant(lines, name, Some(&Grant::new(&token, role, rate)))?;
+        let mut grant = Grant::new(&token, role, rate);
+        grant.expires = expires;
+        self.set_grant(lines, name, Some(&grant))?;
         Ok(token)
     }
 
@@ -61,7 +65,8 @@ impl Credentials {
         let grant = Grant::new(&token, Role::Engineer, None);
         let changed = self.set_grant(&self.manifest.lines(), name, Some(&grant));
         // Even if it has not reached every host, the files here now know only the new one.
-        self.manifest.sign_in(token)?;
+        self.manifest.token = token;
+        self.manifest.renew_console_link(&self.dir)?;
         self.manifest.save(&self.dir)?;
         changed.map(|()| true)
     }

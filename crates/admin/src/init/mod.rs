@@ -160,10 +160,11 @@ fn write_plant(dir: &Path, lines: &[LineFile], binary: &Path, all_tls: bool) -> 
 
     let processes = lines.iter().flat_map(|file| Process::all_of(&file.line, &plant, &binary));
     let mut processes: Vec<_> = processes.collect();
-    let copies = processes.iter_mut().filter(|process| process.http.is_some());
-    credentials::certify(dir, copies.filter(|copy| all_tls || !copy.address.is_loopback()))?;
-    let mut manifest = Manifest { token: String::new(), console: String::new(), processes };
-    manifest.sign_in(token)?;
+    let needs_tls =
+        |copy: &Process| copy.http.is_some() && (all_tls || !copy.address.is_loopback());
+    credentials::certify(dir, &mut processes, needs_tls)?;
+    let mut manifest = Manifest { token, console: String::new(), processes };
+    manifest.renew_console_link(dir)?;
     files::write_public(&plant.directory(), &serde_json::to_vec_pretty(&manifest.directory())?)?;
     manifest.save(dir)?;
     Ok(manifest)

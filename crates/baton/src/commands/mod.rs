@@ -8,6 +8,7 @@ mod bench;
 mod check;
 mod clock;
 mod completions;
+mod console;
 mod copy;
 mod drill;
 mod gateway;
@@ -16,6 +17,7 @@ mod handover;
 mod init;
 mod load;
 mod monitor;
+mod renew;
 mod restore;
 mod rotate;
 mod set;
@@ -39,6 +41,8 @@ pub enum Command {
     Check(check::Args),
     /// Show who drives each line, and what anything is waiting for
     Status(status::Args),
+    /// Print a link that opens the console, signed in, once
+    Console(console::Args),
     /// Read points
     Get(get::Args),
     /// Write setpoints, modes and tuning, and wait until a majority has saved them
@@ -59,6 +63,8 @@ pub enum Command {
     Token(token::Args),
     /// Give every node a new key, while the plant runs
     Rotate(rotate::Args),
+    /// Renew the certificates of the plant's authority and of its copies, while it runs
+    Renew(renew::Args),
     /// Write a Prometheus configuration, alerts and a Grafana dashboard for a plant
     Monitor(monitor::Args),
     /// Measure a plant under load and faults, and audit the same run
@@ -86,6 +92,7 @@ impl Command {
             Self::Init(args) => init::run(args),
             Self::Check(args) => check::run(args),
             Self::Status(args) => status::run(args),
+            Self::Console(args) => console::run(args),
             Self::Get(args) => get::run(args),
             Self::Set(args) => set::run(args),
             Self::Watch(args) => watch::run(args),
@@ -96,6 +103,7 @@ impl Command {
             Self::Arbiter(args) => arbiter::run(args),
             Self::Token(args) => token::run(args),
             Self::Rotate(args) => rotate::run(args),
+            Self::Renew(args) => renew::run(args),
             Self::Monitor(args) => monitor::run(args),
             Self::Bench(args) => bench::run(args),
             Self::Load(args) => load::run(args),

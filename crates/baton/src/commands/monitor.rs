@@ -59,7 +59,7 @@ pub fn run(Args { out, name, every, target, format }: Args) -> Result<ExitCode> 
         files::write_public(&out.join(file), text.as_bytes())?;
     }
     if !out.join("token").exists() {
-        let token = credentials.add_token(&lines, &name, Role::Viewer, None)?;
+        let token = credentials.add_token(&lines, &name, Role::Viewer, None, None)?;
         files::write_private(&out.join("token"), token.as_bytes())?;
         if credentials.needs_distributing() {
             print::warning("a host accepts the token once its share has been copied there");

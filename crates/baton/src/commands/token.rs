@@ -3,13 +3,16 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::process::ExitCode;
+use std::time::{Duration, SystemTime};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use baton_admin::credentials::{Credentials, Role};
 use serde_json::json;
 
 use crate::print::{self, Format, count};
 use crate::target::CredentialsTarget;
+
+const CENTURY: Duration = Duration::from_hours(24 * 36_525);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -33,6 +36,9 @@ enum Command {
         /// Requests a second at each copy [default: 1000, and no limit for an engineer]
         #[arg(long)]
         rate: Option<NonZeroU32>,
+        /// How long it lasts, such as 12h or 90d [default: until it is revoked]
+        #[arg(long, value_name = "TIME", value_parser = from_now)]
+        expires_in: Option<SystemTime>,
     },
     /// Make a token useless. The one in processes.json is replaced by a new one
     Revoke {
@@ -48,9 +54,11 @@ pub fn run(Args { command, target, format }: Args) -> Result<ExitCode> {
     let lines: Vec<_> = lines.iter().map(String::as_str).collect();
     match command {
         Command::List => return list(&credentials, &lines, format),
-        Command::Add { name, role, rate } => {
-            let token = credentials.add_token(&lines, &name, role, rate)?;
-            format.report(&json!({ "name": name, "role": role, "token": token }), &token)?;
+        Command::Add { name, role, rate, expires_in: expires } => {
+            let token = credentials.add_token(&lines, &name, role, rate, expires)?;
+            let expires = expires.map(date);
+            let report = json!({ "name": name, "role": role, "token": token, "expires": expires });
+            format.report(&report, &token)?;
         }
         Command::Revoke { name } => {
             let replaced = credentials.revoke_token(&lines, &name)?;
@@ -69,19 +77,33 @@ fn list(credentials: &Credentials, lines: &[&str], format: Format) -> Result<Exi
     let mut tokens = BTreeMap::<_, Vec<_>>::new();
     for line in lines {
         for (name, grant) in credentials.tokens(line)? {
-            tokens.entry((name, grant.role, grant.rate())).or_default().push(*line);
+            tokens.entry((name, grant.role, grant.rate(), grant.expires)).or_default().push(*line);
         }
     }
-    let rows = tokens.iter().map(|((name, role, rate), lines)| {
+    let rows = tokens.iter().map(|((name, role, rate, expires), lines)| {
         let rate = rate.map_or("any".into(), |rate| format!("{rate}/s"));
         let lines =
             if lines.len() > 3 { count(lines.len(), "line", "lines") } else { lines.join(", ") };
-        format!("{name}\t{role}\t{rate}\t{lines}")
+        let expires = match *expires {
+            Some(time) if time <= SystemTime::now() => format!("{} (expired)", date(time)),
+            time => time.map_or("never".into(), date),
+        };
+        format!("{name}\t{role}\t{rate}\t{expires}\t{lines}")
     });
-    let entries = tokens.iter().map(|((name, role, rate), lines)| {
-        json!({ "name": name, "role": role, "rate": rate, "lines": lines })
+    let entries = tokens.iter().map(|((name, role, rate, expires), lines)| {
+        json!({ "name": name, "role": role, "rate": rate, "expires": expires.map(date), "lines": lines })
     });
     let report = json!({ "tokens": entries.collect::<Vec<_>>() });
-    format.report(&report, print::table("NAME\tROLE\tRATE\tLINES", rows))?;
+    format.report(&report, print::table("NAME\tROLE\tRATE\tEXPIRES\tLINES", rows))?;
     Ok(ExitCode::SUCCESS)
+}
+
+fn from_now(span: &str) -> Result<SystemTime> {
+    let span = humantime::parse_duration(span)?;
+    ensure!(span <= CENTURY, "leave it out for a token that never expires");
+    Ok(SystemTime::now() + span)
+}
+
+fn date(time: SystemTime) -> String {
+    humantime::format_rfc3339_seconds(time).to_string()
 }

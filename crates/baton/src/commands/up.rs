@@ -67,7 +67,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
         dir.join("hosts").display()
     );
     let _lock = lock(dir)?;
-    let manifest = Manifest::load_to_run(dir, &binary)?;
+    let mut manifest = Manifest::load_to_run(dir, &binary)?;
+    // The last link may have been used. A copy whose key cannot be read will say so itself.
+    if !manifest.is_share() && manifest.renew_console_link(dir).is_ok() {
+        manifest.save(dir)?;
+    }
     if let Some(disks) = &args.first_start {
         init::install_first_disks(&manifest, disks)?;
     }

@@ -5,7 +5,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 
-use baton_admin::client::{ActionRequest, CopyClient, Error};
+use baton_admin::client::{ActionRequest, CopyClient, Error, WatchRequest};
 use baton_admin::manifest::Process;
 use serde_json::{Value, json};
 
@@ -90,6 +90,23 @@ fn a_revoked_token_stops_working_without_a_restart() {
     assert_eq!(plant.site.json("token revoke engineer")["replaced"], true);
     eventually(|| is_refused(&first));
     plant.site.wait_for_health("healthy");
+}
+
+#[test]
+fn a_token_that_has_expired_is_told_so_and_its_watch_ends() {
+    let plant = Plant::start("");
+    let visitor = plant.client_as("a", "visitor --role viewer --expires-in 10s");
+    let expires = plant.site.json("token list")["tokens"][1]["expires"].clone();
+    block_on(async {
+        let request = WatchRequest { points: vec![RECIPE.into()], every_ms: None };
+        let mut watch = visitor.watch(&request).await.unwrap();
+        let until_it_ends = async { while watch.next().await.is_ok() {} };
+        tokio::time::timeout(std::time::Duration::from_secs(60), until_it_ends).await.unwrap();
+    });
+    assert_eq!(status_of(visitor.status()), 401);
+    let refusal = block_on(visitor.status()).unwrap_err().to_string();
+    assert!(refusal.contains(&format!("expired at {}", expires.as_str().unwrap())), "{refusal}");
+    assert!(plant.site.ok("token list").contains("(expired)"));
 }
 
 #[test]

@@ -47,6 +47,11 @@ fn six_hundred_lines_fit_one_screen_with_the_worst_listed_first() {
 }
 
 #[test]
+fn a_link_signs_in_once_whatever_has_restarted_and_holds_no_token() {
+    in_chromium("links");
+}
+
+#[test]
 fn a_stranger_sees_nothing_and_a_viewer_changes_nothing() {
     in_chromium("stranger");
 }
@@ -98,7 +103,8 @@ fn a_copy_turns_away_watchers_beyond_its_budget_until_one_leaves() {
     block_on(async {
         let request = WatchRequest { points: vec![RECIPE.into(); 4_900], every_ms: Some(100) };
         let mut watches = Vec::new();
-        for _ in 0..20 {
+        // Two are the token's own share, and the rest are borrowed.
+        for _ in 0..22 {
             watches.push(copy.watch(&request).await.unwrap());
         }
         assert!(matches!(copy.watch(&request).await, Err(Error::Refused { status: 429, .. })));

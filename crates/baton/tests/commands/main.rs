@@ -3,6 +3,7 @@
 mod access;
 mod arbiter;
 mod bad_input;
+mod certificates;
 mod console;
 mod control;
 mod deployment;
@@ -19,6 +20,7 @@ mod opc_ua;
 mod operate;
 mod reactor;
 mod rotation;
+mod shares;
 mod slow_links;
 mod sparkplug;
 mod stories;

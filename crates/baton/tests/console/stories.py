@@ -2,6 +2,7 @@
 
 import re
 import signal
+import shutil
 import sys
 
 from crowd import Crowd
@@ -156,9 +157,34 @@ def crowd(plant, page):
     expect(page.locator(".tile")).to_have_count(10)
 
 
+def links(plant, page):
+    """`page` has used the link in the manifest. Each other page is a browser that knows nothing."""
+
+    def opened(link):
+        other = page.context.browser.new_page()
+        other.goto(link)
+        return other
+
+    signed_in, used = "Live from copy", "this link has been used"
+    expect(opened(plant.manifest["console"]).get_by_text(used)).to_be_visible()
+    saved_for_later = plant.baton("console").decode().strip()
+    plant.kill("a")
+    shutil.rmtree(plant.nodes["a"]["data"])
+    while_it_is_down = plant.baton("console").decode().strip()
+    expect(opened(while_it_is_down).get_by_text(signed_in)).to_be_visible()
+
+    plant.start("a")
+    plant.wait_until_whole()
+    expect(opened(plant.manifest["console"]).get_by_text(used)).to_be_visible()
+    expect(opened(saved_for_later).get_by_text(signed_in)).to_be_visible()
+    assert plant.manifest["token"] not in plant.manifest["console"] + saved_for_later + page.url
+
+
 def stranger(plant, page):
-    page.goto(plant.nodes["b"]["http"] + "/#token=wrong")
-    expect(page.get_by_text("That token is not accepted")).to_be_visible()
+    page.goto(plant.nodes["b"]["http"] + "/")
+    page.get_by_label("Token").fill("wrong")
+    page.get_by_role("button", name="Sign in").click()
+    expect(page.get_by_text("that token is not accepted")).to_be_visible()
     token = re.search(rb"[0-9a-f]{32,}", plant.baton("token", "add", "guest", "--role", "viewer"))[0].decode()
     eventually(
         lambda: page.request.get(plant.nodes["b"]["http"] + "/v1/me", headers={"Authorization": f"Bearer {token}"}).ok,

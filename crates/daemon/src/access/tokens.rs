@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
+use std::time::SystemTime;
 
 use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
@@ -22,6 +23,9 @@ pub struct Grant {
     /// What it may do.
     pub role: Role,
     rate: Option<NonZeroU32>,
+    /// When it stops working, by each copy's wall clock.
+    #[serde(default, with = "humantime_serde", skip_serializing_if = "Option::is_none")]
+    pub expires: Option<SystemTime>,
     #[serde(with = "hex")]
     pub(super) sha256: Digest,
 }
@@ -31,7 +35,7 @@ pub(super) type Digest = [u8; 32];
 impl Grant {
     /// Gives `token` a role, and a rate other than the role's own.
     pub fn new(token: &str, role: Role, rate: Option<NonZeroU32>) -> Self {
-        Self { role, rate, sha256: sha256(token) }
+        Self { role, rate, expires: None, sha256: sha256(token) }
     }
 
     /// How many requests a second it may make at each copy, if that is limited.

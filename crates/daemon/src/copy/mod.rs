@@ -40,7 +40,7 @@ pub fn start(
     options: &NodeOptions,
 ) -> Result<Service> {
     let thread = start_planes(node, me, data)?;
-    let changes_dir = options.log.clone().unwrap_or_else(|| node.dir.changes());
+    let changes_dir = node.changes_dir(options);
     let change_log = ChangeLog::start(changes_dir, thread.metrics.changes_lost.clone())?;
     Ok(Service::new(thread, access, change_log, DirectoryFile::of(node)))
 }

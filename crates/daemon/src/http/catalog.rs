@@ -11,6 +11,12 @@ use serde::Serialize;
 use crate::api::{CatalogActuator, CatalogLoop, CatalogPoint, Kind};
 
 const POINTS_PER_PIECE: usize = 256;
+const POINTS_PER_REQUEST: usize = 100;
+
+/// In requests. It is made after its request has been served, and so must be paid for beforehand.
+pub fn cost(line: &Line) -> usize {
+    line.catalog.ids().len() / POINTS_PER_REQUEST
+}
 
 /// An [`api::Catalog`](crate::api::Catalog).
 pub fn body(line: Arc<Line>) -> Body {

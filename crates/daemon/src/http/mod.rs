@@ -5,11 +5,13 @@ mod console;
 mod door;
 mod fresh;
 mod guard;
+mod metered;
 mod operator;
 mod patience;
 mod problem;
 mod routes;
 mod seats;
+mod sign_in;
 
 use axum::http::{Method, StatusCode, Uri};
 use axum::{Router, middleware};
@@ -25,8 +27,9 @@ fn router(service: Service) -> Router {
     Router::from(routes::documented())
         .fallback(no_such_path)
         .method_not_allowed_fallback(no_such_method)
-        .layer(compress_large_answers())
         .layer(middleware::from_fn_with_state(service.clone(), guard::authorize))
+        .layer(compress_large_answers())
+        .merge(sign_in::route().method_not_allowed_fallback(no_such_method))
         .with_state(service)
         .merge(console::files().method_not_allowed_fallback(no_such_method))
 }

@@ -17,9 +17,6 @@ use crate::access::Caller;
 use crate::api::{Alarms, Directory, Faceplates, Overview, Problem, Tenure, WatchRequest};
 use crate::copy::Service;
 
-/// Roughly how many points lie behind a faceplate or a row.
-const POINTS_PER_ROW: usize = 5;
-
 pub fn documented() -> OpenApiRouter<Service> {
     OpenApiRouter::new()
         .routes(routes!(watch))
@@ -43,8 +40,7 @@ async fn watch(
     Extension(caller): Extension<Caller>,
     JsonBody(request): JsonBody<WatchRequest>,
 ) -> Result<impl IntoResponse, Problem> {
-    caller.charge(request.points.len());
-    let (first, watcher) = service.watch(&request).await?;
+    let (first, watcher) = service.watch(&caller, &request).await?;
     let later =
         stream::unfold(watcher, async |mut watcher| Some((watcher.next().await.ok()?, watcher)));
     Ok(Sse::new(stream::iter([first]).chain(later).map(|news| Event::default().json_data(news))))
@@ -55,14 +51,10 @@ async fn watch(
     get, path = "/v1/plant",
     responses((status = OK, body = Directory, description = "The lines.")),
 )]
-async fn plant(
-    State(service): State<Service>,
-    Extension(caller): Extension<Caller>,
-) -> Result<Json<Directory>, Problem> {
+async fn plant(State(service): State<Service>) -> Result<Json<Directory>, Problem> {
     let directory = service.directory().read().await;
     let directory = directory
         .map_err(|error| Problem::new(StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}")))?;
-    caller.charge(directory.lines.len() * POINTS_PER_ROW);
     Ok(Json(directory))
 }
 
@@ -89,12 +81,8 @@ async fn holders(State(service): State<Service>) -> Json<Vec<Tenure>> {
     get, path = "/v1/alarms",
     responses((status = OK, body = Alarms, description = "The alarms.")),
 )]
-async fn alarms(
-    State(service): State<Service>,
-    Extension(caller): Extension<Caller>,
-) -> Result<Response, Problem> {
+async fn alarms(State(service): State<Service>) -> Result<Response, Problem> {
     let alarms = service.alarms()?;
-    caller.charge(alarms.alarms.len() * POINTS_PER_ROW + alarms.journal.len());
     Ok(Json(alarms).into_response())
 }
 
@@ -114,11 +102,9 @@ struct Selection {
 )]
 async fn faceplates(
     State(service): State<Service>,
-    Extension(caller): Extension<Caller>,
     selection: Result<Query<Selection>, QueryRejection>,
 ) -> Result<Response, Problem> {
     let selection = selection.map_err(|error| Problem::new(error.status(), error.body_text()))?;
     let plates = service.faceplates(&selection.prefix)?;
-    caller.charge((plates.loops.len() + plates.motors.len()) * POINTS_PER_ROW);
     Ok(Json(plates).into_response())
 }

@@ -76,7 +76,7 @@ async fn catalog(
     State(service): State<Service>,
     Extension(caller): Extension<Caller>,
 ) -> impl IntoResponse {
-    caller.charge(service.line().catalog.ids().len());
+    caller.charge(catalog::cost(service.line()));
     ([(CONTENT_TYPE, "application/json")], catalog::body(service.line().clone()))
 }
 
@@ -87,10 +87,8 @@ async fn catalog(
 )]
 async fn read(
     State(service): State<Service>,
-    Extension(caller): Extension<Caller>,
     JsonBody(request): JsonBody<ReadRequest>,
 ) -> Answer<Readings> {
-    caller.charge(request.points.len());
     Ok(Json(service.read(request).await?))
 }
 
@@ -107,7 +105,6 @@ async fn write(
     Extension(caller): Extension<Caller>,
     FreshBody(request): FreshBody<WriteRequest>,
 ) -> Result<(StatusCode, Json<Written>), Problem> {
-    caller.charge(request.points.len());
     let written = service.write(&caller, request.points).await?;
     Ok((if written.saved { StatusCode::OK } else { StatusCode::ACCEPTED }, Json(written)))
 }

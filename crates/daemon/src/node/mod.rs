@@ -71,6 +71,11 @@ impl Node {
         Box::new(KeyringNotary(self.keys.clone()))
     }
 
+    /// Where a copy keeps its record of changes.
+    pub fn changes_dir(&self, options: &NodeOptions) -> PathBuf {
+        options.log.clone().unwrap_or_else(|| self.dir.changes())
+    }
+
     pub fn open_data(&self, options: &NodeOptions) -> Result<DataDir> {
         DataDir::open(options.data.clone().unwrap_or_else(|| self.dir.data()), &self.line, self.id)
     }

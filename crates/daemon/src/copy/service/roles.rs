@@ -5,8 +5,8 @@ use crate::access::{Caller, Role};
 use crate::copy::TurnedAway;
 use crate::copy::change_log::{Change, Outcome};
 
-/// What a forbidden attempt costs its caller, in points. It keeps their records few.
-const FORBIDDEN_COST: usize = 10_000;
+/// What a forbidden attempt costs its caller, in requests. It keeps their records few.
+const FORBIDDEN_COST: usize = 100;
 
 impl Service {
     /// Does `work` if the caller has the role that it `needs`, and records what came of it.
@@ -37,7 +37,8 @@ impl Service {
         self.0.change_log.begin(caller, Change::Forbidden { needs }).outcome = Outcome::Refused;
         self.count_refusal(TurnedAway::Forbidden);
         caller.charge(FORBIDDEN_COST);
-        let has = role.map_or("has been revoked".into(), |role| format!("has the role {role}"));
+        let has = role
+            .map_or("has expired or been revoked".into(), |role| format!("has the role {role}"));
         let name = caller.name();
         Err(Refusal::Forbidden(format!("this needs an {needs}, and the token of {name} {has}")))
     }

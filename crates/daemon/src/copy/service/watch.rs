@@ -12,6 +12,7 @@ use baton_points::Quality;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
 
 use super::{Refusal, Service};
+use crate::access::Caller;
 use crate::api::{ReadRequest, Readings, WatchRequest};
 use crate::os::threads::Timer;
 
@@ -22,11 +23,14 @@ const LONGEST_EVERY_MS: u64 = 10_000;
 /// A watcher with no news is told so after this many beats, so that it can tell quiet from death.
 const LONGEST_SILENCE: u64 = 10;
 
-/// The points that one watcher, and that all together, may have looked at in each beat.
+/// The points that one watcher may have looked at in each beat, and that all may borrow together
+/// beyond their tokens' own shares.
 const SHARE: usize = 5_000;
 const BUDGET: usize = 20 * SHARE;
 /// What a watcher costs apart from its points.
 const OVERHEAD: usize = 100;
+/// Looking less often than this saves time but no memory, and so makes a watch no cheaper.
+const CHEAPEST_PERIOD: usize = 10;
 
 /// What a copy's watchers share.
 pub(super) struct Gallery {
@@ -70,7 +74,11 @@ impl Service {
     }
 
     /// Begins a watch, and gives every point's first reading with it.
-    pub async fn watch(&self, request: &WatchRequest) -> Result<(Readings, Watcher), Refusal> {
+    pub async fn watch(
+        &self,
+        caller: &Caller,
+        request: &WatchRequest,
+    ) -> Result<(Readings, Watcher), Refusal> {
         let every_ms = request.every_ms.unwrap_or(USUAL_EVERY_MS);
         if every_ms > LONGEST_EVERY_MS {
             return Err(Refusal::Invalid(format!("every_ms is {LONGEST_EVERY_MS} at most")));
@@ -78,9 +86,13 @@ impl Service {
         let points: Vec<_> =
             request.points.iter().map(|name| self.find(name)).collect::<Result<_, _>>()?;
         let period = (every_ms.div_ceil(BEAT_MS) as usize).max(points.len().div_ceil(SHARE)).max(1);
-        let (gallery, cost) = (&self.0.gallery, OVERHEAD + points.len() / period);
-        let share = gallery.budget.clone().try_acquire_many_owned(cost as u32).map_err(|_| {
-            Refusal::Busy("this copy has all the watchers that it can bear; ask another".into())
+        let (gallery, cost) =
+            (&self.0.gallery, (OVERHEAD + points.len() / period.min(CHEAPEST_PERIOD)) as u32);
+        let borrow = || gallery.budget.clone().try_acquire_many_owned(cost).ok();
+        let share = caller.watch(cost).or_else(borrow).ok_or_else(|| {
+            Refusal::Busy(
+                "this token has all the watches that it may here; ask another copy".into(),
+            )
         })?;
         let beat = gallery.beat.subscribe();
         gallery.arrival.notify_one();

@@ -38,10 +38,9 @@ impl Users {
     /// Whoever sent a request about so many points, if it has a token and is within its rate.
     pub fn admit(&self, context: &RequestContext, points: usize) -> Result<Caller, StatusCode> {
         let caller = self.caller(context).ok_or(StatusCode::BadUserAccessDenied)?;
-        if !caller.admit() {
+        if !caller.admit(16 * points) {
             return Err(StatusCode::BadServerTooBusy);
         }
-        caller.charge(points);
         Ok(caller)
     }
 

@@ -2,8 +2,9 @@
 
 mod gateways;
 
+use std::fs;
 use std::sync::atomic::AtomicU64;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use baton_lease::Cause;
 use baton_model::{Now, PointId};
@@ -19,6 +20,7 @@ use self::gateways::Gateways;
 use crate::api::{Link, State, Status};
 use crate::copy::point_thread::PointThread;
 use crate::node::Node;
+use crate::tls;
 use crate::transport::TrafficMetrics;
 
 /// The causes of an election that alerts watch, which are counted from zero.
@@ -83,6 +85,7 @@ impl Metrics {
         registry.register_collector(Box::new(gateways.clone()));
         let r = &mut registry;
         traffic.register(r);
+        watch_certificate(r, node);
         let write_seconds = Histogram::new(exponential_buckets(0.00025, 2.0, 14));
         r.register("write_seconds", "From a write's arrival to its answer", write_seconds.clone());
         let cycle_margin = Histogram::new([0.1, 0.2, 0.4, 0.6, 0.8, 1.0, 1.2]);
@@ -207,4 +210,16 @@ fn counters<E: VariantNames>(
 ) -> Vec<Counter> {
     let family: By<Counter> = add(registry, name, help);
     E::VARIANTS.iter().map(|&value| family.get_or_create_owned(&[(label, value.into())])).collect()
+}
+
+/// Keeps a gauge at the time when the copy's certificate expires, which without one is never.
+fn watch_certificate(registry: &mut Registry, node: &Node) {
+    let help = "When this copy's certificate expires, in Unix time";
+    let gauge: Seconds = add(registry, "certificate_expiry_seconds", help);
+    gauge.set(f64::INFINITY);
+    let path = node.dir.certificate();
+    _ = node.housekeeping.watch(vec![path.clone()], move || {
+        let expiry = tls::expiry(&fs::read_to_string(&path)?)?.duration_since(UNIX_EPOCH)?;
+        Ok(gauge.set(expiry.as_secs_f64()))
+    });
 }

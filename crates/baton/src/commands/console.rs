@@ -1,0 +1,37 @@
+//! `baton console`.
+
+use std::process::ExitCode;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result};
+use baton_admin::client::LineClient;
+use serde_json::json;
+
+use crate::block_on;
+use crate::print::Format;
+use crate::target::{Target, find_line, plant_dir};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// How long the link may wait to be opened
+    #[arg(long, value_name = "TIME", default_value = "10m", value_parser = humantime::parse_duration)]
+    expires_in: Duration,
+    #[command(flatten)]
+    target: Target,
+    #[command(flatten)]
+    format: Format,
+}
+
+pub fn run(Args { expires_in, target, format }: Args) -> Result<ExitCode> {
+    let manifest = target.manifest()?;
+    let line = target.line.as_deref().or(manifest.lines().first().copied());
+    let line = find_line(&manifest, line)?;
+    let statuses = block_on(async { Ok(LineClient::new(&manifest, line).statuses().await) })?;
+    let running = statuses.iter().position(Result::is_ok).unwrap_or_default();
+    let copy = manifest.copies(line).nth(running).context("the line has no copies")?;
+    let expires = SystemTime::now().checked_add(expires_in);
+    let link = copy.console_link(plant_dir(target.plant.as_deref()), &manifest.token, expires);
+    let link = link.context("a link can be made only where `baton init` ran")?;
+    format.report(&json!({ "console": link }), &link)?;
+    Ok(ExitCode::SUCCESS)
+}

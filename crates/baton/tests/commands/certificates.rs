@@ -1,0 +1,74 @@
+//! What the plant's authority can vouch for, as OpenSSL sees it.
+
+use std::fs;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use crate::harness::{Plant, SMALL, Site, block_on, eventually, peer, text};
+
+/// Whether the command succeeds in the plant's directory, and what it says.
+fn run(site: &Site, program: &str, arguments: &str) -> (bool, String) {
+    let mut command = peer(program);
+    let output =
+        command.args(arguments.split(' ')).current_dir(site.path("plant")).output().unwrap();
+    (output.status.success(), text([output.stdout, output.stderr].concat()))
+}
+
+/// Signs a certificate as a thief with the authority's key would, and verifies it.
+fn verify_forged(site: &Site, subject: &str, names: &str) -> (bool, String) {
+    let key = "-newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout forged.key";
+    let signer = "-CA authority.pem -CAkey authority.key";
+    let forge = format!("req {key} {signer} -subj /CN={subject} -addext subjectAltName={names}");
+    let (is_forged, said) = run(site, "openssl", &format!("{forge} -out forged.pem"));
+    assert!(is_forged, "{said}");
+    run(site, "openssl", "verify -CAfile authority.pem forged.pem")
+}
+
+#[test]
+fn the_authority_can_vouch_for_the_plant_and_for_nobody_else() {
+    let site = Site::new();
+    site.ok(&format!("init plant {SMALL} --base-address 192.0.2.0"));
+    let (is_good, said) = verify_forged(&site, "copy", "IP:192.0.2.2");
+    assert!(is_good, "{said}");
+    for (subject, names) in [
+        ("copy", "DNS:bank.example"),
+        ("copy", "IP:192.0.2.2,DNS:bank.example"),
+        ("bank.example", "IP:192.0.2.2"),
+        ("copy", "IP:192.0.2.0"),
+        ("copy", "IP:192.0.2.6"),
+        ("copy", "IP:2001:db8::1"),
+    ] {
+        let (is_good, said) = verify_forged(&site, subject, names);
+        assert!(!is_good && said.contains("permitted subtree violation"), "{names}: {said}");
+    }
+    let (_, shown) = run(&site, "openssl", "x509 -in authority.pem -noout -text");
+    assert!(shown.contains("Name Constraints: critical"), "{shown}");
+    let lasts = |days: u32| {
+        run(&site, "openssl", &format!("x509 -in authority.pem -checkend {}", days * 86_400)).0
+    };
+    assert!(lasts(730) && !lasts(825));
+}
+
+#[test]
+fn after_a_renewal_clients_with_the_old_certificate_or_the_new_are_served() {
+    let plant = Plant::start("--tls");
+    let site = &plant.site;
+    let served = || run(site, "openssl", &format!("s_client -connect {}", plant.socket("a"))).1;
+    let certificate = |said: &str| said.split("CERTIFICATE-----").nth(1).unwrap().to_owned();
+    let old = certificate(&served());
+    fs::copy(site.path("plant/authority.pem"), site.path("plant/old.pem")).unwrap();
+    site.ok("renew");
+    eventually(|| (certificate(&served()) != old).then_some(()).ok_or("a new certificate".into()));
+    let [old, new] = ["old.pem", "authority.pem"].map(|authority| {
+        let ask = format!("-sSf --noproxy * --cacert {authority} https://{}/", plant.socket("a"));
+        let (is_served, said) = run(site, "curl", &ask);
+        assert!(is_served, "{said}");
+        fs::read(site.path("plant").join(authority)).unwrap()
+    });
+    assert_ne!(old, new);
+    let metrics = block_on(plant.client("a").metrics()).unwrap();
+    let expiry =
+        metrics.lines().find_map(|line| line.strip_prefix("baton_certificate_expiry_seconds "));
+    let expiry = UNIX_EPOCH + Duration::from_secs_f64(expiry.unwrap().parse().unwrap());
+    assert_eq!(expiry.duration_since(SystemTime::now()).unwrap().as_secs() / 86_400, 817);
+    site.wait_for_health("healthy");
+}

@@ -1,0 +1,41 @@
+//! Where the console turns a one-time code into its token. It is the one call that needs no token.
+
+use axum::extract::{DefaultBodyLimit, State};
+use axum::http::StatusCode;
+use axum::http::header::CACHE_CONTROL;
+use axum::response::{IntoResponse, Response};
+use axum::routing::post;
+use axum::{Json, Router};
+use serde::Deserialize;
+
+use super::guard::PAUSE;
+use super::problem::JsonBody;
+use crate::api::Problem;
+use crate::copy::{Service, TurnedAway};
+
+const LONGEST_BODY: usize = 1024;
+
+#[derive(Deserialize)]
+struct Code {
+    code: String,
+}
+
+pub fn route() -> Router<Service> {
+    Router::new().route("/sign-in", post(sign_in).layer(DefaultBodyLimit::max(LONGEST_BODY)))
+}
+
+async fn sign_in(
+    State(service): State<Service>,
+    body: Result<JsonBody<Code>, Problem>,
+) -> Response {
+    if let Ok(JsonBody(Code { code })) = body
+        && let Some(token) = service.access().sign_in.redeem(&code).await
+    {
+        let answer = Json(serde_json::json!({ "token": token }));
+        return ([(CACHE_CONTROL, "no-store")], answer).into_response();
+    }
+    service.count_refusal(TurnedAway::Unauthenticated);
+    tokio::time::sleep(PAUSE).await;
+    let detail = "this link has been used, or has expired; `baton console` prints a new one";
+    Problem::new(StatusCode::UNAUTHORIZED, detail).into_response()
+}
