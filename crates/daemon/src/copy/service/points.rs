@@ -17,7 +17,10 @@ use crate::copy::point_thread::{PointThread, Waiters};
 
 impl Service {
     pub async fn read(&self, request: ReadRequest) -> Result<Readings, Refusal> {
-        let ReadRequest { points: names } = request;
+        let ReadRequest { points: mut names } = request;
+        // A name can be repeated many more times than the line has points.
+        names.sort_unstable();
+        names.dedup();
         let ids: Vec<_> = names.iter().map(|name| self.find(name)).collect::<Result<_, _>>()?;
         let (state, readings) = self.sample(&ids).await?;
         let readings = readings.into_iter().map(Reading::from);
