@@ -12,6 +12,9 @@ use crate::{Edit, case};
 /// Enough for a greeting, a rotation and a restart.
 const MOST_STEPS: u64 = 40;
 
+/// Several datagrams. More would only give the cipher more to do.
+const LONGEST: usize = 4096;
+
 const NODES: [(NodeId, &str); 2] =
     [(NodeId::Copy(CopyId(0)), "a"), (NodeId::Gateway(GatewayId(0)), "g")];
 
@@ -66,7 +69,8 @@ pub fn run(bytes: &[u8]) {
     for (number, step) in (1..=MOST_STEPS).zip(steps) {
         match step {
             Step::Send { end, length } => {
-                let (end, message) = (usize::from(end), (number, "m".repeat(length.into())));
+                let (end, message) =
+                    (usize::from(end), (number, "m".repeat(usize::from(length) % LONGEST)));
                 if ends[end].send(now, NODES[1 - end].0, &message).is_ok() {
                     undelivered.push((NODES[end].0, message));
                 }

@@ -17,8 +17,8 @@ pub(crate) const STANDBY: CopyId = CopyId(2);
 const GATEWAY: GatewayId = GatewayId(0);
 
 const MOST_FORGERIES: usize = 4;
-/// A recovery takes a hundred times as long as the rest of a case.
-const CASES_PER_RECOVERY: u32 = 256;
+/// A recovery takes seventy times as long as the rest of a case.
+const CASES_PER_RECOVERY: u32 = 512;
 
 /// How a line stands when the forging begins.
 #[derive(Clone, Copy, Debug)]
@@ -88,7 +88,7 @@ fn run(plane: Plane, bytes: &[u8]) {
         world.try_case(&(plane, case, recovers), |world, (plane, case, recovers)| {
             forge(world, *plane, &case.forgeries);
             work(world, case.work, 1);
-            world.forge(|_, _| ());
+            world.stop_forging();
             work(world, Work { writes: true, doses: true, hands_over: true }, 2);
             if *recovers {
                 recover(world);

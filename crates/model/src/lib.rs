@@ -1,5 +1,6 @@
 //! The words that every part of Baton shares: ids, epochs, time and a line's configuration.
 
+pub mod bounded;
 pub mod modbus;
 
 mod action;

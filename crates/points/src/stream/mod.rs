@@ -38,6 +38,7 @@ const SPARE_PAGES: usize = 3;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Mark {
     pub era: u64,
+    #[serde(deserialize_with = "baton_model::bounded::count")]
     pub tick: u64,
 }
 

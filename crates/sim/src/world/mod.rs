@@ -144,6 +144,11 @@ impl World {
         self.forger = Some(Box::new(forger));
     }
 
+    /// The thief has gone.
+    pub fn stop_forging(&mut self) {
+        self.forger = None;
+    }
+
     /// How often each path has been reached so far.
     pub fn tally(&self) -> &Tally {
         &self.tally
