@@ -32,6 +32,29 @@ fn main() -> ExitCode {
         check("lease-old-disks", Leases { slow_answers: true, copy_restarts: AtMost(3), ..strict }),
         check("token-three-tokens", Tokens { tokens: 3, requests: 1, ..TOKENS }),
         check("token-three-gateways", Tokens { gateways: 3, requests: 1, ..TOKENS }),
+        check(
+            "token-old-disk",
+            Tokens {
+                gateways: 4,
+                left_out: 1,
+                disks: Disks::Old,
+                restarts: AtMost(2),
+                tokens: 1,
+                requests: 1,
+                ..TOKENS
+            },
+        ),
+        check(
+            "token-old-survivor",
+            Tokens {
+                gateways: 3,
+                left_out: 1,
+                survivors_disk: Disks::Old,
+                tokens: 1,
+                requests: 1,
+                ..TOKENS
+            },
+        ),
         check("token-four-gateways", Tokens { gateways: 4, tokens: 1, requests: 1, ..TOKENS }),
         check("points-old-disks", Points { disks: Disks::Old, restart: Restart::Strict, ..POINTS }),
         check("points-two-writes", Points { writes: 2, ..no_blackout }),

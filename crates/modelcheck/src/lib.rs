@@ -11,6 +11,7 @@ pub mod drift;
 pub mod ending;
 pub mod lease;
 pub mod points;
+pub mod rollback;
 pub mod token;
 
 mod explore;

@@ -11,6 +11,12 @@ const ONE_TOKEN: Tokens = Tokens { tokens: 1, ..LINE };
 const WILD: Tokens = Tokens { clocks: Clocks::Wild, requests: 1, ..LINE };
 const THREE: Tokens = Tokens { gateways: 3, requests: 1, ..ONE_TOKEN };
 const OLD_DISK: Tokens = Tokens { disks: Disks::Old, ..THREE };
+const ONE_OLD_DISK: Tokens = Tokens { disks: Disks::Old, requests: 1, ..ONE_TOKEN };
+const FORGETFUL: Tokens = Tokens { survivors_disk: Disks::Lost, requests: 1, ..ONE_TOKEN };
+const LEFT_OUT: Tokens = Tokens { left_out: 1, requests: 1, ..ONE_TOKEN };
+const BOTH_FORGET: Tokens =
+    Tokens { gateways: 3, survivors_disk: Disks::Old, restarts: AtMost(1), ..LEFT_OUT };
+const FOUR: Tokens = Tokens { gateways: 4, left_out: 1, restarts: AtMost(1), ..OLD_DISK };
 
 #[test]
 fn survivors_and_a_majority_keep_apart() {
@@ -38,28 +44,64 @@ fn on_any_clocks_epochs_never_fall_while_gateways_keep_their_disks() {
 }
 
 #[test]
-fn on_any_clocks_epochs_never_fall_if_one_gateway_loses_its_disk() {
-    common::holds(Tokens { restarts: AtMost(1), ..WILD });
+fn on_any_clocks_epochs_never_fall_if_gateways_lose_their_disks() {
+    common::holds(Tokens { bad_disks: 2, ..WILD });
 }
 
 #[test]
-fn limit_on_wild_clocks_two_gateways_that_lose_their_disks_in_turn_forget_a_token() {
-    common::breaks(Guarantee::EpochsNeverFall, Tokens { restarts: AtMost(2), ..WILD });
+fn every_gateway_and_the_survivor_may_lose_their_disks_at_once() {
+    common::holds(Tokens { bad_disks: 2, ..FORGETFUL });
 }
 
 #[test]
-fn limit_a_token_is_forgotten_if_a_gateway_and_the_survivor_both_lose_their_disks() {
-    common::breaks(Guarantee::EpochsNeverFall, Tokens { survivors_forget: true, ..ONE_TOKEN });
+fn a_gateway_with_no_sibling_and_the_survivor_may_both_lose_their_disks() {
+    common::holds(Tokens { gateways: 1, tokens: 2, ..FORGETFUL });
 }
 
 #[test]
-fn limit_a_blank_gateway_can_learn_from_a_sibling_that_the_token_left_out() {
-    common::breaks(Guarantee::EpochsNeverFall, Tokens { left_out: 1, ..ONE_TOKEN });
+fn a_blank_gateway_is_not_misled_by_a_sibling_that_the_token_left_out() {
+    common::holds(LEFT_OUT);
 }
 
 #[test]
-fn limit_one_of_two_gateways_that_is_alone_with_an_old_disk_and_log_forgets_a_token() {
-    common::breaks(Guarantee::EpochsNeverFall, Tokens { disks: Disks::Old, ..ONE_TOKEN });
+fn a_blank_gateway_is_not_misled_by_a_survivor_with_an_old_disk() {
+    common::holds(BOTH_FORGET);
+}
+
+#[test]
+fn one_of_two_gateways_may_have_an_old_disk_while_the_survivor_loses_its_own() {
+    common::holds(Tokens { disks: Disks::Old, ..FORGETFUL });
+}
+
+#[test]
+fn one_of_four_gateways_may_have_an_old_disk_though_the_token_left_another_out() {
+    common::holds(FOUR);
+}
+
+#[test]
+fn limit_a_gateway_with_no_sibling_cannot_tell_an_old_disk_from_a_dead_copy() {
+    common::breaks(
+        Guarantee::EpochsNeverFall,
+        Tokens { gateways: 1, disks: Disks::Old, ..ONE_TOKEN },
+    );
+}
+
+#[test]
+fn limit_an_old_disk_can_be_confirmed_by_gateways_that_the_token_left_out() {
+    common::breaks(Guarantee::EpochsNeverFall, Tokens { left_out: 1, ..OLD_DISK });
+}
+
+#[test]
+fn limit_an_old_disk_can_be_confirmed_by_a_survivors_old_disk() {
+    common::breaks(
+        Guarantee::EpochsNeverFall,
+        Tokens { survivors_disk: Disks::Old, ..ONE_OLD_DISK },
+    );
+}
+
+#[test]
+fn limit_only_the_arbiter_remembers_once_a_tokens_one_gateway_and_survivor_have_forgotten() {
+    common::breaks(Guarantee::EpochsNeverFall, Tokens { survivors_disk: Disks::Lost, ..LEFT_OUT });
 }
 
 common::each_rule_is_needed! {
@@ -70,8 +112,13 @@ common::each_rule_is_needed! {
     without_naming_boots: TokenNamesBoots keeps EpochsNeverFall in ONE_TOKEN;
     without_a_sync_before_cosigning: SyncBeforeCosigning keeps EpochsNeverFall in ONE_TOKEN;
     without_the_silent_start: SilentStart keeps NoOverlap in ONE_TOKEN;
-    without_silence_before_learning: SilenceBeforeLearning keeps NoOverlap in ONE_TOKEN;
-    without_waiting_on_a_blank_disk: BlankDiskWaits keeps EpochsNeverFall in ONE_TOKEN;
-    without_doubting_its_own_disk: OwnDiskIsNotEnough keeps EpochsNeverFall in OLD_DISK;
-    without_the_survivors_ceiling: SurvivorCeiling keeps EpochsNeverFall in ONE_TOKEN;
+    without_silence_before_learning: SilenceBeforeLearning keeps NoOverlap in ONE_OLD_DISK;
+    without_waiting_for_every_copy: BlankDiskWaitsForCopies keeps EpochsNeverFall in LEFT_OUT;
+    without_waiting_for_every_sibling: BlankDiskWaitsForSiblings keeps EpochsNeverFall
+        in BOTH_FORGET;
+    without_most_gateways: MostGateways keeps EpochsNeverFall in FOUR;
+    without_a_copy_owning_to_its_loss: ForgetfulCopySaysSo keeps EpochsNeverFall
+        in Tokens { gateways: 1, ..FORGETFUL };
+    without_a_pass_naming_its_boot: PassNamesBoot keeps EpochsNeverFall in ONE_TOKEN;
+    without_the_survivors_ceiling: SurvivorCeiling keeps EpochsNeverFall in LEFT_OUT;
 }

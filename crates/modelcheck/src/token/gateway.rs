@@ -1,9 +1,9 @@
 //! What gateways do about tokens.
 
-use super::{BLANK, Gateway, LAST_TOKEN, RETURN, Rule, SURVIVOR, Source, State, Tokens, VOID};
+use super::{Gateway, LAST_TOKEN, RETURN, Rule, SURVIVOR, State, Tokens, VOID};
 use crate::set::Set;
 use crate::specification::require;
-use crate::{Clocks, Disks, Guarantee, Observer};
+use crate::{Clocks, Guarantee, Observer};
 
 impl Gateway {
     pub(super) fn request_sets(&mut self) -> [&mut Set; 3] {
@@ -28,7 +28,7 @@ impl Tokens {
 
     /// It need not wait for an earlier token's promises: each signature of the later one is a fence.
     pub(super) fn cosign(&self, state: &mut State, index: usize, request: usize) -> Option<()> {
-        let token = state.requests[request]?;
+        let token = state.requests[request].filter(|&token| token > state.orphaned)?;
         self.present(&mut state.gateways[index], token)?;
         let is_saved = state.gateways[index].saved_fence >= Some(token);
         require(is_saved || !self.keeps(Rule::SyncBeforeCosigning))?;
@@ -83,7 +83,10 @@ impl Tokens {
         }
 
         seen.reach(RETURN, state.newest > state.newest_majority);
-        (state.newest_majority, state.first_outage) = (epoch, Set::default());
+        state.newest_majority = epoch;
+        if index < self.named() {
+            state.first_outage = Set::default();
+        }
         self.obey(state, index, epoch, seen);
         Some(())
     }
@@ -91,9 +94,12 @@ impl Tokens {
     fn obey(&self, state: &mut State, index: usize, epoch: u8, seen: &mut Observer) {
         let gateway = &mut state.gateways[index];
         seen.check(Guarantee::EpochsNeverFall, epoch >= gateway.obeyed);
-        seen.check(Guarantee::NoOverlap, epoch >= state.newest || self.clocks == Clocks::Wild);
         gateway.obeyed = gateway.obeyed.max(epoch);
-        state.newest = state.newest.max(epoch);
+        // Nothing but its isolation keeps a gateway that was left out apart from a survivor.
+        if index < self.named() {
+            seen.check(Guarantee::NoOverlap, epoch >= state.newest || self.clocks == Clocks::Wild);
+            state.newest = state.newest.max(epoch);
+        }
     }
 
     /// Whether each co-signature of this gateway for an older epoch has ended.
@@ -114,63 +120,8 @@ impl Tokens {
             })
     }
 
-    pub(super) fn restart(&self, state: &mut State, index: usize, disk: Disks) -> Option<()> {
-        state.restarts.spend()?;
-        let last = state.gateways[index];
-        let granted = (2..=usize::from(state.newest_token)).step_by(2);
-        let saved_fence = match disk {
-            Disks::Kept => last.saved_fence,
-            Disks::Lost => None,
-            Disks::Old => Some(1),
-        };
-        state.gateways[index] = Gateway {
-            fence: saved_fence.unwrap_or(0),
-            is_starting: true,
-            saved_fence,
-            has_bad_disk: last.has_bad_disk || disk != Disks::Kept,
-            honours: granted.filter(|_| !self.keeps(Rule::TokenNamesBoots)).collect(),
-            quoted_by: Set::default(),
-            promised: Set::default(),
-            forgotten: last.forgotten.iter().chain(last.promised.iter()).collect(),
-            obeyed: last.obeyed,
-        };
-        require(state.gateways.iter().filter(|gateway| gateway.has_bad_disk).count() <= 1)
-    }
-
-    pub(super) fn recall(
-        &self,
-        state: &mut State,
-        index: usize,
-        source: Source,
-        seen: &mut Observer,
-    ) -> Option<()> {
-        let gateway = state.gateways[index];
-        require(gateway.is_starting)?;
-        require(self.may_speak(&gateway) || !self.keeps(Rule::SilenceBeforeLearning))?;
-        let copies_remember = self.keeps(Rule::SurvivorCeiling) && !self.survivors_forget;
-        let answer = match source {
-            Source::OwnDisk if self.gateways > 2 && self.keeps(Rule::OwnDiskIsNotEnough) => {
-                let has_lost_disk = |sibling: &Gateway| sibling.saved_fence.is_none();
-                require(state.gateways[..self.gateways].iter().any(has_lost_disk))?;
-                gateway.saved_fence?
-            }
-            Source::OwnDisk if self.keeps(Rule::BlankDiskWaits) => gateway.saved_fence?,
-            Source::OwnDisk => 0,
-            Source::Sibling(sibling) => match state.gateways[sibling] {
-                Gateway { is_starting: true, saved_fence, .. } => saved_fence?,
-                Gateway { fence, .. } => fence,
-            },
-            Source::AllCopies if copies_remember => state.newest_majority.max(state.newest_token),
-            Source::AllCopies => state.newest_majority,
-        };
-        seen.reach(BLANK, gateway.saved_fence.is_none() && answer == 2);
-        state.gateways[index].fence = gateway.fence.max(answer);
-        state.gateways[index].is_starting = false;
-        Some(())
-    }
-
     /// Whether a gateway's silent start is over.
-    fn may_speak(&self, gateway: &Gateway) -> bool {
+    pub(super) fn may_speak(&self, gateway: &Gateway) -> bool {
         gateway.forgotten.is_empty()
             || self.clocks == Clocks::Wild
             || !self.keeps(Rule::SilentStart)

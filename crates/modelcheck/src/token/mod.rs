@@ -6,8 +6,11 @@
 //!
 //! Majorities have the odd epochs and tokens the even ones, so a token opens a generation that
 //! a majority can then enter.
+//!
+//! One copy stands for the survivors of all tokens, so a lost disk takes all that they knew.
 
 mod gateway;
+mod restart;
 
 use crate::set::{Set, order_by, pairs};
 use crate::specification::require;
@@ -29,10 +32,12 @@ pub struct Tokens {
     pub requests: usize,
     /// Restarts of gateways.
     pub restarts: Budget,
-    /// What may befall one gateway's disk at a time.
+    /// What may befall a gateway's disk, and with it its log.
     pub disks: Disks,
-    /// Whether survivors lose their disks too.
-    pub survivors_forget: bool,
+    /// How many gateways' disks may be bad at once.
+    pub bad_disks: usize,
+    /// What may befall the survivor's disk, any number of times.
+    pub survivors_disk: Disks,
     /// How wrong clocks may be.
     pub clocks: Clocks,
     /// The rule to leave out.
@@ -58,10 +63,16 @@ pub enum Rule {
     SilentStart,
     /// It learns the newest epoch only after that silence.
     SilenceBeforeLearning,
-    /// With a blank disk it waits for a sibling, for all the copies or for a new token.
-    BlankDiskWaits,
-    /// If it has two siblings or more, it waits so whatever its disk says.
-    OwnDiskIsNotEnough,
+    /// With a blank disk it waits for every copy, unless the arbiter admits it.
+    BlankDiskWaitsForCopies,
+    /// It waits for every sibling too.
+    BlankDiskWaitsForSiblings,
+    /// With a disk that looks sound it waits for most gateways, or for every copy.
+    MostGateways,
+    /// A copy that has lost its disk vouches for nothing to a gateway that has not reminded it.
+    ForgetfulCopySaysSo,
+    /// The arbiter's pass names one boot of its gateway, so it counts every token before that.
+    PassNamesBoot,
     /// A survivor's ceiling covers the token before the survivor uses it.
     SurvivorCeiling,
 }
@@ -90,19 +101,14 @@ pub enum Step {
     ObeyMajority { gateway: usize, epoch: u8 },
     /// A gateway restarts.
     Restart { gateway: usize, disk: Disks },
-    /// A starting gateway takes the highest of its own disk and one source.
-    Recall { gateway: usize, source: Source },
-}
-
-/// Where a starting gateway learns the newest epoch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Source {
-    /// Nobody answers.
-    OwnDisk,
-    /// Another gateway, from its memory or, if it is starting too, from its disk.
-    Sibling(usize),
-    /// Every copy.
-    AllCopies,
+    /// A starting gateway takes the highest of its own disk and these answers.
+    Recall { gateway: usize, siblings: Set, every_copy: bool },
+    /// The arbiter admits a starting gateway, which has heard nobody.
+    Admit { gateway: usize },
+    /// The survivor restarts with a bad disk.
+    SurvivorForgets { disk: Disks },
+    /// A gateway that has started tells that copy its fence.
+    Remind { gateway: usize },
 }
 
 /// The whole line.
@@ -117,6 +123,10 @@ pub struct State {
     newest_majority: u8,
     /// The tokens since whose grant no gateway has obeyed a majority.
     first_outage: Set,
+    /// The highest token that the survivor has used or been reminded of, since it last forgot.
+    survivor_knows: u8,
+    /// The tokens up to this one name a life of the survivor that has ended.
+    orphaned: u8,
     restarts: Budget,
 }
 
@@ -127,6 +137,8 @@ struct Gateway {
     saved_fence: Option<u8>,
     /// Whether the disk was lost or rolled back since it was last synced.
     has_bad_disk: bool,
+    /// Whether the survivor knows that it has lost its disk since this gateway last reminded it.
+    owes_reminder: bool,
     /// The tokens that name this boot, and since whose stamp it has obeyed no majority.
     honours: Set,
     /// The requests that quote this boot.
@@ -143,6 +155,8 @@ const LAST_TOKEN: &str = "the last token's survivor drives";
 const RETURN: &str = "a majority takes the line back from a survivor";
 const VOID: &str = "fences make a co-signature void";
 const BLANK: &str = "a gateway with a blank disk learns of a token";
+const ADMITTED: &str = "the arbiter admits a gateway after a token";
+const REMINDED: &str = "a gateway reminds the survivor of its token";
 
 impl Tokens {
     /// The bounds from which the others are derived.
@@ -154,7 +168,8 @@ impl Tokens {
         requests: 2,
         restarts: Budget::Unlimited,
         disks: Disks::Lost,
-        survivors_forget: false,
+        bad_disks: 1,
+        survivors_disk: Disks::Kept,
         clocks: Clocks::Bounded,
         without: None,
     };
@@ -178,7 +193,10 @@ impl Tokens {
     }
 
     fn ask(&self, state: &mut State, token: u8, gateways: Set) -> Option<()> {
-        require(token <= state.newest_token)?;
+        require(state.orphaned < token && token <= state.newest_token)?;
+        if self.keeps(Rule::SurvivorCeiling) {
+            state.survivor_knows = state.survivor_knows.max(token);
+        }
         let request = state.requests[..self.requests].iter().position(Option::is_none)?;
         state.requests[request] = Some(token);
         gateways.iter().for_each(|gateway| state.gateways[gateway].quoted_by.insert(request));
@@ -211,6 +229,8 @@ impl Specification for Tokens {
             newest: 1,
             newest_majority: 1,
             first_outage: Set::default(),
+            survivor_knows: 0,
+            orphaned: 0,
             restarts: self.restarts,
         }
     }
@@ -218,6 +238,8 @@ impl Specification for Tokens {
     fn steps(&self) -> Vec<Step> {
         let tokens = (1..=self.tokens).map(|generation| 2 * generation);
         let mut steps = vec![Step::Grant];
+        let bad = self.survivors_disk.cases().filter(|&disk| disk != Disks::Kept);
+        steps.extend(bad.map(|disk| Step::SurvivorForgets { disk }));
         for gateway in 0..self.gateways {
             steps.extend(tokens.clone().map(|token| Step::Present { gateway, token }));
             for epoch in (0..=self.tokens).map(|generation| 2 * generation + 1) {
@@ -226,9 +248,12 @@ impl Specification for Tokens {
             }
             steps.push(Step::Sync { gateway });
             steps.extend(self.disks.cases().map(|disk| Step::Restart { gateway, disk }));
-            let siblings = (0..self.gateways).filter(|&other| other != gateway);
-            let sources = siblings.map(Source::Sibling).chain([Source::OwnDisk, Source::AllCopies]);
-            steps.extend(sources.map(|source| Step::Recall { gateway, source }));
+            steps.extend([Step::Admit { gateway }, Step::Remind { gateway }]);
+            let sets = Set::all_below(self.gateways).filter(|set| !set.contains(gateway));
+            for siblings in sets.chain([Set::default()]) {
+                let recall = |every_copy| Step::Recall { gateway, siblings, every_copy };
+                steps.extend([false, true].map(recall));
+            }
         }
         for token in tokens {
             steps
@@ -258,7 +283,12 @@ impl Specification for Tokens {
                 self.obey_majority(state, gateway, epoch, seen)
             }
             Step::Restart { gateway, disk } => self.restart(state, gateway, disk),
-            Step::Recall { gateway, source } => self.recall(state, gateway, source, seen),
+            Step::Recall { gateway, siblings, every_copy } => {
+                self.recall(state, gateway, siblings, every_copy, seen)
+            }
+            Step::Admit { gateway } => self.admit(state, gateway, seen),
+            Step::SurvivorForgets { disk } => self.survivor_forgets(state, disk),
+            Step::Remind { gateway } => state.remind(gateway, seen),
         }
     }
 
@@ -267,6 +297,8 @@ impl Specification for Tokens {
         milestones.extend((self.clocks == Clocks::Bounded).then_some(VOID));
         milestones
             .extend((self.restarts.allows_any() && self.disks >= Disks::Lost).then_some(BLANK));
+        milestones.extend(self.restarts.allows_any().then_some(ADMITTED));
+        milestones.extend((self.survivors_disk >= Disks::Lost).then_some(REMINDED));
         milestones
     }
 

@@ -1,0 +1,104 @@
+//! How a gateway restarts, and learns of the tokens that it may have forgotten.
+
+use super::{ADMITTED, BLANK, Gateway, REMINDED, Rule, State, Tokens};
+use crate::set::Set;
+use crate::specification::require;
+use crate::{Disks, Observer};
+
+impl Tokens {
+    pub(super) fn restart(&self, state: &mut State, index: usize, disk: Disks) -> Option<()> {
+        state.restarts.spend()?;
+        let last = state.gateways[index];
+        let granted = (2..=usize::from(state.newest_token)).step_by(2);
+        let saved_fence = match disk {
+            Disks::Kept => last.saved_fence,
+            Disks::Lost => None,
+            Disks::Old => Some(1),
+        };
+        state.gateways[index] = Gateway {
+            fence: saved_fence.unwrap_or(0),
+            is_starting: true,
+            saved_fence,
+            has_bad_disk: last.has_bad_disk || disk != Disks::Kept,
+            owes_reminder: last.owes_reminder,
+            honours: granted.filter(|_| !self.keeps(Rule::TokenNamesBoots)).collect(),
+            quoted_by: Set::default(),
+            promised: Set::default(),
+            forgotten: last.forgotten.iter().chain(last.promised.iter()).collect(),
+            obeyed: last.obeyed,
+        };
+        let bad_disks = state.gateways.iter().filter(|gateway| gateway.has_bad_disk).count();
+        require(bad_disks <= self.bad_disks)
+    }
+
+    /// It may go on as soon as the rule allows, so these are all the answers that it gets.
+    pub(super) fn recall(
+        &self,
+        state: &mut State,
+        index: usize,
+        siblings: Set,
+        every_copy: bool,
+        seen: &mut Observer,
+    ) -> Option<()> {
+        let gateway = state.gateways[index];
+        let answers = siblings.iter().filter_map(|sibling| match state.gateways[sibling] {
+            Gateway { is_starting: true, saved_fence, .. } => saved_fence,
+            Gateway { fence, .. } => Some(fence),
+        });
+        let of_siblings = answers.max();
+        let copies_vouch = every_copy && !gateway.owes_reminder;
+        let heard = siblings.len() + 1;
+        require(match gateway.saved_fence {
+            Some(_) => {
+                let of_most = 2 * heard > self.gateways;
+                copies_vouch || of_most || heard > 1 && !self.keeps(Rule::MostGateways)
+            }
+            None => {
+                (every_copy || !self.keeps(Rule::BlankDiskWaitsForCopies))
+                    && (heard == self.gateways || !self.keeps(Rule::BlankDiskWaitsForSiblings))
+                    && (copies_vouch || of_siblings.is_some())
+            }
+        })?;
+        let of_copies = every_copy.then_some(state.newest_majority.max(state.survivor_knows));
+        let answer = of_siblings.max(of_copies).unwrap_or(0);
+        self.end_start(&mut state.gateways[index], answer)?;
+        seen.reach(BLANK, gateway.saved_fence.is_none() && answer == 2);
+        Some(())
+    }
+
+    /// The pass is as old as it can be: signed just after this boot began.
+    pub(super) fn admit(&self, state: &mut State, index: usize, seen: &mut Observer) -> Option<()> {
+        let gateway = &mut state.gateways[index];
+        let tokens = (2..=state.newest_token).step_by(2);
+        let counted = tokens.filter(|&token| !gateway.honours.contains(token)).max();
+        self.end_start(gateway, counted.filter(|_| self.keeps(Rule::PassNamesBoot)).unwrap_or(0))?;
+        seen.reach(ADMITTED, counted.is_some());
+        Some(())
+    }
+
+    pub(super) fn survivor_forgets(&self, state: &mut State, disk: Disks) -> Option<()> {
+        (state.survivor_knows, state.orphaned) = (0, state.newest_token);
+        for gateway in &mut state.gateways[..self.gateways] {
+            gateway.owes_reminder = disk == Disks::Lost && self.keeps(Rule::ForgetfulCopySaysSo);
+        }
+        Some(())
+    }
+
+    fn end_start(&self, gateway: &mut Gateway, learned: u8) -> Option<()> {
+        require(gateway.is_starting)?;
+        require(self.may_speak(gateway) || !self.keeps(Rule::SilenceBeforeLearning))?;
+        (gateway.fence, gateway.is_starting) = (gateway.fence.max(learned), false);
+        Some(())
+    }
+}
+
+impl State {
+    pub(super) fn remind(&mut self, index: usize, seen: &mut Observer) -> Option<()> {
+        let gateway = &mut self.gateways[index];
+        require(gateway.owes_reminder && !gateway.is_starting)?;
+        seen.reach(REMINDED, gateway.fence == 2);
+        gateway.owes_reminder = false;
+        self.survivor_knows = self.survivor_knows.max(gateway.fence);
+        Some(())
+    }
+}
