@@ -42,3 +42,5 @@ We built that. The token model then kept G1 with one of three gateways left out,
 
 It failed the simulator at seed 3258, where no token was to blame: a replaced gateway stayed dark, beside two that were driven, because a fourth and one copy were down. No token could have helped it, since a majority was driving. The attempt is commit `fc5328b`.
 That is far likelier than the case it closes, and an old or torn log would still have been open. To keep it we would have had to weaken that test, so we did not keep it.
+
+It came back later, in a stricter form and with a way out: see [Admitting a gateway](admitting-a-gateway.md).

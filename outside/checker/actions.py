@@ -5,14 +5,14 @@ from collections import defaultdict
 from .tally import promise
 
 
-@promise("A1 An action runs at most once", "ids that ran and were asked for again", needs_sound_disks=True)
+@promise("A1 An action runs at most once", "ids that ran and were asked for again")
 def at_most_once(record, tally):
     for identity, (asks, runs) in by_id(record).items():
         tally.exercised += bool(runs) and any(ask.begun > runs[0].t and ask.code == 200 for ask in asks)
         tally.require(len(runs) <= 1, runs[-1].t if runs else 0, lambda: f"{identity} ran as {runs}")
 
 
-@promise("A2 An action's answers match what ran", "final answers", needs_sound_disks=True)
+@promise("A2 An action's answers match what ran", "final answers")
 def answers_are_true(record, tally):
     for asks, runs in by_id(record).values():
         for run in runs:
@@ -34,7 +34,7 @@ def answers_are_true(record, tally):
             tally.require(holds, ask.ended, lambda: f"{ask}, but what ran was {runs}")
 
 
-@promise("A3 No action runs after its deadline", "ids that were left pending", needs_sound_disks=True)
+@promise("A3 No action runs after its deadline", "ids that were left pending")
 def deadlines_hold(record, tally):
     for asks, runs in by_id(record).values():
         tally.exercised += any(ask.state == "pending" for ask in asks)
@@ -57,7 +57,7 @@ def actions_need_a_majority(record, tally):
             tally.require(could_be_saved(asks, min(taken)), min(taken), lambda: f"{identity} was taken: {asks[0]}")
 
 
-@promise("A5 An action ended as its client was told", "answers that told of an end", needs_sound_disks=True)
+@promise("A5 An action ended as its client was told", "answers that told of an end")
 def ends_are_true(record, tally):
     ends = defaultdict(list)
     for entry in (entry for log in record.logs.values() for entry in log if entry.kind in ("action_done", "action_cut")):

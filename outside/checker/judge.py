@@ -12,9 +12,9 @@ EXAMPLES = 5
 
 
 def check_all(record):
-    tallies, unsound_from = {}, record.unsound_from()
+    tallies = {}
     for check in CHECKS:
-        tallies[check.promise] = Tally(excused_from=unsound_from) if check.needs_sound_disks else Tally()
+        tallies[check.promise] = Tally()
         check(record, tallies[check.promise])
     return tallies
 
@@ -39,7 +39,7 @@ def judge(directory):
                     for check in sorted(CHECKS, key=place)])
     if not all(has_worked):
         print("A line saved, read or dosed nothing, so its record proves nothing.")
-    narrowed = sorted({promise.split()[0] for line in tallies for promise, tally in line.items() if tally.conceded or tally.excused})
+    narrowed = sorted({promise.split()[0] for line in tallies for promise, tally in line.items() if tally.conceded})
     passed = f"PASSED, but only by the documents' exceptions to {', '.join(narrowed)}" if narrowed else "PASSED"
     print(passed if is_clean and all(has_worked) else "FAILED")
     return is_clean and all(has_worked)
@@ -53,7 +53,6 @@ def place(check):
 def report(check, tallies):
     exercised, longest = sum(t.exercised for t in tallies.values()), max(t.longest_ns for t in tallies.values())
     breaches = [f"{line} {text}" for line, tally in tallies.items() for text in tally.breaches]
-    excused = [f"{line} {text}" for line, tally in tallies.items() for text in tally.excused]
     conceded = [f"{line} {text}" for line, tally in tallies.items() for text in tally.conceded]
     verdict = f"BROKEN {len(breaches)}x" if breaches else f"EXCEPT {len(conceded)}x" if conceded else "held" if exercised else "not exercised"
     slowest = f"; longest {longest / MS:.0f} ms" if longest else ""
@@ -62,8 +61,6 @@ def report(check, tallies):
     print(f"{verdict:14}{check.promise:72}{exercised:>10,} {check.unit}{slowest}{nearest}")
     for text in breaches[:EXAMPLES]:
         print(f"    {text[:500]}")
-    if excused:
-        print(f"    {len(excused)} failures after a Provisional start beside an old disk: {excused[0][:300]}")
     if conceded:
         print(f"    {len(conceded)} failures for which the documents make an exception: {conceded[0][:300]}")
     return not breaches

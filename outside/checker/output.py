@@ -4,7 +4,6 @@ import math
 from bisect import bisect_left
 from itertools import pairwise
 
-from .forgetting import is_beyond_remembering
 from .record import MS
 from .tally import promise
 from .tokens import covers, is_left_out
@@ -19,8 +18,7 @@ def epochs_never_fall(record, tally):
     for gateway, commands in record.commands.items():
         for before, after in pairwise(commands):
             tally.exercised += after.epoch != before.epoch
-            tally.require(after.epoch >= before.epoch, after.t, lambda: f"{gateway}: {before} then {after}",
-                          unless=lambda: is_beyond_remembering(record, after))
+            tally.require(after.epoch >= before.epoch, after.t, lambda: f"{gateway}: {before} then {after}")
         for before, after in pairwise(command for command in commands if command.kind != "action"):
             is_repeat = after.epoch == before.epoch and after.cycle <= before.cycle
             tally.require(not is_repeat, after.t, lambda: f"{gateway}: {before} then {after}")
@@ -41,7 +39,7 @@ def holders_do_not_interleave(record, tally):
     for command in record.accepted():
         newest = newest or command
         tally.require(command.epoch >= newest.epoch, command.t, lambda: f"{command} after {newest}",
-                      unless=lambda: is_left_out(record, command) or is_beyond_remembering(record, command))
+                      unless=lambda: is_left_out(record, command))
         if command.epoch > newest.epoch:
             tally.exercised += command.holder != newest.holder
             newest = command

@@ -31,7 +31,7 @@ class Saved:
         return highest[bisect_left(times, t)]
 
 
-@promise("P1 A copy that reaches Serving shows every saved write", "returns of a copy", needs_sound_disks=True)
+@promise("P1 A copy that reaches Serving shows every saved write", "returns of a copy")
 def returning_copy_has_saved_writes(record, tally):
     """It owes all that was saved before it last said `catching_up`, and not only before it started."""
     saved, catching_up, lives = Saved(record), {}, set()
@@ -48,7 +48,7 @@ def returning_copy_has_saved_writes(record, tally):
     tally.exercised = len(lives)
 
 
-@promise("P3 A write begun after another was saved is later", "such pairs", needs_sound_disks=True)
+@promise("P3 A write begun after another was saved is later", "such pairs")
 def order_follows_time(record, tally):
     saved, writes = Saved(record), {write.value: write for write in record.all("write")}
     for (point, value), version in versions_seen(record).items():
@@ -94,7 +94,7 @@ def values_are_genuine(record, tally):
                               lambda: f"{read.copy} shows {point}={other} as {field}, from {writes.get(other)}")
 
 
-@promise("P6 Copies converge, with nothing saved lost", "points with a saved write", needs_sound_disks=True)
+@promise("P6 Copies converge, with nothing saved lost", "points with a saved write")
 def copies_converge(record, tally):
     saved, last = Saved(record), [read for read in record.answered("read") if read.settled]
     end = record.world.changes[-1].begun
@@ -129,7 +129,7 @@ def nothing_shows_unsaved(record, tally):
                               lambda: f"{read.copy} shows {point}={value} as {quality}, from {write}")
 
 
-@promise("P10 A survivor's writes are saved when a majority returns", "such writes", needs_sound_disks=True)
+@promise("P10 A survivor's writes are saved when a majority returns", "such writes")
 def survivors_writes_are_kept(record, tally):
     last = [read for read in record.answered("read") if read.settled]
     for write in record.all("write"):
@@ -144,7 +144,7 @@ def survivors_writes_are_kept(record, tally):
                     tally.require(is_kept, last[-1].ended if last else whole, lambda: f"{point} lost {write}")
 
 
-@promise("P11 Measured and computed points converge", "such points at a copy", needs_sound_disks=True)
+@promise("P11 Measured and computed points converge", "such points at a copy")
 def live_points_converge(record, tally):
     """They never rest, so in the end each copy must have what any showed a while before."""
     written, reads = set(record.targets.written), record.answered("read")

@@ -90,14 +90,28 @@ class Conditions:
         return [gateway for gateway in self.record.gateways if any(talk(gateway, copy) for copy in electable)]
 
     def _is_alone(self, gateway, last_obeyed, t):
-        """One of three gateways or more obeys nobody after a start, until it reaches a sibling or every copy."""
-        world, gateways = self.record.world, self.record.gateways
-        state = world.during(t, t)[-1]
-        reached = {node for node in self.record.copies + gateways
+        """After a start a gateway needs most gateways or every copy, and every node if it has lost its data, or the arbiter."""
+        record, started = self.record, self.record.world.started(gateway, t)
+        if started <= last_obeyed or any(a.gateway == gateway and started < a.begun and a.ended < t for a in record.all("admit")):
+            return False
+        state = record.world.during(t, t)[-1]
+        reached = {node for node in record.copies + record.gateways
                    if node not in state.stopped and not {(gateway, node), (node, gateway)} & state.cut_leases}
-        has_sibling = any(other in reached and not within(self.starting[other], t) for other in gateways if other != gateway)
-        is_new = world.started(gateway, t) > last_obeyed
-        return len(gateways) >= 3 and is_new and not has_sibling and not reached >= set(self.record.copies)
+        gateways = [g for g in record.gateways if g == gateway or g in reached and not within(self.starting[g], t)]
+        has_copies = all(copy in reached and within(self.serving[copy], t) for copy in record.copies)
+        copies_vouch = has_copies and not any(self._has_forgotten(copy, t) for copy in record.copies)
+        if self._has_forgotten(gateway, t):
+            has_source = copies_vouch or not all(self._has_forgotten(other, t) for other in gateways)
+            return not (has_copies and gateways == record.gateways and has_source)
+        return not copies_vouch and 2 * len(gateways) <= len(record.gateways)
+
+    def _has_forgotten(self, node, t):
+        """A gateway's spoiled disk counts until it obeys, unless it is only old. A copy's counts until the line is whole."""
+        record = self.record
+        is_copy = node in record.copies
+        mendings = [r.ended for r in record.all("recovery")] if is_copy else [c.t for c in record.commands[node]]
+        disk = record.last_spoiling(node, t)
+        return bool(disk) and (is_copy or disk.how != "old") and not any(disk.t < mended < t for mended in mendings)
 
     def _serving_spans(self, copy):
         spans, life = [], None

@@ -14,7 +14,7 @@ class Shown:
     has_value_in_this_life: bool = False
 
 
-@promise("P2 Reads from one copy never go backward", "values read again after a restart", needs_sound_disks=True)
+@promise("P2 Reads from one copy never go backward", "values read again after a restart")
 def reads_do_not_go_backward(record, tally):
     written, shown = set(record.targets.written), {}
     for read in record.answered("read"):

@@ -2,7 +2,6 @@
 
 import gzip
 import json
-import math
 from collections import defaultdict
 from types import SimpleNamespace as Entry
 
@@ -65,14 +64,3 @@ class Record:
         commands = self.accepted()
         before = max((c.epoch for c in commands if c.t < grant.begun), default=0)
         return min([grant.epoch, *(c.epoch for c in commands if c.holder == grant.survivor and c.epoch > before)])
-
-    def unsound_from(self):
-        """When a copy was first Provisional while an old disk was unmended. The promises about points end there."""
-        states = self.answered("status", "read")
-        moments = [math.inf]
-        for disk in self.all("disk"):
-            if disk.how == "old" and disk.node in self.copies:
-                later = [call for call in states if call.begun > disk.t]
-                mended = next((c.begun for c in later if c.copy == disk.node and c.state == "serving"), math.inf)
-                moments += [call.begun for call in later if call.state == "provisional" and call.begun < mended]
-        return min(moments)

@@ -6,11 +6,11 @@ from dataclasses import dataclass, field
 CHECKS = []
 
 
-def promise(name, unit, needs_sound_disks=False):
+def promise(name, unit):
     """Registers a check. `unit` says what is counted as having put the promise to the test."""
 
     def register(check):
-        check.promise, check.unit, check.needs_sound_disks = name, unit, needs_sound_disks
+        check.promise, check.unit = name, unit
         CHECKS.append(check)
         return check
 
@@ -19,12 +19,10 @@ def promise(name, unit, needs_sound_disks=False):
 
 @dataclass
 class Tally:
-    excused_from: float = math.inf
     exercised: int = 0
     longest_ns: int = 0
     closest_ns: float = math.inf
     breaches: list = field(default_factory=list)
-    excused: list = field(default_factory=list)
     conceded: list = field(default_factory=list)
 
     def require(self, holds, t, evidence, unless=lambda: False):
@@ -33,7 +31,7 @@ class Tally:
         `unless` tells whether the documents make an exception for this failure. It is then counted apart, and shown.
         """
         if not holds:
-            failures = self.conceded if unless() else self.breaches if t < self.excused_from else self.excused
+            failures = self.conceded if unless() else self.breaches
             failures.append(f"t={t} {evidence()}")
 
     def took(self, span_ns):

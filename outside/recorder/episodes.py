@@ -66,6 +66,21 @@ def lone_witness(line, chance):
     time.sleep(6)
 
 
+def old_image_after_blackout(line, chance):
+    """The same, with a blackout between: only the gateways' disks know that the image is old."""
+    copies = chance.sample(line.copies, len(line.copies))
+    ignorant, restored = copies[:len(copies) // 2], copies[-1]
+    line.cut(ignorant[:line.minority], line.nodes)
+    time.sleep(1)
+    line.back_up([restored])
+    time.sleep(chance.uniform(1.5, 3))
+    line.kill(line.nodes)
+    line.spoil_disk(restored, "old", chance.random())
+    line.mend_links()
+    line.start([*ignorant, restored, *line.gateways])
+    time.sleep(8)
+
+
 def blackout(line, chance):
     line.kill(line.nodes)
     time.sleep(chance.uniform(0.1, 1.5))

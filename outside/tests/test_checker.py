@@ -31,7 +31,7 @@ class Checker(unittest.TestCase):
     def test_the_sound_record_exercises_every_promise_and_breaks_none(self):
         for promise, tally in tallies().items():
             with self.subTest(promise):
-                self.assertEqual(tally.breaches + tally.excused + tally.conceded, [])
+                self.assertEqual(tally.breaches + tally.conceded, [])
                 self.assertGreater(tally.exercised, 0)
 
     def test_each_doctored_record_breaks_its_promise(self):
@@ -42,12 +42,12 @@ class Checker(unittest.TestCase):
     def test_every_check_has_a_doctored_record(self):
         self.assertEqual({check.promise.split()[0] for check in CHECKS}, {promise for promise, _, _ in DOCTORED})
 
-    def test_an_old_disk_excuses_a_stale_read_only_after_a_provisional_start(self):
+    def test_an_old_disk_excuses_no_stale_read_even_after_a_provisional_start(self):
         old_disk = add("faults", {"kind": "disk", "t": 7000 * MS, "node": "a", "how": "old"})
         stale = read(8900, "a", 1, "v1")
         self.assertTrue(tallies(old_disk, add("clients", stale))["P1"].breaches)
         provisional = tallies(old_disk, add("clients", stale | {"state": "provisional"}))["P1"]
-        self.assertTrue(provisional.excused and not provisional.breaches)
+        self.assertTrue(provisional.breaches)
 
     def test_a_gateway_that_was_left_out_is_excused_from_the_lines_order_but_not_from_its_own(self):
         left_out = edit("faults", "grant", 14_900, isolated=["g2"])
@@ -63,33 +63,37 @@ class Checker(unittest.TestCase):
         self.assertTrue(tallies(reseed, serving, add("gateway-g1", cycle(17_300, TOKEN, "b")))["O6"].breaches)
         self.assertTrue(tallies(reseed, serving, add("gateway-g1", cycle(16_950, TOKEN + 1, "b")))["O5"].breaches)
 
-    def test_a_falling_epoch_is_an_exception_only_if_nobody_in_reach_knew_of_the_token(self):
+    def test_a_falling_epoch_is_a_breach_whoever_has_forgotten_the_token(self):
         def verdict(*disks, unheard=("g2",), more=()):
             cut = EVERY_LINK + [("g1", node) for node in unheard]
             restart = add("faults", change(17_300, "kill", ["g1"], down=["g1"]), change(17_500, "start", ["g1"], cut=cut), *disks)
             return outcome(tallies(restart, add("gateway-g1", cycle(19_000, 3, "a")), *more)["O1"])
 
         log_lost, log_kept, survivors = emptied(17_400, "g1", "lost"), emptied(17_400, "g1", "kept"), emptied(17_400, "b")
-        self.assertEqual(verdict(log_lost, survivors), "exception")
+        self.assertEqual(verdict(log_lost, survivors), "breach")
         self.assertEqual(verdict(log_kept, survivors), "breach")
         self.assertEqual(verdict(log_lost), "breach")
         self.assertEqual(verdict(log_lost, survivors, unheard=()), "breach")
         self.assertEqual(verdict(log_lost, unheard=("g2", "b")), "breach")
         self.assertEqual(verdict(log_lost, survivors, more=[add("gateway-g2", cycle(17_200, TOKEN + 1, "c"))]), "breach")
 
-    def test_a_new_gateway_may_wait_only_while_it_reaches_no_sibling_and_not_every_copy(self):
+    def test_a_new_gateway_may_wait_only_for_those_whom_its_disk_makes_it_need(self):
         def third_gateway(files):
             files["faults"][0]["gateways"].append("g3")
             files["gateway-g3"] = []
 
-        def verdict(*down):
+        def verdict(*down, more=()):
             start = edit("faults", "change", 20_000, deed="start", nodes=["g1"], down=list(down))
-            tally = tallies(third_gateway, start, drop("gateway-g1", 21_000, 25_000))["T1"]
+            tally = tallies(third_gateway, start, add("faults", *more), drop("gateway-g1", 21_000, 25_000))["T1"]
             return [any("g1:" in text for text in failures) for failures in (tally.breaches, tally.conceded)]
 
         self.assertEqual(verdict("g2", "g3", "a"), [False, True])
         self.assertEqual(verdict("g2", "g3"), [True, False])
         self.assertEqual(verdict("g3", "a"), [True, False])
+        lost, admitted = emptied(19_900, "g1"), {"kind": "admit", "begun": 20_100 * MS, "ended": 20_200 * MS, "gateway": "g1", "code": 0}
+        self.assertEqual(verdict("a", more=[lost]), [False, True])
+        self.assertEqual(verdict(more=[lost]), [True, False])
+        self.assertEqual(verdict("a", more=[lost, admitted]), [True, False])
 
     def test_no_loss_of_its_disk_lets_a_survivor_go_backward(self):
         for how in ("old", "empty"):

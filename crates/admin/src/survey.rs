@@ -139,7 +139,7 @@ impl LineSurvey {
     pub fn waits(&self) -> Vec<(&Wait, Vec<&str>)> {
         let mut waits: Vec<(&Wait, Vec<&str>)> = Vec::new();
         for status in self.copies.iter().filter_map(|copy| copy.status.as_ref()) {
-            for wait in &status.waiting {
+            for wait in status.waiting.iter().filter(|wait| self.is_safe_to_follow(wait)) {
                 match waits.iter_mut().find(|(known, _)| *known == wait) {
                     Some((_, copies)) => copies.push(&status.copy),
                     None => waits.push((wait, vec![&status.copy])),
@@ -147,6 +147,19 @@ impl LineSurvey {
             }
         }
         waits
+    }
+
+    /// A copy advises on what it hears. The others may know that the line needs no survivor.
+    fn is_safe_to_follow(&self, wait: &Wait) -> bool {
+        let is_serving = |status: &&Status| status.state == State::Serving;
+        let hears_majority = |status: &Status| {
+            let heard = status.peers.iter().filter(|peer| peer.link == Link::Up).count();
+            2 * (heard + 1) > self.copies.len()
+        };
+        let serving = self.copies.iter().filter_map(|copy| copy.status.as_ref()).filter(is_serving);
+        let has_majority = 2 * serving.filter(|s| hears_majority(s)).count() > self.copies.len();
+        let is_driven = self.health <= Health::Degraded;
+        !(wait.remedy.contains("baton arbiter grant") && (is_driven || has_majority))
     }
 }
 

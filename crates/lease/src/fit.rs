@@ -3,7 +3,7 @@
 
 use baton_model::{Epoch, GatewayId, Gateways, Roster};
 
-use crate::{Lease, Message, Quote, Report, Terms};
+use crate::{Awaited, Lease, Message, Quote, Report, Terms};
 
 impl Message {
     pub(crate) fn fits(&self, roster: Roster) -> bool {
@@ -11,13 +11,14 @@ impl Message {
         match self {
             Self::Recall { .. } | Self::Probe => true,
             Self::Memory { memory, .. } => memory.epoch().is_none_or(|e| roster.could_draw(e)),
+            Self::Admit(pass) => pass.terms.generation <= Epoch::LAST_GENERATION,
             Self::Canvass(canvass) => {
                 roster.could_draw(canvass.accused)
                     && has_all(&canvass.reach)
                     && has_all(&canvass.forsaken)
             }
             Self::Backing { promised, bound, .. } => roster.could_draw(*promised) && has_all(bound),
-            Self::Echo(report) => report.quote.fits(roster),
+            Self::Echo(report) => report.fits(roster, report.quote.gateway),
             Self::Fence(certificate) => roster.could_draw(certificate.body),
             Self::Renew { lease, serving, present, .. } => {
                 lease.fits(roster)
@@ -42,6 +43,7 @@ impl Message {
         match self {
             Self::Recall { .. } | Self::Probe => Epoch::NONE,
             Self::Memory { memory, .. } => memory.epoch().unwrap_or_default(),
+            Self::Admit(pass) => pass.terms.fence(),
             Self::Canvass(canvass) => canvass.accused,
             Self::Echo(report) => report.quote.fence,
             Self::Fence(certificate) => certificate.body,
@@ -62,7 +64,11 @@ impl Message {
 
 impl Report {
     pub(crate) fn fits(&self, roster: Roster, from: GatewayId) -> bool {
-        self.quote.gateway == from && self.quote.fits(roster)
+        let exist = |Awaited { copies, gateways, .. }| {
+            copies.iter().all(|copy| copy.0 < roster.copies)
+                && gateways.iter().all(|gateway| has(roster, gateway))
+        };
+        self.quote.gateway == from && self.quote.fits(roster) && self.awaited.is_none_or(exist)
     }
 }
 

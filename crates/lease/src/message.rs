@@ -6,7 +6,7 @@ use baton_model::{BootId, Copies, Epoch, Gateways, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::promises::{Release, Remainder};
-use crate::{Certificate, Lease, Quote, Signature, Token, TokenError};
+use crate::{Certificate, Lease, Pass, Quote, Signature, Token, TokenError};
 
 /// A message between two nodes of a line.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -16,6 +16,8 @@ pub enum Message {
     Recall { asker: BootId },
     /// The answer to `Recall`.
     Memory { asker: BootId, memory: Memory },
+    /// A copy brings a starting gateway the arbiter's pass.
+    Admit(Box<Pass>),
 
     /// A candidate asks a copy whether it would be backed.
     Canvass(Canvass),
@@ -56,6 +58,8 @@ pub enum Message {
 pub enum Memory {
     /// It is at work, and has promised or fenced this epoch.
     Live(Epoch),
+    /// The same, from a copy that has lost a disk, and that the asking gateway has not reminded since.
+    Incomplete(Epoch),
     /// It drives under the token of this epoch, which lets lost disks be written off.
     Reseed(Epoch),
     /// It is starting too, and has only its disk.
@@ -70,7 +74,7 @@ pub enum Memory {
 impl Memory {
     pub(crate) fn epoch(self) -> Option<Epoch> {
         match self {
-            Self::Live(epoch) | Self::Reseed(epoch) => Some(epoch),
+            Self::Live(epoch) | Self::Incomplete(epoch) | Self::Reseed(epoch) => Some(epoch),
             Self::Disk { saved, .. } => saved,
         }
     }
@@ -98,14 +102,27 @@ pub struct Canvass {
 pub struct Report {
     /// Its stamp and fence.
     pub quote: Quote,
-    /// Whether it has learned the newest epoch since it started. Until then only a token helps.
+    /// Whether it has learned the newest epoch since it started. Until then only the arbiter helps.
     pub ready: bool,
+    /// What it waits for, until it is ready.
+    pub awaited: Option<Awaited>,
     /// The time since the last command, if the window of the fence's epoch is open.
     pub idle: Option<Duration>,
     /// Present while a command is overdue or the lease is nearly out.
     pub complaint: Option<Complaint>,
     /// How long it waits for a command before it asks again.
     pub pace: Duration,
+}
+
+/// The answers that a starting gateway lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Awaited {
+    /// Whether it found no fence on its disk, and so needs them all.
+    pub has_forgotten: bool,
+    /// The copies that have not answered.
+    pub copies: Copies,
+    /// The gateways that have not.
+    pub gateways: Gateways,
 }
 
 /// One of a gateway's complaints. They come one pace apart, however often each is sent.

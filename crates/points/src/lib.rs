@@ -22,6 +22,7 @@ mod ledger;
 mod log;
 mod message;
 mod outbox;
+mod positions;
 mod publisher;
 mod record;
 mod registers;

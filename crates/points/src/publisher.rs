@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use baton_model::{BootId, Epoch, GatewayId, Line, NodeId, Now, PointId, Roster};
 
-use crate::message::{Message, Part, remember};
+use crate::message::{Message, Part};
 use crate::outbox::Outbox;
+use crate::positions::Positions;
 use crate::stream::{Feed, Mark, Origin};
 use crate::version::mix;
 
@@ -18,7 +19,8 @@ pub(crate) const GENERATION_SHIFT: u32 = Epoch::LAST_GENERATION.leading_zeros() 
 /// Spreads one gateway's readings to every copy, and remembers the copies' log positions so that
 /// one which returns with an old disk is found out.
 ///
-/// It needs no timer, since scans clock it, and no disk, since the copies save its incarnation.
+/// It needs no timer, since scans clock it. Its disk holds only the positions, for after a blackout:
+/// the copies save its incarnation.
 #[derive(Clone, Debug)]
 pub struct Publisher {
     roster: Roster,
@@ -29,7 +31,7 @@ pub struct Publisher {
     origin: Origin,
     /// One for each copy.
     feeds: Vec<Feed>,
-    remembered: Vec<u64>,
+    positions: Positions,
     outbox: Outbox,
 }
 
@@ -44,9 +46,19 @@ impl Publisher {
             era: incarnation_above(0, boot),
             origin: Origin::new(line.gateways[gateway.index()].sensors.clone()),
             feeds: vec![Feed::default(); roster.copies.into()],
-            remembered: vec![0; roster.copies.into()],
+            positions: Positions::new(roster.copies.into()),
             outbox: Outbox::new(roster, boot),
         }
+    }
+
+    /// Takes the copies' log positions that an earlier life saved. Call this before any other input.
+    pub fn handle_recovered(&mut self, positions: &[u64]) {
+        self.positions.hear(positions);
+    }
+
+    /// The copies' log positions, if they should be saved now. Nothing waits for that.
+    pub fn poll_positions(&mut self, now: Now) -> Option<&[u64]> {
+        self.positions.poll_save(now.local)
     }
 
     /// Takes the readings that changed in a scan: all of them in the first. Call it for every
@@ -74,7 +86,7 @@ impl Publisher {
             match part {
                 Part::Report { remembered, era, wants_answer, is_congested } => {
                     self.feeds[copy.index()].note_congestion(is_congested);
-                    remember(&mut self.remembered, &remembered);
+                    self.positions.hear(&remembered);
                     // Above an era that no gateway can have reached, the next would wrap round.
                     if era > self.era {
                         self.era = incarnation_above(era, self.boot).max(self.era);
@@ -99,7 +111,7 @@ impl Publisher {
     }
 
     fn introduce(&mut self, to: NodeId) {
-        let remembered = self.remembered.clone();
+        let remembered = self.positions.known().to_vec();
         let others = self.roster.copy_ids().filter(|&copy| to != copy.into());
         let congested = others.filter(|copy| self.feeds[copy.index()].is_congested());
         let others_are_congested = congested.count() + 1 >= self.roster.majority();

@@ -106,6 +106,11 @@ pub struct Recovered {
 }
 
 impl Recovered {
+    /// How far its log had come. A node that remembers more knows the disk to be old.
+    pub fn position(&self) -> u64 {
+        self.label.position
+    }
+
     /// Whether the disk knows that it has lost data.
     pub fn loss(&self) -> Option<Loss> {
         self.label.loss()

@@ -25,7 +25,10 @@ pub(crate) struct DataDir {
     /// A copy's ceiling or a gateway's fence. A file that fails its checksum holds none.
     pub epoch: Option<Epoch>,
     points: Rc<RefCell<MemoryDisk>>,
-    backups: Vec<(Option<Epoch>, MemoryDisk)>,
+    /// What a gateway knows of the copies' logs.
+    pub positions: Vec<u64>,
+    pub positions_in_flight: Option<Vec<u64>>,
+    backups: Vec<(Option<Epoch>, MemoryDisk, Vec<u64>)>,
     store: Option<Store<Handle>>,
     /// Whether the point log waits for the epoch's file to be removed.
     pub epoch_is_condemned: bool,
@@ -45,6 +48,8 @@ impl DataDir {
         let mut dir = Self {
             epoch: Some(Epoch::NONE),
             points: Rc::default(),
+            positions: Vec::new(),
+            positions_in_flight: None,
             backups: Vec::new(),
             store: None,
             epoch_is_condemned: false,
@@ -74,6 +79,12 @@ impl DataDir {
         self.epoch_in_flight.take()
     }
 
+    /// How far a copy's log has come on this disk.
+    pub fn position(&self, line: &Line, copy: CopyId) -> u64 {
+        let opened = Store::open(self.points.borrow().clone(), line, copy);
+        opened.map_or(u64::MAX, |(_, recovered)| recovered.position())
+    }
+
     pub fn forget_epoch(&mut self) {
         (self.epoch, self.epoch_in_flight, self.epoch_is_condemned) = (None, None, false);
     }
@@ -93,7 +104,7 @@ impl DataDir {
             self.finish_points();
         }
         (self.store, self.epoch_in_flight, self.points_in_flight) = (None, None, None);
-        self.epoch_is_condemned = false;
+        (self.epoch_is_condemned, self.positions_in_flight) = (false, None);
     }
 
     pub fn lose_power(&mut self, rng: &mut Rng) {
@@ -109,7 +120,7 @@ impl DataDir {
     }
 
     pub fn back_up(&mut self) {
-        self.backups.push((self.epoch, self.points.borrow().clone()));
+        self.backups.push((self.epoch, self.points.borrow().clone(), self.positions.clone()));
     }
 
     pub fn keep_only_last_backup(&mut self) {
@@ -119,11 +130,11 @@ impl DataDir {
     pub fn damage(&mut self, damage: Damage, rng: &mut Rng) {
         let mut points = self.points.borrow_mut();
         match damage {
-            Damage::Empty => (self.epoch, *points) = (None, MemoryDisk::default()),
+            Damage::Empty => (self.epoch, *points, self.positions) = Default::default(),
             Damage::NoEpoch => self.epoch = None,
             Damage::Old => {
                 let backup = rng.choice(&self.backups).expect("there is always one backup");
-                (self.epoch, *points) = backup.clone();
+                (self.epoch, *points, self.positions) = backup.clone();
             }
             Damage::Corrupt => {
                 let files = rng.u8(1..=3);
@@ -132,6 +143,7 @@ impl DataDir {
                 }
                 if files & 2 != 0 {
                     points.flip_byte(rng.u64(..));
+                    self.positions.clear();
                 }
             }
         }

@@ -5,7 +5,7 @@ use std::io;
 use std::time::Duration;
 
 use baton_audit::Time;
-use baton_lease::{Token, TokenError};
+use baton_lease::{Pass, Token, TokenError};
 use baton_line::{Driver, DriverEffect, Gateway, GatewayEffect, Inputs};
 use baton_model::{Clock, CopyId, Epoch, LocalTime, NodeId, Now, PointId, Stamp};
 use baton_points::{Effect, Notice, Publisher, Replica, Request, Ticket};
@@ -30,6 +30,7 @@ pub(crate) enum Input {
     HandOver(Option<CopyId>),
     Leave,
     Token(Token),
+    Pass(Box<Pass>),
     Write(CallId, Vec<(PointId, f64)>),
     Act(CallId, Dose, Option<Stamp>),
 }
@@ -43,6 +44,7 @@ pub(crate) enum Output {
     Answer(CallId, Answer),
     TakenBySurvivor(CallId),
     TokenRefused(TokenError),
+    Positions(Vec<u64>),
     Exit,
 }
 
@@ -175,6 +177,8 @@ impl Machine {
                 outbox.extend(effects.map(|effect| answer_or_pass(effect, tickets)));
             }
             Self::Publisher(publisher) => {
+                outbox
+                    .extend(publisher.poll_positions(now).map(|all| Output::Positions(all.into())));
                 let sends = std::iter::from_fn(|| publisher.poll_effect());
                 outbox.extend(
                     sends.map(|(to, message)| Output::Points(Effect::Send { to, message })),
@@ -191,6 +195,8 @@ fn feed_driver(driver: &mut Driver, now: Now, input: Input) -> Option<Output> {
         Input::EpochSaved(ceiling) => driver.handle_ceiling_saved(now, ceiling),
         // The order may come at a time when there is nothing to hand over.
         Input::HandOver(to) => driver.elector_mut().hand_over(now, to).unwrap_or_default(),
+        // The gateway may have restarted meanwhile.
+        Input::Pass(pass) => driver.elector_mut().handle_pass(now, *pass).unwrap_or_default(),
         Input::Token(token) => {
             return driver.elector_mut().handle_token(now, token).err().map(Output::TokenRefused);
         }

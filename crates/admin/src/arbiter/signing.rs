@@ -1,13 +1,13 @@
 //! The steps that need the arbiter's key.
 
 use std::fs::{self, File};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use baton_daemon::layout::PlantDir;
 use baton_daemon::provision;
-use baton_lease::{Petition, Token};
+use baton_lease::{Pass, Petition, Token};
 use baton_model::{GatewayId, Line, NodeId};
 use baton_wire::ArbiterKey;
 use serde_json::json;
@@ -46,8 +46,7 @@ impl Arbiter {
     /// Checks a petition. A token is safe because *every* gateway co-signs its leases, so a gateway
     /// may be missing only if the operator has named it as `isolated`.
     pub fn consider(&self, mut petition: Petition, isolated: &[String]) -> Result<Proposal> {
-        let line = Line::load(self.plant.line(&petition.line).config())?;
-        ensure!(line.name == petition.line, "the request is for another plant's line");
+        let line = self.line_of(&petition)?;
         let survivor = line.copies.get(petition.survivor.index());
         let survivor = survivor.context("the request is from no copy of this line")?.name.clone();
 
@@ -71,10 +70,8 @@ impl Arbiter {
 
     /// Signs a token in a generation that no earlier token of this line has had.
     pub fn sign(&self, proposal: &Proposal, duration: Duration, reseed: bool) -> Result<Token> {
-        let turn = File::open(self.plant.arbiter())?;
-        turn.lock().context("cannot lock the arbiter's directory")?;
-
-        let grants = self.plant.arbiter().join("grants").join(proposal.line());
+        let _turn = self.take_turn()?;
+        let grants = self.grants(proposal.line());
         let terms = proposal.petition.terms(last_generation(&grants)?, duration, reseed);
         let terms =
             terms.context("the line has used its last generation: make it anew with init")?;
@@ -87,6 +84,35 @@ impl Arbiter {
         });
         files::write_json(&grants.join(format!("{:06}.json", terms.epoch.generation())), &record)?;
         Ok(terms.sign(|text| self.key.sign(text).into()))
+    }
+
+    /// Signs a pass, which tells the gateway of that name how many tokens there have been.
+    pub fn admit(&self, petition: &Petition, name: &str) -> Result<Pass> {
+        let gateway = gateway(&self.line_of(petition)?, name)?;
+        let _turn = self.take_turn()?;
+        let terms = petition.pass_terms(gateway, last_generation(&self.grants(&petition.line))?);
+        let terms = terms.with_context(|| {
+            format!(
+                "the request is from a copy that does not hear {name}: ask with --gateway {name}"
+            )
+        })?;
+        Ok(terms.sign(|text| self.key.sign(text).into()))
+    }
+
+    fn line_of(&self, petition: &Petition) -> Result<Line> {
+        let line = Line::load(self.plant.line(&petition.line).config())?;
+        ensure!(line.name == petition.line, "the request is for another plant's line");
+        Ok(line)
+    }
+
+    fn take_turn(&self) -> Result<File> {
+        let turn = File::open(self.plant.arbiter())?;
+        turn.lock().context("cannot lock the arbiter's directory")?;
+        Ok(turn)
+    }
+
+    fn grants(&self, line: &str) -> PathBuf {
+        self.plant.arbiter().join("grants").join(line)
     }
 }
 
@@ -158,6 +184,15 @@ mod tests {
         let after = |newest| grant(&dir, petition(&[0, 1, 2, 3], newest), &[]).unwrap().terms.epoch;
         assert_eq!(after(Epoch::of_token(7, CopyId(0))).generation(), 8);
         assert_eq!(after(Epoch::NONE).generation(), 9);
+    }
+
+    #[test]
+    fn a_pass_carries_the_last_generation_and_uses_none() {
+        let (dir, heard) = (plant(), || petition(&[0, 1, 2, 3], Epoch::NONE));
+        let admit = || Arbiter::open(dir.path()).unwrap().admit(&heard(), "g2").unwrap().terms;
+        assert_eq!(admit().generation, 0);
+        assert_eq!(grant(&dir, heard(), &[]).unwrap().terms.epoch.generation(), 1);
+        assert_eq!((admit().generation, admit().gateway), (1, GatewayId(1)));
     }
 
     #[test]

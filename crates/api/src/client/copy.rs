@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_lease::{Petition, Token};
+use baton_lease::{Pass, Petition, Token};
 use reqwest::{Method, RequestBuilder, Response};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -156,6 +156,11 @@ impl CopyClient {
     /// Hands the copy a token.
     pub async fn offer_token(&self, token: &Token) -> Result<Status, Error> {
         self.call(Method::POST, "/v1/arbiter/token", token).await
+    }
+
+    /// Has the copy take a pass to its gateway.
+    pub async fn offer_pass(&self, pass: &Pass) -> Result<Status, Error> {
+        self.call(Method::POST, "/v1/arbiter/pass", pass).await
     }
 
     /// The copy's metrics, as Prometheus text.

@@ -25,7 +25,7 @@ pub(super) fn check(
         let log = records.logs.get(gateway).unwrap_or(&no_log);
         for silence in silences(log, run) {
             let Silence { from, until, .. } = silence;
-            if let Some(start) = first_fair_chance(conditions, run, gateway, silence) {
+            if let Some(start) = first_fair_chance(records, conditions, run, gateway, silence) {
                 verdicts.fail(Promise::G4, start + LIMIT, || {
                     let ms = (until - from).as_millis();
                     format!(
@@ -37,7 +37,7 @@ pub(super) fn check(
         }
     }
     for fault in records.faults.iter().filter(|fault| output.strikes_holder(fault)) {
-        let chance = Chance::new(conditions, run, fault.surely().0);
+        let chance = Chance::new(records, conditions, run, fault.surely().0);
         if chance.until <= run.until && run.gateways.iter().any(|g| chance.is_fair(g)) {
             verdicts.pass(Promise::G4);
         }
@@ -85,6 +85,7 @@ fn silences(log: &GatewayLog, run: &Run) -> Vec<Silence> {
 
 /// The earliest time in a silence from which output was owed before the silence ended.
 fn first_fair_chance(
+    records: &Records,
     conditions: &Conditions<'_>,
     run: &Run,
     gateway: &Name,
@@ -97,7 +98,7 @@ fn first_fair_chance(
     // Conditions that end some time after their fault have no edge above.
     starts.push(latest - Duration::from_nanos(1));
     starts.sort_unstable();
-    (starts.into_iter().map(|start| Chance::new(conditions, run, start)))
+    (starts.into_iter().map(|start| Chance::new(records, conditions, run, start)))
         .skip_while(|chance| is_first && !chance.can_learn_the_epoch(gateway))
         .find(|chance| chance.is_fair(gateway))
         .map(|chance| chance.from)
@@ -105,6 +106,7 @@ fn first_fair_chance(
 
 /// Two seconds, and the faults that bear on them.
 struct Chance<'a> {
+    records: &'a Records,
     conditions: &'a Conditions<'a>,
     run: &'a Run,
     from: Time,
@@ -113,14 +115,14 @@ struct Chance<'a> {
 }
 
 impl<'a> Chance<'a> {
-    fn new(conditions: &'a Conditions<'a>, run: &'a Run, from: Time) -> Self {
+    fn new(records: &'a Records, conditions: &'a Conditions<'a>, run: &'a Run, from: Time) -> Self {
         let until = from + LIMIT;
         let bears = |fault: &&Fault| match fault.what {
             FaultKind::Token { .. } => fault.from < until && from < conditions.end_of_token(fault),
             _ => fault.overlaps(from, until),
         };
         let faults = conditions.faults.iter().filter(bears).collect();
-        Self { conditions, run, from, until, faults }
+        Self { records, conditions, run, from, until, faults }
     }
 
     /// Whether G4's conditions held throughout, for this gateway.
@@ -136,34 +138,70 @@ impl<'a> Chance<'a> {
             && self.is_fit(gateway)
     }
 
-    /// For G1's sake, a starting gateway must hear from a sibling that is past its own silence and
-    /// has its disk, or else from every copy. On a line of one or two, its own disk will do.
+    /// For G1's sake, a starting gateway must hear from most gateways or from every copy. One that
+    /// has lost its disk must hear from every node. A node that has lost its own may be no help.
     fn can_learn_the_epoch(&self, gateway: &Name) -> bool {
         let Run { copies, gateways, .. } = self.run;
         let before = self.from - on_slowest_clock(self.run.lease());
-        let by_sibling = |sibling: &Name| {
-            sibling != gateway
-                && self.are_linked(gateway, sibling)
+        let siblings = || gateways.iter().filter(|&sibling| sibling != gateway);
+        let sibling_answers = |sibling: &&Name| {
+            self.are_linked(gateway, sibling)
                 && self.is_fit(sibling)
-                && self.has_kept_its_disk(sibling)
                 && !self.conditions.was_down(sibling, before, self.until)
         };
-        let by_copy = |copy: &Name| {
+        let copy_answers = |copy: &Name| {
             self.are_linked(gateway, copy)
                 && self.conditions.was_caught_up(copy, self.from, self.until)
         };
-        let by_own_disk = gateways.len() <= 2 && self.has_kept_its_disk(gateway);
-        self.is_calm_for(gateway)
-            && (by_own_disk || gateways.iter().any(by_sibling) || copies.iter().all(by_copy))
+        let heard = 1 + siblings().filter(sibling_answers).count();
+        let copies_answer = copies.iter().all(copy_answers);
+        let copies_vouch = copies_answer && !copies.iter().any(|c| self.may_be_blank(c));
+        let is_enough = if self.may_be_blank(gateway) {
+            let has_source = copies_vouch || !siblings().all(|sibling| self.may_be_blank(sibling));
+            heard == gateways.len() && copies_answer && has_source
+        } else {
+            copies_vouch || 2 * heard > gateways.len()
+        };
+        self.is_calm_for(gateway) && is_enough
     }
 
-    fn has_kept_its_disk(&self, gateway: &Name) -> bool {
-        !self.conditions.faults.iter().any(|fault| match &fault.what {
-            FaultKind::DiskLost(node) | FaultKind::DiskRolledBack(node) => {
-                node == gateway && fault.from < self.until
+    /// Whether the node's disk was lost, and may not have been made good. A gateway's is once it has
+    /// obeyed, and a copy's once it has caught up and every gateway has. Each is given a lease to sync.
+    fn may_be_blank(&self, node: &Name) -> bool {
+        let is_copy = self.run.copies.contains(node);
+        let losses = self.conditions.faults.iter().filter(|fault| match &fault.what {
+            FaultKind::DiskLost(of) | FaultKind::DiskRolledBack(of) => {
+                of == node && fault.from < self.until
             }
             _ => false,
-        })
+        });
+        let Some(lost) = losses.map(|fault| fault.from).max() else { return false };
+        let sources = self.run.gateways.iter().filter(|&gateway| is_copy || gateway == node);
+        let hinders = |what: &FaultKind| match what {
+            FaultKind::DiskStalled(of) | FaultKind::DiskFull(of) => of == node,
+            FaultKind::Network { severe } => *severe,
+            _ => {
+                what.halts(node)
+                    || sources
+                        .clone()
+                        .any(|g| what.halts(g) || what.blocks(g, node) || what.blocks(node, g))
+            }
+        };
+        let is_made_good = |t: Time| {
+            let until = t + self.run.lease();
+            !self.conditions.faults.iter().any(|f| f.overlaps(t, until) && hinders(&f.what))
+                && (!is_copy || self.conditions.was_caught_up(node, t, until))
+                && sources
+                    .clone()
+                    .all(|gateway| self.has_obeyed(gateway, t, t + self.run.lease() / 2))
+        };
+        let tries = (1..).map(|leases| lost + self.run.lease() * leases);
+        !tries.take_while(|&t| t + self.run.lease() < self.from).any(is_made_good)
+    }
+
+    fn has_obeyed(&self, gateway: &Name, from: Time, until: Time) -> bool {
+        let log = self.records.logs.get(gateway);
+        log.is_some_and(|log| log.commands().any(|command| (from..until).contains(&command.t)))
     }
 
     /// A second failure restarts the count, and so does a node's return in mid-takeover.

@@ -238,18 +238,31 @@ fn a_starting_gateway_that_has_once_reached_a_sibling_needs_none_later() {
 }
 
 #[test]
-fn a_lost_disk_excuses_a_starting_gateway_only_while_nobody_can_remind_it() {
-    let never_driven = |lost: &[&str]| {
+fn a_gateway_that_lost_its_disk_is_owed_output_once_it_reaches_every_node() {
+    let never_driven = |lost: &[&str], absent: &[&str]| {
         let mut story = Story::watched(9000);
-        story.drive_at("g1", "a", 1, 0..9000).fault(0..9000, FaultKind::Down("c".into()));
-        for &gateway in lost {
-            story.fault(0..0, FaultKind::DiskLost(gateway.into()));
+        story.drive_at("g1", "a", 1, 0..9000);
+        for &node in absent {
+            story.fault(0..9000, FaultKind::Down(node.into()));
+        }
+        for &node in lost {
+            story.fault(0..0, FaultKind::DiskLost(node.into()));
         }
         story
     };
-    never_driven(&["g1", "g2"]).keeps(G1);
-    never_driven(&["g1"]).breaks(&[G4]);
-    never_driven(&["g2"]).breaks(&[G4]);
+    never_driven(&["g1"], &["c"]).breaks(&[G4]);
+    never_driven(&["g2"], &["c"]).keeps(G1);
+    never_driven(&["g2"], &[]).breaks(&[G4]);
+    never_driven(&["g1", "g2"], &[]).breaks(&[G4]);
+    never_driven(&["g2", "c"], &[]).breaks(&[G4]);
+
+    // With no disk left that could have known of a token, only the arbiter can help.
+    let mut story = Story::watched(9000);
+    story.drive("a", 1, 0..1000);
+    for node in ["g1", "g2", "c"] {
+        story.fault(1000..1000, FaultKind::DiskLost(node.into()));
+    }
+    story.start("g1", "second", 1000).start("g2", "second", 1000).keeps(G1);
 }
 
 #[test]

@@ -6,10 +6,11 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use baton_admin::arbiter::{self, Arbiter, Petition, Proposal, Token};
+use baton_admin::arbiter::{self, Arbiter, Pass, Petition, Proposal, Token};
 use baton_admin::client::LineClient;
 use baton_admin::files;
 use humantime::format_duration;
+use serde::Deserialize;
 use serde_json::json;
 
 use crate::block_on;
@@ -36,13 +37,35 @@ enum Step {
         #[command(flatten)]
         terms: Terms,
     },
-    /// By files, step 1: fetch the survivor's request
+    /// Let a gateway that has lost its memory start without waiting for absent nodes
+    Admit {
+        /// The plant's directory, with the arbiter's key in it
+        #[arg(default_value = DEFAULT_PLANT, env = "BATON_PLANT")]
+        dir: PathBuf,
+        /// A line's name or number; needless if the plant has one line
+        #[arg(short, long)]
+        line: Option<String>,
+        /// The gateway that waits
+        #[arg(long)]
+        gateway: String,
+        /// Sign without asking
+        #[arg(short, long)]
+        yes: bool,
+    },
+    /// By files, step 1: fetch a request for a survivor's token, or for a gateway's pass
     Request {
         /// The plant's directory; it needs no key
         #[arg(default_value = DEFAULT_PLANT, env = "BATON_PLANT")]
         dir: PathBuf,
-        #[command(flatten)]
-        survivor: Survivor,
+        /// A line's name or number; needless if the plant has one line
+        #[arg(short, long)]
+        line: Option<String>,
+        /// The copy that shall drive alone
+        #[arg(long, value_name = "COPY", required_unless_present = "gateway")]
+        survivor: Option<String>,
+        /// The gateway that shall be admitted
+        #[arg(long, conflicts_with = "survivor")]
+        gateway: Option<String>,
         /// Where to write the request
         #[arg(short, long, value_name = "FILE", default_value = "request.json")]
         out: PathBuf,
@@ -55,11 +78,14 @@ enum Step {
         request: PathBuf,
         #[command(flatten)]
         terms: Terms,
-        /// Where to write the token
+        /// Sign a pass that admits this gateway, and no token
+        #[arg(long, conflicts_with_all = ["duration", "isolated", "reseed"])]
+        gateway: Option<String>,
+        /// Where to write the token or the pass
         #[arg(short, long, value_name = "FILE", default_value = "token.json")]
         out: PathBuf,
     },
-    /// By files, step 3: deliver a token, and see that its survivor drives
+    /// By files, step 3: deliver a token or a pass, and see that it works
     Deliver {
         /// The plant's directory; it needs no key
         dir: PathBuf,
@@ -94,6 +120,14 @@ struct Terms {
     yes: bool,
 }
 
+/// What `sign` writes.
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "`baton arbiter sign` did not write it")]
+enum Signed {
+    Token(Token),
+    Pass(Pass),
+}
+
 pub fn run(Args { step, format }: Args) -> Result<ExitCode> {
     match step {
         Step::Grant { dir, survivor, terms } => {
@@ -101,22 +135,40 @@ pub fn run(Args { step, format }: Args) -> Result<ExitCode> {
             let token = sign(&arbiter, request(&dir, &survivor, &terms.isolated)?, &terms)?;
             deliver(&dir, &token, format)?;
         }
-        Step::Request { dir, survivor, out } => {
-            files::write_json(&out, &request(&dir, &survivor, &[])?)?;
-            let next =
-                format!("Carry {0} to the arbiter: baton arbiter sign DIR {0}", out.display());
-            format.report(&json!({ "request": out }), next)?;
+        Step::Admit { dir, line, gateway, yes } => {
+            let (arbiter, line) = (Arbiter::open(&dir)?, client(&dir, line.as_deref())?);
+            let petition = block_on(arbiter::request_for_gateway(&line, &gateway))?;
+            deliver_pass(&dir, &sign_pass(&arbiter, &petition, &gateway, yes)?, format)?;
         }
-        Step::Sign { dir, request, terms, out } => {
+        Step::Request { dir, line, survivor, gateway, out } => {
+            let line = client(&dir, line.as_deref())?;
+            let petition = match &gateway {
+                Some(gateway) => block_on(arbiter::request_for_gateway(&line, gateway))?,
+                None => block_on(arbiter::request(&line, &survivor.unwrap_or_default(), &[]))?,
+            };
+            files::write_json(&out, &petition)?;
+            let (file, flag) = (out.display(), gateway.map(|name| format!(" --gateway {name}")));
+            let next = format!("Carry {file} to the arbiter: baton arbiter sign DIR {file}");
+            format.report(&json!({ "request": out }), next + &flag.unwrap_or_default())?;
+        }
+        Step::Sign { dir, request, terms, gateway, out } => {
             let petition = files::read_json(&request, "a survivor's request")?;
-            let token = sign(&Arbiter::open(&dir)?, petition, &terms)?;
-            files::write_json(&out, &token)?;
+            let arbiter = Arbiter::open(&dir)?;
+            let signed = if let Some(gateway) = gateway {
+                files::write_json(&out, &sign_pass(&arbiter, &petition, &gateway, terms.yes)?)?;
+                json!({ "pass": out })
+            } else {
+                let token = sign(&arbiter, petition, &terms)?;
+                files::write_json(&out, &token)?;
+                json!({ "token": out, "epoch": token.terms.epoch })
+            };
             let next = format!("Carry {0} back: baton arbiter deliver DIR {0}", out.display());
-            format.report(&json!({ "token": out, "epoch": token.terms.epoch }), next)?;
+            format.report(&signed, next)?;
         }
-        Step::Deliver { dir, token } => {
-            deliver(&dir, &files::read_json(&token, "a token")?, format)?
-        }
+        Step::Deliver { dir, token } => match files::read_json(&token, "a token or a pass")? {
+            Signed::Token(token) => deliver(&dir, &token, format)?,
+            Signed::Pass(pass) => deliver_pass(&dir, &pass, format)?,
+        },
     }
     Ok(ExitCode::SUCCESS)
 }
@@ -129,13 +181,28 @@ fn request(dir: &Path, survivor: &Survivor, isolated: &[String]) -> Result<Petit
 fn sign(arbiter: &Arbiter, petition: Petition, terms: &Terms) -> Result<Token> {
     let proposal = arbiter.consider(petition, &terms.isolated)?;
     warn(&proposal, terms);
-    if !terms.yes {
-        anstream::eprint!("Sign the token? Type yes: ");
+    confirm("token", terms.yes)?;
+    arbiter.sign(&proposal, terms.duration, terms.reseed)
+}
+
+fn sign_pass(arbiter: &Arbiter, petition: &Petition, gateway: &str, yes: bool) -> Result<Pass> {
+    print::warning(format!(
+        "{gateway} will take this arbiter's word for how many tokens {} has had. That is safe if no \
+         other copy of the key has signed one, and arbiter/grants has not been lost or restored.",
+        petition.line
+    ));
+    confirm("pass", yes)?;
+    arbiter.admit(petition, gateway)
+}
+
+fn confirm(paper: &str, yes: bool) -> Result<()> {
+    if !yes {
+        anstream::eprint!("Sign the {paper}? Type yes: ");
         let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
         let agreed = matches!(answer.trim().to_lowercase().as_str(), "yes" | "y");
         ensure!(agreed, "nothing was signed: answer yes, or give --yes");
     }
-    arbiter.sign(&proposal, terms.duration, terms.reseed)
+    Ok(())
 }
 
 fn warn(proposal: &Proposal, terms: &Terms) {
@@ -149,7 +216,7 @@ fn warn(proposal: &Proposal, terms: &Terms) {
         let gateways = proposal.left_out.join(", ");
         print::warning(format!(
             "the token leaves out {gateways}. Nothing but physical isolation keeps another copy \
-             from driving there."
+             from driving there: keep it so until a majority drives the line again."
         ));
     }
     if terms.reseed {
@@ -168,6 +235,14 @@ fn deliver(dir: &Path, token: &Token, format: Format) -> Result<()> {
         "{holder} is driving {}, in epoch {}. The line returns to its majority unaided.",
         status.line, status.epoch
     );
+    Ok(format.report(&status, text)?)
+}
+
+fn deliver_pass(dir: &Path, pass: &Pass, format: Format) -> Result<()> {
+    let line = client(dir, Some(&pass.terms.line))?;
+    let status = block_on(arbiter::deliver_pass(&line, pass))?;
+    let gateway = status.gateways.get(pass.terms.gateway.index()).map_or("it", |node| &node.name);
+    let text = format!("{gateway} has started, and obeys whoever drives {}.", status.line);
     Ok(format.report(&status, text)?)
 }
 

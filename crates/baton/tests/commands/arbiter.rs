@@ -297,3 +297,88 @@ fn a_line_that_has_lost_most_ceilings_starts_again_as_its_status_advises() {
     wait_for_value_at_every_copy(&plant, 77.0);
     plant.assert_audit_is_clean();
 }
+
+/// `c` drives under a token and everything stops. `c` loses its data, and `g1` its data and its log.
+/// The copies and `g1` start again. Returns the token's epoch.
+fn forget_a_token(plant: &Plant) -> u64 {
+    plant.site.ok(&format!("{GRANT} --yes"));
+    let token = plant.wait_for_command("g1", "c");
+    plant.kill(&["c", "g1", "g2"]);
+    let g1 = plant.process("g1");
+    for dir in [&plant.process("c").data, &g1.data, g1.log.as_ref().unwrap()] {
+        fs::remove_dir_all(dir).unwrap();
+    }
+    plant.restart(&["a", "b", "c", "g1"]);
+    eventually(|| {
+        let status = text(plant.site.output("status").stdout);
+        let names_both = status.contains("gateway g1 has lost its memory, and waits for g2 to")
+            && status.contains("baton arbiter admit --line line-01 --gateway g1");
+        names_both.then_some(()).ok_or(status)
+    });
+    sleep(Duration::from_secs(4));
+    assert_eq!(plant.commands("g1"), []);
+    token
+}
+
+fn first_epoch_at_g1(plant: &Plant) -> u64 {
+    eventually(|| plant.commands("g1").first().map(|&(epoch, _)| epoch).ok_or("a command".into()))
+}
+
+#[test]
+fn a_gateway_that_has_forgotten_a_token_waits_for_all_who_could_remember() {
+    let plant = without_majority("");
+    let token = forget_a_token(&plant);
+    plant.restart(&["g2"]);
+    assert!(first_epoch_at_g1(&plant) > token);
+}
+
+#[test]
+fn the_arbiter_admits_a_gateway_that_has_forgotten_a_token() {
+    let plant = without_majority("");
+    let token = forget_a_token(&plant);
+    let admit = "arbiter admit plant --line line-01 --gateway";
+    plant.site.fails(&format!("{admit} g1"), "nothing was signed");
+    plant.site.fails(&format!("{admit} g9 --yes"), "choose from g1, g2");
+    plant.site.fails(&format!("{admit} g2 --yes"), "no copy that answers hears g2");
+    assert_eq!(plant.commands("g1"), []);
+
+    plant.site.ok(&format!("{admit} g1 --yes"));
+    assert!(first_epoch_at_g1(&plant) > token);
+    plant.site.ok(&format!("{admit} g1 --yes"));
+}
+
+#[test]
+fn a_carried_pass_admits_only_the_life_that_it_names_and_only_from_this_arbiter() {
+    let plant = without_majority("");
+    let (site, token) = (&plant.site, forget_a_token(&plant));
+    let carry = |arbiter: &str| {
+        site.ok("arbiter request plant --gateway g1");
+        site.ok(&format!("arbiter sign {arbiter} request.json --gateway g1 --yes --out pass.json"));
+    };
+    site.ok(&format!("init other {SMALL}"));
+    carry("other");
+    site.fails("arbiter deliver plant pass.json", "not signed by this plant's arbiter");
+
+    carry("plant");
+    plant.restart(&["g1"]);
+    sleep(Duration::from_secs(3));
+    site.fails("arbiter deliver plant pass.json", "has restarted");
+    assert_eq!(plant.commands("g1"), []);
+
+    carry("plant");
+    site.ok("arbiter deliver plant pass.json");
+    assert!(first_epoch_at_g1(&plant) > token);
+}
+
+#[test]
+fn status_advises_a_token_only_when_it_is_plain_that_nobody_drives() {
+    let plant = without_majority("");
+    let advice_comes = |words: &str| {
+        eventually(|| {
+            Some(plant.site.ok("status")).filter(|s| s.contains(words)).ok_or(words.into())
+        })
+    };
+    advice_comes("--survivor c");
+    plant.kill(&["g2"]);
+    assert!(!advice_comes("Another copy may be driving g2").contains("--survivor"));
+}

@@ -126,6 +126,10 @@ fn a_copy_with_another_configuration_is_kept_out_and_both_sides_say_why() {
     };
     wait_for_status(&plant, "a", blames("c"));
     assert_eq!(wait_for_status(&plant, "c", blames("a")).state, State::CatchingUp);
+    let has_ended_its_silence =
+        |status: &Status| !status.waiting.iter().any(|wait| wait.reason.contains("keeps silent"));
+    let advice = wait_for_status(&plant, "c", has_ended_its_silence).waiting;
+    assert!(advice.iter().all(|wait| !wait.remedy.contains("--survivor")), "{advice:?}");
 
     fs::write(&path, config).unwrap();
     plant.restart(&["c"]);

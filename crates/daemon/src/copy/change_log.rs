@@ -49,6 +49,10 @@ pub enum Change<'a> {
     ArbiterToken {
         epoch: u64,
     },
+    ArbiterPass {
+        gateway: &'a str,
+        generation: u32,
+    },
     /// Its details are left out, or a viewer could push the history off the disk.
     Forbidden {
         needs: Role,

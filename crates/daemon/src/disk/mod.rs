@@ -4,6 +4,7 @@ mod checked;
 mod data_dir;
 mod epoch_file;
 mod epoch_saver;
+mod positions_file;
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -15,6 +16,7 @@ use anyhow::{Context, Result};
 pub use data_dir::DataDir;
 pub use epoch_file::EpochFile;
 pub use epoch_saver::{EpochSaver, Forgotten};
+pub use positions_file::PositionsFile;
 
 pub const SECRET: u32 = 0o600;
 pub const PUBLIC: u32 = 0o644;

@@ -20,7 +20,7 @@ use self::meter::Meter;
 use self::modbus::Modbus;
 pub use self::modbus::read_device;
 use self::point_thread::PointThread;
-use crate::disk::EpochSaver;
+use crate::disk::{EpochSaver, PositionsFile};
 use crate::node::{Node, NodeOptions};
 use crate::os::clock::SystemClock;
 use crate::os::threads::{self, Doorbell};
@@ -41,10 +41,14 @@ pub fn start(node: Node, options: &NodeOptions) -> Result<PointThread> {
     let (drive_bell, doorbell) = (Doorbell::new()?, Doorbell::new()?);
     let (scans_in, scans) = queue::to(&doorbell);
     let (vitals_in, vitals) = queue::to(&doorbell);
+    let positions = PositionsFile::start(&data.path, &node.line)?;
+    let mut publisher = Publisher::new(node.line.clone(), me, BootId(random::number()));
+    publisher.handle_recovered(&positions.load());
     let point_thread = PointThread {
         roster: node.line.roster(),
         vitals,
-        publisher: Publisher::new(node.line.clone(), me, BootId(random::number())),
+        publisher,
+        positions,
         transport: Transport::bind(&node, Plane::Points, &traffic)?,
         scans,
         doorbell,

@@ -7,6 +7,7 @@ use anyhow::Result;
 use baton_model::{PointId, Roster};
 use baton_points::Publisher;
 
+use crate::disk::PositionsFile;
 use crate::os::clock::SystemClock;
 use crate::os::queue;
 use crate::os::threads::{AsyncWaiter, Doorbell};
@@ -17,6 +18,7 @@ pub type Changed = Vec<(PointId, f32)>;
 
 pub struct PointThread {
     pub publisher: Publisher,
+    pub positions: PositionsFile,
     pub transport: Transport,
     pub scans: queue::Receiver<Changed>,
     pub roster: Roster,
@@ -40,6 +42,9 @@ impl PointThread {
             let now = clock.now().local;
             while let Some((to, message)) = self.publisher.poll_effect() {
                 self.transport.send_points(now, to, message);
+            }
+            if let Some(positions) = self.publisher.poll_positions(clock.now()) {
+                self.positions.save(positions);
             }
             if let Some(vitals) = self.vitals.drain().last() {
                 let parcel = Parcel::Vitals(vitals.into());

@@ -18,8 +18,8 @@ use super::fresh::FreshBody;
 use super::problem::{JsonBody, PROBLEM_JSON};
 use crate::access::Caller;
 use crate::api::{
-    ActionAnswer, ActionRequest, Catalog, HandoverRequest, Identity, Problem, ReadRequest,
-    Readings, Status, TokenDelivery, TokenRequest, WriteRequest, Written,
+    ActionAnswer, ActionRequest, Catalog, HandoverRequest, Identity, PassDelivery, Problem,
+    ReadRequest, Readings, Status, TokenDelivery, TokenRequest, WriteRequest, Written,
 };
 use crate::copy::Service;
 
@@ -44,6 +44,7 @@ pub fn documented() -> OpenApiRouter<Service> {
         .routes(routes!(handover))
         .routes(routes!(token_request))
         .routes(routes!(deliver_token))
+        .routes(routes!(deliver_pass))
         .merge(super::operator::documented())
         .routes(routes!(metrics))
         .routes(routes!(document))
@@ -161,6 +162,19 @@ async fn deliver_token(
     JsonBody(delivery): JsonBody<TokenDelivery>,
 ) -> Answer<Status> {
     Ok(Json(service.deliver_token(&caller, delivery).await?))
+}
+
+/// Has this copy take the arbiter's pass to its gateway, and answers once that has started.
+#[utoipa::path(
+    post, path = "/v1/arbiter/pass", request_body = Object,
+    responses((status = OK, body = Status, description = "The status.")),
+)]
+async fn deliver_pass(
+    State(service): State<Service>,
+    Extension(caller): Extension<Caller>,
+    JsonBody(delivery): JsonBody<PassDelivery>,
+) -> Answer<Status> {
+    Ok(Json(service.deliver_pass(&caller, delivery.pass).await?))
 }
 
 /// This copy's metrics, for Prometheus.

@@ -28,7 +28,7 @@ pub const NAMED: &[(&str, &str)] = &named! {
     "stuck-drive" "rolling-restart" "restarting-standby"
     "one-way-cuts" "lost-gateways" "deaf-copy" "flapping-copy" "dead-gateway" "two-of-four"
     "stalled-disks" "full-disk" "lost-copy-disk" "lost-gateway-disk" "unconfirmed-rollback"
-    "blackout" "provisional" "strict" "arbiter" "two-tokens" "reseed" "restarted-survivor"
+    "blackout" "old-image" "provisional" "strict" "arbiter" "two-tokens" "reseed" "restarted-survivor"
     "actions" "clocks" "control-state"
 };
 

@@ -8,6 +8,10 @@ use crate::outbox::Outbox;
 /// How many takeovers ahead the ceiling is set. It is raised when half of them are used.
 const HEADROOM_ROUNDS: u64 = 1024;
 
+/// A ceiling is the first epoch of a round, so the bits that name an owner are free. On disk, this
+/// one says that an earlier ceiling was lost, and with it the trace of any token.
+const MARK: u64 = 1;
+
 #[derive(Debug)]
 pub(super) struct Ceiling {
     saved: Option<Epoch>,
@@ -19,16 +23,20 @@ pub(super) struct Ceiling {
     is_forgotten: bool,
     /// From then until that write is synced. A restart meanwhile would find a lost disk.
     is_missing: bool,
+    /// Whether it is saved with the [`MARK`].
+    is_marked: bool,
 }
 
 impl Ceiling {
-    pub fn new(saved: Option<Epoch>) -> Self {
+    pub fn new(on_disk: Option<Epoch>) -> Self {
+        let saved = on_disk.map(unmarked);
         Self {
             saved,
             wanted: saved.unwrap_or_default(),
             needed: Epoch::NONE,
             is_forgotten: false,
             is_missing: false,
+            is_marked: on_disk.is_none_or(|ceiling| ceiling.0 & MARK != 0),
         }
     }
 
@@ -37,12 +45,24 @@ impl Ceiling {
     }
 
     pub fn handle_saved(&mut self, ceiling: Epoch) {
-        self.saved = self.saved.max(Some(ceiling));
+        self.saved = self.saved.max(Some(unmarked(ceiling)));
         self.is_missing &= self.is_forgotten;
     }
 
     pub fn forget(&mut self) {
-        (self.is_forgotten, self.is_missing) = (true, true);
+        (self.is_forgotten, self.is_missing, self.is_marked) = (true, true, true);
+    }
+
+    pub fn is_marked(&self) -> bool {
+        self.is_marked
+    }
+
+    /// No token that we may have forgotten is above `newest`. A disk keeps only the highest ceiling,
+    /// so this one goes a round further.
+    pub fn unmark(&mut self, newest: Epoch, out: &mut Outbox) {
+        self.is_marked = false;
+        self.wanted = self.wanted.max(newest).rounds_later(1);
+        out.save(self.wanted);
     }
 
     /// Whether `epoch` may be signed now. If it is near the ceiling or above, raises the ceiling.
@@ -50,7 +70,7 @@ impl Ceiling {
         let is_near = epoch.rounds_later(HEADROOM_ROUNDS / 2) > self.wanted;
         if std::mem::take(&mut self.is_forgotten) || is_near {
             self.wanted = self.wanted.max(epoch.rounds_later(HEADROOM_ROUNDS));
-            out.save(self.wanted);
+            out.save(Epoch(self.wanted.0 | if self.is_marked { MARK } else { 0 }));
         }
         self.needed = self.needed.max(epoch);
         self.is_above(epoch)
@@ -64,4 +84,8 @@ impl Ceiling {
     fn is_above(&self, epoch: Epoch) -> bool {
         self.saved.is_some_and(|ceiling| epoch < ceiling)
     }
+}
+
+fn unmarked(Epoch(ceiling): Epoch) -> Epoch {
+    Epoch(ceiling & !MARK)
 }

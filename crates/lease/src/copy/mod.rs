@@ -4,6 +4,7 @@ mod campaign;
 mod ceiling;
 mod handover;
 mod quoting;
+mod reminders;
 mod request;
 mod start;
 mod status;
@@ -21,12 +22,14 @@ use self::campaign::Campaign;
 use self::ceiling::Ceiling;
 use self::handover::Handover;
 pub use self::handover::HandoverError;
+use self::reminders::Reminders;
 pub use self::status::{GatewayView, Readiness, Status};
 pub use self::succession::Cause;
 use self::survival::Survival;
 use self::term::Term;
 use self::voter::{Renewal, Voter};
 use self::watch::Watch;
+use crate::message::Memory;
 use crate::outbox::Outbox;
 use crate::recall::Recall;
 use crate::{Certificate, Effect, Lease, Message, Notary, Report, TokenError};
@@ -54,6 +57,7 @@ pub struct Elector {
     ceiling_found: Option<Epoch>,
     is_caught_up: bool,
     ceiling: Ceiling,
+    reminders: Reminders,
     watch: Watch,
 
     /// A majority's lease, and when its first certificate came.
@@ -86,17 +90,19 @@ impl Elector {
         notary: Box<dyn Notary>,
         now: Now,
     ) -> Self {
+        let ceiling = Ceiling::new(ceiling);
         Self {
             me,
             restart: line.restart,
-            horizon: Horizon::new(ceiling.unwrap_or_default(), now.local),
+            horizon: Horizon::new(ceiling.saved().unwrap_or_default(), now.local),
             out: Outbox::new(line, me.into(), boot, notary),
             rng: fastrand::Rng::with_seed(boot.0),
             recall: Some(Recall::new(now, line.timing.lease)),
             voter: None,
-            ceiling_found: ceiling,
+            ceiling_found: ceiling.saved(),
             is_caught_up: false,
-            ceiling: Ceiling::new(ceiling),
+            ceiling,
+            reminders: Reminders::default(),
             watch: Watch::new(line, me),
             term: None,
             leased_at: now.local,
@@ -139,6 +145,11 @@ impl Elector {
             (NodeId::Gateway(gateway), Message::Echo(report)) => {
                 self.handle_report(now, gateway, report);
                 self.watch.hear_echo(now.local, gateway);
+            }
+            (NodeId::Gateway(gateway), Message::Memory { asker, memory: Memory::Live(fence) })
+                if asker == self.out.boot =>
+            {
+                self.reminders.hear(gateway, fence);
             }
             (NodeId::Gateway(_), Message::TokenRefused { epoch, why }) => {
                 self.handle_token_refused(epoch, why);
@@ -189,6 +200,7 @@ impl Elector {
         loop {
             self.out.deadline = now.local + self.out.timing.renew;
             self.step_start(now);
+            self.step_reminders(now.local);
             self.step_survival(now);
             self.step_term(now);
             self.step_campaign(now);

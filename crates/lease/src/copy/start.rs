@@ -89,14 +89,7 @@ impl Elector {
             (None, NodeId::Copy(_)) => {
                 self.recall.as_ref().filter(|r| !r.is_silent(now)).map(|_| self.disk_memory())
             }
-            // A gateway asks about tokens. A ceiling in a later generation is the trace of one.
-            (Some(_), NodeId::Gateway(_)) => {
-                let generation = self.ceiling.saved().unwrap_or_default().generation();
-                let newest = self.newest_epoch();
-                let past_token = Epoch::of_token(generation, self.me).rounds_later(1);
-                let has_trace = generation > newest.generation();
-                Some(Memory::Live(if has_trace { past_token } else { newest }))
-            }
+            (Some(_), NodeId::Gateway(gateway)) => Some(self.memory_of_tokens(gateway)),
             (None, NodeId::Gateway(_)) => None,
         }
     }

@@ -3,6 +3,7 @@
 mod admit;
 mod cosign;
 mod pulse;
+mod start;
 
 use baton_model::{
     BootId, Epoch, GatewayId, Horizon, Line, LocalTime, NodeId, Now, Stamp, Takeover,
@@ -13,7 +14,6 @@ use self::cosign::HeldToken;
 use self::pulse::Pulse;
 pub(crate) use self::pulse::{is_quiet, is_slow, shortest_pace};
 use crate::certificate::Voters;
-use crate::message::Memory;
 use crate::outbox::Outbox;
 use crate::promises::Promises;
 use crate::recall::Recall;
@@ -110,15 +110,10 @@ impl Gate {
         }
         self.expire(now.local);
         match (from, message) {
-            (NodeId::Gateway(_), Message::Recall { asker }) => {
-                // Our log may know more than our disk, though it cannot stand in for a lost one.
-                let saved = self.saved_fence.map(|saved| saved.max(self.fence));
-                let memory = match self.recall {
-                    Some(_) => Memory::Disk { saved, caught_up: false },
-                    None => Memory::Live(self.fence),
-                };
-                self.out.send(from, Message::Memory { asker, memory });
+            (_, Message::Recall { asker }) => {
+                self.out.send(from, Message::Memory { asker, memory: self.memory() });
             }
+            (NodeId::Copy(_), Message::Admit(pass)) => self.handle_pass(&pass),
             (_, Message::Memory { asker, memory }) if asker == self.out.boot => {
                 if let Some(recall) = &mut self.recall {
                     recall.hear(now, from, memory);
@@ -232,6 +227,7 @@ impl Gate {
                 fence: self.shown_fence(),
             },
             ready: self.recall.is_none(),
+            awaited: self.recall.as_ref().map(|recall| self.awaited(recall)),
             idle: self.last_command.filter(|_| is_open).map(|last| now - last.at),
             complaint: self.pulse.complaint(),
             pace: self.pulse.pace(),
@@ -286,32 +282,6 @@ impl Gate {
             timing.usable_lease().saturating_sub(timing.renew + timing.retry + timing.cycle * 2);
         let warns = self.out.takeover == Takeover::Fence && !self.fence.is_token();
         self.window.is_none_or(|window| warns && window.until - now < least_in_health / 2)
-    }
-
-    /// A majority's epochs need no recalling, since a fresh certificate proves its own. A token's
-    /// do: each gateway saved it before co-signing, and so did its survivor.
-    fn continue_recall(&mut self, now: Now) {
-        let Some(recall) = &mut self.recall else { return };
-        let (roster, timing) = (self.out.roster, self.out.timing);
-        recall.ask(now, roster.node_ids().filter(|&node| node != self.me.into()), &mut self.out);
-
-        let mut siblings = roster.gateway_ids().filter(|&gateway| gateway != self.me);
-        let knows = |gateway| recall.answer_of(gateway).and_then(Memory::epoch).is_some();
-        let waited = recall.asked_for(now);
-        let all_siblings = siblings.clone().all(|gateway| recall.answer_of(gateway).is_some());
-        let all_copies = roster.copy_ids().all(|copy| recall.is_live(copy));
-        let by_sibling = siblings.any(knows) && (all_siblings || waited >= timing.retry * 4);
-        // Our own disk may be old, but a gateway that is half of its line must not stop for want of
-        // a sibling. One that has lost its disk learns from us, and then answers like any other.
-        let by_own_disk = self.saved_fence.is_some() && roster.gateways <= 2;
-        let as_last_resort = waited >= timing.lease && (all_copies || by_own_disk);
-        if by_sibling || (all_siblings && all_copies) || as_last_resort {
-            let newest = recall.newest().max(self.fence);
-            self.recall = None;
-            self.fence = newest;
-            self.out.save(newest);
-            self.out.tell(Event::Recalled(newest));
-        }
     }
 
     fn schedule(&mut self, now: Now) {

@@ -81,6 +81,7 @@ impl Replica {
         let mut later = self.outbox.sibling();
         if !self.streams.congestion.has_queue() {
             self.withheld.drain(..).for_each(|withheld| later.send(withheld.to, withheld.part));
+            self.report_once_synced(&mut later);
         }
         let then_send = iter::from_fn(|| later.poll(self.restarts_seen)).collect();
         Some(Save { then_send, ..self.log.begin(image) })

@@ -65,8 +65,10 @@ pub(crate) struct Judge {
     has_had_unsafe_clock: bool,
     /// Disks that have been damaged, and not yet been made good by their nodes.
     damaged: BTreeMap<NodeId, Damage>,
-    /// The disks damaged since each token that no majority has followed yet.
-    lost_since_token: BTreeMap<Epoch, BTreeSet<NodeId>>,
+    /// Those of them that are old, as every gateway's disk shows. They excuse no more than lost ones.
+    known_old: BTreeSet<NodeId>,
+    /// The damage since each token that no majority has followed yet.
+    lost_since_token: BTreeMap<Epoch, Vec<(NodeId, Damage)>>,
     /// From when on a saved write may rightly be gone.
     beyond_assumptions: Option<Time>,
 }
@@ -91,6 +93,7 @@ impl Judge {
             left_out: BTreeSet::new(),
             has_had_unsafe_clock: false,
             damaged: BTreeMap::new(),
+            known_old: BTreeSet::new(),
             lost_since_token: BTreeMap::new(),
             beyond_assumptions: None,
             line,
@@ -152,9 +155,10 @@ impl Judge {
             && self.leave_assumptions(t)
     }
 
+    /// Whether there is one that the gateways' disks do not show to be old.
     pub fn has_a_copy_with_an_old_disk(&self) -> bool {
         let is_old = |(node, damage)| matches!((node, damage), (&NodeId::Copy(_), &Damage::Old));
-        self.damaged.iter().any(is_old)
+        self.damaged.iter().filter(|(node, _)| !self.known_old.contains(node)).any(is_old)
     }
 
     pub fn clock_stepped(&mut self, t: Time, node: NodeId, ms: i64) {
@@ -181,46 +185,74 @@ impl Judge {
             reseed: terms.reseed,
         };
         self.record_fault(t, t + terms.duration, token);
-        self.lost_since_token.insert(terms.epoch, BTreeSet::new());
+        self.lost_since_token.insert(terms.epoch, Vec::new());
         terms.reseed && self.leave_assumptions(t)
     }
 
     /// Returns whether this takes the run beyond the guarantees' assumptions.
-    pub fn disk_damaged(&mut self, t: Time, node: NodeId, damage: Damage) -> bool {
+    pub fn disk_damaged(
+        &mut self,
+        t: Time,
+        node: NodeId,
+        damage: Damage,
+        is_known_old: bool,
+    ) -> bool {
         let is_allowed = self.may_damage(node, damage);
-        let kind =
-            if damage == Damage::Old { FaultKind::DiskRolledBack } else { FaultKind::DiskLost };
+        let may_pass = damage == Damage::Old && !is_known_old;
+        let kind = if may_pass { FaultKind::DiskRolledBack } else { FaultKind::DiskLost };
         self.record_fault(t, t, kind(self.name(node)));
+        if is_known_old {
+            self.known_old.insert(node);
+        } else if may_pass || matches!(node, NodeId::Gateway(_)) {
+            // The gateways' disks may no longer show it.
+            for copy in std::mem::take(&mut self.known_old) {
+                self.record_fault(t, t, FaultKind::DiskRolledBack(self.name(copy)));
+            }
+        }
         // A changed byte does not make an old disk any less old.
         let earlier = self.damaged.get(&node).filter(|_| damage == Damage::Corrupt);
         self.damaged.insert(node, earlier.copied().unwrap_or(damage));
-        self.lost_since_token.values_mut().for_each(|lost| lost.extend([node]));
+        self.lost_since_token.values_mut().for_each(|lost| lost.push((node, damage)));
         !is_allowed && self.leave_assumptions(t)
     }
 
     pub fn disk_mended(&mut self, node: NodeId) {
         self.damaged.remove(&node);
+        self.known_old.remove(&node);
     }
 
     pub fn damage_of(&self, node: NodeId) -> Option<Damage> {
         self.damaged.get(&node).copied()
     }
 
-    /// The guarantees allow for a minority of the copies' disks, and one gateway's. But until a
-    /// majority has driven after a token, only its survivor and the gateways remember its epoch,
-    /// so the survivor's disk and a gateway's must not both go. Nor may a gateway's be old on a line
-    /// of one or two, where only its log, which is not simulated, stands behind it.
+    /// The guarantees allow for a minority of the copies' disks, and one gateway's. But see
+    /// [`Self::hides_token`].
     pub fn may_damage(&self, node: NodeId, damage: Damage) -> bool {
         let is_copy = |node: &NodeId| matches!(node, NodeId::Copy(_));
         let others = self.damaged.keys().filter(|&n| *n != node && is_copy(n) == is_copy(&node));
         let roster = self.line.roster();
         let most = if is_copy(&node) { usize::from(roster.copies) - roster.majority() } else { 1 };
-        let forgets = |(epoch, lost): (&Epoch, &BTreeSet<NodeId>)| {
-            let mut lost = lost.iter().chain([&node]);
-            (damage == Damage::Old && !is_copy(&node) && roster.gateways <= 2)
-                || (lost.clone().any(|&n| n == epoch.owner().into()) && !lost.all(is_copy))
+        let hides = |(&token, lost): (&Epoch, &Vec<_>)| {
+            self.hides_token(token, &[&lost[..], &[(node, damage)]].concat())
         };
-        others.count() < most && !self.lost_since_token.iter().any(forgets)
+        others.count() < most && !self.lost_since_token.iter().any(hides)
+    }
+
+    /// Whether, after this damage, a gateway and all that it waits for may look as if there had been
+    /// no token. These are the model check's limits. A gateway's log is taken to go with its disk.
+    fn hides_token(&self, token: Epoch, lost: &[(NodeId, Damage)]) -> bool {
+        let worst = |of: &dyn Fn(NodeId) -> bool| {
+            let damage = lost.iter().filter(|(node, _)| of(*node)).map(|&(_, damage)| damage);
+            damage.max_by_key(|&damage| damage == Damage::Old)
+        };
+        let gateways = self.line.roster().gateways;
+        let names_one_of_two = gateways == 2 && self.left_out.iter().any(|&(of, _)| of == token);
+        let survivor = worst(&|node| node == token.owner().into());
+        match worst(&|node| matches!(node, NodeId::Gateway(_))) {
+            Some(Damage::Old) => gateways == 1 || names_one_of_two || survivor == Some(Damage::Old),
+            Some(_) => names_one_of_two && survivor.is_some(),
+            None => false,
+        }
     }
 
     pub fn is_beyond_assumptions(&self) -> bool {

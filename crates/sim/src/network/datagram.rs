@@ -22,6 +22,7 @@ pub fn datagram_sizes(bytes: usize) -> impl ExactSizeIterator<Item = usize> {
     (0..count).map(move |n| (bytes - n * LARGEST_FRAGMENT).min(LARGEST_FRAGMENT) + OVERHEAD)
 }
 
+#[allow(clippy::large_enum_variant, reason = "nearly every datagram is whole")]
 pub(crate) enum Datagram {
     Whole(Input),
     Fragment(Rc<Fragmented>),

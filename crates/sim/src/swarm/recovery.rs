@@ -27,7 +27,7 @@ pub(super) fn require(world: &mut World, dead: Option<GatewayId>, dice: &mut Dic
 
     let storm_ended = world.now();
     heal(world, &majority, &living);
-    if is_owed(world, &majority, &living) {
+    if is_owed(world, &majority) {
         works(world, &majority, &living)
             .map_err(|what| format!("stuck with {majority:?}: {what}"))?;
         world.reach(Path::ProgressWithFaults, majority[0].into());
@@ -71,16 +71,14 @@ fn heal(world: &mut World, copies: &[CopyId], gateways: &[GatewayId]) {
     }
 }
 
-/// A copy that is catching up counts only where it may become Provisional, and a gateway with a
-/// damaged disk needs a sibling.
-fn is_owed(world: &World, copies: &[CopyId], gateways: &[GatewayId]) -> bool {
+/// A copy that is catching up counts only where it may become Provisional.
+fn is_owed(world: &World, copies: &[CopyId]) -> bool {
     let is_sound = |node: NodeId| world.judge.damage_of(node).is_none();
     let may_settle = world.line.restart == Restart::Provisional;
     let all_caught_up = copies.iter().all(|&copy| world.state_of(copy) != State::CatchingUp);
     !world.judge.is_beyond_assumptions()
         && copies.iter().all(|&copy| is_sound(copy.into()))
         && (all_caught_up || may_settle)
-        && gateways.iter().any(|&gateway| is_sound(gateway.into()))
 }
 
 /// A majority's epoch drives every gateway from their setpoints, and each copy can save a write.
@@ -90,6 +88,7 @@ fn works(world: &mut World, copies: &[CopyId], gateways: &[GatewayId]) -> Progre
     let probe = [*world.writable_points().last().expect("there are points")];
     let mut writes: Vec<Option<CallId>> = vec![None; copies.len()];
     eventually(world, |world| {
+        admit_where_needed(world, copies, gateways);
         let mut progress = Ok(());
         for (&copy, write) in copies.iter().zip(&mut writes) {
             match write.map(|call| world.answer(call)) {
@@ -108,6 +107,23 @@ fn works(world: &mut World, copies: &[CopyId], gateways: &[GatewayId]) -> Progre
         }
         progress
     })
+}
+
+/// The arbiter is called only for a gateway that these nodes alone may not be able to start.
+fn admit_where_needed(world: &mut World, copies: &[CopyId], gateways: &[GatewayId]) {
+    let roster = world.line.roster();
+    let are_all = copies.len() == usize::from(roster.copies)
+        && gateways.len() == usize::from(roster.gateways);
+    let are_most_gateways = 2 * gateways.len() > roster.gateways.into();
+    for &gateway in gateways {
+        let Some(awaited) = world.awaited_by(gateway, copies[0]) else { continue };
+        let have_all_answered = awaited.copies.is_empty() && awaited.gateways.is_empty();
+        let is_needed =
+            if awaited.has_forgotten { !are_all || have_all_answered } else { !are_most_gateways };
+        if is_needed {
+            world.admit(copies[0], gateway);
+        }
+    }
 }
 
 fn follows_setpoint(world: &mut World, copy: CopyId, gateway: GatewayId, output: f64) -> Progress {

@@ -227,6 +227,9 @@ impl Nemesis {
         if world.judge.may_damage(victim, damage) {
             world.damage(victim, damage);
         }
+        if let NodeId::Gateway(gateway) = victim {
+            self.within(world, span + ms(5_000), Task::SignPass(gateway));
+        }
     }
 
     fn call_arbiter(&mut self, world: &World, survivor: CopyId) {

@@ -61,6 +61,11 @@ impl World {
             (Output::Points(effect), _) => self.perform_for_points(at, effect),
             (Output::Readings(changed), _) => {
                 self.enqueue(at, Plane::Points, Input::Readings(changed));
+                self.sync_positions(at);
+            }
+            (Output::Positions(positions), _) => {
+                self.hosts[at].disk.positions_in_flight = Some(positions);
+                self.sync_positions(at);
             }
             (Output::Answer(call, answer), _) => {
                 trace!(self, Story, Some(node), "answers {}: {answer:?}", call.0);
@@ -258,6 +263,14 @@ impl World {
         thread.queue_tail = thread.queue_tail.max(time);
         let time = thread.queue_tail;
         self.hand(at, to, time, input);
+    }
+
+    fn sync_positions(&mut self, at: usize) {
+        let host = &mut self.hosts[at];
+        let works = !host.faults.disk_is_stalled && !host.faults.disk_is_full;
+        if let Some(positions) = host.disk.positions_in_flight.take_if(|_| works) {
+            host.disk.positions = positions;
+        }
     }
 
     fn save_epoch(&mut self, at: usize, epoch: Epoch) {

@@ -99,7 +99,8 @@ impl World {
         host.disk.damage(damage, &mut self.rng);
         host.disk.set_full(host.faults.disk_is_full);
         trace!(self, Story, Some(node), "DISK {damage:?}, epoch {:?}", self.hosts[at].disk.epoch);
-        if self.judge.disk_damaged(self.now, node, damage) {
+        let is_known_old = damage == Damage::Old && self.gateways_know_better(node);
+        if self.judge.disk_damaged(self.now, node, damage, is_known_old) {
             self.reach(Path::BeyondAssumptions, node);
         }
     }
@@ -150,6 +151,16 @@ impl World {
             host.disk.interrupt(host.faults.disk_is_full, &mut self.rng);
             self.judge.node_stopped(self.now, host.node);
         }
+    }
+
+    /// Whether this is a copy whose disk is behind what every gateway has on its own.
+    fn gateways_know_better(&self, node: NodeId) -> bool {
+        let NodeId::Copy(copy) = node else { return false };
+        let position = self.hosts[self.position(node)].disk.position(&self.line, copy);
+        self.line.roster().gateway_ids().all(|gateway| {
+            let known = &self.hosts[self.position(gateway)].disk.positions;
+            known.get(copy.index()).is_some_and(|&known| known > position)
+        })
     }
 
     fn is_halted(&self, node: NodeId) -> bool {

@@ -102,9 +102,11 @@ impl Host {
                     .begin_life()
                     .into_iter()
                     .for_each(|a| gateway.handle_logged_action(a));
+                let mut publisher = Publisher::new(line.clone(), me, boot);
+                publisher.handle_recovered(&self.disk.positions);
                 [
                     Machine::Gateway { gateway: gateway.into(), inputs: Inputs::new(line, me) },
-                    Machine::Publisher(Publisher::new(line.clone(), me, boot).into()),
+                    Machine::Publisher(publisher.into()),
                 ]
             }
         };

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_audit::State;
-use baton_lease::{Notary, Signer, Terms, Token};
+use baton_lease::{Awaited, Notary, Pass, Signer, Terms, Token};
 use baton_model::{ActionId, CopyId, GatewayId, PointId};
 use baton_points::{Reading, Status};
 
@@ -139,6 +139,32 @@ impl World {
             self.reach(Path::BeyondAssumptions, terms.epoch.owner().into());
         }
         terms.sign(|text| HashNotary(Signer::Arbiter).sign(text))
+    }
+
+    /// What a copy's status says that a starting gateway waits for.
+    pub fn awaited_by(&mut self, gateway: GatewayId, asked: CopyId) -> Option<Awaited> {
+        let view = self.lease_status(asked)?.gateways[gateway.index()]?;
+        view.report.awaited.filter(|_| view.age < self.line.timing.lease)
+    }
+
+    /// Has the arbiter sign a pass for a gateway, if this copy answers and hears it.
+    pub fn sign_pass(&mut self, copy: CopyId, gateway: GatewayId) -> Option<Pass> {
+        let (elector, now) = self.hosts[copy.index()].elector(self.now)?;
+        let terms = elector.petition(now).pass_terms(gateway, self.generation)?;
+        trace!(self, Story, None, "PASS {terms:?}");
+        Some(terms.sign(|text| HashNotary(Signer::Arbiter).sign(text)))
+    }
+
+    /// Has a copy take a pass to its gateway.
+    pub fn deliver_pass(&mut self, copy: CopyId, pass: Pass) {
+        self.ask(copy, Plane::Lease, Input::Pass(pass.into()));
+    }
+
+    /// Both of those at once.
+    pub fn admit(&mut self, copy: CopyId, gateway: GatewayId) {
+        if let Some(pass) = self.sign_pass(copy, gateway) {
+            self.deliver_pass(copy, pass);
+        }
     }
 
     /// Hands a token to a copy, whatever it is worth.

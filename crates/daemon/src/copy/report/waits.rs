@@ -1,6 +1,6 @@
 //! What a copy waits for, and what an operator can do about it, in plain words.
 
-use baton_lease::{self as lease, Readiness};
+use baton_lease::{self as lease, Awaited, GatewayView, Readiness};
 use baton_model::{Line, NodeId};
 use baton_points::{self as points, Waiting};
 
@@ -30,8 +30,8 @@ pub fn all(
         wait(format!("its disk takes no writes: {error}"), "make room on the disk, or replace it")
     });
     let catching_up =
-        points.waiting.as_ref().map(|waiting| for_points(line, status, points, waiting));
-    let starting = for_vote(line, status, lease.readiness);
+        points.waiting.as_ref().map(|waiting| for_points(line, status, points, lease, waiting));
+    let starting = for_vote(line, status, lease);
     let has_only_to_level =
         status.state == State::CatchingUp && catching_up.is_none() && starting.is_none();
     let levelling = has_only_to_level.then(|| {
@@ -43,12 +43,18 @@ pub fn all(
     let own = [stuck, disk, catching_up, starting, levelling, for_majority(status, points, lease)];
     own.into_iter()
         .flatten()
-        .chain(for_neighbours(status))
+        .chain(for_neighbours(line, status, lease))
         .chain(devices::troubles(status).map(|(_, wait)| wait))
         .collect()
 }
 
-fn for_points(line: &Line, status: &Status, points: &points::Status, waiting: &Waiting) -> Wait {
+fn for_points(
+    line: &Line,
+    status: &Status,
+    points: &points::Status,
+    lease: &lease::Status,
+    waiting: &Waiting,
+) -> Wait {
     match waiting {
         Waiting::Fetching => {
             wait(format!("fetching points: {} of {}", points.fetched, points.points), NOTHING)
@@ -72,7 +78,7 @@ fn for_points(line: &Line, status: &Status, points: &points::Status, waiting: &W
                 "too many disks have lost data: those of {}",
                 names(line, copies.iter().copied())
             ),
-            reseed(status),
+            reseed(status, lease),
         ),
         Waiting::WriteBack => wait(
             "a majority has yet to save the unfinished writes that it found",
@@ -82,8 +88,8 @@ fn for_points(line: &Line, status: &Status, points: &points::Status, waiting: &W
     }
 }
 
-fn for_vote(line: &Line, status: &Status, readiness: Readiness) -> Option<Wait> {
-    match readiness {
+fn for_vote(line: &Line, status: &Status, lease: &lease::Status) -> Option<Wait> {
+    match lease.readiness {
         Readiness::Silent(_) => Some(wait("it keeps silent for one lease after a start", NOTHING)),
         Readiness::Recalling(copies) | Readiness::Provisional(copies) => Some(wait(
             format!("it needs {} to say what the newest epoch is", names(line, copies.iter())),
@@ -94,7 +100,7 @@ fn for_vote(line: &Line, status: &Status, readiness: Readiness) -> Option<Wait> 
                 "too many disks have lost their ceilings: those of {}",
                 names(line, copies.iter())
             ),
-            reseed(status),
+            reseed(status, lease),
         )),
         Readiness::SavingCeiling => Some(wait("its disk has yet to sync a ceiling", CHECK_DISK)),
         Readiness::CatchingUp | Readiness::Voting => None,
@@ -122,13 +128,15 @@ fn for_majority(status: &Status, points: &points::Status, lease: &lease::Status)
             let token = lease.token_refusal.map(|why| format!("; {why}")).unwrap_or_default();
             Some(wait(
                 format!("it hears no majority, and nobody that it hears drives the line{token}"),
-                format!("start or reconnect the other copies, or run `{}`", grant(status)),
+                why_no_token(status, lease).unwrap_or_else(|| {
+                    format!("start or reconnect the other copies, or run `{}`", grant(status))
+                }),
             ))
         }
     }
 }
 
-fn for_neighbours(status: &Status) -> impl Iterator<Item = Wait> {
+fn for_neighbours(line: &Line, status: &Status, lease: &lease::Status) -> Vec<Wait> {
     let different = status.peers.iter().chain(&status.gateways);
     let different = different.filter(|node| node.link == Link::OtherConfiguration).map(|node| {
         wait(
@@ -137,23 +145,74 @@ fn for_neighbours(status: &Status) -> impl Iterator<Item = Wait> {
         )
     });
     let is_driving = status.holder.as_ref() == Some(&status.copy);
-    let undriven =
-        status.gateways.iter().filter(move |g| is_driving && !status.driven.contains(&g.name));
-    different.chain(undriven.map(|gateway| {
-        wait(
-            format!("gateway {} takes no commands", gateway.name),
-            "if this lasts, check that it runs, is connected and has room for its log; one that has \
-             just started must also reach another gateway, or every copy",
+    let gateways = status.gateways.iter().zip(&lease.gateways).filter_map(|(gateway, view)| {
+        match view.filter(|_| gateway.link == Link::Up).and_then(|view| view.report.awaited) {
+            Some(awaited) => Some(for_starting_gateway(line, &gateway.name, awaited)),
+            None => (is_driving && !status.driven.contains(&gateway.name)).then(|| {
+                wait(
+                    format!("gateway {} takes no commands", gateway.name),
+                    "if this lasts, check that it runs, is connected and has room for its log",
+                )
+            }),
+        }
+    });
+    different.chain(gateways).collect()
+}
+
+fn for_starting_gateway(line: &Line, gateway: &str, awaited: Awaited) -> Wait {
+    let admit = format!("run `baton arbiter admit --line {} --gateway {gateway}`", line.name);
+    let copies = awaited.copies.iter().map(NodeId::Copy);
+    let absent = names(line, copies.chain(awaited.gateways.iter().map(NodeId::Gateway)));
+    let (reason, remedy) = match (awaited.has_forgotten, absent.is_empty()) {
+        (true, true) => (
+            "has lost its memory, and so has a copy: only the arbiter knows the newest epoch"
+                .into(),
+            admit,
+        ),
+        (true, false) => (
+            format!("has lost its memory, and waits for {absent} to say what the newest epoch is"),
+            format!("start or reconnect them, or {admit}"),
+        ),
+        (false, true) => ("is starting".into(), NOTHING.into()),
+        (false, false) => (
+            format!("is starting, and needs most gateways or every copy, but lacks {absent}"),
+            format!("if this lasts, start or reconnect them, or {admit}"),
+        ),
+    };
+    wait(format!("gateway {gateway} {reason}"), remedy)
+}
+
+/// What to do instead, unless this copy can see for itself that nobody drives any gateway.
+fn why_no_token(status: &Status, lease: &lease::Status) -> Option<String> {
+    if status.peers.iter().chain(&status.gateways).any(|n| n.link == Link::OtherConfiguration) {
+        return Some("mend the configuration first; the others may be driving the line".into());
+    }
+    let may_be_driven = |view: &Option<GatewayView>| view.is_none_or(|v| v.report.idle.is_some());
+    let gateways = status.gateways.iter().zip(&lease.gateways);
+    let doubtful = gateways.filter(|(node, view)| node.link != Link::Up || may_be_driven(view));
+    let doubtful: Vec<_> = doubtful.map(|(node, _)| node.name.as_str()).collect();
+    (!doubtful.is_empty()).then(|| {
+        format!(
+            "start or reconnect the other nodes. Another copy may be driving {}: see what the \
+             others say, and only if none drives, follow the runbook for a lost majority",
+            doubtful.join(", ")
         )
-    }))
+    })
 }
 
 fn grant(status: &Status) -> String {
     format!("baton arbiter grant --line {} --survivor {}", status.line, status.copy)
 }
 
-fn reseed(status: &Status) -> String {
-    format!("run `{} --reseed`, if this copy has the best disk", grant(status))
+/// Only a survivor's token can be replaced by one that reseeds. A majority's disks are good enough.
+fn reseed(status: &Status, lease: &lease::Status) -> String {
+    let grant = || format!("run `{} --reseed`, if this copy has the best disk", grant(status));
+    match &status.holder {
+        None => why_no_token(status, lease).unwrap_or_else(grant),
+        Some(holder) if !lease.epoch.is_token() => format!("nothing yet, while {holder} drives"),
+        Some(holder) if *holder == status.copy => grant(),
+        Some(holder) => format!("see what the survivor, {holder}, advises"),
+    }
 }
 
 fn wait(reason: impl Into<String>, remedy: impl Into<String>) -> Wait {

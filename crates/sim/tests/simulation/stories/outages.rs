@@ -123,8 +123,15 @@ fn after_a_token_that_the_majority_missed(restart: impl FnOnce(&mut Story)) {
 }
 
 #[test]
-fn a_gateway_that_loses_its_disk_learns_of_the_token_from_its_sibling() {
-    after_a_token_that_the_majority_missed(|story| story.restart_with(G1, Damage::Empty));
+fn a_gateway_that_loses_its_disk_learns_of_the_token_from_the_arbiter() {
+    after_a_token_that_the_majority_missed(|story| {
+        story.restart_with(G1, Damage::Empty);
+        story.reconnect();
+        story.part(&[A, B, G1], &[G2]);
+        story.wait(3_000);
+        story.world.admit(copy(A), gateway(G1));
+        story.wait(10);
+    });
 }
 
 #[test]

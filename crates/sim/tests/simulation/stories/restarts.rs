@@ -35,7 +35,7 @@ pub(super) fn with_a_forgotten_vote() -> (Story, ForgottenVote) {
     let mut story = on_the_lease_plane(Story::cold(Setup { copies: 5, ..Setup::default() }));
     let nobody_has_g1 = story.part(&[A], &[G1]);
     story.part(&[B, C, D, E], &[G1]);
-    story.part(&[A, C, D, E, G1], &[G2]);
+    story.part(&[A, C, D, E], &[G2]);
     let b_waits = story.part(&[B], &[G2]);
     story.wait(4_000);
     story.part(&[B], &[A, E]);
@@ -88,7 +88,7 @@ fn two_reigns_with_a_blackout_between(disks_are_full: bool) {
     let mut story = on_the_lease_plane(Story::cold(Setup::default()));
     let first_reign = story.part(&[A], &[G1]);
     story.part(&[B, C], &[G1]);
-    story.part(&[A, B, G1], &[G2]);
+    story.part(&[A, B], &[G2]);
     story.wait(1_000);
     let full = story.inject_at(if disks_are_full { &[A, B, C] } else { &[] }, Fault::DiskFull);
     story.wait(4_000);

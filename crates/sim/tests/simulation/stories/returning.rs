@@ -44,7 +44,9 @@ fn a_blackout_forgets_no_epoch_even_if_every_gateway_does() {
     let down = story.inject_at(&story.nodes(), Fault::PowerCut);
     [B, G1, G2].into_iter().for_each(|node| story.world.damage(node, Damage::Empty));
     story.heal([dead, down].concat());
-    story.wait(3_000);
+    story.wait(2_000);
+    [G1, G2].into_iter().for_each(|node| story.world.admit(copy(A), gateway(node)));
+    story.wait(1_000);
     assert!(story.holder().is_some() && story.epoch() > before);
     story.end();
 }

@@ -80,12 +80,15 @@ fn a_gateway_with_an_old_disk_obeys_nobody_until_it_hears_one_of_two_siblings() 
 }
 
 #[test]
-fn two_gateways_of_three_start_on_one_disk_between_them() {
+fn of_two_gateways_with_one_disk_between_them_the_blank_one_waits_to_be_admitted() {
     let mut story = Story::driven(Setup { gateways: 3, ..Setup::default() });
     story.inject_at(&[C, G3], Fault::Kill);
     story.restart(&[G1]);
     story.restart_with(G2, Damage::Empty);
     story.wait(4_000);
+    assert!(story.epoch_at(G1).is_some() && story.epoch_at(G2).is_none());
+    story.world.admit(copy(A), gateway(G2));
+    story.wait(500);
     assert!(story.epoch_at(G1).is_some() && story.epoch_at(G2).is_some());
     story.end();
 }

@@ -1,0 +1,67 @@
+//! What a copy does for starting gateways, which ask about tokens.
+//!
+//! A copy that has lost its disk may have been a survivor. Its peers cannot tell it so, since they
+//! need never have heard of the token. So it vouches for nothing to a gateway until that gateway has
+//! reminded it, and its ceiling stays marked until they all have.
+
+use baton_model::{Epoch, GatewayId, Gateways, LocalTime, Now};
+
+use super::Elector;
+use crate::message::Memory;
+use crate::{Message, Pass, PassError};
+
+/// The gateways that have told this life their fence, and the highest of those.
+#[derive(Debug, Default)]
+pub(super) struct Reminders {
+    from: Gateways,
+    newest: Epoch,
+    next_ask: LocalTime,
+}
+
+impl Reminders {
+    pub fn hear(&mut self, from: GatewayId, fence: Epoch) {
+        self.from.insert(from);
+        self.newest = self.newest.max(fence);
+    }
+}
+
+impl Elector {
+    /// Sends the arbiter's pass to its gateway, once.
+    pub fn handle_pass(&mut self, now: Now, pass: Pass) -> Result<(), PassError> {
+        if !pass.is_genuine(&self.out.line_name, &*self.out.notary) {
+            return Err(PassError::Forged);
+        }
+        if !self.knows_life(pass.terms.gateway, pass.terms.stamp.boot()) {
+            return Err(PassError::Restarted);
+        }
+        self.out.send(pass.terms.gateway, Message::Admit(Box::new(pass)));
+        self.out.wake_at(now.local);
+        Ok(())
+    }
+
+    /// Only a voter may write a ceiling, so only a voter asks.
+    pub(super) fn step_reminders(&mut self, now: LocalTime) {
+        if self.voter.is_none() || !self.ceiling.is_marked() {
+            return;
+        }
+        let Reminders { from, newest, next_ask } = &mut self.reminders;
+        let awaited = self.out.roster.gateway_ids().collect::<Gateways>().without(*from);
+        if awaited.is_empty() {
+            self.ceiling.unmark(*newest, &mut self.out);
+        } else if self.out.fires(now, next_ask, self.out.timing.renew) {
+            let asker = self.out.boot;
+            awaited.iter().for_each(|gateway| self.out.send(gateway, Message::Recall { asker }));
+        }
+    }
+
+    /// A voter's answer to a starting gateway. A ceiling in a later generation is a token's trace.
+    pub(super) fn memory_of_tokens(&self, asker: GatewayId) -> Memory {
+        let generation = self.ceiling.saved().unwrap_or_default().generation();
+        let mut newest = self.newest_epoch().max(self.reminders.newest);
+        if generation > newest.generation() {
+            newest = Epoch::of_token(generation, self.me).rounds_later(1);
+        }
+        let may_have_forgotten = self.ceiling.is_marked() && !self.reminders.from.contains(asker);
+        if may_have_forgotten { Memory::Incomplete(newest) } else { Memory::Live(newest) }
+    }
+}

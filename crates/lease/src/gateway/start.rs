@@ -1,0 +1,81 @@
+//! When a starting gateway knows enough to obey.
+//!
+//! A majority's epochs need no recalling, since a fresh certificate proves its own. A token's do.
+//! It was saved by its survivor, by each gateway that it named, and by the arbiter, but a gateway
+//! that has forgotten it cannot tell which nodes those were.
+
+use baton_model::{Epoch, Now};
+
+use super::Gate;
+use crate::message::Memory;
+use crate::recall::Recall;
+use crate::{Awaited, Event, Pass};
+
+/// How many times the absent are asked before most gateways' word is taken for enough.
+const ASKS_BEFORE_MOST_WILL_DO: u32 = 4;
+
+impl Gate {
+    pub(super) fn continue_recall(&mut self, now: Now) {
+        let Some(recall) = &mut self.recall else { return };
+        let others = self.out.roster.node_ids().filter(|&node| node != self.me.into());
+        recall.ask(now, others, &mut self.out);
+        if self.recall.as_ref().is_some_and(|recall| self.has_heard_enough(now, recall)) {
+            self.end_recall(Epoch::NONE);
+        }
+    }
+
+    pub(super) fn handle_pass(&mut self, pass: &Pass) {
+        let is_ours = pass.terms.gateway == self.me && pass.terms.stamp.boot() == self.out.boot;
+        if is_ours && pass.is_genuine(&self.out.line_name, &*self.out.notary) {
+            self.end_recall(pass.terms.fence());
+        }
+    }
+
+    /// Our answer to a node that asks what the newest epoch is.
+    pub(super) fn memory(&self) -> Memory {
+        // Our log may know more than our disk, though it cannot stand in for a lost one.
+        let saved = self.saved_fence.map(|saved| saved.max(self.fence));
+        match self.recall {
+            Some(_) => Memory::Disk { saved, caught_up: false },
+            None => Memory::Live(self.fence),
+        }
+    }
+
+    pub(super) fn awaited(&self, recall: &Recall) -> Awaited {
+        let siblings = self.out.roster.gateway_ids().filter(|&gateway| gateway != self.me);
+        let copies = self.out.roster.copy_ids();
+        Awaited {
+            has_forgotten: self.saved_fence.is_none(),
+            copies: copies.filter(|&copy| recall.answer_of(copy).is_none()).collect(),
+            gateways: siblings.filter(|&gateway| recall.answer_of(gateway).is_none()).collect(),
+        }
+    }
+
+    fn has_heard_enough(&self, now: Now, recall: &Recall) -> bool {
+        let (roster, timing) = (self.out.roster, self.out.timing);
+        let absent = self.awaited(recall);
+        let all_have_answered = absent.copies.is_empty() && absent.gateways.is_empty();
+        let copies_vouch = roster.copy_ids().all(|copy| recall.is_live(copy));
+        let has_fence = |gateway| recall.answer_of(gateway).and_then(Memory::epoch).is_some();
+        if all_have_answered && (copies_vouch || roster.gateway_ids().any(has_fence)) {
+            return true;
+        }
+        if absent.has_forgotten {
+            return false;
+        }
+        // Our disk may be old, but one dead node must not keep a sound one dark.
+        let most_have_answered = 2 * absent.gateways.len() < roster.gateways.into();
+        let waited = recall.asked_for(now);
+        if most_have_answered && roster.gateways > 1 {
+            return waited >= timing.retry * ASKS_BEFORE_MOST_WILL_DO;
+        }
+        waited >= timing.lease && (copies_vouch || most_have_answered)
+    }
+
+    fn end_recall(&mut self, least: Epoch) {
+        let Some(recall) = self.recall.take() else { return };
+        self.fence = recall.newest().max(self.fence).max(least);
+        self.out.save(self.fence);
+        self.out.tell(Event::Recalled(self.fence));
+    }
+}

@@ -1,0 +1,198 @@
+//! A gateway may have forgotten a token of which the majority never heard.
+
+use baton_lease::Awaited;
+
+use super::*;
+
+/// C has driven under a token, and then every node has stopped. A and B never heard of it.
+struct Blackout {
+    story: Story,
+    token: Epoch,
+    down: Vec<(NodeId, FaultId)>,
+}
+
+impl Blackout {
+    fn after_a_token(gateways: u8, left_out: &[NodeId]) -> Self {
+        let mut story = Story::driven(Setup { gateways, ..Setup::default() });
+        let nodes = story.nodes();
+        story.part(&[A, B], &nodes[2..]);
+        story.part(left_out, &[C]);
+        story.wait(2_000);
+        let token = story.token_for(C, ms(60_000));
+        story.world.present(copy(C), token);
+        story.wait(500);
+        let token = story.epoch_at(G1).expect("the survivor drives");
+        let cuts = story.inject_at(&nodes, Fault::PowerCut);
+        story.reconnect();
+        Self { story, token, down: nodes.into_iter().zip(cuts).collect() }
+    }
+
+    fn damage(mut self, node: NodeId, damage: Damage) -> Self {
+        self.story.world.damage(node, damage);
+        self
+    }
+
+    fn start(&mut self, nodes: &[NodeId]) {
+        let ours = self.down.iter().filter(|(node, _)| nodes.contains(node));
+        self.story.heal(ours.map(|&(_, id)| id).collect());
+        self.story.wait(8_000);
+    }
+
+    #[track_caller]
+    fn assert_g1_waits_for(&mut self, nodes: &[NodeId]) {
+        assert_eq!(self.story.epoch_at(G1), None);
+        let Awaited { copies, gateways, .. } =
+            self.story.world.awaited_by(gateway(G1), copy(A)).expect("A hears it wait");
+        let awaited = copies.iter().map(NodeId::from).chain(gateways.iter().map(NodeId::from));
+        assert_eq!(awaited.collect::<Vec<_>>(), nodes);
+    }
+
+    fn admit_g1(&mut self) {
+        self.story.world.admit(copy(A), gateway(G1));
+        self.story.wait(2_000);
+    }
+
+    /// A gateway that was left out may have obeyed the old majority. G1 must not have.
+    #[track_caller]
+    fn ends_above_the_token(self) {
+        assert!(self.story.epoch_at(G1) > Some(self.token), "{:?}", self.story.epoch_at(G1));
+        let verdict = self.story.world.verdict();
+        assert!(verdict.violations.is_empty(), "{verdict}");
+    }
+}
+
+#[test]
+fn a_blank_gateway_waits_for_its_siblings_though_every_copy_answers() {
+    for survivors_disk in [Damage::Empty, Damage::Old] {
+        let mut line =
+            Blackout::after_a_token(4, &[]).damage(C, survivors_disk).damage(G1, Damage::Empty);
+        line.start(&[A, B, C, G1]);
+        line.assert_g1_waits_for(&[G2, G3, G4]);
+        line.start(&[G2, G3, G4]);
+        line.ends_above_the_token();
+    }
+}
+
+#[test]
+fn the_arbiter_admits_a_blank_gateway_above_the_token_that_everyone_in_reach_has_forgotten() {
+    let mut line =
+        Blackout::after_a_token(4, &[]).damage(C, Damage::Empty).damage(G1, Damage::Empty);
+    line.start(&[A, B, C, G1]);
+    line.admit_g1();
+    line.ends_above_the_token();
+}
+
+#[test]
+fn a_blank_gateway_is_not_let_go_by_a_sibling_that_the_token_left_out() {
+    let mut line = Blackout::after_a_token(2, &[G2]).damage(G1, Damage::Empty);
+    line.story.part(&[G2], &[A, B]);
+    line.start(&[A, B, G1, G2]);
+    line.assert_g1_waits_for(&[C]);
+    line.start(&[C]);
+    line.ends_above_the_token();
+}
+
+#[test]
+fn a_lone_gateway_and_a_survivor_that_have_both_forgotten_wait_for_the_arbiter() {
+    let mut line =
+        Blackout::after_a_token(1, &[]).damage(C, Damage::Empty).damage(G1, Damage::Empty);
+    line.start(&[A, B, C]);
+    // It has a ceiling again, and must still know that it once had none.
+    line.story.restart(&[C]);
+    line.start(&[G1]);
+    line.assert_g1_waits_for(&[]);
+    line.admit_g1();
+    line.ends_above_the_token();
+}
+
+#[test]
+fn a_survivor_that_lost_its_disk_learns_of_its_token_again_and_keeps_it() {
+    let mut line = Blackout::after_a_token(1, &[]).damage(C, Damage::Empty);
+    line.story.part(&[A, B], &[G1]);
+    line.story.plane = Some(Plane::Lease);
+    line.start(&[A, B, C]);
+    line.story.part(&[A, B], &[C]);
+    line.start(&[G1]);
+    let down = line.story.inject_at(&[C, G1], Fault::PowerCut);
+    line.story.world.damage(G1, Damage::Empty);
+    line.story.reconnect();
+    line.story.heal(down);
+    line.story.wait(8_000);
+    line.ends_above_the_token();
+}
+
+#[test]
+fn an_old_disk_is_not_confirmed_by_a_survivor_that_lost_its_own() {
+    let mut line = Blackout::after_a_token(2, &[]).damage(C, Damage::Empty).damage(G1, Damage::Old);
+    line.start(&[A, B, C, G1]);
+    line.assert_g1_waits_for(&[G2]);
+    line.start(&[G2]);
+    line.ends_above_the_token();
+}
+
+#[test]
+fn an_old_disk_is_not_confirmed_by_one_sibling_of_three() {
+    let mut line = Blackout::after_a_token(4, &[G2]).damage(G1, Damage::Old);
+    line.story.plane = Some(Plane::Lease);
+    line.story.part(&[G2], &[A, B]);
+    line.start(&[A, B, G1, G2]);
+    line.assert_g1_waits_for(&[C, G3, G4]);
+    line.start(&[G3]);
+    line.ends_above_the_token();
+}
+
+#[test]
+fn a_pass_does_not_admit_a_later_life_of_its_gateway() {
+    let mut story = Story::driven(Setup::default());
+    story.kill(&[C]);
+    story.restart_with(G1, Damage::Empty);
+    story.wait(3_000);
+    let on_its_way = story.clog(&[A], &[G1]);
+    story.world.admit(copy(A), gateway(G1));
+    story.wait(10);
+    story.restart(&[G1]);
+    story.wait(3_000);
+    story.heal(on_its_way);
+    story.wait(3_000);
+    assert_eq!(story.epoch_at(G1), None);
+    story.world.admit(copy(A), gateway(G1));
+    story.within(2_000, |story| story.epoch_at(G1).is_some());
+    story.end();
+}
+
+#[test]
+fn a_pass_whose_generation_was_altered_does_nothing() {
+    let mut line = Blackout::after_a_token(2, &[]).damage(G1, Damage::Empty);
+    line.start(&[A, B, G1]);
+    let mut pass = line.story.world.sign_pass(copy(A), gateway(G1)).unwrap();
+    pass.terms.generation = 0;
+    line.story.world.deliver_pass(copy(A), pass);
+    line.story.wait(2_000);
+    line.assert_g1_waits_for(&[C, G2]);
+    line.admit_g1();
+    line.ends_above_the_token();
+}
+
+#[test]
+fn no_one_dead_node_keeps_a_gateway_with_a_sound_disk_dark() {
+    for gateways in 1..=4 {
+        for dead in [C, G2].into_iter().take(gateways.into()) {
+            let mut story = Story::driven(Setup { gateways, ..Setup::default() });
+            story.kill(&[dead]);
+            story.restart(&[G1]);
+            story.wait(4_000);
+            assert!(story.epoch_at(G1).is_some(), "{gateways} gateways, {dead:?} dead");
+            story.end();
+        }
+    }
+}
+
+#[test]
+fn a_machine_with_a_copy_and_a_gateway_is_replaced_without_the_arbiter() {
+    let mut story = Story::driven(Setup::default());
+    story.restart_with(C, Damage::Empty);
+    story.restart_with(G1, Damage::Empty);
+    story.wait(5_000);
+    assert!(story.epoch_at(G1).is_some());
+    story.end();
+}

@@ -1,0 +1,55 @@
+//! After a blackout, only the gateways' disks know that a copy's is an old image.
+
+use baton_points::{Loss, Standing};
+
+use super::*;
+
+/// C is cut off, and an image is taken of B's disk. A and B save a write, and `later` everything
+/// loses power. All but A come back.
+fn blackout_after_a_write(later: u64, restores_image: bool) -> (Story, Vec<FaultId>) {
+    let mut story = Story::driven(Setup { gateways: 4, ..Setup::default() });
+    let nodes = story.nodes();
+    story.part(&[C], &[A, B, G1, G2, G3, G4]);
+    story.wait(3_000);
+    story.world.back_up(B);
+    story.world.keep_only_last_backup(B);
+    let write = story.world.write(copy(A), &story.world.writable_points()[..1]);
+    story.within(500, |story| story.world.answer(write).is_some_and(|a| a.saved().is_some()));
+    story.wait(later);
+
+    let mut down = story.inject_at(&nodes, Fault::PowerCut);
+    if restores_image {
+        story.world.damage(B, Damage::Old);
+    }
+    story.reconnect();
+    story.heal(down.split_off(1));
+    story.wait(8_000);
+    (story, down)
+}
+
+fn standings(story: &mut Story) -> [Standing; 2] {
+    [B, C].map(|node| story.world.status(copy(node)).expect("it runs").standing)
+}
+
+#[test]
+fn a_blackout_does_not_hide_an_old_image() {
+    for later in [5, 1_000] {
+        let (mut story, a_is_down) = blackout_after_a_write(later, true);
+        assert_eq!(story.world.status(copy(B)).unwrap().loss, Some(Loss::Old), "{later} ms");
+        assert_eq!(standings(&mut story), [Standing::CatchingUp; 2]);
+        story.heal(a_is_down);
+        story.wait(5_000);
+        assert_eq!(standings(&mut story), [Standing::Serving; 2]);
+        story.end();
+    }
+}
+
+#[test]
+fn the_same_majority_with_sound_disks_restarts_unaided() {
+    for later in [0, 5, 1_000] {
+        let (mut story, _) = blackout_after_a_write(later, false);
+        assert_eq!(standings(&mut story), [Standing::Provisional; 2]);
+        assert!(story.holder().is_some());
+        story.end();
+    }
+}
