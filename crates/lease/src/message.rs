@@ -107,10 +107,12 @@ pub struct Report {
     /// What it waits for, until it is ready.
     pub awaited: Option<Awaited>,
     /// The time since the last command, if the window of the fence's epoch is open.
+    #[serde(deserialize_with = "baton_model::bounded::optional_span")]
     pub idle: Option<Duration>,
     /// Present while a command is overdue or the lease is nearly out.
     pub complaint: Option<Complaint>,
     /// How long it waits for a command before it asks again.
+    #[serde(deserialize_with = "baton_model::bounded::span")]
     pub pace: Duration,
 }
 

@@ -34,6 +34,7 @@ pub struct Remainder {
     /// The stamp from which it counts that lease.
     pub stamp: Stamp,
     /// How much longer the voter would have waited.
+    #[serde(deserialize_with = "baton_model::bounded::span")]
     pub left: Duration,
 }
 

@@ -20,6 +20,7 @@ pub struct Action {
     /// Where to, in percent of span.
     pub value: f32,
     /// For how long.
+    #[serde(deserialize_with = "crate::bounded::span")]
     pub duration: Duration,
     /// The gateway's stamp from before the id was looked up. The deadline counts from it.
     pub stamp: Stamp,

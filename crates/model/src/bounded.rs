@@ -2,10 +2,27 @@
 //!
 //! They are for numbers that are forgotten at a restart. Those that are kept need a [`Horizon`](crate::Horizon).
 
+use std::time::Duration;
+
 use serde::de::{Deserialize, Deserializer, Error};
+
+const CENTURY: Duration = Duration::from_hours(24 * 36_525);
 
 /// A count of scans, ticks or messages. At a million a second, it would take 146,000 years to come this far.
 pub fn count<'de, D: Deserializer<'de>>(decoder: D) -> Result<u64, D::Error> {
     let count = u64::deserialize(decoder)?;
     if count < 1 << 62 { Ok(count) } else { Err(D::Error::custom("no count can be so high")) }
+}
+
+/// A length of time, which can then be added to a clock's reading or multiplied by a few.
+pub fn span<'de, D: Deserializer<'de>>(decoder: D) -> Result<Duration, D::Error> {
+    let span = Duration::deserialize(decoder)?;
+    if span <= CENTURY { Ok(span) } else { Err(D::Error::custom("no span can be so long")) }
+}
+
+/// The same, if there is one.
+pub fn optional_span<'de, D: Deserializer<'de>>(decoder: D) -> Result<Option<Duration>, D::Error> {
+    #[derive(serde::Deserialize)]
+    struct Span(#[serde(deserialize_with = "span")] Duration);
+    Ok(Option::deserialize(decoder)?.map(|Span(span)| span))
 }

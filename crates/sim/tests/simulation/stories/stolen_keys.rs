@@ -1,9 +1,29 @@
 //! Whoever has a node's key can say anything in its name. None of it may outlast the thief.
 
+use baton_lease::Report;
 use baton_line::Message;
 use baton_model::Horizon;
 
 use super::*;
+
+/// A copy's status adds the age of a report to its `idle`.
+#[test]
+fn a_report_of_an_idleness_that_leaves_no_room_to_add_to_is_not_decoded() {
+    let mut story = Story::driven(Setup::default());
+    let (seen, reports) = std::sync::mpsc::channel();
+    story.world.forge(move |plane, bytes| {
+        if let (Plane::Lease, Ok(Message::Beacon(report))) = (plane, postcard::from_bytes(bytes)) {
+            seen.send(report).unwrap();
+        }
+    });
+    story.wait(500);
+    let report = reports.try_recv().unwrap();
+    let is_decoded = |idle| {
+        let bytes = postcard::to_stdvec(&Report { idle: Some(idle), ..report }).unwrap();
+        postcard::from_bytes::<Report>(&bytes).is_ok()
+    };
+    assert!(is_decoded(ms(1 << 40)) && !is_decoded(Duration::MAX));
+}
 
 #[test]
 fn the_line_can_still_move_after_a_node_has_claimed_the_highest_epoch() {
