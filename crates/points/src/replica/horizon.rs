@@ -62,65 +62,15 @@ fn as_epoch(number: u64, generation_shift: u32) -> Epoch {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-    use std::time::Duration;
-
-    use baton_model::{BootId, CopyId, NodeId, Now, PointId};
+    use baton_model::{BootId, CopyId, PointId};
 
     use super::*;
     use crate::message::Part;
     use crate::registers::Batch;
-    use crate::{Effect, Message, Recovered, Written};
-
-    /// Three copies on a perfect network, with disks that take no time.
-    struct Trio {
-        copies: Vec<Replica>,
-        now: Now,
-        written: Vec<Written>,
-    }
+    use crate::replica::trio::Trio;
+    use crate::{Message, Recovered, Written};
 
     impl Trio {
-        fn start(disks: [Recovered; 3]) -> Self {
-            let (line, now) = (Arc::new(baton_model::example(3)), Now::default());
-            let start = |(me, disk)| {
-                Replica::new(line.clone(), CopyId(me), BootId(me.into()), 0, disk, now)
-            };
-            let mut trio =
-                Self { copies: (0..).zip(disks).map(start).collect(), now, written: vec![] };
-            trio.run_for(20);
-            trio
-        }
-
-        fn run_for(&mut self, seconds: u32) {
-            for at in (0..3).cycle().take(300 * seconds as usize) {
-                self.now = self.now + Duration::from_millis(10) / 3;
-                self.copies[at].handle_timeout(self.now);
-                while let Some(effect) = self.copies[at].poll_effect() {
-                    self.perform(at, effect);
-                }
-            }
-        }
-
-        fn perform(&mut self, at: usize, effect: Effect) {
-            match effect {
-                Effect::Send { to: NodeId::Copy(to), message } => {
-                    self.copies[to.index()].handle_message(
-                        self.now,
-                        CopyId(at as u8).into(),
-                        message,
-                    );
-                }
-                Effect::Save(save) => {
-                    self.copies[at].handle_saved(self.now, Ok(()));
-                    for (to, message) in save.then_send {
-                        self.perform(at, Effect::Send { to, message });
-                    }
-                }
-                Effect::Written(_, written) => self.written.push(written.unwrap()),
-                _ => {}
-            }
-        }
-
         fn assert_each_copy_takes_a_write_that_all_show(&mut self) {
             for (at, value) in [1.0, 2.0, 3.0].into_iter().enumerate() {
                 self.copies[at].handle_write(self.now, vec![(PointId(0), value)]).unwrap();

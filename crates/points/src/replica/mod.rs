@@ -16,6 +16,8 @@ mod snapshots;
 mod streams;
 mod survivor;
 mod tickets;
+#[cfg(test)]
+mod trio;
 mod values;
 mod withdrawal;
 mod writes;

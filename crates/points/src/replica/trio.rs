@@ -1,0 +1,53 @@
+//! A line for the few tests that must reach inside a replica. All others use the simulator.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_model::{BootId, CopyId, NodeId, Now};
+
+use super::Replica;
+use crate::{Effect, Recovered, Written};
+
+/// Three copies on a perfect network, with disks that take no time.
+pub(super) struct Trio {
+    pub copies: Vec<Replica>,
+    pub now: Now,
+    pub written: Vec<Written>,
+}
+
+impl Trio {
+    pub fn start(disks: [Recovered; 3]) -> Self {
+        let (line, now) = (Arc::new(baton_model::example(3)), Now::default());
+        let start =
+            |(me, disk)| Replica::new(line.clone(), CopyId(me), BootId(me.into()), 0, disk, now);
+        let mut trio = Self { copies: (0..).zip(disks).map(start).collect(), now, written: vec![] };
+        trio.run_for(20);
+        trio
+    }
+
+    pub fn run_for(&mut self, seconds: u32) {
+        for at in (0..3).cycle().take(300 * seconds as usize) {
+            self.now = self.now + Duration::from_millis(10) / 3;
+            self.copies[at].handle_timeout(self.now);
+            while let Some(effect) = self.copies[at].poll_effect() {
+                self.perform(at, effect);
+            }
+        }
+    }
+
+    fn perform(&mut self, at: usize, effect: Effect) {
+        match effect {
+            Effect::Send { to: NodeId::Copy(to), message } => {
+                self.copies[to.index()].handle_message(self.now, CopyId(at as u8).into(), message);
+            }
+            Effect::Save(save) => {
+                self.copies[at].handle_saved(self.now, Ok(()));
+                for (to, message) in save.then_send {
+                    self.perform(at, Effect::Send { to, message });
+                }
+            }
+            Effect::Written(_, written) => self.written.push(written.unwrap()),
+            _ => {}
+        }
+    }
+}
