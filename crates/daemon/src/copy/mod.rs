@@ -2,6 +2,7 @@
 
 mod change_log;
 mod drive_thread;
+mod last_look;
 mod plant_directory;
 mod point_log;
 mod point_thread;
@@ -90,6 +91,7 @@ fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
         view,
         viewed_at: now.local,
         start: start::Start::Lease,
+        last_look: last_look::LastLook::NotDue(crate::api::State::CatchingUp),
         history: Default::default(),
         writes: Default::default(),
         actions: Default::default(),

@@ -9,6 +9,7 @@ use baton_points::{Effect, Error, Notice, Replica, Request, Ticket, Written};
 use tokio::sync::oneshot;
 
 use super::drive_thread::{FromDrive, ToDrive, View};
+use super::last_look::LastLook;
 use super::point_log::PointLog;
 use super::report::{History, Metrics, events};
 use super::start::Start;
@@ -33,6 +34,7 @@ pub struct PointThread {
     pub view: View,
     pub viewed_at: LocalTime,
     pub start: Start,
+    pub last_look: LastLook,
     pub history: History,
     pub writes: Waiters<Written>,
     pub actions: Waiters<Option<Outcome>>,
@@ -57,9 +59,8 @@ impl PointThread {
         if self.replica.deadline() <= now.local {
             self.replica.handle_timeout(now);
         }
-        if self.start != Start::Over {
-            let points = self.replica.status(now);
-            self.start.note_points(now.local, points.standing, points.age);
+        if self.start != Start::Over || self.last_look != LastLook::Done {
+            self.advance_start(now);
         }
         self.perform_effects(now);
         self.to_drive.flush();
@@ -94,6 +95,15 @@ impl PointThread {
             }
         }
         now
+    }
+
+    fn advance_start(&mut self, now: Now) {
+        let points = self.replica.status(now);
+        self.start.note_points(now.local, points.standing, points.age);
+        let (fit, has_looked) = (self.fitness(&points), self.replica.has_looked());
+        if self.last_look.advance(now.local, fit, points.cut_off, has_looked) {
+            self.replica.begin_look(now);
+        }
     }
 
     fn perform_effects(&mut self, now: Now) {

@@ -56,6 +56,7 @@ pub fn documented() -> OpenApiRouter<Service> {
     responses((status = OK, body = Status, description = "The status.")),
 )]
 async fn status(State(service): State<Service>) -> Json<Status> {
+    service.await_last_look().await;
     Json(service.status())
 }
 

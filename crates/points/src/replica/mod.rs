@@ -5,6 +5,7 @@ mod catch_up;
 mod horizon;
 mod large;
 mod latches;
+mod look;
 mod opening;
 mod peers;
 mod pending;
@@ -35,6 +36,7 @@ use self::actions::Actions;
 use self::catch_up::CatchUp;
 use self::large::Large;
 use self::latches::Latches;
+use self::look::Look;
 use self::opening::Opening;
 use self::peers::Peer;
 use self::pending::Pending;
@@ -95,6 +97,7 @@ pub struct Replica {
     actions: Actions,
     pulls: Pulls,
     large: Large,
+    look: Look,
     catch_up: CatchUp,
     opening: Opening,
     survivor: Survivor,
@@ -147,6 +150,7 @@ impl Replica {
             actions: Actions::default(),
             pulls: Pulls::default(),
             large: Large::default(),
+            look: Look::default(),
             catch_up: CatchUp::new(roster, now.local),
             opening: Opening::Filling(now.local),
             survivor: Survivor::default(),

@@ -68,12 +68,7 @@ impl Replica {
         }
         self.pulls.refresh = Some((epoch, self.survey_from_now()));
         if !epoch.is_token() {
-            for peer in self.others() {
-                // A large snapshot that was begun afresh at every refresh would never arrive.
-                if self.peers[peer.index()].transfer.is_none() || !self.is_receiving_from(peer) {
-                    self.pull(peer, Scope::Pending);
-                }
-            }
+            self.pull_from_all();
         }
         self.finish_refresh();
     }
@@ -95,6 +90,15 @@ impl Replica {
         self.notify(Notice::Refreshed { epoch, computed });
     }
 
+    /// A large snapshot is left to arrive. If it were begun afresh each time, it never might.
+    pub(super) fn pull_from_all(&mut self) {
+        for peer in self.others() {
+            if self.peers[peer.index()].transfer.is_none() || !self.is_receiving_from(peer) {
+                self.pull(peer, Scope::Pending);
+            }
+        }
+    }
+
     pub(super) fn pull_to_converge(&mut self, peer: CopyId) {
         if self.standing == Standing::Serving && self.peers[peer.index()].transfer.is_none() {
             self.pull(peer, Scope::Saved);
@@ -105,7 +109,7 @@ impl Replica {
     /// tick, those whose answers have not been good enough are asked `again`.
     pub(super) fn pull_for_surveys(&mut self, again: bool) {
         let refresh = self.pulls.refresh.map(|(_, survey)| survey);
-        let surveys = [refresh, self.survivor.survey, self.opening.survey()];
+        let surveys = [refresh, self.survivor.survey, self.opening.survey(), self.look.survey()];
         for peer in self.others() {
             let lacks = |&survey: &Survey| again && !self.has_caught_up_answer(peer, survey);
             let is_unasked = |survey| self.merged_from(peer, survey).is_none();
@@ -178,5 +182,6 @@ impl Replica {
         }
         self.finish_refresh();
         self.finish_return();
+        self.advance_look();
     }
 }

@@ -32,9 +32,13 @@ impl PointThread {
         self.state_given(&self.replica.status(now))
     }
 
+    fn state_given(&self, points: &points::Status) -> State {
+        self.last_look.state(self.fitness(points))
+    }
+
     /// A copy that says it is serving must also be able to vote, or an operator who restarts the
     /// copies one after another would take the line's majority away.
-    fn state_given(&self, points: &points::Status) -> State {
+    pub fn fitness(&self, points: &points::Status) -> State {
         let is_sure = !matches!(self.view.lease.readiness, Readiness::Provisional(_));
         let has_started = self.start == Start::Over;
         match points.standing {

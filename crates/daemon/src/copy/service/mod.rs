@@ -114,6 +114,14 @@ impl Service {
         self.lock().metrics.count_refusal(why);
     }
 
+    /// Waits for the end of the [last look](super::last_look) that is under way, if one is.
+    pub async fn await_last_look(&self) {
+        let under_way = self.lock().last_look;
+        while under_way.is_under_way() && self.look(|thread, _| thread.last_look) == under_way {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    }
+
     pub fn status(&self) -> Status {
         self.look(|thread, now| thread.status(now))
     }

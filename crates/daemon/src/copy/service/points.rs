@@ -32,6 +32,7 @@ impl Service {
         &self,
         points: &[PointId],
     ) -> Result<(State, Vec<points::Reading>), Refusal> {
+        self.await_last_look().await;
         self.look(|thread, now| Ok((open_state(thread, now)?, thread.replica.read(now, points)?)))
             .map_err(|error| self.refusal(error))
     }
