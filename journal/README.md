@@ -31,7 +31,10 @@ Gaps in entries from before it are [too short](commands-that-computed-nothing.md
 ## What is true
 
 - [The order of updates](the-order-of-updates.md): counters, crash vectors without numbered lives, and sensors that do not go backward.
-- [A survivor that restarts](a-survivor-that-restarts.md): reads that went backward, on good disks too, and the three cases that remain.
+- [A survivor that restarts](a-survivor-that-restarts.md): reads that went backward, on good disks too, and three cases that it could not close.
+- [A value is what is saved](only-saved-values.md): those cases closed by deleting their machinery, and a start with no last moments.
+- [A write that failed](a-write-that-failed.md): withdrawn by its writer or dropped at a restart, and why some must still take effect.
+- [Large messages](large-messages.md): a recipe that was lost with any of its datagrams, and a courier with a fixed window.
 - [Storing points](storing-points.md): a sealed log against redb, in cost and in 9,000 damaged files, and how it knows that it was cut short.
 - [Catching up](catching-up.md): seven holes in the first design, and 50,000 points in under 100 ms.
 - [A vote before the sensors](a-vote-before-the-sensors.md): a restarting standby held up a takeover for 3.2 s, for two reasons.

@@ -1,5 +1,7 @@
 # A survivor that restarts
 
+*Most of this has been [replaced by something simpler](only-saved-values.md), which leaves no exception.*
+
 **Problem.** Reads from one copy must never go backward. A copy that restarts usually keeps that promise by catching up from a majority, but a
 survivor has none. We had written that down as an exception, and [the outside check](../outside/REPORT.md) counted 6,792 values that went back under it.
 A wrong answer is no less wrong for being documented, so we set out to close as much of the exception as could be closed.
