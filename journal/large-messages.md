@@ -1,7 +1,7 @@
 # Large messages on a network that loses datagrams
 
 **Problem.** A batch was one message of up to 47 datagrams, and was lost with any one of them. At 10% loss a recipe of 2,400 points, which is 21
-datagrams, arrives once in nine tries, and one of 5,000 once in 140. Each retry sent all of it again, to every copy. Every helper then wrote it back,
+datagrams, arrives once in nine tries, and one of 5,000 once in 90. Each retry sent all of it again, to every copy. Every helper then wrote it back,
 whole, to every other. And a pending batch was one record of every snapshot, so the chunk that held it was as unlikely to arrive: a new holder, which
 asked for such a snapshot before it computed, could wait for a minute. No check noticed, because the simulator lost whole messages and wrote three points at a time.
 

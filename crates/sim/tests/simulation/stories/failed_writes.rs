@@ -139,23 +139,26 @@ fn two_copies_that_return_together_with_a_failed_write_do_not_bring_it_back() {
     story.end_with_station_at(0.0);
 }
 
-/// B's acknowledgement and C's own disk are C's majority. If B then let go, one lost disk would do.
+/// C's own disk and A's are C's majority. If A then let go, the loss of one disk would lose the write.
 #[test]
 fn a_write_that_another_copy_has_counted_on_is_not_withdrawn() {
     let mut story = line_of(3);
-    story.part(&[A], &[B]);
-    let a_from_c = story.part(&[A], &[C]);
     let write = story.stamp_write_at_b();
-    let deaf = story.cut(&[C], &[B]);
+    let a_from_b = story.part(&[A], &[B]);
+    story.cut(&[C], &[B]);
     story.wait(20);
-    let mute = story.cut(&[B], &[C]);
-    story.wait(300);
-    story.heal(deaf);
-    story.wait(500);
-    story.heal([mute, a_from_c].concat());
-    story.wait(3_000);
+    story.cut(&[B], &[C]);
+    while story.pending_at(A) == 0 {
+        story.world.run_for(ms(1) / 2);
+    }
+    story.cut(&[C], &[A]);
+    story.await_failure(write);
     assert_eq!(story.shown_at(C), Some(write.value()));
-    story.end();
+    story.heal(a_from_b);
+    story.wait(1_000);
+    story.restart_with(C, Damage::Empty);
+    story.reconnect();
+    story.end_with_station_at(write.value());
 }
 
 /// No design can do better. Had C's acknowledgement reached B, the client would have been told "saved",
