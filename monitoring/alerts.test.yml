@@ -283,3 +283,42 @@ tests:
             exp_annotations:
               summary: "The certificates of l expire within 90 days"
               remedy: "Run `baton renew`, and give browsers and other clients the new authority.pem."
+
+  - interval: 30s
+    input_series:
+      - {series: 'baton_door_down{line="l",copy="a",door="opcua"}', values: 0x20 1x30}
+    alert_rule_test:
+      - {alertname: BatonDoorDown, eval_time: 5m}
+      - alertname: BatonDoorDown
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: warning, line: l, copy: a, door: opcua}
+            exp_annotations:
+              summary: "The opcua door of a of l is down, or keeps restarting"
+              remedy: "Control does not need it. Its own diagnostics say why."
+
+  - interval: 30s
+    input_series:
+      - {series: 'baton_door_starts_total{line="l",copy="a",door="opcua"}', values: 1x20 1+1x30}
+    alert_rule_test:
+      - {alertname: BatonDoorDown, eval_time: 5m}
+      - alertname: BatonDoorDown
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: warning, line: l, copy: a, door: opcua}
+            exp_annotations:
+              summary: "The opcua door of a of l is down, or keeps restarting"
+              remedy: "Control does not need it. Its own diagnostics say why."
+
+  - interval: 30s
+    input_series:
+      - {series: 'baton_door_troubled{line="l",copy="a",door="opcua"}', values: 0x20 1x30}
+    alert_rule_test:
+      - {alertname: BatonDoorTroubled, eval_time: 5m}
+      - alertname: BatonDoorTroubled
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: warning, line: l, door: opcua}
+            exp_annotations:
+              summary: "The opcua door of l cannot do its work"
+              remedy: "`baton status` says why. Usually the broker does not answer."

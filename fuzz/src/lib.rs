@@ -9,6 +9,9 @@ pub mod http;
 pub mod keys;
 pub mod messages;
 pub mod modbus;
+pub mod mqtt;
+pub mod opc_ua_channel;
+pub mod opc_ua_services;
 pub mod tokens;
 
 mod edit;

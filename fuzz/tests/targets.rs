@@ -18,6 +18,9 @@ const TARGETS: &[(&str, Target)] = &[
     ("keys", keys::run),
     ("lease_messages", messages::on_the_lease_plane),
     ("modbus", modbus::run),
+    ("mqtt", mqtt::run),
+    ("opc_ua_channel", opc_ua_channel::run),
+    ("opc_ua_services", opc_ua_services::run),
     ("point_messages", messages::on_the_point_plane),
     ("tokens", tokens::run),
 ];

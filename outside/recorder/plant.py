@@ -18,7 +18,7 @@ class Plant:
         self.directory = directory
         manifest = json.loads((directory / "processes.json").read_text())
         self.token = manifest["token"]
-        self.processes = manifest["processes"]
+        self.processes = [process for process in manifest["processes"] if process["kind"] in ("copy", "gateway")]
         self.lines = sorted({process["line"] for process in self.processes})
 
     def nodes(self, line, kind):

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
-use baton_api::Directory;
 use baton_api::client::Endpoint;
+use baton_api::{Directory, DoorKind};
 use baton_daemon::access::sign_in_code;
 use baton_daemon::layout::{LineDir, NodeDir, PlantDir};
 use baton_model::Line;
@@ -26,7 +26,7 @@ pub struct Manifest {
     pub token: String,
     /// A URL that opens the console, signed in. It works once.
     pub console: String,
-    /// Every process, line by line, with each line's copies first.
+    /// Every process, line by line, with each line's copies first and its doors last.
     pub processes: Vec<Process>,
 }
 
@@ -67,6 +67,9 @@ pub enum Kind {
     Copy,
     /// A gateway.
     Gateway,
+    /// A door, which speaks another protocol for one copy. Control does not need it.
+    #[serde(untagged)]
+    Door(DoorKind),
 }
 
 /// A process's name in the whole plant, shown as `line-01/a`.
@@ -106,7 +109,9 @@ impl Manifest {
         let plant = PlantDir::new(dir.canonicalize()?);
         let mut manifest = written.clone();
         // A command line that someone has added to is theirs to keep right.
-        let plain = manifest.processes.iter_mut().filter(|process| process.argv.len() == 3);
+        let is_plain =
+            |process: &Process| process.argv.len() == if process.is_node() { 3 } else { 2 };
+        let plain = manifest.processes.iter_mut().filter(|process| is_plain(process));
         plain.for_each(|process| process.locate(&plant, binary));
         if manifest != written {
             manifest.save(dir)?;
@@ -132,6 +137,16 @@ impl Manifest {
         let mut lines: Vec<_> = self.processes.iter().map(|p| p.line.as_str()).collect();
         lines.dedup();
         lines
+    }
+
+    /// The copies and gateways of every line.
+    pub fn nodes(&self) -> impl Iterator<Item = &Process> + Clone {
+        self.processes.iter().filter(|process| process.is_node())
+    }
+
+    /// The doors of every line.
+    pub fn doors(&self) -> impl Iterator<Item = &Process> + Clone {
+        self.processes.iter().filter(|process| !process.is_node())
     }
 
     /// The copies of one line.
@@ -181,16 +196,25 @@ impl Process {
         processes.collect()
     }
 
-    /// Points its command line and its paths into `plant`.
+    /// Whether it is a copy or a gateway.
+    pub fn is_node(&self) -> bool {
+        matches!(self.kind, Kind::Copy | Kind::Gateway)
+    }
+
+    /// Points its command line and its paths into `plant`. A door's program lies beside `binary`.
     pub(crate) fn locate(&mut self, plant: &PlantDir, binary: &Path) {
-        let node = plant.line(&self.line).node(&self.id);
-        let (command, log) = match self.kind {
-            Kind::Copy => ("copy", None),
-            Kind::Gateway => ("gateway", Some(node.log())),
-        };
+        let (node, door) =
+            (plant.line(&self.line).node(&self.id), plant.door(&self.line, &self.id));
         let text = |path: &Path| path.display().to_string();
-        self.argv = vec![text(binary), command.into(), text(node.path())];
-        (self.data, self.log) = (node.data(), log);
+        let run = |command: &str| vec![text(binary), command.into(), text(node.path())];
+        (self.argv, self.data, self.log) = match self.kind {
+            Kind::Copy => (run("copy"), node.data(), None),
+            Kind::Gateway => (run("gateway"), node.data(), Some(node.log())),
+            Kind::Door(kind) => {
+                let argv = vec![text(&binary.with_file_name(kind.program())), text(&door)];
+                (argv, door.join("data"), None)
+            }
+        };
     }
 
     /// A URL that signs in to this copy's console with `token`, once.
@@ -212,8 +236,12 @@ impl Process {
 
     /// The directory from which it reads its line's shared files.
     pub fn line_dir(&self, plant: &Path) -> LineDir {
-        let root = if is_split(plant) { share_dir(plant, self.address) } else { plant.into() };
-        PlantDir::new(root).line(&self.line)
+        self.plant_dir(plant).line(&self.line)
+    }
+
+    /// The plant as it sees it, which in a split plant is its host's share.
+    pub fn plant_dir(&self, plant: &Path) -> PlantDir {
+        PlantDir::new(if is_split(plant) { share_dir(plant, self.address) } else { plant.into() })
     }
 
     /// Its name in the whole plant.
@@ -229,6 +257,7 @@ impl From<&Process> for Endpoint {
             id: copy.id.clone(),
             root: copy.http.clone().unwrap_or_default(),
             authority: copy.authority.clone().unwrap_or_default(),
+            from: None,
         }
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::client::{Error, LINES_AT_ONCE, LineClient, State, Status};
 use crate::manifest::Manifest;
@@ -37,6 +37,22 @@ pub async fn wait_for_line(line: &LineClient, patience: Duration) -> Result<Stri
         }
         sleep(POLL).await;
     }
+}
+
+/// Waits for a while until every door is open, and says whether they are.
+pub async fn wait_for_doors(manifest: &Manifest, patience: Duration) -> bool {
+    let are_open = async |line| {
+        let statuses = LineClient::new(manifest, line).statuses().await;
+        statuses.iter().flatten().flat_map(|status| &status.doors).all(|door| door.up)
+    };
+    let wait = async {
+        for line in manifest.lines() {
+            while !are_open(line).await {
+                sleep(POLL).await;
+            }
+        }
+    };
+    manifest.doors().next().is_none() || timeout(patience, wait).await.is_ok()
 }
 
 fn describe(status: &Result<Status, Error>) -> String {

@@ -74,6 +74,14 @@ impl Supervisor {
 
     /// Starts every process that is not running.
     pub fn start_all(&self) -> Result<()> {
+        for program in self.manifest.doors().filter_map(|door| door.argv.first()).map(Path::new) {
+            ensure!(
+                program.exists(),
+                "this plant has a door, and its program {} is missing: build it with \
+                 `cargo build --release`, or install it beside `baton`",
+                program.display()
+            );
+        }
         let ids = self.manifest.processes.iter().map(|process| process.process_id());
         ids.filter(|id| self.pid(id).is_none()).try_for_each(|id| self.start(&id))
     }

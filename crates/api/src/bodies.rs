@@ -7,7 +7,7 @@ use baton_wire::Editions;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::Role;
+use crate::{DoorStatus, Role};
 
 pub use baton_points::MAX_BATCH;
 
@@ -61,6 +61,9 @@ pub struct Status {
     pub gateways: Vec<Neighbour>,
     /// The gateways that are taking the holder's commands, by their own last word.
     pub driven: Vec<String>,
+    /// The programs that speak OPC UA and Sparkplug for it, if its line has any.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub doors: Vec<DoorStatus>,
 }
 
 impl Status {
@@ -142,7 +145,7 @@ pub struct Catalog {
 }
 
 /// One point of a catalog.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct CatalogPoint {
     /// Its tag.
     pub name: String,
@@ -154,6 +157,9 @@ pub struct CatalogPoint {
     pub min: f64,
     /// The high end of its span.
     pub max: f64,
+    /// The least role that may write it, if it is a written point.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub role: Option<Role>,
 }
 
 /// Who gives a point its values.

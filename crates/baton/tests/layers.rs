@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 /// From the bottom up. A part may use only those in earlier rows.
 const LAYERS: &[&[&str]] = &[
@@ -10,8 +11,8 @@ const LAYERS: &[&[&str]] = &[
     &["wire", "plant"],
     &["lease", "points", "control"],
     &["line", "api"],
-    &["daemon", "sim"],
-    &["admin"],
+    &["daemon", "sim", "door"],
+    &["admin", "opcua", "sparkplug"],
     &["lab"],
     &["baton"],
 ];
@@ -24,7 +25,7 @@ const DAEMON: &[&[&str]] = &[
     &["node"],
     &["access", "transport"],
     &["copy", "gateway"],
-    &["http", "doors"],
+    &["http"],
     &["run", "provision"],
     &["lib"],
 ];
@@ -93,5 +94,26 @@ fn the_protocols_have_no_sockets_clocks_or_threads() {
     for (path, source) in PURE.iter().flat_map(|part| sources(&crates().join(part).join("src"))) {
         let found = WORLDLY.iter().find(|word| source.contains(*word));
         assert_eq!(found, None, "in {}", path.display());
+    }
+}
+
+#[test]
+fn the_program_that_drives_links_no_library_of_a_door_and_a_door_nothing_of_a_node() {
+    let linked_by = |package: &str| {
+        let mut tree = Command::new(env!("CARGO"));
+        tree.args(["tree", "--offline", "--edges", "normal", "--prefix", "none", "-p", package]);
+        let tree = String::from_utf8(tree.current_dir(crates()).output().unwrap().stdout).unwrap();
+        assert!(tree.contains("baton-api"), "{package} has no tree");
+        tree
+    };
+    let ours = linked_by("baton");
+    for (door, library) in [
+        ("baton-opcua", "async-opcua"),
+        ("baton-sparkplug", "rumqttc"),
+        ("baton-sparkplug", "srad"),
+    ] {
+        let theirs = linked_by(door);
+        assert!(theirs.contains(library) && !theirs.contains("baton-daemon"), "{door}");
+        assert!(!ours.contains(library), "baton links {library}");
     }
 }

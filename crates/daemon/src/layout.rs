@@ -8,14 +8,12 @@
 //! lines/LINE/line.toml          these three are shared by the line's nodes, and hold no secret
 //! lines/LINE/public-keys.toml
 //! lines/LINE/api-tokens.toml
-//! lines/LINE/mqtt-authority.pem who vouches for the MQTT broker, if it speaks TLS
 //! lines/LINE/NODE/node.key      secret; only that node's host needs this directory
 //! lines/LINE/NODE/tls.pem       secret; a copy's key and certificate, if it speaks TLS
-//! lines/LINE/NODE/opcua/        a copy's OPC UA key and certificate, and those of its clients
-//! lines/LINE/NODE/mqtt-login    secret; a copy's user name and password at the MQTT broker
 //! lines/LINE/NODE/changes/      a copy's record of who changed what
 //! lines/LINE/NODE/data/         state, and nothing else
 //! lines/LINE/NODE/log/          a gateway's record of what it did
+//! doors/LINE.COPY.KIND/         secret; all that a door may read: its token, and its own keys
 //! ```
 
 use std::path::{Path, PathBuf};
@@ -60,6 +58,11 @@ impl PlantDir {
         self.0.join("lines")
     }
 
+    /// The directory of one door, such as `a.opcua`. It lies apart from every node's key.
+    pub fn door(&self, line: &str, name: &str) -> PathBuf {
+        self.0.join("doors").join(format!("{line}.{name}"))
+    }
+
     /// The directory of one line.
     pub fn line(&self, name: &str) -> LineDir {
         LineDir(self.lines().join(name))
@@ -101,11 +104,6 @@ impl LineDir {
         self.0.join("api-tokens.toml")
     }
 
-    /// The certificate of the authority that vouches for its MQTT broker.
-    pub fn mqtt_authority(&self) -> PathBuf {
-        self.0.join("mqtt-authority.pem")
-    }
-
     /// The directory of one of its nodes.
     pub fn node(&self, name: &str) -> NodeDir {
         NodeDir(self.0.join(name))
@@ -130,16 +128,6 @@ impl NodeDir {
     /// A copy's secret TLS key and its certificate.
     pub fn certificate(&self) -> PathBuf {
         self.0.join("tls.pem")
-    }
-
-    /// A copy's OPC UA key and certificate, and the certificates of its clients.
-    pub fn opcua(&self) -> PathBuf {
-        self.0.join("opcua")
-    }
-
-    /// A copy's user name and password at the MQTT broker.
-    pub fn mqtt_login(&self) -> PathBuf {
-        self.0.join("mqtt-login")
     }
 
     /// A copy's record of who changed what.

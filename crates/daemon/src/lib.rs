@@ -11,7 +11,6 @@
 //! | `point-log` | syncs the point log | |
 //! | `changes` | syncs the record of who changed what | |
 //! | `housekeeping` | takes up changed keys, tokens and certificates | takes up changed keys |
-//! | `opc-ua`, `sparkplug` | the doors, if the line has them | |
 //! | `diagnostics` | writes to standard error | the same |
 //!
 //! A copy's drive thread touches no disk and takes no lock. It meets the other threads only in
@@ -24,7 +23,6 @@ pub mod tls;
 
 mod copy;
 mod disk;
-mod doors;
 mod gateway;
 mod http;
 mod node;

@@ -8,7 +8,6 @@ use baton_wire::{ArbiterKey, NodeKey, PublicKey, PublicKeys};
 
 use crate::access::{ApiTokens, Grant, Role};
 use crate::disk::{DataDir, PUBLIC, SECRET, create, read_text};
-use crate::doors::opc_ua::certificates;
 use crate::layout::{LineDir, PlantDir};
 use crate::os::random;
 use crate::tls::Authority;
@@ -58,9 +57,6 @@ pub fn line(dir: &LineDir, line: &Line, arbiter: PublicKey, api_token: &str) -> 
         nodes.insert(name.to_owned(), key.public());
     }
     create(&dir.public_keys(), &PublicKeys::first(arbiter, nodes).to_text(), PUBLIC)?;
-    for copy in line.roster().copy_ids() {
-        certificates::provide(&dir.node(line.name_of(copy)), line, copy)?;
-    }
     let first = ("engineer".to_owned(), Grant::new(api_token, Role::Engineer, None));
     create(&dir.api_tokens(), &ApiTokens([first].into()).to_text(), PUBLIC)
 }

@@ -5,14 +5,12 @@ use std::io;
 use anyhow::{Result, bail};
 use baton_model::NodeId;
 use tokio::signal::unix::{SignalKind, signal};
-use tracing_subscriber::filter::{LevelFilter, Targets};
-use tracing_subscriber::layer::SubscriberExt;
 
 use crate::access::Access;
 use crate::node::{Diagnostics, Node, NodeOptions};
 use crate::os::memory;
 use crate::os::systemd::Manager;
-use crate::{copy, doors, gateway, http};
+use crate::{copy, gateway, http};
 
 /// Diagnostics wait here while standard error is stalled, and beyond this many lines are lost.
 const DIAGNOSTICS_BUFFER: usize = 256;
@@ -30,7 +28,6 @@ pub fn run_copy(options: NodeOptions) -> Result<()> {
         let data = node.open_data(&options)?;
         let door = http::Door::open(&node, node.line.copies[me.index()].http)?;
         let service = copy::start(&node, me, data, access, &options)?;
-        doors::open(&node, me, &service)?;
         // A task of its own, so that its many wake-ups do not poll all the rest.
         let turning = tokio::spawn(service.clone().keep_turning());
         tokio::select! {
@@ -66,13 +63,10 @@ fn on_point_thread(format: Diagnostics, main: impl Future<Output = Result<()>>) 
         .thread_name("diagnostics")
         .finish(io::stderr());
     let diagnostics = tracing_subscriber::fmt().with_writer(stderr).with_target(false);
-    // The OPC UA library has a line for every bad packet, and may quote it.
-    let ours =
-        Targets::new().with_default(LevelFilter::INFO).with_target("opcua", LevelFilter::OFF);
     // Where several nodes share a process, as under the fuzzer, the first one's serves them all.
     _ = tracing::dispatcher::set_global_default(match format {
-        Diagnostics::Text => diagnostics.finish().with(ours).into(),
-        Diagnostics::Json => diagnostics.json().flatten_event(true).finish().with(ours).into(),
+        Diagnostics::Text => diagnostics.finish().into(),
+        Diagnostics::Json => diagnostics.json().flatten_event(true).finish().into(),
     });
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
@@ -83,13 +77,11 @@ fn on_point_thread(format: Diagnostics, main: impl Future<Output = Result<()>>) 
     })
 }
 
-/// A node that has lost one of its threads must not live on, however it was compiled. Only a
-/// door's can be done without.
+/// A node that has lost one of its threads must not live on, however it was compiled.
 fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
-        doors::contain_panic();
         std::process::abort();
     }));
 }

@@ -56,18 +56,19 @@ impl Usage {
     pub fn of(supervisor: &Supervisor) -> Self {
         let processes = &supervisor.manifest().processes;
         let pid = |process: &Process| supervisor.pid(&process.process_id());
-        let seconds = |kind| {
+        let seconds = |counts: fn(Kind) -> bool| {
             processes
                 .iter()
-                .filter(|p| p.kind == kind)
+                .filter(|p| counts(p.kind))
                 .filter_map(pid)
                 .filter_map(cpu_seconds)
                 .sum()
         };
         Self {
             t: clock::now(),
-            copy_seconds: seconds(Kind::Copy),
-            gateway_seconds: seconds(Kind::Gateway),
+            // A door does what it does for its copy.
+            copy_seconds: seconds(|kind| kind != Kind::Gateway),
+            gateway_seconds: seconds(|kind| kind == Kind::Gateway),
             bench_seconds: cpu_seconds(std::process::id()).unwrap_or_default(),
             pss_mib: processes.iter().filter_map(pid).filter_map(pss_mib).sum(),
             data_mib: processes.iter().map(|process| size_mib(&process.data)).sum(),

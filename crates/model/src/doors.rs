@@ -3,10 +3,10 @@
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 /// Which applications may open a secure OPC UA channel. Their users need a token either way.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum ClientCertificates {
     /// Those whose certificate an engineer has approved.
@@ -16,7 +16,7 @@ pub enum ClientCertificates {
 }
 
 /// Where one copy serves OPC UA, and to whom.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct OpcUa {
     /// Its address.
     pub socket: SocketAddr,
@@ -32,7 +32,7 @@ impl OpcUa {
 }
 
 /// Where the holder publishes the line's points, as a Sparkplug B edge node.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Mqtt {
     /// The broker.
     pub broker: Broker,
@@ -43,7 +43,7 @@ pub struct Mqtt {
 }
 
 /// The address of an MQTT broker.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Broker {
     /// A host name or an IP address.
     pub host: String,

@@ -4,6 +4,7 @@
 //! over the network, so a stolen token cannot be used to make another.
 
 mod certificates;
+mod doors;
 mod rotation;
 mod tokens;
 
@@ -63,7 +64,7 @@ impl Credentials {
     }
 
     fn nodes<'a>(&'a self, line: &'a str) -> impl Iterator<Item = &'a Process> {
-        self.manifest.processes.iter().filter(move |process| process.line == line)
+        self.manifest.nodes().filter(move |process| process.line == line)
     }
 
     /// Replaces one of a line's shared files in every share, and last of all here.

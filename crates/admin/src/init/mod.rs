@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use baton_api::DoorKind;
 use baton_daemon::layout::PlantDir;
 use baton_daemon::provision;
 use baton_model::{ConfigError, Line};
@@ -22,6 +23,7 @@ pub use options::{Copies, PlantOptions};
 pub use placement::Hosts;
 pub use shares::{first_start_dir, install_first_disks, is_split, share_dir, split_by_host};
 
+use crate::credentials::Credentials;
 use crate::manifest::{Manifest, Process};
 use crate::{credentials, files};
 
@@ -167,5 +169,10 @@ fn write_plant(dir: &Path, lines: &[LineFile], binary: &Path, all_tls: bool) -> 
     manifest.renew_console_link(dir)?;
     files::write_public(&plant.directory(), &serde_json::to_vec_pretty(&manifest.directory())?)?;
     manifest.save(dir)?;
-    Ok(manifest)
+    if lines.iter().all(|file| DoorKind::all_of(&file.line).next().is_none()) {
+        return Ok(manifest);
+    }
+    let mut credentials = Credentials::open(dir, None)?;
+    credentials.provide_doors(&binary)?;
+    Ok(credentials.manifest().clone())
 }

@@ -40,12 +40,12 @@ pub fn split_by_host(dir: &Path, mut manifest: Manifest, binary: &Path) -> Resul
     let mut shares = BTreeMap::<IpAddr, Vec<Process>>::new();
     for process in &mut manifest.processes {
         let share = PlantDir::new(share_dir(&dir, process.address));
-        let (from, to) = (PlantDir::new(&dir).line(&process.line), share.line(&process.line));
-        rename(&process.data, &first_disk(&first_start_dir(&dir, process.address), process))?;
-        rename(from.node(&process.id).path(), to.node(&process.id).path())?;
-        fs::copy(from.config(), to.config())?;
-        fs::copy(from.public_keys(), to.public_keys())?;
-        fs::copy(from.api_tokens(), to.api_tokens())?;
+        if process.is_node() {
+            move_node(&dir, &share, process)?;
+        } else {
+            let door = |plant: &PlantDir| plant.door(&process.line, &process.id);
+            rename(&door(&PlantDir::new(&dir)), &door(&share))?;
+        }
         process.locate(&share, binary);
         shares.entry(process.address).or_default().push(process.clone());
     }
@@ -59,21 +59,31 @@ pub fn split_by_host(dir: &Path, mut manifest: Manifest, binary: &Path) -> Resul
     Ok(manifest)
 }
 
+fn move_node(dir: &Path, share: &PlantDir, process: &Process) -> Result<()> {
+    let (from, to) = (PlantDir::new(dir).line(&process.line), share.line(&process.line));
+    rename(&process.data, &first_disk(&first_start_dir(dir, process.address), process))?;
+    rename(from.node(&process.id).path(), to.node(&process.id).path())?;
+    fs::copy(from.config(), to.config())?;
+    fs::copy(from.public_keys(), to.public_keys())?;
+    fs::copy(from.api_tokens(), to.api_tokens())?;
+    Ok(())
+}
+
 /// Moves new disks from `source` to the nodes of a share, and removes `source`.
 pub fn install_first_disks(share: &Manifest, source: &Path) -> Result<()> {
     let otherwise = "after its first start, and on a replaced host, start without --first-start";
-    for process in &share.processes {
+    for process in share.nodes() {
         let id = process.process_id();
         ensure!(!process.data.exists(), "{id} has a disk already: {otherwise}");
         let there = first_disk(source, process).is_dir();
         ensure!(there, "{} holds no new disk for {id}: {otherwise}", source.display());
     }
-    for process in &share.processes {
+    for process in share.nodes() {
         rename(&first_disk(source, process), &process.data)
             .context("put the new disks on the same file system as the share")?;
     }
     // A copy that lives only in the page cache would come back from a power cut as a corrupt disk.
-    for process in &share.processes {
+    for process in share.nodes() {
         for file in fs::read_dir(&process.data)? {
             fs::File::open(file?.path())?.sync_all()?;
         }

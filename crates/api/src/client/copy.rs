@@ -1,6 +1,7 @@
 //! One request to one copy, never repeated.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::time::Duration;
 
 use baton_lease::{Pass, Petition, Token};
@@ -11,7 +12,8 @@ use serde_json::json;
 
 use super::Watch;
 use crate::{
-    ActionAnswer, ActionRequest, Catalog, Problem, Readings, Status, WatchRequest, Written, tls,
+    ActionAnswer, ActionRequest, Catalog, Problem, RELAYED_HEADER, Readings, Status, WatchRequest,
+    Written, tls,
 };
 
 /// Longer than any copy takes to give up on a majority.
@@ -44,6 +46,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether the copy is well, and only asks this token to wait.
+    pub fn is_busy(&self) -> bool {
+        matches!(self, Self::Refused { status: 429, .. })
+    }
+
     /// Whether the request itself is at fault, so that no other copy would answer differently.
     pub fn is_final(&self) -> bool {
         matches!(self, Self::Refused { status: 400..=428 | 430..=499, .. })
@@ -71,6 +78,8 @@ pub struct Endpoint {
     pub root: String,
     /// The certificate, in PEM, of the authority that vouches for it if it speaks TLS.
     pub authority: String,
+    /// The address to send from, if it matters.
+    pub from: Option<IpAddr>,
 }
 
 /// A client of one copy. Clones share their connections, which are kept alive.
@@ -81,27 +90,35 @@ pub struct CopyClient {
     root: String,
     token: String,
     timeout: Duration,
+    relayed: Option<String>,
 }
 
 impl CopyClient {
     /// A client of `copy`, which shows it `token`.
     pub fn new(copy: impl Into<Endpoint>, token: &str) -> Self {
-        let Endpoint { id, root, authority } = copy.into();
+        let Endpoint { id, root, authority, from } = copy.into();
         let http = reqwest::Client::builder()
             .tls_backend_preconfigured(tls::client(&authority))
+            .local_address(from)
             .no_proxy()
             .retry(reqwest::retry::never())
             .connect_timeout(CONNECT_TIMEOUT)
             .pool_idle_timeout(IDLE_TIMEOUT)
             .build()
             .expect("it loads nothing from the system");
-        Self { http, id, root, token: token.into(), timeout: DEFAULT_TIMEOUT }
+        Self { http, id, root, token: token.into(), timeout: DEFAULT_TIMEOUT, relayed: None }
     }
 
     /// The same client, giving up on each request after `timeout`.
     #[must_use]
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
+    }
+
+    /// The same client, through which the door with `door_token` relays for someone at `from`.
+    #[must_use]
+    pub fn relaying(self, door_token: &str, from: IpAddr) -> Self {
+        Self { relayed: Some(format!("{door_token} {from}")), ..self }
     }
 
     /// The copy's name on its line.
@@ -189,7 +206,9 @@ impl CopyClient {
     }
 
     fn untimed(&self, method: Method, path: &str) -> RequestBuilder {
-        self.http.request(method, format!("{}{path}", self.root)).bearer_auth(&self.token)
+        let request = self.http.request(method, format!("{}{path}", self.root));
+        let request = request.bearer_auth(&self.token);
+        self.relayed.iter().fold(request, |request, value| request.header(RELAYED_HEADER, value))
     }
 }
 

@@ -10,6 +10,7 @@ mod clock;
 mod completions;
 mod console;
 mod copy;
+mod doors;
 mod drill;
 mod gateway;
 mod get;
@@ -65,6 +66,8 @@ pub enum Command {
     Rotate(rotate::Args),
     /// Renew the certificates of the plant's authority and of its copies, while it runs
     Renew(renew::Args),
+    /// Give a plant the OPC UA and Sparkplug programs that its lines' files ask for
+    Doors(doors::Args),
     /// Write a Prometheus configuration, alerts and a Grafana dashboard for a plant
     Monitor(monitor::Args),
     /// Measure a plant under load and faults, and audit the same run
@@ -104,6 +107,7 @@ impl Command {
             Self::Token(args) => token::run(args),
             Self::Rotate(args) => rotate::run(args),
             Self::Renew(args) => renew::run(args),
+            Self::Doors(args) => doors::run(args),
             Self::Monitor(args) => monitor::run(args),
             Self::Bench(args) => bench::run(args),
             Self::Load(args) => load::run(args),

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use std::{env, future};
 
 use anyhow::{Context, Result, bail, ensure};
+use baton_admin::credentials::Credentials;
 use baton_admin::manifest::{Manifest, ProcessId};
 use baton_admin::supervisor::{Exit, Supervisor};
 use baton_admin::{init, ready};
@@ -37,7 +38,7 @@ pub struct Args {
     /// The plant's directory, which is made if need be, or one host's share
     #[arg(default_value = DEFAULT_PLANT, env = "BATON_PLANT")]
     dir: PathBuf,
-    /// Start a process again a second after it ends [default: leave it down, and say so]
+    /// Start a node again a second after it ends, as a door always is [default: leave it down, and say so]
     #[arg(long)]
     respawn: bool,
     /// For a share's very first start: the new disks that `init` made for it, which this uses up
@@ -67,6 +68,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
         dir.join("hosts").display()
     );
     let _lock = lock(dir)?;
+    // What is wrong with a line's file is for its nodes to say, and a share's doors come with it.
+    drop(Credentials::open(dir, None).and_then(|mut plant| plant.provide_doors(&binary)));
     let mut manifest = Manifest::load_to_run(dir, &binary)?;
     // The last link may have been used. A copy whose key cannot be read will say so itself.
     if !manifest.is_share() && manifest.renew_console_link(dir).is_ok() {
@@ -116,12 +119,14 @@ async fn run_until_stopped(supervisor: &Supervisor, args: &Args) -> Result<()> {
             _ = terminate.recv() => return Ok(()),
             () = &mut announcement => starting = manifest.is_share(),
             _ = child_ended.recv() => for exit in supervisor.reap() {
-                let never_started = starting && started.elapsed() < FAILED_START;
+                let is_door = manifest.doors().any(|door| door.process_id() == exit.id);
+                let never_started = !is_door && starting && started.elapsed() < FAILED_START;
                 if never_started && exit.status.code().is_some_and(|code| code != 0) {
                     bail!("{} could not start: {}", exit.id, exit_message(supervisor, &exit.id));
                 }
-                print::warning(describe_exit(supervisor, &exit, args.respawn));
-                respawns.extend(args.respawn.then(|| (exit.id, Instant::now() + RESPAWN_DELAY)));
+                let respawn = args.respawn || is_door;
+                print::warning(describe_exit(supervisor, &exit, respawn));
+                respawns.extend(respawn.then(|| (exit.id, Instant::now() + RESPAWN_DELAY)));
             },
             id = when_due(next) => {
                 respawns.remove(&id);
@@ -151,6 +156,9 @@ async fn announce(manifest: &Manifest, dir: &Path) {
         ready::wait_until_driven(manifest, SLOW_START.max(started.elapsed())).await
     {
         print::warning(slow);
+    }
+    if !ready::wait_for_doors(manifest, SLOW_START).await {
+        print::warning("a door is still down: `baton status` says which");
     }
     let plant = match dir.to_str() {
         Some(DEFAULT_PLANT) => String::new(),

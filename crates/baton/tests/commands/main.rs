@@ -7,6 +7,7 @@ mod certificates;
 mod console;
 mod control;
 mod deployment;
+mod doors;
 mod doses;
 mod first_line;
 mod floods;

@@ -1,8 +1,10 @@
-//! The OPC UA door, against asyncua.
+//! The OPC UA door, against asyncua, open62541 and node-opcua.
 
 use crate::harness::Plant;
 
 const STORIES: &str = "opc_ua.py";
+const ATTACKS: &str = "opc_ua_attacks.py";
+const CLIENTS: &str = "opc_ua_clients.py";
 
 fn play(story: &str) {
     Plant::start("--opcua").play(STORIES, story);
@@ -11,6 +13,11 @@ fn play(story: &str) {
 #[test]
 fn a_client_browses_reads_and_subscribes_to_all_fifty_thousand_points() {
     Plant::start_whole(|_| "--opcua".into()).play(STORIES, "every_point");
+}
+
+#[test]
+fn a_viewer_subscribes_to_all_fifty_thousand_points_within_its_rate() {
+    Plant::start_whole(|_| "--opcua".into()).play(STORIES, "every_point_as_a_viewer");
 }
 
 #[test]
@@ -51,4 +58,49 @@ fn bad_input_gets_a_status_code_and_changes_nothing() {
 #[test]
 fn a_flood_at_the_holder_loses_no_cycle_and_no_client() {
     Plant::start("--opcua").play_without_losing_a_cycle(STORIES, "flood");
+}
+
+#[test]
+fn a_write_left_at_a_frozen_door_does_not_overwrite_a_later_one() {
+    play("left_at_a_frozen_door");
+}
+
+#[test]
+fn a_stranger_who_nests_any_type_deeply_is_refused_and_disturbs_nobody() {
+    Plant::start("--opcua").play_without_losing_a_cycle(ATTACKS, "nesting");
+}
+
+#[test]
+fn a_user_who_nests_a_megabyte_deep_is_refused_and_disturbs_nobody() {
+    Plant::start("--opcua").play_without_losing_a_cycle(ATTACKS, "nesting_with_a_token");
+}
+
+#[test]
+fn openings_that_are_not_whole_blocks_are_refused_and_disturb_nobody() {
+    Plant::start("--opcua").play_without_losing_a_cycle(ATTACKS, "short_blocks");
+}
+
+#[test]
+fn strangers_who_bring_rsa_work_hold_up_no_client_that_has_signed_in() {
+    Plant::start("--opcua").play_without_losing_a_cycle(ATTACKS, "rsa_work");
+}
+
+#[test]
+fn a_channel_and_a_session_are_only_for_the_application_that_has_their_key() {
+    Plant::start("--opcua").play(ATTACKS, "borrowed_certificate");
+}
+
+#[test]
+fn nobody_else_on_the_host_reaches_the_library_unguarded() {
+    Plant::start("--opcua").play(ATTACKS, "back_way");
+}
+
+#[test]
+fn an_encrypted_open62541_client_stays_connected_through_twenty_renewals() {
+    Plant::start("--opcua").play(CLIENTS, "open62541");
+}
+
+#[test]
+fn node_opcua_connects_to_the_published_url_with_its_defaults() {
+    Plant::start("--opcua").play(CLIENTS, "node_opcua");
 }

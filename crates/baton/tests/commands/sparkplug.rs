@@ -24,6 +24,11 @@ fn each_takeover_is_a_death_and_a_new_birth_and_the_old_holder_stays_away() {
 }
 
 #[test]
+fn a_holder_that_leaves_on_purpose_publishes_its_own_death() {
+    small("").play(STORIES, "farewells");
+}
+
+#[test]
 fn a_bad_broker_or_host_costs_nothing_but_its_data() {
     small("").play_without_losing_a_cycle(STORIES, "bad_broker");
 }

@@ -16,11 +16,17 @@ impl Plant {
         python.arg(file).arg(story).current_dir(self.site.path(""));
         python.env("BATON", env!("CARGO_BIN_EXE_baton"));
         python.env("MOSQUITTO", peer("mosquitto").get_program());
+        python.env("OPEN62541", peer("open62541-client").get_program());
+        python.env(
+            "NODE_OPCUA",
+            concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/peers/node-opcua"),
+        );
         let mut teller = python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         for order in BufReader::new(teller.stdout.take().unwrap()).lines().map(Result::unwrap) {
             let done = match order.split_once(' ') {
                 Some(("kill", node)) => self.supervisor.kill(&id(node)),
                 Some(("restart", node)) => self.supervisor.restart(&id(node)),
+                Some(("stop", node)) => self.supervisor.terminate(&id(node)),
                 Some(("pause", node)) => self.supervisor.pause(&id(node)),
                 Some(("resume", node)) => self.supervisor.resume(&id(node)),
                 _ => panic!("the story asks for `{order}`"),
@@ -33,8 +39,13 @@ impl Plant {
 
     /// Plays a story during which every gateway must accept each cycle, all under one epoch.
     pub fn play_without_losing_a_cycle(&self, file: &str, story: &str) {
+        self.assert_no_cycle_is_lost(|| self.play(file, story));
+    }
+
+    /// The same for anything else that takes five seconds or more.
+    pub fn assert_no_cycle_is_lost(&self, during: impl FnOnce()) {
         let before = ["g1", "g2"].map(|gateway| (gateway, self.log(gateway).len()));
-        self.play(file, story);
+        during();
         for (gateway, before) in before {
             let cycle = |event: &LogEvent| match *event {
                 LogEvent::Cycle { epoch, cycle, .. } => (epoch, cycle),

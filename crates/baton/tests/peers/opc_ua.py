@@ -116,6 +116,22 @@ async def every_point():
         await eventually(lambda: screen[SENSOR] != first)
 
 
+async def every_point_as_a_viewer():
+    """As SCADA servers do it: with a token of the usual rate, a thousand items at a time."""
+    token = plant.baton("token add scada --role viewer")
+    names = [entry["name"] for entry in plant.http("b", "/v1/catalog")["points"]]
+    async with client("b", token) as session:
+        screen = Screen()
+        subscription = await session.create_subscription(100, screen)
+        for start in range(0, len(names), 1000):
+            handles = await subscription.subscribe_data_change([point(session, name) for name in names[start : start + 1000]])
+            assert all(isinstance(handle, int) for handle in handles), handles[0]
+        await eventually(lambda: len(screen) == len(names))
+        plant.http("c", "/v1/write", {"points": {RECIPE: 12.5}})
+        await screen.shows(RECIPE, 12.5)
+        await eventually(lambda: all(status == "Good" for _, status in screen.values()))
+
+
 async def good_means_saved():
     session = await connected("a")
     await point(session).write_value(42.5)
@@ -223,6 +239,19 @@ async def left_at_a_frozen_copy():
     assert plant.value(other) == 2.0
 
 
+async def left_at_a_frozen_door():
+    session = await connected("a")
+    order("pause", "a.opcua")
+    left = asyncio.create_task(point(session).write_value(1.0))
+    await asyncio.sleep(3)
+    await point(await connected("b")).write_value(2.0)
+    order("resume", "a.opcua")
+    [result] = await asyncio.gather(left, return_exceptions=True)
+    assert isinstance(result, BaseException), "the abandoned write was made"
+    await shows(point(await connected("a")), 2.0)
+    assert plant.value("b") == 2.0
+
+
 async def users():
     assert await outcome(connected("a", "not a token")) == "BadUserAccessDenied"
     anonymous = await connected("a", token=None)
@@ -253,12 +282,17 @@ async def users():
     await eventually(lambda: viewer.uaclient.protocol is None or viewer.uaclient.protocol.transport is None)
 
 
-async def secure(policy, token=TOKEN):
+async def secure_client(policy, token=TOKEN):
     session, key, certificate = client("a", token), Path("key.pem"), Path("certificate.der")
     use = [ExtendedKeyUsageOID.CLIENT_AUTH]
     await cert_gen.setup_self_signed_certificate(key, certificate, session.application_uri, "scada", use, {})
-    theirs = plant.node_dir("a") / "opcua/certificate.pem"
+    theirs = plant.door_dir("a", "opcua") / "certificate.pem"
     await session.set_security(policy, str(certificate), str(key), server_certificate=str(theirs))
+    return session
+
+
+async def secure(policy, token=TOKEN):
+    session = await secure_client(policy, token)
     async with session:
         await point(session).write_value(float(len(policy.URI)))
         assert plant.value("a") == len(policy.URI)
@@ -272,7 +306,7 @@ async def encrypted():
     assert (await outcome(secure(usual, token=None))).startswith("BadIdentityToken")
     offered = await client("a").connect_and_get_server_endpoints()
     assert ua.MessageSecurityMode.Sign not in {endpoint.SecurityMode for endpoint in offered}
-    files = plant.node_dir("a") / "opcua"
+    files = plant.door_dir("a", "opcua")
     assert (files / "key.pem").stat().st_mode & 0o077 == 0
 
     plant.reconfigure("[opcua]", '[opcua]\nclient_certificates = "trusted"')
@@ -392,4 +426,5 @@ async def flood():
     assert await point(await connected(copy)).read_value() == writes % 100
 
 
-plant.tell(globals())
+if __name__ == "__main__":
+    plant.tell(globals())

@@ -19,11 +19,11 @@ MANIFEST = json.loads(Path("plant/processes.json").read_text())
 TOKEN = MANIFEST["token"]
 NODES = {process["id"]: process for process in MANIFEST["processes"]}
 COPIES = [name for name, process in NODES.items() if process["kind"] == "copy"]
-GATEWAYS = [name for name in NODES if name not in COPIES]
+GATEWAYS = [name for name, process in NODES.items() if process["kind"] == "gateway"]
 
 
 def order(verb, *nodes):
-    """Has these nodes killed, restarted, paused or resumed."""
+    """Has these processes killed, stopped, restarted, paused or resumed."""
     for node in nodes:
         print(verb, node, flush=True)
         sys.stdin.readline()
@@ -58,6 +58,10 @@ def others(*copies):
 
 def node_dir(node):
     return Path("plant/lines/line-01") / node
+
+
+def door_dir(copy, kind):
+    return Path(f"plant/doors/line-01.{copy}.{kind}")
 
 
 def reconfigure(old, new):

@@ -39,6 +39,8 @@ class Historian:
     def __init__(self, prepare=lambda client: None):
         self.births, self.deaths, self.faults, self.heard = [], [], [], 0
         self.session = self.sequence = None
+        # The deaths that the node published itself. A will is written too early to have a timestamp.
+        self.farewells = []
         self.names, self.points = {}, {}
         self.client = mqtt.Client()
         prepare(self.client)
@@ -89,6 +91,8 @@ class Historian:
         [metric] = payload.metrics
         assert metric.name == "bdSeq" and not payload.HasField("seq")
         self.deaths.append(metric.long_value)
+        if payload.HasField("timestamp"):
+            self.farewells.append(metric.long_value)
         if metric.long_value == self.session:
             self.session = None
 
@@ -147,6 +151,22 @@ async def takeovers():
     await historian.sees(lambda: historian.session is None)
 
 
+async def farewells():
+    await start_broker()
+    historian = Historian()
+    await historian.follows_a_write("a", 1.0)
+    for leave in (lambda copy: plant.baton(f"handover --to {plant.others(copy)[0]}"), lambda copy: order("stop", copy)):
+        session, old = historian.births[-1]
+        leave(old)
+        await historian.sees(lambda: historian.births[-1][1] != old)
+        assert session in historian.farewells and historian.deaths.count(session) == 1
+
+    session, last = historian.births[-1]
+    order("stop", f"{last}.sparkplug")
+    await historian.sees(lambda: historian.session is None)
+    assert historian.farewells[-1] == session
+
+
 async def bad_broker():
     """It is absent, frozen, killed, and then not a broker at all. A host sends nonsense."""
     rng = random.Random(1)
@@ -188,9 +208,10 @@ async def tls_and_password():
     pem = plant.node_dir("a") / "tls.pem"
     subprocess.run(["mosquitto_passwd", "-c", "-b", "passwords", "baton", "open sesame"], check=True)
     await start_broker(f"certfile {pem}\nkeyfile {pem}\npassword_file passwords")
-    Path("plant/lines/line-01/mqtt-authority.pem").write_text(Path("plant/authority.pem").read_text())
     for copy in COPIES:
-        login = plant.node_dir(copy) / "mqtt-login"
+        door = plant.door_dir(copy, "sparkplug")
+        (door / "mqtt-authority.pem").write_text(Path("plant/authority.pem").read_text())
+        login = door / "mqtt-login"
         login.touch(0o600)
         login.write_text("baton\nopen sesame\n")
     plant.reconfigure("mqtt://", "mqtts://")

@@ -21,8 +21,8 @@ use self::drive_thread::{DriveThread, View};
 use self::plant_directory::DirectoryFile;
 use self::point_log::PointLog;
 use self::point_thread::PointThread;
-use self::report::Metrics;
-pub use self::report::{Footing, TurnedAway};
+pub use self::report::TurnedAway;
+use self::report::{Doors, Metrics};
 pub use self::service::{Refusal, Service};
 use crate::access::Access;
 use crate::disk::{DataDir, EpochSaver};
@@ -93,6 +93,7 @@ fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
         start: start::Start::Lease,
         last_look: last_look::LastLook::NotDue(crate::api::State::CatchingUp),
         history: Default::default(),
+        doors: Doors::new(&node.line),
         writes: Default::default(),
         actions: Default::default(),
         metrics: Metrics::new(node, &traffic),

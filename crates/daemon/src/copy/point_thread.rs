@@ -11,7 +11,7 @@ use tokio::sync::oneshot;
 use super::drive_thread::{FromDrive, ToDrive, View};
 use super::last_look::LastLook;
 use super::point_log::PointLog;
-use super::report::{History, Metrics, events};
+use super::report::{Doors, History, Metrics, events};
 use super::start::Start;
 use crate::os::clock::SystemClock;
 use crate::os::queue;
@@ -36,6 +36,7 @@ pub struct PointThread {
     pub start: Start,
     pub last_look: LastLook,
     pub history: History,
+    pub doors: Doors,
     pub writes: Waiters<Written>,
     pub actions: Waiters<Option<Outcome>>,
     pub metrics: Metrics,

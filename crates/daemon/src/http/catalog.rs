@@ -2,13 +2,13 @@
 
 use std::convert::Infallible;
 use std::iter::once;
-use std::sync::Arc;
 
 use axum::body::Body;
 use baton_model::{Line, PointId, PointKind};
 use serde::Serialize;
 
 use crate::api::{CatalogActuator, CatalogLoop, CatalogPoint, Kind};
+use crate::copy::Service;
 
 const POINTS_PER_PIECE: usize = 256;
 const POINTS_PER_REQUEST: usize = 100;
@@ -19,30 +19,32 @@ pub fn cost(line: &Line) -> usize {
 }
 
 /// An [`api::Catalog`](crate::api::Catalog).
-pub fn body(line: Arc<Line>) -> Body {
-    let (loops, actuators) = (json(&loops(&line)), json(&actuators(&line)));
+pub fn body(service: Service) -> Body {
+    let line = service.line();
+    let (loops, actuators) = (json(&loops(line)), json(&actuators(line)));
     let head = format!(r#"{{"loops":{loops},"actuators":{actuators},"points":["#);
     let starts = (0..line.catalog.ids().len()).step_by(POINTS_PER_PIECE);
-    let points = starts.map(move |start| piece(&line, start));
+    let points = starts.map(move |start| piece(&service, start));
     let pieces = once(head).chain(points).chain(once("]}".to_owned()));
     Body::from_stream(futures_util::stream::iter(pieces.map(Ok::<_, Infallible>)))
 }
 
-fn piece(line: &Line, start: usize) -> String {
-    let ids = line.catalog.ids().skip(start).take(POINTS_PER_PIECE);
-    let points: Vec<_> = ids.map(|id| json(&point(line, id))).collect();
+fn piece(service: &Service, start: usize) -> String {
+    let ids = service.line().catalog.ids().skip(start).take(POINTS_PER_PIECE);
+    let points: Vec<_> = ids.map(|id| json(&point(service, id))).collect();
     format!("{}{}", if start == 0 { "" } else { "," }, points.join(","))
 }
 
-fn point(line: &Line, id: PointId) -> CatalogPoint {
-    let point = line.catalog.point(id);
+fn point(service: &Service, id: PointId) -> CatalogPoint {
+    let point = service.line().catalog.point(id);
     let kind = match point.kind {
         PointKind::Written => Kind::Written,
         PointKind::Computed => Kind::Computed,
         PointKind::Measured(_) => Kind::Measured,
     };
     let (name, unit) = (point.name.to_string(), point.unit.to_string());
-    CatalogPoint { name, kind, unit, min: point.min, max: point.max }
+    let role = (kind == Kind::Written).then(|| service.access().role_to_write(id));
+    CatalogPoint { name, kind, unit, min: point.min, max: point.max, role }
 }
 
 fn loops(line: &Line) -> Vec<CatalogLoop> {

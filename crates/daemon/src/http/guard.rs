@@ -14,7 +14,7 @@ use axum::response::{IntoResponse, Response};
 use super::metered;
 use super::seats::Seat;
 use crate::access::{Caller, MAX_BODY};
-use crate::api::Problem;
+use crate::api::{Problem, RELAYED_HEADER};
 use crate::copy::{Service, TurnedAway};
 
 /// A refusal is held back for this long, so that asking again at once costs us next to nothing.
@@ -34,8 +34,10 @@ pub async fn authorize(
     request: Request,
     next: Next,
 ) -> Response {
+    let relayed = request.headers().get(RELAYED_HEADER).and_then(|value| value.to_str().ok());
+    let from = relayed.and_then(|it| service.relayed_for(it, seat.from)).unwrap_or(seat.from);
     let (access, token) = (service.access(), bearer_token(&request));
-    let (why, refusal) = match token.and_then(|token| access.authenticate(token, seat.from)) {
+    let (why, refusal) = match token.and_then(|token| access.authenticate(token, from)) {
         None => {
             let expired = token.and_then(|token| access.expiry_of(token));
             (TurnedAway::Unauthenticated, unauthenticated(expired))

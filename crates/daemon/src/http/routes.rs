@@ -18,8 +18,9 @@ use super::fresh::FreshBody;
 use super::problem::{JsonBody, PROBLEM_JSON};
 use crate::access::Caller;
 use crate::api::{
-    ActionAnswer, ActionRequest, Catalog, HandoverRequest, Identity, PassDelivery, Problem,
-    ReadRequest, Readings, Status, TokenDelivery, TokenRequest, WriteRequest, Written,
+    ActionAnswer, ActionRequest, Briefing, Catalog, DoorKind, DoorReport, HandoverRequest,
+    Identity, PassDelivery, Problem, ReadRequest, Readings, Status, TokenDelivery, TokenRequest,
+    WriteRequest, Written,
 };
 use crate::copy::Service;
 
@@ -45,6 +46,7 @@ pub fn documented() -> OpenApiRouter<Service> {
         .routes(routes!(token_request))
         .routes(routes!(deliver_token))
         .routes(routes!(deliver_pass))
+        .routes(routes!(door))
         .merge(super::operator::documented())
         .routes(routes!(metrics))
         .routes(routes!(document))
@@ -79,7 +81,7 @@ async fn catalog(
     Extension(caller): Extension<Caller>,
 ) -> impl IntoResponse {
     caller.charge(catalog::cost(service.line()));
-    ([(CONTENT_TYPE, "application/json")], catalog::body(service.line().clone()))
+    ([(CONTENT_TYPE, "application/json")], catalog::body(service))
 }
 
 /// Reads points. Values read from one copy never go backward.
@@ -176,6 +178,22 @@ async fn deliver_pass(
     JsonBody(delivery): JsonBody<PassDelivery>,
 ) -> Answer<Status> {
     Ok(Json(service.deliver_pass(&caller, delivery.pass).await?))
+}
+
+/// Hears one of this copy's doors, and tells it its settings. Only that door's own token may ask.
+#[utoipa::path(
+    put, path = "/v1/doors/{kind}", request_body = DoorReport,
+    params(("kind" = DoorKind, Path, description = "Which door.")),
+    responses((status = OK, body = Briefing, description = "What the door needs to know.")),
+)]
+async fn door(
+    State(service): State<Service>,
+    Extension(caller): Extension<Caller>,
+    kind: Result<Path<DoorKind>, PathRejection>,
+    JsonBody(report): JsonBody<DoorReport>,
+) -> Answer<Briefing> {
+    let Path(kind) = kind.map_err(|error| Problem::new(error.status(), error.body_text()))?;
+    Ok(Json(service.brief(&caller, kind, report)?))
 }
 
 /// This copy's metrics, for Prometheus.

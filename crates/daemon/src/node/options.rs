@@ -16,9 +16,6 @@ pub struct NodeOptions {
     /// [default: DIR/changes]
     #[arg(long, value_name = "PATH")]
     pub log: Option<PathBuf>,
-    /// Where a copy that serves OPC UA files its clients' certificates [default: DIR/opcua]
-    #[arg(long, value_name = "PATH")]
-    pub opcua_state: Option<PathBuf>,
     /// How to write diagnostics to standard error
     #[arg(long, value_enum, default_value_t, value_name = "FORMAT", env = "BATON_DIAGNOSTICS")]
     pub diagnostics: Diagnostics,

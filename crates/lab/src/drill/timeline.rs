@@ -94,7 +94,7 @@ impl Chart<'_> {
         let bars = line.tenures.iter().map(tenure).chain([stripes]).chain(marks);
         let mut rows = row("summary", &line.line, bars);
 
-        for node in self.manifest.processes.iter().filter(|node| node.line == line.line) {
+        for node in self.manifest.nodes().filter(|node| node.line == line.line) {
             let held = line.tenures.iter().filter(|t| t.holder == node.id).map(tenure);
             rows += &row("div", &node.id, held.chain([gaps_at(&node.id)]));
             rows += &self.faults_at(line, &node.id);

@@ -81,7 +81,7 @@ impl Injector {
         fs::create_dir_all(scratch)?;
         let scratch = scratch.canonicalize()?;
         let library = preload::install(&scratch).context("cannot install the preloaded library")?;
-        for process in &injector.supervisor.manifest().processes {
+        for process in injector.supervisor.manifest().nodes() {
             let dials = scratch.join(format!("{}.{}.dials", process.line, process.id));
             let (panel, launch) = Panel::create(&dials, &library, &process.data)?;
             injector.supervisor.set_launch(&process.process_id(), launch);
@@ -313,7 +313,7 @@ impl Injector {
     }
 
     fn cut(&self, node: &Process, far: &Far, direction: Direction) -> Result<Done> {
-        let on_line = self.supervisor.manifest().processes.iter().filter(|p| p.line == node.line);
+        let on_line = self.supervisor.manifest().nodes().filter(|p| p.line == node.line);
         let far: Vec<_> =
             on_line.filter(|p| p.id != node.id && far.includes(p.kind, &p.id)).collect();
         let ways = [(&[node][..], &far[..], Direction::In), (&far, &[node], Direction::Out)];

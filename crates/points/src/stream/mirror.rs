@@ -60,7 +60,7 @@ impl Mirror {
     pub fn note_live(&mut self, mark: Mark) -> Option<u64> {
         let before = self.live;
         self.live = before.max(mark);
-        (mark.era == before.era).then_some(mark.tick)?.checked_sub(before.tick + 1)
+        (mark.era == before.era).then_some(mark.tick)?.checked_sub(before.tick.checked_add(1)?)
     }
 
     pub fn hear_origin(&mut self, now: LocalTime, mark: Mark) {

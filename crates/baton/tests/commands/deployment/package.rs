@@ -42,6 +42,10 @@ fn the_package_has_a_program_that_runs_its_user_and_its_completions() {
     let field = |name| succeed(peer("dpkg-deb").arg("--field").arg(&*PACKAGE).arg(name));
     let version = succeed(Command::new(path("usr/bin/baton")).arg("--version"));
     assert_eq!(version, format!("baton {}", field("Version")));
+    for door in ["baton-opcua", "baton-sparkplug"] {
+        let version = succeed(Command::new(path("usr/bin").join(door)).arg("--version"));
+        assert_eq!(version, format!("{door} {}", field("Version")));
+    }
     assert!(field("Depends").contains("libc6 (>= "));
 
     let completions = path("usr/share/bash-completion/completions/baton");
@@ -68,7 +72,11 @@ fn systemd_finds_no_fault_in_the_units_and_little_exposure() {
     let drop_ins = root.path().join("etc/systemd/system/baton-.service.d");
     fs::create_dir_all(&drop_ins).unwrap();
     let verify = |unit| analyze(&format!("verify --recursive-errors=no {unit}"));
-    for unit in ["baton-copy@line-01.a.service", "baton-gateway@line-01.g1.service"] {
+    let doors = ["baton-door-opcua@line-01.a.service", "baton-door-sparkplug@line-01.a.service"];
+    for unit in ["baton-copy@line-01.a.service", "baton-gateway@line-01.g1.service"]
+        .into_iter()
+        .chain(doors)
+    {
         assert_eq!(succeed(&mut verify(unit)), "");
         succeed(&mut analyze(&format!("security --offline=yes --threshold=15 {unit}")));
     }

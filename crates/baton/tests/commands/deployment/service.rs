@@ -47,7 +47,12 @@ impl Service {
 /// The values of one key of a unit, such as `baton-copy@line-01.a`, as installed under `root`.
 pub fn setting(root: &Path, unit: &str, key: &str) -> Vec<String> {
     let (template, instance) = unit.split_once('@').unwrap();
-    let files = [format!("{template}@.service"), "baton-.service.d/node.conf".into()];
+    let shared = if unit.starts_with("baton-door-") { "baton-door-" } else { "baton-" };
+    let files = [
+        format!("{template}@.service"),
+        format!("{shared}.service.d/node.conf"),
+        "baton-.service.d/sandbox.conf".into(),
+    ];
     let texts = files.map(|file| fs::read_to_string(root.join("lib/systemd/system").join(file)));
     let text = texts.map(Result::unwrap).concat().replace("%i", instance);
     let values = text.lines().filter_map(|line| line.strip_prefix(key)?.strip_prefix('='));

@@ -1,6 +1,7 @@
 //! What a node tells systemd, and what it needs of its sandbox.
 
 use std::fs;
+use std::path::Path;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use nix::unistd::Pid;
 use super::hosts::{Hosts, UNITS};
 use super::package::succeed;
 use super::sandbox::{Sandbox, call_in};
-use super::service::{Service, command_line};
+use super::service::{Service, command_line, setting};
 use crate::harness::{eventually, peer};
 
 /// The id of each of a node's threads, by name. The point thread has the program's.
@@ -105,9 +106,6 @@ fn a_node_at_work_does_nothing_that_its_unit_forbids() {
     for (host, unit) in [(1, UNITS[0]), (4, UNITS[3])] {
         let (root, trace) = (hosts.root(host), hosts.site.path("trace"));
         hosts.cut_power(host);
-        let file = root.join("etc/baton/lines/line-01/line.toml");
-        let doors = format!("[opcua]\n[mqtt]\nbroker = 'mqtt://{}'\n", hosts.site.address(9));
-        fs::write(&file, fs::read_to_string(&file).unwrap() + &doors).unwrap();
         let mut command = peer("strace");
         // With -D the node is our own child, and ends with us.
         command.args(["-Df", "-o"]).arg(&trace).args(command_line(&root, unit));
@@ -115,17 +113,52 @@ fn a_node_at_work_does_nothing_that_its_unit_forbids() {
         hosts.site.ok("status --wait 1m");
         hosts.site.ok("set T1-RCP1=1");
         assert!(service.process.stop(Signal::SIGTERM).success());
-        let trace = eventually(|| {
-            let trace = fs::read_to_string(&trace).unwrap();
-            if trace.contains("exit_group") { Ok(trace) } else { Err("the trace's end".into()) }
-        });
-
-        let sandbox = Sandbox::of(&root, unit);
-        let calls: Vec<_> = trace.lines().filter_map(call_in).collect();
-        assert!(calls.iter().any(|&(name, _)| name == "socket"), "nothing was traced");
-        for (name, arguments) in calls {
-            assert!(sandbox.allows(name, arguments), "{unit} forbids {name}({arguments}");
-        }
+        assert_allowed(&root, unit, &trace);
         hosts.boot(host);
+    }
+}
+
+#[test]
+fn a_door_at_work_does_nothing_that_its_unit_forbids_and_opens_no_file_of_a_node() {
+    let mut hosts = Hosts::deployed();
+    let (root, trace) = (hosts.root(1), hosts.site.path("trace"));
+    let doors = format!("[opcua]\n[mqtt]\nbroker = 'mqtt://{}'\n", hosts.site.address(9));
+    let share = format!("plant/hosts/{}/", hosts.site.address(1));
+    for plant in ["plant/", &share] {
+        let file = hosts.site.path(plant).join("lines/line-01/line.toml");
+        fs::write(&file, fs::read_to_string(&file).unwrap() + &doors).unwrap();
+    }
+    hosts.site.ok("doors");
+    succeed(peer("rsync").arg("-r").arg(hosts.site.path(&share)).arg(root.join("etc/baton")));
+    hosts.cut_power(1);
+    hosts.boot(1);
+    for (at, kind) in ["opcua", "sparkplug"].into_iter().enumerate() {
+        let unit = format!("baton-door-{kind}@line-01.a");
+        let mut command = peer("strace");
+        command.args(["-Df", "-o"]).arg(&trace).args(command_line(&root, &unit));
+        let mut door = hosts.site.background(&mut command);
+        eventually(|| {
+            let status = &hosts.site.status()["copies"][0]["status"];
+            if status["doors"][at]["up"] == true { Ok(()) } else { Err(status.to_string()) }
+        });
+        assert!(door.stop(Signal::SIGTERM).success());
+        assert_allowed(&root, &unit, &trace);
+        let shown = format!("{}{}", root.display(), setting(&root, &unit, "BindReadOnlyPaths")[0]);
+        let trace = fs::read_to_string(&trace).unwrap().replace(&shown, "");
+        assert!(!trace.contains("/etc/baton"), "{unit} looks beyond its own directory");
+    }
+}
+
+fn assert_allowed(root: &Path, unit: &str, trace: &Path) {
+    let trace = eventually(|| {
+        let trace = fs::read_to_string(trace).unwrap();
+        if trace.contains("exit_group") { Ok(trace) } else { Err("the trace's end".into()) }
+    });
+
+    let sandbox = Sandbox::of(root, unit);
+    let calls: Vec<_> = trace.lines().filter_map(call_in).collect();
+    assert!(calls.iter().any(|&(name, _)| name == "socket"), "nothing was traced");
+    for (name, arguments) in calls {
+        assert!(sandbox.allows(name, arguments), "{unit} forbids {name}({arguments}");
     }
 }

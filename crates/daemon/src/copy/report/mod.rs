@@ -4,11 +4,12 @@ pub mod events;
 pub mod system_alarms;
 
 mod devices;
+mod doors;
 mod history;
 mod metrics;
 mod status;
 mod waits;
 
+pub use self::doors::Doors;
 pub use self::history::History;
 pub use self::metrics::{Metrics, TurnedAway};
-pub use self::status::Footing;

@@ -3,28 +3,19 @@
 use std::time::Duration;
 
 use baton_lease::{GatewayView, Readiness};
-use baton_model::{Epoch, GatewayId, NodeId, Now};
+use baton_model::{GatewayId, NodeId, Now};
 use baton_points::{self as points, Standing};
 use baton_wire::LinkState;
 
 use super::waits;
-use crate::api::{Link, Neighbour, State, Status};
+use crate::api::{Footing, Link, Neighbour, State, Status};
 use crate::copy::point_thread::PointThread;
 use crate::copy::start::Start;
-
-/// Where a copy stands in its line: as much of its status as a door needs, ten times a second.
-#[derive(Clone, Copy, Debug)]
-pub struct Footing {
-    pub state: State,
-    pub is_cut_off: bool,
-    /// The epoch under which it holds a lease, if it does.
-    pub holds: Option<Epoch>,
-}
 
 impl PointThread {
     pub fn footing(&self, now: Now) -> Footing {
         let points = self.replica.status(now);
-        let holds = (!self.lease_left(now).is_zero()).then_some(self.view.lease.epoch);
+        let holds = (!self.lease_left(now).is_zero()).then_some(self.view.lease.epoch.0);
         Footing { state: self.state_given(&points), is_cut_off: points.cut_off, holds }
     }
 
@@ -63,6 +54,7 @@ impl PointThread {
             holder: holder.map(|holder| line.name_of(holder).to_owned()),
             keys: self.transport.editions(),
             waiting: Vec::new(),
+            doors: self.doors.statuses(now.local),
             peers: Vec::new(),
             gateways: Vec::new(),
             driven: driven.map(|gateway| line.name_of(gateway).to_owned()).collect(),

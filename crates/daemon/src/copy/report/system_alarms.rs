@@ -8,6 +8,7 @@ use std::time::Duration;
 use baton_model::{Line, Priority};
 
 use super::devices;
+use super::doors::troubles;
 use super::history::Lateness;
 use crate::api::{Link, Overview, State, SystemAlarm};
 
@@ -30,6 +31,7 @@ pub fn all(line: &Line, seen: &Overview, late: impl Iterator<Item = Lateness>) -
         let text = format!("The {}", trouble.reason);
         alarm(&format!("DEVICE-{device}"), Priority::High, text, &trouble.remedy)
     }));
+    alarms.extend(doors(seen));
     alarms.sort_by_key(|alarm| std::cmp::Reverse(alarm.priority));
     alarms
 }
@@ -92,6 +94,13 @@ fn gateways(Overview { status, .. }: &Overview) -> impl Iterator<Item = SystemAl
             format!("Gateway {name} {trouble}"),
             remedy,
         ))
+    })
+}
+
+fn doors(Overview { status, .. }: &Overview) -> impl Iterator<Item = SystemAlarm> {
+    troubles(&status.doors).map(|(kind, trouble, remedy)| {
+        let (name, text) = (kind.name_at(&status.copy), format!("Copy {}: {trouble}", status.copy));
+        alarm(&format!("DOOR-{name}"), Priority::Low, text, remedy)
     })
 }
 

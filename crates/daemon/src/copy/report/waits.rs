@@ -5,6 +5,7 @@ use baton_model::{Line, NodeId};
 use baton_points::{self as points, Waiting};
 
 use super::devices;
+use super::doors;
 use crate::api::{Link, State, Status, Wait};
 
 const NOTHING: &str = "nothing; this passes by itself";
@@ -41,10 +42,12 @@ pub fn all(
         )
     });
     let own = [stuck, disk, catching_up, starting, levelling, for_majority(status, points, lease)];
+    let doors = doors::troubles(&status.doors).map(|(_, reason, remedy)| wait(reason, remedy));
     own.into_iter()
         .flatten()
         .chain(for_neighbours(line, status, lease))
         .chain(devices::troubles(status).map(|(_, wait)| wait))
+        .chain(doors)
         .collect()
 }
 
@@ -246,6 +249,7 @@ mod tests {
             peers: Vec::new(),
             gateways: Vec::new(),
             driven: Vec::new(),
+            doors: Vec::new(),
         };
         let points = points::Status {
             standing: Standing::Serving,

@@ -1,6 +1,7 @@
-//! All that clients can ask of a copy, by name and whatever protocol they speak.
+//! All that clients can ask of a copy, by name.
 
 mod backlog;
+mod doors;
 mod operator;
 mod orders;
 mod points;
@@ -16,12 +17,13 @@ use tokio::sync::Notify;
 
 use self::backlog::Backlog;
 use self::watch::Gallery;
+use super::TurnedAway;
 use super::change_log::ChangeLog;
 use super::point_thread::PointThread;
-use super::{Footing, TurnedAway};
 use crate::access::Access;
 use crate::api::Status;
 use crate::copy::plant_directory::DirectoryFile;
+use crate::os::random;
 use crate::os::threads::AsyncWaiter;
 
 /// Why a request was not met, with the words for its client.
@@ -45,6 +47,8 @@ pub struct Service(Arc<Shared>);
 
 struct Shared {
     line: Arc<Line>,
+    /// New at each start, and so whenever the catalog may be.
+    life: u32,
     access: Access,
     change_log: ChangeLog,
     directory: DirectoryFile,
@@ -65,6 +69,7 @@ impl Service {
         let line = thread.line.clone();
         Self(Arc::new(Shared {
             line,
+            life: random::number() as u32,
             access,
             change_log,
             directory,
@@ -124,10 +129,6 @@ impl Service {
 
     pub fn status(&self) -> Status {
         self.look(|thread, now| thread.status(now))
-    }
-
-    pub fn footing(&self) -> Footing {
-        self.look(PointThread::footing)
     }
 
     pub fn metrics(&self) -> String {

@@ -17,7 +17,7 @@ use prometheus_client::registry::{Metric, Registry};
 use strum::{VariantArray, VariantNames};
 
 use self::gateways::Gateways;
-use crate::api::{Link, State, Status};
+use crate::api::{DoorKind, Link, State, Status};
 use crate::copy::point_thread::PointThread;
 use crate::node::Node;
 use crate::tls;
@@ -71,6 +71,9 @@ pub struct Metrics {
     waits: Gauge,
     heard: By<Gauge>,
     driven: By<Gauge>,
+    door_down: By<Gauge>,
+    door_troubled: By<Gauge>,
+    door_starts: By<Counter>,
     key_edition: Gauge,
     sensor_lag: By<Seconds>,
     pending: Gauge,
@@ -114,6 +117,13 @@ impl Metrics {
             waits: add(r, "waits", "How many things this copy's status says it waits for"),
             heard: add(r, "node_heard", "1 while this copy hears the node"),
             driven: add(r, "gateway_driven", "1 while the gateway takes the holder's commands"),
+            door_down: add(r, "door_down", "1 while a door that the line has is not open"),
+            door_troubled: add(
+                r,
+                "door_troubled",
+                "1 while a door says that it cannot do its work",
+            ),
+            door_starts: add(r, "door_starts", "Times that a door has started"),
             key_edition: add(r, "key_edition", "The edition of keys with which this copy signs"),
             sensor_lag: add(r, "sensor_lag_seconds", "The age of a gateway's readings here"),
             pending: add(r, "pending_writes", "Writes held here and not known to be saved"),
@@ -170,6 +180,19 @@ impl Metrics {
         }
         for gateway in &status.gateways {
             set(&self.driven, "gateway", &gateway.name, status.driven.contains(&gateway.name));
+        }
+        for kind in DoorKind::VARIANTS {
+            let (door, name) =
+                (status.doors.iter().find(|door| door.kind == *kind), kind.to_string());
+            set(&self.door_down, "door", &name, door.is_some_and(|door| !door.up));
+            set(
+                &self.door_troubled,
+                "door",
+                &name,
+                door.is_some_and(|door| door.trouble.is_some()),
+            );
+            let starts = self.door_starts.get_or_create(&[("door", name)]);
+            starts.inc_by(door.map_or(0, |door| door.starts) - starts.get());
         }
         self.epoch.set(status.epoch as i64);
         self.holder.set((status.holder.as_ref() == Some(&status.copy)).into());

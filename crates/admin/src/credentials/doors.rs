@@ -1,0 +1,132 @@
+//! Gives each copy the doors that its line's file asks for: a process, a directory and a token each.
+
+use std::fs;
+use std::num::NonZeroU32;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use baton_api::{DoorKind, PAPERS_FILE, Papers};
+use baton_daemon::access::ApiTokens;
+use baton_daemon::layout::LineDir;
+use baton_daemon::provision;
+use baton_model::Line;
+use rayon::prelude::*;
+
+use super::{Credentials, Grant, Role};
+use crate::files;
+use crate::init::{is_split, share_dir};
+use crate::manifest::{Kind, Manifest, Process};
+
+/// Enough to read the catalog and begin a watch of every point, and still report.
+const DOOR_RATE: Option<NonZeroU32> = NonZeroU32::new(4000);
+
+impl Credentials {
+    /// Adds the doors that are missing, and drops those that are no longer asked for. A door whose
+    /// token has been revoked gets a new one. Their programs lie beside `binary`.
+    pub fn provide_doors(&mut self, binary: &Path) -> Result<()> {
+        self.dir = self.dir.canonicalize()?;
+        let lines =
+            self.manifest.lines().into_par_iter().map(|name| self.provide_for(name, binary));
+        let processes = lines.collect::<Result<Vec<_>>>()?.concat();
+        if processes != self.manifest.processes {
+            self.manifest.processes = processes;
+            self.list_in_shares()?;
+            self.manifest.save(&self.dir)?;
+        }
+        self.distribute()
+    }
+
+    /// Gives each door the authority that now vouches for its copy.
+    pub(super) fn renew_papers(&self) -> Result<()> {
+        self.manifest.doors().try_for_each(|door| {
+            let path = door.plant_dir(&self.dir).door(&door.line, &door.id).join(PAPERS_FILE);
+            let papers: Papers = files::read_json(&path, "a door's papers")?;
+            let mut copies = self.manifest.copies(&door.line);
+            let copy = copies.find(|copy| copy.http.as_ref() == Some(&papers.http));
+            let authority = copy.and_then(|copy| copy.authority.clone());
+            files::write_json(&path, &Papers { authority, ..papers })
+        })
+    }
+
+    /// All the processes that a line should have.
+    fn provide_for(&self, name: &str, binary: &Path) -> Result<Vec<Process>> {
+        let (line, before) = (Line::load(self.line_dir(name).config())?, self.tokens(name)?);
+        let mut processes: Vec<_> = self.nodes(name).cloned().collect();
+        let mut tokens = before.clone();
+        for (copy, config) in processes.iter_mut().zip(&line.copies) {
+            copy.opcua = config.opcua.map(|opcua| opcua.url());
+        }
+        for copy in self.manifest.copies(name) {
+            let [opcua, sparkplug] = [DoorKind::Opcua, DoorKind::Sparkplug].map(|kind| {
+                let grant = tokens.remove(&kind.token_name_at(&copy.id));
+                DoorKind::all_of(&line).any(|wanted| wanted == kind).then_some((kind, grant))
+            });
+            for (kind, grant) in opcua.into_iter().chain(sparkplug) {
+                let door = self.door_of(copy, kind, binary);
+                tokens.insert(kind.token_name_at(&copy.id), self.furnish(copy, &door, grant)?);
+                processes.push(door);
+            }
+        }
+        if tokens != before {
+            self.publish(name, LineDir::api_tokens, &ApiTokens(tokens).to_text())?;
+        }
+        Ok(processes)
+    }
+
+    fn door_of(&self, copy: &Process, kind: DoorKind, binary: &Path) -> Process {
+        let (id, kind) = (kind.name_at(&copy.id), Kind::Door(kind));
+        let mut door =
+            Process { kind, id, http: None, opcua: None, authority: None, ..copy.clone() };
+        door.locate(&copy.plant_dir(&self.dir), binary);
+        self.manifest.process(&door.process_id()).cloned().unwrap_or(door)
+    }
+
+    /// Writes a door's papers, with the token of `grant` if it has that still.
+    fn furnish(&self, copy: &Process, door: &Process, grant: Option<Grant>) -> Result<Grant> {
+        let dir = door.plant_dir(&self.dir).door(&door.line, &door.id);
+        if !dir.exists() {
+            files::create_dir(dir.parent().context("a door lies in a plant")?)?;
+            self.move_in(copy, door, &dir)?;
+        }
+        files::create_dir(&dir.join("data"))?;
+        let old: Option<Papers> = files::read_json(&dir.join(PAPERS_FILE), "a door's papers").ok();
+        let kept = old.as_ref().map(|papers| papers.token.clone()).zip(grant);
+        let (token, grant) =
+            kept.filter(|(token, grant)| grant.is_for(token)).unwrap_or_else(|| {
+                let token = provision::new_api_token();
+                (token.clone(), Grant::new(&token, Role::Viewer, DOOR_RATE))
+            });
+        let (http, authority) = (copy.http.clone().unwrap_or_default(), copy.authority.clone());
+        let papers = Papers { http, authority, address: door.address, token };
+        if old.as_ref() != Some(&papers) {
+            files::write_json(&dir.join(PAPERS_FILE), &papers)?;
+        }
+        Ok(grant)
+    }
+
+    /// Brings along the files that an older release kept beside the copy's key.
+    fn move_in(&self, copy: &Process, door: &Process, dir: &Path) -> Result<()> {
+        let (line, node) = (copy.line_dir(&self.dir), copy.node_dir(&self.dir));
+        let certificates = node.path().join("opcua");
+        if door.kind == Kind::Door(DoorKind::Opcua) && certificates.exists() {
+            fs::rename(certificates, dir)?;
+        }
+        if door.kind == Kind::Door(DoorKind::Sparkplug) {
+            for (from, name) in [(node.path(), "mqtt-login"), (line.path(), "mqtt-authority.pem")] {
+                if let Ok(bytes) = fs::read(from.join(name)) {
+                    files::write_private(&dir.join(name), &bytes)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn list_in_shares(&self) -> Result<()> {
+        for host in self.manifest.nodes().map(|node| node.address).filter(|_| is_split(&self.dir)) {
+            let dir = share_dir(&self.dir, host);
+            let own = self.manifest.processes.iter().filter(|process| process.address == host);
+            Manifest { processes: own.cloned().collect(), ..Manifest::load(&dir)? }.save(&dir)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,41 @@
+//! `baton doors`.
+
+use std::env;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use baton_admin::credentials::Credentials;
+use baton_admin::manifest::Process;
+use serde_json::json;
+
+use crate::print::{self, Format};
+use crate::target::DEFAULT_PLANT;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The directory in which `baton init` ran
+    #[arg(default_value = DEFAULT_PLANT, env = "BATON_PLANT")]
+    dir: PathBuf,
+    /// A shell command that copies the hosts' shares to them
+    #[arg(long, value_name = "COMMAND", env = "BATON_DISTRIBUTE")]
+    distribute: Option<String>,
+    #[command(flatten)]
+    format: Format,
+}
+
+pub fn run(Args { dir, distribute, format }: Args) -> Result<ExitCode> {
+    let mut credentials = Credentials::open(&dir, distribute)?;
+    credentials.provide_doors(&env::current_exe()?)?;
+    let doors: Vec<_> = credentials.manifest().doors().collect();
+    let row = |door: &&Process| format!("{}\t{}", door.process_id(), door.argv.join(" "));
+    let text = match doors.is_empty() {
+        true => "No line's file has [opcua] or [mqtt], so the plant has no doors.".into(),
+        false => print::table("DOOR\tCOMMAND", doors.iter().map(row)),
+    };
+    if credentials.needs_distributing() {
+        print::warning("copy the shares to their hosts, or give --distribute");
+    }
+    format.report(&json!({ "doors": doors }), text)?;
+    Ok(ExitCode::SUCCESS)
+}

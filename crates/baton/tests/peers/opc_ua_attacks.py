@@ -1,0 +1,198 @@
+"""Stories of people who want the OPC UA door to fail, told beside a client that must not notice."""
+
+import asyncio
+import contextlib
+import hashlib
+import socket
+import struct
+import time
+from pathlib import Path
+
+from asyncua import ua
+from asyncua.crypto.security_policies import SecurityPolicyBasic256Sha256, SignerSha256
+from asyncua.ua.ua_binary import struct_from_binary, struct_to_binary
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import padding, rsa
+
+import plant
+from opc_ua import Screen, connected, dial, outcome, point, secure_client
+from plant import RECIPE
+
+POLICIES = b"http://opcfoundation.org/UA/SecurityPolicy#"
+# For each way in which a variant can hold another: its bytes before, at each level, and after.
+NESTINGS = {
+    "diagnostic info": (b"\x19", b"\x40", b"\0"),
+    "data value": (b"", b"\x17\x01", b"\0"),
+    "variant": (b"", b"\x18", b"\0"),
+    "array of data values": (b"", b"\x97\x01\0\0\0\x01", b"\0"),
+    "extension object": (b"", b"\x16\x01\0\x55\x02\x01\x01\0\0\0", b"\0"),
+}
+# A client that waits this long for a write takes the server for dead. Most wait for five seconds.
+CLIENTS_PATIENCE = 4
+
+
+def numbers(*values):
+    return struct.pack(f"<{len(values)}i", *values)
+
+
+def string(data):
+    return numbers(len(data)) + data
+
+
+def chunk(kind, body):
+    return kind + numbers(8 + len(body)) + body
+
+
+HELLO = chunk(b"HELF", numbers(0, 65535, 65535, 0, 0, -1))
+
+
+def opening(policy, rest, certificate=b""):
+    thumbprint = hashlib.sha1(certificate).digest() if certificate else b""
+    return chunk(b"OPNF", numbers(0) + string(POLICIES + policy) + string(certificate) + string(thumbprint) + rest)
+
+
+def write_of(variant):
+    """A request to write one value, which is these bytes."""
+    request = ua.WriteRequest()
+    request.Parameters.NodesToWrite = [ua.WriteValue(ua.NodeId(RECIPE, 2), 13)]
+    body = struct_to_binary(request)
+    return body[: body.index(RECIPE.encode()) + len(RECIPE)] + numbers(13, -1) + b"\x01" + variant
+
+
+def nested(way, size):
+    before, level, after = NESTINGS[way]
+    return before + level * (size // len(level)) + after
+
+
+def server_certificate():
+    return x509.load_pem_x509_certificate((plant.door_dir("a", "opcua") / "certificate.pem").read_bytes())
+
+
+async def refusal_of(data):
+    """The name of the error with which the door answers this, after a Hello."""
+    reader, writer = await dial("a")
+    with contextlib.closing(writer):
+        writer.write(HELLO + data)
+        assert (await reader.readexactly(28)).startswith(b"ACKF")
+        kind, _, code = struct.unpack("<4sII", await reader.readexactly(12))
+        assert kind == b"ERRF"
+        return ua.StatusCode(code).name
+
+
+async def beside_a_client(attack):
+    """Repeats an attack for six seconds, while an encrypted client writes, subscribes and renews."""
+    session = await secure_client(SecurityPolicyBasic256Sha256)
+    session.secure_channel_timeout = 4000
+    await session.connect()
+    screen = await Screen().watch(session, [point(session)])
+
+    async def keep_attacking():
+        until = time.monotonic() + 6
+        while time.monotonic() < until:
+            await attack()
+
+    attacking, value = asyncio.create_task(keep_attacking()), 0
+    while not attacking.done():
+        value = (value + 1) % 100
+        await asyncio.wait_for(point(session).write_value(value), CLIENTS_PATIENCE)
+        await asyncio.sleep(0.05)
+    await attacking
+    await screen.shows(RECIPE, value)
+    assert await point(await connected("a")).read_value() == value
+    assert plant.http("a", "/v1/status")["doors"][0]["starts"] == 1
+
+
+async def nesting():
+    async def attack():
+        for way in NESTINGS:
+            request = opening(b"None", numbers(1, 1) + write_of(nested(way, 65_000)))
+            assert await refusal_of(request) == "BadDecodingError", way
+            assert await refusal_of(opening(b"None", numbers(1, 1) + write_of(nested(way, 1)))) == "BadServiceUnsupported"
+
+    await beside_a_client(attack)
+
+
+async def nesting_with_a_token():
+    """Whoever has signed in may send megabytes, and encrypts them so that no relay could look inside."""
+
+    session = await secure_client(SecurityPolicyBasic256Sha256)
+    await session.connect()
+    protocol = session.uaclient.protocol
+
+    async def attack():
+        for way in NESTINGS:
+            protocol._request_id += 1
+            answer = protocol._callbackmap[protocol._request_id] = asyncio.Future()
+            request = write_of(nested(way, 1 << 20))
+            protocol.transport.write(protocol._connection.message_to_binary(request, request_id=protocol._request_id))
+            assert struct_from_binary(ua.ServiceFault, await answer).ResponseHeader.ServiceResult.name == "BadDecodingError"
+
+    await beside_a_client(attack)
+
+
+async def short_blocks():
+    certificate = server_certificate().public_bytes(serialization.Encoding.DER)
+
+    async def attack():
+        for size in (0, 1, 16, 255, 256, 257, 511):
+            request = opening(b"Basic256Sha256", b"\1" * size, certificate)
+            assert await refusal_of(request) == "BadSecurityChecksFailed", size
+
+    await beside_a_client(attack)
+
+
+async def rsa_work():
+    """A hundred connections at a time, each with sound blocks: as many as fit, or as the door will try."""
+    certificate = server_certificate()
+    block = certificate.public_key().encrypt(bytes(200), padding.OAEP(padding.MGF1(hashes.SHA1()), hashes.SHA1(), None))
+    der = certificate.public_bytes(serialization.Encoding.DER)
+
+    async def attack():
+        requests = [opening(b"Basic256Sha256", block * count, der) for count in (240, 5) * 50]
+        assert set(await asyncio.gather(*map(refusal_of, requests))) == {"BadSecurityChecksFailed"}
+
+    await beside_a_client(attack)
+
+
+async def borrowed_certificate():
+    """A certificate is public, so naming one that the door trusts must be of no use without its key."""
+    session = await secure_client(SecurityPolicyBasic256Sha256)
+    await session.connect()
+    thief = await secure_client(SecurityPolicyBasic256Sha256)
+    thief.security_policy.asymmetric_cryptography.Signer = SignerSha256(rsa.generate_private_key(65537, 2048))
+    assert await outcome(thief.connect()) == "BadSecurityChecksFailed"
+
+    # Nor can a session be moved to a channel that is not its application's.
+    plain = await connected("a")
+    plain.uaclient.protocol.authentication_token = session.uaclient.protocol.authentication_token
+    assert await outcome(plain.activate_session("anyone", plant.TOKEN)) == "BadSecurityChecksFailed"
+    assert await outcome(point(plain).read_value()) == "BadSecureChannelIdInvalid"
+
+    # And each activation needs a signature of the latest nonce.
+    session._server_nonce = bytes(32)
+    assert await outcome(session.activate_session("anyone", plant.TOKEN)) == "BadApplicationSignatureInvalid"
+
+
+async def back_way():
+    """The library listens on loopback, where the host's other users could try it unguarded."""
+    await connected("a")
+    directory = str(plant.door_dir("a", "opcua").resolve()).encode()
+    door = next(path.parent for path in Path("/proc").glob("[0-9]*/cmdline") if directory in read_or_nothing(path))
+    sockets = {str(link.readlink()) for link in (door / "fd").iterdir() if link.exists()}
+    rows = [row.split() for row in Path("/proc/net/tcp").read_text().splitlines()[1:]]
+    listening = [row[1] for row in rows if row[3] == "0A" and f"socket:[{row[9]}]" in sockets]
+    [port] = [int(address[9:], 16) for address in listening if address.startswith("0100007F")]
+    with socket.create_connection(("127.0.0.1", port)) as inside:
+        inside.sendall(chunk(b"HELF", numbers(0, 65535, 65535, 0, 0) + string(f"opc.tcp://127.0.0.1:{port}/".encode())))
+        assert inside.recv(4) == b"ERRF"
+
+
+def read_or_nothing(path):
+    try:
+        return path.read_bytes()
+    except OSError:
+        return b""
+
+
+plant.tell(globals())

@@ -1,0 +1,226 @@
+//! A door's process, from its start to its exit.
+
+use std::convert::Infallible;
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::pin::pin;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use baton_api::DoorKind;
+use clap::{CommandFactory, FromArgMatches};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use tracing_subscriber::filter::{LevelFilter, Targets};
+use tracing_subscriber::layer::SubscriberExt;
+
+use crate::watchdog::Watchdog;
+use crate::{Catalog, Door, Link, read_papers, ticks};
+
+/// How often a door reports to its copy, and so how old the footing that it shows may be.
+const REPORT_EVERY: Duration = Duration::from_millis(200);
+const FEED_EVERY: Duration = Duration::from_millis(500);
+/// For a door's last words.
+const PARTING: Duration = Duration::from_secs(2);
+/// Behind the copy's threads, on a host that they share.
+const NICENESS: i32 = 5;
+/// Diagnostics wait here while standard error is stalled, and beyond this many lines are lost.
+const DIAGNOSTICS_BUFFER: usize = 256;
+
+/// One kind of door.
+pub struct Program {
+    /// Which.
+    pub kind: DoorKind,
+    /// What its `--help` says.
+    pub about: &'static str,
+    /// The memory, in MiB, past which it ends itself unless it is told otherwise.
+    pub memory_mib: u64,
+}
+
+#[derive(clap::Parser)]
+#[command(version)]
+struct Options {
+    /// The door's directory, such as PLANT/doors/line-01.a.opcua
+    dir: PathBuf,
+    /// Where it may write, if DIR is read-only [default: DIR]
+    #[arg(long, value_name = "PATH")]
+    state: Option<PathBuf>,
+    /// End, to be started again, on growing past this much memory
+    #[arg(long, value_name = "MIB", env = "BATON_DOOR_MEMORY")]
+    memory: u64,
+    /// How to write diagnostics to standard error
+    #[arg(long, value_parser = ["text", "json"], default_value = "text", env = "BATON_DIAGNOSTICS")]
+    diagnostics: String,
+}
+
+/// Why a door has closed.
+enum End {
+    Stopped,
+    /// What it was opened with is no longer so.
+    Outdated,
+}
+
+impl Program {
+    /// Runs `serve` until SIGTERM or SIGINT, and afresh whenever the door's settings change.
+    /// It should return only for an error, or after [`Door::stopping`].
+    pub fn run(self, serve: impl AsyncFn(Arc<Door>) -> Result<()>) -> ExitCode {
+        let command = Options::command().name(self.kind.program()).about(self.about);
+        let usual = |arg: clap::Arg| arg.required(false).default_value(self.memory_mib.to_string());
+        let options = Options::from_arg_matches(&command.mut_arg("memory", usual).get_matches());
+        let options = options.unwrap_or_else(|error| error.exit());
+        match self.keep_open(&options, serve) {
+            Ok(()) => ExitCode::SUCCESS,
+            Err(error) => {
+                drop(writeln!(io::stderr(), "error: {error:#}"));
+                ExitCode::FAILURE
+            }
+        }
+    }
+
+    fn keep_open(
+        &self,
+        options: &Options,
+        serve: impl AsyncFn(Arc<Door>) -> Result<()>,
+    ) -> Result<()> {
+        // It fails only if we are further behind already.
+        let _ = rustix::process::setpriority_process(None, NICENESS);
+        abort_on_panic();
+        let _flush_at_exit = start_diagnostics(options.diagnostics == "json")?;
+        let (mut watchdog, life) = (Watchdog::new(options.memory)?, fastrand::u32(..));
+        loop {
+            // All that a door has spawned ends with its runtime.
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            let link = Link::new(self.kind, life, read_papers(&options.dir)?);
+            let end = runtime.block_on(async {
+                tokio::select! {
+                    biased;
+                    Err(error) = keep_feeding(&mut watchdog) => Err(error),
+                    end = open(options, link, &serve) => end,
+                }
+            });
+            runtime.shutdown_background();
+            match end? {
+                End::Stopped => return Ok(()),
+                End::Outdated => {
+                    tracing::info!("starts afresh, with new papers, settings or points")
+                }
+            }
+        }
+    }
+}
+
+async fn open(
+    options: &Options,
+    link: Link,
+    serve: impl AsyncFn(Arc<Door>) -> Result<()>,
+) -> Result<End> {
+    let mut stop = pin!(stop_signal()?);
+    let met = tokio::select! {
+        () = &mut stop => return Ok(End::Stopped),
+        met = meet(options, link) => met,
+    };
+    let Some((door, edition)) = met else { return Ok(End::Outdated) };
+    tracing::info!("is a door of copy {} of {}", door.settings.copy, door.settings.line);
+    let mut serving = pin!(serve(door.clone()));
+    let end = tokio::select! {
+        result = &mut serving => return result.map(|()| End::Stopped),
+        () = stop => End::Stopped,
+        () = keep_reporting(&door, edition) => End::Outdated,
+    };
+    door.stopping.send_replace(true);
+    drop(timeout(PARTING, serving).await);
+    Ok(end)
+}
+
+/// Waits for the copy, unless the door gets other papers meanwhile.
+async fn meet(options: &Options, link: Link) -> Option<(Arc<Door>, u32)> {
+    let mut complaint = String::new();
+    loop {
+        let ask = async { anyhow::Ok((link.report().await?, link.copy.catalog().await?)) };
+        match ask.await {
+            Ok((briefing, catalog)) => {
+                let door = Door {
+                    dir: options.dir.clone(),
+                    state: options.state.clone().unwrap_or_else(|| options.dir.clone()),
+                    settings: briefing.settings,
+                    catalog: Catalog::new(catalog.points),
+                    link,
+                    stopping: watch::Sender::new(false),
+                };
+                return Some((Arc::new(door), briefing.catalog));
+            }
+            Err(error) if complaint != error.to_string() => {
+                complaint = error.to_string();
+                tracing::info!("waits for its copy at {}: {complaint}", link.papers.http);
+            }
+            Err(_) => {}
+        }
+        if read_papers(&options.dir).is_ok_and(|papers| papers != link.papers) {
+            return None;
+        }
+        sleep(REPORT_EVERY).await;
+    }
+}
+
+/// Returns when the door is out of date. A copy that is only away is waited for.
+async fn keep_reporting(door: &Door, mut edition: u32) {
+    let mut ticks = ticks(REPORT_EVERY);
+    loop {
+        ticks.tick().await;
+        match door.link.report().await {
+            Ok(briefing) if briefing.settings != door.settings => return,
+            Ok(briefing) if briefing.catalog != edition => match door.copy().catalog().await {
+                Ok(catalog) if catalog.points != door.catalog.points => return,
+                Ok(_) => edition = briefing.catalog,
+                Err(_) => {}
+            },
+            Err(_) if read_papers(&door.dir).is_ok_and(|now| now != door.link.papers) => return,
+            _ => {}
+        }
+    }
+}
+
+/// It runs on the one thread that does the door's work, and so falls silent if that is stuck.
+async fn keep_feeding(watchdog: &mut Watchdog) -> Result<Infallible> {
+    loop {
+        watchdog.feed()?;
+        sleep(FEED_EVERY).await;
+    }
+}
+
+/// A door that has lost one of its tasks must not live on, however it was compiled.
+fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+}
+
+fn start_diagnostics(is_json: bool) -> Result<impl Drop> {
+    let (stderr, flush) = tracing_appender::non_blocking::NonBlockingBuilder::default()
+        .buffered_lines_limit(DIAGNOSTICS_BUFFER)
+        .finish(io::stderr());
+    let diagnostics = tracing_subscriber::fmt().with_writer(stderr).with_target(false);
+    // The libraries have a line for every bad packet, and may quote it.
+    let ours = Targets::new().with_target("baton", LevelFilter::INFO);
+    tracing::dispatcher::set_global_default(match is_json {
+        true => diagnostics.json().flatten_event(true).finish().with(ours).into(),
+        false => diagnostics.finish().with(ours).into(),
+    })?;
+    Ok(flush)
+}
+
+fn stop_signal() -> io::Result<impl Future<Output = ()>> {
+    let mut signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
+    Ok(async move {
+        let [terminate, interrupt] = &mut signals;
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
+}

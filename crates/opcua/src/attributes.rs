@@ -1,0 +1,80 @@
+//! All that is read of a node and never changes.
+
+use baton_api::{Kind, Role};
+use baton_model::PointId;
+use opcua::server::address_space::AccessLevel;
+use opcua::types::{
+    AttributeId, DataTypeId, EUInformation, ExtensionObject, LocalizedText, NodeClass, NodeId,
+    Range, Variant,
+};
+
+use crate::TICK;
+use crate::tree::{Node, Tree};
+
+const SCALAR: i32 = -1;
+/// Units are free text here, and so have no code.
+const NO_UNIT_ID: i32 = -1;
+
+/// The attribute as a user with `role` sees it, if the node has it. A point's value is not one.
+pub fn of(tree: &Tree, role: Option<Role>, node: Node, attribute: AttributeId) -> Option<Variant> {
+    let is_written = |point| tree.door.catalog.point(point).kind == Kind::Written;
+    let may_write = |point| is_written(point) && role >= tree.door.catalog.point(point).role;
+    Some(match attribute {
+        AttributeId::NodeId => tree.id(node).into(),
+        AttributeId::NodeClass => (node.class() as i32).into(),
+        AttributeId::BrowseName => tree.describe(node).browse_name.into(),
+        AttributeId::DisplayName => tree.describe(node).display_name.into(),
+        AttributeId::Description => LocalizedText::from(description(tree, node)).into(),
+        AttributeId::WriteMask | AttributeId::UserWriteMask => 0_u32.into(),
+        AttributeId::EventNotifier if node.class() == NodeClass::Object => 0_u8.into(),
+        _ if node.class() != NodeClass::Variable => return None,
+        AttributeId::Value => property(tree, node)?.into(),
+        AttributeId::DataType => NodeId::from(data_type(node)).into(),
+        AttributeId::ValueRank => SCALAR.into(),
+        AttributeId::ArrayDimensions => Variant::Empty,
+        AttributeId::AccessLevel => access_level(node, is_written).into(),
+        AttributeId::UserAccessLevel => role.map_or(0, |_| access_level(node, may_write)).into(),
+        AttributeId::MinimumSamplingInterval => (TICK.as_millis() as f64).into(),
+        AttributeId::Historizing => false.into(),
+        _ => return None,
+    })
+}
+
+fn description(tree: &Tree, node: Node) -> &'static str {
+    let Node::Point(point) = node else { return "" };
+    match tree.door.catalog.point(point).kind {
+        Kind::Written => "written",
+        Kind::Computed => "computed",
+        Kind::Measured => "measured",
+    }
+}
+
+fn property(tree: &Tree, node: Node) -> Option<ExtensionObject> {
+    let catalog = &tree.door.catalog;
+    match node {
+        Node::Range(point) => {
+            let (low, high) = (catalog.point(point).min, catalog.point(point).max);
+            Some(ExtensionObject::from_message(Range { low, high }))
+        }
+        Node::Units(point) => Some(ExtensionObject::from_message(EUInformation {
+            unit_id: NO_UNIT_ID,
+            display_name: catalog.point(point).unit.as_str().into(),
+            ..EUInformation::default()
+        })),
+        _ => None,
+    }
+}
+
+fn data_type(node: Node) -> DataTypeId {
+    match node {
+        Node::Range(_) => DataTypeId::Range,
+        Node::Units(_) => DataTypeId::EUInformation,
+        _ => DataTypeId::Double,
+    }
+}
+
+fn access_level(node: Node, is_writable: impl Fn(PointId) -> bool) -> u8 {
+    let mut level = AccessLevel::CURRENT_READ;
+    level.set(AccessLevel::CURRENT_WRITE, matches!(node, Node::Point(point) if is_writable(point)));
+    level.bits()
+}

@@ -1,0 +1,117 @@
+//! The door's application certificate, and the directories of its clients'.
+
+use std::fs;
+use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow};
+use baton_api::DoorSettings;
+use baton_door::Door;
+use baton_model::{ClientCertificates, OpcUa};
+use opcua::crypto::{CertificateStore, PrivateKey, X509, X509Data};
+use tempfile::NamedTempFile;
+
+use crate::settings::{application_name, application_uri};
+use crate::transport::{self, Identity, Peer};
+
+const CERTIFICATE_FILE: &str = "certificate.pem";
+const KEY_FILE: &str = "key.pem";
+const KEY_BITS: u32 = 2048;
+const DAYS: u32 = 3650;
+/// The library files each unknown certificate, so a stranger could fill the disk with them.
+const MOST_UNKNOWN: usize = 64;
+
+pub struct Certificates {
+    pub identity: Identity,
+    /// It holds `trusted` and `rejected`.
+    pub clients: PathBuf,
+    store: CertificateStore,
+    /// Where certificates go that nobody has looked at.
+    unknown: PathBuf,
+}
+
+impl Certificates {
+    /// Makes whatever is missing.
+    pub fn open(door: &Door, config: OpcUa) -> Result<Self> {
+        // Those let in unseen are kept apart, or they would still be trusted under a stricter rule.
+        let (clients, unknown) = match config.client_certificates {
+            ClientCertificates::Trusted => (door.state.clone(), "rejected"),
+            ClientCertificates::Any => (door.state.join("any"), "trusted"),
+        };
+        let mut store = CertificateStore::new(&clients);
+        store.set_trust_unknown_certs(config.client_certificates == ClientCertificates::Any);
+        store.ensure_pki_path().map_err(|error| anyhow!(error))?;
+
+        // The door's own directory may be read-only, and then has a certificate only if it was given one.
+        let homes = [&door.dir, &door.state];
+        let home = homes.into_iter().find(|dir| dir.join(CERTIFICATE_FILE).exists());
+        if home.is_none() {
+            make_own(&door.state, &door.settings, config).context("cannot make a certificate")?;
+        }
+        let home = home.unwrap_or(&door.state);
+        let identity = Identity {
+            certificate: read(&home.join(CERTIFICATE_FILE), |pem| Ok(X509::from_pem(pem)?))?,
+            key: read(&home.join(KEY_FILE), |pem| Ok(PrivateKey::from_pem(pem)?))?,
+        };
+        Ok(Self { identity, unknown: clients.join(unknown), clients, store })
+    }
+
+    /// Whether an application may have a session. An unknown one is filed for an engineer to see.
+    pub fn vet(&self, Peer { certificate, policy, .. }: &Peer) -> transport::Result<()> {
+        let verdict = self.store.validate_or_reject_application_instance_cert(
+            certificate,
+            *policy,
+            None,
+            None,
+        );
+        keep_newest(&self.unknown);
+        Ok(verdict?)
+    }
+}
+
+fn make_own(dir: &Path, door: &DoorSettings, config: OpcUa) -> Result<()> {
+    let (uri, address) = (application_uri(door, &door.copy), config.socket.ip().to_string());
+    let (certificate, key) = X509::cert_and_pkey(&X509Data {
+        key_size: KEY_BITS,
+        common_name: application_name(door),
+        organization: "Baton".into(),
+        organizational_unit: door.line.clone(),
+        country: String::new(),
+        state: String::new(),
+        alt_host_names: X509Data::alt_host_names(&uri, Some(vec![address]), false, false, false),
+        certificate_duration_days: DAYS,
+    })
+    .map_err(|error| anyhow!(error))?;
+    let key = key.to_der().map_err(|error| anyhow!("{error}"))?;
+    // The certificate comes last, since a key without one is made anew.
+    write(dir, KEY_FILE, &pem::Pem::new("PRIVATE KEY", key.as_bytes()), 0o600)?;
+    write(dir, CERTIFICATE_FILE, &pem::Pem::new("CERTIFICATE", certificate.to_der()?), 0o644)
+}
+
+/// Whole or not at all, whenever the power fails.
+fn write(dir: &Path, name: &str, pem: &pem::Pem, mode: u32) -> Result<()> {
+    let mut file = NamedTempFile::new_in(dir)?;
+    file.as_file().set_permissions(fs::Permissions::from_mode(mode))?;
+    file.write_all(pem::encode(pem).as_bytes())?;
+    file.as_file().sync_all()?;
+    file.persist(dir.join(name))?;
+    Ok(fs::File::open(dir)?.sync_all()?)
+}
+
+fn read<T>(path: &Path, parse: impl Fn(&[u8]) -> Result<T>) -> Result<T> {
+    let read = || parse(&fs::read(path)?);
+    read().with_context(|| format!("cannot use {}", path.display()))
+}
+
+fn keep_newest(dir: &Path) {
+    let entries = fs::read_dir(dir).into_iter().flatten().flatten();
+    let dated =
+        entries.map(|entry| (entry.metadata().and_then(|m| m.modified()).ok(), entry.path()));
+    let mut files: Vec<_> = dated.collect();
+    files.sort();
+    for (_, path) in files.iter().rev().skip(MOST_UNKNOWN) {
+        // One that cannot be removed is tried again with the next certificate.
+        drop(fs::remove_file(path));
+    }
+}

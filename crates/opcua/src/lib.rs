@@ -1,0 +1,123 @@
+//! An OPC UA server for the points of one copy. `docs/opc-ua.md` is its manual.
+//!
+//! ```text
+//! client ── porch ── connection ── library ── nodes ── the copy's HTTP API
+//!           how many  transport,   sessions,   ours, with
+//!                     reception    services    the client's token
+//! ```
+//!
+//! The library never meets a stranger's bytes. It listens on loopback, at a path that only this
+//! process knows, and is given requests that have been decrypted and decoded once already.
+
+pub mod transport;
+
+mod attributes;
+mod certificates;
+mod connection;
+mod feeds;
+mod library;
+mod monitors;
+mod nodes;
+mod porch;
+mod reception;
+mod redundancy;
+mod settings;
+mod tree;
+mod users;
+mod values;
+
+use std::io::ErrorKind;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use baton_door::{Door, ticks};
+use baton_model::OpcUa;
+use opcua::server::node_manager::ServerContext;
+use tokio::net::TcpListener;
+use tokio::time::sleep;
+
+use self::certificates::Certificates;
+use self::library::Entrance;
+use self::monitors::Monitors;
+use self::nodes::Nodes;
+use self::porch::Porch;
+use self::reception::Reception;
+use self::users::Users;
+
+/// How often subscribers are given what has changed, and the service level is set.
+const TICK: Duration = Duration::from_millis(100);
+/// A killed process keeps its port until the kernel has torn it down.
+const RELEASE_TRIES: usize = 10;
+
+/// Serves until the door is stopped.
+pub async fn serve(door: Arc<Door>) -> Result<()> {
+    let config = door.settings.opcua.context("the line's file has no [opcua]")?;
+    let open = async {
+        let (listener, theirs) = (listen(config.socket).await?, door.clone());
+        // Making a key can take seconds.
+        let certificates = tokio::task::spawn_blocking(move || Certificates::open(&theirs, config));
+        let certificates = certificates.await??;
+        door.report(None);
+        serve_clients(&door, config, certificates, &listener).await
+    };
+    tokio::select! {
+        result = open => result,
+        () = door.stopping() => Ok(()),
+    }
+}
+
+async fn listen(socket: SocketAddr) -> Result<TcpListener> {
+    for _ in 1..RELEASE_TRIES {
+        match TcpListener::bind(socket).await {
+            Err(error) if error.kind() == ErrorKind::AddrInUse => sleep(TICK).await,
+            Err(_) => break,
+            Ok(listener) => return Ok(listener),
+        }
+    }
+    TcpListener::bind(socket).await.with_context(|| {
+        format!("cannot listen on {socket}; free it, or give the copy another opcua_port")
+    })
+}
+
+async fn serve_clients(
+    door: &Arc<Door>,
+    config: OpcUa,
+    certificates: Certificates,
+    listener: &TcpListener,
+) -> Result<()> {
+    // The standard nodes take megabytes, and most doors never see a client.
+    let first = porch::accept(listener).await;
+
+    let inside = library::listen()?;
+    let entrance = Entrance::new(inside.local_addr()?);
+    let (porch, monitors) = (Arc::new(Porch::new()), Arc::new(Monitors::new(door.clone())));
+    let users = Arc::new(Users::new(door.clone(), porch.clone()));
+    let nodes = (door.clone(), users.clone(), monitors.clone());
+    let (server, handle) = settings::of(&door.settings, &entrance, &certificates)
+        .with_authenticator(users.clone())
+        .with_node_manager(move |context: ServerContext| {
+            Nodes::new(&context, nodes.0, nodes.1, nodes.2)
+        })
+        .build()
+        .map_err(|error| anyhow!(error))?;
+    redundancy::declare(&handle, &door.settings)?;
+    let reception = Reception::new(door.clone(), config, certificates, entrance, handle.clone());
+
+    let sampling = async {
+        let mut ticks = ticks(TICK);
+        for turn in (0..=u32::MAX).cycle() {
+            ticks.tick().await;
+            redundancy::show_level(&handle, door.footing());
+            monitors.sample(handle.subscriptions(), &porch.sessions(), turn);
+        }
+    };
+    tokio::select! {
+        biased;
+        result = server.run_with(inside) => result.map_err(|error| anyhow!(error)),
+        () = sampling => Ok(()),
+        () = users.keep_checking() => Ok(()),
+        () = porch.serve(first, listener, Arc::new(reception)) => Ok(()),
+    }
+}

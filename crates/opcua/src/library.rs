@@ -1,0 +1,135 @@
+//! A connection to the library, in the clear, over which one client's requests are passed on.
+
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+
+use bytes::{Bytes, BytesMut};
+use opcua::core::{RequestMessage, ResponseMessage};
+use opcua::crypto::{SecurityPolicy, random};
+use opcua::types::{MessageSecurityMode, OpenSecureChannelRequest, StatusCode};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+use crate::transport::chunk::{self, Assembly, Fields, Hello, MAX_CHUNK, Message};
+use crate::transport::{Result, messages};
+
+const CLOSED: StatusCode = StatusCode::BadConnectionClosed;
+/// More than the porch has connections.
+const BACKLOG: u32 = 512;
+
+/// Where the library listens. It hangs up on a Hello that names any other path, so the host's other
+/// users cannot go round us.
+pub struct Entrance {
+    pub socket: SocketAddr,
+    pub path: String,
+}
+
+/// A socket that carries chunks.
+pub struct Socket {
+    stream: TcpStream,
+    unread: BytesMut,
+}
+
+pub struct Library {
+    socket: Socket,
+    pub channel: u32,
+    token: u32,
+    sent: u32,
+    assembly: Assembly,
+}
+
+/// The library's sockets inherit their options from this, and would otherwise delay small answers.
+pub fn listen() -> io::Result<TcpListener> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_nodelay(true)?;
+    socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
+    socket.listen(BACKLOG)
+}
+
+impl Entrance {
+    pub fn new(socket: SocketAddr) -> Self {
+        Self { socket, path: format!("/{}", hex::encode(random::byte_string(16))) }
+    }
+
+    pub fn url(&self) -> String {
+        format!("opc.tcp://{}{}", self.socket, self.path)
+    }
+}
+
+impl Socket {
+    pub fn new(stream: TcpStream) -> Self {
+        // It fails only on a connection that has already ended.
+        drop(stream.set_nodelay(true));
+        Self { stream, unread: BytesMut::new() }
+    }
+
+    /// Nothing is lost if this is given up.
+    pub async fn next_chunk(&mut self) -> Result<Bytes> {
+        loop {
+            if let Some(chunk) = chunk::take(&mut self.unread)? {
+                return Ok(chunk);
+            }
+            let count = self.stream.read_buf(&mut self.unread).await;
+            count.ok().filter(|&count| count > 0).ok_or(CLOSED)?;
+        }
+    }
+
+    pub async fn send(&mut self, bytes: &[u8]) -> Result<()> {
+        self.stream.write_all(bytes).await.or(Err(CLOSED))
+    }
+}
+
+impl Library {
+    /// Opens a channel that never needs renewing, for a client that takes what its `hello` says.
+    pub async fn connect(entrance: &Entrance, hello: Hello) -> Result<Self> {
+        let mut socket = Socket::new(TcpStream::connect(entrance.socket).await.or(Err(CLOSED))?);
+        let sizes = [0, MAX_CHUNK, MAX_CHUNK, hello.max_message, 0].map(|size| size as u32);
+        let url = chunk::string(entrance.url().as_bytes());
+        socket.send(&chunk::build(b"HELF", &sizes, &url)).await?;
+        socket.next_chunk().await?;
+
+        let request = messages::encode(&RequestMessage::from(OpenSecureChannelRequest {
+            security_mode: MessageSecurityMode::None,
+            requested_lifetime: u32::MAX,
+            ..Default::default()
+        }))?;
+        let security = [SecurityPolicy::None.to_uri().as_bytes(), &[], &[]].map(chunk::string);
+        let (security, numbers) = (security.concat(), [1_u32, 1].map(u32::to_le_bytes).concat());
+        socket.send(&chunk::build(b"OPNF", &[0], &[security, numbers, request].concat())).await?;
+
+        let answer = socket.next_chunk().await?;
+        let mut fields = Fields::after_header(&answer)?;
+        let _security = (fields.number()?, fields.string()?, fields.string()?, fields.string()?);
+        let _numbers = (fields.number()?, fields.number()?);
+        let ResponseMessage::OpenSecureChannel(opened) = messages::decode(fields.0)? else {
+            return Err(CLOSED);
+        };
+        let (channel, token) = (opened.security_token.channel_id, opened.security_token.token_id);
+        Ok(Self { socket, channel, token, sent: 1, assembly: Assembly::default() })
+    }
+
+    pub async fn send(&mut self, request: &Message) -> Result<()> {
+        for (kind, piece) in Hello::AMPLE.cut(&request.body) {
+            self.sent = self.sent.wrapping_add(1);
+            let numbers = [self.channel, self.token, self.sent, request.request_id];
+            self.socket.send(&chunk::build(kind, &numbers, piece)).await?;
+        }
+        Ok(())
+    }
+
+    /// The next response. Nothing is lost if this is given up.
+    pub async fn next(&mut self) -> Result<Message> {
+        loop {
+            let chunk = self.socket.next_chunk().await?;
+            let mut fields = Fields::after_header(&chunk)?;
+            if chunk.starts_with(b"ERR") {
+                return Err(fields.number()?.into());
+            }
+            let _channel_token_and_sequence =
+                (fields.number()?, fields.number()?, fields.number()?);
+            if let Some(response) = self.assembly.add(&chunk[..4], fields)? {
+                return Ok(response);
+            }
+        }
+    }
+}

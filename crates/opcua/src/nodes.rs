@@ -1,0 +1,311 @@
+//! The library's services on our nodes: browse, read, write and monitor.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use baton_api::{Footing, Role, State};
+use baton_door::Door;
+use baton_model::PointId;
+use opcua::nodes::{DefaultTypeTree, TypeTree};
+use opcua::server::CreateMonitoredItem;
+use opcua::server::diagnostics::NamespaceMetadata;
+use opcua::server::node_manager::{
+    AddReferenceResult, BrowseNode, BrowsePathItem, NodeManager, ParsedReadValueId, ReadNode,
+    RequestContext, ServerContext, WriteNode,
+};
+use opcua::types::{
+    AttributeId, DataValue, DateTime, NodeId, NumericRange, RelativePathElement, StatusCode,
+    TimestampsToReturn,
+};
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use crate::attributes;
+use crate::monitors::Monitors;
+use crate::transport::messages::MOST_NODES;
+use crate::tree::{Node, Reference, Tree};
+use crate::users::{User, Users};
+use crate::values::{self, Shown};
+
+/// The points that requests may have in hand at once. The library queues any number of requests.
+const POINTS_IN_HAND: usize = 4 * MOST_NODES;
+/// What the smallest request counts as.
+const LEAST_POINTS: usize = 100;
+/// The references in one answer to Browse. Continuation points lead to the rest.
+const MOST_REFERENCES: usize = 100_000;
+
+pub struct Nodes {
+    tree: Tree,
+    users: Arc<Users>,
+    monitors: Arc<Monitors>,
+    in_hand: Semaphore,
+}
+
+/// What a client wants to know of a node.
+enum Asked {
+    Live(PointId),
+    Fixed(DataValue),
+}
+
+impl Nodes {
+    pub fn new(
+        context: &ServerContext,
+        door: Arc<Door>,
+        users: Arc<Users>,
+        monitors: Arc<Monitors>,
+    ) -> Self {
+        let uri = namespace_uri(&door);
+        let namespace = context.type_tree.write().namespaces_mut().add_namespace(&uri);
+        let tree = Tree::new(door, namespace);
+        Self { tree, users, monitors, in_hand: Semaphore::new(POINTS_IN_HAND) }
+    }
+
+    fn admit(
+        &self,
+        context: &RequestContext,
+        points: usize,
+    ) -> Result<(Arc<User>, SemaphorePermit<'_>), StatusCode> {
+        let user = self.users.of(context)?;
+        let permit = self.in_hand.try_acquire_many(points.max(LEAST_POINTS) as u32);
+        Ok((user, permit.map_err(|_| StatusCode::BadServerTooBusy)?))
+    }
+
+    /// What the copy shows this user of each point, all at one moment.
+    async fn read_points(&self, user: &User, points: &[PointId]) -> Result<Vec<Shown>, StatusCode> {
+        let name = |&id| self.tree.door.catalog.point(id).name.as_str();
+        let names = Vec::from_iter(points.iter().map(name).collect::<BTreeSet<_>>());
+        if names.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (answer, now) = (user.patiently(|| user.copy.read(&names)).await, DateTime::now());
+        let readings = match answer.map_err(|error| values::status_of_error(&error)) {
+            Ok(readings) => readings.points,
+            Err(StatusCode::BadOutOfService) => Default::default(),
+            Err(status) => return Err(status),
+        };
+        let shown = |id| match readings.get(name(id)) {
+            Some(reading) => Shown::new(reading, now),
+            None => Shown::nothing(StatusCode::BadOutOfService, now),
+        };
+        Ok(points.iter().map(shown).collect())
+    }
+
+    async fn write_points(
+        &self,
+        context: &RequestContext,
+        user: &User,
+        batch: &[(String, f64)],
+    ) -> StatusCode {
+        let (door, _turn) = (&self.tree.door, user.calls.acquire().await);
+        // A copy's 503 does not say that nothing has changed, so one that would give it is not asked.
+        let is_open = |footing: Option<Footing>| {
+            footing.is_some_and(|footing| footing.state != State::CatchingUp)
+        };
+        let is_open = is_open(door.footing()) || is_open(door.fresh_footing().await);
+        // A client that has gone may have written something newer elsewhere.
+        match self.users.address_of(context).filter(|_| is_open) {
+            Some(from) => {
+                values::status_of_write(&door.relay(user.copy.clone(), from).write(batch).await)
+            }
+            None => StatusCode::BadOutOfService,
+        }
+    }
+
+    fn asked(&self, role: Option<Role>, wanted: &ParsedReadValueId) -> Result<Asked, StatusCode> {
+        let node = self.tree.find(&wanted.node_id).ok_or(StatusCode::BadNodeIdUnknown)?;
+        match (node, wanted.attribute_id) {
+            _ if wanted.index_range != NumericRange::None => Err(StatusCode::BadIndexRangeNoData),
+            (_, AttributeId::Value) if role.is_none() => Err(StatusCode::BadUserAccessDenied),
+            (Node::Point(point), AttributeId::Value) => Ok(Asked::Live(point)),
+            (_, attribute) => attributes::of(&self.tree, role, node, attribute)
+                .map(|value| Asked::Fixed(DataValue::value_only(value)))
+                .ok_or(StatusCode::BadAttributeIdInvalid),
+        }
+    }
+
+    fn browse_one(&self, browsing: &mut BrowseNode, node: Node, types: &dyn TypeTree, room: usize) {
+        let done = browsing.take_continuation_point::<usize>().map_or(0, |done| *done);
+        for (at, reference) in self.tree.references(node).enumerate().skip(done) {
+            let Reference { kind, is_forward, target } = reference;
+            let goes_our_way =
+                if is_forward { browsing.allows_forward() } else { browsing.allows_inverse() };
+            if !goes_our_way
+                || !browsing.allows_node_class(target.class())
+                || !browsing.allows_reference_type(&kind.into(), types)
+            {
+                continue;
+            }
+            let described = self.tree.describe(target).into_ref_desc(is_forward, kind);
+            if browsing.result_len() >= room
+                || matches!(browsing.add(types, described), AddReferenceResult::Full(_))
+            {
+                return browsing.set_next_continuation_point(Box::new(at));
+            }
+        }
+    }
+
+    fn follow(&self, from: Node, step: &RelativePathElement, types: &dyn TypeTree) -> Option<Node> {
+        let name = (step.target_name.namespace_index, step.target_name.name.as_ref());
+        let fits = |kind: NodeId| {
+            step.reference_type_id.is_null()
+                || kind == step.reference_type_id
+                || step.include_subtypes && types.is_subtype_of(&kind, &step.reference_type_id)
+        };
+        let mut references = self.tree.references(from);
+        let found = references.find(|Reference { kind, is_forward, target }| {
+            *is_forward != step.is_inverse
+                && self.tree.name(*target) == name
+                && fits((*kind).into())
+        });
+        found.map(|reference| reference.target)
+    }
+
+    fn to_write(&self, write: &WriteNode) -> Result<(String, f64), StatusCode> {
+        match self.tree.find(&write.value().node_id).ok_or(StatusCode::BadNodeIdUnknown)? {
+            node @ Node::Point(point) => {
+                let value = values::to_write(self.tree.door.catalog.point(point), write.value())?;
+                Ok((self.tree.name(node).1.to_owned(), value))
+            }
+            _ => Err(StatusCode::BadNotWritable),
+        }
+    }
+}
+
+#[async_trait]
+impl NodeManager for Nodes {
+    fn owns_node(&self, id: &NodeId) -> bool {
+        id.namespace == self.tree.namespace
+    }
+
+    fn name(&self) -> &str {
+        "points"
+    }
+
+    /// The library asks this whenever a session is activated, and has no other way to tell us.
+    fn namespaces_for_user(&self, context: &RequestContext) -> Vec<NamespaceMetadata> {
+        self.users.welcome(context);
+        vec![NamespaceMetadata {
+            namespace_uri: namespace_uri(&self.tree.door),
+            namespace_index: self.tree.namespace,
+            ..NamespaceMetadata::default()
+        }]
+    }
+
+    async fn init(&self, _: &mut DefaultTypeTree, _: ServerContext) {}
+
+    async fn browse(
+        &self,
+        context: &RequestContext,
+        nodes: &mut [BrowseNode],
+    ) -> Result<(), StatusCode> {
+        let (types, room) = (context.type_tree.read(), MOST_REFERENCES / nodes.len().max(1));
+        for browsing in nodes {
+            if let Some(node) = self.tree.find(browsing.node_id()) {
+                browsing.set_status(StatusCode::Good);
+                self.browse_one(browsing, node, &*types, room);
+            }
+        }
+        Ok(())
+    }
+
+    async fn translate_browse_paths_to_node_ids(
+        &self,
+        context: &RequestContext,
+        paths: &mut [&mut BrowsePathItem],
+    ) -> Result<(), StatusCode> {
+        let types = context.type_tree.read();
+        for path in paths.iter_mut().filter(|path| path.unmatched_browse_name().is_none()) {
+            let Some(start) = self.tree.find(path.node_id()) else { continue };
+            let steps = path.path();
+            if let Some(end) =
+                steps.iter().try_fold(start, |at, step| self.follow(at, step, &*types))
+            {
+                path.add_element(self.tree.id(end), steps.len(), None);
+            }
+        }
+        Ok(())
+    }
+
+    async fn read(
+        &self,
+        context: &RequestContext,
+        _max_age: f64,
+        timestamps: TimestampsToReturn,
+        reads: &mut [&mut ReadNode],
+    ) -> Result<(), StatusCode> {
+        // An anonymous session may read names and types, as it may browse them.
+        let admitted = (!context.token.is_anonymous()).then(|| self.admit(context, reads.len()));
+        let admitted = admitted.transpose()?;
+        let role = admitted.as_ref().map(|(user, _)| user.role);
+        let (mut points, mut live) = (Vec::new(), Vec::new());
+        for read in reads {
+            match self.asked(role, read.node()) {
+                Ok(Asked::Live(point)) => {
+                    points.push(point);
+                    live.push(read);
+                }
+                Ok(Asked::Fixed(value)) => read.set_result(value),
+                Err(status) => read.set_error(status),
+            }
+        }
+        let Some((user, _permit)) = admitted else { return Ok(()) };
+        let (shown, now) = (self.read_points(&user, &points).await?, DateTime::now());
+        for (read, shown) in live.into_iter().zip(shown) {
+            read.set_result(shown.to_data_value(now, timestamps));
+        }
+        Ok(())
+    }
+
+    /// Each node has its own result, as the standard has it. Those that are in order make one batch.
+    async fn write(
+        &self,
+        context: &RequestContext,
+        writes: &mut [&mut WriteNode],
+    ) -> Result<(), StatusCode> {
+        let (user, _permit) = self.admit(context, writes.len())?;
+        let (mut batch, mut sound) = (Vec::new(), Vec::new());
+        for write in writes {
+            match self.to_write(write) {
+                Ok(value) => {
+                    batch.push(value);
+                    sound.push(write);
+                }
+                Err(status) => write.set_status(status),
+            }
+        }
+        if !batch.is_empty() {
+            let status = self.write_points(context, &user, &batch).await;
+            sound.into_iter().for_each(|write| write.set_status(status));
+        }
+        Ok(())
+    }
+
+    async fn create_monitored_items(
+        &self,
+        context: &RequestContext,
+        items: &mut [&mut CreateMonitoredItem],
+    ) -> Result<(), StatusCode> {
+        let (user, _permit) = self.admit(context, items.len())?;
+        let mut live = Vec::new();
+        for item in items {
+            match self.asked(Some(user.role), item.item_to_monitor()) {
+                Ok(Asked::Live(point)) => live.push((point, &mut **item)),
+                Ok(Asked::Fixed(value)) => {
+                    item.set_initial_value(value);
+                    item.set_status(StatusCode::Good);
+                }
+                Err(status) => item.set_status(status),
+            }
+        }
+        let points: Vec<_> = live.iter().map(|&(point, _)| point).collect();
+        let first = live.into_iter().zip(self.read_points(&user, &points).await?);
+        let wanted = first.map(|((point, item), shown)| (point, shown, item));
+        self.monitors.add(user, context.session_id, wanted);
+        Ok(())
+    }
+}
+
+/// The same at every copy, so that a client's node ids hold when it moves.
+fn namespace_uri(door: &Door) -> String {
+    format!("urn:baton:{}", door.settings.line)
+}

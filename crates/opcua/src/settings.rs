@@ -1,0 +1,141 @@
+//! Who we are, our endpoints and our limits.
+
+use baton_api::{DoorSettings, MAX_BATCH};
+use baton_model::OpcUa;
+use opcua::crypto::SecurityPolicy;
+use opcua::server::{
+    ANONYMOUS_USER_TOKEN_ID, Limits, OperationalLimits, ServerBuilder, ServerEndpoint,
+    SubscriptionLimits,
+};
+use opcua::types::{
+    ApplicationDescription, ApplicationType, BuildInfo, EndpointDescription, MessageSecurityMode,
+    profiles,
+};
+
+use crate::certificates::Certificates;
+use crate::library::Entrance;
+use crate::transport::POLICIES;
+use crate::transport::chunk::MAX_MESSAGE;
+use crate::transport::messages::MOST_NODES;
+use crate::users;
+
+const PRODUCT_URI: &str = "urn:baton";
+/// A session outlives its connection by up to a minute, and an idle one is small.
+pub const MOST_SESSIONS: usize = 4096;
+
+/// What the library is told. It has no key, and one endpoint, which is for us.
+pub fn of(door: &DoorSettings, entrance: &Entrance, certificates: &Certificates) -> ServerBuilder {
+    let endpoint = ServerEndpoint::new_none(&entrance.path, &[ANONYMOUS_USER_TOKEN_ID.into()]);
+    ServerBuilder::new()
+        .application_name(application_name(door))
+        .application_uri(application_uri(door, &door.copy))
+        .product_uri(PRODUCT_URI)
+        .build_info(BuildInfo {
+            product_uri: PRODUCT_URI.into(),
+            product_name: "Baton".into(),
+            software_version: env!("CARGO_PKG_VERSION").into(),
+            ..BuildInfo::default()
+        })
+        .host(entrance.socket.ip().to_string())
+        .discovery_urls(door.opcua.iter().map(OpcUa::url).collect())
+        .pki_dir(&certificates.clients)
+        .max_secure_channel_token_lifetime_ms(u32::MAX)
+        .limits(limits())
+        .add_endpoint("inside", endpoint)
+}
+
+/// What names a copy among all OPC UA applications.
+pub fn application_uri(door: &DoorSettings, copy: &str) -> String {
+    format!("urn:baton:{}:{copy}", door.line)
+}
+
+pub fn application_name(door: &DoorSettings) -> String {
+    format!("Baton {} {}", door.line, door.copy)
+}
+
+pub fn application(door: &DoorSettings, config: OpcUa) -> ApplicationDescription {
+    ApplicationDescription {
+        application_uri: application_uri(door, &door.copy).into(),
+        product_uri: PRODUCT_URI.into(),
+        application_name: application_name(door).into(),
+        application_type: ApplicationType::Server,
+        discovery_urls: Some(vec![config.url().into()]),
+        ..Default::default()
+    }
+}
+
+pub fn has_plain_endpoint(config: OpcUa) -> bool {
+    config.socket.ip().is_loopback()
+}
+
+/// Those that clients are offered, the strongest first.
+pub fn endpoints(
+    config: OpcUa,
+    common: &EndpointDescription,
+) -> impl Iterator<Item = EndpointDescription> {
+    let secure = POLICIES.into_iter().zip(1..=3).rev();
+    let plain = has_plain_endpoint(config).then_some((SecurityPolicy::None, 0));
+    secure.chain(plain).map(|(policy, security_level)| EndpointDescription {
+        security_mode: match policy {
+            SecurityPolicy::None => MessageSecurityMode::None,
+            _ => MessageSecurityMode::SignAndEncrypt,
+        },
+        security_policy_uri: policy.to_uri().into(),
+        user_identity_tokens: Some(users::policies(policy == SecurityPolicy::None)),
+        transport_profile_uri: profiles::TRANSPORT_PROFILE_URI_BINARY.into(),
+        security_level,
+        ..common.clone()
+    })
+}
+
+fn limits() -> Limits {
+    Limits {
+        max_array_length: MOST_NODES,
+        max_message_size: MAX_MESSAGE,
+        max_chunk_count: 0,
+        max_sessions: MOST_SESSIONS,
+        subscriptions: SubscriptionLimits {
+            max_subscriptions_per_session: 100,
+            max_monitored_items_per_sub: MOST_NODES,
+            max_monitored_item_queue_size: 100,
+            // The library drops a publication that is too large, and the oldest of too many.
+            max_notifications_per_publish: 1000,
+            max_queued_notifications: 200,
+            ..SubscriptionLimits::default()
+        },
+        operational: OperationalLimits {
+            max_nodes_per_read: MOST_NODES,
+            max_nodes_per_write: MAX_BATCH,
+            max_nodes_per_register_nodes: MOST_NODES,
+            max_monitored_items_per_call: MOST_NODES,
+            max_nodes_per_translate_browse_paths_to_node_ids: 1000,
+            max_subscriptions_per_call: 100,
+            ..OperationalLimits::default()
+        },
+        ..Limits::default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_model::ClientCertificates;
+    use opcua::types::UserTokenType;
+
+    use super::*;
+
+    #[test]
+    fn only_on_loopback_is_there_an_endpoint_without_encryption_or_a_token() {
+        let is_lax = |endpoint: &EndpointDescription| {
+            let mut policies = endpoint.user_identity_tokens.iter().flatten();
+            endpoint.security_mode != MessageSecurityMode::SignAndEncrypt
+                || policies.any(|policy| policy.token_type != UserTokenType::UserName)
+        };
+        let lax_at = |address: [u8; 4]| {
+            let socket = (address, 4840).into();
+            let config = OpcUa { socket, client_certificates: ClientCertificates::Any };
+            endpoints(config, &Default::default()).filter(is_lax).count()
+        };
+        assert_eq!(lax_at([10, 0, 0, 1]), 0);
+        assert_eq!(lax_at([127, 0, 0, 1]), 1);
+    }
+}

@@ -1,0 +1,195 @@
+//! The shape of our part of the address space. No node is stored: each is worked out from the catalog.
+//!
+//! ```text
+//! Objects
+//! └── line-01                  s=/
+//!     └── R01                  s=/R01
+//!         └── R01-FT101        s=R01-FT101
+//!             ├── EURange      s=R01-FT101/EURange
+//!             └── EngineeringUnits
+//! ```
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use baton_door::Door;
+use baton_model::PointId;
+use opcua::server::node_manager::NodeMetadata;
+use opcua::types::{
+    Identifier, NodeClass, NodeId, ObjectId, ObjectTypeId, QualifiedName, ReferenceTypeId,
+    VariableTypeId,
+};
+
+/// One of our nodes, or a standard one that they refer to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Node {
+    Objects,
+    Line,
+    /// By its position among the folders.
+    Folder(usize),
+    Point(PointId),
+    Range(PointId),
+    Units(PointId),
+    FolderType,
+    AnalogItemType,
+    PropertyType,
+}
+
+#[derive(Clone, Copy)]
+pub struct Reference {
+    pub kind: ReferenceTypeId,
+    pub is_forward: bool,
+    pub target: Node,
+}
+
+pub struct Tree {
+    pub door: Arc<Door>,
+    pub namespace: u16,
+    /// Sorted, and so are the points in each.
+    folders: Vec<(String, Vec<PointId>)>,
+}
+
+impl Tree {
+    pub fn new(door: Arc<Door>, namespace: u16) -> Self {
+        let name = |id| door.catalog.point(id).name.as_str();
+        let mut folders = BTreeMap::<_, Vec<_>>::new();
+        door.catalog.ids().for_each(|id| folders.entry(folder_of(name(id))).or_default().push(id));
+        folders.values_mut().for_each(|points| points.sort_by_cached_key(|&id| name(id)));
+        let folders = folders.into_iter().map(|(name, points)| (name.into(), points)).collect();
+        Self { door, namespace, folders }
+    }
+
+    /// The node with this id, if it is ours or is the folder in which ours hang.
+    pub fn find(&self, id: &NodeId) -> Option<Node> {
+        let text = match &id.identifier {
+            Identifier::String(text) if id.namespace == self.namespace => text.as_ref(),
+            _ => return (*id == ObjectId::ObjectsFolder).then_some(Node::Objects),
+        };
+        let point = |name| self.door.catalog.find(name);
+        match text.split_once('/') {
+            None => point(text).map(Node::Point),
+            Some(("", "")) => Some(Node::Line),
+            Some(("", folder)) => self.folder_named(folder),
+            Some((name, "EURange")) => point(name).map(Node::Range),
+            Some((name, "EngineeringUnits")) => point(name).map(Node::Units),
+            Some(_) => None,
+        }
+    }
+
+    pub fn id(&self, node: Node) -> NodeId {
+        let text = match node {
+            Node::Objects => return ObjectId::ObjectsFolder.into(),
+            Node::FolderType => return ObjectTypeId::FolderType.into(),
+            Node::AnalogItemType => return VariableTypeId::AnalogItemType.into(),
+            Node::PropertyType => return VariableTypeId::PropertyType.into(),
+            Node::Line => "/".into(),
+            Node::Folder(_) => format!("/{}", self.name(node).1),
+            Node::Point(_) => self.name(node).1.into(),
+            Node::Range(point) | Node::Units(point) => {
+                format!("{}/{}", self.name(Node::Point(point)).1, self.name(node).1)
+            }
+        };
+        NodeId::new(self.namespace, text)
+    }
+
+    /// A node's browse name, and that name's namespace.
+    pub fn name(&self, node: Node) -> (u16, &str) {
+        match node {
+            Node::Line => (self.namespace, &self.door.settings.line),
+            Node::Folder(at) => (self.namespace, &self.folders[at].0),
+            Node::Point(point) => (self.namespace, &self.door.catalog.point(point).name),
+            Node::Objects => (0, "Objects"),
+            Node::Range(_) => (0, "EURange"),
+            Node::Units(_) => (0, "EngineeringUnits"),
+            Node::FolderType => (0, "FolderType"),
+            Node::AnalogItemType => (0, "AnalogItemType"),
+            Node::PropertyType => (0, "PropertyType"),
+        }
+    }
+
+    pub fn describe(&self, node: Node) -> NodeMetadata {
+        let (namespace, name) = self.name(node);
+        NodeMetadata {
+            node_id: self.id(node).into(),
+            type_definition: node
+                .type_definition()
+                .map(|of| self.id(of))
+                .unwrap_or_default()
+                .into(),
+            browse_name: QualifiedName::new(namespace, name),
+            display_name: name.into(),
+            node_class: node.class(),
+        }
+    }
+
+    /// The references that we know of at a node, always in the same order.
+    pub fn references(&self, node: Node) -> impl Iterator<Item = Reference> + Send {
+        let forward = |kind, target| Reference { kind, is_forward: true, target };
+        let typed = node.type_definition().filter(|_| node != Node::Objects);
+        let typed = typed.map(|target| forward(ReferenceTypeId::HasTypeDefinition, target));
+        let parent = self.parent(node);
+        let parent = parent.map(|target| Reference { kind: node.tie(), is_forward: false, target });
+        let children = (0..).map_while(move |at| self.child(node, at));
+        typed
+            .into_iter()
+            .chain(parent)
+            .chain(children.map(move |child| forward(child.tie(), child)))
+    }
+
+    fn child(&self, node: Node, at: usize) -> Option<Node> {
+        match node {
+            Node::Objects => (at == 0).then_some(Node::Line),
+            Node::Line => (at < self.folders.len()).then_some(Node::Folder(at)),
+            Node::Folder(folder) => self.folders[folder].1.get(at).copied().map(Node::Point),
+            Node::Point(point) => [Node::Range(point), Node::Units(point)].get(at).copied(),
+            _ => None,
+        }
+    }
+
+    fn parent(&self, node: Node) -> Option<Node> {
+        match node {
+            Node::Line => Some(Node::Objects),
+            Node::Folder(_) => Some(Node::Line),
+            Node::Point(_) => self.folder_named(folder_of(self.name(node).1)),
+            Node::Range(point) | Node::Units(point) => Some(Node::Point(point)),
+            _ => None,
+        }
+    }
+
+    fn folder_named(&self, name: &str) -> Option<Node> {
+        self.folders.binary_search_by_key(&name, |(name, _)| name).ok().map(Node::Folder)
+    }
+}
+
+impl Node {
+    pub fn class(self) -> NodeClass {
+        match self {
+            Self::Objects | Self::Line | Self::Folder(_) => NodeClass::Object,
+            Self::Point(_) | Self::Range(_) | Self::Units(_) => NodeClass::Variable,
+            Self::FolderType => NodeClass::ObjectType,
+            Self::AnalogItemType | Self::PropertyType => NodeClass::VariableType,
+        }
+    }
+
+    fn type_definition(self) -> Option<Self> {
+        match self {
+            Self::Objects | Self::Line | Self::Folder(_) => Some(Self::FolderType),
+            Self::Point(_) => Some(Self::AnalogItemType),
+            Self::Range(_) | Self::Units(_) => Some(Self::PropertyType),
+            _ => None,
+        }
+    }
+
+    /// The kind of reference by which it hangs from its parent.
+    fn tie(self) -> ReferenceTypeId {
+        match self {
+            Self::Range(_) | Self::Units(_) => ReferenceTypeId::HasProperty,
+            _ => ReferenceTypeId::Organizes,
+        }
+    }
+}
+
+/// A tag begins with its unit.
+fn folder_of(tag: &str) -> &str {
+    tag.split('-').find(|part| !part.is_empty()).unwrap_or(tag)
+}

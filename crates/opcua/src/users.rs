@@ -1,0 +1,160 @@
+//! Who a session is. The password is a bearer token, and the user name is not looked at.
+//!
+//! All that is asked of the copy for a session is asked with that token, so the copy decides.
+
+use std::collections::HashMap;
+use std::net::IpAddr;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use async_trait::async_trait;
+use baton_api::client::{CopyClient, Error as CopyError};
+use baton_api::{Identity, Role};
+use baton_door::{Door, lock, ticks};
+use opcua::crypto::SecurityPolicy;
+use opcua::server::ServerEndpoint;
+use opcua::server::authenticator::{AuthManager, Password, UserToken};
+use opcua::server::node_manager::RequestContext;
+use opcua::types::{
+    Error, ExtensionObject, StatusCode, UserNameIdentityToken, UserTokenPolicy, UserTokenType,
+};
+use tokio::sync::Semaphore;
+use tokio::time::sleep;
+
+use crate::TICK;
+use crate::porch::Porch;
+use crate::transport::{self, require};
+use crate::values::status_of_error;
+
+/// The names under which the library knows the two ways to sign in.
+const PASSWORD_POLICY: &str = "userpass_none";
+const ANONYMOUS_POLICY: &str = "anonymous";
+/// How often the copy is asked whether each token still holds.
+const CHECK_EVERY: Duration = Duration::from_secs(1);
+/// With a token that is over its rate. Clients seldom wait longer than five seconds.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// Of one token, at the copy. Each takes a connection, of which a token may have only so many.
+const CALLS_AT_ONCE: usize = 16;
+
+pub struct Users {
+    door: Arc<Door>,
+    porch: Arc<Porch>,
+    by_token: Mutex<HashMap<String, Arc<User>>>,
+}
+
+/// Someone whose token the copy has accepted.
+pub struct User {
+    /// For showing what it may write. Whether it may is for the copy to say.
+    pub role: Role,
+    pub copy: CopyClient,
+    pub calls: Semaphore,
+}
+
+/// The ways to sign in. A password needs no encryption of its own, since the channel has it.
+pub fn policies(allows_anonymous: bool) -> Vec<UserTokenPolicy> {
+    let policy = |id: &str, token_type| UserTokenPolicy {
+        policy_id: id.into(),
+        token_type,
+        security_policy_uri: SecurityPolicy::None.to_uri().into(),
+        ..Default::default()
+    };
+    let anonymous = allows_anonymous.then(|| policy(ANONYMOUS_POLICY, UserTokenType::Anonymous));
+    [policy(PASSWORD_POLICY, UserTokenType::UserName)].into_iter().chain(anonymous).collect()
+}
+
+/// The library would let anyone in anonymously, since it cannot tell our endpoints apart.
+pub fn check_identity(identity: &ExtensionObject, allows_anonymous: bool) -> transport::Result<()> {
+    let has_password = identity.inner_is::<UserNameIdentityToken>();
+    require(has_password || allows_anonymous, StatusCode::BadIdentityTokenRejected)
+}
+
+impl User {
+    /// Repeats for a while a call that the token's rate turns away. OPC UA clients would not.
+    pub async fn patiently<T, F>(&self, call: impl Fn() -> F) -> Result<T, CopyError>
+    where
+        F: Future<Output = Result<T, CopyError>>,
+    {
+        let deadline = Instant::now() + PATIENCE;
+        let _turn = self.calls.acquire().await;
+        loop {
+            match call().await {
+                Err(error) if error.is_busy() && Instant::now() < deadline => sleep(TICK).await,
+                answer => return answer,
+            }
+        }
+    }
+}
+
+impl Users {
+    pub fn new(door: Arc<Door>, porch: Arc<Porch>) -> Self {
+        Self { door, porch, by_token: Mutex::default() }
+    }
+
+    /// Tells the porch whose connection this is.
+    pub fn welcome(&self, context: &RequestContext) {
+        if let Ok(user) = self.of(context) {
+            self.porch.recognise(channel(context), context.session_id, user);
+        }
+    }
+
+    /// Whoever sent a request, if it has a token that still holds.
+    pub fn of(&self, context: &RequestContext) -> Result<Arc<User>, StatusCode> {
+        lock(&self.by_token).get(&context.token.0).cloned().ok_or(StatusCode::BadUserAccessDenied)
+    }
+
+    /// Where the sender of a request is, unless it has gone.
+    pub fn address_of(&self, context: &RequestContext) -> Option<IpAddr> {
+        self.porch.address_of(channel(context))
+    }
+
+    /// Forgets the tokens that have been revoked, and closes their connections.
+    pub async fn keep_checking(&self) {
+        let mut ticks = ticks(CHECK_EVERY);
+        loop {
+            ticks.tick().await;
+            let users = lock(&self.by_token).clone();
+            for (token, user) in users {
+                let answer = user.copy.get::<Identity>("/v1/me").await;
+                if matches!(answer, Err(CopyError::Refused { status: 401, .. })) {
+                    lock(&self.by_token).remove(&token);
+                    self.porch.turn_out(&user);
+                }
+            }
+        }
+    }
+}
+
+#[async_trait]
+impl AuthManager for Users {
+    async fn authenticate_anonymous_token(&self, _: &ServerEndpoint) -> Result<(), Error> {
+        Ok(())
+    }
+
+    async fn authenticate_username_identity_token(
+        &self,
+        _: &ServerEndpoint,
+        _name: &str,
+        password: &Password,
+    ) -> Result<UserToken, Error> {
+        let (token, refusal) =
+            (password.get(), |status| Error::new(status, "the token is refused"));
+        let fits_a_header = token.bytes().all(|byte| byte.is_ascii_graphic());
+        require(fits_a_header, StatusCode::BadUserAccessDenied).map_err(refusal)?;
+        if !lock(&self.by_token).contains_key(token) {
+            let copy = self.door.copy_for(token);
+            let identity = copy.get::<Identity>("/v1/me").await;
+            let role = identity.map_err(|error| refusal(status_of_error(&error)))?.role;
+            let user = Arc::new(User { role, copy, calls: Semaphore::new(CALLS_AT_ONCE) });
+            lock(&self.by_token).entry(token.into()).or_insert(user);
+        }
+        Ok(UserToken(token.into()))
+    }
+
+    fn user_token_policies(&self, _: &ServerEndpoint) -> Vec<UserTokenPolicy> {
+        policies(true)
+    }
+}
+
+fn channel(context: &RequestContext) -> u32 {
+    context.session.read().secure_channel_id()
+}

@@ -1,0 +1,95 @@
+//! Readings and writes, in OPC UA's terms.
+
+use std::time::Duration;
+
+use baton_api::client::Error;
+use baton_api::{CatalogPoint, Kind, Quality, Reading, Written};
+use opcua::server::node_manager::ParsedWriteValue;
+use opcua::types::{
+    AttributeId, DataValue, DateTime, NumericRange, StatusCode, TimestampsToReturn, Variant,
+};
+
+/// What a client is shown of a point.
+#[derive(Clone, Copy, Debug)]
+pub struct Shown {
+    pub value: Option<f64>,
+    pub status: StatusCode,
+    /// When the copy last knew the value to be current.
+    pub source_time: DateTime,
+}
+
+impl Shown {
+    pub fn new(reading: &Reading, now: DateTime) -> Self {
+        let age = Duration::from_millis(reading.age_ms.unwrap_or_default());
+        let source_time = (now.as_chrono() - age).into();
+        Self { value: reading.latest(), status: status_of(reading), source_time }
+    }
+
+    /// For a point that the copy does not give.
+    pub fn nothing(status: StatusCode, now: DateTime) -> Self {
+        Self { value: None, status, source_time: now }
+    }
+
+    pub fn says_the_same_as(self, other: Self) -> bool {
+        (self.value, self.status) == (other.value, other.status)
+    }
+
+    pub fn to_data_value(self, now: DateTime, timestamps: TimestampsToReturn) -> DataValue {
+        use TimestampsToReturn::{Both, Server, Source};
+        DataValue {
+            value: self.value.map(Variant::Double),
+            status: Some(self.status),
+            source_timestamp: matches!(timestamps, Source | Both).then_some(self.source_time),
+            server_timestamp: matches!(timestamps, Server | Both).then_some(now),
+            ..DataValue::default()
+        }
+    }
+}
+
+fn status_of(reading: &Reading) -> StatusCode {
+    match reading.quality {
+        Quality::Good => StatusCode::Good,
+        Quality::Unconfirmed => StatusCode::UncertainSubNormal,
+        Quality::Stale => StatusCode::UncertainNoCommunicationLastUsableValue,
+        Quality::Unsaved => StatusCode::UncertainSubstituteValue,
+        Quality::Bad if reading.version.is_some() => StatusCode::BadSensorFailure,
+        Quality::Bad => StatusCode::BadWaitingForInitialData,
+    }
+}
+
+/// The number that a client wants in a point, if it may go there. Its timestamps are ignored.
+pub fn to_write(point: &CatalogPoint, write: &ParsedWriteValue) -> Result<f64, StatusCode> {
+    if write.attribute_id != AttributeId::Value || point.kind != Kind::Written {
+        return Err(StatusCode::BadNotWritable);
+    }
+    if write.index_range != NumericRange::None || !write.value.status().is_good() {
+        return Err(StatusCode::BadWriteNotSupported);
+    }
+    let number =
+        write.value.value.as_ref().filter(|value| value.is_numeric()).and_then(Variant::as_f64);
+    let number = number.ok_or(StatusCode::BadTypeMismatch)?;
+    (point.min..=point.max).contains(&number).then_some(number).ok_or(StatusCode::BadOutOfRange)
+}
+
+/// Only a write that a majority has synced is Good.
+pub fn status_of_write(answer: &Result<Written, Error>) -> StatusCode {
+    match answer {
+        Ok(Written { saved: true, .. }) => StatusCode::Good,
+        Ok(_) => StatusCode::UncertainSubstituteValue,
+        Err(error @ (Error::NotSent(_) | Error::Refused { status: ..500, .. })) => {
+            status_of_error(error)
+        }
+        // It may or may not take effect.
+        Err(_) => StatusCode::BadTimeout,
+    }
+}
+
+/// For a request that has changed nothing.
+pub fn status_of_error(error: &Error) -> StatusCode {
+    match error {
+        Error::Refused { status: 401 | 403, .. } => StatusCode::BadUserAccessDenied,
+        Error::Refused { status: 429, .. } => StatusCode::BadServerTooBusy,
+        Error::Refused { status: ..500, .. } => StatusCode::BadInvalidArgument,
+        _ => StatusCode::BadOutOfService,
+    }
+}

@@ -1,0 +1,201 @@
+//! As much of an MQTT 3.1.1 client as an edge node needs, over the library's codec.
+//!
+//! It has no queue. A broker that does not take a packet in time is given up.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::net::IpAddr;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use baton_api::tls;
+use baton_door::Door;
+use baton_model::Broker;
+use bytes::{Bytes, BytesMut};
+use rumqttc::{
+    Connect, ConnectReturnCode, LastWill, Login, Packet, PubAck, Publish, QoS, Subscribe,
+    SubscribeReasonCode,
+};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use tokio::time::timeout;
+use tokio_rustls::TlsConnector;
+
+use crate::edge_node::Message;
+use crate::inbox;
+
+/// The broker declares us dead after one and a half times this without a packet.
+const KEEP_ALIVE: Duration = Duration::from_secs(10);
+const PATIENCE: Duration = Duration::from_secs(10);
+/// For the broker to confirm our death.
+const PARTING: Duration = Duration::from_secs(1);
+
+/// In the door's directory. They are read at each connection, so they may be put there later.
+const AUTHORITY_FILE: &str = "mqtt-authority.pem";
+const LOGIN_FILE: &str = "mqtt-login";
+
+trait Stream: AsyncRead + AsyncWrite + Unpin {}
+impl<S: AsyncRead + AsyncWrite + Unpin> Stream for S {}
+
+pub struct Connection {
+    stream: Box<dyn Stream>,
+    login: Option<Login>,
+    unread: BytesMut,
+    /// The commands that we have taken and not yet acknowledged.
+    owed: Vec<u16>,
+    pinged: Instant,
+    is_answered: bool,
+}
+
+impl Connection {
+    pub async fn dial(door: &Door, broker: &Broker) -> Result<Self> {
+        let login = read_if_there(&door.dir.join(LOGIN_FILE))?;
+        let stream = timeout(PATIENCE, open(door, broker)).await;
+        let stream = stream.context("it does not answer").flatten();
+        Ok(Self {
+            stream: stream
+                .with_context(|| format!("cannot reach {}:{}", broker.host, broker.port))?,
+            login: login.as_deref().map(parse_login).transpose()?,
+            unread: BytesMut::new(),
+            owed: Vec::new(),
+            pinged: Instant::now(),
+            is_answered: true,
+        })
+    }
+
+    /// Starts a clean session with a will, and subscribes to `commands`.
+    pub async fn sign_in(
+        &mut self,
+        client_id: String,
+        will: Message,
+        commands: String,
+    ) -> Result<()> {
+        let connect = Connect {
+            keep_alive: KEEP_ALIVE.as_secs() as u16,
+            last_will: Some(LastWill::new(will.topic, will.payload, QoS::AtLeastOnce, false)),
+            login: self.login.take(),
+            ..Connect::new(client_id)
+        };
+        self.send(Packet::Connect(connect)).await?;
+        match timeout(PATIENCE, self.next_packet()).await.context("the broker is silent")?? {
+            Packet::ConnAck(answer) if answer.code == ConnectReturnCode::Success => {}
+            Packet::ConnAck(answer) => bail!("the broker refuses us: {:?}", answer.code),
+            _ => bail!("the broker does not speak MQTT"),
+        }
+        let subscribe = Subscribe { pkid: 1, ..Subscribe::new(commands, QoS::AtLeastOnce) };
+        self.send(Packet::Subscribe(subscribe)).await
+    }
+
+    /// Publishes our death, and only once the broker has it tells the broker to drop the will.
+    pub async fn sign_out(mut self, death: Message) -> Result<()> {
+        let death =
+            Publish { pkid: 2, ..Publish::new(death.topic, QoS::AtLeastOnce, death.payload) };
+        let farewell = async {
+            self.send(Packet::Publish(death)).await?;
+            while !matches!(self.next_packet().await?, Packet::PubAck(_)) {}
+            self.send(Packet::Disconnect).await
+        };
+        timeout(PARTING, farewell).await.context("the broker is silent")?
+    }
+
+    pub async fn publish(&mut self, message: Message) -> Result<()> {
+        self.send(Packet::Publish(Publish::new(message.topic, QoS::AtMostOnce, message.payload)))
+            .await
+    }
+
+    /// The payload of the next command. Nothing is lost if this is given up.
+    pub async fn receive(&mut self) -> Result<Bytes> {
+        loop {
+            match self.next_packet().await? {
+                Packet::Publish(command) => {
+                    ensure!(self.owed.len() < u16::MAX.into(), "the broker reuses packet ids");
+                    self.owed.extend((command.qos != QoS::AtMostOnce).then_some(command.pkid));
+                    return Ok(command.payload);
+                }
+                Packet::PingResp => self.is_answered = true,
+                Packet::SubAck(answer)
+                    if answer.return_codes.contains(&SubscribeReasonCode::Failure) =>
+                {
+                    tracing::warn!(
+                        "the MQTT broker denies us commands, so no host can ask for a birth"
+                    );
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Acknowledges commands, pings when that is due, and fails if the last ping was never answered.
+    pub async fn keep_alive(&mut self) -> Result<()> {
+        for id in std::mem::take(&mut self.owed) {
+            self.send(Packet::PubAck(PubAck::new(id))).await?;
+        }
+        if self.pinged.elapsed() < KEEP_ALIVE {
+            return Ok(());
+        }
+        ensure!(self.is_answered, "the broker has stopped answering");
+        (self.pinged, self.is_answered) = (Instant::now(), false);
+        self.send(Packet::PingReq).await
+    }
+
+    async fn send(&mut self, packet: Packet) -> Result<()> {
+        let mut bytes = BytesMut::with_capacity(packet.size());
+        packet.write(&mut bytes, usize::MAX)?;
+        let sent = async { self.stream.write_all(&bytes).await.and(self.stream.flush().await) };
+        Ok(timeout(PATIENCE, sent).await.context("the broker has stopped reading")??)
+    }
+
+    async fn next_packet(&mut self) -> Result<Packet> {
+        loop {
+            if let Some(packet) = inbox::take(&mut self.unread)? {
+                return Ok(packet);
+            }
+            let count = self.stream.read_buf(&mut self.unread).await?;
+            ensure!(count > 0, "the broker has closed the connection");
+        }
+    }
+}
+
+async fn open(door: &Door, broker: &Broker) -> Result<Box<dyn Stream>> {
+    let stream = connect(door.address(), broker).await?;
+    stream.set_nodelay(true)?;
+    if !broker.tls {
+        return Ok(Box::new(stream));
+    }
+    let path = door.dir.join(AUTHORITY_FILE);
+    let authority = read_if_there(&path)?
+        .with_context(|| format!("put its authority's certificate in {}", path.display()))?;
+    let tls = TlsConnector::from(Arc::new(tls::client(&authority)));
+    Ok(Box::new(tls.connect(broker.host.clone().try_into()?, stream).await?))
+}
+
+/// On loopback it sends from the copy's own address, so that a firewall can tell copies apart.
+/// Elsewhere the broker may lie on another network than the line's.
+async fn connect(from: IpAddr, broker: &Broker) -> Result<TcpStream> {
+    let addresses: Vec<_> = lookup_host((&*broker.host, broker.port)).await?.collect();
+    let on_loopback = |ip: IpAddr| ip.is_loopback() && ip.is_ipv4();
+    match addresses.iter().find(|to| on_loopback(to.ip()) && on_loopback(from)) {
+        Some(&to) => {
+            let socket = TcpSocket::new_v4()?;
+            socket.bind((from, 0).into())?;
+            Ok(socket.connect(to).await?)
+        }
+        None => Ok(TcpStream::connect(&addresses[..]).await?),
+    }
+}
+
+fn read_if_there(path: &Path) -> Result<Option<String>> {
+    match fs::read_to_string(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        text => text.map(Some).with_context(|| format!("cannot read {}", path.display())),
+    }
+}
+
+fn parse_login(text: &str) -> Result<Login> {
+    match text.lines().collect::<Vec<_>>()[..] {
+        [user, password] => Ok(Login::new(user, password)),
+        _ => bail!("{LOGIN_FILE} must have two lines: a user name, and then a password"),
+    }
+}

@@ -1,0 +1,129 @@
+//! Publishes the line's points as one Sparkplug B edge node. `docs/mqtt.md` is its manual.
+//!
+//! The copy that holds the lease publishes, so the line has one publisher without any agreement of
+//! its own. Nothing is queued for the broker: what is sent is how the points differ from what was
+//! sent before, and every connection begins with a birth.
+
+pub mod edge_node;
+pub mod inbox;
+
+mod broker;
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use baton_api::{Footing, State, WatchRequest};
+use baton_door::{Door, ticks};
+use baton_model::Mqtt;
+use tokio::time::sleep;
+
+use self::broker::Connection;
+use self::edge_node::EdgeNode;
+
+/// How often the door looks whether its copy holds the lease.
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// Signing in ends the last holder's session, so its door is given this long to end it itself.
+const COURTESY: Duration = Duration::from_millis(500);
+const RETRY_AFTER: Duration = Duration::from_secs(2);
+/// A birth is megabytes, so the requests for one that come within this time share the next.
+const BIRTHS_APART: Duration = Duration::from_secs(2);
+/// The longest that a copy's watch may wait between two looks.
+const SLOWEST_WATCH: Duration = Duration::from_secs(10);
+
+/// Publishes whenever the copy holds the lease, until the door is stopped.
+pub async fn serve(door: Arc<Door>) -> Result<()> {
+    let config = door.settings.mqtt.as_ref().context("the line's file has no [mqtt]")?;
+    let mut node = EdgeNode::new(&door.settings, &config.group, &door.catalog);
+    let mut stopping = pin!(door.stopping());
+    loop {
+        let dialled = tokio::select! {
+            biased;
+            () = &mut stopping => return Ok(()),
+            dialled = dial_as_holder(&door, config) => dialled,
+        };
+        if let Err(error) = async { publish(&door, config, &mut node, dialled?).await }.await {
+            door.report(Some(format!("nothing is published to the MQTT broker: {error:#}")));
+            tokio::select! {
+                () = &mut stopping => return Ok(()),
+                () = sleep(RETRY_AFTER) => {}
+            }
+        }
+    }
+}
+
+async fn dial_as_holder(door: &Door, config: &Mqtt) -> Result<Connection> {
+    loop {
+        while held_epoch(door.footing()).is_none() {
+            door.report(None);
+            sleep(LOOK_EVERY).await;
+        }
+        sleep(COURTESY).await;
+        let broker = Connection::dial(door, &config.broker).await?;
+        // Signing in displaces the line's last publisher, and dialling may have taken long.
+        if held_epoch(door.fresh_footing().await).is_some() {
+            return Ok(broker);
+        }
+    }
+}
+
+/// One session. If its farewell cannot be said, the broker publishes the will.
+async fn publish(
+    door: &Door,
+    config: &Mqtt,
+    node: &mut EdgeNode<'_>,
+    mut broker: Connection,
+) -> Result<()> {
+    broker.sign_in(node.client_id(), node.next_will(), node.commands_topic()).await?;
+    tracing::info!("publishes to the MQTT broker");
+    let result = keep_publishing(door, config, node, &mut broker).await;
+    result.and(broker.sign_out(node.death()).await)
+}
+
+/// Returns when the lease is gone, or the door is stopped.
+async fn keep_publishing(
+    door: &Door,
+    config: &Mqtt,
+    node: &mut EdgeNode<'_>,
+    broker: &mut Connection,
+) -> Result<()> {
+    let points = door.catalog.ids().map(|id| door.catalog.point(id).name.clone()).collect();
+    let every_ms = Some(config.interval.min(SLOWEST_WATCH).as_millis() as u64);
+    let unread = "the copy's points cannot be read";
+    let mut watch = door.copy().watch(&WatchRequest { points, every_ms }).await.context(unread)?;
+    node.note(&watch.next().await.context(unread)?);
+    door.report(None);
+    let (mut ticks, mut stopping) = (ticks(LOOK_EVERY), pin!(door.stopping()));
+    let (mut born, mut owes_birth, mut data_due) = (None, false, Instant::now());
+    loop {
+        tokio::select! {
+            biased;
+            () = &mut stopping => return Ok(()),
+            _ = ticks.tick() => broker.keep_alive().await?,
+            news = watch.next() => node.note(&news.context(unread)?),
+            command = broker.receive() => {
+                owes_birth |= edge_node::asks_for_rebirth(&command?);
+                continue;
+            }
+        }
+        let (now, Some(epoch)) = (Instant::now(), held_epoch(door.footing())) else {
+            return Ok(());
+        };
+        if born.is_none_or(|(at, under)| (owes_birth || under != epoch) && now >= at + BIRTHS_APART)
+        {
+            (born, owes_birth) = (Some((now, epoch)), false);
+            broker.publish(node.birth(epoch)).await?;
+        } else if now >= data_due
+            && let Some(data) = node.data()
+        {
+            // A little early, so that news that comes once in an interval never waits for the next.
+            data_due = now + config.interval.saturating_sub(LOOK_EVERY);
+            broker.publish(data).await?;
+        }
+    }
+}
+
+fn held_epoch(footing: Option<Footing>) -> Option<u64> {
+    footing.filter(|footing| footing.state != State::CatchingUp)?.holds
+}
