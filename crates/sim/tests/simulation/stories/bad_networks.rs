@@ -9,9 +9,10 @@ use baton_model::Takeover::{Fence, Wait};
 use super::*;
 
 #[derive(Clone, Copy, Debug)]
-enum Network {
+pub(super) enum Network {
     Quiet,
     Busy,
+    Lossy,
     Congested,
     /// Congested, with the shared queue full.
     Saturated,
@@ -21,38 +22,44 @@ enum Network {
 use Network::*;
 
 impl Story {
-    fn turn(&mut self, network: Network) {
+    pub(super) fn turn(&mut self, network: Network) {
         self.inject(Fault::Network(match network {
             Quiet => QUIET,
             Busy => Conditions::BUSY,
+            Lossy => Conditions::LOSSY,
             Congested => Conditions::CONGESTED_LINKS,
             Saturated => Conditions::SATURATED,
             Swamped => Conditions { latency: ms(1_000), ..QUIET },
         }));
     }
 
-    fn owner(&self) -> NodeId {
+    pub(super) fn owner(&self) -> NodeId {
         self.epoch().owner().into()
     }
 
-    fn next_after(&self, node: NodeId) -> NodeId {
+    pub(super) fn next_after(&self, node: NodeId) -> NodeId {
         let copies = self.copies();
         copies[(copy(node).index() + 1) % copies.len()]
     }
 
-    fn elections(&self) -> usize {
+    pub(super) fn elections(&self) -> usize {
         self.reports(|event| matches!(event, Event::Elected(..))).len()
     }
 
     /// The longest that one of these gateways goes without a command, from now on.
-    fn darkest(mut self, gateways: &[NodeId]) -> Duration {
+    pub(super) fn darkest_of(&mut self, gateways: &[NodeId]) -> Duration {
         self.forget();
         self.wait(4_000);
         let dark = |&gateway| {
             let times = self.commands(gateway).map(|(t, _)| t).chain([self.world.now()]);
             times.fold((self.since, ms(0)), |(last, most), t| (t, most.max(t - last))).1
         };
-        let darkest = gateways.iter().map(dark).max().unwrap();
+        gateways.iter().map(dark).max().unwrap()
+    }
+
+    /// The same, as the end of the story.
+    fn darkest(mut self, gateways: &[NodeId]) -> Duration {
+        let darkest = self.darkest_of(gateways);
         self.end();
         darkest
     }
@@ -68,7 +75,7 @@ impl Story {
 }
 
 /// A line of four gateways that has had time to learn its network.
-fn line(network: Network, takeover: Takeover, seed: u64) -> Story {
+pub(super) fn line(network: Network, takeover: Takeover, seed: u64) -> Story {
     let copies = 3 + (seed % 3) as u8;
     let setup = Setup { copies, gateways: 4, takeover, encodes: false, ..Setup::default() };
     let mut story = Story::steady(setup, seed);
@@ -298,12 +305,12 @@ fn spread(times: impl IntoIterator<Item = Duration>) -> String {
     format!("p50 {p50}, p99 {p99}, worst {most} ms")
 }
 
-fn over_seeds<T: Send>(seeds: u64, run: impl Fn(u64) -> T + Sync) -> Vec<T> {
+pub(super) fn over_seeds<T: Send>(seeds: u64, run: impl Fn(u64) -> T + Sync) -> Vec<T> {
     std::thread::scope(|scope| {
         let run = &run;
         let share =
-            |first| scope.spawn(move || (first..seeds).step_by(8).map(run).collect::<Vec<_>>());
-        let threads: Vec<_> = (0..8).map(share).collect();
+            |first| scope.spawn(move || (first..seeds).step_by(6).map(run).collect::<Vec<_>>());
+        let threads: Vec<_> = (0..6).map(share).collect();
         threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
     })
 }

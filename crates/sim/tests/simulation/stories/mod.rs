@@ -5,6 +5,7 @@ mod catching_up;
 mod chronicles;
 mod clients;
 mod dense_faults;
+mod detection_survey;
 mod devices;
 mod doses;
 mod early_votes;

@@ -1,0 +1,133 @@
+//! What failure detection achieves, in one page. A change to it is weighed by running this before and after:
+//!
+//! `SAMPLES=2000 cargo test -p baton-sim survey_of_detection -- --ignored --nocapture`
+//!
+//! `FIRST_SEED` draws other samples, which shows how much of a difference is chance.
+
+use baton_model::Takeover::{Fence, Wait};
+
+use super::bad_networks::Network::{self, *};
+use super::bad_networks::{line, over_seeds};
+use super::*;
+
+/// Strikes a line, and returns the gateways that are still owed output.
+type Failure = fn(&mut Story, u64) -> &'static [NodeId];
+
+const ALL: &[NodeId] = &[G1, G2, G3, G4];
+
+const FAILURES: &[(&str, Network, Takeover, Failure)] = &[
+    ("kill", Quiet, Fence, kill),
+    ("kill", Busy, Fence, kill),
+    ("kill", Lossy, Fence, kill),
+    ("kill", Congested, Fence, kill),
+    ("kill-waiting", Congested, Wait, kill),
+    ("cut-from-peers", Congested, Fence, cut_from_peers),
+    ("gateways-lost", Congested, Fence, lose_gateways),
+    ("crossed", Busy, Fence, cross),
+    ("one-dying", Saturated, Fence, lose_gateways_while_one_dies),
+    ("one-deaf", Saturated, Fence, lose_a_gateway_beside_a_deaf_one),
+];
+
+fn kill(story: &mut Story, _: u64) -> &'static [NodeId] {
+    story.kill(&[story.owner()]);
+    ALL
+}
+
+fn cut_from_peers(story: &mut Story, _: u64) -> &'static [NodeId] {
+    story.part(&[story.owner()], &story.copies());
+    ALL
+}
+
+fn lose_gateways(story: &mut Story, seed: u64) -> &'static [NodeId] {
+    let holder = story.owner();
+    story.cut(&[holder], &[G1, G2][..1 + seed as usize % 2]);
+    if seed % 4 < 2 {
+        story.cut(&[holder], &[story.next_after(holder)]);
+    }
+    ALL
+}
+
+/// The holder loses one gateway, and the copy whose turn is next loses another.
+fn cross(story: &mut Story, _: u64) -> &'static [NodeId] {
+    story.part(&[story.owner()], &[G1]);
+    story.part(&[story.next_after(story.owner())], &[G2]);
+    ALL
+}
+
+fn lose_gateways_while_one_dies(story: &mut Story, seed: u64) -> &'static [NodeId] {
+    lose_gateways(story, seed);
+    story.wait(seed * 7 % 400);
+    story.kill(&[G4]);
+    &ALL[..3]
+}
+
+fn lose_a_gateway_beside_a_deaf_one(story: &mut Story, seed: u64) -> &'static [NodeId] {
+    story.cut(&story.copies(), &[G4]);
+    story.wait(seed * 13 % 1_500);
+    story.part(&[story.owner()], &[G1]);
+    &ALL[..3]
+}
+
+/// Something that is no reason to move the line.
+type Nuisance = fn(u64) -> Story;
+
+const NUISANCES: &[(&str, Nuisance)] = &[
+    ("lossy", |seed| line(Lossy, Fence, seed)),
+    ("congested", |seed| line(Congested, Fence, seed)),
+    ("onset", |seed| onset(4, Fence, seed)),
+    ("onset-waiting", |seed| onset(4, Wait, seed)),
+    ("onset-two-gateways", |seed| onset(2, Fence, seed)),
+    ("late-scheduler", |seed| {
+        let mut story = line(Quiet, Fence, seed);
+        story.inject(Fault::Stall(story.owner(), None));
+        story.wait(40 + seed % 20);
+        story.reconnect();
+        story
+    }),
+    ("deaf-gateway", |seed| {
+        let mut story = line(Saturated, Fence, seed);
+        story.cut(&story.copies(), &[G1]);
+        story
+    }),
+];
+
+/// A quiet network has just become congested.
+fn onset(gateways: u8, takeover: Takeover, seed: u64) -> Story {
+    let mut story =
+        Story::steady(Setup { gateways, takeover, encodes: false, ..Setup::default() }, seed);
+    story.wait(seed % 300);
+    story.forget();
+    story.turn(Congested);
+    story
+}
+
+#[test]
+#[ignore = "a measurement, which takes minutes"]
+fn survey_of_detection() {
+    let setting = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().expect(name));
+    let (samples, first) = (setting("SAMPLES").unwrap_or(2000), setting("FIRST_SEED").unwrap_or(0));
+    for &(name, network, takeover, fail) in FAILURES {
+        let mut gaps = over_seeds(samples, |sample| {
+            let mut story = line(network, takeover, first + sample);
+            let owed = fail(&mut story, first + sample);
+            story.darkest_of(owed).as_millis() as u64
+        });
+        gaps.sort_unstable();
+        let mean = |gaps: &[u64]| gaps.iter().sum::<u64>() / gaps.len() as u64;
+        let (tail, late) = (&gaps[gaps.len() * 19 / 20..], gaps.iter().filter(|&&gap| gap > 2000));
+        println!(
+            "{name} {network:?}: mean {} ms, worst twentieth {} ms, late {}",
+            mean(&gaps),
+            mean(tail),
+            late.count()
+        );
+    }
+    for &(name, begin) in NUISANCES {
+        let takeovers = over_seeds(samples, |sample| {
+            let mut story = begin(first + sample);
+            story.wait(10_000);
+            story.elections()
+        });
+        println!("{name}: needless {}", takeovers.iter().sum::<usize>());
+    }
+}
