@@ -12,12 +12,14 @@ impl Message {
             Self::Recall { .. } | Self::Probe => true,
             Self::Memory { memory, .. } => memory.epoch().is_none_or(|e| roster.could_draw(e)),
             Self::Admit(pass) => pass.terms.generation <= Epoch::LAST_GENERATION,
-            Self::Canvass(canvass) => {
-                roster.could_draw(canvass.accused)
-                    && has_all(&canvass.reach)
-                    && has_all(&canvass.forsaken)
+            Self::PreVote(pre_vote) => {
+                roster.could_draw(pre_vote.suspect)
+                    && has_all(&pre_vote.reach)
+                    && has_all(&pre_vote.unserved)
             }
-            Self::Backing { promised, bound, .. } => roster.could_draw(*promised) && has_all(bound),
+            Self::PreVoteReply { promised, bound, .. } => {
+                roster.could_draw(*promised) && has_all(bound)
+            }
             Self::Echo(report) => report.fits(roster, report.quote.gateway),
             Self::Fence(certificate) => roster.could_draw(certificate.body),
             Self::Renew { lease, serving, present, .. } => {
@@ -44,13 +46,13 @@ impl Message {
             Self::Recall { .. } | Self::Probe => Epoch::NONE,
             Self::Memory { memory, .. } => memory.epoch().unwrap_or_default(),
             Self::Admit(pass) => pass.terms.fence(),
-            Self::Canvass(canvass) => canvass.accused,
+            Self::PreVote(pre_vote) => pre_vote.suspect,
             Self::Echo(report) => report.quote.fence,
             Self::Fence(certificate) => certificate.body,
             Self::Renew { lease, .. } | Self::Cosign { lease, .. } => {
                 lease.quotes.iter().map(|quote| quote.fence).fold(lease.epoch, Epoch::max)
             }
-            Self::Backing { promised: epoch, .. }
+            Self::PreVoteReply { promised: epoch, .. }
             | Self::Claim(epoch)
             | Self::Doubt(epoch)
             | Self::Promise { epoch, .. }

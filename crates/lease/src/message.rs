@@ -5,7 +5,7 @@ use std::time::Duration;
 use baton_model::{BootId, Copies, Epoch, Gateways, Stamp};
 use serde::{Deserialize, Serialize};
 
-use crate::promises::{Release, Remainder};
+use crate::grants::{Release, Remainder};
 use crate::{Certificate, Lease, Pass, Quote, Signature, Token, TokenError};
 
 /// A message between two nodes of a line.
@@ -20,9 +20,9 @@ pub enum Message {
     Admit(Box<Pass>),
 
     /// A candidate asks a copy whether it would be backed.
-    Canvass(Canvass),
-    /// Yes. The voter has `promised` an epoch, and its promises for the `bound` gateways stand.
-    Backing { attempt: Stamp, promised: Epoch, bound: Gateways },
+    PreVote(PreVote),
+    /// Yes. The voter has `promised` an epoch, and its grants for the `bound` gateways stand.
+    PreVoteReply { attempt: Stamp, promised: Epoch, bound: Gateways },
     /// A copy asks a gateway whether it hears.
     Probe,
     /// It does.
@@ -82,15 +82,15 @@ impl Memory {
 
 /// A candidate's case for taking the line.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Canvass {
+pub struct PreVote {
     /// Names this attempt.
     pub attempt: Stamp,
     /// The epoch that it would replace.
-    pub accused: Epoch,
+    pub suspect: Epoch,
     /// The gateways that it hears.
     pub reach: Gateways,
-    /// The gateways that the accused has failed, or offers.
-    pub forsaken: Gateways,
+    /// The gateways that the suspect has failed, or offers.
+    pub unserved: Gateways,
     /// Whether it has tried for so long that a better candidate would have come.
     pub overdue: bool,
     /// Whether its points have long been out of touch, so that it could not get the setpoints.
@@ -113,7 +113,7 @@ pub struct Report {
     pub complaint: Option<Complaint>,
     /// How long it waits for a command before it asks again.
     #[serde(deserialize_with = "baton_model::bounded::span")]
-    pub pace: Duration,
+    pub response_timeout: Duration,
 }
 
 /// The answers that a starting gateway lacks.
@@ -127,7 +127,7 @@ pub struct Awaited {
     pub gateways: Gateways,
 }
 
-/// One of a gateway's complaints. They come one pace apart, however often each is sent.
+/// One of a gateway's complaints. They come one response timeout apart, however often each is sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Complaint {
     /// Names the outage.

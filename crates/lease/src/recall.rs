@@ -9,7 +9,7 @@ use crate::Message;
 use crate::message::Memory;
 use crate::outbox::Outbox;
 
-/// First one lease of silence, in which any promise of the last life runs out, and *then* the
+/// First one lease of silence, in which any grant of the last life runs out, and *then* the
 /// questions. In the other order, a vote of the last life could still complete a certificate after
 /// the others had answered.
 #[derive(Debug)]

@@ -1,14 +1,14 @@
-//! One attempt to take the line: canvass, claim, and then the fence and the first lease at once.
+//! One attempt to take the line: pre-vote, claim, and then the fence and the first lease at once.
 
 use std::time::Duration;
 
 use baton_model::{Copies, CopyId, Epoch, Gateways, LocalTime, NodeId, Now, Stamp, Takeover};
 
+use super::detector::{Detector, Suspicion};
 use super::term::Term;
-use super::watch::{Grievance, Watch};
-use crate::message::Canvass;
+use crate::grants::Release;
+use crate::message::PreVote;
 use crate::outbox::Outbox;
-use crate::promises::Release;
 use crate::{Cause, Certificate, Event, Message, Signature};
 
 #[derive(Debug)]
@@ -17,13 +17,13 @@ pub(super) struct Campaign {
     /// Names this attempt.
     attempt: Stamp,
     began: LocalTime,
-    grievance: Grievance,
+    suspicion: Suspicion,
     /// The gateways that we heard at our last step.
     reach: Gateways,
-    accused_still_drives: bool,
+    suspect_still_drives: bool,
     /// Whether our points have long been out of touch with a majority.
     pub is_out_of_touch: bool,
-    /// The gateways for which each backer said that it has a promise standing.
+    /// The gateways for which each backer said that it has a grant standing.
     bound: Vec<Option<Gateways>>,
     phase: Phase,
     phase_began: LocalTime,
@@ -32,7 +32,7 @@ pub(super) struct Campaign {
 
 #[derive(Debug)]
 enum Phase {
-    Canvassing { backers: Copies, newest: Epoch },
+    PreVoting { backers: Copies, newest: Epoch },
     Claiming(Certificate<Epoch>),
     Elected { claim: Certificate<Epoch>, fencing_since: Option<LocalTime>, term: Box<Term> },
 }
@@ -49,19 +49,19 @@ impl Campaign {
     pub fn new(
         now: LocalTime,
         me: CopyId,
-        grievance: Grievance,
+        suspicion: Suspicion,
         newest: Epoch,
         out: &Outbox,
     ) -> Self {
-        let phase = Phase::Canvassing { backers: Copies::default(), newest };
+        let phase = Phase::PreVoting { backers: Copies::default(), newest };
         let bound = vec![None; out.roster.copies.into()];
         Self {
             me,
             attempt: out.stamp(now),
             began: now,
-            grievance,
+            suspicion,
             reach: Gateways::default(),
-            accused_still_drives: false,
+            suspect_still_drives: false,
             is_out_of_touch: false,
             bound,
             phase,
@@ -73,7 +73,7 @@ impl Campaign {
     /// The epoch that we have claimed. Until there is one, we can withdraw without a trace.
     pub fn epoch(&self) -> Option<Epoch> {
         match &self.phase {
-            Phase::Canvassing { .. } => None,
+            Phase::PreVoting { .. } => None,
             Phase::Claiming(claim) | Phase::Elected { claim, .. } => Some(claim.body),
         }
     }
@@ -85,18 +85,18 @@ impl Campaign {
         }
     }
 
-    pub fn update(&mut self, grievance: Grievance) {
-        self.grievance = grievance;
+    pub fn update(&mut self, suspicion: Suspicion) {
+        self.suspicion = suspicion;
     }
 
-    pub fn handle_backing(
+    pub fn handle_pre_vote_reply(
         &mut self,
         from: CopyId,
         answers: Stamp,
         promised: Epoch,
         bound: Gateways,
     ) {
-        if let Phase::Canvassing { backers, newest } = &mut self.phase
+        if let Phase::PreVoting { backers, newest } = &mut self.phase
             && self.attempt == answers
         {
             backers.insert(from);
@@ -118,12 +118,12 @@ impl Campaign {
         mut self,
         clocks @ Now { local: now, .. }: Now,
         needed_for: Duration,
-        watch: &Watch,
+        detector: &Detector,
         rng: &mut fastrand::Rng,
         out: &mut Outbox,
     ) -> Progress {
-        self.ask_afresh_if_we_offer_less(now, watch, out);
-        if let Some(next) = self.next_phase(now, watch, out) {
+        self.ask_afresh_if_we_offer_less(now, detector, out);
+        if let Some(next) = self.next_phase(now, detector, out) {
             (self.phase, self.phase_began, self.next_retry) = (next, now, now);
         }
         match self.phase {
@@ -132,44 +132,45 @@ impl Campaign {
                 out.wake_at(now);
                 return Progress::Won(term);
             }
-            _ if self.is_hopeless(now, watch, out) => return Progress::Abandoned,
+            _ if self.is_hopeless(now, detector, out) => return Progress::Abandoned,
             _ => {}
         }
-        // The accused may have lost most gateways and kept some, and been renewed for their sake.
-        self.accused_still_drives |= !watch.served(now, |_| true).is_empty();
-        let (may_fence, release) = (self.may_fence(clocks, watch, out), self.release(watch, out));
+        // The suspect may have lost most gateways and kept some, and been renewed for their sake.
+        self.suspect_still_drives |= !detector.served(now, |_| true).is_empty();
+        let (may_fence, release) =
+            (self.may_fence(clocks, detector, out), self.release(detector, out));
         if let Phase::Elected { claim, fencing_since, term } = &mut self.phase {
             if may_fence {
                 fencing_since.get_or_insert(now);
                 term.fence_with(claim);
             }
             term.release = release;
-            term.step(clocks, watch, rng, out);
+            term.step(clocks, detector, rng, out);
         }
-        self.ask_if_due(now, needed_for, watch, out);
+        self.ask_if_due(now, needed_for, detector, out);
         Progress::Running(self)
     }
 
-    /// We were backed for reaching more gateways than the accused serves. If we have since lost all
+    /// We were backed for reaching more gateways than the suspect serves. If we have since lost all
     /// that it does serve, we would only trade one dark gateway for another, after waiting out a lease.
-    fn ask_afresh_if_we_offer_less(&mut self, now: LocalTime, watch: &Watch, out: &Outbox) {
-        let (reach, forsaken) = (watch.reach(now), self.grievance.forsaken);
+    fn ask_afresh_if_we_offer_less(&mut self, now: LocalTime, detector: &Detector, out: &Outbox) {
+        let (reach, unserved) = (detector.reach(now), self.suspicion.unserved);
         let before = std::mem::replace(&mut self.reach, reach);
-        if let Phase::Canvassing { backers, .. } = &mut self.phase
+        if let Phase::PreVoting { backers, .. } = &mut self.phase
             && !before.without(reach).is_empty()
-            && reach.without(forsaken).is_empty()
+            && reach.without(unserved).is_empty()
         {
             (*backers, self.attempt, self.next_retry) = (Copies::default(), out.stamp(now), now);
         }
     }
 
-    fn is_hopeless(&self, now: LocalTime, watch: &Watch, out: &Outbox) -> bool {
+    fn is_hopeless(&self, now: LocalTime, detector: &Detector, out: &Outbox) -> bool {
         let Phase::Elected { fencing_since, claim, .. } = &self.phase else {
             return now - self.phase_began >= out.timing.cycle * 8;
         };
-        let no_gateway_hears = watch.newest_fence() < claim.body
+        let no_gateway_hears = detector.newest_fence() < claim.body
             && fencing_since.is_some_and(|since| now - since >= out.timing.cycle * 6);
-        // Only this phase may have to wait for promises to run out.
+        // Only this phase may have to wait for grants to run out.
         no_gateway_hears || now - self.phase_began >= out.timing.lease * 2
     }
 
@@ -177,40 +178,40 @@ impl Campaign {
         &mut self,
         now: LocalTime,
         needed_for: Duration,
-        watch: &Watch,
+        detector: &Detector,
         out: &mut Outbox,
     ) {
         let overdue = needed_for >= out.timing.cycle * 8;
-        // By now every copy is canvassing. If the network is the trouble, they must not add to it.
+        // By now every copy is asking for pre-votes. If the network is the trouble, they must not add to it.
         let retry = match self.phase {
-            _ if !overdue => watch.retry(now),
-            Phase::Canvassing { .. } => {
+            _ if !overdue => detector.retry(now),
+            Phase::PreVoting { .. } => {
                 (needed_for / 16).min(out.timing.cycle * 4).max(out.timing.retry)
             }
             _ => out.timing.retry,
         };
         if out.fires(now, &mut self.next_retry, retry) {
-            self.ask(now, overdue, watch, out);
+            self.ask(now, overdue, detector, out);
         }
     }
 
-    fn next_phase(&self, now: LocalTime, watch: &Watch, out: &mut Outbox) -> Option<Phase> {
+    fn next_phase(&self, now: LocalTime, detector: &Detector, out: &mut Outbox) -> Option<Phase> {
         match &self.phase {
-            Phase::Canvassing { backers, newest } => {
-                let reach = watch.reach(now);
-                let unanswered = reach.without(watch.listening(self.began));
+            Phase::PreVoting { backers, newest } => {
+                let reach = detector.reach(now);
+                let unanswered = reach.without(detector.listening(self.began));
                 // Gateways that we hear but that do not hear us are no use. We give a copy that
                 // reaches them all the time to come forward, and then ask only to do better.
                 let is_enough = now - self.phase_began >= out.timing.cycle * 5
                     && reach.len() - unanswered.len()
-                        > reach.without(self.grievance.forsaken).len();
+                        > reach.without(self.suspicion.unserved).len();
                 let is_heard = !reach.is_empty() && (unanswered.is_empty() || is_enough);
-                let epoch = watch.newest_fence().max(*newest).next_for(self.me);
-                (self.grievance.is_proven && is_heard && backers.len() >= out.roster.majority())
+                let epoch = detector.newest_fence().max(*newest).next_for(self.me);
+                (self.suspicion.is_proven && is_heard && backers.len() >= out.roster.majority())
                     .then(|| Phase::Claiming(Certificate::unsigned(epoch)))
             }
             Phase::Claiming(claim) if claim.signature_count() >= out.roster.majority() => {
-                out.tell(Event::Elected(claim.body, self.grievance.cause));
+                out.tell(Event::Elected(claim.body, self.suspicion.cause));
                 let term = Box::new(Term::of_majority(now, self.began, claim.body, out));
                 Some(Phase::Elected { claim: claim.clone(), fencing_since: None, term })
             }
@@ -220,13 +221,13 @@ impl Campaign {
 
     /// A line set to wait does so for a holder that has failed. One that is alive and driving would
     /// only be made to stop by the wait, and where no window is open there is nobody to wait for.
-    fn release(&self, watch: &Watch, out: &Outbox) -> Release {
-        let Grievance { accused, cause, .. } = self.grievance;
+    fn release(&self, detector: &Detector, out: &Outbox) -> Release {
+        let Suspicion { suspect, cause, .. } = self.suspicion;
         let has_failed = cause == Cause::HolderFailed
-            && accused.owner() != self.me
-            && !self.accused_still_drives;
+            && suspect.owner() != self.me
+            && !self.suspect_still_drives;
         if out.takeover == Takeover::Wait && has_failed {
-            Release::FenceAfter(watch.newest_obeyed())
+            Release::FenceAfter(detector.newest_obeyed())
         } else {
             Release::Fence
         }
@@ -234,40 +235,40 @@ impl Campaign {
 
     /// A fence stops the old holder, so while that one still drives we fence only if our own lease
     /// will follow at once.
-    fn may_fence(&self, now: Now, watch: &Watch, out: &Outbox) -> bool {
+    fn may_fence(&self, now: Now, detector: &Detector, out: &Outbox) -> bool {
         let Phase::Elected { term, .. } = &self.phase else { return false };
-        let deaf = watch.reach(now.local).without(watch.listening(self.began));
-        let fenceable = watch.reach(now.local).without(deaf);
+        let deaf = detector.reach(now.local).without(detector.listening(self.began));
+        let fenceable = detector.reach(now.local).without(deaf);
         let is_freed = |bound: &Gateways| bound.without(fenceable).is_empty();
-        let (majority, soon) = (out.roster.majority(), now.patient + watch.lead(now.local));
+        let (majority, soon) = (out.roster.majority(), now.patient + detector.lead(now.local));
         let would_release = self.bound.iter().flatten().copied().filter(is_freed).count()
             >= majority
             || term
                 .requests()
                 .any(|request| request.bound(soon).filter(is_freed).count() >= majority);
-        would_release && self.release(watch, out) == Release::Fence
-            || watch.served(now.local, |_| true).is_empty()
+        would_release && self.release(detector, out) == Release::Fence
+            || detector.served(now.local, |_| true).is_empty()
     }
 
-    fn ask(&self, now: LocalTime, overdue: bool, watch: &Watch, out: &mut Outbox) {
+    fn ask(&self, now: LocalTime, overdue: bool, detector: &Detector, out: &mut Outbox) {
         let copies = out.roster.copy_ids();
         match &self.phase {
-            &Phase::Canvassing { backers, .. } => {
+            &Phase::PreVoting { backers, .. } => {
                 let attempt = self.attempt;
-                let Grievance { accused, forsaken, .. } = self.grievance;
-                let reach = watch.reach(now);
-                let canvass = Canvass {
+                let Suspicion { suspect, unserved, .. } = self.suspicion;
+                let reach = detector.reach(now);
+                let pre_vote = PreVote {
                     attempt,
-                    accused,
+                    suspect,
                     reach,
-                    forsaken,
+                    unserved,
                     overdue,
                     out_of_touch: self.is_out_of_touch,
                 };
                 for copy in copies.filter(|&copy| !backers.contains(copy)) {
-                    out.send(copy, Message::Canvass(canvass));
+                    out.send(copy, Message::PreVote(pre_vote));
                 }
-                for gateway in reach.without(watch.listening(self.began)).iter() {
+                for gateway in reach.without(detector.listening(self.began)).iter() {
                     out.send(gateway, Message::Probe);
                 }
             }

@@ -58,11 +58,11 @@ impl Elector {
     /// Whether stopping now would cost the line nothing that waiting could save. A holder's
     /// successor may need its vote, so that is only once the successor drives.
     pub fn may_stop(&self, now: Now) -> bool {
-        let is_moving = self.newest_epoch() > self.watch.newest_obeyed();
+        let is_moving = self.newest_epoch() > self.detector.newest_obeyed();
         let has_heir = self.term.is_some() && self.present(now.local).len() > 1;
         !(has_heir
             || self.campaign.is_some()
-            || is_moving && !self.watch.reach(now.local).is_empty())
+            || is_moving && !self.detector.reach(now.local).is_empty())
     }
 
     /// Invites the successor until the line has moved, or until it is clear that it will not.
@@ -75,7 +75,8 @@ impl Elector {
                 .get_or_insert(Handover { is_offer, ..Handover::new(now, term.epoch, None) });
         }
         let stands = |handover: &Handover| {
-            self.watch.newest_fence() <= handover.epoch && now - handover.ordered_at < timing.lease
+            self.detector.newest_fence() <= handover.epoch
+                && now - handover.ordered_at < timing.lease
         };
         let Some(mut handover) = self.handover.take().filter(stands) else { return };
         if self.out.fires(now, &mut handover.next_invite, timing.retry)

@@ -2,6 +2,7 @@
 
 mod campaign;
 mod ceiling;
+mod detector;
 mod handover;
 mod quoting;
 mod reminders;
@@ -12,7 +13,6 @@ mod succession;
 mod survival;
 mod term;
 mod voter;
-mod watch;
 
 use baton_model::{
     BootId, CopyId, Epoch, GatewayId, Horizon, Line, LocalTime, NodeId, Now, Restart,
@@ -20,6 +20,7 @@ use baton_model::{
 
 use self::campaign::Campaign;
 use self::ceiling::Ceiling;
+use self::detector::Detector;
 use self::handover::Handover;
 pub use self::handover::HandoverError;
 use self::reminders::Reminders;
@@ -28,7 +29,6 @@ pub use self::succession::Cause;
 use self::survival::Survival;
 use self::term::Term;
 use self::voter::{Renewal, Voter};
-use self::watch::Watch;
 use crate::message::Memory;
 use crate::outbox::Outbox;
 use crate::recall::Recall;
@@ -58,13 +58,13 @@ pub struct Elector {
     is_caught_up: bool,
     ceiling: Ceiling,
     reminders: Reminders,
-    watch: Watch,
+    detector: Detector,
 
     /// A majority's lease, and when its first certificate came.
     term: Option<Term>,
     leased_at: LocalTime,
     campaign: Option<Campaign>,
-    aggrieved_since: Option<LocalTime>,
+    suspecting_since: Option<LocalTime>,
     proven_since: Option<LocalTime>,
     /// The newest epoch with which a voter has refused us.
     outranked_by: Epoch,
@@ -103,11 +103,11 @@ impl Elector {
             is_caught_up: false,
             ceiling,
             reminders: Reminders::default(),
-            watch: Watch::new(line, me),
+            detector: Detector::new(line, me),
             term: None,
             leased_at: now.local,
             campaign: None,
-            aggrieved_since: None,
+            suspecting_since: None,
             proven_since: None,
             outranked_by: Epoch::NONE,
             handover: None,
@@ -139,12 +139,12 @@ impl Elector {
                 let survival = self.survival.as_mut().map(|survival| &mut survival.term);
                 let mut terms = self.term.iter_mut().chain(elected).chain(survival);
                 if let Some(term) = terms.find(|term| term.epoch == epoch) {
-                    term.handle_vote(now, from, asked, signature, &remainders, &self.watch);
+                    term.handle_vote(now, from, asked, signature, &remainders, &self.detector);
                 }
             }
             (NodeId::Gateway(gateway), Message::Echo(report)) => {
                 self.handle_report(now, gateway, report);
-                self.watch.hear_echo(now.local, gateway);
+                self.detector.hear_echo(now.local, gateway);
             }
             (NodeId::Gateway(gateway), Message::Memory { asker, memory: Memory::Live(fence) })
                 if asker == self.out.boot =>
@@ -164,23 +164,25 @@ impl Elector {
         self.out.wake_at(now.local);
         if report.fits(self.out.roster, from)
             && self.horizon.admits(now.local, report.quote.fence)
-            && self.watch.hear(now, report)
+            && self.detector.hear(now, report)
         {
             let survival = self.survival.as_mut().map(|survival| &mut survival.term);
             for term in self.term.iter_mut().chain(survival) {
-                term.handle_report(now.local, &report, &self.watch);
+                term.handle_report(now.local, &report, &self.detector);
             }
         }
     }
 
     /// Whether this is the life of the gateway that we take for its present one.
     pub fn knows_life(&self, gateway: GatewayId, boot: BootId) -> bool {
-        self.watch.last_heard(gateway).is_some_and(|heard| heard.report.quote.stamp.boot() == boot)
+        self.detector
+            .last_heard(gateway)
+            .is_some_and(|heard| heard.report.quote.stamp.boot() == boot)
     }
 
     /// Whether the gateways find that the network loses and delays next to nothing.
     pub fn network_is_quiet(&self, now: LocalTime) -> bool {
-        self.watch.is_quiet(now)
+        self.detector.is_quiet(now)
     }
 
     /// The ceiling of a [`Effect::Save`] is on disk.
@@ -231,7 +233,7 @@ impl Elector {
 
     /// Every command needs this. We can stall after getting it, so the gateway checks too.
     pub fn permit(&self, now: LocalTime, gateway: GatewayId) -> Option<&Certificate<Lease>> {
-        let quote = &self.watch.last_heard(gateway)?.report.quote;
+        let quote = &self.detector.last_heard(gateway)?.report.quote;
         let epoch = self.leased_epoch(now)?;
         self.terms().find(|term| term.epoch == epoch)?.permit(now, quote, &self.out)
     }
@@ -245,31 +247,34 @@ impl Elector {
             now.local - self.points_in_touch_at < self.out.timing.cycle * IN_TOUCH_CYCLES;
         // A candidate without setpoints can only hold the outputs, so the rest of us try first.
         let has_tried = |since| now.local - since >= self.out.timing.cycle * 4;
-        let may_do_better = is_in_touch && !self.aggrieved_since.is_some_and(has_tried);
+        let may_do_better = is_in_touch && !self.suspecting_since.is_some_and(has_tried);
         let (ceiling, out) = (&mut self.ceiling, &mut self.out);
         match (&mut self.voter, &mut self.campaign, message) {
             (_, _, Message::Memory { asker, memory }) if asker == out.boot => {
                 self.recall.iter_mut().for_each(|recall| recall.hear(now, from.into(), memory));
             }
-            (_, _, Message::Canvass(canvass)) if canvass.out_of_touch && may_do_better => {}
-            (Some(voter), _, Message::Canvass(canvass)) => {
-                voter.handle_canvass(now, from, canvass, &self.watch, out);
+            (_, _, Message::PreVote(pre_vote)) if pre_vote.out_of_touch && may_do_better => {}
+            (Some(voter), _, Message::PreVote(pre_vote)) => {
+                voter.handle_pre_vote(now, from, pre_vote, &self.detector, out);
             }
             (Some(voter), _, Message::Claim(epoch)) if epoch.owner() == from => {
                 voter.handle_claim(now, epoch, ceiling, out);
             }
-            // A straggler. No gateway would obey it, and no fence could release our promise.
+            // A straggler. No gateway would obey it, and no fence could release our grant.
             (_, _, Message::Renew { lease, .. })
-                if lease.quotes.iter().all(|quote| self.watch.has_outlived(now.local, quote)) => {}
+                if lease
+                    .quotes
+                    .iter()
+                    .all(|quote| self.detector.has_outlived(now.local, quote)) => {}
             (Some(voter), _, Message::Renew { lease, release, serving, present })
                 if lease.epoch.owner() == from =>
             {
                 let renewal =
                     Renewal { epoch: lease.epoch, at: now.local, serving, present, release };
-                voter.handle_renew(now, &lease, renewal, &self.watch, ceiling, out);
+                voter.handle_renew(now, &lease, renewal, &self.detector, ceiling, out);
             }
-            (_, Some(campaign), Message::Backing { attempt, promised, bound }) => {
-                campaign.handle_backing(from, attempt, promised, bound);
+            (_, Some(campaign), Message::PreVoteReply { attempt, promised, bound }) => {
+                campaign.handle_pre_vote_reply(from, attempt, promised, bound);
             }
             (_, Some(campaign), Message::Promise { epoch, signature }) => {
                 campaign.handle_promise(from.into(), epoch, signature);
@@ -283,7 +288,11 @@ impl Elector {
     }
 
     fn newest_epoch(&self) -> Epoch {
-        self.voter.as_ref().map(Voter::promised).unwrap_or_default().max(self.watch.newest_fence())
+        self.voter
+            .as_ref()
+            .map(Voter::promised)
+            .unwrap_or_default()
+            .max(self.detector.newest_fence())
     }
 
     /// The terms in which we may have a lease.

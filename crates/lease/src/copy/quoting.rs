@@ -6,7 +6,7 @@
 
 use baton_model::{Gateways, LocalTime};
 
-use super::watch::Watch;
+use super::detector::Detector;
 use crate::outbox::Outbox;
 use crate::{Lease, Message, Quote};
 
@@ -20,15 +20,15 @@ const SILENT_CYCLES: u32 = 2;
 
 #[derive(Debug)]
 pub(super) struct Quoting {
-    /// When the canvass, and with it the probing of gateways, began.
-    canvassed: LocalTime,
+    /// When the pre-vote, and with it the probing of gateways, began.
+    pre_voted: LocalTime,
     elected: LocalTime,
     next_probe: LocalTime,
 }
 
 impl Quoting {
-    pub fn new(now: LocalTime, canvassed: LocalTime, out: &Outbox) -> Self {
-        Self { canvassed, elected: now, next_probe: now + out.timing.retry }
+    pub fn new(now: LocalTime, pre_voted: LocalTime, out: &Outbox) -> Self {
+        Self { pre_voted, elected: now, next_probe: now + out.timing.retry }
     }
 
     /// What to quote after the lease that was `asked` for last. It is `None` if we are starting and
@@ -38,12 +38,12 @@ impl Quoting {
         now: LocalTime,
         is_starting: bool,
         asked: Option<&Lease>,
-        watch: &Watch,
+        detector: &Detector,
         out: &mut Outbox,
     ) -> Option<Vec<Quote>> {
-        let (reach, cycle) = (watch.reach(now), out.timing.cycle);
+        let (reach, cycle) = (detector.reach(now), out.timing.cycle);
         let listening = |span| {
-            watch.listening(if now - self.elected < span { self.canvassed } else { now - span })
+            detector.listening(if now - self.elected < span { self.pre_voted } else { now - span })
         };
         let doubted = reach.without(listening(cycle.mul_f64(DOUBTED_CYCLES)));
         let likely = listening(cycle * DEAF_CYCLES);
@@ -52,13 +52,13 @@ impl Quoting {
             return None;
         }
         let quote = |fresh: Quote| {
-            let heard = watch.last_heard(fresh.gateway).filter(|heard| heard.report.ready)?;
-            // With the stamp that we last quoted we can still try it, and prolong no promise.
+            let heard = detector.last_heard(fresh.gateway).filter(|heard| heard.report.ready)?;
+            // With the stamp that we last quoted we can still try it, and prolong no grant.
             let standing = asked.and_then(|lease| lease.quote_of_life(&fresh)).copied();
             let may_live = standing.is_some() || now - heard.at < cycle * SILENT_CYCLES;
             if may_live && likely.contains(fresh.gateway) { Some(fresh) } else { standing }
         };
-        Some(watch.quotes(now).into_iter().filter_map(quote).collect())
+        Some(detector.quotes(now).into_iter().filter_map(quote).collect())
     }
 
     /// A gateway that does not obey us gives no other sign of whether it hears.

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use baton_model::{Gateways, LocalTime, NodeId, Now, PatientTime};
 
-use super::watch::Watch;
-use crate::promises::{Promises, Release, Remainder};
+use super::detector::Detector;
+use crate::grants::{Grants, Release, Remainder};
 use crate::{Certificate, Lease, Signature};
 
 #[derive(Debug)]
@@ -13,9 +13,9 @@ pub(super) struct Request {
     pub certificate: Certificate<Lease>,
     pub at: LocalTime,
     pub number: u64,
-    /// For each vote, what its voter had promised to older epochs. The vote counts once none of that
-    /// stands. It says nothing of another request: the voter may restart, and promise anew, between.
-    inherited: Vec<Promises>,
+    /// For each vote, what its voter had granted to older epochs. The vote counts once none of that
+    /// stands. It says nothing of another request: the voter may restart, and grant anew, between.
+    inherited: Vec<Grants>,
 }
 
 impl Request {
@@ -29,13 +29,14 @@ impl Request {
         from: NodeId,
         signature: Signature,
         remainders: &[Remainder],
-        watch: &Watch,
+        detector: &Detector,
     ) {
         if !self.certificate.has(from) {
             self.certificate.add(from, signature);
-            let until =
-                |one: &Remainder| watch.closes_by(now, one.gateway, one.stamp).min(now + one.left);
-            self.inherited.push(Promises::inherited(remainders, until));
+            let until = |one: &Remainder| {
+                detector.closes_by(now, one.gateway, one.stamp).min(now + one.left)
+            };
+            self.inherited.push(Grants::inherited(remainders, until));
         }
     }
 
@@ -45,14 +46,14 @@ impl Request {
         now: Now,
         votes: usize,
         release: Release,
-        watch: &Watch,
+        detector: &Detector,
     ) -> Option<Duration> {
         if self.inherited.len() < votes {
             return None;
         }
-        let quotes = watch.quotes(now.local);
-        let wait = |promises: &Promises| {
-            let standing = promises.standing(now.patient, &quotes, release);
+        let quotes = detector.quotes(now.local);
+        let wait = |grants: &Grants| {
+            let standing = grants.standing(now.patient, &quotes, release);
             standing.map(|remainder| remainder.left).max().unwrap_or_default()
         };
         let mut waits: Vec<_> = self.inherited.iter().map(wait).collect();
@@ -62,6 +63,6 @@ impl Request {
 
     /// For each vote, the gateways that would still hold it back at that time, but for a fence.
     pub fn bound(&self, at: PatientTime) -> impl Iterator<Item = Gateways> {
-        self.inherited.iter().map(move |promises| promises.bound(at))
+        self.inherited.iter().map(move |grants| grants.bound(at))
     }
 }

@@ -56,7 +56,7 @@ impl Elector {
         // After a blackout the missing copies are likely to be starting too. But a line that has a
         // live voter, and stands still for want of us, has only 2 s.
         let has_stopped = recall.answers().any(|memory| matches!(memory, Memory::Live(_)))
-            && self.watch.grievance(now.local).is_some();
+            && self.detector.suspicion(now.local).is_some();
         let wait = if has_stopped { self.out.timing.cycle / 2 } else { self.out.timing.lease / 3 };
         let may_settle = self.voter.is_none()
             && self.restart == Restart::Provisional

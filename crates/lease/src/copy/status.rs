@@ -33,7 +33,7 @@ pub struct Status {
 /// Whether a copy can vote, or what it waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Readiness {
-    /// It keeps silent for this much longer, in case its last life made a promise.
+    /// It keeps silent for this much longer, in case its last life made a grant.
     Silent(Duration),
     /// It waits for its points to catch up.
     CatchingUp,
@@ -64,13 +64,13 @@ impl Elector {
     pub fn status(&self, now: Now) -> Status {
         let held = self.held_epoch(now);
         let view = |gateway| {
-            let heard = self.watch.last_heard(gateway)?;
+            let heard = self.detector.last_heard(gateway)?;
             Some(GatewayView { report: heard.report, age: now.local - heard.at })
         };
         let leased_until = self.terms().filter_map(|term| term.leased_until(&self.out)).max();
         Status {
             readiness: self.readiness(now),
-            epoch: held.unwrap_or(self.watch.newest_fence()),
+            epoch: held.unwrap_or(self.detector.newest_fence()),
             holder: held.map(Epoch::owner),
             token_used: self.token_used,
             token_refusal: self.token_refusal,
@@ -82,9 +82,9 @@ impl Elector {
 
     /// The newest epoch that we have cause to think is driving.
     pub(super) fn held_epoch(&self, now: Now) -> Option<Epoch> {
-        let open = self.watch.audible(now.local).filter(|heard| heard.report.idle.is_some());
+        let open = self.detector.audible(now.local).filter(|heard| heard.report.idle.is_some());
         let renewed = match &self.voter {
-            Some(voter) if self.watch.reach(now.local).is_empty() => {
+            Some(voter) if self.detector.reach(now.local).is_empty() => {
                 voter.last_renewal(now.local, &self.out).filter(|last| !last.serving.is_empty())
             }
             _ => None,

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Elector;
 use super::campaign::{Campaign, Progress};
-use super::watch::Grievance;
+use super::detector::Suspicion;
 use crate::{Closure, Event};
 
 /// Why a copy took the line.
@@ -33,14 +33,14 @@ impl Elector {
     pub(super) fn step_term(&mut self, clocks @ Now { local: now, .. }: Now) {
         let Some(term) = &mut self.term else { return };
         let epoch = term.epoch;
-        let is_replaced = self.watch.newest_obeyed() > epoch;
-        let was_never_obeyed =
-            self.watch.newest_obeyed() < epoch && now - self.leased_at >= self.out.timing.lease * 2;
+        let is_replaced = self.detector.newest_obeyed() > epoch;
+        let was_never_obeyed = self.detector.newest_obeyed() < epoch
+            && now - self.leased_at >= self.out.timing.lease * 2;
         if is_replaced || was_never_obeyed || !term.is_leased(now, &self.out) {
-            let is_fenced = self.watch.newest_fence() > epoch;
+            let is_fenced = self.detector.newest_fence() > epoch;
             self.end_term(if is_fenced { Closure::Fenced } else { Closure::Expired });
         } else {
-            term.step(clocks, &self.watch, &mut self.rng, &mut self.out);
+            term.step(clocks, &self.detector, &mut self.rng, &mut self.out);
         }
     }
 
@@ -52,87 +52,92 @@ impl Elector {
 
     pub(super) fn step_campaign(&mut self, clocks @ Now { local: now, .. }: Now) {
         let Some(voter) = &self.voter else { return };
-        let newest = voter.promised().max(self.watch.newest_fence()).max(self.outranked_by);
-        let is_taken = voter.shelters_claimant(now, self.me, &self.watch, &self.out);
-        let grievance = self.grievance(now, newest).filter(|_| !is_taken && !self.is_leaving);
-        self.aggrieved_since = grievance.and(self.aggrieved_since.or(Some(now)));
-        let since = self.aggrieved_since.unwrap_or(now);
-        let grievance = self.in_turn(now, grievance);
+        let newest = voter.promised().max(self.detector.newest_fence()).max(self.outranked_by);
+        let is_taken = voter.knows_takeover_under_way(now, self.me, &self.detector, &self.out);
+        let suspicion = self.suspicion(now, newest).filter(|_| !is_taken && !self.is_leaving);
+        self.suspecting_since = suspicion.and(self.suspecting_since.or(Some(now)));
+        let since = self.suspecting_since.unwrap_or(now);
+        let suspicion = self.in_turn(now, suspicion);
 
-        let campaign = match (self.campaign.take(), grievance) {
+        let campaign = match (self.campaign.take(), suspicion) {
             (Some(campaign), _) if campaign.epoch().is_some() => {
                 Some(campaign).filter(|campaign| campaign.epoch() >= Some(newest))
             }
-            (Some(mut campaign), Some(grievance)) => {
-                campaign.update(grievance);
+            (Some(mut campaign), Some(suspicion)) => {
+                campaign.update(suspicion);
                 Some(campaign)
             }
-            (None, Some(grievance)) => {
-                let turn = since + self.wait_for_turn(now, grievance);
+            (None, Some(suspicion)) => {
+                let turn = since + self.wait_for_turn(now, suspicion);
                 if now < turn {
                     return self.out.wake_at(turn);
                 }
-                Some(Campaign::new(now, self.me, grievance, newest, &self.out))
+                Some(Campaign::new(now, self.me, suspicion, newest, &self.out))
             }
             (_, None) => None,
         };
         let Some(mut campaign) = campaign else { return };
         campaign.is_out_of_touch = self.is_out_of_touch(now);
 
-        match campaign.step(clocks, now - since, &self.watch, &mut self.rng, &mut self.out) {
+        match campaign.step(clocks, now - since, &self.detector, &mut self.rng, &mut self.out) {
             Progress::Running(campaign) => self.campaign = Some(campaign),
             Progress::Abandoned => self.out.wake_at(now),
             Progress::Won(term) => {
                 self.end_term(Closure::Fenced);
                 self.out.tell(Event::Leased(term.epoch));
                 (self.term, self.leased_at) = (Some(*term), now);
-                (self.aggrieved_since, self.proven_since) = (None, None);
+                (self.suspecting_since, self.proven_since) = (None, None);
             }
         }
     }
 
     /// A copy acts on proof only after those ahead of it have had their chance.
-    fn in_turn(&mut self, now: LocalTime, grievance: Option<Grievance>) -> Option<Grievance> {
-        let proof = grievance.filter(|grievance| grievance.is_proven);
+    fn in_turn(&mut self, now: LocalTime, suspicion: Option<Suspicion>) -> Option<Suspicion> {
+        let proof = suspicion.filter(|suspicion| suspicion.is_proven);
         self.proven_since = proof.and(self.proven_since.or(Some(now)));
-        let Some((proof, since)) = proof.zip(self.proven_since) else { return grievance };
+        let Some((proof, since)) = proof.zip(self.proven_since) else { return suspicion };
         let turn = since + self.wait_for_turn(now, proof);
         if now < turn {
             self.out.wake_at(turn);
         }
-        Some(Grievance { is_proven: now >= turn, ..proof })
+        Some(Suspicion { is_proven: now >= turn, ..proof })
     }
 
-    fn grievance(&self, now: LocalTime, newest: Epoch) -> Option<Grievance> {
-        let for_all = |accused, cause| Grievance::proven(accused, self.watch.reach(now), cause);
+    fn suspicion(&self, now: LocalTime, newest: Epoch) -> Option<Suspicion> {
+        let for_all = |suspect, cause| Suspicion::proven(suspect, self.detector.reach(now), cause);
         if let Some(term) = &self.term {
             return (newest > term.epoch).then(|| for_all(term.epoch, Cause::Outranked));
         }
         let is_open = |&(epoch, at): &(Epoch, LocalTime)| {
-            epoch >= self.watch.newest_obeyed() && now - at < self.out.timing.cycle * 3
+            epoch >= self.detector.newest_obeyed() && now - at < self.out.timing.cycle * 3
         };
         let invitation = self.invitation.filter(is_open);
-        invitation.map(|(epoch, _)| for_all(epoch, Cause::Handover)).or(self.watch.grievance(now))
+        invitation
+            .map(|(epoch, _)| for_all(epoch, Cause::Handover))
+            .or(self.detector.suspicion(now))
     }
 
     /// Candidates come forward one by one, beginning after the holder and passing over the absent.
-    fn wait_for_turn(&self, now: LocalTime, grievance: Grievance) -> Duration {
-        let Grievance { accused, cause, .. } = grievance;
+    fn wait_for_turn(&self, now: LocalTime, suspicion: Suspicion) -> Duration {
+        let Suspicion { suspect, cause, .. } = suspicion;
         if cause == Cause::Handover {
             return Duration::ZERO;
         }
         // A rival may be behind the later epoch after all, and its claim still on its way to us.
         if cause == Cause::Outranked {
-            return self.watch.pace(now) * 2;
+            return self.detector.response_timeout(now) * 2;
         }
         // A survivor goes first, because only it knows what was written to it.
-        let holder_is_next = accused == Epoch::NONE || accused.is_token();
+        let holder_is_next = suspect == Epoch::NONE || suspect.is_token();
         let present = self.present(now);
-        let ahead = (self.ring_from(accused.owner()).skip(usize::from(!holder_is_next)))
+        let ahead = (self.ring_from(suspect.owner()).skip(usize::from(!holder_is_next)))
             .take_while(|&copy| copy != self.me)
             .filter(|&copy| present.len() < self.out.roster.majority() || present.contains(copy));
-        let turn =
-            if accused.is_token() { self.out.timing.renew } else { self.watch.pace(now) * 2 };
+        let turn = if suspect.is_token() {
+            self.out.timing.renew
+        } else {
+            self.detector.response_timeout(now) * 2
+        };
         turn * ahead.count() as u32
     }
 

@@ -21,7 +21,7 @@ pub(super) struct Survival {
 impl Elector {
     /// What the arbiter needs in order to name this copy the survivor.
     pub fn petition(&self, now: Now) -> Petition {
-        let quotes = self.watch.audible(now.local).map(|heard| heard.report.quote);
+        let quotes = self.detector.audible(now.local).map(|heard| heard.report.quote);
         Petition {
             line: self.out.line_name.clone(),
             survivor: self.me,
@@ -42,7 +42,7 @@ impl Elector {
             return Err(TokenError::WrongSurvivor);
         }
         self.check_token(now.local, &terms)?;
-        if !self.watch.served(now.local, |epoch| !epoch.is_token()).is_empty() {
+        if !self.detector.served(now.local, |epoch| !epoch.is_token()).is_empty() {
             return Err(TokenError::MajorityDrives);
         }
         match &self.survival {
@@ -77,7 +77,7 @@ impl Elector {
         if age >= terms.duration {
             return Err(TokenError::Expired);
         }
-        if self.watch.newest_fence() > terms.epoch {
+        if self.detector.newest_fence() > terms.epoch {
             return Err(TokenError::Outranked);
         }
         Ok(())
@@ -101,7 +101,7 @@ impl Elector {
         let Some(Survival { term, token, .. }) = &mut self.survival else { return };
         // Our disk must remember the token, in case a gateway with no sibling loses its own.
         if self.ceiling.covers(token.epoch, &mut self.out) {
-            term.step(now, &self.watch, &mut self.rng, &mut self.out);
+            term.step(now, &self.detector, &mut self.rng, &mut self.out);
         }
         if self.token_used != Some(token.epoch) && term.is_leased(now.local, &self.out) {
             self.token_used = Some(token.epoch);

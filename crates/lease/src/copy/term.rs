@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use baton_model::{Copies, Epoch, LocalTime, NodeId, Now, Stamp};
 
+use super::detector::Detector;
 use super::quoting::Quoting;
 use super::request::Request;
-use super::watch::Watch;
 use crate::certificate::Voters;
+use crate::grants::{Release, Remainder};
 use crate::outbox::Outbox;
-use crate::promises::{Release, Remainder};
 use crate::{Certificate, Lease, Message, Quote, Report, Signature, Token};
 
 /// How many requests may be open at once. On a slow network the old ones finish first.
@@ -38,7 +38,7 @@ pub(super) struct Term {
 }
 
 impl Term {
-    pub fn of_majority(now: LocalTime, canvassed: LocalTime, epoch: Epoch, out: &Outbox) -> Self {
+    pub fn of_majority(now: LocalTime, pre_voted: LocalTime, epoch: Epoch, out: &Outbox) -> Self {
         Self {
             epoch,
             release: Release::Fence,
@@ -51,7 +51,7 @@ impl Term {
             next_renewal: now,
             renewal_is_due: false,
             next_retry: now,
-            quoting: Quoting::new(now, canvassed, out),
+            quoting: Quoting::new(now, pre_voted, out),
             votes_at: vec![None; out.roster.copies.into()],
         }
     }
@@ -107,13 +107,13 @@ impl Term {
 
     /// A renewal waits for a gateway to confirm a command. So a holder whose cycles do not complete,
     /// or do not arrive, lets its lease run out; and the stamp that it quotes is a fresh one.
-    pub fn handle_report(&mut self, now: LocalTime, report: &Report, watch: &Watch) {
-        let confirms = report.quote.fence == self.epoch && watch.shows_service(report);
+    pub fn handle_report(&mut self, now: LocalTime, report: &Report, detector: &Detector) {
+        let confirms = report.quote.fence == self.epoch && detector.shows_service(report);
         // A gateway that went unheard was quoted with an old stamp, and cannot wait its turn.
         let was_missed =
-            watch.last_heard(report.quote.gateway).is_some_and(|heard| heard.was_missed);
+            detector.last_heard(report.quote.gateway).is_some_and(|heard| heard.was_missed);
         self.renewal_is_due |= confirms && now >= self.next_renewal
-            || was_missed && !watch.served(now, |epoch| epoch == self.epoch).is_empty();
+            || was_missed && !detector.served(now, |epoch| epoch == self.epoch).is_empty();
     }
 
     /// The requests that are still gathering votes, or waiting for them to count.
@@ -128,7 +128,7 @@ impl Term {
         asked: Stamp,
         signature: Signature,
         remainders: &[Remainder],
-        watch: &Watch,
+        detector: &Detector,
     ) {
         let is_asked = |request: &Request| request.certificate.body.asked == asked;
         let request = self.requests.iter_mut().find(|request| is_asked(request));
@@ -138,16 +138,16 @@ impl Term {
             self.votes_at[copy.index()] = Some(now.local);
         }
         if let Some(request) = request.filter(|_| self.voters.nodes.contains(&from)) {
-            request.add_vote(now.patient, from, signature, remainders, watch);
-            self.grant(now, watch);
+            request.add_vote(now.patient, from, signature, remainders, detector);
+            self.take_up(now, detector);
         }
     }
 
     /// Takes up the newest certificate in which enough votes count. Returns how long the nearest must
     /// wait for that, which is zero if one was taken up.
-    fn grant(&mut self, now: Now, watch: &Watch) -> Option<Duration> {
+    fn take_up(&mut self, now: Now, detector: &Detector) -> Option<Duration> {
         let waits = self.requests.iter().enumerate().rev().filter_map(|(position, request)| {
-            Some((position, request.wait(now, self.voters.needed, self.release, watch)?))
+            Some((position, request.wait(now, self.voters.needed, self.release, detector)?))
         });
         let (position, wait) = waits.min_by_key(|&(_, wait)| wait)?;
         if wait.is_zero() {
@@ -157,34 +157,46 @@ impl Term {
     }
 
     /// Does what is due.
-    pub fn step(&mut self, now: Now, watch: &Watch, rng: &mut fastrand::Rng, out: &mut Outbox) {
-        if let Some(wait) = self.grant(now, watch) {
+    pub fn step(
+        &mut self,
+        now: Now,
+        detector: &Detector,
+        rng: &mut fastrand::Rng,
+        out: &mut Outbox,
+    ) {
+        if let Some(wait) = self.take_up(now, detector) {
             out.wake_at(now.local + wait);
         }
-        self.fence(now.local, watch, out);
-        self.renew(now.local, watch, rng, out);
+        self.fence(now.local, detector, out);
+        self.renew(now.local, detector, rng, out);
     }
 
     /// Asks for a new lease if one is due, or asks again for the last. A term is *starting* until it
     /// has a lease and some gateway has obeyed it.
-    fn renew(&mut self, now: LocalTime, watch: &Watch, rng: &mut fastrand::Rng, out: &mut Outbox) {
-        let is_starting = watch.newest_obeyed() < self.epoch || !self.is_leased(now, out);
-        let Some(quotes) = self.quotes(now, is_starting, watch, out) else { return };
+    fn renew(
+        &mut self,
+        now: LocalTime,
+        detector: &Detector,
+        rng: &mut fastrand::Rng,
+        out: &mut Outbox,
+    ) {
+        let is_starting = detector.newest_obeyed() < self.epoch || !self.is_leased(now, out);
+        let Some(quotes) = self.quotes(now, is_starting, detector, out) else { return };
         let is_due = std::mem::take(&mut self.renewal_is_due)
-            || self.cannot_wait(now, is_starting, &quotes, watch, out);
+            || self.cannot_wait(now, is_starting, &quotes, detector, out);
         if is_due && !quotes.is_empty() {
             self.begin_request(now, quotes, out);
             // The next report after this time brings the renewal. Jitter keeps lines out of step.
-            let interval = watch.renewal_interval(now);
+            let interval = detector.renewal_interval(now);
             let early = out.timing.cycle.min(interval).mul_f64(rng.f64());
             self.next_renewal = now + (interval - early);
         }
-        let retry = if is_starting { watch.retry(now) } else { out.timing.retry };
+        let retry = if is_starting { detector.retry(now) } else { out.timing.retry };
         if !self.requests.is_empty() && out.fires(now, &mut self.next_retry, retry) {
             // For the first lease, a request that already has some votes is the nearest to done.
             let asked = if self.granted.is_none() { 2 } else { 1 };
             for request in self.requests.iter().rev().take(asked) {
-                self.ask(now, &request.certificate, watch, out);
+                self.ask(now, &request.certificate, detector, out);
             }
         }
     }
@@ -195,7 +207,7 @@ impl Term {
         now: LocalTime,
         is_starting: bool,
         quotes: &[Quote],
-        watch: &Watch,
+        detector: &Detector,
         out: &Outbox,
     ) -> bool {
         let Some(newest) = self.newest_request() else { return true };
@@ -205,7 +217,7 @@ impl Term {
         if is_starting {
             meets_newcomer || age >= out.timing.cycle || has_just_fenced(lease, quotes)
         } else {
-            meets_newcomer && !watch.served(now, |epoch| epoch == self.epoch).is_empty()
+            meets_newcomer && !detector.served(now, |epoch| epoch == self.epoch).is_empty()
         }
     }
 
@@ -223,10 +235,10 @@ impl Term {
         self.requests.back().or(self.granted.as_ref())
     }
 
-    fn fence(&mut self, now: LocalTime, watch: &Watch, out: &mut Outbox) {
-        let unfenced = watch.unfenced(now, self.epoch);
+    fn fence(&mut self, now: LocalTime, detector: &Detector, out: &mut Outbox) {
+        let unfenced = detector.unfenced(now, self.epoch);
         if let Some(claim) = self.claim.as_ref().filter(|_| !unfenced.is_empty())
-            && out.fires(now, &mut self.next_fence, watch.retry(now))
+            && out.fires(now, &mut self.next_fence, detector.retry(now))
         {
             unfenced.iter().for_each(|gateway| out.send(gateway, Message::Fence(claim.clone())));
         }
@@ -245,23 +257,23 @@ impl Term {
         &mut self,
         now: LocalTime,
         is_starting: bool,
-        watch: &Watch,
+        detector: &Detector,
         out: &mut Outbox,
     ) -> Option<Vec<Quote>> {
         if let Some(token) = &self.token {
             let is_named = |quote: &Quote| token.terms.stamp_of(quote.gateway).is_some();
-            return Some(watch.quotes(now).into_iter().filter(is_named).collect());
+            return Some(detector.quotes(now).into_iter().filter(is_named).collect());
         }
         let asked = self.requests.back().or(self.granted.as_ref());
         let asked = asked.map(|request| &request.certificate.body);
-        self.quoting.quotes(now, is_starting, asked, watch, out)
+        self.quoting.quotes(now, is_starting, asked, detector, out)
     }
 
     fn ask(
         &self,
         now: LocalTime,
         certificate: &Certificate<Lease>,
-        watch: &Watch,
+        detector: &Detector,
         out: &mut Outbox,
     ) {
         let lease = certificate.body.clone();
@@ -270,7 +282,7 @@ impl Term {
             None => Message::Renew {
                 lease,
                 release: self.release,
-                serving: watch.served(now, |epoch| epoch == self.epoch),
+                serving: detector.served(now, |epoch| epoch == self.epoch),
                 present: self.present(now, out),
             },
         };

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use baton_model::{Copies, CopyId, Epoch, Gateways, LocalTime, Now, Stamp};
 
 use super::ceiling::Ceiling;
-use super::watch::Watch;
-use crate::message::Canvass;
+use super::detector::Detector;
+use crate::grants::{Grants, Release};
+use crate::message::PreVote;
 use crate::outbox::Outbox;
-use crate::promises::{Promises, Release};
 use crate::{Lease, Message, Quote};
 
 #[derive(Debug)]
@@ -21,9 +21,9 @@ pub(super) struct Voter {
     /// When a vote of ours first counts for it without a fence. It is set once that time is near.
     first_vote_counts_at: Option<LocalTime>,
     last_renewal: Option<Renewal>,
-    promises: Promises,
-    /// When each copy last began to canvass, on its own clock.
-    canvassed: BTreeMap<CopyId, Stamp>,
+    grants: Grants,
+    /// When each copy last began to ask for pre-votes, on its own clock.
+    pre_voted: BTreeMap<CopyId, Stamp>,
 }
 
 /// What the holder said of itself when it last renewed.
@@ -44,8 +44,8 @@ impl Voter {
             claimant_heard_at: None,
             first_vote_counts_at: None,
             last_renewal: None,
-            promises: Promises::default(),
-            canvassed: BTreeMap::new(),
+            grants: Grants::default(),
+            pre_voted: BTreeMap::new(),
         }
     }
 
@@ -66,49 +66,50 @@ impl Voter {
     }
 
     /// Whether a copy other than `rival` is in the middle of a takeover, and should be left to it.
-    pub fn shelters_claimant(
+    pub fn knows_takeover_under_way(
         &self,
         now: LocalTime,
         rival: CopyId,
-        watch: &Watch,
+        detector: &Detector,
         out: &Outbox,
     ) -> bool {
         let is_alive = self.claimant_heard_at.is_some_and(|at| now - at < out.timing.cycle * 3);
         // Once our vote counts, we are not what it waits for. It may not be getting our answers at
         // all. Once one gateway obeys, another may still complain until its next scan.
         let could_begin =
-            self.first_vote_counts_at.into_iter().chain(watch.obeyed_since(self.promised));
+            self.first_vote_counts_at.into_iter().chain(detector.obeyed_since(self.promised));
         let has_time = match could_begin.min() {
-            Some(at) => now - at < out.timing.cycle + watch.pace(now) * 3,
+            Some(at) => now - at < out.timing.cycle + detector.response_timeout(now) * 3,
             None => now - self.promised_at < out.timing.lease * 2,
         };
         is_alive && has_time && self.promised.owner() != rival
     }
 
     /// Backing commits to nothing, so this decides only how good a takeover is, not how safe.
-    pub fn handle_canvass(
+    pub fn handle_pre_vote(
         &mut self,
         now: Now,
         from: CopyId,
-        canvass: Canvass,
-        watch: &Watch,
+        pre_vote: PreVote,
+        detector: &Detector,
         out: &mut Outbox,
     ) {
-        self.canvassed.insert(from, canvass.attempt);
-        let is_old_news = !watch.served(now.local, |epoch| epoch > canvass.accused).is_empty();
+        self.pre_voted.insert(from, pre_vote.attempt);
+        let is_old_news = !detector.served(now.local, |epoch| epoch > pre_vote.suspect).is_empty();
         // A claimant for which our vote has only just come to count may need longer for another's.
         let has_just_signed =
             self.first_vote_counts_at.is_some_and(|at| now.local - at < out.timing.cycle * 5);
-        let anyone_will_do = canvass.overdue && !has_just_signed;
-        let we_reach_more = watch.reach(now.local).len() > canvass.reach.len() && !anyone_will_do;
+        let anyone_will_do = pre_vote.overdue && !has_just_signed;
+        let we_reach_more =
+            detector.reach(now.local).len() > pre_vote.reach.len() && !anyone_will_do;
         let holder_does_as_well = self.last_renewal(now.local, out).is_some_and(|renewal| {
             now.local - renewal.at < out.timing.lease / 2
-                && renewal.serving.without(canvass.forsaken).len() >= canvass.reach.len()
+                && renewal.serving.without(pre_vote.unserved).len() >= pre_vote.reach.len()
         });
-        let is_taken = self.shelters_claimant(now.local, from, watch, out);
+        let is_taken = self.knows_takeover_under_way(now.local, from, detector, out);
         if !(is_old_news || we_reach_more || holder_does_as_well || is_taken) {
-            let (promised, bound) = (self.promised, self.bound(now, watch));
-            out.send(from, Message::Backing { attempt: canvass.attempt, promised, bound });
+            let (promised, bound) = (self.promised, self.bound(now, detector));
+            out.send(from, Message::PreVoteReply { attempt: pre_vote.attempt, promised, bound });
         }
     }
 
@@ -124,43 +125,43 @@ impl Voter {
         }
     }
 
-    /// Signs the lease, and hands its asker the older promises that still stand in its way.
+    /// Signs the lease, and hands its asker the older grants that still stand in its way.
     pub fn handle_renew(
         &mut self,
         now: Now,
         lease: &Lease,
         renewal: Renewal,
-        watch: &Watch,
+        detector: &Detector,
         ceiling: &mut Ceiling,
         out: &mut Outbox,
     ) {
-        // By its own clock, its asker could no longer use it. Our promise would only delay a successor.
+        // By its own clock, its asker could no longer use it. Our grant would only delay a successor.
         let age =
-            self.canvassed.get(&lease.epoch.owner()).and_then(|later| later.since(lease.asked));
+            self.pre_voted.get(&lease.epoch.owner()).and_then(|later| later.since(lease.asked));
         let is_straggler = age.is_some_and(|age| age >= out.timing.usable_lease());
         if is_straggler || !self.promise(now.local, lease.epoch, ceiling, out) {
             return;
         }
         self.last_renewal = Some(renewal);
 
-        let remainders = self.promises.remainders(now.patient, lease, renewal.release);
+        let remainders = self.grants.remainders(now.patient, lease, renewal.release);
         let wait = remainders.iter().map(|remainder| remainder.left).max().unwrap_or_default();
-        if wait <= watch.lead(now.local) {
+        if wait <= detector.lead(now.local) {
             self.first_vote_counts_at.get_or_insert(now.local + wait);
         }
-        let until = |quote: &Quote| watch.closes_by(now.patient, quote.gateway, quote.stamp);
-        self.promises.make(now.patient, lease, renewal.release, until);
+        let until = |quote: &Quote| detector.closes_by(now.patient, quote.gateway, quote.stamp);
+        self.grants.make(now.patient, lease, renewal.release, until);
         let (epoch, asked, signature) = (lease.epoch, lease.asked, out.sign(lease));
         out.send(epoch.owner(), Message::Vote { epoch, asked, signature, remainders });
     }
 
-    /// The gateways whose promises will still stand when a fence that is begun on hearing this
+    /// The gateways whose grants will still stand when a fence that is begun on hearing this
     /// has come round.
-    fn bound(&self, now: Now, watch: &Watch) -> Gateways {
-        self.promises.bound(now.patient + watch.lead(now.local))
+    fn bound(&self, now: Now, detector: &Detector) -> Gateways {
+        self.grants.bound(now.patient + detector.lead(now.local))
     }
 
-    /// Promises `epoch` if that is allowed.
+    /// Grants `epoch` if that is allowed.
     fn promise(
         &mut self,
         now: LocalTime,

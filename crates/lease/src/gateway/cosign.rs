@@ -4,7 +4,7 @@
 use baton_model::{CopyId, LocalTime, Now};
 
 use super::Gate;
-use crate::promises::Release;
+use crate::grants::Release;
 use crate::{Lease, Message, Token, TokenError};
 
 /// A token that this gateway has accepted.

@@ -12,10 +12,10 @@ use baton_model::{
 pub use self::admit::{Admission, Rejection, Warrant};
 use self::cosign::HeldToken;
 use self::pulse::Pulse;
-pub(crate) use self::pulse::{is_quiet, is_slow, shortest_pace};
+pub(crate) use self::pulse::{is_quiet, is_slow, shortest_timeout};
 use crate::certificate::Voters;
+use crate::grants::Grants;
 use crate::outbox::Outbox;
-use crate::promises::Promises;
 use crate::recall::Recall;
 use crate::{Certificate, Closure, Effect, Event, Lease, Message, Notary, Quote, Report};
 
@@ -38,7 +38,7 @@ pub struct Gate {
     /// The last certificate whose signatures were checked. It comes again with every command.
     verified: Option<Certificate<Lease>>,
     token: Option<HeldToken>,
-    cosigned: Promises,
+    cosigned: Grants,
     pulse: Pulse,
     /// The latest scan, until its command comes.
     unanswered: Option<Stamp>,
@@ -91,7 +91,7 @@ impl Gate {
             obeyed_majority_at: None,
             verified: None,
             token: None,
-            cosigned: Promises::default(),
+            cosigned: Grants::default(),
             pulse: Pulse::new(line.timing.cycle),
             unanswered: None,
             owes_news: false,
@@ -230,11 +230,11 @@ impl Gate {
             awaited: self.recall.as_ref().map(|recall| self.awaited(recall)),
             idle: self.last_command.filter(|_| is_open).map(|last| now - last.at),
             complaint: self.pulse.complaint(),
-            pace: self.pulse.pace(),
+            response_timeout: self.pulse.response_timeout(),
         }
     }
 
-    /// Showing a fence releases the promises to every epoch below it, and a successor may then move
+    /// Showing a fence releases the grants to every epoch below it, and a successor may then move
     /// valves at any gateway. So it waits until nothing more of those epochs can leave this one.
     fn shown_fence(&self) -> Epoch {
         self.unsettled.unwrap_or(self.fence)

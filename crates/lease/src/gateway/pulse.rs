@@ -10,19 +10,19 @@ use crate::Complaint;
 /// After this many repeats the outage is no accident, and the scans alone carry the complaint.
 const MOST_REPEATS: u32 = 10;
 
-/// The shortest pace. A healthy holder answers in a millisecond, but its scheduler may not.
-pub(crate) fn shortest_pace(cycle: Duration) -> Duration {
+/// The shortest response timeout. A healthy holder answers in a millisecond, but its scheduler may not.
+pub(crate) fn shortest_timeout(cycle: Duration) -> Duration {
     cycle * 4 / 25
 }
 
-/// Whether a network of this pace loses and delays next to nothing.
-pub(crate) fn is_quiet(pace: Duration, cycle: Duration) -> bool {
-    pace <= shortest_pace(cycle) * 3 / 2
+/// Whether a network of this response timeout loses and delays next to nothing.
+pub(crate) fn is_quiet(response_timeout: Duration, cycle: Duration) -> bool {
+    response_timeout <= shortest_timeout(cycle) * 3 / 2
 }
 
-/// Whether a network of this pace spends much of a cycle, or of a lease, in delivering it.
-pub(crate) fn is_slow(pace: Duration, cycle: Duration) -> bool {
-    pace > cycle / 2
+/// Whether a network of this response timeout spends much of a cycle, or of a lease, in delivering it.
+pub(crate) fn is_slow(response_timeout: Duration, cycle: Duration) -> bool {
+    response_timeout > cycle / 2
 }
 
 #[derive(Debug)]
@@ -31,7 +31,7 @@ pub(crate) struct Pulse {
     /// The mean time from a scan to its command, and the mean deviation from that.
     response: Duration,
     deviation: Duration,
-    /// How many of the latest commands took longer than the pace.
+    /// How many of the latest commands took longer than the response timeout.
     late_in_a_row: u64,
 
     /// When to ask again, while a command is owed.
@@ -61,8 +61,8 @@ impl Pulse {
     }
 
     /// How long to wait for a command. It follows the network, so a slow one is not a failure.
-    pub fn pace(&self) -> Duration {
-        (self.response + self.deviation * 2).clamp(shortest_pace(self.cycle), self.cycle)
+    pub fn response_timeout(&self) -> Duration {
+        (self.response + self.deviation * 2).clamp(shortest_timeout(self.cycle), self.cycle)
     }
 
     pub fn complaint(&self) -> Option<Complaint> {
@@ -76,7 +76,7 @@ impl Pulse {
     /// A scan goes out.
     pub fn scanned(&mut self, now: LocalTime, lease_is_failing: bool) {
         self.complaining |= lease_is_failing || self.next_repeat.is_some();
-        self.next_repeat = Some(now + self.pace());
+        self.next_repeat = Some(now + self.response_timeout());
         (self.asked, self.sent_at) = (self.asked.wrapping_add(self.complaining.into()), now);
     }
 
@@ -90,12 +90,12 @@ impl Pulse {
         due
     }
 
-    /// On a slow network, losses come in bursts shorter than the pace. So once two tries have failed,
+    /// On a slow network, losses come in bursts shorter than the response timeout. So once two tries have failed,
     /// the scan goes to the holder more often than that, without counting against it.
     pub fn next_nudge(&self) -> Option<LocalTime> {
         let is_due = self.complaining
             && (2..MOST_REPEATS).contains(&self.asked)
-            && is_slow(self.pace(), self.cycle);
+            && is_slow(self.response_timeout(), self.cycle);
         is_due.then(|| self.sent_at + self.cycle / 3)
     }
 
@@ -110,7 +110,7 @@ impl Pulse {
 
     /// Whether this is the first repeat that this network does not explain.
     pub fn is_surprised(&self) -> bool {
-        self.repeats == if is_quiet(self.pace(), self.cycle) { 1 } else { 2 }
+        self.repeats == if is_quiet(self.response_timeout(), self.cycle) { 1 } else { 2 }
     }
 
     /// A sibling's command is late. If ours came, the holder may have died just after sending it,
@@ -123,9 +123,10 @@ impl Pulse {
     pub fn measure(&mut self, took: Duration) {
         // One late command is an accident, and must not slow detection. Two in a row are the network,
         // which must be learned before its delays are taken for the holder's failure.
-        self.late_in_a_row = if took > self.pace() { self.late_in_a_row + 1 } else { 0 };
+        self.late_in_a_row =
+            if took > self.response_timeout() { self.late_in_a_row + 1 } else { 0 };
         let (took, weight) = match self.late_in_a_row {
-            0 | 1 => (took.min(self.pace() * 2), 8),
+            0 | 1 => (took.min(self.response_timeout() * 2), 8),
             _ => (took.min(self.cycle), 3),
         };
         self.deviation = (self.deviation * (weight - 1) + took.abs_diff(self.response)) / weight;

@@ -1,7 +1,7 @@
 //! What a copy hears from the gateways, and when that is reason to take the line.
 //!
 //! Only complaints that were *received* count. Silence says as much about the listener as about
-//! the holder, so a deaf copy accuses nobody, and neither does anyone after a blackout of the whole
+//! the holder, so a deaf copy suspects nobody, and neither does anyone after a blackout of the whole
 //! network: the holder hears the first complaint when the others do, and answers it.
 
 use std::time::Duration;
@@ -12,10 +12,10 @@ use baton_model::{
 };
 
 use super::Cause;
-use crate::gateway::{is_quiet, is_slow, shortest_pace};
+use crate::gateway::{is_quiet, is_slow, shortest_timeout};
 use crate::{Quote, Report};
 
-/// Complaints in a row after which a gateway counts as forsaken. On a quiet network the pace is
+/// Complaints in a row after which a gateway counts as unserved. On a quiet network the response timeout is
 /// short, and what must be outwaited is the holder's scheduler.
 const COMPLAINTS_WHEN_QUIET: u32 = 4;
 /// Otherwise it is loss, which seldom strikes three gateways' links together...
@@ -26,7 +26,7 @@ const COMPLAINTS_UNCORROBORATED: u32 = 6;
 const LINK_CYCLES: u32 = 7;
 
 #[derive(Debug)]
-pub(super) struct Watch {
+pub(super) struct Detector {
     me: CopyId,
     timing: Timing,
     takeover: Takeover,
@@ -53,21 +53,21 @@ pub(super) struct Heard {
 
 /// A reason to replace an epoch.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Grievance {
-    pub accused: Epoch,
-    pub forsaken: Gateways,
+pub(super) struct Suspicion {
+    pub suspect: Epoch,
+    pub unserved: Gateways,
     pub cause: Cause,
-    /// If not, one more complaint would prove it. That is soon enough to canvass.
+    /// If not, one more complaint would prove it. That is soon enough to ask for pre-votes.
     pub is_proven: bool,
 }
 
-impl Grievance {
-    pub fn proven(accused: Epoch, forsaken: Gateways, cause: Cause) -> Self {
-        Self { accused, forsaken, cause, is_proven: true }
+impl Suspicion {
+    pub fn proven(suspect: Epoch, unserved: Gateways, cause: Cause) -> Self {
+        Self { suspect, unserved, cause, is_proven: true }
     }
 }
 
-impl Watch {
+impl Detector {
     pub fn new(line: &Line, me: CopyId) -> Self {
         Self {
             me,
@@ -218,84 +218,87 @@ impl Watch {
     }
 
     /// How long an answer takes on this network, at the slowest gateway.
-    pub fn pace(&self, now: LocalTime) -> Duration {
-        let slowest = self.ready(now).map(|heard| heard.report.pace).max().unwrap_or_default();
-        slowest.clamp(shortest_pace(self.timing.cycle), self.timing.cycle)
+    pub fn response_timeout(&self, now: LocalTime) -> Duration {
+        let slowest =
+            self.ready(now).map(|heard| heard.report.response_timeout).max().unwrap_or_default();
+        slowest.clamp(shortest_timeout(self.timing.cycle), self.timing.cycle)
     }
 
     pub fn is_quiet(&self, now: LocalTime) -> bool {
-        is_quiet(self.pace(now), self.timing.cycle)
+        is_quiet(self.response_timeout(now), self.timing.cycle)
     }
 
     /// How often to renew. A slow network spends part of each lease in delivering it, so that less is
     /// left to outlast a burst of loss. Renewing sooner gives that time back.
     pub fn renewal_interval(&self, now: LocalTime) -> Duration {
         let Timing { cycle, renew, .. } = self.timing;
-        if is_slow(self.pace(now), cycle) { renew / 2 } else { renew }
+        if is_slow(self.response_timeout(now), cycle) { renew / 2 } else { renew }
     }
 
-    /// How long before a promise ends a takeover goes ahead as if it had: the hops that remain, and
+    /// How long before a grant ends a takeover goes ahead as if it had: the hops that remain, and
     /// the losses on them. Waiting for the very end would add that time to the gap.
     pub fn lead(&self, now: LocalTime) -> Duration {
-        self.pace(now) * 7
+        self.response_timeout(now) * 7
     }
 
     /// How soon to repeat a question on which a takeover waits.
     pub fn retry(&self, now: LocalTime) -> Duration {
-        (self.pace(now) / 3).max(shortest_pace(self.timing.cycle)).min(self.timing.retry)
+        (self.response_timeout(now) / 3)
+            .max(shortest_timeout(self.timing.cycle))
+            .min(self.timing.retry)
     }
 
     /// Why the line should change hands, if it should, or soon may.
-    pub fn grievance(&self, now: LocalTime) -> Option<Grievance> {
+    pub fn suspicion(&self, now: LocalTime) -> Option<Suspicion> {
         let enough = match self.reach(now).len() {
             _ if self.is_quiet(now) => COMPLAINTS_WHEN_QUIET,
             4.. => COMPLAINTS_CORROBORATED,
             _ => COMPLAINTS_UNCORROBORATED,
         };
-        let suspicion = || {
-            let grievance = self.grievance_at(now, enough - 1, LINK_CYCLES / 2)?;
-            Some(Grievance { is_proven: false, ..grievance })
+        let early = || {
+            let suspicion = self.suspicion_at(now, enough - 1, LINK_CYCLES / 2)?;
+            Some(Suspicion { is_proven: false, ..suspicion })
         };
-        self.grievance_at(now, enough, LINK_CYCLES).or_else(suspicion)
+        self.suspicion_at(now, enough, LINK_CYCLES).or_else(early)
     }
 
-    /// The grievance, if so many complaints in a row are `enough`, and a link is lost after `cycles`.
-    fn grievance_at(&self, now: LocalTime, enough: u32, cycles: u32) -> Option<Grievance> {
-        let accused = self.ready(now).map(|heard| heard.report.quote.fence).max()?;
+    /// The suspicion, if so many complaints in a row are `enough`, and a link is lost after `cycles`.
+    fn suspicion_at(&self, now: LocalTime, enough: u32, cycles: u32) -> Option<Suspicion> {
+        let suspect = self.ready(now).map(|heard| heard.report.quote.fence).max()?;
         let reach = self.reach(now);
-        if accused.is_token() {
-            return Some(Grievance::proven(accused, reach, Cause::MajorityReturned));
+        if suspect.is_token() {
+            return Some(Suspicion::proven(suspect, reach, Cause::MajorityReturned));
         }
-        let forsaken_for = |span| {
+        let unserved_for = |span| {
             self.those(now, |heard| {
                 heard.complaints >= enough && heard.at - heard.first_complaint_at >= span
             })
         };
         // Where a takeover waits out the lease, a mistaken one costs cycles and haste gains nothing.
-        let forsaken = forsaken_for(match self.takeover {
+        let unserved = unserved_for(match self.takeover {
             Takeover::Fence => Duration::ZERO,
             Takeover::Wait => self.timing.lease / 5,
         });
         // One link alone fails far more often than several together, so it must fail for longer.
         let span = self.timing.cycle * cycles;
-        let lost = forsaken_for(span);
+        let lost = unserved_for(span);
         let is_one_lost = (1..reach.len()).contains(&lost.len());
         // Complaints of a dead holder begin unevenly, so haste needs a sign that it lives.
-        let lately = forsaken_for(span / 2);
+        let lately = unserved_for(span / 2);
         let are_two_lost =
             lately.len() > 1 && !self.served(now, |_| true).without(lately).is_empty();
-        let most_are_forsaken = forsaken.len() * 2 > reach.len();
-        let cause = if most_are_forsaken && self.ready(now).all(|h| h.report.idle.is_none()) {
+        let most_are_unserved = unserved.len() * 2 > reach.len();
+        let cause = if most_are_unserved && self.ready(now).all(|h| h.report.idle.is_none()) {
             Cause::Vacant
         } else if is_one_lost || are_two_lost {
             Cause::GatewaysLost
         } else {
-            most_are_forsaken.then_some(Cause::HolderFailed)?
+            most_are_unserved.then_some(Cause::HolderFailed)?
         };
         // A lost gateway may be deaf to every copy, and then the others' passing losses must not
         // make it seem that a successor would do better.
         let are_others_passing = is_one_lost && lately != reach && !self.is_quiet(now);
-        Some(Grievance::proven(accused, if are_others_passing { lost } else { forsaken }, cause))
+        Some(Suspicion::proven(suspect, if are_others_passing { lost } else { unserved }, cause))
     }
 
     fn those(&self, now: LocalTime, test: impl Fn(&Heard) -> bool) -> Gateways {

@@ -7,15 +7,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Lease, Quote};
 
-/// A signer's promises that no later epoch shall drive, on its word, while an earlier one may.
+/// A signer's grants: on its word, no later epoch shall drive while an earlier one may.
 #[derive(Debug, Default)]
-pub(crate) struct Promises {
-    open: Vec<Promise>,
+pub(crate) struct Grants {
+    open: Vec<Grant>,
 }
 
 /// One life of one gateway may be obeying the epoch until then.
 #[derive(Debug)]
-struct Promise {
+struct Grant {
     epoch: Epoch,
     gateway: GatewayId,
     /// The newest of its stamps that we have signed for.
@@ -23,7 +23,7 @@ struct Promise {
     until: PatientTime,
 }
 
-/// What is left of a promise to an older epoch. A voter that signs before it ends hands it to the
+/// What is left of a grant to an older epoch. A voter that signs before it ends hands it to the
 /// claimant, who must keep it instead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Remainder {
@@ -38,41 +38,41 @@ pub struct Remainder {
     pub left: Duration,
 }
 
-/// What, besides time, releases a promise. Either is safe, so a claimant may choose.
+/// What, besides time, releases a grant. Either is safe, so a claimant may choose.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Release {
     /// A quote in which that gateway, in that life, shows a higher fence.
     Fence,
-    /// The same, but only for promises to an epoch after this one: to rivals that never drove.
+    /// The same, but only for grants to an epoch after this one: to rivals that never drove.
     FenceAfter(Epoch),
 }
 
-impl Promises {
-    /// A voter's promises, as its claimant takes them over. `until` says when each ends.
+impl Grants {
+    /// A voter's grants, as its claimant takes them over. `until` says when each ends.
     pub fn inherited(remainders: &[Remainder], until: impl Fn(&Remainder) -> PatientTime) -> Self {
-        let promise = |remainder @ &Remainder { epoch, gateway, stamp, .. }: &Remainder| Promise {
+        let grant = |remainder @ &Remainder { epoch, gateway, stamp, .. }: &Remainder| Grant {
             epoch,
             gateway,
             stamp,
             until: until(remainder),
         };
-        Self { open: remainders.iter().map(promise).collect() }
+        Self { open: remainders.iter().map(grant).collect() }
     }
 
-    /// The gateways for which a promise stands.
+    /// The gateways for which a grant stands.
     pub fn bound(&self, now: PatientTime) -> Gateways {
-        self.standing(now, &[], Release::Fence).map(|promise| promise.gateway).collect()
+        self.standing(now, &[], Release::Fence).map(|grant| grant.gateway).collect()
     }
 
-    /// The promises that have neither run out, nor been made void by one of these quotes.
+    /// The grants that have neither run out, nor been made void by one of these quotes.
     pub fn standing(
         &self,
         now: PatientTime,
         quotes: &[Quote],
         release: Release,
     ) -> impl Iterator<Item = Remainder> {
-        let standing = self.open.iter().filter(move |promise| promise.stands(now, quotes, release));
-        standing.map(move |&Promise { epoch, gateway, stamp, until }| Remainder {
+        let standing = self.open.iter().filter(move |grant| grant.stands(now, quotes, release));
+        standing.map(move |&Grant { epoch, gateway, stamp, until }| Remainder {
             epoch,
             gateway,
             stamp,
@@ -80,7 +80,7 @@ impl Promises {
         })
     }
 
-    /// The promises that stand in this lease's way. None is to a later epoch: a signer refuses a
+    /// The grants that stand in this lease's way. None is to a later epoch: a signer refuses a
     /// lease that is older than one it has signed before it comes to ask.
     pub fn remainders(&self, now: PatientTime, lease: &Lease, release: Release) -> Vec<Remainder> {
         self.standing(now, &lease.quotes, release).filter(|one| one.epoch < lease.epoch).collect()
@@ -92,7 +92,7 @@ impl Promises {
     }
 
     /// Records a signature on a lease. `until` says by when a quote's gateway will surely have
-    /// stopped obeying it. Older promises that still stand are kept, for whoever claims next.
+    /// stopped obeying it. Older grants that still stand are kept, for whoever claims next.
     pub fn make(
         &mut self,
         now: PatientTime,
@@ -102,21 +102,21 @@ impl Promises {
     ) {
         let epoch = lease.epoch;
         assert!(self.open.iter().all(|open| open.epoch <= epoch), "granted an older epoch");
-        self.open.retain(|promise| promise.stands(now, &lease.quotes, release));
+        self.open.retain(|grant| grant.stands(now, &lease.quotes, release));
         for quote in &lease.quotes {
-            let promise =
-                Promise { epoch, gateway: quote.gateway, stamp: quote.stamp, until: until(quote) };
+            let grant =
+                Grant { epoch, gateway: quote.gateway, stamp: quote.stamp, until: until(quote) };
             match self.open.iter_mut().find(|open| open.epoch == epoch && open.is_about(quote)) {
-                Some(open) if open.stamp.precedes(quote.stamp) => *open = promise,
+                Some(open) if open.stamp.precedes(quote.stamp) => *open = grant,
                 // A lease counts from its stamp, so a dead gateway's last one binds us only once.
                 Some(_) => {}
-                None => self.open.push(promise),
+                None => self.open.push(grant),
             }
         }
     }
 }
 
-impl Promise {
+impl Grant {
     fn stands(&self, now: PatientTime, quotes: &[Quote], release: Release) -> bool {
         let may_be_void = match release {
             Release::Fence => true,
