@@ -161,13 +161,30 @@ def live_points_converge(record, tally):
 
 @promise("P12 A copy that reaches Serving has the sensors", "returns of a copy on a sound network")
 def returning_copy_has_sensors(record, tally):
-    """It need not wait for a gateway that is silent, nor for long on a network that loses packets."""
-    def is_sound(state, copy):
-        return not (state.lossy or state.stopped & set(record.gateways) or any(copy in link for link in state.cut_points))
+    """It need not wait for long on a network that loses packets. A dead gateway's sensors come soon after, from its peers."""
+    def is_connected(state, copy):
+        return not (state.lossy or copy in state.paused or any(copy in link for link in state.cut_points))
 
-    lives = set()
-    for read in record.answered("read"):
+    def is_sound(state, copy):
+        return is_connected(state, copy) and not state.stopped & set(record.gateways)
+
+    def has_reading(read, point):
+        return point in read.points and any(value is not None for value in all_values(read.points[point]))
+
+    def is_owed(read, point):
+        """Another copy has had a reading for a while, and both have been serving on a sound network since."""
+        since = read.begun - 2 * SPREADING
+        earlier = [r for r in reads if r.state == "serving" and since < r.ended < read.begun - SPREADING]
+        states = record.world.during(since, read.ended)
+        able = {r.copy for r in earlier if all(r.copy not in s.stopped and is_connected(s, r.copy) for s in states)}
+        return read.copy in able and any(r.copy in able and has_reading(r, point) for r in earlier)
+
+    lives, reads = set(), record.answered("read")
+    for read in reads:
         started = record.world.started(read.copy, read.ended)
+        for point in (p for p in record.targets.sensors if p in read.points and read.points[p][1] is None):
+            if read.state == "serving" and not has_reading(read, point):
+                tally.require(not is_owed(read, point), read.ended, lambda: f"{read.copy} lacks {point}, which a peer has")
         if read.state == "serving" and (read.copy, started) not in lives:
             lives.add((read.copy, started))
             if all(is_sound(state, read.copy) for state in record.world.during(started, read.ended)):

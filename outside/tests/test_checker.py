@@ -110,6 +110,13 @@ class Checker(unittest.TestCase):
         self.assertEqual([verdict(8900, "survivor"), verdict(8900, "serving"), verdict(4000, "survivor")], [None, "breach", "breach"])
         self.assertEqual([verdict(8900, "survivor", "P5"), verdict(8900, "survivor", "P5", last_known=9)], [None, "breach"])
 
+    def test_a_copy_must_get_from_its_peers_a_reading_that_it_lacks(self):
+        def verdict(*reading):
+            reads = (read(ms, "a", 2, "v2") | {"points": {"sensor": [None, None, *reading]}} for ms in (21_600, 24_500))
+            return outcome(tallies(add("clients", *reads))["P12"])
+
+        self.assertEqual([verdict("stale", {"last_known": 1}), verdict("bad")], [None, "breach"])
+
     def test_a_handover_need_not_wait_for_a_gateway_that_has_just_started_unless_it_claims_it(self):
         def verdict(started, driven):
             start = edit("faults", "change", 20_000, deed="start", nodes=started)

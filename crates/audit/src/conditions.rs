@@ -72,6 +72,14 @@ impl<'a> Conditions<'a> {
         })
     }
 
+    /// Whether a token had named this copy by then. What it saw as a survivor may have no version.
+    pub fn has_had_token(&self, copy: &Name, t: Time) -> bool {
+        self.faults.iter().any(|fault| {
+            fault.from <= t
+                && matches!(&fault.what, FaultKind::Token { survivor, .. } if survivor == copy)
+        })
+    }
+
     /// When the last lease under a token must have ended.
     pub fn end_of_token(&self, token: &Fault) -> Time {
         let lease = self.run.map_or(Duration::ZERO, Run::lease);

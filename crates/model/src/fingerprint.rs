@@ -30,6 +30,8 @@ impl Line {
             takeover: _,
             restart: _,
             catch_up_rate: _,
+            // These move nothing.
+            display_rate: _,
             mqtt: _,
             simulation: _,
         } = self;

@@ -24,6 +24,8 @@ pub struct Line {
     pub restart: Restart,
     /// The most points a second that a starting copy may fetch.
     pub catch_up_rate: Option<u32>,
+    /// The most bytes a second of measured and computed values that each copy is sent.
+    pub display_rate: u32,
     /// Its copies, by [`CopyId`](crate::CopyId).
     pub copies: Vec<CopyConfig>,
     /// Its gateways, by [`GatewayId`].
@@ -133,6 +135,25 @@ impl Actuator {
 }
 
 impl Line {
+    /// One datagram in each cycle from each of four gateways, and one from the holder. It keeps up
+    /// with 5,000 changes a second, and has half as much again to make up for loss.
+    pub const USUAL_DISPLAY_RATE: u32 = 53_000;
+
+    /// The most bytes a second that displayed values take on the network, once every copy has them all.
+    /// Each node that sends to a copy adds a datagram's headers in each cycle, and gets receipts back.
+    pub fn display_traffic(&self) -> u32 {
+        const OVERHEAD_PER_SENDER: u32 = 2_500;
+        let overhead = OVERHEAD_PER_SENDER * (self.gateways.len() as u32 + 1);
+        self.display_rate.saturating_add(overhead).saturating_mul(self.copies.len() as u32)
+    }
+
+    /// The bytes a second for each gateway's sensors, and for what each gateway's cycles compute.
+    /// The sensors get four fifths of the whole.
+    pub fn display_shares(&self) -> (u32, u32) {
+        let fifth = self.display_rate.div_ceil(5 * self.gateways.len() as u32);
+        (4 * fifth, fifth)
+    }
+
     /// How many nodes the line has.
     pub fn roster(&self) -> Roster {
         Roster { copies: self.copies.len() as u8, gateways: self.gateways.len() as u8 }

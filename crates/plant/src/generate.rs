@@ -113,9 +113,13 @@ fn heading(options: &Options) -> String {
         .map(|variant| variant.to_lowercase());
     let limit = options.catch_up_rate.map(|rate| format!("catch_up_rate = {rate}\n"));
     let limit = limit.unwrap_or_default();
+    let usual_rate = Options::default().sensor_rate;
+    let display_rate =
+        Line::USUAL_DISPLAY_RATE.saturating_mul(sensor_rate.div_ceil(usual_rate).max(1));
     format!(
         "# A resin line. docs/configuration.md explains each key; `baton check` finds mistakes.\n\
-         name = {name:?}\ntakeover = \"{takeover}\"\nrestart = \"{restart}\"\n{limit}\n\
+         name = {name:?}\ntakeover = \"{takeover}\"\nrestart = \"{restart}\"\n{limit}\
+         display_rate = {display_rate}\n\n\
          [simulation]\nsensor_rate = {sensor_rate}\n\n"
     )
 }

@@ -16,6 +16,7 @@
 //! | era | a stream's origin: a gateway's incarnation, or a holder's epoch |
 
 mod answer;
+mod congestion;
 mod effect;
 mod exchange;
 mod ledger;
@@ -32,7 +33,6 @@ mod status;
 mod store;
 mod stream;
 mod version;
-mod window;
 
 pub use answer::{Error, MAX_ACTION_ID, MAX_BATCH, Quality, Reading, Ticket, Written};
 pub use effect::{Basis, Effect, Event};

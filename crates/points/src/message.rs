@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::ledger::Entry;
 use crate::record::{Label, Record};
 use crate::registers::Batch;
-use crate::stream::{Fetch, Mark, Page, Reply};
+use crate::stream::{Delivery, Mark, Receipt};
 use crate::{Standing, Version};
 
 /// Everything that one node has to say to another at one moment.
@@ -76,17 +76,17 @@ pub(crate) enum Part {
     /// An action is saved, or has ended.
     Decided { id: ActionId, entry: Box<Entry> },
 
-    /// Asks a stream's origin for pages, or a peer to relay those that it has.
-    Fetch { stream: usize, relayed: bool, fetch: Fetch },
-    /// Some of a stream's newest values, from its origin.
-    Live { stream: usize, page: Page },
-    /// One of the pages that answer a fetch.
-    Fetched { stream: usize, relayed: bool, page: Page, reply: Reply },
+    /// Pays for more of a stream, from its origin or from a peer that relays it.
+    Receipt { stream: usize, receipt: Receipt },
+    /// Some of a stream's newest values.
+    Page { stream: usize, delivery: Delivery },
+    /// How far a stream has come, from an origin that has no leave to send pages.
+    Newest { stream: usize, mark: Mark },
 
     /// From a copy to a gateway: log positions, and the gateway's highest known incarnation.
-    Report { remembered: Vec<u64>, era: u64, wants_answer: bool, is_congested: bool },
-    /// From a gateway: log positions, and how far its stream has come.
-    Remembered { remembered: Vec<u64>, mark: Mark, others_are_congested: bool },
+    Report { remembered: Vec<u64>, era: u64, wants_answer: bool },
+    /// From a gateway: log positions.
+    Remembered(Vec<u64>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -104,8 +104,6 @@ pub(crate) struct Heartbeat {
     pub cursor: Cursor,
     pub digest: u64,
     pub remembered: Vec<u64>,
-    /// The newest that the sender holds of each stream.
-    pub marks: Vec<Mark>,
 }
 
 /// Lets a heartbeat's sender time the round trip.

@@ -6,7 +6,6 @@ use baton_model::{BootId, NodeId, Roster};
 use serde::Serialize;
 
 use crate::message::{Message, Part};
-use crate::stream::{Fetch, Page};
 
 /// What the parts of one message may take if it is to fit in one datagram.
 pub(crate) const ROUTINE_BYTES: usize = 1_060;
@@ -91,21 +90,6 @@ impl Outbox {
         let mailbox = &mut self.mailboxes[at];
         if mailbox.boot.is_some() {
             mailbox.parts.push_back(part);
-        }
-    }
-
-    /// Queues the answer to a fetch.
-    pub fn send_fetched(
-        &mut self,
-        node: NodeId,
-        stream: usize,
-        relayed: bool,
-        fetch: &Fetch,
-        pages: Vec<Page>,
-    ) {
-        let reply = fetch.reply(pages.len());
-        for page in pages {
-            self.send(node, Part::Fetched { stream, relayed, page, reply });
         }
     }
 

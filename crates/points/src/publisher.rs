@@ -7,7 +7,7 @@ use baton_model::{BootId, Epoch, GatewayId, Line, NodeId, Now, PointId, Roster};
 use crate::message::{Message, Part};
 use crate::outbox::Outbox;
 use crate::positions::Positions;
-use crate::stream::{Feed, Mark, Origin};
+use crate::stream::{Carousel, Mark, Table};
 use crate::version::mix;
 
 /// The low bits of an incarnation tell lives apart, and the high bits count them.
@@ -28,9 +28,10 @@ pub struct Publisher {
     boot: BootId,
     /// The incarnation that the next scan will carry.
     era: u64,
-    origin: Origin,
+    table: Table,
+    newest: Mark,
     /// One for each copy.
-    feeds: Vec<Feed>,
+    carousels: Vec<Carousel>,
     positions: Positions,
     outbox: Outbox,
 }
@@ -39,13 +40,15 @@ impl Publisher {
     /// A publisher that has scanned nothing yet.
     pub fn new(line: Arc<Line>, gateway: GatewayId, boot: BootId) -> Self {
         let roster = line.roster();
+        let carousel = Carousel::new(gateway.index(), line.display_shares().0, line.timing.cycle);
         Self {
             roster,
             stream: gateway.index(),
             boot,
             era: incarnation_above(0, boot),
-            origin: Origin::new(line.gateways[gateway.index()].sensors.clone()),
-            feeds: vec![Feed::default(); roster.copies.into()],
+            table: Table::new(line.gateways[gateway.index()].sensors.clone()),
+            newest: Mark::default(),
+            carousels: vec![carousel; roster.copies.into()],
             positions: Positions::new(roster.copies.into()),
             outbox: Outbox::new(roster, boot),
         }
@@ -64,17 +67,16 @@ impl Publisher {
     /// Takes the readings that changed in a scan: all of them in the first. Call it for every
     /// scan, because one without changes tells the copies that their values are current.
     pub fn handle_scan(&mut self, now: Now, changed: &[(PointId, f32)]) {
-        let mark = Mark { era: self.era, tick: self.origin.newest().tick + 1 };
-        self.origin.record(now.local, mark, changed);
-        let pages = self.origin.publish(now.local);
+        self.newest = Mark { era: self.era, tick: self.newest.tick + 1 };
+        self.table.record(now.local, self.newest, changed);
         for copy in self.roster.copy_ids() {
-            let pages = self.feeds[copy.index()].live(&pages);
-            if pages.is_empty() || !self.outbox.has_met(copy) {
+            let mut parts = self.carousels[copy.index()].turn(now.local, &self.table);
+            if !self.outbox.has_met(copy) {
                 self.introduce(copy.into());
+            } else if parts.is_empty() {
+                parts.push(Part::Newest { stream: self.stream, mark: self.newest });
             }
-            for page in pages {
-                self.outbox.post(copy, Part::Live { stream: self.stream, page });
-            }
+            parts.into_iter().for_each(|part| self.outbox.post(copy, part));
         }
     }
 
@@ -84,8 +86,7 @@ impl Publisher {
         let mut introduce = self.outbox.meet(from, message.from);
         for part in message.parts {
             match part {
-                Part::Report { remembered, era, wants_answer, is_congested } => {
-                    self.feeds[copy.index()].note_congestion(is_congested);
+                Part::Report { remembered, era, wants_answer } => {
                     self.positions.hear(&remembered);
                     // Above an era that no gateway can have reached, the next would wrap round.
                     if era > self.era {
@@ -93,9 +94,10 @@ impl Publisher {
                     }
                     introduce |= wants_answer;
                 }
-                Part::Fetch { fetch, .. } => {
-                    let pages = self.feeds[copy.index()].answer(now.local, &self.origin, &fetch);
-                    self.outbox.send_fetched(from, self.stream, false, &fetch, pages);
+                Part::Receipt { receipt, .. } => {
+                    let carousel = &mut self.carousels[copy.index()];
+                    let answer = carousel.take_receipt(now.local, &self.table, receipt);
+                    answer.into_iter().for_each(|part| self.outbox.send(from, part));
                 }
                 _ => {}
             }
@@ -111,12 +113,8 @@ impl Publisher {
     }
 
     fn introduce(&mut self, to: NodeId) {
-        let remembered = self.positions.known().to_vec();
-        let others = self.roster.copy_ids().filter(|&copy| to != copy.into());
-        let congested = others.filter(|copy| self.feeds[copy.index()].is_congested());
-        let others_are_congested = congested.count() + 1 >= self.roster.majority();
-        let mark = self.origin.newest();
-        self.outbox.greet(to, Part::Remembered { remembered, mark, others_are_congested });
+        self.outbox.greet(to, Part::Remembered(self.positions.known().to_vec()));
+        self.outbox.greet(to, Part::Newest { stream: self.stream, mark: self.newest });
     }
 }
 

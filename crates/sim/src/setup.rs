@@ -28,6 +28,8 @@ pub struct Setup {
     pub restart: Restart,
     /// Points a second. A low rate stretches a tiny catch-up to the length of a real one.
     pub catch_up_rate: Option<u32>,
+    /// Bytes a second of displayed values to each copy.
+    pub display_rate: u32,
     /// How many recipe points there are behind each gateway.
     pub recipe_points: u32,
     /// What each loop's flow meter reads. Below the setpoint of 60, the valve creeps open.
@@ -38,6 +40,8 @@ pub struct Setup {
     pub displayed_sensors: u32,
     /// How many of those change in each scan.
     pub changes_per_scan: usize,
+    /// How many more loops there are behind each gateway, as a load: `T1-XIC1` and on.
+    pub more_loops: u32,
     /// Changes to the line's file, each a text in it and what replaces that.
     pub amendments: &'static [(&'static str, &'static str)],
     /// The longest that a healthy disk takes to sync.
@@ -56,11 +60,13 @@ impl Default for Setup {
             takeover: Takeover::Fence,
             restart: Restart::Provisional,
             catch_up_rate: None,
+            display_rate: Line::USUAL_DISPLAY_RATE,
             recipe_points: 3,
             flow: 50.0,
             noise_percent: 0.0,
             displayed_sensors: 0,
             changes_per_scan: 0,
+            more_loops: 0,
             amendments: &[],
             sync_time: Duration::from_millis(2),
             encodes: true,
@@ -88,12 +94,26 @@ pub(crate) struct Tank {
 }
 
 impl Setup {
+    /// A line of a real size: 300 loops, and 46,000 sensors that change 5,000 times a second.
+    pub fn full_line() -> Self {
+        let (gateways, recipe_points, displayed_sensors, changes_per_scan) = (4, 500, 11_500, 125);
+        let sizes = Self { gateways, recipe_points, displayed_sensors, ..Self::default() };
+        Self { changes_per_scan, more_loops: 74, encodes: false, ..sizes }
+    }
+
     pub(crate) fn line(&self) -> Line {
         let Self { gateways, recipe_points, .. } = self;
         let displayed = match self.displayed_sensors {
             0 => String::new(),
             count => format!(", {{ name = 'TI{{00001..{count:05}}}', span = [0, 100] }}"),
         };
+        let more = |text: &str| -> String {
+            (1..=self.more_loops).map(|number| text.replace('#', &number.to_string())).collect()
+        };
+        let valves = more(", { name = 'XV#', safe = 0, rest = 30 }");
+        let loops = more(
+            ", { name = 'XIC#', pv = 'FT', actuator = 'XV#', setpoint = 60, gain = 0.1, integral_s = 10 }",
+        );
         let names: Vec<_> = (1..=*gateways).map(|number| format!("g{number}")).collect();
         let mut text = format!(
             r#"name = "sim"
@@ -106,8 +126,8 @@ impl Setup {
                        {{ name = "TE", span = [0, 100], simulate = {{ start = 0 }} }}{displayed}]
             actuators = [{{ name = "FV", safe = 0, rest = 30 }},
                          {{ name = "HV", safe = "hold", follows = "HS" }},
-                         {{ name = "DP", safe = 0, actions = true }}]
-            loops = [{{ name = "FIC", pv = "FT", actuator = "FV", setpoint = 60, gain = 1, integral_s = 10 }}]
+                         {{ name = "DP", safe = 0, actions = true }}{valves}]
+            loops = [{{ name = "FIC", pv = "FT", actuator = "FV", setpoint = 60, gain = 1, integral_s = 10 }}{loops}]
             "#
         );
         let copies = ('a'..).take(self.copies.into()).map(|name| ("copy", name.to_string()));
@@ -121,8 +141,8 @@ impl Setup {
             text = text.replacen(old, new, 1);
         }
         let line = Line::parse("simulated line", &text).unwrap_or_else(|error| panic!("{error}"));
-        let Self { takeover, restart, catch_up_rate, .. } = *self;
-        Line { takeover, restart, catch_up_rate, ..line }
+        let Self { takeover, restart, catch_up_rate, display_rate, .. } = *self;
+        Line { takeover, restart, catch_up_rate, display_rate, ..line }
     }
 
     pub(crate) fn tank(&self, line: &Line, gateway: GatewayId) -> Tank {

@@ -45,9 +45,12 @@ fn is_no_older(read: &Read, shown: &Reading, floor: &Floor<'_>, verdicts: &mut V
     let Call { copy, ended, .. } = &read.call;
     // A simulated restart can fall in the very instant of the earlier read.
     let shown_at = floor.call.begun - Duration::from_nanos(1);
-    let is_restarted_survivor =
-        || read.state == State::Survivor && verdicts.conditions.was_down(copy, shown_at, *ended);
-    if shown.version.is_none() && (shown.origin == Origin::Live || is_restarted_survivor()) {
+    let has_restarted = || verdicts.conditions.was_down(copy, shown_at, *ended);
+    let may_lack_version = || match shown.origin {
+        Origin::Live => has_restarted() || verdicts.conditions.has_had_token(copy, *ended),
+        _ => read.state == State::Survivor && has_restarted(),
+    };
+    if shown.version.is_none() && may_lack_version() {
         return;
     }
     let is_kept = shown.version >= floor.reading.version;

@@ -25,6 +25,8 @@ pub struct Args {
 #[derive(Default, Serialize)]
 struct Report {
     lines: Vec<Summary>,
+    /// The sum over the lines.
+    display_bytes_per_s: u64,
     errors: Vec<String>,
 }
 
@@ -36,6 +38,8 @@ struct Summary {
     loops: usize,
     actuators: usize,
     points: usize,
+    /// The most that its displayed values take on the network.
+    display_bytes_per_s: u32,
 }
 
 pub fn run(Args { mut paths, format }: Args) -> Result<ExitCode> {
@@ -54,11 +58,17 @@ pub fn run(Args { mut paths, format }: Args) -> Result<ExitCode> {
 
     if format.json || !report.lines.is_empty() {
         let rows = report.lines.iter().map(|s| {
-            let Summary { line, copies, gateways, loops, actuators, points } = s;
+            let Summary { line, copies, gateways, loops, actuators, points, .. } = s;
             format!("{line}\t{copies}\t{gateways}\t{loops}\t{actuators}\t{points}\tok")
         });
         let table = print::table("LINE\tCOPIES\tGATEWAYS\tLOOPS\tACTUATORS\tPOINTS\tCHECK", rows);
-        format.report(&report, table)?;
+        report.display_bytes_per_s =
+            report.lines.iter().map(|s| u64::from(s.display_bytes_per_s)).sum();
+        let megabits = report.display_bytes_per_s as f64 * 8.0 / 1e6;
+        let traffic = format!(
+            "Displayed values take up to {megabits:.1} Mbit/s of the network. Leases, commands and writes come on top."
+        );
+        format.report(&report, format!("{table}\n{traffic}"))?;
     }
     report.errors.iter().for_each(print::error);
     Ok(if report.errors.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
@@ -91,6 +101,7 @@ impl Summary {
             loops: line.loops.len(),
             actuators: line.actuators.len(),
             points: line.catalog.len(),
+            display_bytes_per_s: line.display_traffic(),
         }
     }
 }

@@ -30,6 +30,7 @@ tables! {
         #[serde(default)] takeover: Takeover,
         #[serde(default)] restart: Restart,
         catch_up_rate: Option<NonZeroU32>,
+        display_rate: Option<NonZeroU32>,
         #[serde(default)] timing: Timing,
         #[serde(default)] simulation: Simulation,
         opcua: Option<OpcUa>,

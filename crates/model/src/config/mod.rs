@@ -50,6 +50,7 @@ fn resolve(file: &file::File) -> Checked<Line> {
         takeover: file.takeover,
         restart: file.restart,
         catch_up_rate: file.catch_up_rate.map(u32::from),
+        display_rate: file.display_rate.map_or(Line::USUAL_DISPLAY_RATE, u32::from),
         copies,
         gateways,
         actuators: Vec::new(),

@@ -247,7 +247,7 @@ impl Replica {
         });
         attempts.retain(|id, _| clients.contains_key(id));
         for (id, mut attempt) in mem::take(attempts) {
-            let is_due = attempt.retry.fire(self.now.local, self.streams.congestion.grace());
+            let is_due = attempt.retry.fire(self.now.local, self.congestion.grace());
             let is_outbid = !self.ledger.get(&id).is_some_and(|entry| attempt.is_granted_by(entry));
             self.wake_at(attempt.retry.at());
             self.actions.attempts.insert(id.clone(), attempt);

@@ -49,6 +49,7 @@ use self::tickets::Tickets;
 use self::values::Settings;
 use self::withdrawal::Withdrawals;
 use self::writes::Writes;
+use crate::congestion::Congestion;
 use crate::ledger::Ledger;
 use crate::log::Log;
 use crate::message::{Message, Part};
@@ -82,6 +83,7 @@ pub struct Replica {
     restarts_seen: u64,
     round: u64,
     round_trip: RoundTrip,
+    congestion: Congestion,
     horizon: Horizon,
 
     registers: Registers,
@@ -120,7 +122,7 @@ impl Replica {
         now: Now,
     ) -> Self {
         let roster = line.roster();
-        let streams = Streams::new(&line);
+        let streams = Streams::new(&line, now.local);
         let registers = Registers::new(&line, streams.len());
         label.remembered.resize(roster.copies.into(), 0);
         let mut replica = Self {
@@ -137,6 +139,7 @@ impl Replica {
             restarts_seen: 0,
             round: 0,
             round_trip: RoundTrip::default(),
+            congestion: Congestion::default(),
             horizon: Horizon::new(Epoch::NONE, now.local),
             ledger: Ledger::default(),
             streams,
@@ -248,7 +251,7 @@ impl Replica {
 
     /// Behind a queue, messages leave only at a tick and so share their headers, which outweigh them.
     fn poll_send(&mut self) -> Option<Effect> {
-        if self.streams.congestion.has_queue() && !self.has_just_ticked {
+        if self.congestion.has_queue() && !self.has_just_ticked {
             return None;
         }
         self.flush_packets();
@@ -260,7 +263,8 @@ impl Replica {
     fn tick(&mut self) {
         self.has_just_ticked = true;
         self.log.tick();
-        self.streams.congestion.note_round_trip(self.shortest_round_trip());
+        self.congestion.note_round_trip(self.shortest_round_trip());
+        self.congestion.note_answer_time(self.round_trip.smoothed());
         self.expire_tickets();
         self.tick_withdrawals();
         self.sweep_ledger();
@@ -298,37 +302,18 @@ impl Replica {
             Part::Consider { round, id, entry } => self.consider(from, round, id, &entry),
             Part::Considered { round, id, entry } => self.take_vote(from, round, &id, &entry),
             Part::Decided { id, entry } => self.learn_entry(&id, &entry, Duration::ZERO),
-            Part::Fetch { stream, relayed, fetch } => {
-                self.answer_fetch(from, stream, relayed, &fetch)
-            }
-            Part::Live { stream, page } => self.take_page(stream, false, page, None),
-            Part::Fetched { stream, relayed, page, reply } => {
-                self.take_page(stream, relayed, page, Some(reply))
-            }
-            Part::Report { .. } | Part::Remembered { .. } => {
-                self.report(Event::Misfit(from.into()))
-            }
+            Part::Receipt { stream, receipt } => self.take_receipt(from, stream, receipt),
+            Part::Page { stream, delivery } => self.take_page(stream, &delivery),
+            Part::Newest { stream, mark } => self.take_newest(stream, mark),
+            Part::Report { .. } | Part::Remembered(_) => self.report(Event::Misfit(from.into())),
         }
     }
 
     fn take_from_gateway(&mut self, from: GatewayId, part: Part) {
         match part {
-            Part::Live { stream, page } => {
-                self.streams.note_scan(from, page.mark);
-                self.take_page(stream, false, page, None);
-            }
-            Part::Fetched { stream, page, reply, .. } => {
-                self.take_page(stream, false, page, Some(reply))
-            }
-            Part::Remembered { remembered, mark, others_are_congested } => {
-                if others_are_congested {
-                    self.streams.congestion.note_others_have_it();
-                }
-                self.streams.note_scan(from, mark);
-                self.take_remembered(from, &remembered);
-                self.hear_origin(from.index(), mark);
-                self.fetch(from.index());
-            }
+            Part::Page { stream, delivery } => self.take_page(stream, &delivery),
+            Part::Newest { stream, mark } => self.take_newest(stream, mark),
+            Part::Remembered(remembered) => self.take_remembered(from, &remembered),
             _ => self.report(Event::Misfit(from.into())),
         }
     }
@@ -346,10 +331,10 @@ impl Replica {
             Part::Consider { entry, .. }
             | Part::Considered { entry, .. }
             | Part::Decided { entry, .. } => self.entry_fits(entry),
-            Part::Fetch { stream, .. } => *stream < self.streams.len(),
-            Part::Live { stream, page } | Part::Fetched { stream, page, .. } => {
-                self.streams.fits(*stream, page)
+            Part::Receipt { stream, .. } | Part::Newest { stream, .. } => {
+                *stream < self.streams.len()
             }
+            Part::Page { stream, delivery } => self.streams.fits(*stream, &delivery.page),
             _ => true,
         }
     }
@@ -381,7 +366,7 @@ impl Replica {
 
     fn wake_at(&mut self, at: LocalTime) {
         // Retries that are held back can wait for a tick.
-        if !self.streams.congestion.has_queue() {
+        if !self.congestion.has_queue() {
             self.next_retry = Some(self.next_retry.map_or(at, |earlier| earlier.min(at)));
         }
     }

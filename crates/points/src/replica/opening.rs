@@ -15,8 +15,8 @@ use crate::{Event, Standing};
 /// their source returns.
 const PATIENCE: Duration = Duration::from_millis(750);
 
-/// How long we wait for sensors that only trickle in. An operator needs to write more than to see
-/// every one of them.
+/// How long we wait for them on a lossy network, where the last take several laps to come. An operator
+/// needs to write more than to see every one.
 const LIMIT: Duration = Duration::from_secs(5);
 
 /// The same, while too few other copies answer. A start is silent for longer anyway.
@@ -68,7 +68,7 @@ impl Replica {
 
     fn has_sensors(&self, progressed: LocalTime) -> bool {
         let is_stuck = self.now.local - progressed >= PATIENCE
-            || (self.streams.are_slow() && self.time_fetching() >= self.limit());
+            || (self.time_fetching() >= self.limit() && self.streams.are_lossy());
         self.admitted_points() as usize >= self.line.catalog.len()
             && (is_stuck || self.streams.are_complete())
     }

@@ -19,7 +19,6 @@ use super::Replica;
 use super::pulls::Transfer;
 use crate::Standing;
 use crate::message::{Cursor, Echo, Heartbeat, Message, Part, Source};
-use crate::stream::Mark;
 
 /// How long a copy goes unheard before it counts as out of reach.
 pub(super) const OUT_OF_REACH: Duration = Duration::from_secs(1);
@@ -45,8 +44,6 @@ pub(super) struct Peer {
     standing: Standing,
     /// What it tells its clients.
     public_standing: Standing,
-    /// The newest that it holds of each stream.
-    pub marks: Vec<Mark>,
     /// When we last knew that we held everything that it shows.
     pub level: Option<LocalTime>,
     /// The last of our queries that it has answered.
@@ -77,7 +74,6 @@ impl Peer {
             round_trips: [None; 2],
             standing: Standing::CatchingUp,
             public_standing: Standing::CatchingUp,
-            marks: Vec::new(),
             level: None,
             query: 0,
             helped: None,
@@ -137,7 +133,7 @@ impl Replica {
 
     pub(super) fn tick_heartbeats(&mut self) {
         for peer in self.others() {
-            if self.outbox.has_met(peer) && !self.streams.congestion.needs_exact_timing() {
+            if self.outbox.has_met(peer) && !self.congestion.needs_exact_timing() {
                 self.outbox.post(peer, self.heartbeat(peer));
             } else {
                 self.send_heartbeat(peer);
@@ -156,7 +152,6 @@ impl Replica {
             cursor: self.cursor(),
             digest: self.digest(),
             remembered: self.log.label.remembered.clone(),
-            marks: self.streams.marks(),
         })
     }
 
@@ -165,7 +160,7 @@ impl Replica {
         self.writes.raise_counter(heartbeat.counter);
         self.remember(&heartbeat.remembered);
         let agrees = heartbeat.digest == self.digest();
-        let (uptime, lag) = (self.uptime(), LAG_BEFORE_PULL + self.streams.congestion.grace());
+        let (uptime, lag) = (self.uptime(), LAG_BEFORE_PULL + self.congestion.grace());
         let lag = if self.is_receiving() { lag + LAG_WHILE_RECEIVING } else { lag };
         let peer = &mut self.peers[from.index()];
         peer.time(self.now.local, uptime, &heartbeat);
@@ -181,7 +176,6 @@ impl Replica {
         } else if peer.level.is_none_or(|level| self.now.local - level >= lag) {
             self.pull_to_converge(from);
         }
-        self.peers[from.index()].marks = heartbeat.marks;
     }
 
     pub(super) fn cursor(&self) -> Cursor {

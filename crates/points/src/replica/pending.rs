@@ -391,7 +391,7 @@ impl Replica {
 
     pub(super) fn retry_proposals(&mut self) {
         self.drop_covered();
-        let grace = self.streams.congestion.grace();
+        let grace = self.congestion.grace();
         for version in self.pending.versions_where(|held| held.retry.fire(self.now.local, grace)) {
             if self.is_write_back_early(version) {
                 continue;

@@ -148,7 +148,7 @@ impl Replica {
     pub(super) fn retry_pulls(&mut self) {
         // A refresh must not outwait a queue that has just emptied.
         let is_refreshing = self.pulls.refresh.is_some();
-        let grace = if is_refreshing { Duration::ZERO } else { self.streams.congestion.grace() };
+        let grace = if is_refreshing { Duration::ZERO } else { self.congestion.grace() };
         for peer in self.others() {
             let Some(transfer) = &mut self.peers[peer.index()].transfer else { continue };
             if transfer.retry.fire(self.now.local, grace) {

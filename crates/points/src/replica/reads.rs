@@ -52,14 +52,17 @@ impl Replica {
 
     fn read_streamed(&self, now: Now, point: PointId, best: Quality) -> Reading {
         let sample = self.streams.get(now.local, point);
-        let Some((stream, Sample { version, value, age })) = sample else { return Reading::NONE };
+        let Some((stream, Sample { version, value, age, is_hearsay })) = sample else {
+            return Reading::NONE;
+        };
         let value = value.is_finite().then_some(value.into());
         let is_live = age < self.line.timing.cycle * STALE_CYCLES;
         let mut reading = Reading { age: Some(age), ..Reading::NONE };
-        let quality = if self.is_caught_up() && self.is_era_saved(stream, version.major) {
+        let is_saved = self.is_caught_up() && self.is_era_saved(stream, version.major);
+        let quality = if is_saved && !is_hearsay {
             (reading.value, reading.version) = (value, Some(version));
             if is_live { best } else { Quality::Stale }
-        } else if is_live {
+        } else if is_live && !is_hearsay {
             reading.unsaved = value;
             Quality::Unsaved
         } else {

@@ -77,7 +77,6 @@ impl Replica {
         Part::Report {
             remembered,
             era: self.streams.era_of(gateway.index()),
-            is_congested: self.streams.congestion.is_present(),
             wants_answer: !self.catch_up.vouching[gateway.index()],
         }
     }

@@ -79,7 +79,7 @@ impl Replica {
             records
         });
         let mut later = self.outbox.sibling();
-        if !self.streams.congestion.has_queue() {
+        if !self.congestion.has_queue() {
             self.withheld.drain(..).for_each(|withheld| later.send(withheld.to, withheld.part));
             self.report_once_synced(&mut later);
         }

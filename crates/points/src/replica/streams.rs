@@ -1,26 +1,27 @@
 //! Measured and computed points, which are never on disk.
 //!
 //! Reads must not go backward across a restart, though nothing remembers what was read. Two rules
-//! see to it. A block is first filled only by its origin, in a message sent to this life of ours;
-//! and within an era the origin only moves forward. And an era is shown only once it is saved as
-//! a register, so after a restart we know an era at least as late as any that we showed.
+//! see to it. A block is only hearsay until its origin has sent it to this life of ours; and within
+//! an era the origin only moves forward. And an era has versions only once it is saved as a register,
+//! so after a restart we know an era at least as late as any that we showed.
 
 use std::mem;
-use std::time::Duration;
 
 use baton_model::{CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, PointId, PointKind};
 
-use super::Replica;
+use super::{Replica, TICK};
 use crate::Version;
 use crate::message::Part;
 use crate::registers::Batch;
-use crate::stream::{Congestion, Fetch, Mark, Mirror, Origin, Page, Reply, Room, Sample};
+use crate::stream::{
+    Carousel, Delivery, Mark, Mirror, Page, RECEIPT_PERIOD, Receipt, Sample, Table,
+};
 
-/// After this long without a word from an origin, we ask peers for its stream instead.
-const ORIGIN_SILENCE: Duration = Duration::from_millis(600);
+/// After this many cycles or ticks without a page from an origin, we ask peers for its stream too.
+const SILENT_CYCLES: u32 = 4;
 
-/// Under congestion, so many ticks' computed values travel together. Most change in every one.
-const CONGESTED_TICKS: usize = 3;
+/// Behind a queue we send only one receipt in so many, and so get that share of the budget.
+const SWAMPED_SHARE: u32 = 10;
 
 /// First each gateway's sensors, then what each gateway's cycles compute.
 #[derive(Clone, Debug)]
@@ -29,8 +30,7 @@ pub(super) struct Streams {
     gateways: usize,
     /// Whether this life has caught up, so that no block is older than one shown in an earlier life.
     is_open: bool,
-    pub congestion: Congestion,
-    ticks: usize,
+    ticks_since_receipts: u32,
 }
 
 #[derive(Clone, Debug)]
@@ -38,26 +38,41 @@ struct Stream {
     shown: Mirror,
     /// The highest era that we hold, saved or pending.
     era: u64,
-    /// What we last computed ourselves.
-    ours: Option<Origin>,
+    /// What we last computed ourselves, and how far that has come.
+    ours: Option<(Table, Mark)>,
+    /// Whether we have computed since the last tick.
+    has_news: bool,
+    /// One for each copy.
+    carousels: Vec<Carousel>,
+}
+
+impl Stream {
+    /// What a peer is sent: what we show if it cannot hear the origin, and otherwise our own.
+    fn source(&mut self, peer: CopyId, relayed: Option<bool>) -> Option<(&mut Carousel, &Table)> {
+        let carousel = &mut self.carousels[peer.index()];
+        let table = match relayed.unwrap_or(carousel.is_relaying()) {
+            true => &self.shown.table,
+            false => &self.ours.as_ref()?.0,
+        };
+        Some((carousel, table))
+    }
 }
 
 impl Streams {
-    pub fn new(line: &Line) -> Self {
-        let sensors = line.gateways.iter().map(|gateway| gateway.sensors.clone());
-        let computed = line.gateways.iter().map(|_| line.catalog.range_of(PointKind::Computed));
-        let streams = sensors.chain(computed).map(|ids| Stream {
-            shown: Mirror::new(ids),
+    pub fn new(line: &Line, now: LocalTime) -> Self {
+        let (measuring, computing) = line.display_shares();
+        let sensors = line.gateways.iter().map(|gateway| (gateway.sensors.clone(), measuring));
+        let computed = (line.catalog.range_of(PointKind::Computed), computing);
+        let streams = sensors.chain(line.gateways.iter().map(|_| computed.clone())).enumerate();
+        let streams = streams.map(|(index, (ids, rate))| Stream {
+            shown: Mirror::new(ids, now),
             era: 0,
             ours: None,
+            has_news: false,
+            carousels: vec![Carousel::new(index, rate, TICK); line.copies.len()],
         });
-        Self {
-            streams: streams.collect(),
-            gateways: line.gateways.len(),
-            is_open: false,
-            congestion: Congestion::default(),
-            ticks: 0,
-        }
+        let gateways = line.gateways.len();
+        Self { streams: streams.collect(), gateways, is_open: false, ticks_since_receipts: 0 }
     }
 
     pub fn len(&self) -> usize {
@@ -76,32 +91,30 @@ impl Streams {
         self.streams[stream].era = self.era_of(stream).max(era);
     }
 
-    pub fn marks(&self) -> Vec<Mark> {
-        self.streams.iter().map(|stream| stream.shown.table.newest()).collect()
-    }
-
     pub fn missing_sensors(&self) -> usize {
-        let sensors = &self.streams[..self.gateways];
-        sensors.iter().map(|stream| stream.shown.table.points_before(stream.era.max(1))).sum()
+        let missing =
+            self.streams[..self.gateways].iter().flat_map(|Stream { shown, era, .. }| {
+                shown.table.lacking(*era, false).map(|block| shown.table.points_in(block).len())
+            });
+        missing.sum()
     }
 
     /// Whether we have every sensor, and the computed points of any holder that we have heard.
     pub fn are_complete(&self) -> bool {
-        let mut computed = self.streams[self.gateways..].iter().map(|stream| &stream.shown);
-        self.missing_sensors() == 0
-            && computed.all(|shown| shown.table.points_before(shown.era()) == 0)
+        self.streams.iter().enumerate().all(|(index, Stream { shown, era, .. })| {
+            (index >= self.gateways && shown.era == 0)
+                || shown.table.lacking(*era, false).next().is_none()
+        })
     }
 
-    /// Whether we fetch slowly, because the network loses much or to leave room in it.
-    pub fn are_slow(&self) -> bool {
-        self.congestion.is_present_or_coming()
-            || self.streams.iter().any(|stream| stream.shown.pace.is_held_back)
+    pub fn are_lossy(&self) -> bool {
+        self.streams.iter().any(|stream| stream.shown.is_lossy())
     }
 
-    /// On first catching up, drops what we took from an era that has proved to be old.
+    /// On first catching up, doubts what we took from an era that has proved to be old.
     pub fn open(&mut self) {
         if !mem::replace(&mut self.is_open, true) {
-            self.streams.iter_mut().for_each(|stream| stream.shown.table.forget_before(stream.era));
+            self.streams.iter_mut().for_each(|stream| stream.shown.table.doubt_before(stream.era));
         }
     }
 
@@ -112,30 +125,33 @@ impl Streams {
         held.max_by_key(|(_, sample)| sample.version)
     }
 
-    pub fn note_scan(&mut self, gateway: GatewayId, mark: Mark) {
-        if let Some(missed) = self.streams[gateway.index()].shown.note_live(mark) {
-            self.congestion.note_scan(missed);
-        }
-    }
-
     /// The copy whose computed values are the latest that we know of.
     pub fn holder(&self) -> Option<CopyId> {
         let eras = self.streams[self.gateways..].iter().map(|stream| Epoch(stream.era));
         eras.max().filter(|&epoch| epoch > Epoch::NONE).map(Epoch::owner)
     }
 
-    /// The gateway that measures a stream, unless it is computed.
-    fn gateway_of(&self, stream: usize) -> Option<GatewayId> {
-        (stream < self.gateways).then_some(GatewayId(stream as u8))
+    fn origin_of(&self, stream: usize) -> NodeId {
+        match stream < self.gateways {
+            true => GatewayId(stream as u8).into(),
+            false => Epoch(self.era_of(stream)).owner().into(),
+        }
     }
 }
 
 impl Replica {
-    pub(super) fn hear_origin(&mut self, index: usize, mark: Mark) {
+    pub(super) fn take_newest(&mut self, index: usize, mark: Mark) {
+        self.hear_origin(index, mark);
+        self.hurry(index);
+    }
+
+    fn hear_origin(&mut self, index: usize, mark: Mark) {
         self.save_era(index, mark.era);
         if mark.era == self.streams.era_of(index) {
-            self.streams.streams[index].shown.hear_origin(self.now.local, mark);
-        } else if let Some(gateway) = self.streams.gateway_of(index).filter(|_| mark.tick > 0) {
+            self.streams.streams[index].shown.hear_era(self.now.local, mark.era);
+        } else if let NodeId::Gateway(gateway) = self.streams.origin_of(index)
+            && mark.tick > 0
+        {
             self.report_to(gateway);
         }
     }
@@ -148,7 +164,7 @@ impl Replica {
     }
 
     /// A survivor can save nothing, and its operator needs to see the plant all the same.
-    pub(super) fn may_show(&self, stream: usize, era: u64) -> bool {
+    fn may_show(&self, stream: usize, era: u64) -> bool {
         self.is_era_saved(stream, era) || self.survivor.is_surviving()
     }
 
@@ -156,87 +172,59 @@ impl Replica {
         era <= self.registers.get(self.registers.of_stream(stream)).0.major
     }
 
-    /// Takes a live page, or one that answers a fetch.
-    pub(super) fn take_page(
-        &mut self,
-        index: usize,
-        relayed: bool,
-        page: Page,
-        reply: Option<Reply>,
-    ) {
-        let era = page.mark.era;
-        if relayed {
-            self.save_era(index, era);
+    /// Hears an origin, and says whether we may take its values.
+    fn follows(&mut self, index: usize, mark: Mark) -> bool {
+        self.hear_origin(index, mark);
+        mark.era == self.streams.era_of(index) && self.may_show(index, mark.era)
+    }
+
+    pub(super) fn take_page(&mut self, index: usize, delivery: &Delivery) {
+        let mark = delivery.page.mark;
+        let is_welcome = if delivery.relayed {
+            self.save_era(index, mark.era);
+            self.streams.is_open && self.may_show(index, mark.era)
         } else {
-            self.hear_origin(index, page.mark);
-        }
-        if !self.may_show(index, era) || (!relayed && era < self.streams.era_of(index)) {
-            return;
-        }
-        let shown = &mut self.streams.streams[index].shown;
-        if shown.take(self.now.local, page, relayed) {
+            self.follows(index, mark)
+        };
+        if is_welcome && self.streams.streams[index].shown.take(self.now.local, delivery) {
             self.opening.note_progress(self.now.local);
         }
-        if let Some(reply) = reply {
-            shown.pace.count(self.now.local, reply);
-        }
-        self.fetch(index);
+        self.hurry(index);
     }
 
-    /// Asks a stream's origin for what we lack, unless an answer is on its way.
-    pub(super) fn fetch(&mut self, index: usize) {
-        let (now, admitted) = (self.now.local, self.admitted_share());
-        let Stream { shown, era, .. } = &self.streams.streams[index];
-        let era = *era;
-        if shown.silence(now) >= ORIGIN_SILENCE {
-            return self.fetch_relayed(index);
+    /// Asks at once for blocks that we lack, if the network has shown that it has room.
+    pub(super) fn hurry(&mut self, index: usize) {
+        if self.streams.streams[index].shown.may_hurry() {
+            self.send_receipt(index, false);
         }
-        if shown.era() != era || !self.may_show(index, era) {
+    }
+
+    fn send_receipt(&mut self, index: usize, is_due: bool) {
+        let (now, era, share) = (self.now.local, self.streams.era_of(index), self.admitted_share());
+        let (origin, may_show) = (self.streams.origin_of(index), self.may_show(index, era));
+        let peers = self.peers_in_reach().map(|(peer, _)| peer).filter(|_| self.streams.is_open);
+        let peers: Vec<_> = peers.collect();
+        let silence = self.line.timing.cycle.max(TICK) * SILENT_CYCLES;
+        let is_other = origin != self.me.into() && self.roster.node_ids().any(|n| n == origin);
+        let shown = &mut self.streams.streams[index].shown;
+        let admitted = shown.admit(now, share);
+        let relay = shown.relay(now, silence, &peers, is_due);
+        if era == 0 || !(relay.is_some() || (is_other && shown.era == era && may_show)) {
             return;
         }
-        let Streams { streams, congestion, .. } = &mut self.streams;
-        let Some(fetch) = streams[index].shown.fetch(now, admitted, *congestion) else { return };
-        let origin =
-            self.streams.gateway_of(index).map_or(Epoch(era).owner().into(), NodeId::Gateway);
-        if origin == self.me.into() {
-            let pages = self.pages_for(index, false, &fetch);
-            let reply = Some(fetch.reply(pages.len()));
-            pages.into_iter().for_each(|page| self.take_page(index, false, page, reply));
-        } else if self.roster.node_ids().any(|node| node == origin) {
-            self.outbox.send(origin, Part::Fetch { stream: index, relayed: false, fetch });
-        }
+        let receipt = shown.receipt(now, era, admitted, relay.is_some(), is_due);
+        let Some(mut receipt) = receipt else { return };
+        receipt.pays_half |= self.congestion.is_near();
+        let (to, is_urgent) = (relay.map_or(origin, NodeId::from), receipt.question.is_some());
+        let part = Part::Receipt { stream: index, receipt };
+        if is_urgent { self.outbox.send(to, part) } else { self.outbox.post(to, part) }
     }
 
-    /// Anti-entropy for a stream whose origin is dead or out of our reach. A peer's page is safe
-    /// only as an advance on a block that is safe already.
-    fn fetch_relayed(&mut self, index: usize) {
-        let newest =
-            |(peer, _): (CopyId, _)| Some((peer, *self.peers[peer.index()].marks.get(index)?));
-        let peers: Vec<_> = self.peers_in_reach().filter_map(newest).collect();
-        let Streams { streams, congestion, is_open: true, .. } = &mut self.streams else { return };
-        let shown = &mut streams[index].shown;
-        if let Some((peer, fetch)) = shown.fetch_relayed(self.now.local, &peers, *congestion) {
-            self.outbox.send(peer, Part::Fetch { stream: index, relayed: true, fetch });
-        }
-    }
-
-    pub(super) fn answer_fetch(
-        &mut self,
-        from: CopyId,
-        index: usize,
-        relayed: bool,
-        fetch: &Fetch,
-    ) {
-        let pages = self.pages_for(index, relayed, fetch);
-        self.outbox.send_fetched(from.into(), index, relayed, fetch, pages);
-    }
-
-    fn pages_for(&self, index: usize, relayed: bool, fetch: &Fetch) -> Vec<Page> {
-        match &self.streams.streams[index] {
-            Stream { shown, .. } if relayed => shown.relay(self.now.local, fetch),
-            Stream { ours: Some(ours), .. } => ours.answer(self.now.local, fetch, Room::PLAIN),
-            Stream { ours: None, .. } => Vec::new(),
-        }
+    pub(super) fn take_receipt(&mut self, from: CopyId, index: usize, receipt: Receipt) {
+        let source = self.streams.streams[index].source(from, Some(receipt.relayed));
+        let Some((carousel, table)) = source else { return };
+        let answer = carousel.take_receipt(self.now.local, table, receipt);
+        answer.into_iter().for_each(|part| self.outbox.send(from, part));
     }
 
     /// Keeps a cycle's results for the next tick, so that all gateways' share one wake-up.
@@ -247,49 +235,59 @@ impl Replica {
         cycle: u64,
         values: &[(PointId, f32)],
     ) {
-        let ours = &mut self.streams.streams[self.streams.gateways + gateway.index()].ours;
-        ours.take_if(|ours| ours.newest().era < epoch.0);
-        let ours = ours
-            .get_or_insert_with(|| Origin::new(self.line.catalog.range_of(PointKind::Computed)));
+        let stream = &mut self.streams.streams[self.streams.gateways + gateway.index()];
+        stream.ours.take_if(|(_, newest)| newest.era < epoch.0);
+        let empty =
+            || (Table::new(self.line.catalog.range_of(PointKind::Computed)), Mark::default());
+        let (table, newest) = stream.ours.get_or_insert_with(empty);
         let mark = Mark { era: epoch.0, tick: cycle + 1 };
-        if mark > ours.newest() {
-            ours.record(self.now.local, mark, values);
+        if mark > *newest {
+            table.record(self.now.local, mark, values);
+            (*newest, stream.has_news) = (mark, true);
         }
     }
 
     pub(super) fn tick_streams(&mut self) {
-        self.streams.ticks = self.streams.ticks.wrapping_add(1);
+        let share = if self.congestion.had_queue() { SWAMPED_SHARE } else { 1 };
+        let ticks = &mut self.streams.ticks_since_receipts;
+        *ticks += 1;
+        let is_due = TICK * *ticks >= RECEIPT_PERIOD * share;
+        *ticks = if is_due { 0 } else { *ticks };
         for index in 0..self.streams.len() {
-            let is_its_turn =
-                self.streams.ticks.wrapping_add(index).is_multiple_of(CONGESTED_TICKS);
-            if is_its_turn || !self.streams.congestion.is_present() {
-                self.publish(index);
-            }
-            let is_open = self.public_standing() > crate::Standing::CatchingUp;
-            let Streams { streams, congestion, .. } = &mut self.streams;
-            // A copy that is starting has only seconds to fill its empty blocks, and may hurry
-            // unless there is a deep queue to fill.
-            if congestion.was_slow() || (congestion.is_present() && is_open) {
-                streams[index].shown.pace.is_held_back = true;
-            }
-            streams[index].shown.tick();
-            self.fetch(index);
+            self.publish(index);
+            if is_due { self.send_receipt(index, true) } else { self.hurry(index) }
         }
     }
 
     fn publish(&mut self, index: usize) {
-        let Some(ours) = &mut self.streams.streams[index].ours else { return };
-        for page in ours.publish(self.now.local) {
-            for peer in self.others() {
-                self.outbox.post(peer, Part::Live { stream: index, page: page.clone() });
+        let newest = self.show_ours(index);
+        let news = newest.filter(|_| mem::take(&mut self.streams.streams[index].has_news));
+        for peer in self.others() {
+            let Some((carousel, table)) = self.streams.streams[index].source(peer, None) else {
+                continue;
+            };
+            let mut parts = carousel.turn(self.now.local, table);
+            if parts.is_empty() || carousel.is_relaying() {
+                parts.extend(news.map(|mark| Part::Newest { stream: index, mark }));
             }
-            self.take_page(index, false, page, None);
+            parts.into_iter().for_each(|part| self.outbox.post(peer, part));
         }
+    }
+
+    /// Shows what we have computed, and says how far that has come.
+    fn show_ours(&mut self, index: usize) -> Option<Mark> {
+        let &(_, newest) = self.streams.streams[index].ours.as_ref()?;
+        if self.follows(index, newest)
+            && let Stream { shown, ours: Some((ours, _)), .. } = &mut self.streams.streams[index]
+        {
+            shown.take_own(self.now.local, ours);
+        }
+        Some(newest)
     }
 
     /// Every computed point that has a value here.
     pub(super) fn computed_values(&mut self) -> Vec<(PointId, f32)> {
-        (self.streams.gateways..self.streams.len()).for_each(|index| self.publish(index));
+        (self.streams.gateways..self.streams.len()).for_each(|index| _ = self.show_ours(index));
         let points = self.line.catalog.range_of(PointKind::Computed).map(PointId);
         points.filter_map(|p| Some((p, self.streams.get(self.now.local, p)?.1.value))).collect()
     }

@@ -48,7 +48,7 @@ impl Replica {
     /// Refuses a change until a queue has drained and the line has had time to find a holder. It would
     /// probably not be saved in time, and its client would send it again at the next copy.
     pub(super) fn check_for_queue(&self) -> Result<(), Error> {
-        if self.streams.congestion.had_queue() { Err(Error::Swamped) } else { Ok(()) }
+        if self.congestion.had_queue() { Err(Error::Swamped) } else { Ok(()) }
     }
 
     pub(super) fn answer_write(&mut self, ticket: Ticket, answer: Result<Written, Error>) {

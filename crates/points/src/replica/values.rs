@@ -53,7 +53,7 @@ impl Replica {
             self.settle_unsaved(point, register, version, value);
         }
         if let Some(stream) = self.registers.stream_of(register) {
-            self.fetch(stream);
+            self.hurry(stream);
         }
         true
     }

@@ -149,7 +149,7 @@ impl Replica {
     pub(super) fn retry_query(&mut self) {
         while self.writes.pop_if(|first| !self.tickets.is_open(first.ticket)).is_some() {}
         if !self.writes.is_idle() {
-            if self.writes.retry.fire(self.now.local, self.streams.congestion.grace()) {
+            if self.writes.retry.fire(self.now.local, self.congestion.grace()) {
                 self.begin_query(self.others().collect());
             }
             self.wake_at(self.writes.retry.at());

@@ -1,153 +1,140 @@
-//! A stream at a copy: what it shows, and what it still has to ask for.
+//! A stream at a copy: what it shows, and when and whom it asks for more.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use baton_model::{CopyId, LocalTime};
+use baton_model::LocalTime;
 
-use super::pace::Pace;
-use super::table::{Page, Table};
-use super::{Congestion, Fetch, Lost, Mark, PageId, Question, RECENT_PAGES, Room, SPARE_PAGES};
+use super::{Delivery, Receipt, Run, Table};
 
-/// The most runs of blocks to name in one message.
-const MAX_WANTS: usize = 32;
+/// The most runs that a receipt names. A turn adds about one, so they outlast any round trip.
+const MOST_RUNS: usize = 16;
 
-/// The first peer, and the first block.
-const START: (CopyId, usize) = (CopyId(0), 0);
+/// An answer that comes this soon has met no queue worth the name, so a copy with blocks to fill may
+/// ask again at once. That alone goes beyond the budget, and cannot fill a queue of 50 ms.
+const PROMPT: Duration = Duration::from_millis(30);
+
+/// For how many receipts a loss is remembered. They pay half while more than one loss is, which at
+/// 10% loss leaves about what the usual changes take, and at 1% is hardly felt.
+const LOSS_MEMORY: u8 = 5;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Mirror {
     pub table: Table,
-    pub pace: Pace,
-    /// Pages that came after a gap, and when.
-    early: BTreeMap<PageId, (LocalTime, Page)>,
-    /// The newest mark that we have had from the origin.
-    newest: Mark,
-    /// What that was at our last two ticks. A page from before the older one is lost, not late.
-    earlier: [Mark; 2],
-    /// The newest mark that came unasked.
-    live: Mark,
+    /// The era in which we last heard the origin.
+    pub era: u64,
+    /// When we learned of that era, or last had a page from its origin.
     heard: LocalTime,
-    /// While the origin is silent: the peer whose turn it is, and the block to ask it for next.
-    sweep: (CopyId, usize),
+    /// How many receipts have gone since the origin fell silent.
+    silent_turns: usize,
+    /// The number of our last question, and when we asked it.
+    asked: (u32, LocalTime),
+    was_prompt: bool,
+    /// The latest of the origin's turns that has come, and for how many more receipts we remember losses.
+    turn: Option<u8>,
+    loss_memory: u8,
 }
 
 impl Mirror {
-    pub fn new(ids: Range<u32>) -> Self {
+    pub fn new(ids: Range<u32>, now: LocalTime) -> Self {
+        let table = Table::new(ids);
         Self {
-            table: Table::new(ids),
-            pace: Pace::default(),
-            early: BTreeMap::new(),
-            newest: Mark::default(),
-            earlier: Default::default(),
-            live: Mark::default(),
-            heard: LocalTime::default(),
-            sweep: START,
+            table,
+            era: 0,
+            heard: now,
+            silent_turns: 0,
+            asked: (0, now),
+            was_prompt: false,
+            turn: None,
+            loss_memory: 0,
         }
     }
 
-    /// The era in which we last heard the origin.
-    pub fn era(&self) -> u64 {
-        self.newest.era
-    }
-
-    pub fn silence(&self, now: LocalTime) -> Duration {
-        now - self.heard
-    }
-
-    /// Notes a live page, and if it begins a later tick, says how many ticks were skipped.
-    pub fn note_live(&mut self, mark: Mark) -> Option<u64> {
-        let before = self.live;
-        self.live = before.max(mark);
-        (mark.era == before.era).then_some(mark.tick)?.checked_sub(before.tick.checked_add(1)?)
-    }
-
-    pub fn hear_origin(&mut self, now: LocalTime, mark: Mark) {
-        if mark.era > self.newest.era {
-            self.early.clear();
-            self.pace.is_held_back = false;
+    pub fn hear_era(&mut self, now: LocalTime, era: u64) {
+        if era > self.era {
+            (self.era, self.heard, self.silent_turns, self.was_prompt) = (era, now, 0, true);
+            self.turn = None;
         }
-        (self.newest, self.heard) = (self.newest.max(mark), now);
     }
 
-    pub fn tick(&mut self) {
-        self.earlier = [self.earlier[1], self.newest];
+    /// Takes a page, and says whether it filled a block.
+    pub fn take(&mut self, now: LocalTime, delivery: &Delivery) -> bool {
+        if !delivery.relayed {
+            (self.heard, self.silent_turns) = (now, 0);
+            let step = self.turn.map_or(1, |last| delivery.turn.wrapping_sub(last).cast_signed());
+            self.turn = if step > 0 { Some(delivery.turn) } else { self.turn };
+            self.loss_memory =
+                (self.loss_memory + LOSS_MEMORY * u8::from(step > 1)).min(3 * LOSS_MEMORY);
+        }
+        self.was_prompt |= delivery.answers == Some(self.asked.0) && now - self.asked.1 < PROMPT;
+        self.table.apply(now, &delivery.page, delivery.relayed)
     }
 
-    /// Takes a page and any that waited for it, and says whether a block moved to a new era.
-    pub fn take(&mut self, now: LocalTime, page: Page, relayed: bool) -> bool {
-        let renewed = self.table.apply(now, &page, relayed);
-        self.early.retain(|_, (received, early)| {
-            self.table.apply(*received, early, false);
-            self.table.is_behind(early)
-        });
-        if relayed {
-            // The answer may have stopped short of what we asked for.
-            let (_, next_block) = &mut self.sweep;
-            *next_block = page.end();
-        } else if self.table.is_behind(&page) {
-            self.early.insert(page.id(), (now, page));
-            if self.early.len() > RECENT_PAGES {
-                self.early.pop_first();
+    /// Takes all that an origin in this process holds.
+    pub fn take_own(&mut self, now: LocalTime, origin: &Table) {
+        for Run { mut blocks, mark } in self.table.runs(self.table.blocks()) {
+            while let Some(first) = origin.first_after(mark, blocks.clone()) {
+                let page = origin.page(now, first..blocks.end, mark, usize::MAX);
+                self.table.apply(now, &page, false);
+                (self.heard, self.silent_turns) = (now, 0);
+                blocks.start = page.blocks.end;
             }
         }
-        renewed
     }
 
-    /// What to ask of the origin, within the first `share` of the stream.
-    pub fn fetch(&mut self, now: LocalTime, share: f64, congestion: Congestion) -> Option<Fetch> {
-        if !self.pace.may_ask(now, congestion) {
-            return None;
-        }
-        let admitted = (self.table.blocks().len() as f64 * share) as usize;
-        let (era, overdue) = (self.newest.era, self.earlier[0]);
-        let mut wants =
-            self.table.wants(|block, ours| block < admitted && (ours.era < era || ours < overdue));
-        if wants.is_empty() {
-            self.pace.is_held_back = false;
-            return None;
-        }
-        let (question, limit) = (Question::at(now), self.pace.ask(now, congestion));
-        if congestion.is_present() {
-            wants.sort_by_key(|want| want.after);
-            wants.truncate(2);
-            return Some(Fetch { question, wants, lost: None, limit });
-        }
-        // Each want takes a page of its own, so to name more would only lengthen the question.
-        wants.truncate(if self.pace.is_held_back { SPARE_PAGES } else { MAX_WANTS });
-        let lost = Lost { through: overdue.tick, held: self.early.keys().copied().collect() };
-        Some(Fetch { question, wants, lost: Some(lost), limit })
-    }
-
-    /// Which peer to ask, and for what, given how far each has come in its newest block. Any of them
-    /// may be ahead in any other block, so we go through the whole stream with one after another.
-    pub fn fetch_relayed(
+    /// The peer to ask, if the origin has been silent for too long. Each has its turn, because any
+    /// may be ahead in any block, and then the origin has one. A turn lasts until a receipt `is_due`.
+    pub fn relay<T: Copy>(
         &mut self,
         now: LocalTime,
-        peers: &[(CopyId, Mark)],
-        congestion: Congestion,
-    ) -> Option<(CopyId, Fetch)> {
-        if !self.pace.may_ask(now, congestion) {
-            return None;
-        }
-        let first_wants = |from: (CopyId, usize)| {
-            peers.iter().find_map(|&(peer, theirs)| {
-                let is_wanted =
-                    |block, ours: Mark| (peer, block) >= from && ours.era > 0 && ours < theirs;
-                let mut wants = self.table.wants(is_wanted);
-                wants.truncate(MAX_WANTS);
-                Some((peer, wants.last()?.blocks.end, wants))
-            })
-        };
-        let (peer, end, wants) = first_wants(self.sweep).or_else(|| first_wants(START))?;
-        self.sweep = (peer, end);
-        let (question, limit) = (Question::at(now), self.pace.ask(now, congestion));
-        Some((peer, Fetch { question, wants, lost: None, limit }))
+        silence: Duration,
+        peers: &[T],
+        is_due: bool,
+    ) -> Option<T> {
+        self.silent_turns += usize::from(is_due && now - self.heard >= silence);
+        peers.get(self.silent_turns.checked_sub(1)? % (peers.len() + 1)).copied()
     }
 
-    /// Answers a peer for which the origin is dead or out of reach.
-    pub fn relay(&self, now: LocalTime, fetch: &Fetch) -> Vec<Page> {
-        self.table.pages(now, &fetch.wants, fetch.limit.in_pages(Room::PLAIN))
+    pub fn is_lossy(&self) -> bool {
+        self.loss_memory > LOSS_MEMORY
+    }
+
+    pub fn may_hurry(&self) -> bool {
+        self.was_prompt
+    }
+
+    /// How many blocks lie in the first `share` of the stream. While none does, the origin has
+    /// nothing to send, and so is not silent.
+    pub fn admit(&mut self, now: LocalTime, share: f64) -> usize {
+        let admitted = (self.table.blocks() as f64 * share.min(1.0)) as usize;
+        self.heard = if admitted == 0 { now } else { self.heard };
+        admitted
+    }
+
+    /// A receipt for so many blocks, if one is due or some of them have yet to be filled.
+    pub fn receipt(
+        &mut self,
+        now: LocalTime,
+        era: u64,
+        admitted: usize,
+        relayed: bool,
+        is_due: bool,
+    ) -> Option<Receipt> {
+        let is_filling = self.table.lacking(era, relayed).next().is_some_and(|at| at < admitted);
+        if is_filling {
+            self.asked = (self.asked.0.wrapping_add(1), now);
+        }
+        // If only the catch-up rate holds us back, we may hurry again when it admits more.
+        self.was_prompt &= !is_filling && admitted < self.table.blocks();
+        if !(is_due || is_filling) {
+            return None;
+        }
+        let mut runs = self.table.runs(admitted);
+        runs.sort_by_key(|run| run.mark);
+        runs.truncate(MOST_RUNS);
+        runs.sort_by_key(|run| run.blocks.start);
+        let pays_half = self.is_lossy();
+        self.loss_memory = self.loss_memory.saturating_sub(1);
+        Some(Receipt { relayed, question: is_filling.then_some(self.asked.0), pays_half, runs })
     }
 }

@@ -1,38 +1,30 @@
-//! How measured and computed values travel from their origin to the copies.
+//! How measured and computed values travel from their origin to the copies: by a carousel.
 //!
-//! Points lie in blocks, and each block is exactly what the origin held at one *tick*: a scan or
-//! a cycle. A page says "this is all that changed in these blocks since that tick". A live update
-//! and a starting copy's first fetch are the same page with a different `since`.
+//! Points lie in blocks, and each block is exactly what the origin held at one *tick*: a scan or a
+//! cycle. Five times a second a copy sends a [`Receipt`], which says how far its stalest blocks have
+//! come and pays for a fixed number of bytes. The [`Carousel`] goes round those blocks, and sends
+//! each one's changes since then until the bytes are spent.
 //!
-//! Loss must not multiply traffic, because leases share the network. So a mirror keeps pages that
-//! come after a gap, the origin sends again only those that were lost, and all that is asked for
-//! passes through a [`Window`](crate::window::Window). Under [`Congestion`] a gateway sends no live
-//! pages at all, and the copy fetches a trickle. Afterwards its [`Feed`] is restored block by block.
+//! Nothing is sent again on a timer. What was lost is still owed on the next lap, and more changes
+//! only make the lap longer. Leases share the wire and need more of it under loss, so while pages
+//! are being lost, or a queue is growing, receipts pay only half.
 
-mod congestion;
-mod feed;
+mod carousel;
 mod mirror;
-mod origin;
-mod pace;
 mod table;
 
 use std::ops::Range;
 use std::time::Duration;
 
-use baton_model::LocalTime;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::congestion::Congestion;
-pub(crate) use self::feed::Feed;
+pub(crate) use self::carousel::Carousel;
 pub(crate) use self::mirror::Mirror;
-pub(crate) use self::origin::Origin;
-pub(crate) use self::table::{Page, Sample};
+pub(crate) use self::table::{Page, Sample, Table};
 
-/// How many recent pages an origin can send again, and a mirror can hold after a gap.
-const RECENT_PAGES: usize = 48;
-
-/// The most pages that a stream saves up room for.
-const SPARE_PAGES: usize = 3;
+/// What one receipt pays for. It is two cycles, so a healthy line sends most changes twice and
+/// already takes its whole budget. A network that carries it then carries it when sick too.
+pub(crate) const RECEIPT_PERIOD: Duration = Duration::from_millis(200);
 
 /// A moment in a stream. The default is before any.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -42,89 +34,33 @@ pub(crate) struct Mark {
     pub tick: u64,
 }
 
-/// Asks for pages.
+/// What a copy holds of a stream, and its leave to send it more.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Receipt {
+    /// Whether it asks a peer for what that shows, since the origin is silent.
+    pub relayed: bool,
+    /// If the copy has blocks to fill, it wants its bytes at once, and this number back.
+    pub question: Option<u32>,
+    pub pays_half: bool,
+    /// In the order of the stream.
+    runs: Vec<Run>,
+}
+
+/// A page on its way to a copy.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Fetch {
-    question: Question,
-    wants: Vec<Want>,
-    /// Present if the asker has been getting live pages, so that only the lost ones need be sent.
-    lost: Option<Lost>,
-    limit: Limit,
+pub(crate) struct Delivery {
+    pub page: Page,
+    /// Whether it comes from a peer, and not from the origin.
+    pub relayed: bool,
+    /// Counts the carousel's turns that sent anything, so that a lost one shows.
+    turn: u8,
+    /// The last page of an answer names its question.
+    answers: Option<u32>,
 }
 
-impl Fetch {
-    /// What goes with each page of an answer that has so many.
-    pub fn reply(&self, pages: usize) -> Reply {
-        Reply { to: self.question, pages }
-    }
-}
-
-/// Names a fetch by the low bits of its asker's clock, in microseconds, so that the answer is timed.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-struct Question(u32);
-
-impl Question {
-    fn at(now: LocalTime) -> Self {
-        Self((now - LocalTime::default()).as_micros() as u32)
-    }
-
-    fn age(self, now: LocalTime) -> Duration {
-        Duration::from_micros(Self::at(now).0.wrapping_sub(self.0).into())
-    }
-}
-
-/// Which fetch a page answers, and how many do.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Reply {
-    to: Question,
-    pages: usize,
-}
-
-/// The most to answer with.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-enum Limit {
-    Pages(usize),
-    /// One page that was lost, and what else fits in the room that the stream takes when healthy.
-    Spare,
-}
-
-impl Limit {
-    fn in_pages(self, room: Room) -> usize {
-        match self {
-            Self::Pages(pages) => pages,
-            Self::Spare => room.spare_pages,
-        }
-    }
-}
-
-/// What a node sends an asker anyway, and what it can send besides.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Room {
-    /// The blocks before this one get live pages.
-    reach: usize,
-    spare_pages: usize,
-}
-
-impl Room {
-    /// At a copy, which sends little and so keeps no account.
-    pub const PLAIN: Self = Self { reach: usize::MAX, spare_pages: 1 };
-}
-
-/// Which live pages an asker lacks.
+/// Neighbouring blocks, and how far they have come.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Lost {
-    /// Pages after this tick may still be on their way.
-    through: u64,
-    /// Pages that have come, but wait for an earlier one.
-    held: Vec<PageId>,
-}
-
-/// Some blocks, and how far they have come.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Want {
+struct Run {
     blocks: Range<usize>,
-    after: Mark,
+    mark: Mark,
 }
-
-/// A live page's tick and first block.
-type PageId = (u64, usize);

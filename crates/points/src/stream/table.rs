@@ -6,14 +6,17 @@ use std::time::Duration;
 use baton_model::{LocalTime, PointId};
 use serde::{Deserialize, Serialize};
 
-use super::{Mark, PageId, Want};
+use super::{Mark, Run};
 use crate::Version;
 use crate::outbox::{ROUTINE_BYTES, size_of_encoded};
 
 const BLOCK: usize = 32;
 
-/// What a page's changes may take, leaving room for its other fields.
-const PAGE_BYTES: usize = ROUTINE_BYTES - 48;
+/// What a page takes besides its changes, but for a rare large number.
+const HEADER_BYTES: usize = 24;
+
+/// No life has so many ticks, and below this a [`Change`] cannot overflow.
+const MOST_TICKS: u64 = 1 << 36;
 
 /// One point of a table.
 pub(crate) struct Sample {
@@ -21,77 +24,51 @@ pub(crate) struct Sample {
     pub value: f32,
     /// How long ago the origin is known to have held this value.
     pub age: Duration,
+    /// Whether we have it only from a peer, so that an earlier life of ours may have shown a later one.
+    pub is_hearsay: bool,
 }
 
-/// Every change in some blocks from after tick `since` to `mark`.
+/// Every change in some blocks in the `span` ticks up to `mark`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Page {
     pub mark: Mark,
-    pub(super) since: u64,
+    span: u64,
     /// How long before it was sent the origin was at `mark`.
     age_ms: u32,
-    blocks: Range<usize>,
+    pub(super) blocks: Range<usize>,
     changes: Vec<Change>,
-}
-
-impl Page {
-    pub(super) fn id(&self) -> PageId {
-        (self.mark.tick, self.blocks.start)
-    }
-
-    /// The first block after it.
-    pub(super) fn end(&self) -> usize {
-        self.blocks.end
-    }
-
-    /// What it says of the blocks before this one, if anything.
-    pub(super) fn before(&self, block: usize) -> Option<Self> {
-        let blocks = self.blocks.start..self.blocks.end.min(block);
-        let mut next = blocks.start * BLOCK;
-        let within = self.changes.iter().copied().take_while(|change| {
-            next += change.skip as usize + 1;
-            next <= blocks.end * BLOCK
-        });
-        let changes = within.collect();
-        (!blocks.is_empty()).then_some(Self { blocks, changes, ..*self })
-    }
-
-    pub(super) fn overlaps(&self, blocks: &Range<usize>) -> bool {
-        self.blocks.start < blocks.end && blocks.start < self.blocks.end
-    }
-
-    pub(super) fn older_by(self, span: Duration) -> Self {
-        Self { age_ms: self.age_ms.saturating_add(millis(span)), ..self }
-    }
-
-    /// Each change's place in the table, its tick and its value.
-    fn placed_changes(&self) -> Vec<(usize, u64, f32)> {
-        let mut next = self.blocks.start * BLOCK;
-        let place = |change: &Change| {
-            next += change.skip as usize + 1;
-            (next - 1, self.mark.tick - change.ticks_ago, change.value)
-        };
-        self.changes.iter().map(place).collect()
-    }
-}
-
-fn millis(span: Duration) -> u32 {
-    span.as_millis().try_into().unwrap_or(u32::MAX)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 struct Change {
-    /// How many points lie between the last change and this one.
-    skip: u32,
-    ticks_ago: u64,
+    /// The points skipped since the last change, times the page's span, plus how many ticks ago it
+    /// was. A longer span has more changes and so skips fewer, and this mostly takes one byte.
+    place: u64,
     value: f32,
+}
+
+impl Page {
+    pub(super) fn bytes(&self) -> usize {
+        HEADER_BYTES + size_of_encoded(&self.changes)
+    }
+
+    /// Each change's place in the table, its tick and its value.
+    fn placed_changes(&self) -> impl Iterator<Item = (usize, u64, f32)> {
+        self.changes.iter().scan(self.blocks.start * BLOCK, |next, &Change { place, value }| {
+            *next = next.saturating_add((place / self.span) as usize).saturating_add(1);
+            Some((*next - 1, self.mark.tick - place % self.span, value))
+        })
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Block {
     mark: Mark,
+    /// The last tick in which one of its points changed.
+    changed: u64,
     received: LocalTime,
     age_ms: u32,
+    is_from_origin: bool,
 }
 
 impl Block {
@@ -119,18 +96,14 @@ impl Table {
     pub fn get(&self, now: LocalTime, point: PointId) -> Option<Sample> {
         let at = self.ids.contains(&point.0).then(|| (point.0 - self.ids.start) as usize)?;
         let (block, tick) = (&self.blocks[at / BLOCK], self.ticks[at]);
-        let version = Version::streamed(block.mark.era, tick);
-        (tick > 0).then(|| Sample { version, value: self.values[at], age: block.age(now) })
-    }
-
-    pub fn newest(&self) -> Mark {
-        self.blocks.iter().map(|block| block.mark).max().unwrap_or_default()
-    }
-
-    /// How many points lie in blocks of an era before this one.
-    pub fn points_before(&self, era: u64) -> usize {
-        let old = (0..self.blocks.len()).filter(|&block| self.blocks[block].mark.era < era);
-        old.map(|block| self.span(block).len()).sum()
+        let (version, is_hearsay) =
+            (Version::streamed(block.mark.era, tick), !block.is_from_origin);
+        (tick > 0).then(|| Sample {
+            version,
+            value: self.values[at],
+            age: block.age(now),
+            is_hearsay,
+        })
     }
 
     /// At the origin: takes one tick's changes.
@@ -139,134 +112,107 @@ impl Table {
             assert!(self.ids.contains(&point.0), "{point:?} is not of this stream");
             let at = (point.0 - self.ids.start) as usize;
             (self.values[at], self.ticks[at]) = (value, mark.tick);
+            self.blocks[at / BLOCK].changed = mark.tick;
         }
-        self.blocks.fill(Block { mark, received: now, age_ms: 0 });
+        self.blocks.iter_mut().for_each(|block| (block.mark, block.received) = (mark, now));
     }
 
-    /// Empties every block of an era before this one.
-    pub fn forget_before(&mut self, era: u64) {
-        for block in 0..self.blocks.len() {
-            if self.blocks[block].mark.era < era {
-                let span = self.span(block);
-                self.ticks[span].fill(0);
-                self.blocks[block] = Block::default();
-            }
-        }
+    pub fn blocks(&self) -> usize {
+        self.blocks.len()
     }
 
-    /// Answers as much of each want as we are ahead of it, in no more than `limit` pages.
-    pub(super) fn pages(&self, now: LocalTime, wants: &[Want], limit: usize) -> Vec<Page> {
-        let mut pages = Vec::new();
-        for want in wants {
-            let mut rest = want.blocks.start..want.blocks.end.min(self.blocks.len());
-            while pages.len() < limit
-                && let Some(first) = rest.find(|&block| self.blocks[block].mark > want.after)
-            {
-                let page = self.page(now, first..rest.end, want.after);
-                rest.start = page.blocks.end;
-                pages.push(page);
-            }
-        }
-        pages
+    /// The blocks that are of an earlier era, or are hearsay unless that `will_do`.
+    pub fn lacking(&self, era: u64, will_do: bool) -> impl Iterator<Item = usize> {
+        let lacks = move |block: &Block| block.mark.era < era || !(will_do || block.is_from_origin);
+        (0..self.blocks.len()).filter(move |&block| lacks(&self.blocks[block]))
     }
 
-    /// One page, from the first of the blocks for as many as fit and share its mark.
-    fn page(&self, now: LocalTime, blocks: Range<usize>, after: Mark) -> Page {
-        let first = &self.blocks[blocks.start];
-        let mark = first.mark;
+    pub fn points_in(&self, block: usize) -> Range<usize> {
+        block * BLOCK..self.values.len().min((block + 1) * BLOCK)
+    }
+
+    /// Makes hearsay of every block of an era before this one.
+    pub fn doubt_before(&mut self, era: u64) {
+        self.blocks.iter_mut().for_each(|block| block.is_from_origin &= block.mark.era >= era);
+    }
+
+    /// How far the first blocks have come.
+    pub(super) fn runs(&self, blocks: usize) -> Vec<Run> {
+        let mut end = 0;
+        let run = |blocks: &[Block]| {
+            end += blocks.len();
+            Run { blocks: end - blocks.len()..end, mark: blocks[0].mark }
+        };
+        self.blocks[..blocks].chunk_by(|a, b| a.mark == b.mark).map(run).collect()
+    }
+
+    /// The first of these blocks that has come further than `mark`.
+    pub(super) fn first_after(&self, mark: Mark, blocks: Range<usize>) -> Option<usize> {
+        (blocks.start..blocks.end.min(self.blocks.len())).find(|&at| self.blocks[at].mark > mark)
+    }
+
+    /// The first of these blocks, and as many more as share its mark and fit in `room` bytes.
+    pub(super) fn page(
+        &self,
+        now: LocalTime,
+        blocks: Range<usize>,
+        after: Mark,
+        room: usize,
+    ) -> Page {
+        let Block { mark, .. } = self.blocks[blocks.start];
         let since = if after.era == mark.era { after.tick } else { 0 };
-        let age_ms = millis(first.age(now));
-        let (mut changes, mut bytes) = (Vec::new(), 0);
+        let age_ms = self.blocks[blocks.start].age(now).as_millis().try_into().unwrap_or(u32::MAX);
+        let (mut changes, mut bytes, span) = (Vec::new(), HEADER_BYTES, mark.tick - since);
         let (mut end, mut next) = (blocks.start, blocks.start * BLOCK);
-        while end < blocks.end && self.blocks[end].mark == mark {
+        while end < blocks.end && self.blocks.get(end).is_some_and(|block| block.mark == mark) {
             let kept = changes.len();
-            for at in self.span(end).filter(|&at| self.ticks[at] > since) {
-                let ticks_ago = mark.tick - self.ticks[at];
-                changes.push(Change {
-                    skip: (at - next) as u32,
-                    ticks_ago,
-                    value: self.values[at],
-                });
+            let points = if self.blocks[end].changed > since { self.points_in(end) } else { 0..0 };
+            for at in points.filter(|&at| self.ticks[at] > since) {
+                let place = (at - next) as u64 * span + (mark.tick - self.ticks[at]);
+                changes.push(Change { place, value: self.values[at] });
                 next = at + 1;
             }
             bytes += changes[kept..].iter().map(size_of_encoded).sum::<usize>();
-            if bytes > PAGE_BYTES {
+            if bytes > room.min(ROUTINE_BYTES) && end > blocks.start {
                 changes.truncate(kept);
                 break;
             }
             end += 1;
         }
-        assert!(end > blocks.start, "any one block fits in a page");
-        Page { mark, since, age_ms, blocks: blocks.start..end, changes }
+        Page { mark, span, age_ms, blocks: blocks.start..end, changes }
     }
 
     /// Whether a page from the network lies within this table.
     pub fn fits(&self, page: &Page) -> bool {
-        let reach: usize = page.changes.iter().map(|change| change.skip as usize + 1).sum();
         (page.blocks.start < page.blocks.end && page.blocks.end <= self.blocks.len())
-            && page.blocks.start * BLOCK + reach <= self.span(page.blocks.end - 1).end
-            && page.changes.iter().all(|change| change.ticks_ago < page.mark.tick)
+            && (0 < page.span && page.span <= page.mark.tick && page.mark.tick < MOST_TICKS)
+            && page.placed_changes().all(|(at, ..)| at < self.points_in(page.blocks.end - 1).end)
     }
 
-    /// Whether the page is later than any of our blocks that it covers.
-    pub fn is_behind(&self, page: &Page) -> bool {
-        self.blocks[page.blocks.clone()].iter().any(|block| block.mark < page.mark)
-    }
-
-    /// Takes a page into each block that it continues without a gap, or changes throughout, and
-    /// says whether any block moved to a new era. A block that is empty takes only a page from the
-    /// origin, because a peer's may be older than what this copy showed in an earlier life.
+    /// Takes a page into each block that it continues without a gap, and says whether one was filled.
     pub(super) fn apply(&mut self, now: LocalTime, page: &Page, relayed: bool) -> bool {
-        let changes = page.placed_changes();
-        let mut rest = changes.as_slice();
-        let mut renewed = false;
-        for block in page.blocks.clone() {
-            let (span, ours) = (self.span(block), self.blocks[block].mark);
-            let changes;
-            (changes, rest) = rest.split_at(rest.iter().take_while(|c| c.0 < span.end).count());
-            let is_continued = match ours.era == page.mark.era {
-                true => page.since <= ours.tick || changes.len() == span.len(),
-                false => page.since == 0 && !(relayed && ours.era == 0),
-            };
-            if ours >= page.mark || !is_continued {
+        let (mut changes, mut has_filled) = (page.placed_changes().peekable(), false);
+        for index in page.blocks.clone() {
+            let (points, ours) = (self.points_in(index), self.blocks[index]);
+            let is_new_era = ours.mark.era < page.mark.era;
+            let held = if is_new_era { 0 } else { ours.mark.tick };
+            let changes = std::iter::from_fn(|| changes.next_if(|change| change.0 < points.end));
+            if ours.mark >= page.mark || page.mark.tick - page.span > held {
+                changes.for_each(drop);
                 continue;
             }
-            if ours.era < page.mark.era {
-                self.ticks[span].fill(0);
-                renewed = true;
+            let mut changed = if is_new_era { 0 } else { ours.changed };
+            if is_new_era {
+                self.ticks[points.clone()].fill(0);
             }
-            for &(at, tick, value) in changes {
-                if tick > self.ticks[at] {
-                    (self.ticks[at], self.values[at]) = (tick, value);
-                }
+            for (at, tick, value) in changes {
+                (self.ticks[at], self.values[at], changed) = (tick, value, changed.max(tick));
             }
-            self.blocks[block] = Block { mark: page.mark, received: now, age_ms: page.age_ms };
+            let is_from_origin = ours.is_from_origin || !relayed;
+            has_filled |= is_new_era || is_from_origin != ours.is_from_origin;
+            let (mark, age_ms) = (page.mark, page.age_ms);
+            self.blocks[index] = Block { mark, changed, received: now, age_ms, is_from_origin };
         }
-        renewed
-    }
-
-    /// The runs of wanted blocks, judged by each one's place and mark.
-    pub(super) fn wants(&self, is_wanted: impl Fn(usize, Mark) -> bool) -> Vec<Want> {
-        let mut wants = Vec::<Want>::new();
-        for (block, &Block { mark, .. }) in self.blocks.iter().enumerate() {
-            if !is_wanted(block, mark) {
-                continue;
-            }
-            match wants.last_mut() {
-                Some(last) if last.blocks.end == block && last.after == mark => {
-                    last.blocks.end += 1
-                }
-                _ => wants.push(Want { blocks: block..block + 1, after: mark }),
-            }
-        }
-        wants
-    }
-
-    pub fn blocks(&self) -> Range<usize> {
-        0..self.blocks.len()
-    }
-
-    fn span(&self, block: usize) -> Range<usize> {
-        block * BLOCK..self.values.len().min((block + 1) * BLOCK)
+        has_filled
     }
 }

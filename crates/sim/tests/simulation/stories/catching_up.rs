@@ -1,6 +1,6 @@
 //! Copies that start, and have to catch up.
 
-use baton_model::{PointId, Restart};
+use baton_model::Restart;
 use baton_points::{Error, Quality, Standing, Waiting};
 
 use super::clients::*;
@@ -12,8 +12,8 @@ fn full(catch_up_rate: Option<u32>) -> Setup {
 }
 
 /// The same, with 5,000 changes a second, and a version of its own for every written point.
-fn busy(catch_up_rate: Option<u32>) -> Story {
-    let mut story = Story::serving(full(catch_up_rate));
+fn busy(setup: Setup) -> Story {
+    let mut story = Story::serving(setup);
     story.world.set_changes_per_scan(250);
     for point in story.world.writable_points() {
         story.write(A, &[point]).1.unwrap();
@@ -23,16 +23,14 @@ fn busy(catch_up_rate: Option<u32>) -> Story {
 
 #[track_caller]
 fn assert_has_every_sensor(story: &mut Story, node: NodeId) {
-    let gateways = story.world.line().gateways.iter();
-    let sensors: Vec<_> =
-        gateways.flat_map(|gateway| gateway.sensors.clone()).map(PointId).collect();
+    let sensors = story.sensors();
     let readings = story.world.look(copy(node), &sensors).unwrap();
     assert_eq!(readings.iter().filter(|reading| reading.quality != Quality::Good).count(), 0);
 }
 
 #[test]
 fn a_copy_answers_nothing_until_it_has_fetched_all_points_at_the_catch_up_rate() {
-    let mut story = busy(Some(18_000));
+    let mut story = busy(full(Some(18_000)));
     story.restart_with(C, Damage::Empty);
     story.wait(2_700);
     let status = story.status(C);
@@ -52,7 +50,7 @@ fn a_copy_answers_nothing_until_it_has_fetched_all_points_at_the_catch_up_rate()
 
 #[test]
 fn without_a_limit_catching_up_waits_for_no_timer_and_fetches_each_point_once() {
-    let mut story = busy(None);
+    let mut story = busy(full(None));
     story.world.take_traffic(Plane::Points);
     story.restart_with(C, Damage::Empty);
     assert!(story.expect(C, Standing::Serving) < ms(20));
@@ -64,12 +62,26 @@ fn without_a_limit_catching_up_waits_for_no_timer_and_fetches_each_point_once() 
 }
 
 #[test]
-fn catching_up_finishes_on_a_congested_network() {
-    let mut story = busy(Some(18_000));
+fn catching_up_finishes_on_a_congested_network_if_the_budget_allows() {
+    let mut story = busy(Setup { display_rate: TEN_BUDGETS, ..full(Some(18_000)) });
     story.inject(Fault::Network(STRAINED));
     story.restart_with(C, Damage::Empty);
     assert!(story.expect(C, Standing::Serving) < ms(5_000));
     assert_has_every_sensor(&mut story, C);
+    story.end();
+}
+
+#[test]
+fn on_a_congested_network_a_copy_has_its_vote_within_two_seconds_and_the_sensors_within_its_budget()
+{
+    let mut story = busy(full(Some(18_000)));
+    story.inject(Fault::Network(STRAINED));
+    story.restart(&[C]);
+    story.within(2_000, |story| story.readiness(C) == baton_lease::Readiness::Voting);
+    story.expect(C, Standing::Serving);
+    story.wait(40_000);
+    let sensors = story.sensors();
+    assert!(story.world.look(copy(C), &sensors).unwrap().iter().all(|r| r.value.is_some()));
     story.end();
 }
 
@@ -117,7 +129,8 @@ fn catching_up_finishes_without_a_dead_gateways_points() {
     story.expect(C, Standing::Serving);
     assert_eq!(story.read(C, story.world.point("T1-FT")).unwrap().quality, Quality::Good);
     let reading = story.read(C, story.world.point("T2-FT")).unwrap();
-    assert_eq!((reading.value, reading.version, reading.quality), (None, None, Quality::Bad));
+    assert_eq!((reading.value, reading.version, reading.quality), (None, None, Quality::Stale));
+    assert_eq!(reading.last_known, story.read(A, story.world.point("T2-FT")).unwrap().value);
     story.end();
 }
 

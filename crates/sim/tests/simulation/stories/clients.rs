@@ -12,6 +12,9 @@ pub(super) const FAST: Conditions = Conditions { latency: HOP, ..QUIET };
 /// A tenth of the datagrams are lost, and the rest take up to 60 ms.
 pub(super) const STRAINED: Conditions = Conditions { loss: 0.1, delay: ms(60), ..FAST };
 
+/// A display rate for ten times the usual changes.
+pub(super) const TEN_BUDGETS: u32 = 10 * baton_model::Line::USUAL_DISPLAY_RATE;
+
 /// A line that is small enough for every point to be checked after every step.
 pub(super) fn small(copies: u8) -> Setup {
     Setup { copies, sync_time: ms(1), scrutinises: true, ..Setup::default() }

@@ -7,6 +7,7 @@ mod clients;
 mod dense_faults;
 mod detection_survey;
 mod devices;
+mod displays;
 mod doses;
 mod early_votes;
 mod failed_writes;

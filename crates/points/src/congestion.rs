@@ -1,0 +1,86 @@
+//! Tells when a queue stands in the network. A deep one loses nothing and only delays, so every retry
+//! lengthens it. Leases wait in it too, and the point plane must all but fall silent until it drains.
+
+use std::time::Duration;
+
+/// A queue stands, and stops the line, from a round trip of this length until one is not slow.
+const QUEUE: Duration = Duration::from_millis(400);
+const SLOW: Duration = Duration::from_millis(250);
+
+/// A round trip that stays between the two for so many ticks, though we keep quiet, is only distance.
+const TICKS_TO_DRAIN: u32 = 50;
+
+/// Two heartbeats that lie unread for a tick each add 200 ms to a round trip. So when one seems
+/// slow they begin to wake their readers, and so many ticks later we know.
+const TICKS_TO_BE_SURE: u32 = 3;
+
+/// For how many ticks we still make room afterwards. The lines that were stopped are electing
+/// holders, which takes four times the leases' usual traffic. Then writes return, and for as long
+/// again the displays have half their budget.
+const AFTER_QUEUE: u32 = 20;
+
+/// A queue is growing when writes' answers take this much longer than usual.
+const GROWTH: Duration = Duration::from_millis(40);
+
+/// By how much the usual may rise in a tick. A delay that outlasts our making room is only distance.
+const CREEP: Duration = Duration::from_millis(3);
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Congestion {
+    /// The round trip, while a queue stands.
+    queue: Option<Duration>,
+    /// For how many ticks in a row the network has seemed slow.
+    suspect_ticks: u32,
+    /// The ticks that are left for the queue to drain in, and of its aftermath.
+    to_drain: u32,
+    after_queue: u32,
+    /// How long writes' answers usually take, and whether they now take much longer.
+    usual: Duration,
+    is_growing: bool,
+}
+
+impl Congestion {
+    /// Notes, at each tick, the round trip to the other copies, if any of them answers.
+    pub fn note_round_trip(&mut self, round_trip: Option<Duration>) {
+        let seems_slow = round_trip.filter(|&round_trip| round_trip >= SLOW);
+        self.suspect_ticks = seems_slow.map_or(0, |_| self.suspect_ticks.saturating_add(1));
+        let slow = seems_slow.filter(|_| self.suspect_ticks > TICKS_TO_BE_SURE || self.had_queue());
+        self.to_drain = match slow {
+            Some(slow) if slow >= QUEUE => TICKS_TO_DRAIN,
+            Some(_) => self.to_drain.saturating_sub(1),
+            None => 0,
+        };
+        self.queue = slow.filter(|_| self.to_drain > 0);
+        self.after_queue =
+            self.queue.map_or(self.after_queue.saturating_sub(1), |_| 2 * AFTER_QUEUE);
+    }
+
+    /// Notes, at each tick, how long writes' answers take. Unlike heartbeats, they never lie unread.
+    pub fn note_answer_time(&mut self, time: Duration) {
+        self.usual = time.min(self.usual + CREEP);
+        self.is_growing = time > self.usual + GROWTH;
+    }
+
+    /// Whether a queue is growing, or could come back.
+    pub fn is_near(self) -> bool {
+        self.is_growing || self.after_queue > 0
+    }
+
+    pub fn has_queue(self) -> bool {
+        self.queue.is_some()
+    }
+
+    /// Whether a queue stands, or has only just gone.
+    pub fn had_queue(self) -> bool {
+        self.after_queue > AFTER_QUEUE
+    }
+
+    pub fn needs_exact_timing(self) -> bool {
+        self.suspect_ticks > 0 || self.had_queue()
+    }
+
+    /// How much longer than usual to wait before asking again. The answer is probably in the queue.
+    pub fn grace(self) -> Duration {
+        self.queue.unwrap_or_default() * 2
+    }
+}

@@ -1,0 +1,95 @@
+//! What one node sends one copy of one stream.
+
+use std::time::Duration;
+
+use baton_model::LocalTime;
+
+use super::{Delivery, Page, RECEIPT_PERIOD, Receipt, Table};
+use crate::message::Part;
+use crate::outbox::size_of_encoded;
+
+/// How many receipts' bytes may be saved up, so that a late receipt costs no turn.
+const SAVED_RECEIPTS: isize = 2;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Carousel {
+    stream: usize,
+    bytes_per_receipt: isize,
+    bytes_per_turn: isize,
+    receipt: Receipt,
+    /// The bytes that are paid for. A page is at least a block, and may leave a debt.
+    credit: isize,
+    /// The block at which the next turn begins.
+    next: usize,
+    turns: u8,
+}
+
+impl Carousel {
+    /// It sends `rate` bytes a second, if it is turned once in each `period`.
+    pub fn new(stream: usize, rate: u32, period: Duration) -> Self {
+        let bytes_in = |span: Duration| (span.as_secs_f64() * f64::from(rate)).ceil() as isize;
+        let (bytes_per_receipt, bytes_per_turn) = (bytes_in(RECEIPT_PERIOD), bytes_in(period));
+        let receipt = Receipt::default();
+        Self { stream, bytes_per_receipt, bytes_per_turn, receipt, credit: 0, next: 0, turns: 0 }
+    }
+
+    pub fn is_relaying(&self) -> bool {
+        self.receipt.relayed
+    }
+
+    /// Returns the answer, if the receipt asks for one at once.
+    pub fn take_receipt(&mut self, now: LocalTime, table: &Table, receipt: Receipt) -> Vec<Part> {
+        let most = self.bytes_per_receipt * SAVED_RECEIPTS + self.bytes_per_turn;
+        let paid =
+            if receipt.pays_half { self.bytes_per_receipt / 2 } else { self.bytes_per_receipt };
+        (self.receipt, self.credit) = (receipt, most.min(self.credit + paid));
+        let question = self.receipt.question;
+        question.map_or(Vec::new(), |_| self.spend(now, table, paid, question))
+    }
+
+    pub fn turn(&mut self, now: LocalTime, table: &Table) -> Vec<Part> {
+        self.spend(now, table, self.bytes_per_turn, None)
+    }
+
+    fn spend(
+        &mut self,
+        now: LocalTime,
+        table: &Table,
+        most: isize,
+        answers: Option<u32>,
+    ) -> Vec<Part> {
+        let pages = self.go_round(now, table, most.min(self.credit));
+        self.turns = self.turns.wrapping_add(u8::from(!pages.is_empty()));
+        let (relayed, turn, count) = (self.receipt.relayed, self.turns, pages.len());
+        let part = |(number, page)| {
+            let answers = answers.filter(|_| number == count);
+            Part::Page { stream: self.stream, delivery: Delivery { page, relayed, turn, answers } }
+        };
+        let parts: Vec<_> = (1..).zip(pages).map(part).collect();
+        self.credit -= parts.iter().map(size_of_encoded).sum::<usize>() as isize;
+        parts
+    }
+
+    /// Goes on from where the last turn stopped, for one lap at most.
+    fn go_round(&mut self, now: LocalTime, table: &Table, mut room: isize) -> Vec<Page> {
+        let mut pages = Vec::new();
+        let lap = [self.next..usize::MAX, 0..self.next];
+        for (part, run) in
+            lap.iter().flat_map(|part| self.receipt.runs.iter().map(move |r| (part, r)))
+        {
+            let mut rest = run.blocks.start.max(part.start)..run.blocks.end.min(part.end);
+            while let Some(first) = table.first_after(run.mark, rest.clone()) {
+                let page = table.page(now, first..rest.end, run.mark, room.max(0) as usize);
+                let bytes = page.bytes() as isize;
+                if room <= 0 || (bytes > room && !pages.is_empty()) {
+                    self.next = first;
+                    return pages;
+                }
+                (rest.start, room) = (page.blocks.end, room - bytes);
+                pages.push(page);
+            }
+        }
+        self.next = 0;
+        pages
+    }
+}
