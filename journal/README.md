@@ -77,6 +77,7 @@ Gaps in entries from before it are [too short](commands-that-computed-nothing.md
 
 - [What records can prove](what-records-can-prove.md), and what they cannot: leases that nobody sees, and a promise that is mostly conditions.
 - [Commands that computed nothing](commands-that-computed-nothing.md): why five checks passed a lost cycle, the gap counted again, and a thousand takeovers beside a twin.
+- [Performance, when holds still counted](performance-when-holds-counted.md) and [measured on several machines](measured-on-several-machines.md): every earlier run, by commit. Their gaps are too short.
 - [Injecting faults from outside](injecting-faults-from-outside.md): routing rules, a relay and a preloaded library, with no root and no other program.
 - [Measuring from outside](measuring-from-outside.md): a thousand failures in three minutes, a bump with no twin run, and four wrong guesses at a collapse.
 - [The outside check on several machines](the-outside-check-on-several-machines.md): exact times from a rough list of outages, and exceptions that are counted.

@@ -32,7 +32,7 @@ gap from before the outage until after the machine is back. That is stricter tha
 
 ## On real machines
 
-[The figures](../docs/several-machines.md#gateways-beside-the-copies) for 60 lines on six machines agree with the namespaces: a worst gap of 184 ms with gateways apart, and 1,569 ms with one beside the
+[The figures](measured-on-several-machines.md#gateways-beside-the-copies) for 60 lines on six machines agree with the namespaces: a worst gap of 184 ms with gateways apart, and 1,569 ms with one beside the
 holder. Real loss of unsynced writes, on one machine and on all, cost no saved write. Clock errors were 0.9 to 1.8 ms, well inside the 20 ms that had mattered above.
 
 Two things surprised us. We had sized the machines by what a line costs, but the network's tunnels and the kernel took more than Baton did: the copies used 0.9 cores of a machine that was 2.5 to 3 cores busy.
@@ -41,7 +41,7 @@ We blamed the processors, and [it was the network's queue](when-everybody-return
 
 ## Six hundred lines
 
-We kept each machine's share the same as at 60 lines, so that only the size differed. [Three runs on seventy machines](../docs/several-machines.md#six-hundred-lines-on-seventy-machines-and-sixty-on-seven)
+We kept each machine's share the same as at 60 lines, so that only the size differed. [Three runs on seventy machines](measured-on-several-machines.md#six-hundred-lines-on-seventy-machines-and-sixty-on-seven)
 audited clean, lost none of 19 million saved writes, and had a worst gap of 388 ms. Nothing in the product had to change for the size, as lines share nothing: memory and traffic for each line
 were the same to two figures. Each machine of clients audited its own 60 lines, in under ten seconds.
 

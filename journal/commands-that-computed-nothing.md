@@ -40,7 +40,7 @@ With nothing else changed, five of the simulator's 2,061 fixed seeds broke G4: 3
 
 `2895020` differs from the commit before it only in its log and its checks. Sixty lines of 3, 4 and 5 copies, on a virtual machine
 with 32 cores, under the standard load with its new recipe. Each round strikes every line's holder at the same moment.
-Three runs each, in order; [the data](../results/gap-2895020.csv).
+Three runs each, in order; [the data](../results/runs.csv).
 
 | Network | Failures a run | Median, ms | p99 | Worst | Cores | Audit |
 |---|---|---|---|---|---|---|
@@ -75,7 +75,7 @@ and cuts. The next fault waits until every gateway has a computed command from a
 
 ![Eight levels through a thousand takeovers, and on an undisturbed twin](../docs/takeovers.svg)
 
-At `2895020`, on a machine that was busy with other work ([the data](../results/takeovers/2895020)):
+At `2895020`, on a machine that was busy with other work ([the data](../results/takeovers/baseline)):
 
 | Loop | Integrated error, % of span × s | The twin's | Excess, with its 95% margin | Worst drift at the end, % of span | The twin's |
 |---|---|---|---|---|---|

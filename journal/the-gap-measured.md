@@ -1,13 +1,13 @@
 # The gap, measured
 
 Three designs on the same traffic, and etcd beside them. [Revoking a lease](takeover-by-fence.md) explains the design, and
-[Performance](../docs/performance.md) has the commands and the machine's noise.
+[Performance](performance-when-holds-counted.md) has the commands and the machine's noise.
 
 Every run had 60 lines of 3, 4 and 5 copies under the standard load, on an otherwise idle virtual machine with 32 AMD EPYC cores, or Intel Xeon where marked †. Each fault struck all 60 holders at once.
 The first table is of `9905663`, whose healthy runs took turns with the baseline `c32ab63` and with etcd. The later sections are of `561cb61`, which took over in the same way.
 Three figures in a cell are three runs in order. Times are in ms. Every audit of the default design was clean.
 
-![The gap's distribution](../docs/gap.svg)
+![The gap's distribution](gap-counting-holds.svg)
 
 The curves join 16 percentiles of 540 kills, power cuts and stalls for each design, and of 240 kills and stalls for etcd.
 
@@ -43,7 +43,7 @@ The curves join 16 percentiles of 540 kills, power cuts and stalls for each desi
   [The kind that followed a cut from peers](votes-ahead-of-the-fence.md#a-needless-takeover-mended-on-the-way) is gone.
 - **Congested, a holder that is cut from its peers usually loses its lease before it is replaced:** 167 to 196 of 240 windows lapsed in those rounds, though their median gap, about 420, is the shortest of the seven kinds.
 - **The handover of 130** was not the handover itself. The 16 longest intervals of that round all began within about 30 ms of each other, 4.2 s after the lines had changed hands, and the window of five seconds counts them.
-  We suspect the host, though an idle thread was only 2 ms late. In seven more turns, on [a starved host](../docs/performance.md#the-machine), `e4b8c50` took 133 to 173 and `9905663` took 120 to 155.
+  We suspect the host, though an idle thread was only 2 ms late. In seven more turns, on [a starved host](performance-when-holds-counted.md#the-machine), `e4b8c50` took 133 to 173 and `9905663` took 120 to 155.
 - **The congested network's two gaps of 1.1 s with no fault** † made us suspect [the new pace](the-end-of-congestion.md). In four turns each, the longest were 601, 802, 622 and 601 at `e4b8c50`, and 689, 581, 674 and 636 at `9905663`, so they do not differ there.
   But a setpoint reached its actuator later in every pair: a p99 of 434, 450, 471 and 460, against 430, 429, 425 and 449.
 - **The worst healthy gap, 183,** came in the turn in which the host withheld most: *elect* took 74 and *lease* 12, against [the usual](#the-worst-samples) 66 and 1. The worst busy one, 413, spent 300 in *elect*.

@@ -45,7 +45,7 @@ Sixty lines on ten machines that share 330 Mbit/s. Each row adds to the one abov
 None of that binds a client that will not compress, or the copies' own catching up. We thought of pacing large answers by the measured delay, and did not build it: an answer is over before the first measurement arrives,
 and a fixed rate low enough for 240 copies together would make one read take many seconds. Only the queue sees all senders in time.
 
-So the lease plane's datagrams, 0.52 Mbit/s for each line, now carry DSCP 46. Behind a queue that honours it, [eight runs of ten had no gap at all](../docs/several-machines.md#when-everybody-returns-at-once), even with clients that do not compress, against 63 to 859 gaps unmarked.
+So the lease plane's datagrams, 0.52 Mbit/s for each line, now carry DSCP 46. Behind a queue that honours it, [eight runs of ten had no gap at all](measured-on-several-machines.md#when-everybody-returns-at-once), even with clients that do not compress, against 63 to 859 gaps unmarked.
 The other two were on one machine. To make such a queue, in a network namespace:
 
 ```sh
