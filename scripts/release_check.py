@@ -27,7 +27,7 @@ def parts(is_quick, profile, seed, directory):
         "models": size("cargo run --quiet --locked --release -p baton-modelcheck --example largest",
                        "cargo test --quiet --locked -p baton-modelcheck without_the_ceiling"),
         "removed-rules": size("scripts/remove-rules", "scripts/remove-rules epoch-check --seeds 50 --jobs 1"),
-        "fuzzers": f"scripts/fuzz {size(1800, 5)}",
+        "fuzzers": size("scripts/fuzz 1800", "scripts/fuzz 5 point_messages"),
     }
 
 
