@@ -49,7 +49,7 @@ ask anybody else for what it seems to lack.
 | congested | 188, 491 | 442, 944 | 706, 1,201 |
 
 The congested network there is a share of a queue for 60 lines. Only the window of eight was measured. The stories beside the survey hold each copy's share of the traffic under twice the batch's size,
-and have ten of the largest batches in a row cost no cycle on a link of 290 kB/s.
+and have ten of the largest batches in a row cost no cycle on a link of 290 kB/s. Four of them fail if batches are sent whole again.
 
 ## What remains
 

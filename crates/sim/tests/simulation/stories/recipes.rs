@@ -129,15 +129,19 @@ fn a_pending_recipe_is_not_sent_again_to_a_copy_that_holds_it() {
 
 #[test]
 fn the_pieces_of_a_recipe_are_not_mixed_with_those_of_its_writers_last_life() {
-    let mut story = line(QUIET, 0);
-    story.write_recipe_at(B, MAX_BATCH);
+    let mut story = Story::steady(Setup { recipe_points: 2_000, ..Setup::default() }, 0);
+    // The two are of one length, and only the first has the hand station.
+    let (mut first, mut second) = (story.world.writable_points(), story.world.writable_points());
+    first.remove(1);
+    second.remove(0);
+    story.world.write(copy(B), &first);
     story.wait(6);
     story.restart(&[B]);
     story.wait(2_500);
-    let second = story.write_recipe_at(B, MAX_BATCH);
+    let second = story.world.write(copy(B), &second);
     assert!(story.time_to_save(second).is_some());
-    story.wait(500);
-    assert!(story.all_show(second));
+    story.wait(5_000);
+    assert!(story.copies().into_iter().all(|node| story.shown_at(node) == Some(0.0)));
     story.end();
 }
 
