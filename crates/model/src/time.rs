@@ -58,7 +58,7 @@ instant! {
 pub struct Now {
     /// For timers and expiry.
     pub local: LocalTime,
-    /// For promises.
+    /// For grants.
     pub patient: PatientTime,
 }
 

@@ -7,6 +7,7 @@ mod handover;
 mod quoting;
 mod reminders;
 mod request;
+mod role;
 mod start;
 mod status;
 mod succession;
@@ -24,6 +25,7 @@ use self::detector::Detector;
 use self::handover::Handover;
 pub use self::handover::HandoverError;
 use self::reminders::Reminders;
+use self::role::Role;
 pub use self::status::{GatewayView, Readiness, Status};
 pub use self::succession::Cause;
 use self::survival::Survival;
@@ -49,10 +51,7 @@ pub struct Elector {
     out: Outbox,
     horizon: Horizon,
     rng: fastrand::Rng,
-    /// Present until the newest epoch is known for certain.
-    recall: Option<Recall>,
-    /// Present once it is known well enough to vote.
-    voter: Option<Voter>,
+    role: Role,
     /// The bound on what we have forgotten promising, unless the disk was empty or old.
     ceiling_found: Option<Epoch>,
     is_caught_up: bool,
@@ -97,8 +96,7 @@ impl Elector {
             horizon: Horizon::new(ceiling.saved().unwrap_or_default(), now.local),
             out: Outbox::new(line, me.into(), boot, notary),
             rng: fastrand::Rng::with_seed(boot.0),
-            recall: Some(Recall::new(now, line.timing.lease)),
-            voter: None,
+            role: Role::Starting(Recall::new(now, line.timing.lease)),
             ceiling_found: ceiling.saved(),
             is_caught_up: false,
             ceiling,
@@ -211,7 +209,7 @@ impl Elector {
                 self.handle_message(now, self.me.into(), message);
             }
             if self.out.deadline > now.local {
-                return;
+                return self.assert_state_is_legal();
             }
         }
     }
@@ -238,6 +236,24 @@ impl Elector {
         self.terms().find(|term| term.epoch == epoch)?.permit(now, quote, &self.out)
     }
 
+    /// A term, a campaign and a token may all overlap: a holder that is outranked stands again, and a
+    /// survivor stands for the returning majority. These are the limits on that.
+    fn assert_state_is_legal(&self) {
+        let (held, claimed) =
+            (self.term.as_ref(), self.campaign.as_ref().and_then(Campaign::epoch));
+        match self.role.voter() {
+            Some(_) => assert!(self.is_caught_up, "a voter's points have not caught up"),
+            None => assert!(held.is_none() && self.campaign.is_none(), "only a voter may stand"),
+        }
+        let held = held.map(|term| term.epoch);
+        assert!(claimed.is_none() || claimed > held, "claimed {claimed:?} while holding {held:?}");
+        let token = self.survival.as_ref().map(|survival| survival.term.epoch);
+        for (epoch, is_token) in [(held, false), (claimed, false), (token, true)] {
+            let is_ours = |epoch: Epoch| epoch.owner() == self.me && epoch.is_token() == is_token;
+            assert!(epoch.is_none_or(is_ours), "{epoch:?} is not ours to use in that way");
+        }
+    }
+
     fn is_out_of_touch(&self, now: LocalTime) -> bool {
         now - self.points_in_touch_at >= self.out.timing.cycle * OUT_OF_TOUCH_CYCLES
     }
@@ -249,9 +265,11 @@ impl Elector {
         let has_tried = |since| now.local - since >= self.out.timing.cycle * 4;
         let may_do_better = is_in_touch && !self.suspecting_since.is_some_and(has_tried);
         let (ceiling, out) = (&mut self.ceiling, &mut self.out);
-        match (&mut self.voter, &mut self.campaign, message) {
+        match (self.role.voter_mut(), &mut self.campaign, message) {
             (_, _, Message::Memory { asker, memory }) if asker == out.boot => {
-                self.recall.iter_mut().for_each(|recall| recall.hear(now, from.into(), memory));
+                if let Some(recall) = self.role.recall_mut() {
+                    recall.hear(now, from.into(), memory);
+                }
             }
             (_, _, Message::PreVote(pre_vote)) if pre_vote.out_of_touch && may_do_better => {}
             (Some(voter), _, Message::PreVote(pre_vote)) => {
@@ -288,11 +306,7 @@ impl Elector {
     }
 
     fn newest_epoch(&self) -> Epoch {
-        self.voter
-            .as_ref()
-            .map(Voter::promised)
-            .unwrap_or_default()
-            .max(self.detector.newest_fence())
+        self.role.voter().map(Voter::promised).unwrap_or_default().max(self.detector.newest_fence())
     }
 
     /// The terms in which we may have a lease.

@@ -41,7 +41,7 @@ impl Elector {
 
     /// Only a voter may write a ceiling, so only a voter asks.
     pub(super) fn step_reminders(&mut self, now: LocalTime) {
-        if self.voter.is_none() || !self.ceiling.is_marked() {
+        if self.role.voter().is_none() || !self.ceiling.is_marked() {
             return;
         }
         let Reminders { from, newest, next_ask } = &mut self.reminders;

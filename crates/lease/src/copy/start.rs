@@ -3,7 +3,7 @@
 use baton_model::{BootId, Epoch, NodeId, Now, Restart, Roster};
 
 use super::Elector;
-use super::voter::Voter;
+use super::role::Role;
 use crate::message::Memory;
 use crate::recall::Recall;
 use crate::{Closure, Event};
@@ -22,20 +22,20 @@ impl Elector {
     /// The copy's disk has turned out to be old, so the ceiling on it bounds nothing. The caller
     /// removes it, and it is saved again once the newest epoch is known for certain.
     pub fn handle_old_disk(&mut self, now: Now) {
-        if self.recall.is_some() {
+        if self.role.recall().is_some() {
             self.start_again(now);
             self.ceiling_found = None;
         }
         self.ceiling.forget();
-        if let Some(voter) = &self.voter {
+        if let Some(voter) = self.role.voter() {
             self.ceiling.covers(voter.promised(), &mut self.out);
         }
         self.out.wake_at(now.local);
     }
 
     fn start_again(&mut self, now: Now) {
-        if self.voter.take().is_some() {
-            self.recall = Some(Recall::new(now, self.out.timing.lease));
+        if self.role.voter().is_some() {
+            self.role = Role::Starting(Recall::new(now, self.out.timing.lease));
             self.ceiling_found = self.ceiling_found.and(self.ceiling.saved());
             self.campaign = None;
             self.end_term(Closure::Expired);
@@ -43,10 +43,11 @@ impl Elector {
     }
 
     pub(super) fn step_start(&mut self, now: Now) {
-        let is_asking = self.recall.as_ref().is_some_and(|recall| !recall.is_silent(now));
+        let is_starting = self.role.voter().is_none();
+        let is_asking = self.role.recall().is_some_and(|recall| !recall.is_silent(now));
         let reseed = is_asking.then(|| self.reseed_for(self.me, self.out.boot)).flatten();
         let ours = reseed.unwrap_or(self.disk_memory());
-        let Some(recall) = &mut self.recall else { return };
+        let Some(recall) = self.role.recall_mut() else { return };
         let roster = self.out.roster;
         let others = roster.copy_ids().filter(|&copy| copy != self.me);
         recall.ask(now, others.map(NodeId::Copy), &mut self.out);
@@ -58,20 +59,12 @@ impl Elector {
         let has_stopped = recall.answers().any(|memory| matches!(memory, Memory::Live(_)))
             && self.detector.suspicion(now.local).is_some();
         let wait = if has_stopped { self.out.timing.cycle / 2 } else { self.out.timing.lease / 3 };
-        let may_settle = self.voter.is_none()
-            && self.restart == Restart::Provisional
-            && recall.asked_for(now) >= wait;
-        let promised = match certain(recall, ours, roster) {
-            Some(promised) => {
-                self.recall = None;
-                promised
-            }
-            None => match by_bare_majority(recall, ours, roster).filter(|_| may_settle) {
-                Some(promised) => promised,
-                None => return,
-            },
-        };
-        let voter = self.voter.get_or_insert_with(|| Voter::new(now.local));
+        let may_settle =
+            is_starting && self.restart == Restart::Provisional && recall.asked_for(now) >= wait;
+        let certain = certain(recall, ours, roster);
+        let likely = || by_bare_majority(recall, ours, roster).filter(|_| may_settle);
+        let Some(promised) = certain.or_else(likely) else { return };
+        let voter = self.role.advance(now.local, certain.is_some());
         voter.take_as_promised(now.local, promised);
         self.ceiling.covers(voter.promised(), &mut self.out);
         self.out.tell(Event::Recalled(promised));
@@ -84,10 +77,10 @@ impl Elector {
         {
             return Some(reseed);
         }
-        match (&self.voter, asker) {
+        match (self.role.voter(), asker) {
             (Some(voter), NodeId::Copy(_)) => Some(Memory::Live(voter.promised())),
             (None, NodeId::Copy(_)) => {
-                self.recall.as_ref().filter(|r| !r.is_silent(now)).map(|_| self.disk_memory())
+                self.role.recall().filter(|r| !r.is_silent(now)).map(|_| self.disk_memory())
             }
             (Some(_), NodeId::Gateway(gateway)) => Some(self.memory_of_tokens(gateway)),
             (None, NodeId::Gateway(_)) => None,

@@ -5,6 +5,7 @@ use std::time::Duration;
 use baton_model::{Copies, CopyId, Epoch, Now};
 
 use super::Elector;
+use super::role::Role;
 use crate::message::Memory;
 use crate::recall::Recall;
 use crate::{Report, TokenError};
@@ -83,7 +84,7 @@ impl Elector {
     /// The newest epoch that we have cause to think is driving.
     pub(super) fn held_epoch(&self, now: Now) -> Option<Epoch> {
         let open = self.detector.audible(now.local).filter(|heard| heard.report.idle.is_some());
-        let renewed = match &self.voter {
+        let renewed = match self.role.voter() {
             Some(voter) if self.detector.reach(now.local).is_empty() => {
                 voter.last_renewal(now.local, &self.out).filter(|last| !last.serving.is_empty())
             }
@@ -97,15 +98,15 @@ impl Elector {
     fn readiness(&self, now: Now) -> Readiness {
         let others = self.out.roster.copy_ids().filter(|&copy| copy != self.me);
         let unheard = |recall: &Recall| others.filter(|&copy| !recall.is_live(copy)).collect();
-        match (&self.voter, &self.recall) {
-            (Some(_), _) if self.ceiling.is_unsaved() => Readiness::SavingCeiling,
-            (Some(_), Some(recall)) => Readiness::Provisional(unheard(recall)),
-            (Some(_), None) => Readiness::Voting,
-            (None, Some(recall)) if recall.is_silent(now) => {
+        match &self.role {
+            Role::Starting(recall) if recall.is_silent(now) => {
                 Readiness::Silent(recall.silence_left(now))
             }
-            (None, Some(recall)) if self.is_caught_up => self.what_recall_lacks(recall),
-            (None, _) => Readiness::CatchingUp,
+            Role::Starting(recall) if self.is_caught_up => self.what_recall_lacks(recall),
+            Role::Starting(_) => Readiness::CatchingUp,
+            _ if self.ceiling.is_unsaved() => Readiness::SavingCeiling,
+            Role::Provisional(recall, _) => Readiness::Provisional(unheard(recall)),
+            Role::Voting(_) => Readiness::Voting,
         }
     }
 

@@ -51,7 +51,7 @@ impl Elector {
     }
 
     pub(super) fn step_campaign(&mut self, clocks @ Now { local: now, .. }: Now) {
-        let Some(voter) = &self.voter else { return };
+        let Some(voter) = self.role.voter() else { return };
         let newest = voter.promised().max(self.detector.newest_fence()).max(self.outranked_by);
         let is_taken = voter.knows_takeover_under_way(now, self.me, &self.detector, &self.out);
         let suspicion = self.suspicion(now, newest).filter(|_| !is_taken && !self.is_leaving);
@@ -143,7 +143,7 @@ impl Elector {
 
     /// The copies that vote for the holder, as far as we know.
     pub(super) fn present(&self, now: LocalTime) -> Copies {
-        match (&self.term, &self.voter) {
+        match (&self.term, self.role.voter()) {
             (Some(term), _) => term.present(now, &self.out),
             (None, Some(voter)) => voter
                 .last_renewal(now, &self.out)
