@@ -29,6 +29,8 @@ mod message;
 mod outbox;
 mod pass;
 mod recall;
+#[cfg(test)]
+mod tests;
 mod token;
 
 pub use certificate::{Certificate, Lease, Notary, Quote, Signature, Signer};

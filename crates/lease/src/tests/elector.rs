@@ -1,0 +1,117 @@
+use super::*;
+
+/// Copy A, with a disk that syncs only when it is told to.
+struct Copy {
+    elector: Elector,
+    now: Now,
+    on_disk: Option<Epoch>,
+    unsynced: Option<Epoch>,
+}
+
+impl Copy {
+    /// Its points have caught up, and its silence is over.
+    fn starting(on_disk: Option<Epoch>) -> Self {
+        let mut elector = Elector::new(&line(), A, OURS, on_disk, seal_of(A), at(0));
+        elector.handle_caught_up(at(0), true);
+        Self { elector, now: at(1_500), on_disk, unsynced: None }
+    }
+
+    fn voting(on_disk: Option<Epoch>) -> Self {
+        let mut copy = Self::starting(on_disk);
+        for witness in [B, C] {
+            copy.hear(witness, answer(Memory::Live(epoch(5, B))));
+        }
+        copy.sync();
+        assert_eq!(copy.readiness(), Readiness::Voting);
+        copy
+    }
+
+    /// Returns what it says to the sender, apart from its own questions.
+    fn hear(&mut self, from: impl Into<NodeId>, message: Message) -> Option<Message> {
+        let (from, mut said) = (from.into(), None);
+        self.elector.handle_message(self.now, from, message);
+        self.elector.handle_timeout(self.now);
+        while let Some(effect) = self.elector.poll_effect() {
+            match effect {
+                Effect::Save(ceiling) => self.unsynced = self.unsynced.max(Some(ceiling)),
+                Effect::Send(_, Message::Recall { .. }) => {}
+                Effect::Send(to, message) if to == from => said = Some(message),
+                _ => {}
+            }
+        }
+        said
+    }
+
+    fn sync(&mut self) {
+        if let Some(ceiling) = self.unsynced.take() {
+            self.on_disk = self.on_disk.max(Some(ceiling));
+            self.elector.handle_saved(self.now, ceiling);
+        }
+    }
+
+    fn readiness(&self) -> Readiness {
+        self.elector.status(self.now).readiness
+    }
+
+    fn promises(&mut self, epoch: Epoch) -> bool {
+        matches!(self.hear(epoch.owner(), Message::Claim(epoch)), Some(Message::Promise { .. }))
+    }
+
+    fn tells(&mut self, gateway: GatewayId) -> Memory {
+        match self.hear(gateway, Message::Recall { asker: THEIRS }) {
+            Some(Message::Memory { memory, .. }) => memory,
+            other => panic!("it answers {other:?}"),
+        }
+    }
+}
+
+#[test]
+fn a_starting_copy_promises_nothing_and_then_nothing_below_what_its_witnesses_have() {
+    assert!(!Copy::starting(Some(Epoch::NONE)).promises(epoch(6, C)));
+    let mut copy = Copy::voting(Some(Epoch::NONE));
+    assert_eq!(copy.hear(C, Message::Claim(epoch(4, C))), Some(Message::Outranked(epoch(5, B))));
+    assert!(copy.promises(epoch(6, C)) && !copy.promises(epoch(5, B)));
+}
+
+#[test]
+fn a_promise_above_the_ceiling_waits_for_the_disk() {
+    let (mut copy, far) = (Copy::voting(Some(Epoch::NONE)), epoch(5_000, C));
+    assert!(!copy.promises(far));
+    assert_eq!(copy.readiness(), Readiness::SavingCeiling);
+    copy.sync();
+    assert!(copy.promises(far) && copy.on_disk > Some(far));
+}
+
+#[test]
+fn a_provisional_voter_keeps_its_promises_when_it_is_confirmed() {
+    let mut copy = Copy::starting(Some(Epoch::NONE));
+    copy.now = at(2_000);
+    copy.hear(B, answer(Memory::Live(epoch(5, B))));
+    copy.sync();
+    assert_eq!(copy.readiness(), Readiness::Provisional([C].into_iter().collect()));
+    assert!(copy.promises(epoch(9, B)));
+    copy.hear(C, answer(Memory::Live(epoch(5, B))));
+    assert_eq!(copy.readiness(), Readiness::Voting);
+    assert!(!copy.promises(epoch(8, C)));
+}
+
+#[test]
+fn a_voter_whose_points_turn_out_to_be_old_starts_again() {
+    let mut copy = Copy::voting(Some(Epoch::NONE));
+    copy.elector.handle_caught_up(copy.now, false);
+    assert_eq!(copy.readiness(), Readiness::Silent(ms(1_500)));
+    assert!(!copy.promises(epoch(6, C)));
+}
+
+#[test]
+fn a_copy_that_lost_its_ceiling_vouches_for_nothing_until_it_is_reminded_even_after_a_restart() {
+    let (mut copy, token) = (Copy::voting(None), Epoch::of_token(1, A));
+    copy.hear(G1, answer(Memory::Live(token)));
+    assert_eq!([copy.tells(G1), copy.tells(G2)], [Memory::Live(token), Memory::Incomplete(token)]);
+    copy.sync();
+    assert!(matches!(Copy::voting(copy.on_disk).tells(G1), Memory::Incomplete(_)));
+
+    copy.hear(G2, answer(Memory::Live(Epoch::NONE)));
+    copy.sync();
+    assert!(matches!(Copy::voting(copy.on_disk).tells(G1), Memory::Live(newest) if newest > token));
+}
