@@ -5,7 +5,7 @@ use std::fs;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use baton_daemon::EpochFile;
+use baton_daemon::{EpochFile, PositionsFile};
 use baton_model::{BootId, CopyId, Epoch, Line, Now, PointId};
 use baton_points::{Disk, Effect, MemoryDisk, Replica, Request, Store};
 use tempfile::TempDir;
@@ -30,12 +30,14 @@ static GENUINE: LazyLock<Vec<Vec<u8>>> = LazyLock::new(|| {
 
 thread_local! {
     static DIR: TempDir = tempfile::tempdir().unwrap();
+    static POSITIONS: PositionsFile = DIR.with(|dir| PositionsFile::start(dir.path(), &LINE).unwrap());
 }
 
 #[derive(arbitrary::Arbitrary)]
 enum Case {
     PointLog { edits: Vec<(u8, Edit)>, damage: Option<Edit>, more_frames: Vec<Vec<u8>> },
     Ceiling(Vec<Edit>),
+    Positions(Vec<Edit>),
 }
 
 /// Runs one case.
@@ -53,6 +55,7 @@ pub fn run(bytes: &[u8]) {
             start_from(&mut disk);
         }
         Some(Case::Ceiling(edits)) => DIR.with(|dir| load_ceiling(dir, &edits)),
+        Some(Case::Positions(edits)) => DIR.with(|dir| load_positions(dir, &edits)),
         None => {}
     }
 }
@@ -104,14 +107,24 @@ fn start_from(disk: &mut MemoryDisk) {
 
 fn load_ceiling(dir: &TempDir, edits: &[Edit]) {
     let ceiling = EpochFile::new(dir.path(), &LINE, ME.into());
-    let mut text = format!("example/a {:020}", 8192).into_bytes();
-    edits.iter().for_each(|edit| edit.apply(&mut text));
-    let checked = [&text, format!(" {:08x}\n", crc32fast::hash(&text)).as_bytes()].concat();
-    for contents in [text, checked] {
+    for contents in with_and_without_checksum("example/a 00000000000000008192", edits) {
         fs::write(ceiling.path(), contents).unwrap();
         drop(ceiling.other_owner());
         assert!(
             ceiling.load().is_none_or(|ceiling| ceiling.generation() <= Epoch::LAST_GENERATION)
         );
     }
+}
+
+fn load_positions(dir: &TempDir, edits: &[Edit]) {
+    for contents in with_and_without_checksum("a=00000000000002097152 b=0 c=1", edits) {
+        fs::write(dir.path().join("positions"), contents).unwrap();
+        assert_eq!(POSITIONS.with(PositionsFile::load).len(), LINE.copies.len());
+    }
+}
+
+fn with_and_without_checksum(genuine: &str, edits: &[Edit]) -> [Vec<u8>; 2] {
+    let mut text = Vec::from(genuine);
+    edits.iter().for_each(|edit| edit.apply(&mut text));
+    [[&text, format!(" {:08x}\n", crc32fast::hash(&text)).as_bytes()].concat(), text]
 }

@@ -21,6 +21,7 @@ pub fn run(bytes: &[u8]) {
         fs::write(&path, bytes).unwrap();
         let obeyed = baton_daemon::last_epoch_obeyed(dir.path(), &LINE);
         assert!(obeyed.is_none_or(|epoch| LINE.roster().could_draw(epoch)));
+        baton_daemon::logged_actions(dir.path());
         fs::remove_file(path).unwrap();
     });
     let mut records = Records::new("example");

@@ -31,7 +31,7 @@ mod run;
 mod transport;
 
 pub use baton_api as api;
-pub use disk::EpochFile;
-pub use gateway::{last_epoch_obeyed, read_device};
+pub use disk::{EpochFile, PositionsFile};
+pub use gateway::{last_epoch_obeyed, logged_actions, read_device};
 pub use node::{NodeOptions, RELOAD_EVERY};
 pub use run::{run_copy, run_gateway};

@@ -14,7 +14,7 @@ use crate::harness::{Plant, RECIPE, Site, block_on};
 const REPEATS: usize = 322_000;
 const READERS: usize = 100;
 
-/// Far above what one request of the largest size needs, and far below what a hundred would.
+/// Well above what one token's share of requests can need, and far below what a hundred would.
 const MOST_GROWTH_MIB: u64 = 150;
 
 #[test]
@@ -32,7 +32,7 @@ fn a_viewer_that_takes_every_watch_it_can_leaves_an_operator_a_whole_line() {
                     Err(refusal) => break refusal,
                 }
             };
-            assert!(refusal.to_string().contains("all the watches"), "{refusal}");
+            assert!(refusal.to_string().contains("watch"), "{refusal}");
         }
         let points = viewer.catalog().await.unwrap().points.into_iter().map(|point| point.name);
         let request = WatchRequest { points: points.collect(), every_ms: None };

@@ -16,6 +16,7 @@ use baton_wire::Plane;
 
 use self::drive_thread::DriveThread;
 pub use self::log::last_epoch_obeyed;
+pub use self::logged_actions::read as logged_actions;
 use self::meter::Meter;
 use self::modbus::Modbus;
 pub use self::modbus::read_device;
