@@ -26,3 +26,8 @@ domains, so it also permits the one domain `invalid`. The test signs certificate
 
 At first `baton rotate` renewed the authority as well. That would have silenced the alert while the browsers' copies of the authority still ran out. So a copy's certificate never outlasts the
 authority's, there is one date, and only `baton renew` moves it and says that clients need the new file.
+
+## Position-independent programs
+The program had been [linked at a fixed address](doors-for-scada.md) on purpose, since each process must otherwise relocate a private copy of its tables of pointers, and the OPC UA library had
+made those 1.79 MB. With that library in a program of its own they are 0.57 MB (`.data.rel.ro` and `.got`, in the test build). That is the price in each copy and gateway, about 270 MB over the 480
+processes of 60 lines, and we pay it: these processes parse what strangers send.
