@@ -14,7 +14,7 @@ fn every_program_can_be_placed_at_random() {
         let path = Path::new(env!("CARGO_BIN_EXE_baton")).with_file_name(name);
         let mut header = [0; TYPE_AT + 2];
         let read = File::open(path).and_then(|mut file| file.read_exact(&mut header));
-        read.unwrap_or_else(|error| panic!("{name}: {error}; run the tests with --workspace"));
+        read.unwrap_or_else(|error| panic!("{name}: {error}; `cargo build` makes it"));
         let kind = u16::from_ne_bytes([header[TYPE_AT], header[TYPE_AT + 1]]);
         assert_eq!(kind, POSITION_INDEPENDENT, "{name}");
     }
