@@ -127,15 +127,23 @@ impl Replica {
         let is_sound = self.log.label.loss().is_none();
         let sound = self.others().filter(|&peer| self.is_sound(peer, survey) == Some(true)).count();
         let most_are_sound = self.is_majority(sound, is_sound);
-        let rest_are_silent = self.unmerged(survey).all(|peer| {
-            self.now.local - self.peers[peer.index()].answered >= self.line.timing.lease
-        });
+        let lease = self.line.timing.lease;
+        let rest_are_silent_for = |span| {
+            let silence = |peer: CopyId| self.now.local - self.peers[peer.index()].answered;
+            self.unmerged(survey).all(|peer| silence(peer) >= span)
+        };
+        // One that has spoken in this life has told us if our disk is old, and may be a holder that
+        // has since died. The line cannot wait a whole lease more for that one.
+        let rest_are_silent = self.uptime() >= lease && rest_are_silent_for(lease / 3);
         let is_seeded = self.survivor.is_seed() || sources().any(|source| source.is_seed);
         if serving >= self.roster.witnesses() {
             Some(Basis::Witnesses)
         } else if most_are_sound && self.unmerged(survey).next().is_none() {
             Some(Basis::ColdStart)
-        } else if is_seeded && rest_are_silent && self.is_majority(sources().count(), true) {
+        } else if is_seeded
+            && rest_are_silent_for(lease)
+            && self.is_majority(sources().count(), true)
+        {
             Some(Basis::Reseed)
         } else {
             let is_allowed = self.line.restart == Restart::Provisional && self.gateways_vouch();
