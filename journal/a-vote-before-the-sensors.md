@@ -10,6 +10,9 @@ A majority was running and connected. The promise had an exception for it: "a co
    holder that died in the first moments of the restart would still have been too late. The second wait is for blackouts, in which the missing copy is probably just starting.
    It is now half a cycle if a live voter has answered and the gateways are complaining.
 
+The simulator then found a third, in four seeds of 12,000: the points waited a whole lease for a copy that had answered once and then died. Such a copy has already said whether
+our disk is old, so a third of a lease will do. One that has never spoken is still given a lease.
+
 The silence cannot go: a promise of the last life may stand for that long.
 
 | The holder dies this long after the standby's start, ms | 0 | 300 | 700 | 1,100 | 1,400 | 1,500 and later |
@@ -23,6 +26,8 @@ By waiting out the lease the worst is 1,634 ms. The drill `restarting-standby` d
   C having a sound disk. The default goes on as `provisional`; `strict` is the choice not to.
 - **A majority of which every copy is restarting** waits the half second. We first counted that too, and the simulator at once found 2.02 s. Without the wait, every staggered
   start of a whole line would pass through `provisional` for nothing.
+- **On a lossy network it counts from the end of its silence.** The silence is 1.67 s on a slow clock, and a takeover on the congested network takes 0.7 s by itself.
+  Seed 7777 showed 2.4 s from the standby's start. Only a shorter lease would close this.
 - **A catch-up rate too low for the written points.** The rate is a limit that the plant has asked for.
 
 ## A wrong guess

@@ -236,10 +236,17 @@ impl<'a> Chance<'a> {
             |fault: &&Fault| matches!(fault.what, FaultKind::DiskStalled(_) | FaultKind::Points);
         // A simulated disk can be lost in the very instant of an answer.
         let last_served = self.conditions.last_served(copy, self.from) - Duration::from_nanos(1);
+        // Its silence leaves half a second. On a bad network, or among the stragglers from one, a
+        // takeover alone can take longer, so there it counts from the end of its silence.
+        let is_impaired = self.conditions.faults.iter().any(|fault| {
+            matches!(fault.what, FaultKind::Network { .. })
+                && fault.overlaps(self.from - LIMIT, self.until)
+        });
+        let silence = if is_impaired { self.run.lease() } else { Duration::ZERO };
         let vouches = |gateway: &&Name| self.are_linked(copy, gateway);
         self.run.restarts_count
             && 2 * self.run.gateways.iter().filter(vouches).count() >= self.run.gateways.len()
-            && self.conditions.was_running(copy, self.from, self.until)
+            && self.conditions.was_running(copy, self.from - silence, self.until)
             && !self.conditions.was_damaged(copy, last_served, self.until)
             && !self.faults.iter().any(hinders)
     }
