@@ -65,7 +65,9 @@ impl Replica {
         let told = self.settings.ahead.get(&register).copied().unwrap_or(shown);
         if let Some(point) = self.registers.point_of(register).filter(|_| version > told) {
             self.settings.ahead.insert(register, version);
-            self.settings.unsent.push((point, value));
+            // A peer or a disk may have given us anything, even a value that is no number.
+            let (min, max) = self.line.catalog.span(point);
+            self.settings.unsent.push((point, value.max(min).min(max)));
         }
     }
 

@@ -52,3 +52,21 @@ fn the_line_can_still_move_after_a_node_has_claimed_the_highest_epoch() {
         assert!(story.holder_at(G1).is_some_and(|successor| successor != holder));
     }
 }
+
+#[test]
+fn a_saved_value_that_is_no_number_or_far_out_of_range_stops_no_holder() {
+    for lie in [f64::NAN, f64::INFINITY, f64::MIN] {
+        let mut story = Story::driven(Setup::default());
+        let points = story.world.writable_points();
+        let honest = story.world.write(copy(B), &points).value().to_le_bytes();
+        story.world.forge(move |plane, bytes| {
+            let find = |bytes: &[u8]| bytes.windows(honest.len()).position(|value| value == honest);
+            while let Some(at) = find(bytes).filter(|_| plane == Plane::Points) {
+                bytes[at..][..honest.len()].copy_from_slice(&lie.to_le_bytes());
+            }
+        });
+        story.wait(2_000);
+        assert_eq!(story.shown_at(A).map(f64::to_bits), Some(lie.to_bits()));
+        assert_eq!(story.holder_at(G1), Some(A));
+    }
+}
