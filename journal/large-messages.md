@@ -51,6 +51,13 @@ ask anybody else for what it seems to lack.
 The congested network there is a share of a queue for 60 lines. Only the window of eight was measured. The stories beside the survey hold each copy's share of the traffic under twice the batch's size,
 and have ten of the largest batches in a row cost no cycle on a link of 290 kB/s. Four of them fail if batches are sent whole again.
 
+On real processes, `baton bench --lines 3 --copies mixed --case power-cut --rounds 4 --recipe-in-flight --network …`, once each, on a machine with no core to spare, and before takeovers stopped waiting for the point plane:
+
+| | Recipes saved | Median and worst, with the client's retries after a power cut | Worst gap in 12 failures |
+|---|---|---|---|
+| lossy | 14 of 14 | 116 ms, 2.6 s | 399 ms |
+| congested | 14 of 14 | 980 ms, 3.4 s | 1,043 ms |
+
 ## What remains
 
 A copy that has been cut off pulls from all its peers at once when it returns, and gets what it missed from each of them.

@@ -37,9 +37,13 @@ pub fn purpose(point: &CatalogPoint) -> Option<Purpose> {
     })
 }
 
-/// The present values of these points, leaving out any that a survivor cannot vouch for.
+/// The settings that control uses, leaving out any that are only last known.
 pub async fn read(line: &LineClient, names: &[&str]) -> Result<BTreeMap<String, f64>> {
     let readings = points::read(line, names).await?;
     points::warn_unless_serving(readings.state);
-    Ok(readings.points.into_iter().filter_map(|(name, it)| Some((name, it.value?))).collect())
+    Ok(readings
+        .points
+        .into_iter()
+        .filter_map(|(name, it)| Some((name, it.unsaved.or(it.value)?)))
+        .collect())
 }

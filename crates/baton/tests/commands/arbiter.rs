@@ -9,7 +9,6 @@ use baton_admin::files;
 use baton_audit::LogEvent;
 use baton_model::Epoch;
 
-use crate::bad_input::refusal;
 use crate::harness::{Plant, RECIPE, SMALL, block_on, copy_tree, eventually, text};
 
 const GRANT: &str = "arbiter grant plant --line line-01 --survivor c";
@@ -73,7 +72,7 @@ fn a_survivor_drives_until_the_majority_returns_and_its_writes_are_then_saved() 
     );
     assert_eq!(plant.wait_for_command("g2", "c"), epoch.0);
     assert_eq!(plant.site.json(&format!("set {RECIPE}=33"))["saved"], false);
-    let reading = &plant.site.json(&format!("get {RECIPE}"))["points"][RECIPE];
+    let reading = recipe_reading(&plant);
     assert!(reading["quality"] == "unsaved" && reading["unsaved"] == 33.0, "{reading}");
     assert_ne!(reading["value"], 33.0);
 
@@ -229,17 +228,22 @@ fn survive_on_an_empty_disk(plant: &Plant) {
 }
 
 #[test]
-fn a_survivor_that_lost_its_disk_refuses_to_read_a_setpoint_until_it_is_written_again() {
+fn a_survivor_that_lost_its_disk_gives_a_setpoint_no_value_but_says_what_it_drives_on() {
     let plant = Plant::start("");
     plant.site.ok(&format!("set {RECIPE}=77"));
     wait_for_value_at_every_copy(&plant, 77.0);
     survive_on_an_empty_disk(&plant);
 
-    let (token, read) = (plant.site.manifest().token, format!(r#"{{"points": ["{RECIPE}"]}}"#));
-    assert_eq!(refusal(&plant, "POST /v1/read", &token, &read), 503);
-    assert!(plant.site.ok(&format!("get {RECIPE}")).contains("in use, may be old"));
+    let reading = recipe_reading(&plant);
+    assert!(reading["value"].is_null() && reading["version"].is_null(), "{reading}");
+    assert!(plant.site.ok(&format!("get {RECIPE}")).contains("last known, may be old"));
     plant.site.ok(&format!("set {RECIPE}=78"));
-    assert_eq!(plant.site.value(RECIPE), 78.0);
+    let reading = recipe_reading(&plant);
+    assert!(reading["value"].is_null() && reading["unsaved"] == 78.0, "{reading}");
+}
+
+fn recipe_reading(plant: &Plant) -> serde_json::Value {
+    plant.site.json(&format!("get {RECIPE}"))["points"][RECIPE].clone()
 }
 
 #[test]
@@ -252,7 +256,7 @@ fn a_survivor_that_lost_its_disk_gives_no_backup_but_takes_one() {
 
     assert!(!plant.site.output("backup after.json").status.success());
     assert!(plant.site.ok("restore before.json").contains("restored, NOT SAVED"));
-    assert_eq!(plant.site.value(RECIPE), 77.0);
+    assert_eq!(recipe_reading(&plant)["unsaved"], 77.0);
 }
 
 #[test]
