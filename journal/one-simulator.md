@@ -35,7 +35,8 @@ name the successor keep their old network, exactly 1 ms for every message.
 
 **Large batches.** On the code that resent a message whole, seed 5403 of 6,000 left a copy unable to catch up on a bad network, with 5,000 points fetched. After
 messages went in pieces, 6,000 seeds had no failure that they did not also have without hazards, except 1189, which came with noise and flapping alone and with named networks alone.
-All of those were successors that waited for a stalled or cut point plane, and so computed nothing: 363, 1142, 2301, 3852, 4153, 4673, 4786.
+The others were 363, 1142, 2301, 3852, 4153, 4673 and 4786. All broke G4, and had passed while a command that computed nothing counted. In the three that we read,
+successors waited for a stalled or cut point plane.
 
 Flapping devices broke nothing that the seeds can see. That a reconnection restarts timers shows only against a controller that never failed.
 
@@ -61,13 +62,27 @@ Both drew their luck from the same dice as everything else, and failed when othe
 | `a_deaf_gateway_on_a_bad_network_does_not_move_the_line` | The line moves in 3 of 1,000 seeds, on the old stage and here alike. In all three here, a gateway that does hear had gone over 780 ms without a command, which is the stated reason to move | 100 seeds for 10. An election is allowed only just after such a gateway went 700 ms without |
 | `a_bad_network_alone_neither_moves_the_line_nor_ends_its_lease` | Congestion moved the line 5 times in 1,200 minutes, [as it always has](takeover-by-fence.md#three-doubts-about-congestion). So "never in 15 minutes" fails 6% of draws, and passes half of them at eleven times that rate | Busy: as before. Congested: 300 minutes, no lapse, at most 5 elections |
 
+## Are they as strict?
+
+We kept both harnesses beside their stories for a while, and removed [safety rules](../docs/removed-rules.md) one at a time: 52 of the 61, for lack of time, and without the
+stories of bad networks. Wherever an old test failed, we looked for its successor among the new failures. Reading had found none of these:
+
+| Removed | What the first translation missed | Mended by |
+|---|---|---|
+| `stamp-of-this-boot` | Both tests. A simulated process's clock starts at zero, so an old stamp lay in its future and was refused for that reason | waiting until the new life's clock has passed the stamp |
+| `start-from-readback` | Three tests. The valve stood where the line's file would start it, so starting from the file moved nothing | starting it at 37 |
+| `sync-before-counting-oneself` | The dense runs | twice the seeds, and a copy's restart ends its disk's faults, as it used to |
+
+Two old tests still fail where their successors do not, and other stories catch both rules. Without `store-syncs`, `a_survivor_that_never_caught_up…` failed because a
+bystander's disk happened to tear. Without `write-back-before-serving`, `a_provisional_copy_steps_back…` failed, and we did not find out why its successor passes.
+
 ## Where each test went
 
 Stories are in `crates/sim/tests/simulation/stories`. Every test keeps its name, limits and numbers of seeds unless it is listed.
 
 What differs for all of them: both planes run; time is continuous; a cut also loses what is in flight; a wiped disk loses its points as well as its epoch; and the story ends
 with the audit. The stage's own check, that no gateway anywhere obeys an older epoch after a newer, is made at the end of every story, with no excuses.
-The tank has three actuators for two, its valve rests at 30 for 37, a dose is 100% for 80, and a written value is its call's number.
+The tank has three actuators for two, a dose is 100% for 80, and a written value is its call's number.
 
 ### From the lease plane's stage
 
@@ -108,4 +123,4 @@ excused once more disks are lost than the guarantees allow, where they used to b
 | | | `a_survivor_that_never_caught_up…`, `a_disk_that_hangs…` | Both gateways run, since a token needs them. The first checks the valve, in place of a notice |
 | `store.rs` | `point_files.rs` | six that need a running line | `values_follow_their_names…` carries the files to a new line, which no audit judges |
 | | `crates/points/tests/store.rs` | two of a real file | |
-| `random_faults.rs` | `dense_faults.rs` | | The same mix of faults, on both planes. Holders and survivors are real, so there are fewer of them and never two at once. Stragglers take 6 s for 5, and so does the calm. The nine recorded seeds are other runs now |
+| `random_faults.rs` | `dense_faults.rs` | | The same mix of faults, on both planes. Holders and survivors are real, so there are never two at once and fewer writes go to a survivor (289 for 762 in 159 seeds, beside 7,565 saved for 7,105). So it runs 300 seeds for 150. Stragglers take 6 s for 5, and so does the calm. The nine recorded seeds are other runs now |

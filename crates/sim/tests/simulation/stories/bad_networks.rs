@@ -305,16 +305,6 @@ fn spread(times: impl IntoIterator<Item = Duration>) -> String {
     format!("p50 {p50}, p99 {p99}, worst {most} ms")
 }
 
-pub(super) fn over_seeds<T: Send>(seeds: u64, run: impl Fn(u64) -> T + Sync) -> Vec<T> {
-    std::thread::scope(|scope| {
-        let run = &run;
-        let share =
-            |first| scope.spawn(move || (first..seeds).step_by(6).map(run).collect::<Vec<_>>());
-        let threads: Vec<_> = (0..6).map(share).collect();
-        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
-    })
-}
-
 #[test]
 #[ignore = "a measurement, which takes minutes"]
 fn survey_without_faults() {

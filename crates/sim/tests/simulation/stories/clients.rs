@@ -28,12 +28,15 @@ pub(super) fn with_points(writable: u32) -> Setup {
 impl Story {
     /// A line whose copies are all Serving, and whose links are cut on the point plane alone.
     pub(super) fn serving(setup: Setup) -> Self {
-        let mut story = Self::cold(setup);
-        story.plane = Some(Plane::Points);
-        story.inject(Fault::Network(FAST));
-        story.wait(3_000);
-        story.expect_all(Standing::Serving);
-        story
+        Self::cold(setup).once_serving()
+    }
+
+    pub(super) fn once_serving(mut self) -> Self {
+        self.plane = Some(Plane::Points);
+        self.inject(Fault::Network(FAST));
+        self.wait(3_000);
+        self.expect_all(Standing::Serving);
+        self
     }
 
     /// One of the points that clients may write.

@@ -18,12 +18,15 @@ const ONCE_FAILED: [u64; 9] = [884, 1_182, 1_501, 6_342, 9_027, 9_969, 12_407, 1
 
 #[test]
 fn promises_hold_under_dense_faults_and_the_line_recovers() {
-    let seeds = std::env::var("BATON_SEEDS").unwrap_or("0..150".into());
+    let seeds = std::env::var("BATON_SEEDS").unwrap_or("0..300".into());
     let (first, end) = seeds.split_once("..").expect("seeds look like 0..100");
-    for seed in (first.parse().unwrap()..end.parse().unwrap()).chain(ONCE_FAILED) {
+    let seeds: Vec<u64> =
+        (first.parse().unwrap()..end.parse().unwrap()).chain(ONCE_FAILED).collect();
+    over_seeds(seeds.len() as u64, |nth| {
+        let seed = seeds[nth as usize];
         let outcome = std::panic::catch_unwind(|| Run::new(seed).play());
         assert!(outcome.is_ok(), "seed {seed} failed");
-    }
+    });
 }
 
 struct Run {
@@ -66,6 +69,7 @@ impl Run {
                 _ if self.story.world.status(copy(node)).is_some() => self.use_copy(node),
                 _ => self.story.start(&[node]),
             }
+            self.mend_disks_of_the_dead();
             self.story.wait(self.dice.choice([0, 1, 5, 30, 100, 600]).unwrap());
             self.expect_answers();
         }
@@ -122,6 +126,18 @@ impl Run {
         for (id, fault) in self.story.world.faults() {
             if matches!(fault, Fault::DiskFull(_) | Fault::DiskStall(_)) {
                 self.story.world.heal(id);
+            }
+        }
+    }
+
+    /// Or the line would seldom be well enough to save anything.
+    fn mend_disks_of_the_dead(&mut self) {
+        let world = &mut self.story.world;
+        for (id, fault) in world.faults() {
+            if let Fault::DiskFull(node) | Fault::DiskStall(node) = fault
+                && world.status(copy(node)).is_none()
+            {
+                world.heal(id);
             }
         }
     }

@@ -7,7 +7,7 @@
 use baton_model::Takeover::{Fence, Wait};
 
 use super::bad_networks::Network::{self, *};
-use super::bad_networks::{line, over_seeds};
+use super::bad_networks::line;
 use super::*;
 
 /// Strikes a line, and returns the gateways that are still owed output.

@@ -7,7 +7,7 @@ use baton_lease::Rejection;
 use baton_line::{Message, Record};
 use baton_model::Outcome;
 use baton_model::Takeover::Fence;
-use baton_sim::{Device, PUMP, VALVE};
+use baton_sim::{Device, PUMP};
 
 use super::*;
 

@@ -3,7 +3,6 @@
 use baton_lease::Rejection;
 use baton_line::Record;
 use baton_model::Takeover::{Fence, Wait};
-use baton_sim::VALVE;
 
 use super::*;
 

@@ -39,7 +39,9 @@ use std::time::Duration;
 use baton_audit::Time;
 use baton_lease::Token;
 use baton_model::{CopyId, Epoch, GatewayId, NodeId, Takeover};
-use baton_sim::{Conditions, Damage, Detail, Fault, FaultId, Links, Path, Plane, Setup, World, ms};
+use baton_sim::{
+    Conditions, Damage, Detail, Fault, FaultId, Links, Path, Plane, Setup, VALVE, World, ms,
+};
 
 const A: NodeId = NodeId::Copy(CopyId(0));
 const B: NodeId = NodeId::Copy(CopyId(1));
@@ -53,9 +55,9 @@ const G4: NodeId = NodeId::Gateway(GatewayId(3));
 
 /// A healthy network on which every message takes exactly a millisecond.
 const QUIET: Conditions = Conditions { latency: ms(1), jitter: ms(0), ..Conditions::HEALTHY };
-/// The flow at which the loops leave their valves alone, and where those then stand.
+/// The flow at which the loops leave their valves alone, and where G1's then stand.
 const SETPOINT: f32 = 60.0;
-const AT_REST: [f32; 3] = [30.0, 0.0, 0.0];
+const AT_REST: [f32; 3] = [37.0, 0.0, 0.0];
 
 struct Story {
     world: World,
@@ -77,16 +79,22 @@ impl Story {
 
     /// A line on a quiet network that has only ever been driven by A, and whose outputs are at rest.
     fn steady(setup: Setup, seed: u64) -> Self {
-        let mut story = Self::seeded(Setup { flow: SETPOINT, ..setup }, seed);
-        story.inject(Fault::Network(QUIET));
-        story.wait(3_000);
-        assert_eq!(story.holder(), Some(A));
-        story
+        Self::seeded(Setup { flow: SETPOINT, ..setup }, seed).once_steady()
     }
 
-    /// The same, with two gateways.
+    fn once_steady(mut self) -> Self {
+        self.inject(Fault::Network(QUIET));
+        self.wait(3_000);
+        assert_eq!(self.holder(), Some(A));
+        self
+    }
+
+    /// The same, with two gateways. G1's valve is not where the line's file would start it.
     fn of(copies: u8, takeover: Takeover) -> Self {
-        Self::steady(Setup { copies, takeover, ..Setup::default() }, 0)
+        let mut story = Self::cold(Setup { copies, takeover, flow: SETPOINT, ..Setup::default() });
+        story.world.move_by_hand(gateway(G1), VALVE, AT_REST[VALVE]);
+        story.restart(&[G1]);
+        story.once_steady()
     }
 
     /// A line that A has been driving for a while.
@@ -197,6 +205,17 @@ impl Story {
 fn on_the_lease_plane(mut story: Story) -> Story {
     story.plane = Some(Plane::Lease);
     story
+}
+
+/// Runs the seeds from 0 on, several at once.
+fn over_seeds<T: Send>(seeds: u64, run: impl Fn(u64) -> T + Sync) -> Vec<T> {
+    std::thread::scope(|scope| {
+        let run = &run;
+        let share =
+            |first| scope.spawn(move || (first..seeds).step_by(6).map(run).collect::<Vec<_>>());
+        let threads: Vec<_> = (0..6).map(share).collect();
+        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+    })
 }
 
 fn copy(node: NodeId) -> CopyId {

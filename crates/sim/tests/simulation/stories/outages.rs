@@ -101,7 +101,11 @@ fn an_altered_or_misdelivered_token_is_refused() {
     assert_eq!(story.refusal_of(C, longer), Some(TokenError::Forged));
     assert_eq!(story.refusal_of(B, token.clone()), Some(TokenError::WrongSurvivor));
     story.restart(&[C]);
-    assert_eq!(story.refusal_of(C, token), Some(TokenError::Restarted));
+    // At first the new life's clock has not yet reached the token's stamp, and then it has.
+    for wait in [0, 6_000] {
+        story.wait(wait);
+        assert_eq!(story.refusal_of(C, token.clone()), Some(TokenError::Restarted));
+    }
     story.end();
 }
 

@@ -73,10 +73,12 @@ fn a_gateway_that_has_restarted_without_its_log_says_unknown_and_does_not_dose_a
     story.wait(10);
     story.world.lose_log(gateway(G1));
     story.restart(&[G1]);
-    story.lose_outcomes(false);
     story.wait(1);
     assert_eq!(story.pump(), 0.0, "the dose ran on through the crash");
-    story.wait(3_000);
+    // The order is repeated until the new life's clock has passed the action's stamp.
+    story.wait(3_500);
+    story.lose_outcomes(false);
+    story.wait(500);
     assert_eq!(story.doses_and_outcome(1), (1, Some(Outcome::Unknown)));
     story.end();
 }

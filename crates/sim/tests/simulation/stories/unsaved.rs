@@ -97,7 +97,12 @@ fn a_survivor_that_returns_late_does_not_undo_what_the_majority_did_since() {
 
 #[test]
 fn a_survivor_that_never_caught_up_sees_the_plant_and_keeps_its_writes_across_a_restart() {
-    let mut story = Story::serving(small(3));
+    // A power cut may by chance keep what was never synced.
+    (0..10).for_each(a_wiped_survivor_writes_and_loses_power);
+}
+
+fn a_wiped_survivor_writes_and_loses_power(seed: u64) {
+    let mut story = Story::seeded(small(3), seed).once_serving();
     story.blackout();
     story.world.damage(A, Damage::Empty);
     story.start(&[A, G1, G2]);
