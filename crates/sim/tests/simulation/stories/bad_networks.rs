@@ -353,3 +353,14 @@ fn survey_of_lost_gateways() {
     }
     print("At the onset", over_seeds(3000, cut_and_dying_at_the_onset));
 }
+
+#[test]
+fn a_candidate_that_has_just_lost_a_gateway_of_its_own_leaves_the_line_to_one_that_has_not() {
+    for seed in 0..30 {
+        let mut story = line(Busy, Fence, seed);
+        story.part(&[story.owner()], &[G1]);
+        story.part(&[story.next_after(story.owner())], &[G2]);
+        let dark = story.darkest(&[G1, G2, G3, G4]);
+        assert!(dark < ms(2_000), "seed {seed}: {dark:?}");
+    }
+}

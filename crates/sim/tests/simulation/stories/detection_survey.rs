@@ -2,8 +2,11 @@
 //!
 //! `SAMPLES=2000 cargo test -p baton-sim survey_of_detection -- --ignored --nocapture`
 //!
-//! `FIRST_SEED` draws other samples, which shows how much of a difference is chance.
+//! `FIRST_SEED` draws other samples, which shows how much of a difference is chance. `ONLY` keeps the rows
+//! whose names begin with it.
 
+use baton_lease::Closure;
+use baton_line::Record;
 use baton_model::Takeover::{Fence, Wait};
 
 use super::bad_networks::Network::{self, *};
@@ -106,7 +109,8 @@ fn onset(gateways: u8, takeover: Takeover, seed: u64) -> Story {
 fn survey_of_detection() {
     let setting = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().expect(name));
     let (samples, first) = (setting("SAMPLES").unwrap_or(2000), setting("FIRST_SEED").unwrap_or(0));
-    for &(name, network, takeover, fail) in FAILURES {
+    let only = std::env::var("ONLY").unwrap_or_default();
+    for &(name, network, takeover, fail) in FAILURES.iter().filter(|row| row.0.starts_with(&only)) {
         let mut gaps = over_seeds(samples, |sample| {
             let mut story = line(network, takeover, first + sample);
             let owed = fail(&mut story, first + sample);
@@ -122,12 +126,19 @@ fn survey_of_detection() {
             late.count()
         );
     }
-    for &(name, begin) in NUISANCES {
-        let takeovers = over_seeds(samples, |sample| {
+    for &(name, begin) in NUISANCES.iter().filter(|row| row.0.starts_with(&only)) {
+        let runs = over_seeds(samples, |sample| {
             let mut story = begin(first + sample);
+            story.world.take_traffic(Plane::Lease);
             story.wait(10_000);
-            story.elections()
+            let lapsed =
+                |r: &Record| matches!(r, Record::WindowClosed { why: Closure::Expired, .. });
+            let messages = story.world.take_traffic(Plane::Lease).messages as usize;
+            [story.elections(), story.count(lapsed), messages]
         });
-        println!("{name}: needless {}", takeovers.iter().sum::<usize>());
+        let [needless, lapses, messages] =
+            [0, 1, 2].map(|at| runs.iter().map(|run| run[at]).sum::<usize>());
+        let rate = messages / runs.len() / 10;
+        println!("{name}: needless {needless}, lapses {lapses}, {rate} messages a second");
     }
 }
