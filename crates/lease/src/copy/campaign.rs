@@ -151,14 +151,13 @@ impl Campaign {
         Progress::Running(self)
     }
 
-    /// We were backed for reaching more gateways than the suspect serves. If we have since lost all
-    /// that it does serve, we would only trade one dark gateway for another, after waiting out a lease.
+    /// We were backed for the gateways that we reached. If we have since lost one, we might only trade
+    /// one dark gateway for another, after waiting out a lease.
     fn ask_afresh_if_we_offer_less(&mut self, now: LocalTime, detector: &Detector, out: &Outbox) {
-        let (reach, unserved) = (detector.reach(now), self.suspicion.unserved);
-        let before = std::mem::replace(&mut self.reach, reach);
+        let reach = detector.reach(now);
+        let lost = std::mem::replace(&mut self.reach, reach).without(reach);
         if let Phase::PreVoting { backers, .. } = &mut self.phase
-            && !before.without(reach).is_empty()
-            && reach.without(unserved).is_empty()
+            && !lost.is_empty()
         {
             (*backers, self.attempt, self.next_retry) = (Copies::default(), out.stamp(now), now);
         }
