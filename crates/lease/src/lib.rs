@@ -22,6 +22,7 @@
 mod certificate;
 mod copy;
 mod effect;
+mod figures;
 mod fit;
 mod gateway;
 mod grants;

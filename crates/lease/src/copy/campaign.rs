@@ -6,6 +6,7 @@ use baton_model::{Copies, CopyId, Epoch, Gateways, LocalTime, NodeId, Now, Stamp
 
 use super::detector::{Detector, Suspicion};
 use super::term::Term;
+use crate::figures;
 use crate::grants::Release;
 use crate::message::PreVote;
 use crate::outbox::Outbox;
@@ -165,12 +166,14 @@ impl Campaign {
 
     fn is_hopeless(&self, now: LocalTime, detector: &Detector, out: &Outbox) -> bool {
         let Phase::Elected { fencing_since, claim, .. } = &self.phase else {
-            return now - self.phase_began >= out.timing.cycle * 8;
+            return now - self.phase_began >= out.timing.cycle * figures::OVERDUE_CYCLES;
         };
         let no_gateway_hears = detector.newest_fence() < claim.body
-            && fencing_since.is_some_and(|since| now - since >= out.timing.cycle * 6);
+            && fencing_since.is_some_and(|since| {
+                now - since >= out.timing.cycle * figures::UNHEARD_FENCE_CYCLES
+            });
         // Only this phase may have to wait for grants to run out.
-        no_gateway_hears || now - self.phase_began >= out.timing.lease * 2
+        no_gateway_hears || now - self.phase_began >= out.timing.lease * figures::TAKEOVER_LEASES
     }
 
     fn ask_if_due(
@@ -180,13 +183,10 @@ impl Campaign {
         detector: &Detector,
         out: &mut Outbox,
     ) {
-        let overdue = needed_for >= out.timing.cycle * 8;
-        // By now every copy is asking for pre-votes. If the network is the trouble, they must not add to it.
+        let overdue = needed_for >= out.timing.cycle * figures::OVERDUE_CYCLES;
         let retry = match self.phase {
             _ if !overdue => detector.retry(now),
-            Phase::PreVoting { .. } => {
-                (needed_for / 16).min(out.timing.cycle * 4).max(out.timing.retry)
-            }
+            Phase::PreVoting { .. } => figures::overdue_retry(needed_for, &out.timing),
             _ => out.timing.retry,
         };
         if out.fires(now, &mut self.next_retry, retry) {
@@ -201,7 +201,8 @@ impl Campaign {
                 let unanswered = reach.without(detector.listening(self.began));
                 // Gateways that we hear but that do not hear us are no use. We give a copy that
                 // reaches them all the time to come forward, and then ask only to do better.
-                let is_enough = now - self.phase_began >= out.timing.cycle * 5
+                let is_enough = now - self.phase_began
+                    >= out.timing.cycle * figures::BETTER_COPY_CYCLES
                     && reach.len() - unanswered.len()
                         > reach.without(self.suspicion.unserved).len();
                 let is_heard = !reach.is_empty() && (unanswered.is_empty() || is_enough);

@@ -12,18 +12,8 @@ use baton_model::{
 };
 
 use super::Cause;
-use crate::gateway::{is_quiet, is_slow, shortest_timeout};
+use crate::figures;
 use crate::{Quote, Report};
-
-/// Complaints in a row after which a gateway counts as unserved. On a quiet network the response timeout is
-/// short, and what must be outwaited is the holder's scheduler.
-const COMPLAINTS_WHEN_QUIET: u32 = 4;
-/// Otherwise it is loss, which seldom strikes three gateways' links together...
-const COMPLAINTS_CORROBORATED: u32 = 3;
-/// ...and often one or two.
-const COMPLAINTS_UNCORROBORATED: u32 = 6;
-/// For how many cycles one gateway must complain, if most do not. Two need half as long.
-const LINK_CYCLES: u32 = 7;
 
 #[derive(Debug)]
 pub(super) struct Detector {
@@ -91,7 +81,8 @@ impl Detector {
         }
         // A straggler from the life before. If we took the two in the wrong order, time will tell.
         let is_superseded = |newer: Heard| {
-            newer.previous_life == Some(stamp.boot()) && now - newer.at < self.timing.cycle * 3
+            newer.previous_life == Some(stamp.boot())
+                && now - newer.at < self.timing.cycle * figures::CURRENT_CYCLES
         };
         if slot.is_some_and(is_superseded) {
             return false;
@@ -108,7 +99,8 @@ impl Detector {
             }
             _ => (1, now),
         };
-        let was_missed = last.is_some_and(|last| now - last.at > self.timing.cycle * 5 / 2);
+        let was_missed = last
+            .is_some_and(|last| now - last.at > self.timing.cycle.mul_f64(figures::DOUBTED_CYCLES));
         let is_just_fenced = last.is_some_and(|last| last.report.quote.fence < report.quote.fence);
         let obeyed_at = report.idle.map(|idle| now - idle).or(is_just_fenced.then_some(now));
         let obeyed_us_at = obeyed_at.filter(|_| report.quote.fence.owner() == self.me);
@@ -172,7 +164,7 @@ impl Detector {
 
     /// The gateways heard lately, those that are still starting included.
     pub fn audible(&self, now: LocalTime) -> impl Iterator<Item = &Heard> + Clone {
-        let lately = self.timing.cycle * 5;
+        let lately = self.timing.cycle * figures::DOWN_CYCLES;
         self.gateways.iter().flatten().filter(move |heard| now - heard.at < lately)
     }
 
@@ -208,7 +200,7 @@ impl Detector {
     }
 
     pub fn shows_service(&self, report: &Report) -> bool {
-        report.idle.is_some_and(|idle| idle < self.timing.cycle * 2)
+        report.idle.is_some_and(|idle| idle < self.timing.cycle * figures::MISSED_CYCLES)
     }
 
     /// The newest quote of each gateway whose stamp could still be worth a lease.
@@ -221,45 +213,45 @@ impl Detector {
     pub fn response_timeout(&self, now: LocalTime) -> Duration {
         let slowest =
             self.ready(now).map(|heard| heard.report.response_timeout).max().unwrap_or_default();
-        slowest.clamp(shortest_timeout(self.timing.cycle), self.timing.cycle)
+        slowest.clamp(figures::shortest_timeout(self.timing.cycle), self.timing.cycle)
     }
 
     pub fn is_quiet(&self, now: LocalTime) -> bool {
-        is_quiet(self.response_timeout(now), self.timing.cycle)
+        figures::is_quiet(self.response_timeout(now), self.timing.cycle)
     }
 
     /// How often to renew. A slow network spends part of each lease in delivering it, so that less is
     /// left to outlast a burst of loss. Renewing sooner gives that time back.
     pub fn renewal_interval(&self, now: LocalTime) -> Duration {
         let Timing { cycle, renew, .. } = self.timing;
-        if is_slow(self.response_timeout(now), cycle) { renew / 2 } else { renew }
+        if figures::is_slow(self.response_timeout(now), cycle) { renew / 2 } else { renew }
     }
 
-    /// How long before a grant ends a takeover goes ahead as if it had: the hops that remain, and
-    /// the losses on them. Waiting for the very end would add that time to the gap.
+    /// How long before a grant ends a takeover goes ahead as if it had.
+    /// Waiting for the very end would add that time to the gap.
     pub fn lead(&self, now: LocalTime) -> Duration {
-        self.response_timeout(now) * 7
+        self.response_timeout(now) * figures::LEAD_TIMEOUTS
     }
 
     /// How soon to repeat a question on which a takeover waits.
     pub fn retry(&self, now: LocalTime) -> Duration {
-        (self.response_timeout(now) / 3)
-            .max(shortest_timeout(self.timing.cycle))
+        (self.response_timeout(now) / figures::RETRIES_PER_TIMEOUT)
+            .max(figures::shortest_timeout(self.timing.cycle))
             .min(self.timing.retry)
     }
 
     /// Why the line should change hands, if it should, or soon may.
     pub fn suspicion(&self, now: LocalTime) -> Option<Suspicion> {
         let enough = match self.reach(now).len() {
-            _ if self.is_quiet(now) => COMPLAINTS_WHEN_QUIET,
-            4.. => COMPLAINTS_CORROBORATED,
-            _ => COMPLAINTS_UNCORROBORATED,
+            _ if self.is_quiet(now) => figures::QUIET_COMPLAINTS,
+            figures::CORROBORATING_GATEWAYS.. => figures::CORROBORATED_COMPLAINTS,
+            _ => figures::UNCORROBORATED_COMPLAINTS,
         };
         let early = || {
-            let suspicion = self.suspicion_at(now, enough - 1, LINK_CYCLES / 2)?;
+            let suspicion = self.suspicion_at(now, enough - 1, figures::LONE_LINK_CYCLES / 2)?;
             Some(Suspicion { is_proven: false, ..suspicion })
         };
-        self.suspicion_at(now, enough, LINK_CYCLES).or_else(early)
+        self.suspicion_at(now, enough, figures::LONE_LINK_CYCLES).or_else(early)
     }
 
     /// The suspicion, if so many complaints in a row are `enough`, and a link is lost after `cycles`.
@@ -274,12 +266,10 @@ impl Detector {
                 heard.complaints >= enough && heard.at - heard.first_complaint_at >= span
             })
         };
-        // Where a takeover waits out the lease, a mistaken one costs cycles and haste gains nothing.
         let unserved = unserved_for(match self.takeover {
             Takeover::Fence => Duration::ZERO,
-            Takeover::Wait => self.timing.lease / 5,
+            Takeover::Wait => figures::patience_when_waiting(&self.timing),
         });
-        // One link alone fails far more often than several together, so it must fail for longer.
         let span = self.timing.cycle * cycles;
         let lost = unserved_for(span);
         let is_one_lost = (1..reach.len()).contains(&lost.len());

@@ -4,6 +4,7 @@ use baton_model::{CopyId, Epoch, LocalTime, Now};
 
 use super::Elector;
 use crate::Message;
+use crate::figures;
 
 /// Why a handover was not begun.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -92,7 +93,9 @@ impl Elector {
     fn any_successor(&self, now: LocalTime, handover: Handover) -> Option<CopyId> {
         let present = self.present(now);
         let others = self.ring_from(handover.epoch.owner()).skip(1);
-        let turn = (now - handover.ordered_at).div_duration_f32(self.out.timing.cycle * 3) as usize;
+        let turn = (now - handover.ordered_at)
+            .div_duration_f32(self.out.timing.cycle * figures::CURRENT_CYCLES)
+            as usize;
         others.filter(|&copy| present.contains(copy)).cycle().nth(turn)
     }
 }

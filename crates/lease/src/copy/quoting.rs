@@ -7,16 +7,9 @@
 use baton_model::{Gateways, LocalTime};
 
 use super::detector::Detector;
+use crate::figures;
 use crate::outbox::Outbox;
 use crate::{Lease, Message, Quote};
-
-/// After so many cycles without a sign that a gateway hears us, it is probed. In health one comes with
-/// every scan, and is then a cycle old.
-const DOUBTED_CYCLES: f64 = 2.5;
-/// After so many it is taken for deaf.
-const DEAF_CYCLES: u32 = 4;
-/// One that we have not heard for so many may be dead, and is not quoted for the first time.
-const SILENT_CYCLES: u32 = 2;
 
 #[derive(Debug)]
 pub(super) struct Quoting {
@@ -45,8 +38,8 @@ impl Quoting {
         let listening = |span| {
             detector.listening(if now - self.elected < span { self.pre_voted } else { now - span })
         };
-        let doubted = reach.without(listening(cycle.mul_f64(DOUBTED_CYCLES)));
-        let likely = listening(cycle * DEAF_CYCLES);
+        let doubted = reach.without(listening(cycle.mul_f64(figures::DOUBTED_CYCLES)));
+        let likely = listening(cycle * figures::DEAF_CYCLES);
         self.probe(now, if is_starting { reach } else { doubted }, out);
         if is_starting && doubted == reach {
             return None;
@@ -55,7 +48,7 @@ impl Quoting {
             let heard = detector.last_heard(fresh.gateway).filter(|heard| heard.report.ready)?;
             // With the stamp that we last quoted we can still try it, and prolong no grant.
             let standing = asked.and_then(|lease| lease.quote_of_life(&fresh)).copied();
-            let may_live = standing.is_some() || now - heard.at < cycle * SILENT_CYCLES;
+            let may_live = standing.is_some() || now - heard.at < cycle * figures::MISSED_CYCLES;
             if may_live && likely.contains(fresh.gateway) { Some(fresh) } else { standing }
         };
         Some(detector.quotes(now).into_iter().filter_map(quote).collect())

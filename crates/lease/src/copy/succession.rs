@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::Elector;
 use super::campaign::{Campaign, Progress};
 use super::detector::Suspicion;
+use crate::figures;
 use crate::{Closure, Event};
 
 /// Why a copy took the line.
@@ -35,7 +36,7 @@ impl Elector {
         let epoch = term.epoch;
         let is_replaced = self.detector.newest_obeyed() > epoch;
         let was_never_obeyed = self.detector.newest_obeyed() < epoch
-            && now - self.leased_at >= self.out.timing.lease * 2;
+            && now - self.leased_at >= self.out.timing.lease * figures::TAKEOVER_LEASES;
         if is_replaced || was_never_obeyed || !term.is_leased(now, &self.out) {
             let is_fenced = self.detector.newest_fence() > epoch;
             self.end_term(if is_fenced { Closure::Fenced } else { Closure::Expired });
@@ -109,7 +110,8 @@ impl Elector {
             return (newest > term.epoch).then(|| for_all(term.epoch, Cause::Outranked));
         }
         let is_open = |&(epoch, at): &(Epoch, LocalTime)| {
-            epoch >= self.detector.newest_obeyed() && now - at < self.out.timing.cycle * 3
+            epoch >= self.detector.newest_obeyed()
+                && now - at < self.out.timing.cycle * figures::CURRENT_CYCLES
         };
         let invitation = self.invitation.filter(is_open);
         invitation
@@ -125,7 +127,7 @@ impl Elector {
         }
         // A rival may be behind the later epoch after all, and its claim still on its way to us.
         if cause == Cause::Outranked {
-            return self.detector.response_timeout(now) * 2;
+            return self.detector.response_timeout(now) * figures::TURN_TIMEOUTS;
         }
         // A survivor goes first, because only it knows what was written to it.
         let holder_is_next = suspect == Epoch::NONE || suspect.is_token();
@@ -136,7 +138,7 @@ impl Elector {
         let turn = if suspect.is_token() {
             self.out.timing.renew
         } else {
-            self.detector.response_timeout(now) * 2
+            self.detector.response_timeout(now) * figures::TURN_TIMEOUTS
         };
         turn * ahead.count() as u32
     }

@@ -9,6 +9,7 @@ use super::detector::Detector;
 use super::quoting::Quoting;
 use super::request::Request;
 use crate::certificate::Voters;
+use crate::figures;
 use crate::grants::{Release, Remainder};
 use crate::outbox::Outbox;
 use crate::{Certificate, Lease, Message, Quote, Report, Signature, Token};
@@ -98,7 +99,7 @@ impl Term {
 
     /// The copies that have voted lately.
     pub fn present(&self, now: LocalTime, out: &Outbox) -> Copies {
-        let lately = |at: LocalTime| now - at < out.timing.renew * 3;
+        let lately = |at: LocalTime| now - at < out.timing.renew * figures::ABSENT_RENEWALS;
         out.roster
             .copy_ids()
             .filter(|copy| self.votes_at[copy.index()].is_some_and(lately))
@@ -193,8 +194,7 @@ impl Term {
         }
         let retry = if is_starting { detector.retry(now) } else { out.timing.retry };
         if !self.requests.is_empty() && out.fires(now, &mut self.next_retry, retry) {
-            // For the first lease, a request that already has some votes is the nearest to done.
-            let asked = if self.granted.is_none() { 2 } else { 1 };
+            let asked = if self.granted.is_none() { figures::FIRST_REQUESTS } else { 1 };
             for request in self.requests.iter().rev().take(asked) {
                 self.ask(now, &request.certificate, detector, out);
             }

@@ -6,6 +6,7 @@ use baton_model::{Copies, CopyId, Epoch, Gateways, LocalTime, Now, Stamp};
 
 use super::ceiling::Ceiling;
 use super::detector::Detector;
+use crate::figures;
 use crate::grants::{Grants, Release};
 use crate::message::PreVote;
 use crate::outbox::Outbox;
@@ -73,14 +74,20 @@ impl Voter {
         detector: &Detector,
         out: &Outbox,
     ) -> bool {
-        let is_alive = self.claimant_heard_at.is_some_and(|at| now - at < out.timing.cycle * 3);
+        let is_alive = self
+            .claimant_heard_at
+            .is_some_and(|at| now - at < out.timing.cycle * figures::CURRENT_CYCLES);
         // Once our vote counts, we are not what it waits for. It may not be getting our answers at
         // all. Once one gateway obeys, another may still complain until its next scan.
         let could_begin =
             self.first_vote_counts_at.into_iter().chain(detector.obeyed_since(self.promised));
         let has_time = match could_begin.min() {
-            Some(at) => now - at < out.timing.cycle + detector.response_timeout(now) * 3,
-            None => now - self.promised_at < out.timing.lease * 2,
+            Some(at) => {
+                now - at
+                    < out.timing.cycle
+                        + detector.response_timeout(now) * figures::FIRST_COMMAND_TIMEOUTS
+            }
+            None => now - self.promised_at < out.timing.lease * figures::TAKEOVER_LEASES,
         };
         is_alive && has_time && self.promised.owner() != rival
     }
@@ -97,13 +104,14 @@ impl Voter {
         self.pre_voted.insert(from, pre_vote.attempt);
         let is_old_news = !detector.served(now.local, |epoch| epoch > pre_vote.suspect).is_empty();
         // A claimant for which our vote has only just come to count may need longer for another's.
-        let has_just_signed =
-            self.first_vote_counts_at.is_some_and(|at| now.local - at < out.timing.cycle * 5);
+        let has_just_signed = self
+            .first_vote_counts_at
+            .is_some_and(|at| now.local - at < out.timing.cycle * figures::BETTER_COPY_CYCLES);
         let anyone_will_do = pre_vote.overdue && !has_just_signed;
         let we_reach_more =
             detector.reach(now.local).len() > pre_vote.reach.len() && !anyone_will_do;
         let holder_does_as_well = self.last_renewal(now.local, out).is_some_and(|renewal| {
-            now.local - renewal.at < out.timing.lease / 2
+            now.local - renewal.at < figures::renewal_is_believed_for(&out.timing)
                 && renewal.serving.without(pre_vote.unserved).len() >= pre_vote.reach.len()
         });
         let is_taken = self.knows_takeover_under_way(now.local, from, detector, out);

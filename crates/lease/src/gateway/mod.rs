@@ -12,8 +12,8 @@ use baton_model::{
 pub use self::admit::{Admission, Rejection, Warrant};
 use self::cosign::HeldToken;
 use self::pulse::Pulse;
-pub(crate) use self::pulse::{is_quiet, is_slow, shortest_timeout};
 use crate::certificate::Voters;
+use crate::figures;
 use crate::grants::Grants;
 use crate::outbox::Outbox;
 use crate::recall::Recall;
@@ -277,11 +277,9 @@ impl Gate {
     /// Whether there is no lease, or so little left that renewals must have been failing. A holder
     /// cut off from its voters still answers every scan, so this is the only warning there is.
     fn lease_is_failing(&self, now: LocalTime) -> bool {
-        let timing = &self.out.timing;
-        let least_in_health =
-            timing.usable_lease().saturating_sub(timing.renew + timing.retry + timing.cycle * 2);
+        let least = figures::failing_lease(&self.out.timing);
         let warns = self.out.takeover == Takeover::Fence && !self.fence.is_token();
-        self.window.is_none_or(|window| warns && window.until - now < least_in_health / 2)
+        self.window.is_none_or(|window| warns && window.until - now < least)
     }
 
     fn schedule(&mut self, now: Now) {

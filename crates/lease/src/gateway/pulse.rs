@@ -6,24 +6,7 @@ use std::time::Duration;
 use baton_model::LocalTime;
 
 use crate::Complaint;
-
-/// After this many repeats the outage is no accident, and the scans alone carry the complaint.
-const MOST_REPEATS: u32 = 10;
-
-/// The shortest response timeout. A healthy holder answers in a millisecond, but its scheduler may not.
-pub(crate) fn shortest_timeout(cycle: Duration) -> Duration {
-    cycle * 4 / 25
-}
-
-/// Whether a network of this response timeout loses and delays next to nothing.
-pub(crate) fn is_quiet(response_timeout: Duration, cycle: Duration) -> bool {
-    response_timeout <= shortest_timeout(cycle) * 3 / 2
-}
-
-/// Whether a network of this response timeout spends much of a cycle, or of a lease, in delivering it.
-pub(crate) fn is_slow(response_timeout: Duration, cycle: Duration) -> bool {
-    response_timeout > cycle / 2
-}
+use crate::figures;
 
 #[derive(Debug)]
 pub(crate) struct Pulse {
@@ -62,7 +45,8 @@ impl Pulse {
 
     /// How long to wait for a command. It follows the network, so a slow one is not a failure.
     pub fn response_timeout(&self) -> Duration {
-        (self.response + self.deviation * 2).clamp(shortest_timeout(self.cycle), self.cycle)
+        (self.response + self.deviation * figures::DEVIATIONS)
+            .clamp(figures::shortest_timeout(self.cycle), self.cycle)
     }
 
     pub fn complaint(&self) -> Option<Complaint> {
@@ -70,7 +54,7 @@ impl Pulse {
     }
 
     pub fn next_repeat(&self) -> Option<LocalTime> {
-        self.next_repeat.filter(|_| self.repeats < MOST_REPEATS)
+        self.next_repeat.filter(|_| self.repeats < figures::MOST_REPEATS)
     }
 
     /// A scan goes out.
@@ -90,13 +74,12 @@ impl Pulse {
         due
     }
 
-    /// On a slow network, losses come in bursts shorter than the response timeout. So once two tries have failed,
-    /// the scan goes to the holder more often than that, without counting against it.
+    /// When to send the scan to the holder again, without counting that against it.
     pub fn next_nudge(&self) -> Option<LocalTime> {
         let is_due = self.complaining
-            && (2..MOST_REPEATS).contains(&self.asked)
-            && is_slow(self.response_timeout(), self.cycle);
-        is_due.then(|| self.sent_at + self.cycle / 3)
+            && (figures::NUDGE_AFTER_TRIES..figures::MOST_REPEATS).contains(&self.asked)
+            && figures::is_slow(self.response_timeout(), self.cycle);
+        is_due.then(|| self.sent_at + self.cycle / figures::NUDGES_PER_CYCLE)
     }
 
     /// Whether to send the scan to the holder alone now.
@@ -110,7 +93,7 @@ impl Pulse {
 
     /// Whether this is the first repeat that this network does not explain.
     pub fn is_surprised(&self) -> bool {
-        self.repeats == if is_quiet(self.response_timeout(), self.cycle) { 1 } else { 2 }
+        self.repeats == if figures::is_quiet(self.response_timeout(), self.cycle) { 1 } else { 2 }
     }
 
     /// A sibling's command is late. If ours came, the holder may have died just after sending it,
@@ -121,13 +104,14 @@ impl Pulse {
 
     /// Learns from a command that came `took` after its scan.
     pub fn measure(&mut self, took: Duration) {
-        // One late command is an accident, and must not slow detection. Two in a row are the network,
-        // which must be learned before its delays are taken for the holder's failure.
         self.late_in_a_row =
             if took > self.response_timeout() { self.late_in_a_row + 1 } else { 0 };
         let (took, weight) = match self.late_in_a_row {
-            0 | 1 => (took.min(self.response_timeout() * 2), 8),
-            _ => (took.min(self.cycle), 3),
+            0 | 1 => (
+                took.min(self.response_timeout() * figures::ACCIDENT_TIMEOUTS),
+                figures::MEAN_RESPONSES,
+            ),
+            _ => (took.min(self.cycle), figures::HASTY_MEAN_RESPONSES),
         };
         self.deviation = (self.deviation * (weight - 1) + took.abs_diff(self.response)) / weight;
         self.response = (self.response * (weight - 1) + took) / weight;

@@ -1,0 +1,122 @@
+//! Every figure of failure detection, with its reason. `docs/failure-detection.md` has the model.
+//!
+//! None bears on safety: each decides how soon the line moves, or whether it moves needlessly. A name
+//! ends in its unit, and times in the reasons are for the usual cycle of 100 ms.
+
+use std::time::Duration;
+
+use baton_model::Timing;
+
+// The response timeout: how long a gateway waits for its command before it complains.
+
+/// A healthy holder answers in a millisecond, but its scheduler may not.
+pub fn shortest_timeout(cycle: Duration) -> Duration {
+    cycle * 4 / 25
+}
+
+/// Whether a network with this timeout loses and delays next to nothing.
+pub fn is_quiet(timeout: Duration, cycle: Duration) -> bool {
+    timeout <= shortest_timeout(cycle) * 3 / 2
+}
+
+/// Whether a network with this timeout spends much of a cycle, or of a lease, in delivering it.
+pub fn is_slow(timeout: Duration, cycle: Duration) -> bool {
+    timeout > cycle / 2
+}
+
+/// The timeout is the mean response plus so many mean deviations. RFC 6298 takes four, but here one
+/// timeout only asks again, and it takes several to suspect.
+pub const DEVIATIONS: u32 = 2;
+/// Both means are over about so many responses, as the first is in that RFC.
+pub const MEAN_RESPONSES: u32 = 8;
+/// Or over so few once two in a row were late: the network has changed, and must be learned before
+/// its delays are taken for the holder's failure.
+pub const HASTY_MEAN_RESPONSES: u32 = 3;
+/// One late response is an accident, and counts as no more than this, lest it slow detection.
+pub const ACCIDENT_TIMEOUTS: u32 = 2;
+
+// A gateway's complaints.
+
+/// After this many repeats the outage is no accident, and the scans alone carry the complaint.
+pub const MOST_REPEATS: u32 = 10;
+/// Once so many tries have failed on a slow network, the holder is nudged between complaints...
+pub const NUDGE_AFTER_TRIES: u32 = 2;
+/// ...this often, because losses there come in bursts that are shorter than the timeout.
+pub const NUDGES_PER_CYCLE: u32 = 3;
+
+/// A gateway complains, though its commands come, when less of its lease is left than this: half the
+/// least that it has in health, after a renewal's interval, a retry, and two cycles for the stamp.
+pub fn failing_lease(timing: &Timing) -> Duration {
+    timing.usable_lease().saturating_sub(timing.renew + timing.retry + timing.cycle * 2) / 2
+}
+
+// When the holder's link to a gateway is down. It is suspect one complaint, or half the time, sooner.
+
+/// On a quiet network the timeout is short, and what must be outwaited is the holder's scheduler.
+pub const QUIET_COMPLAINTS: u32 = 4;
+/// Otherwise it is loss, which seldom strikes most links together if there are so many gateways...
+pub const CORROBORATING_GATEWAYS: usize = 4;
+pub const CORROBORATED_COMPLAINTS: u32 = 3;
+/// ...and often does if there are fewer.
+pub const UNCORROBORATED_COMPLAINTS: u32 = 6;
+/// One link alone fails far more often than most together, so it must for this long. Two need half.
+/// Any longer, and a takeover that then waits out a lease would miss its 2 s.
+pub const LONE_LINK_CYCLES: u32 = 7;
+
+/// Where a takeover waits out the lease, a mistaken one costs cycles and haste gains nothing.
+pub fn patience_when_waiting(timing: &Timing) -> Duration {
+    timing.lease / 5
+}
+
+// A copy's own link to a gateway. In health a report comes every cycle.
+
+/// With no report or no command for this long, one has been missed. The link is suspect.
+pub const MISSED_CYCLES: u32 = 2;
+/// The same for a gap between two reports, or for the age of a sign that the gateway hears us, which
+/// is a cycle old when it comes.
+pub const DOUBTED_CYCLES: f64 = 2.5;
+/// With no such sign for this long, probes included, it is deaf, and is not quoted afresh.
+pub const DEAF_CYCLES: u32 = 4;
+/// With no report for this long the link is down. It outlasts a ring's 200 ms and a burst of loss.
+pub const DOWN_CYCLES: u32 = 5;
+/// What a node said stays current this long, if it would have repeated itself several times since:
+/// a claimant, an invitation, or a gateway's new life against stragglers from its last.
+pub const CURRENT_CYCLES: u32 = 3;
+
+// Candidates.
+
+/// Each has this long before the next comes forward: the round trips of its pre-vote and its claim.
+pub const TURN_TIMEOUTS: u32 = 2;
+/// A copy that has missed so many renewals is absent, and has no turn.
+pub const ABSENT_RENEWALS: u32 = 3;
+/// A takeover's questions are repeated this often, since one loss must not cost a whole timeout.
+pub const RETRIES_PER_TIMEOUT: u32 = 3;
+/// Until its first lease it repeats so many requests: one that has some votes is the nearest to done.
+pub const FIRST_REQUESTS: usize = 2;
+/// It acts this far ahead of a grant's end, for the hops that remain and the losses on them.
+pub const LEAD_TIMEOUTS: u32 = 7;
+/// A copy that reaches more gateways has this long to come forward, or a claimant that waits for
+/// another's vote to finish.
+pub const BETTER_COPY_CYCLES: u32 = 5;
+/// A claimant gives up if no gateway has shown its fence after this long.
+pub const UNHEARD_FENCE_CYCLES: u32 = 6;
+/// After this long a takeover is overdue. A pre-vote or a claim starts afresh, and any candidate will do.
+pub const OVERDUE_CYCLES: u32 = 8;
+/// A takeover that may have to wait out a lease is given up only after so many.
+pub const TAKEOVER_LEASES: u32 = 2;
+
+/// How often an overdue pre-vote is repeated. By then every copy is asking, and if the network is the
+/// trouble they must not add to it.
+pub fn overdue_retry(needed_for: Duration, timing: &Timing) -> Duration {
+    (needed_for / 16).min(timing.cycle * 4).max(timing.retry)
+}
+
+// Voters.
+
+/// A claimant that could drive is left to it for a cycle and this: its fence, lease and first command.
+pub const FIRST_COMMAND_TIMEOUTS: u32 = 3;
+
+/// For how long a holder's word on the gateways that it serves is believed: two renewals and a bit.
+pub fn renewal_is_believed_for(timing: &Timing) -> Duration {
+    timing.lease / 2
+}
