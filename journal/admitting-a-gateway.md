@@ -54,6 +54,8 @@ It also holds on *any* clocks while both gateways lose their disks, which was a 
 
 The simulator's storms may now take the survivor's disk together with a gateway's, and roll back one of two gateways. They sign passes at random, and deliver them late and twice.
 `stories/forgetting.rs` has the stories, and `commands/arbiter.rs` the first case on real processes. The outside check has no exception to this promise any more.
+On six lines for 150 s of the episodes that spoil disks and forget tokens (seed 1, an optimised development build, a shared machine), it saw 32 tokens, 127 spoiled disks and 18 admissions, and no epoch fell in 394 changes.
+It counted 28 waits of over 2 s by starting gateways, all within the table above.
 
 Some checks had to claim less, because the system now waits on purpose:
 
