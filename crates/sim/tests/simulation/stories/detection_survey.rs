@@ -23,6 +23,7 @@ const FAILURES: &[(&str, Network, Takeover, Failure)] = &[
     ("kill", Busy, Fence, kill),
     ("kill", Lossy, Fence, kill),
     ("kill", Congested, Fence, kill),
+    ("kill-after-hiccup", Quiet, Fence, kill_after_a_hiccup),
     ("kill-waiting", Congested, Wait, kill),
     ("cut-from-peers", Congested, Fence, cut_from_peers),
     ("gateways-lost", Congested, Fence, lose_gateways),
@@ -34,6 +35,15 @@ const FAILURES: &[(&str, Network, Takeover, Failure)] = &[
 fn kill(story: &mut Story, _: u64) -> &'static [NodeId] {
     story.kill(&[story.owner()]);
     ALL
+}
+
+/// The holder's scheduler was late a moment before, though not late enough to cost it the line.
+fn kill_after_a_hiccup(story: &mut Story, seed: u64) -> &'static [NodeId] {
+    story.inject(Fault::Stall(story.owner(), None));
+    story.wait(60);
+    story.reconnect();
+    story.wait(seed * 7 % 300);
+    kill(story, seed)
 }
 
 fn cut_from_peers(story: &mut Story, _: u64) -> &'static [NodeId] {
@@ -133,7 +143,7 @@ fn survey_of_detection() {
             story.wait(10_000);
             let lapsed =
                 |r: &Record| matches!(r, Record::WindowClosed { why: Closure::Expired, .. });
-            let messages = story.world.take_traffic(Plane::Lease).messages as usize;
+            let messages = story.world.take_traffic(Plane::Lease).messages;
             [story.elections(), story.count(lapsed), messages]
         });
         let [needless, lapses, messages] =
