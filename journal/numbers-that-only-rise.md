@@ -28,11 +28,13 @@ it may go, so that a node which missed the lies can follow those that heard them
 A disk that an earlier release wrote may already hold a version at the top. When it is read, such a version is moved to the middle of the range, to the same place at every copy and keeping its low
 bits. The value stays. Dropping the record would have been simpler, but writes that were saved just below the top would have been lost.
 
-Numbers that are forgotten at a restart, or that concern one action, only need not to overflow. A log position or an epoch on disk that no line can have reached marks the file as damaged.
+Numbers that are forgotten at a restart, or that concern one action, only need not to overflow, and their decoders refuse any that could (`model::bounded`). Reading found one that the fuzzer cannot reach:
+the daemon's status added a report's age to its `idle`. A log position or an epoch on disk that no line can have reached marks the file as damaged.
 
 ## What is left
 - A thief can still lift the counter into the middle. Writes go on, but a token's generation no longer lifts a survivor's writes above all earlier ones: a write that the survivor
   had missed can win over its own.
+- A thief can lift the log positions that nodes remember to their limit. Nothing aborts, but an old image of a disk may then go unnoticed. Positions need a horizon too.
 - A version that is moved down is the one case in which a point's version falls, once, at the upgrade.
 - An old disk with a version between the middle and the top works, but a copy with an empty disk follows it at a generation a minute. An epoch near the top cannot be moved down, since epochs
   must not fall; such a line needs new disks and a restore. Neither can arise from now on.

@@ -1,0 +1,31 @@
+# Fuzzing at speed
+
+## The problem
+The targets for messages ran about 74 cases a second, because each built a line and ran it for four simulated seconds or more. No case had to write after its forgery, so a poisoned value
+went unseen. HTTP, Modbus and the gateways' logs had no target. And the targets lay outside the workspace, where one of them had stopped compiling.
+
+## A warm line for every case
+| Option | |
+|---|---|
+| Go on with one line from case to case | A failure could not be replayed from its case |
+| Fork for each case | libFuzzer's counters would stay in the child |
+| `Clone` on the whole simulator | Every type of four crates, and a boxed notary, would have to keep it up for one test |
+| **Copy its memory** | Chosen |
+
+`fuzz/src/snapshot.rs` builds a line with an allocator that keeps it in one region, and copies that region back before each case. It is the only unsafe code of the targets, and works because the
+planes have no I/O and no statics. There are eight snapshots, taken just before the rarer messages are sent: a holder has died, a copy is about to vote, a token has been presented.
+So a case needs only 200 simulated milliseconds.
+
+That gave 531 cases a second on the point plane, and we assumed that the simulator was the rest. A profile showed 54% in libFuzzer's own weighing of rare edges, of which each case touches thousands.
+It is switched off. What remains is flat: a quarter in libFuzzer, a tenth in the copy. One unit of code generation for each crate made it no faster.
+
+The HTTP target runs a real line in its own process and talks TCP to it, so hyper, the guard and the handlers are the ones that ship. Its coverage has the other threads' noise in it.
+
+## What they found
+| Target | Found | |
+|---|---|---|
+| point messages | a stream's tick of `u64::MAX` overflowed | in its first two minutes; the decoder now refuses it |
+| point messages | a written value that is no number, or is far outside its span, made an output that is no number, and that aborts the holder | after 205,000 cases; each setting is now brought within its span on its way to control. Refusing such values on the wire would leave a copy whose disk has one unable to help others catch up |
+| Modbus, HTTP | only faults of the targets themselves: timers that Tokio had no chance to free, and a SIGPIPE | |
+
+[The guide](../docs/security.md#checks) has the totals. All figures here are from a machine that was shared, and usually had more threads running than cores.
