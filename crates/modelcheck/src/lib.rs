@@ -7,6 +7,7 @@
 //! The models share no code with the product. `docs/model-check.md` says what they leave out.
 
 pub mod action;
+pub mod commit;
 pub mod drift;
 pub mod ending;
 pub mod lease;

@@ -1,0 +1,28 @@
+//! Whoever computes it, every state that a gateway obeys descends from the last one.
+
+mod common;
+
+use baton_modelcheck::commit::{Commit, Rule};
+
+const LINE: Commit =
+    Commit { steps: 3, epochs: 2, one_copy: false, restarts: 2, upsets: 1, without: None };
+const ELECTED_AGAIN: Commit = Commit { epochs: 3, one_copy: true, restarts: 1, upsets: 0, ..LINE };
+
+
+#[test]
+fn no_successor_forgets_an_obeyed_step_without_saying_so() {
+    common::holds(LINE);
+}
+
+#[test]
+fn nor_does_a_copy_that_is_elected_again() {
+    common::holds(ELECTED_AGAIN);
+}
+
+common::each_rule_is_needed! {
+    without_descent_from_the_current_state: DescendsFromCurrent keeps TakeoverChangesNothing in LINE;
+    without_counting_upsets: SeesEveryUpset keeps UpsetIsNeverUndone in LINE;
+    without_the_fence_before_the_state: FenceBeforeState keeps TakeoverChangesNothing in LINE;
+    without_asking_for_the_same_epoch: SameEpochIsExact keeps TakeoverChangesNothing in ELECTED_AGAIN;
+    without_doubt_after_giving_up: GivingUpIsInexact keeps TakeoverChangesNothing in LINE;
+}
