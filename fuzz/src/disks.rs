@@ -89,7 +89,7 @@ fn start_from(disk: &mut MemoryDisk) {
     let mut now = Now::default();
     let mut replica = Replica::new(LINE.clone(), ME, BootId(1), 0, recovered, now);
     replica.handle_request(now, Request::Survive { epoch: Epoch::of_token(1, ME), reseed: true });
-    replica.handle_write(now, vec![(PointId(0), 1.0)]).expect("a survivor takes writes");
+    replica.handle_write(now, vec![(PointId(0), 1.0)], &[]).expect("a survivor takes writes");
     let mut is_written = false;
     for _ in 0..2 {
         while let Some(effect) = replica.poll_effect() {

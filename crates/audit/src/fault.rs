@@ -95,7 +95,8 @@ pub enum FaultKind {
         /// Whether copies with lost disks may start from the survivor's points.
         reseed: bool,
     },
-    /// The point plane alone was cut or stalled somewhere. Only a restarting copy needs it to vote.
+    /// The point plane alone was cut or stalled somewhere. Only a restarting copy needs it, to vote, and a
+    /// gateway that has just started, for its settings.
     Points,
     /// Something that excuses nothing, such as a step of the wall clock or a burst of load.
     Other(Name),

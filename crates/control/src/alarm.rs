@@ -4,8 +4,10 @@ use baton_model::{Alarm, PointId};
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use crate::journal::Journal;
-use crate::scan::Scan;
+use crate::State;
+use crate::layout::{Layout, Slot};
+use crate::scan::{Millis, Order, Scan};
+use crate::state::Cell;
 use crate::watch::{Timer, Watch};
 
 const CLEAR: f64 = 0.0;
@@ -13,7 +15,8 @@ const ACTIVE: f64 = 1.0;
 const SUPPRESSED: f64 = 2.0;
 
 const HOUR_S: f64 = 3600.0;
-/// A shelf's time is saved as spent this far ahead, so a takeover can shorten it but not prolong it.
+/// A shelf's time is saved as spent this far ahead, so the loss of the state can shorten it but
+/// not prolong it.
 const SHELF_INSTALMENT_H: f64 = 10.0 / HOUR_S;
 
 /// An alarm's state, from the one that most needs an operator to the one that least does.
@@ -39,8 +42,12 @@ pub enum AlarmState {
 impl AlarmState {
     /// The state that the alarm's written points stand for.
     pub fn of(alarm: &Alarm, setting: impl Fn(PointId) -> f64) -> Self {
-        match (setting(alarm.active), setting(alarm.acknowledged) >= 0.5) {
-            _ if setting(alarm.shelve) > 0.0 => Self::Shelved,
+        Self::of_values([alarm.active, alarm.acknowledged, alarm.shelve].map(setting))
+    }
+
+    fn of_values([active, acknowledged, shelve]: [f64; 3]) -> Self {
+        match (active, acknowledged >= 0.5) {
+            _ if shelve > 0.0 => Self::Shelved,
             (SUPPRESSED, _) => Self::Suppressed,
             (ACTIVE, false) => Self::Unacknowledged,
             (ACTIVE, true) => Self::Acknowledged,
@@ -54,56 +61,102 @@ impl AlarmState {
 pub struct AlarmBlock {
     /// Its position among the line's alarms.
     number: u16,
-    config: Alarm,
+    deadband: f64,
+    on_delay_s: f64,
+    off_delay_s: f64,
     when: Watch,
     unless: Option<Watch>,
+    active: Slot,
+    acknowledged: Slot,
+    shelve: Slot,
+    shelved: Slot,
+
     /// How long the condition has disagreed with `.ACTIVE`.
     changing: Timer,
-    shelved_h: f64,
+    shelf: Timer,
+    /// When it last asked for attention. An acknowledgement from before that was of something else.
+    raised_at: Cell<Millis>,
+    /// The watched point's value at the last change of state, for the journal.
+    watched: Cell<Option<f32>>,
 }
 
 impl AlarmBlock {
-    pub fn new(number: u16, config: &Alarm) -> Self {
+    pub fn new(layout: &mut Layout<'_>, number: u16, config: &Alarm) -> Self {
         Self {
             number,
-            config: config.clone(),
-            when: Watch::new(&config.when),
-            unless: config.unless.as_ref().map(Watch::new),
-            changing: Timer::default(),
-            shelved_h: 0.0,
+            deadband: config.deadband,
+            on_delay_s: config.on_delay_s,
+            off_delay_s: config.off_delay_s,
+            when: Watch::new(layout, &config.when),
+            unless: config.unless.as_ref().map(|unless| Watch::new(layout, unless)),
+            active: layout.slot(config.active),
+            acknowledged: layout.slot(config.acknowledged),
+            shelve: layout.slot(config.shelve),
+            shelved: layout.slot(config.shelved),
+            changing: Timer::new(layout),
+            shelf: Timer::new(layout),
+            raised_at: layout.cell(),
+            watched: layout.cell(),
         }
     }
 
-    pub fn run(&mut self, scan: &mut Scan<'_>, journal: &mut Journal) {
-        // An operator may have changed the state since the last cycle, and control may now.
-        self.note(scan, journal);
-        let Alarm { active, acknowledged, shelve, .. } = self.config;
-        let (before, was_shelved) = (scan.values.setting(active), self.was_shelved(scan));
+    /// To acknowledge and to shelve are orders. The other two points are not a client's to change.
+    pub fn take_orders(&self, scan: &mut Scan<'_>) {
+        scan.put_back(self.active);
+        scan.put_back(self.shelved);
+        if scan.setting(self.acknowledged) >= 0.5 {
+            scan.refuse_if_late(self.acknowledged, scan.get(self.raised_at));
+        }
+        if scan.setting(self.shelve) > 0.0 {
+            scan.refuse_if_late(self.shelve, 0);
+        }
+    }
+
+    pub fn run(&self, scan: &mut Scan<'_>) {
+        // `.SHELVED` is positive until control has dealt with the end of a shelf.
+        let (before, was_shelved) = (scan.setting(self.active), scan.setting(self.shelved) > 0.0);
         let now = self.activity(scan, before);
         self.count_shelf(scan);
-        scan.save(active, now);
-        if scan.values.setting(shelve) > 0.0 || now == SUPPRESSED {
-            scan.save(acknowledged, 1.0);
+        scan.reply(self.active, now);
+        if scan.setting(self.shelve) > 0.0 || now == SUPPRESSED {
+            scan.reply(self.acknowledged, 1.0);
         } else if now == ACTIVE && (before != ACTIVE || was_shelved) {
-            scan.save(acknowledged, 0.0);
+            scan.reply(self.acknowledged, 0.0);
+            scan.set(self.raised_at, scan.now);
         }
-        self.note(scan, journal);
+        if self.state(&scan.next.state) != self.state(scan.before) {
+            scan.set(self.watched, scan.read(self.when.source).map(|value| value as f32));
+        }
+    }
+
+    pub fn entry(&self, state: &State) -> (u16, AlarmState, Option<f32>) {
+        (self.number, self.state(state), state.get(self.watched))
+    }
+
+    fn state(&self, state: &State) -> AlarmState {
+        AlarmState::of_values(
+            [self.active, self.acknowledged, self.shelve].map(|it| it.value(state)),
+        )
     }
 
     /// The new value of `.ACTIVE`.
-    fn activity(&mut self, scan: &Scan<'_>, before: f64) -> f64 {
-        let Alarm { deadband, on_delay_s, off_delay_s, .. } = self.config;
+    fn activity(&self, scan: &mut Scan<'_>, before: f64) -> f64 {
         let was_active = before == ACTIVE;
         let (deadband, delay_s) =
-            if was_active { (deadband, off_delay_s) } else { (0.0, on_delay_s) };
+            if was_active { (self.deadband, self.off_delay_s) } else { (0.0, self.on_delay_s) };
         let holds = self.when.check(scan, deadband, true);
-        let suppressed =
-            self.unless.as_mut().map_or(Some(false), |unless| unless.check(scan, 0.0, false));
+        let suppressed = self.unless.as_ref().map_or(Some(false), |it| it.check(scan, 0.0, false));
         let suppressed = suppressed.unwrap_or(before == SUPPRESSED);
-        let disagrees = !suppressed && holds == Some(!was_active);
-        let changes = self.changing.has_lasted(scan, disagrees, delay_s);
+        // The delay may have been all but over when the last state was lost.
+        if scan.is_start && !scan.step.sample.is_new && !was_active && holds.is_some() {
+            self.changing.preset(scan, delay_s);
+        }
+        // A reading in doubt neither starts the delay nor starts it again.
+        let is_timing = self.changing.since(&scan.next.state).is_some();
+        let disagrees = !suppressed && holds.map_or(is_timing, |holds| holds != was_active);
+        let changes = self.changing.has_lasted(scan, disagrees, delay_s) && holds.is_some();
         if changes {
-            self.changing = Timer::default();
+            self.changing.run(scan, false);
         }
         match was_active != changes {
             _ if suppressed => SUPPRESSED,
@@ -112,33 +165,21 @@ impl AlarmBlock {
         }
     }
 
-    /// True until control has dealt with the end of a shelf, even if that came during a takeover.
-    fn was_shelved(&self, scan: &Scan<'_>) -> bool {
-        scan.values.setting(self.config.shelved) > 0.0
-    }
-
-    /// Control never writes a positive `.SHELVE`, so no race with an operator can prolong a shelf.
-    fn count_shelf(&mut self, scan: &mut Scan<'_>) {
-        let Alarm { shelve, shelved, .. } = self.config;
-        let (length_h, mut paid_h) = (scan.values.setting(shelve), scan.values.setting(shelved));
-        let is_new = scan.values.take_fresh(shelve);
-        if scan.resumed {
-            self.shelved_h = paid_h;
-        } else if is_new {
-            (self.shelved_h, paid_h) = (0.0, 0.0);
+    fn count_shelf(&self, scan: &mut Scan<'_>) {
+        let (length_h, mut paid_h) = (scan.setting(self.shelve), scan.setting(self.shelved));
+        if scan.order(self.shelve, 0) == Order::Timely {
+            paid_h = 0.0;
+            self.shelf.preset(scan, 0.0);
+        } else if scan.is_start {
+            self.shelf.preset(scan, paid_h * HOUR_S);
         }
-        self.shelved_h += scan.elapsed_s / HOUR_S;
-        if self.shelved_h >= length_h {
-            self.shelved_h = 0.0;
-            scan.save(shelve, 0.0);
-            scan.save(shelved, 0.0);
-        } else if self.shelved_h >= paid_h {
-            scan.save(shelved, (self.shelved_h + SHELF_INSTALMENT_H).min(length_h));
+        let spent_h = self.shelf.run(scan, length_h > 0.0).map(|seconds| seconds / HOUR_S);
+        match spent_h.filter(|&spent_h| spent_h < length_h) {
+            None => [self.shelve, self.shelved].into_iter().for_each(|slot| scan.reply(slot, 0.0)),
+            Some(spent_h) if spent_h >= paid_h => {
+                scan.reply(self.shelved, (spent_h + SHELF_INSTALMENT_H).min(length_h));
+            }
+            Some(_) => {}
         }
-    }
-
-    fn note(&self, scan: &mut Scan<'_>, journal: &mut Journal) {
-        let state = AlarmState::of(&self.config, |id| scan.values.setting(id));
-        journal.note(scan, self.number, state, self.config.when.point);
     }
 }

@@ -1,12 +1,11 @@
-//! The alarm journal: a ring of written points, saved in the same batch as the change it records.
+//! The alarm journal: a ring of written points, which the holder fills from states that were committed.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_model::{Line, PointId};
+use baton_model::{Epoch, Line, PointId, Reply, Serial, Setting, Update};
 
-use crate::AlarmState;
-use crate::scan::Scan;
-use crate::values::Values;
+use crate::{AlarmState, Section, State};
 
 const BLANK: f64 = baton_model::Journal::BLANK;
 
@@ -52,26 +51,49 @@ pub fn entries(ring: baton_model::Journal, setting: impl Fn(PointId) -> f64) -> 
     entries
 }
 
+/// One copy's view of the journal, and the entries that it has made and not yet seen saved.
 #[derive(Debug)]
 pub struct Journal {
     ring: baton_model::Journal,
+    /// The ring's points that have been written.
+    saved: BTreeMap<PointId, Setting>,
+    unsaved: BTreeMap<PointId, Reply>,
     last_sequence: u64,
+    last_serial: Serial,
     /// Each alarm's state as last noted, if that is known.
     states: Vec<Option<AlarmState>>,
-    pub time_of_day: Option<Duration>,
 }
 
 impl Journal {
+    /// A line has one if it has any alarm.
     pub fn of(line: &Line) -> Option<Self> {
-        let states = vec![None; line.alarms.len()];
-        Some(Self { ring: line.journal?, last_sequence: 0, states, time_of_day: None })
+        Some(Self {
+            ring: line.journal?,
+            saved: BTreeMap::new(),
+            unsaved: BTreeMap::new(),
+            last_sequence: 0,
+            last_serial: Serial::default(),
+            states: vec![None; line.alarms.len()],
+        })
     }
 
-    /// Goes on from the entries of earlier holders.
-    pub fn restore(&mut self, values: &Values) {
-        let entries = entries(self.ring, |id| values.setting(id));
+    /// Takes news of any written point.
+    pub fn update(&mut self, update: Update) {
+        if let Update::Value(point, setting) = update
+            && self.ring.has(point)
+        {
+            self.saved.insert(point, setting);
+            let is_covered = |reply: &Reply| (reply.rank, reply.serial) <= setting.place();
+            self.unsaved.retain(|&first, reply| first != point || !is_covered(reply));
+        }
+    }
+
+    /// Goes on from the entries of earlier holders. Call it in each epoch, once those are known.
+    pub fn resume(&mut self) {
+        let entries = entries(self.ring, |id| self.saved.get(&id).map_or(BLANK, |it| it.value));
         let is_whole = entries.len() < baton_model::Journal::LENGTH as usize;
         self.states.fill(is_whole.then_some(AlarmState::Normal));
+        self.unsaved.clear();
         self.last_sequence = entries.last().map_or(0, |entry| entry.sequence);
         for entry in entries {
             if let Some(state) = self.states.get_mut(usize::from(entry.alarm)) {
@@ -80,21 +102,39 @@ impl Journal {
         }
     }
 
-    /// Makes an entry if the alarm is known to have been in another state.
-    pub fn note(&mut self, scan: &mut Scan<'_>, alarm: u16, state: AlarmState, watched: PointId) {
-        if self.states[usize::from(alarm)].replace(state).is_none_or(|before| before == state) {
-            return;
+    /// Makes an entry for each alarm that is known to have been in another state. `time` is since 1970.
+    pub fn note(
+        &mut self,
+        section: &Section,
+        committed: &State,
+        epoch: Epoch,
+        time: Option<Duration>,
+    ) -> Vec<Reply> {
+        let mut replies = Vec::new();
+        for (alarm, state, value) in section.alarms(committed) {
+            if self.states[usize::from(alarm)].replace(state).is_some_and(|was| was != state) {
+                self.last_sequence += 1;
+                let unix_ms = time.map(|time| (time.as_millis() as u64).clamp(1, 1 << 52));
+                let (sequence, value) = (self.last_sequence, value.unwrap_or(f32::NAN));
+                replies.push(self.write(Entry { sequence, unix_ms, alarm, state, value }, epoch));
+            }
         }
-        self.last_sequence += 1;
-        let entry = Entry {
-            sequence: self.last_sequence,
-            unix_ms: self.time_of_day.map(|time| (time.as_millis() as u64).clamp(1, 1 << 52)),
-            alarm,
-            state,
-            value: scan.values.get(watched).map_or(f32::NAN, |value| value as f32),
-        };
-        for (point, value) in self.ring.slot(entry.sequence).into_iter().zip(entry.encode()) {
-            scan.save(point, value);
-        }
+        replies
+    }
+
+    /// The entries that have yet to be seen saved.
+    pub fn unsaved(&self) -> impl Iterator<Item = Reply> {
+        self.unsaved.values().cloned()
+    }
+
+    fn write(&mut self, entry: Entry, epoch: Epoch) -> Reply {
+        let points = self.ring.slot(entry.sequence);
+        let places = points.iter().filter_map(|point| self.saved.get(point).map(Setting::place));
+        let (rank, serial) = places.max().unwrap_or_default();
+        self.last_serial = self.last_serial.max(serial).next(epoch, None);
+        let values = points.into_iter().zip(entry.encode()).collect();
+        let reply = Reply { rank: rank.reply(), serial: self.last_serial, values };
+        self.unsaved.insert(points[0], reply.clone());
+        reply
     }
 }

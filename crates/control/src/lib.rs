@@ -1,25 +1,33 @@
 //! What a line computes each cycle. It knows nothing of leases or replication.
 //!
-//! A [`Program`] keeps nothing that a successor cannot recover. What operators decide, and what
-//! control latches, is in written points. Where the outputs stand is read back from the gateway.
-//! The little that is left is in computed points, which a successor takes as hints and can do
-//! without. The [`panel`] turns the same points into what an operator sees.
+//! The blocks that one gateway's scans run are a [`Section`]. A section is a pure function:
+//! [`Section::step`] takes a [`State`] and a [`Step`], and gives the next state. The state is all that the
+//! blocks remember, their outputs and the settings in use included, so any copy that has it can go on
+//! exactly where another stopped. The [`panel`] turns points into what an operator sees.
+//!
+//! No state and no input may make a step panic, since every holder in turn would take that step.
 
 mod alarm;
 mod journal;
+mod layout;
 mod motor;
 pub mod panel;
 mod pid;
 mod pid_loop;
-mod program;
 mod scan;
+mod section;
+mod settings;
 mod split;
+mod state;
 mod station;
-mod values;
+mod step;
 mod watch;
 
 pub use alarm::AlarmState;
+pub use journal::Journal;
 pub use motor::{MotorState, Trip};
 pub use pid::{Pid, Stuck, Tuning};
-pub use program::Program;
-pub use scan::Cycle;
+pub use section::{ROUNDING, Section, Shown};
+pub use settings::{Offer, Settings};
+pub use state::{Patch, State};
+pub use step::{Aged, Readback, Sample, Step, Stepped};

@@ -1,12 +1,15 @@
 //! Motors and on/off valves. Nothing here starts by itself after a trip.
 
-use baton_model::{Command, Line, Motor, OnOff};
+use baton_model::{Command, Motor, OnOff, PointId};
 use serde::Serialize;
 use strum::VariantArray;
 use utoipa::ToSchema;
 
-use crate::scan::Scan;
-use crate::watch::{Guards, Timer, Verdict, Watch};
+use crate::layout::{Layout, Slot, Source};
+use crate::scan::{Millis, Order, Scan};
+use crate::state::Cell;
+use crate::watch::{GRACE_S, Guards, Timer, Verdict, Watch};
+use crate::{Shown, State};
 
 /// What a motor is doing: the value of its `.STATE`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema, VariantArray)]
@@ -40,8 +43,7 @@ pub enum Trip {
     LockedOut,
     /// Commands stopped, and the gateway switched it off.
     SafeState,
-    /// A new holder found it off with an order to run, or tripped in automatic. The last one may
-    /// have tripped it, and died before that was saved.
+    /// It should have been running, and was found off when its gateway or its device came back.
     FoundStopped,
     /// It was switched on, and did not confirm that in time, or ceased to.
     NotRunning,
@@ -79,50 +81,83 @@ impl Trip {
     }
 }
 
-/// Whether the motor runs is read from its output, and whether it has tripped from its point.
 #[derive(Debug)]
 pub struct MotorBlock {
-    config: Motor,
+    point: PointId,
+    actuator: Cell<f32>,
     stops_when_safe: bool,
+    auto: Option<(Source, OnOff)>,
     permissives: Guards,
     interlocks: Guards,
-    feedback: Option<Watch>,
+    /// What shows that it runs, and how long that may disagree.
+    feedback: Option<(Watch, f64)>,
+    command: Slot,
+    trip: Slot,
+
+    /// It has none until the motor's device has been read once.
+    state: Cell<Option<f32>>,
     unconfirmed: Timer,
+    lost: Timer,
+    bad_input: Timer,
+    /// When control last tripped it. An order from before that was not meant for this trip.
+    tripped_at: Cell<Millis>,
 }
 
 impl MotorBlock {
-    pub fn new(line: &Line, config: &Motor) -> Self {
+    pub fn new(layout: &mut Layout<'_>, config: &Motor) -> Self {
+        let confirmation = config.confirmation.as_ref();
         Self {
-            config: config.clone(),
-            stops_when_safe: line.actuators[config.actuator.index()].safe.is_some(),
-            permissives: Guards::permissives(&config.permissives),
-            interlocks: Guards::interlocks(&config.interlocks),
-            feedback: config
-                .confirmation
-                .as_ref()
-                .map(|confirmation| Watch::new(&confirmation.when)),
-            unconfirmed: Timer::default(),
+            point: config.state,
+            actuator: layout.output(config.actuator),
+            stops_when_safe: layout.line.actuators[config.actuator.index()].safe.is_some(),
+            auto: config.auto.map(|auto| (layout.source(auto.pv), auto)),
+            permissives: Guards::permissives(layout, &config.permissives),
+            interlocks: Guards::interlocks(layout, &config.interlocks),
+            feedback: confirmation.map(|it| (Watch::new(layout, &it.when), it.within_s)),
+            command: layout.slot(config.command),
+            trip: layout.slot(config.trip),
+            state: layout.kept(config.state),
+            unconfirmed: Timer::new(layout),
+            lost: Timer::new(layout),
+            bad_input: Timer::new(layout),
+            tripped_at: layout.cell(),
         }
     }
 
-    pub fn run(&mut self, scan: &mut Scan<'_>) {
-        let was_on = scan.output(self.config.actuator) >= 50.0;
-        let (interlocks, permissives) = (self.interlocks.check(scan), self.permissives.check(scan));
-        let feedback = self.feedback.as_mut().and_then(|watch| watch.check(scan, 0.0, !was_on));
-        let cause = self.cause_to_trip(scan, was_on, interlocks, feedback);
-        let tripped = self.latch(scan, cause);
-        if tripped {
-            scan.interlock(self.config.actuator);
+    /// To start and to reset are orders. To stop and to lock out hold whenever they arrive.
+    pub fn take_orders(&self, scan: &mut Scan<'_>) {
+        let tripped_at = scan.get(self.tripped_at);
+        if self.command(scan) != Command::Stop {
+            scan.refuse_if_late(self.command, tripped_at);
         }
+        if Trip::of(scan.setting(self.trip)).is_none() {
+            scan.refuse_if_late(self.trip, tripped_at);
+        }
+    }
+
+    pub fn run(&self, scan: &mut Scan<'_>) {
+        let (upset, is_known) = (scan.upset(self.actuator), scan.get(self.state).is_some());
+        let is_long_lost = self.lost.has_lasted(scan, upset.is_lost, GRACE_S);
+        let (interlocks, permissives) = (self.interlocks.check(scan), self.permissives.check(scan));
+        if !is_known && upset.is_lost {
+            return scan.drive(self.actuator, 0.0);
+        }
+        let is_ordered = scan.order(self.command, 0) == Order::Timely;
+        let was_left_on = !is_known || scan.before.get(self.actuator) >= 50.0;
+        let was_on = was_left_on && scan.output(self.actuator) >= 50.0;
+        let feedback = self.feedback.as_ref().and_then(|(it, _)| it.check(scan, 0.0, !was_on));
+        let is_found_off = was_left_on && !was_on && !is_ordered;
+        let cause = self.cause_to_trip(scan, was_on, is_found_off, interlocks, feedback);
+        let tripped = self.latch(scan, cause);
 
         // An order to run that cannot be obeyed now must not lie in wait, and start it later.
-        let refused = !was_on && matches!(permissives, Verdict::Obstacle(_));
+        let refused = !was_on && (matches!(permissives, Verdict::Obstacle(_)) || is_long_lost);
         if tripped || (refused && self.command(scan) == Command::Run) {
-            scan.save(self.config.command, Command::Stop.value());
+            scan.reply(self.command, Command::Stop.value());
         }
-        let free = (interlocks, permissives) == (Verdict::Clear, Verdict::Clear);
+        let free = (interlocks, permissives) == (Verdict::Clear, Verdict::Clear) && !upset.is_lost;
         let on = self.is_wanted(scan, was_on) && (was_on || free);
-        scan.drive(self.config.actuator, if on { 100.0 } else { 0.0 });
+        scan.drive(self.actuator, if on { 100.0 } else { 0.0 });
 
         let state = match (on, feedback) {
             _ if tripped => MotorState::Tripped,
@@ -132,30 +167,35 @@ impl MotorBlock {
             (false, _) if free => MotorState::Stopped,
             (false, _) => MotorState::Blocked,
         };
-        scan.publish(self.config.state, (state as u8).into());
+        scan.set(self.state, Some((state as u8).into()));
+    }
+
+    /// What a motor is doing is not known while its device is out of reach.
+    pub fn shown(&self, state: &State) -> Shown {
+        let value = state.get(self.state).filter(|_| self.lost.since(state).is_none());
+        Shown { point: self.point, value, deadband: 0.0 }
     }
 
     fn cause_to_trip(
-        &mut self,
-        scan: &Scan<'_>,
+        &self,
+        scan: &mut Scan<'_>,
         was_on: bool,
+        is_found_off: bool,
         interlocks: Verdict,
         feedback: Option<bool>,
     ) -> Option<Trip> {
-        let within_s = self.config.confirmation.as_ref().map_or(0.0, |c| c.within_s);
-        let disobeys = self.unconfirmed.has_lasted(scan, feedback == Some(!was_on), within_s);
+        let within_s = self.feedback.as_ref().map_or(0.0, |&(_, within_s)| within_s);
+        let is_timing = self.unconfirmed.since(scan.before).is_some();
+        // A reading in doubt neither starts the time nor starts it again.
+        let disagrees = feedback.map_or(is_timing, |is_running| is_running != was_on);
+        let disobeys = self.unconfirmed.has_lasted(scan, disagrees, within_s) && feedback.is_some();
+        let was_safe = scan.upset(self.actuator).was_safe && self.stops_when_safe;
         match (self.command(scan), interlocks) {
-            (Command::Run | Command::Auto, _) if scan.after_safe_state && self.stops_when_safe => {
-                Some(Trip::SafeState)
-            }
+            (Command::Run | Command::Auto, _) if was_safe => Some(Trip::SafeState),
             (Command::Run | Command::Auto, Verdict::Obstacle(first)) => {
                 Some(Trip::Interlock(first))
             }
-            (Command::Run, _) if scan.resumed && !was_on => Some(Trip::FoundStopped),
-            // In automatic it is rightly off at times, so its output alone proves nothing.
-            (Command::Auto, _) if scan.was_left_interlocked(self.config.actuator) => {
-                Some(Trip::FoundStopped)
-            }
+            (Command::Run, _) if is_found_off => Some(Trip::FoundStopped),
             _ if disobeys => Some(if was_on { Trip::NotRunning } else { Trip::NotStopped }),
             _ => None,
         }
@@ -163,27 +203,28 @@ impl MotorBlock {
 
     /// Records the cause unless an earlier one stands. Returns whether the motor is tripped.
     fn latch(&self, scan: &mut Scan<'_>, cause: Option<Trip>) -> bool {
-        let earlier = Trip::of(scan.values.setting(self.config.trip));
+        let earlier = Trip::of(scan.setting(self.trip));
         if let (None, Some(cause)) = (earlier, cause) {
-            scan.save(self.config.trip, cause.value());
+            scan.reply(self.trip, cause.value());
+            scan.set(self.tripped_at, scan.now);
         }
         earlier.or(cause).is_some()
     }
 
     fn command(&self, scan: &Scan<'_>) -> Command {
-        Command::of(scan.values.setting(self.config.command))
+        Command::of(scan.setting(self.command))
     }
 
-    fn is_wanted(&self, scan: &Scan<'_>, was_on: bool) -> bool {
-        match (self.command(scan), self.config.auto) {
-            (Command::Run, _) => true,
-            (Command::Auto, Some(OnOff { pv, start, stop })) => {
-                scan.values.get(pv).is_some_and(|reading| {
-                    let toward_start = (reading - stop) / (start - stop);
-                    toward_start >= 1.0 || (was_on && toward_start > 0.0)
-                })
-            }
-            _ => false,
+    fn is_wanted(&self, scan: &mut Scan<'_>, was_on: bool) -> bool {
+        let Some((sensor, OnOff { start, stop, .. })) = self.auto else {
+            return self.command(scan) == Command::Run;
+        };
+        let toward_start = scan.read(sensor).map(|reading| (reading - stop) / (start - stop));
+        let is_blind = self.bad_input.has_lasted(scan, toward_start.is_none(), GRACE_S);
+        match (self.command(scan), toward_start) {
+            (Command::Auto, Some(toward)) => toward >= 1.0 || (was_on && toward > 0.0),
+            (Command::Auto, None) => was_on && !is_blind,
+            (command, _) => command == Command::Run,
         }
     }
 }

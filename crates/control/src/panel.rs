@@ -252,7 +252,7 @@ impl<'a, R: Fn(PointId) -> Option<f64>> Panel<'a, R> {
 fn in_words(motor: &Motor, trip: Trip) -> &str {
     match trip {
         Trip::SafeState => "stopped by the safe state",
-        Trip::FoundStopped => "found stopped by a new holder",
+        Trip::FoundStopped => "found stopped when its device came back",
         Trip::NotRunning => "not confirmed running",
         Trip::NotStopped => "not confirmed stopped",
         Trip::Interlock(at) if at < motor.interlocks.len() => &motor.interlocks[at].text,

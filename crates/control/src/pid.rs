@@ -33,47 +33,49 @@ impl Stuck {
     }
 }
 
+/// What a controller carries from one step to the next.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Memory {
+    /// In units of output. It also holds whatever offset made the start bumpless.
+    pub integral: f64,
+    /// The measurement's filtered rate of change, per second.
+    pub slope: f64,
+    /// How long it has run, which says whether `slope` can be believed yet.
+    pub age_s: f64,
+    pub setpoint: f64,
+    pub measurement: f64,
+}
+
 /// A controller in automatic. For a bumpless transfer, start a new one from the present output.
 #[derive(Clone, Debug)]
 pub struct Pid {
     tuning: Tuning,
-    /// In units of output. It also holds whatever offset made the start bumpless.
-    integral: f64,
-    /// The measurement's filtered rate of change, per second.
-    slope: f64,
-    /// How long it has run, which says whether `slope` can be believed yet.
-    age_s: f64,
-    setpoint: f64,
-    measurement: f64,
+    memory: Memory,
     stuck: Option<Stuck>,
 }
 
 impl Pid {
     /// A controller that would have given `output` for this setpoint and measurement.
     pub fn start(tuning: Tuning, setpoint: f64, measurement: f64, output: f64) -> Self {
-        let mut pid = Self {
-            tuning,
-            integral: 0.0,
-            slope: 0.0,
-            age_s: 0.0,
-            setpoint,
-            measurement,
-            stuck: None,
-        };
-        pid.integral = output - pid.fast_terms();
+        let memory = Memory { integral: 0.0, slope: 0.0, age_s: 0.0, setpoint, measurement };
+        let mut pid = Self::resume(tuning, memory);
+        pid.memory.integral = output - pid.fast_terms();
         pid
+    }
+
+    pub(crate) fn resume(tuning: Tuning, memory: Memory) -> Self {
+        Self { tuning, memory, stuck: None }
+    }
+
+    pub(crate) fn memory(&self) -> Memory {
+        self.memory
     }
 
     /// Changes the tuning without moving the output.
     pub fn retune(&mut self, tuning: Tuning) {
         let before = self.fast_terms();
         self.tuning = tuning;
-        self.integral += before - self.fast_terms();
-    }
-
-    /// Moves the output from now on, as feedforward does.
-    pub fn shift(&mut self, change: f64) {
-        self.integral += change;
+        self.memory.integral += before - self.fast_terms();
     }
 
     /// Keeps the integral from winding up against an inner loop's limit.
@@ -89,10 +91,10 @@ impl Pid {
         elapsed_s: f64,
         limits: (f64, f64),
     ) -> f64 {
-        self.follow_slope(measurement - self.measurement, elapsed_s);
-        (self.setpoint, self.measurement) = (setpoint, measurement);
+        self.follow_slope(measurement - self.memory.measurement, elapsed_s);
+        (self.memory.setpoint, self.memory.measurement) = (setpoint, measurement);
         let (low, high) = limits;
-        let output = self.fast_terms() + self.integral;
+        let output = self.fast_terms() + self.memory.integral;
         let Tuning { gain, integral_s, .. } = self.tuning;
         let wanted =
             integral_s.map_or(0.0, |time| gain * (setpoint - measurement) * elapsed_s / time);
@@ -100,27 +102,28 @@ impl Pid {
         let down = if self.stuck == Some(Stuck::Low) { 0.0 } else { (low - output).min(0.0) };
         let up = if self.stuck == Some(Stuck::High) { 0.0 } else { (high - output).max(0.0) };
         let growth = wanted.clamp(down, up);
-        self.integral += growth;
+        self.memory.integral += growth;
         // Exactly at a limit when it is reached, since an outer loop looks for that.
         (output + if growth == 0.0 { 0.0 } else { wanted }).clamp(low, high)
     }
 
     fn follow_slope(&mut self, rise: f64, elapsed_s: f64) {
         let Tuning { gain, derivative_s: Some(derivative_s), .. } = self.tuning else { return };
-        let filter_s = derivative_s / DERIVATIVE_FILTER;
-        let slope = (filter_s * self.slope + rise) / (filter_s + elapsed_s);
+        let (memory, filter_s) = (&mut self.memory, derivative_s / DERIVATIVE_FILTER);
+        let slope = (filter_s * memory.slope + rise) / (filter_s + elapsed_s);
         // The output that we started from already answered whatever slope there was. While the
         // filter is only finding that out, it must not be answered again.
-        if self.age_s < WARM_UP * (filter_s + elapsed_s) {
-            self.integral += gain * derivative_s * (slope - self.slope);
+        if memory.age_s < WARM_UP * (filter_s + elapsed_s) {
+            memory.integral += gain * derivative_s * (slope - memory.slope);
         }
-        (self.slope, self.age_s) = (slope, self.age_s + elapsed_s);
+        (memory.slope, memory.age_s) = (slope, memory.age_s + elapsed_s);
     }
 
     /// The proportional and derivative terms.
     fn fast_terms(&self) -> f64 {
-        let anticipated = self.measurement + self.tuning.derivative_s.unwrap_or(0.0) * self.slope;
-        self.tuning.gain * (self.setpoint - anticipated)
+        let Memory { setpoint, measurement, slope, .. } = self.memory;
+        let anticipated = measurement + self.tuning.derivative_s.unwrap_or(0.0) * slope;
+        self.tuning.gain * (setpoint - anticipated)
     }
 }
 

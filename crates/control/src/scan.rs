@@ -1,80 +1,143 @@
-//! One cycle for one gateway: what its blocks see, and what they decide.
+//! One step under way: what its blocks see, and what they decide.
 
-use baton_model::{ActuatorId, GatewayId, PointId};
+use baton_model::{GatewayId, Serial, Setting};
 
-use crate::values::Values;
+use crate::layout::{Slot, Source};
+use crate::state::{Cell, Word};
+use crate::{State, Step, Stepped};
 
-/// What one cycle decided for one gateway.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct Cycle {
-    /// Each actuator's output, in percent of span, in the gateway's order.
-    pub outputs: Vec<f32>,
-    /// The positions in `outputs` that an interlock or a trip is forcing.
-    pub interlocked: Vec<u16>,
-    /// The computed points that changed.
-    pub computed: Vec<(PointId, f32)>,
-    /// Written points that control wants saved, as one batch. It asks again until they are set.
-    pub saves: Vec<(PointId, f64)>,
+/// A time on a section's clock, in milliseconds. The clock goes on from holder to holder, and from
+/// one life of the gateway to the next. Zero is no time at all.
+pub type Millis = u64;
+
+/// What has happened to an actuator since the last step, other than control.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Upset {
+    /// It stands elsewhere than control left it. Its output in the state says where.
+    pub is_moved: bool,
+    /// It has been in the safe state.
+    pub was_safe: bool,
+    /// Its device is out of reach.
+    pub is_lost: bool,
+}
+
+/// What became of a write that asks for something to be done.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Order {
+    /// There is none in this step.
+    None,
+    /// It is to be carried out.
+    Timely,
+    /// Its deadline has passed, or it was issued before the event that it would undo.
+    Late,
 }
 
 pub struct Scan<'a> {
-    pub values: &'a mut Values,
+    pub step: &'a Step,
     pub gateway: GatewayId,
-    pub first_actuator: u16,
+    /// The state after the last step.
+    pub before: &'a State,
+    pub next: Stepped,
+    pub now: Millis,
+    /// The time to integrate over.
     pub elapsed_s: f64,
-    /// Whether the outputs were just read back. The blocks' own memory is then of another tenure,
-    /// and the computed points are an earlier holder's.
-    pub resumed: bool,
-    /// Whether they were read back from the safe state.
-    pub after_safe_state: bool,
-    /// The [`Cycle::interlocked`] that came back with them. Empty unless they were just read back.
-    pub found_interlocked: Vec<u16>,
-    pub cycle: Cycle,
+    /// Whether `before` is blank. All that is known of the past is then in the settings and the outputs.
+    pub is_start: bool,
+    /// By position.
+    pub upsets: Vec<Upset>,
+    /// The settings that clients have written since the last step, and when, if that was in time.
+    pub written: Vec<(u32, Option<Millis>)>,
+    pub last_serial: Cell<Serial>,
 }
 
 impl Scan<'_> {
-    /// Where an actuator of this gateway stands.
-    pub fn output(&self, actuator: ActuatorId) -> f64 {
-        self.cycle.outputs[usize::from(actuator.0 - self.first_actuator)].into()
+    pub fn get<T: Word>(&self, cell: Cell<T>) -> T {
+        self.next.state.get(cell)
     }
 
-    /// Tells the gateway that this output is forced. It remembers that for the next holder.
-    pub fn interlock(&mut self, actuator: ActuatorId) {
-        self.cycle.interlocked.push(actuator.0 - self.first_actuator);
+    pub fn set<T: Word>(&mut self, cell: Cell<T>, value: T) {
+        self.next.state.set(cell, value);
     }
 
-    /// Whether we have just resumed, and the last holder left this output forced.
-    pub fn was_left_interlocked(&self, actuator: ActuatorId) -> bool {
-        self.found_interlocked.contains(&(actuator.0 - self.first_actuator))
+    /// The value of any point, if it has a good one.
+    pub fn read(&self, source: Source) -> Option<f64> {
+        read(source, &self.next.state, &self.step.sample.inputs)
     }
 
-    pub fn drive(&mut self, actuator: ActuatorId, percent: f64) {
-        assert!(percent.is_finite(), "an output must be a number");
-        let position = usize::from(actuator.0 - self.first_actuator);
-        self.cycle.outputs[position] = percent.clamp(0.0, 100.0) as f32;
+    /// A written point's value: it always has one.
+    pub fn setting(&self, slot: Slot) -> f64 {
+        slot.value(&self.next.state)
     }
 
-    /// What the last holder computed, unless the safe state has since undone its work.
-    pub fn hint(&self, point: PointId) -> Option<f64> {
-        self.values.get(point).filter(|_| !self.after_safe_state)
+    /// Where an actuator stands.
+    pub fn output(&self, actuator: Cell<f32>) -> f64 {
+        self.get(actuator).into()
     }
 
-    /// Gives a computed point its value.
-    pub fn publish(&mut self, point: PointId, value: f64) {
-        self.publish_beyond(0.0, point, value);
+    pub fn upset(&self, actuator: Cell<f32>) -> Upset {
+        self.upsets[actuator.0 as usize]
     }
 
-    /// Like [`Self::publish`], but does not spend the network on a change within `deadband`.
-    pub fn publish_beyond(&mut self, deadband: f64, point: PointId, value: f64) {
-        let (last, value) = (self.values.computed_mut(point), value as f32);
-        if self.resumed || last.is_nan() || f64::from(value - *last).abs() > deadband {
-            *last = value;
-            self.cycle.computed.push((point, value));
+    /// Tells the gateway that this output is forced.
+    pub fn interlock(&mut self, actuator: Cell<f32>) {
+        self.next.interlocked.push(actuator.0 as u16);
+    }
+
+    /// What is not a number moves nothing.
+    pub fn drive(&mut self, actuator: Cell<f32>, percent: f64) {
+        if !percent.is_nan() {
+            self.set(actuator, percent.clamp(0.0, 100.0) as f32);
+        }
+    }
+
+    /// Whether a client has just written this point, and in time to answer an event at `event`.
+    pub fn order(&self, slot: Slot, event: Millis) -> Order {
+        match self.written.iter().find(|(index, _)| *index == slot.index) {
+            Some(&(_, Some(issued))) if issued >= event => Order::Timely,
+            // An old order in a blank state is no order, but a record of how things stood.
+            Some(_) if !self.is_start => Order::Late,
+            _ => Order::None,
+        }
+    }
+
+    /// Puts a point back as it was, if a client has just written it too late.
+    pub fn refuse_if_late(&mut self, slot: Slot, event: Millis) -> Order {
+        let order = self.order(slot, event);
+        if order == Order::Late {
+            self.put_back(slot);
+        }
+        order
+    }
+
+    /// Undoes whatever a client has just written to a point.
+    pub fn put_back(&mut self, slot: Slot) {
+        if !self.is_start {
+            self.reply(slot, slot.value(self.before));
         }
     }
 
     /// Changes a written point: for control at once, and for everyone else once it is saved.
-    pub fn save(&mut self, point: PointId, value: f64) {
-        self.values.propose(self.gateway, point, value);
+    pub fn reply(&mut self, slot: Slot, value: f64) {
+        let last = slot.get(&self.next.state);
+        if last.value != value {
+            let serial = self.get(self.last_serial).max(last.serial);
+            let serial = serial.next(self.step.epoch, Some(self.gateway));
+            self.set(self.last_serial, serial);
+            slot.set(&mut self.next.state, Setting { rank: last.rank.reply(), serial, value });
+        }
     }
+
+    pub fn seconds_since(&self, then: Millis) -> f64 {
+        self.now.saturating_sub(then) as f64 / 1000.0
+    }
+}
+
+pub fn read(source: Source, state: &State, inputs: &[f32]) -> Option<f64> {
+    let value = match source {
+        Source::Input(position) => (*inputs.get(position as usize)?).into(),
+        Source::Output(cell) => state.get(cell).into(),
+        Source::Kept(cell) => state.get(cell)?.into(),
+        Source::Setting(slot) => slot.value(state),
+    };
+    value.is_finite().then_some(value)
 }

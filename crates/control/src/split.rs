@@ -2,24 +2,45 @@
 
 use baton_model::Leg;
 
-use crate::scan::Scan;
+use crate::layout::Layout;
+use crate::scan::{Scan, Upset};
+use crate::state::Cell;
 
 /// Positions this close, in percent, differ only by rounding.
 const SAME_POSITION: f64 = 1e-3;
 
-pub fn drive(legs: &[Leg], scan: &mut Scan<'_>, output: f64) {
-    legs.iter().for_each(|leg| scan.drive(leg.actuator, position(leg, output)));
-}
+/// The actuators of one loop.
+#[derive(Debug)]
+pub struct Legs(Vec<(Leg, Cell<f32>)>);
 
-/// The output that best explains where the legs stand. In a gap between them many outputs do, and
-/// then `hint` is kept if it is one.
-pub fn read_back(legs: &[Leg], scan: &Scan<'_>, hint: Option<f64>) -> f64 {
-    let misfit = |output: f64| -> f64 {
-        legs.iter().map(|leg| (position(leg, output) - scan.output(leg.actuator)).abs()).sum()
-    };
-    let implied = |leg: &Leg| leg.closed_at + stroke(leg) * scan.output(leg.actuator) / 100.0;
-    let best = legs.iter().map(implied).min_by(|&a, &b| misfit(a).total_cmp(&misfit(b)));
-    hint.filter(|&hint| misfit(hint) < SAME_POSITION).or(best).expect("a loop has a leg")
+impl Legs {
+    pub fn new(layout: &Layout<'_>, legs: &[Leg]) -> Self {
+        Self(legs.iter().map(|&leg| (leg, layout.output(leg.actuator))).collect())
+    }
+
+    pub fn drive(&self, scan: &mut Scan<'_>, output: f64) {
+        self.0.iter().for_each(|(leg, actuator)| scan.drive(*actuator, position(leg, output)));
+    }
+
+    /// What has happened to any of them.
+    pub fn upset(&self, scan: &Scan<'_>) -> Upset {
+        let upsets = self.0.iter().map(|&(_, actuator)| scan.upset(actuator));
+        upsets.fold(Upset::default(), |any, leg| Upset {
+            is_moved: any.is_moved || leg.is_moved,
+            was_safe: any.was_safe || leg.was_safe,
+            is_lost: any.is_lost || leg.is_lost,
+        })
+    }
+
+    /// The output that best explains where they stand. In a gap between them many outputs do, and then
+    /// `last` is kept if it is one.
+    pub fn read_back(&self, scan: &Scan<'_>, last: Option<f64>) -> f64 {
+        let stands = || self.0.iter().map(|(leg, actuator)| (leg, scan.output(*actuator)));
+        let misfit = |output| stands().map(|(leg, at)| (position(leg, output) - at).abs()).sum();
+        let implied = stands().map(|(leg, at)| leg.closed_at + stroke(leg) * at / 100.0);
+        let best = implied.min_by(|&a, &b| f64::total_cmp(&misfit(a), &misfit(b)));
+        last.filter(|&last| misfit(last) < SAME_POSITION).or(best).unwrap_or_default()
+    }
 }
 
 fn position(leg: &Leg, output: f64) -> f64 {

@@ -1,13 +1,15 @@
 //! Actuators that have no loop or motor.
 
-use baton_model::{ActuatorId, Line, PointId};
+use baton_model::ActuatorId;
 
+use crate::layout::{Layout, Source};
 use crate::scan::Scan;
+use crate::state::Cell;
 use crate::watch::{Guards, Verdict};
 
 #[derive(Debug)]
 pub struct Station {
-    actuator: ActuatorId,
+    actuator: Cell<f32>,
     duty: Duty,
 }
 
@@ -16,26 +18,27 @@ enum Duty {
     /// It stands at rest, and the gateway moves it away for the length of an action.
     Actions { rest: f32, safe: f32, interlocks: Guards },
     /// It follows a written point, across that point's span.
-    Follow { point: PointId, span: (f64, f64) },
+    Follow { point: Source, span: (f64, f64) },
 }
 
 impl Station {
-    pub fn of(line: &Line, id: ActuatorId) -> Option<Self> {
+    pub fn of(layout: &mut Layout<'_>, id: ActuatorId) -> Option<Self> {
+        let line = layout.line;
         let actuator = &line.actuators[id.index()];
         let duty = match actuator.follows {
-            Some(point) => Duty::Follow { point, span: line.catalog.span(point) },
+            Some(id) => Duty::Follow { point: layout.source(id), span: line.catalog.span(id) },
             None if actuator.actions => Duty::Actions {
                 rest: actuator.rest,
                 safe: actuator.safe.unwrap_or(actuator.rest),
-                interlocks: Guards::interlocks(&actuator.interlocks),
+                interlocks: Guards::interlocks(layout, &actuator.interlocks),
             },
             None => return None,
         };
-        Some(Self { actuator: id, duty })
+        Some(Self { actuator: layout.output(id), duty })
     }
 
-    pub fn run(&mut self, scan: &mut Scan<'_>) {
-        let output = match &mut self.duty {
+    pub fn run(&self, scan: &mut Scan<'_>) {
+        let output = match &self.duty {
             // A dose cannot be taken back, so an interlock in doubt forbids it too.
             Duty::Actions { rest, safe, interlocks } => match interlocks.check(scan) {
                 Verdict::Clear => f64::from(*rest),
@@ -45,7 +48,8 @@ impl Station {
                 }
             },
             Duty::Follow { point, span: (min, max) } => {
-                100.0 * (scan.values.setting(*point) - *min) / (*max - *min)
+                let Some(value) = scan.read(*point) else { return };
+                100.0 * (value - min) / (max - min)
             }
         };
         scan.drive(self.actuator, output);

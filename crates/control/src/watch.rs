@@ -2,22 +2,43 @@
 
 use baton_model::Condition;
 
-use crate::scan::Scan;
+use crate::State;
+use crate::layout::{Layout, Source};
+use crate::scan::{Millis, Scan};
+use crate::state::Cell;
 
-/// How long a point may have no good value before that counts as the worst case. A new holder may
-/// run one gateway's blocks before it has heard from another, and must not trip for that.
+/// How long a point may have no good value before that counts as the worst case. A device that
+/// misses an answer and reconnects must not stop a motor.
 pub const GRACE_S: f64 = 2.0;
 
-/// How long something has been so without a break. A new holder starts counting again.
-#[derive(Debug, Default)]
-pub struct Timer {
-    seconds: f64,
-}
+/// How long something has been so without a break. It keeps the time at which that began, so it
+/// changes no word while it runs.
+#[derive(Clone, Copy, Debug)]
+pub struct Timer(Cell<Millis>);
 
 impl Timer {
-    pub fn has_lasted(&mut self, scan: &Scan<'_>, is_so: bool, seconds: f64) -> bool {
-        self.seconds = if is_so && !scan.resumed { self.seconds + scan.elapsed_s } else { 0.0 };
-        is_so && self.seconds >= seconds
+    pub fn new(layout: &mut Layout<'_>) -> Self {
+        Self(layout.cell())
+    }
+
+    pub fn since(self, state: &State) -> Option<Millis> {
+        Some(state.get(self.0)).filter(|&since| since != 0)
+    }
+
+    /// For how many seconds it has been so, if it is.
+    pub fn run(self, scan: &mut Scan<'_>, is_so: bool) -> Option<f64> {
+        let since = is_so.then(|| self.since(&scan.next.state).unwrap_or(scan.now));
+        scan.set(self.0, since.unwrap_or(0));
+        since.map(|since| scan.seconds_since(since))
+    }
+
+    pub fn has_lasted(self, scan: &mut Scan<'_>, is_so: bool, seconds: f64) -> bool {
+        self.run(scan, is_so).is_some_and(|lasted| lasted >= seconds)
+    }
+
+    /// Has it run for this long already.
+    pub fn preset(self, scan: &mut Scan<'_>, seconds: f64) {
+        scan.set(self.0, scan.now.saturating_sub((seconds * 1000.0).ceil() as Millis).max(1));
     }
 }
 
@@ -25,17 +46,19 @@ impl Timer {
 #[derive(Debug)]
 pub struct Watch {
     condition: Condition,
+    pub source: Source,
     bad: Timer,
 }
 
 impl Watch {
-    pub fn new(condition: &Condition) -> Self {
-        Self { condition: condition.clone(), bad: Timer::default() }
+    pub fn new(layout: &mut Layout<'_>, condition: &Condition) -> Self {
+        let source = layout.source(condition.point);
+        Self { condition: condition.clone(), source, bad: Timer::new(layout) }
     }
 
     /// Whether it holds. Without a good value that is unknown at first, and then it is `worst`.
-    pub fn check(&mut self, scan: &Scan<'_>, deadband: f64, worst: bool) -> Option<bool> {
-        let value = scan.values.get(self.condition.point);
+    pub fn check(&self, scan: &mut Scan<'_>, deadband: f64, worst: bool) -> Option<bool> {
+        let value = scan.read(self.source);
         let given_up = self.bad.has_lasted(scan, value.is_none(), GRACE_S);
         value.map(|value| self.condition.holds(value, deadband)).or(given_up.then_some(worst))
     }
@@ -58,17 +81,18 @@ pub enum Verdict {
 }
 
 impl Guards {
-    pub fn interlocks(conditions: &[Condition]) -> Self {
-        Self { watches: conditions.iter().map(Watch::new).collect(), adverse: true }
+    pub fn interlocks(layout: &mut Layout<'_>, conditions: &[Condition]) -> Self {
+        let watches = conditions.iter().map(|condition| Watch::new(layout, condition));
+        Self { watches: watches.collect(), adverse: true }
     }
 
-    pub fn permissives(conditions: &[Condition]) -> Self {
-        Self { adverse: false, ..Self::interlocks(conditions) }
+    pub fn permissives(layout: &mut Layout<'_>, conditions: &[Condition]) -> Self {
+        Self { adverse: false, ..Self::interlocks(layout, conditions) }
     }
 
-    pub fn check(&mut self, scan: &Scan<'_>) -> Verdict {
+    pub fn check(&self, scan: &mut Scan<'_>) -> Verdict {
         let mut verdict = Verdict::Clear;
-        for (position, watch) in self.watches.iter_mut().enumerate().rev() {
+        for (position, watch) in self.watches.iter().enumerate().rev() {
             match watch.check(scan, 0.0, self.adverse) {
                 Some(holds) if holds == self.adverse => verdict = Verdict::Obstacle(position),
                 None if verdict == Verdict::Clear => verdict = Verdict::Unknown,

@@ -1,7 +1,9 @@
 //! Everything that travels on the lease plane's socket.
 
+use baton_control::{Patch, Sample};
 use baton_lease::{Cause, Report, Warrant};
-use baton_model::{Action, ActionId, Epoch, Outcome, Stamp};
+use baton_model::{Action, ActionId, BootId, Epoch, Outcome, Stamp};
+use baton_wire::Packet;
 use serde::{Deserialize, Serialize};
 
 use crate::Chronicle;
@@ -24,6 +26,10 @@ pub enum Message {
     Outcome(ActionId, Outcome),
     /// From a gateway to every copy, for operators to see.
     Chronicle(Chronicle),
+    /// From the holder to a gateway whose scan names a state that the holder lacks.
+    Want(StateId),
+    /// Between this life of one of them and the other: part of a state, or a receipt for one.
+    Packet(BootId, Packet),
 }
 
 /// One reading of a gateway's inputs. It is sent again until its command comes.
@@ -31,27 +37,21 @@ pub enum Message {
 pub struct Scan {
     /// How the gateway stands at this sending.
     pub report: Report,
-    /// When the inputs were read.
-    pub taken: Stamp,
-    /// How many cycles this life of the gateway had begun by then.
-    pub number: u64,
-    /// The inputs, in the configuration's order. A bad one is NaN.
-    pub inputs: Vec<f32>,
+    /// What it read.
+    pub sample: Sample,
     /// Whether the command for it is still owed.
     pub awaits_command: bool,
-    /// Where control starts from. Present until it has computed outputs in the open window.
-    pub readback: Option<Readback>,
+    /// The state of the last command that this life of the gateway has obeyed.
+    pub state: Option<StateId>,
 }
 
-/// Where a gateway's actuators were left.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Readback {
-    /// Their outputs, apart from any action that is running.
-    pub outputs: Vec<f32>,
-    /// The last [`Outputs::interlocked`]. It is the only witness of a trip that was not saved.
-    pub interlocked: Vec<u16>,
-    /// Whether they have gone to the safe state since control last computed them.
-    pub after_safe_state: bool,
+/// Names a section's state by the command that brought it. A later state has a higher name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct StateId {
+    /// The command's epoch.
+    pub epoch: Epoch,
+    /// Its number within the epoch.
+    pub cycle: u64,
 }
 
 /// Outputs for all of one gateway's actuators.
@@ -61,16 +61,35 @@ pub struct Command {
     pub warrant: Warrant,
     /// Why its sender was elected, for the gateway's [`Chronicle`]. A survivor was not.
     pub cause: Option<Cause>,
-    /// `None` leaves the actuators where they are, while a new holder waits for the saved setpoints.
-    /// No interlock is being watched meanwhile, so it does not put off the safe state.
-    pub outputs: Option<Outputs>,
+    /// `None` leaves the actuators where they are, while the holder waits for a state, or with none for
+    /// the saved settings. No interlock is being watched meanwhile, so it does not put off the safe state.
+    pub computed: Option<Computed>,
 }
 
-/// What control computed for one gateway.
+impl Command {
+    /// The name of the state that it brings.
+    pub fn id(&self) -> StateId {
+        StateId { epoch: self.warrant.certificate.body.epoch, cycle: self.warrant.cycle }
+    }
+}
+
+/// The next state of one gateway's blocks, with the outputs in it, and where it comes from.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Outputs {
-    /// In percent of span.
-    pub values: Vec<f32>,
-    /// The positions that an interlock or a trip is forcing. They take no action.
+pub struct Computed {
+    /// The state that the holder last knew the gateway to hold. This one descends from it.
+    pub origin: Option<StateId>,
+    /// The steps in between: each one's number in the epoch, and the stamp of its scan.
+    pub by_way_of: Vec<(u64, Stamp)>,
+    /// What `patch` applies to. `None` is the blank state.
+    pub base: Option<StateId>,
+    /// The changes.
+    pub patch: Patch,
+    /// The [`Sample::upsets`] that it has seen.
+    pub upsets: u32,
+    /// Whether no exact state survived, so that it began from the settings and the outputs.
+    pub is_approximate: bool,
+    /// The positions that an interlock is forcing. They take no action.
     pub interlocked: Vec<u16>,
+    /// A loop that a fault has stopped, by its position among the line's.
+    pub faulted: Option<u16>,
 }

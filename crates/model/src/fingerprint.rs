@@ -41,10 +41,15 @@ impl Line {
 
         let blocks = (actuators, loops, motors);
         let mut used = points_in(&blocks);
+        // Every alarm has words in its section's state, and so does each point that it reads.
+        let watched =
+            |it: &Alarm| (it.gateway, it.when.point, it.unless.as_ref().map(|it| it.point));
+        let layout: Vec<_> = alarms.iter().map(watched).collect();
         let alarms = alarms_that_feed(&mut used, alarms);
+        used.extend(points_in(&layout));
         let scales: Vec<_> =
             used.iter().map(|&id| (catalog.span(id), catalog.initial(id))).collect();
-        fingerprint(&(name, timing, copies, gateways, names, blocks, alarms, scales))
+        fingerprint(&(name, timing, copies, gateways, names, blocks, alarms, layout, scales))
     }
 }
 

@@ -128,6 +128,11 @@ impl Stamp {
         self.boot
     }
 
+    /// Its reading. That means nothing beside any clock but the one that issued it.
+    pub fn millis(self) -> u64 {
+        self.micros / 1000
+    }
+
     /// How long ago we issued this stamp, or `None` if this life of ours cannot have issued it.
     pub fn age(self, our_boot: BootId, now: LocalTime) -> Option<Duration> {
         now.0.checked_sub(Duration::from_micros(self.micros)).filter(|_| self.boot == our_boot)

@@ -21,15 +21,22 @@ pub struct Timing {
     pub max_input_age: Duration,
     /// How long outputs hold without a command, before the safe state.
     pub hold: Duration,
-    /// How long a one-shot action may wait to be accepted.
+    /// How long a one-shot action, or an order, may wait to be accepted.
     pub action_deadline: Duration,
+    /// How long control may run on settings that no majority has confirmed.
+    pub max_settings_age: Duration,
 }
 
 impl Timing {
     /// How long a lease may be used. Even on the slowest clock this ends before the promises
     /// behind it do on the fastest.
     pub fn usable_lease(&self) -> Duration {
-        self.lease * (100 - self.drift_percent) / (100 + self.drift_percent)
+        self.least_on_another_clock(self.lease)
+    }
+
+    /// The least that another clock can count while one counts `span`.
+    pub fn least_on_another_clock(&self, span: Duration) -> Duration {
+        span * (100 - self.drift_percent) / (100 + self.drift_percent)
     }
 
     /// The most that another clock can count while one counts `span`.
@@ -50,6 +57,7 @@ impl Default for Timing {
             max_input_age: ms(500),
             hold: ms(3000),
             action_deadline: ms(5000),
+            max_settings_age: ms(30_000),
         }
     }
 }

@@ -39,8 +39,10 @@ pub enum Rule {
     FenceBeforeState,
     /// After a gateway's restart, only a state of the present epoch counts as exact.
     SameEpochIsExact,
-    /// Nor does it while a step that the holder has given up may have been obeyed.
-    GivingUpIsInexact,
+    /// A holder gives up steps only when a scan shows that the first of them was not obeyed in time.
+    GiveUpOnlyOnProof,
+    /// The gateway commits no step whose scan is too old, whichever command brings it.
+    EveryStepIsYoung,
 }
 
 /// What can happen. Holders are named by their epochs.
@@ -56,6 +58,8 @@ pub enum Step {
     Compute(u8),
     /// A holder gives up the steps that no scan has confirmed.
     GiveUp(u8),
+    /// The scan of the oldest step that was still young becomes too old.
+    Age,
     /// The command of this step reaches the gateway.
     Deliver(u8),
     /// The safe state, or a device, moves an output.
@@ -73,6 +77,8 @@ struct Scan {
     life: u8,
     upsets: u8,
     state: Option<History>,
+    /// The steps whose scans are too old by now.
+    old: History,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -85,8 +91,6 @@ struct Holder {
     is_held: bool,
     /// The last state that it sent.
     tip: History,
-    /// The last step that it gave up, until a scan has named that one or a later.
-    given_up: History,
     /// Whether it has started from nothing, and no scan has confirmed that since.
     is_approximate: bool,
 }
@@ -139,17 +143,14 @@ impl Commit {
                 let is_ours = holder.epoch == epoch && holder.is_ancestor(state);
                 holder.tip = if is_ours { holder.tip } else { state };
                 (holder.anchor, holder.is_held) = (state, true);
-                if holder.epoch != epoch || newest(state) >= holder.given_up {
-                    holder.given_up = 0;
-                }
                 holder.is_approximate = false;
             }
             None if holder.scan.is_none_or(is_new) => {
                 let is_ours = holder.epoch == epoch || !self.keeps(Rule::SameEpochIsExact);
-                if !is_ours || holder.given_up != 0 {
+                if !is_ours {
                     (holder.tip, holder.is_approximate) = (0, true);
                 }
-                (holder.anchor, holder.is_held, holder.given_up) = (holder.tip, false, 0);
+                (holder.anchor, holder.is_held) = (holder.tip, false);
             }
             _ => {}
         }
@@ -166,7 +167,11 @@ impl Commit {
             || gateway.state.is_some_and(|held| newest(held) & command.since != 0);
         require(descends || !self.keeps(Rule::DescendsFromCurrent))?;
         require(command.upsets == gateway.upsets || !self.keeps(Rule::SeesEveryUpset))?;
+        let committed = command.since & !gateway.state.unwrap_or_default();
+        let judged = if self.keeps(Rule::EveryStepIsYoung) { committed } else { 1 << number };
+        require(judged & gateway.old == 0)?;
 
+        seen.check(Guarantee::NoOldInput, committed & gateway.old == 0);
         let forgets = state.obeyed & !command.history != 0;
         let is_announced = command.is_approximate && gateway.state.is_none();
         seen.check(Guarantee::TakeoverChangesNothing, !forgets || is_announced);
@@ -205,7 +210,7 @@ impl Specification for Commit {
     fn steps(&self) -> Vec<Step> {
         let holders =
             (1..=self.epochs).flat_map(|e| [Step::Hear(e), Step::Compute(e), Step::GiveUp(e)]);
-        let gateway = [Step::Fence, Step::Scan, Step::Upset, Step::Restart];
+        let gateway = [Step::Fence, Step::Scan, Step::Age, Step::Upset, Step::Restart];
         gateway.into_iter().chain(holders).chain((0..self.steps).map(Step::Deliver)).collect()
     }
 
@@ -244,10 +249,14 @@ impl Specification for Commit {
             Step::GiveUp(epoch) => {
                 let holder = &mut state.holders[self.memory_of(epoch)];
                 require(holder.epoch == epoch && holder.tip != holder.anchor)?;
-                if self.keeps(Rule::GivingUpIsInexact) {
-                    holder.given_up = newest(holder.tip);
-                }
+                let in_flight = holder.tip & !holder.anchor;
+                let is_proved = holder.scan?.old & 1 << in_flight.trailing_zeros() != 0;
+                require(is_proved || !self.keeps(Rule::GiveUpOnlyOnProof))?;
                 holder.tip = holder.anchor;
+            }
+            Step::Age => {
+                require(gateway.old.count_ones() < state.computed.into())?;
+                gateway.old = gateway.old << 1 | 1;
             }
             Step::Deliver(number) => self.deliver(state, number, seen)?,
         }

@@ -67,6 +67,8 @@ pub enum Guarantee {
     TakeoverChangesNothing,
     /// G9: no command undoes the safe state, or a device's own move, without having seen it.
     UpsetIsNeverUndone,
+    /// G10: no step is committed whose scan is too old.
+    NoOldInput,
 }
 
 /// Watches one step for broken guarantees and for milestones.

@@ -1,6 +1,6 @@
 //! All that passes between the two planes of one copy, in order, through two one-way queues.
 
-use baton_model::{Action, ActionId, Epoch, GatewayId, Outcome, PointId};
+use baton_model::{Action, ActionId, Epoch, GatewayId, Outcome, PointId, Reply, Setting, Update};
 use serde::{Deserialize, Serialize};
 
 /// How far a copy's points can be trusted.
@@ -22,18 +22,12 @@ pub enum Notice {
     /// The disk is known to be old, so nothing else on it is to be relied on. This comes before
     /// any standing that was reached without the disk.
     OldDisk,
-    /// The point plane is running and hears a majority, so settings are current. It says so at every tick.
+    /// The point plane is running and level with a majority, so settings are current. It says so at every tick.
     InTouch,
     /// Newer values of written points, to take effect together.
-    Settings(Vec<(PointId, f64)>),
+    Settings(Vec<Update>),
     /// Every write saved before the [`Request::Refresh`] of this epoch has been sent as settings.
-    /// The last values that earlier holders computed come with it.
-    Refreshed {
-        /// The epoch that asked.
-        epoch: Epoch,
-        /// Computed points that have a value.
-        computed: Vec<(PointId, f32)>,
-    },
+    Refreshed(Epoch),
     /// An action is saved and has not ended yet: pursue it.
     Action(Action),
     /// An action's outcome is known: pursue it no more.
@@ -57,8 +51,10 @@ pub enum Request {
         /// The points that changed; all of them in an epoch's first cycle.
         values: Vec<(PointId, f32)>,
     },
-    /// Control wants these written points saved, as a client would: a latch, for example.
-    Save(Vec<(PointId, f64)>),
+    /// Control wants these saved. It asks again until it sees them among the settings.
+    Save(Vec<Reply>),
+    /// A survivor's control runs on these, which came with its state and are later than what it was told.
+    InUse(Vec<(PointId, Setting)>),
     /// A gateway has said how an action ended.
     Outcome(ActionId, Outcome),
     /// A token has made this copy the survivor.

@@ -1,11 +1,12 @@
 //! The saved values that a copy shows.
 
-use baton_model::{Line, PointId, PointKind};
+use baton_model::{GatewayId, Line, PointId, PointKind};
 use serde::{Deserialize, Serialize};
 
 use crate::Version;
 
-/// Something that is saved on a majority: a written point, or after those, a stream's era.
+/// Something that is saved on a majority: a written point, or after those a stream's era, or after
+/// those the time at which a point's last order was issued.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Register(pub u32);
 
@@ -43,6 +44,9 @@ struct Cell {
 pub(crate) struct Registers {
     cells: Vec<Cell>,
     points: u32,
+    /// The first register after the streams', and the orders that it and the rest are for.
+    first_stamp: u32,
+    orders: Vec<(PointId, GatewayId)>,
     changes: u64,
     digest: u64,
 }
@@ -52,8 +56,9 @@ impl Registers {
         let points = line.catalog.range_of(PointKind::Written).end;
         let initial = (0..points).map(|id| line.catalog.initial(PointId(id)));
         let cell = |value| Cell { version: Version::INITIAL, value, change: 0 };
-        let cells = initial.chain((0..streams).map(|_| 0.0)).map(cell).collect();
-        Self { cells, points, changes: 0, digest: 0 }
+        let orders = line.orders();
+        let cells = initial.chain((0..streams + orders.len()).map(|_| 0.0)).map(cell).collect();
+        Self { cells, points, first_stamp: points + streams as u32, orders, changes: 0, digest: 0 }
     }
 
     pub fn len(&self) -> usize {
@@ -78,7 +83,19 @@ impl Registers {
     }
 
     pub fn stream_of(&self, register: Register) -> Option<usize> {
-        register.0.checked_sub(self.points).map(|stream| stream as usize)
+        let stream = register.0.checked_sub(self.points).filter(|_| register.0 < self.first_stamp);
+        stream.map(|stream| stream as usize)
+    }
+
+    /// If writes of this register can be orders: where their time is kept, and on whose clock.
+    pub fn stamp_of(&self, register: Register) -> Option<(Register, GatewayId)> {
+        let at = self.orders.binary_search_by_key(&register.0, |(point, _)| point.0).ok()?;
+        Some((Register(self.first_stamp + at as u32), self.orders[at].1))
+    }
+
+    /// The point whose order's time this register keeps.
+    pub fn order_of(&self, register: Register) -> Option<PointId> {
+        Some(self.orders.get(register.0.checked_sub(self.first_stamp)? as usize)?.0)
     }
 
     pub fn get(&self, register: Register) -> (Version, f64) {

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use baton_model::{BootId, CopyId};
+use baton_model::{BootId, CopyId, Rank, Serial, Setting};
 use serde::{Deserialize, Serialize};
 
 /// An update's place in the order of one point. No part of it comes from a clock.
@@ -12,9 +12,9 @@ use serde::{Deserialize, Serialize};
 pub struct Version {
     /// A write's counter, or a stream's era.
     pub(crate) major: u64,
-    /// The copy that took a write.
+    /// The copy that took a write, or control.
     author: u8,
-    /// That copy's boot id, since a restarted copy may reuse a counter; or a stream's tick.
+    /// That copy's boot id, since a restarted copy may reuse a counter; a reply's serial; or a stream's tick.
     minor: u64,
 }
 
@@ -29,6 +29,16 @@ impl Version {
     /// The copy that took a write. An era's version names none that exists.
     pub(crate) fn writer(self) -> CopyId {
         CopyId(self.author)
+    }
+
+    pub(crate) fn of_reply(rank: Rank, Serial(serial): Serial) -> Self {
+        Self { major: rank.counter(), author: Rank::CONTROL, minor: serial }
+    }
+
+    /// A written point's value in this version, as control takes it.
+    pub fn setting(self, value: f64) -> Setting {
+        let rank = Rank::new(self.major, self.author);
+        Setting { rank, serial: Serial(if rank.is_reply() { self.minor } else { 0 }), value }
     }
 
     pub(crate) fn streamed(era: u64, tick: u64) -> Self {

@@ -14,6 +14,21 @@ pub const VALVE: usize = 0;
 pub const STATION: usize = 1;
 /// The position of the dosing pump.
 pub const PUMP: usize = 2;
+/// The position of the motor, on a line that [has logic](Setup::has_logic).
+pub const MOTOR: usize = 3;
+
+/// What [`Setup::has_logic`] adds to each tank: a block of every kind that remembers something. `T1-TE`
+/// counts from 0 to 99, so the conditions on it come and go, and for all tanks but one it is remote.
+const MORE_ACTUATORS: &str = r#", { name = "M", safe = 0 }, { name = "LV", safe = 0, rest = 50 },
+    { name = "TV{1..2}", safe = 0, rest = 20 }"#;
+const MORE_LOOPS: &str = r#",
+    { name = "LIC", pv = "FT", actuator = "LV", setpoint = 50, gain = 2, latch = true, track = { when = ["TE > 97"], output = 0 } },
+    { name = "TIC", pv = "T1-TE", cascade = "JIC", setpoint = 50, gain = 0.2, integral_s = 20, derivative_s = 1, ramp_per_min = 60 },
+    { name = "JIC", pv = "FT", setpoint = 50, gain = 0.5, integral_s = 5, feedforward = { from = "TE", gain = 0.1 }, split = [{ actuator = "TV1", closed_at = 60, open_at = 0 }, { actuator = "TV2", closed_at = 40, open_at = 100 }] }"#;
+const MORE_BLOCKS: &str = r#"
+    motors = [{ actuator = "M", interlocks = ["T1-TE > 98"] }]
+    alarms = [{ name = "TAH", when = "TE > 60", on_delay_s = 2, off_delay_s = 1, text = "Warm" },
+              { name = "XA", when = "T1-M.TRIP != 0", on_delay_s = 0, text = "Tripped" }]"#;
 
 /// What a line is like before anything goes wrong.
 #[derive(Clone, Debug)]
@@ -42,6 +57,8 @@ pub struct Setup {
     pub changes_per_scan: usize,
     /// How many more loops there are behind each gateway, as a load: `T1-XIC1` and on.
     pub more_loops: u32,
+    /// Whether each tank also has a P-only loop, a cascade, a motor and alarms.
+    pub has_logic: bool,
     /// Changes to the line's file, each a text in it and what replaces that.
     pub amendments: &'static [(&'static str, &'static str)],
     /// The longest that a healthy disk takes to sync.
@@ -67,6 +84,7 @@ impl Default for Setup {
             displayed_sensors: 0,
             changes_per_scan: 0,
             more_loops: 0,
+            has_logic: false,
             amendments: &[],
             sync_time: Duration::from_millis(2),
             encodes: true,
@@ -114,6 +132,8 @@ impl Setup {
         let loops = more(
             ", { name = 'XIC#', pv = 'FT', actuator = 'XV#', setpoint = 60, gain = 0.1, integral_s = 10 }",
         );
+        let [actuators, logic, blocks] =
+            if self.has_logic { [MORE_ACTUATORS, MORE_LOOPS, MORE_BLOCKS] } else { [""; 3] };
         let names: Vec<_> = (1..=*gateways).map(|number| format!("g{number}")).collect();
         let mut text = format!(
             r#"name = "sim"
@@ -126,8 +146,8 @@ impl Setup {
                        {{ name = "TE", span = [0, 100], simulate = {{ start = 0 }} }}{displayed}]
             actuators = [{{ name = "FV", safe = 0, rest = 30 }},
                          {{ name = "HV", safe = "hold", follows = "HS" }},
-                         {{ name = "DP", safe = 0, actions = true }}{valves}]
-            loops = [{{ name = "FIC", pv = "FT", actuator = "FV", setpoint = 60, gain = 1, integral_s = 10 }}{loops}]
+                         {{ name = "DP", safe = 0, actions = true }}{actuators}{valves}]
+            loops = [{{ name = "FIC", pv = "FT", actuator = "FV", setpoint = 60, gain = 1, integral_s = 10 }}{logic}{loops}]{blocks}
             "#
         );
         let copies = ('a'..).take(self.copies.into()).map(|name| ("copy", name.to_string()));

@@ -31,7 +31,7 @@ pub(crate) enum Input {
     Leave,
     Token(Token),
     Pass(Box<Pass>),
-    Write(CallId, Vec<(PointId, f64)>),
+    Write(CallId, Vec<(PointId, f64)>, Vec<Option<Stamp>>),
     Act(CallId, Dose, Option<Stamp>),
 }
 
@@ -215,7 +215,9 @@ fn feed_replica(
         Input::Points(from, message) => replica.handle_message(now, from, message),
         Input::Request(request) => replica.handle_request(now, request),
         Input::PointsSaved(result) => replica.handle_saved(now, result),
-        Input::Write(call, batch) => return Some((call, replica.handle_write(now, batch))),
+        Input::Write(call, batch, stamps) => {
+            return Some((call, replica.handle_write(now, batch, &stamps)));
+        }
         Input::Act(call, Dose { id, pump, value, duration }, stamp) => {
             return Some((call, replica.handle_action(now, id, pump, value, duration, stamp)));
         }

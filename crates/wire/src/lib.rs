@@ -27,7 +27,7 @@ pub use keys::{
 pub use link::LinkState;
 
 /// The first byte of every datagram. It changes whenever the encoding of any message does.
-pub const PROTOCOL_VERSION: u8 = 5;
+pub const PROTOCOL_VERSION: u8 = 6;
 
 /// The largest datagram, which crosses tunnels and VLANs without IP fragmentation.
 pub const MAX_DATAGRAM: usize = 1200;

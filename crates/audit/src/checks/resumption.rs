@@ -12,6 +12,8 @@ use crate::output::Output;
 use crate::{Fault, FaultKind, GatewayLog, Name, Promise, Records, Run, Time};
 
 const LIMIT: Duration = Duration::from_secs(2);
+/// The default of 30 s, on a clock that is 10% fast.
+const SETTINGS_LAPSE_AFTER_S: u64 = 27;
 
 pub(super) fn check(
     records: &Records,
@@ -100,7 +102,7 @@ fn first_fair_chance(
     starts.sort_unstable();
     (starts.into_iter().map(|start| Chance::new(records, conditions, run, start)))
         .skip_while(|chance| is_first && !chance.can_learn_the_epoch(gateway))
-        .find(|chance| chance.is_fair(gateway))
+        .find(|chance| chance.is_fair(gateway) && (!is_first || chance.can_fetch_settings()))
         .map(|chance| chance.from)
 }
 
@@ -136,6 +138,17 @@ impl<'a> Chance<'a> {
             && !self.conditions.wrong_clocks.overlaps(self.from, self.until)
             && !self.faults.iter().any(|fault| self.is_upset_by(fault))
             && self.is_fit(gateway)
+            && !self.settings_may_have_lapsed()
+    }
+
+    /// Output stops on purpose once no majority has confirmed the settings for long enough.
+    fn settings_may_have_lapsed(&self) -> bool {
+        let is_troubled = |ago: u64| {
+            let until = self.until - Duration::from_secs(ago);
+            let strikes = |fault: &Fault| fault.overlaps(until - Duration::from_secs(1), until);
+            self.conditions.faults.iter().any(|f| matches!(f.what, FaultKind::Points) && strikes(f))
+        };
+        (LIMIT.as_secs()..SETTINGS_LAPSE_AFTER_S).all(is_troubled)
     }
 
     /// For G1's sake, a starting gateway must hear from most gateways or from every copy. One that
@@ -163,6 +176,11 @@ impl<'a> Chance<'a> {
             copies_vouch || 2 * heard > gateways.len()
         };
         self.is_calm_for(gateway) && is_enough
+    }
+
+    /// A gateway that has just started has no state, and control must not begin without the saved settings.
+    fn can_fetch_settings(&self) -> bool {
+        !self.faults.iter().any(|fault| matches!(fault.what, FaultKind::Points))
     }
 
     /// Whether the node's disk was lost, and may not have been made good. A gateway's is once it has

@@ -152,9 +152,6 @@ fn without_a_holder_the_safe_state_is_written_until_one_comes() {
     assert!(writes(&device, "watchdog").is_empty());
 }
 
-/// Whether control marks the output of an actuator that is out of reach.
-const OUTPUTS_GO_BAD: bool = false;
-
 /// The line is degraded, and everything that an operator might look at says why.
 fn assert_faulty(plant: &Plant, trouble: &str) {
     let words = format!("device rack1 behind g1 {trouble}");
@@ -171,9 +168,7 @@ fn assert_faulty(plant: &Plant, trouble: &str) {
     plant.site.wait_for_health("degraded");
     let status = plant.site.ok("status");
     assert!(status.contains(&words) && !status.contains("simulated"), "{status}");
-    if OUTPUTS_GO_BAD {
-        wait_for_quality(&plant.site, "T1-TIC.OUT", "bad");
-    }
+    wait_for_quality(&plant.site, "T1-TIC.OUT", "bad");
 }
 
 fn assert_mended(plant: &Plant) {

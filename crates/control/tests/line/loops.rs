@@ -1,8 +1,7 @@
 //! One loop's modes, and what a successor makes of them. The feed flow's gain is 0.6, its span
 //! 80 L/min and its setpoint 40, so a step to 48 moves its valve from 50% to 56%.
 
-use baton_control::Program;
-use baton_model::{GatewayId, Mode};
+use baton_model::Mode;
 
 use crate::rig::{Rig, assert_near};
 
@@ -15,18 +14,19 @@ fn a_setpoint_saved_during_a_takeover_acts_as_a_step() {
     rig.set("R01-FIC101.SP", 48.0);
     rig.take_over();
     rig.run(0.1);
-    assert_near(rig.output(VALVE), 56.3, 0.1);
+    // The step of 6%, and the integral of the five cycles that a gap counts for at most.
+    assert_near(rig.output(VALVE), 57.5, 0.1);
 }
 
 #[test]
-fn a_step_already_made_is_not_repeated_from_old_hints() {
-    let mut rig = Rig::new();
-    let old = rig.hints();
-    rig.set("R01-FIC101.SP", 48.0);
+fn a_step_already_made_is_not_repeated() {
+    let (mut rig, mut twin) = (Rig::new(), Rig::new());
+    [&mut rig, &mut twin].into_iter().for_each(|rig| rig.set("R01-FIC101.SP", 48.0));
     rig.run(0.1);
-    rig.take_over_with(&old);
+    rig.take_over();
     rig.run(0.1);
-    assert_near(rig.output(VALVE), 56.6, 0.1);
+    twin.run(0.2);
+    assert_eq!(rig.output(VALVE), twin.output(VALVE));
 }
 
 #[test]
@@ -88,22 +88,6 @@ fn a_bad_measurement_sheds_the_actual_mode_but_not_the_target() {
     rig.set("R01-FIC101.MAN", 20.0);
     rig.run(0.1);
     assert_eq!(rig.output(VALVE), 20.0);
-}
-
-#[test]
-fn a_sensor_behind_another_gateway_counts_only_while_that_gateway_is_heard() {
-    let mut line = baton_model::example(3);
-    line.loops[0].pv = line.loops[1].pv;
-    let (near, far, cycle) = (GatewayId(0), GatewayId(1), line.timing.cycle);
-    let mut program = Program::new(&line);
-    program.observe(far, &[90.0]);
-    let first = program.run(near, cycle).outputs;
-    let second = program.run(near, cycle).outputs;
-    assert!(second[0] > first[0]);
-    program.lose(far);
-    let shed = program.run(near, cycle);
-    assert_eq!(shed.outputs, second);
-    assert!(shed.computed.contains(&(line.loops[0].points.actual_mode, 0.0)));
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod alarms;
 mod generated;
 mod loops;
+mod memory;
 mod motors;
 mod reactor;
 mod rig;

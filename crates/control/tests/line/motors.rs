@@ -135,14 +135,14 @@ fn nothing_that_the_safe_state_stopped_starts_again() {
 }
 
 #[test]
-fn a_trip_that_died_unsaved_with_its_holder_still_stands() {
+fn a_trip_that_died_unsaved_with_its_holder_and_its_gateway_still_stands() {
     let mut rig = Rig::new();
     rig.loses_saves = true;
     flood_the_sump(&mut rig, 0.1);
     rig.loses_saves = false;
     rig.restart();
     rig.run(10.0);
-    assert_eq!(shown(&rig, VALVE), (0.0, Tripped, Some("found stopped by a new holder")));
+    assert_eq!(shown(&rig, VALVE), (0.0, Tripped, Some("found stopped when its device came back")));
 }
 
 #[test]
@@ -150,8 +150,10 @@ fn a_trip_outlasts_lost_saves_and_an_older_order_that_arrives_late() {
     let mut rig = Rig::new();
     rig.loses_saves = true;
     flood_the_sump(&mut rig, 0.1);
-    order(&mut rig, "TRIP", 0.0, 0.1);
-    order(&mut rig, "CMD", 1.0, 10.0);
+    rig.write_issued(rig.id("R01-XV405.TRIP"), 0.0, 0.1);
+    rig.run(0.1);
+    rig.write_issued(rig.id("R01-XV405.CMD"), 1.0, 0.2);
+    rig.run(10.0);
     assert_eq!(rig.output(VALVE), 0.0);
     rig.loses_saves = false;
     rig.run(3.0);
@@ -168,7 +170,7 @@ fn dosing_is_interlocked_while_the_agitator_is_still_or_in_doubt() {
     for (amperes, interlocked) in [(0.0, vec![pump]), (30.0, vec![]), (f32::NAN, vec![pump])] {
         rig.force("R01-IT206", amperes);
         rig.run(0.1);
-        assert_eq!(rig.interlocked[0], interlocked);
+        assert_eq!(rig.last[0].interlocked, interlocked);
     }
 }
 
@@ -183,11 +185,11 @@ fn a_pump_in_automatic_whose_trip_died_unsaved_does_not_start_again() {
         rig.run(0.1);
         rig.loses_saves = false;
         rig.force("R01-LT404", 40.0);
-        rig.restart();
+        rig.take_over();
         rig.run(1.0);
         rig.force("R01-LT404", 75.0);
         rig.run(1.0);
-        assert_eq!(shown(&rig, "R01-P404"), (0.0, Tripped, Some("found stopped by a new holder")));
+        assert_eq!(shown(&rig, "R01-P404"), (0.0, Tripped, Some("LT404 < 5")));
 
         rig.set("R01-P404.TRIP", 0.0);
         rig.set("R01-P404.CMD", 2.0);

@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use baton_control::Program;
 use baton_control::panel::Panel;
-use baton_model::{GatewayId, Io, Line, Mode, PointId, PointKind};
+use baton_control::{Aged, Journal, Readback, Sample, Section, Settings, State, Step, Stepped};
+use baton_model::{
+    BootId, CopyId, Epoch, GatewayId, Io, Issued, Line, LocalTime, Mode, PointId, PointKind, Rank,
+    Reply, Serial, Setting, Stamp, Update,
+};
 use baton_plant::{Options, Simulator, generate};
-
-#[derive(Clone)]
-pub struct Hints(Vec<(PointId, f32)>);
 
 pub struct Rig {
     pub line: Line,
@@ -17,18 +17,35 @@ pub struct Rig {
     pub loses_saves: bool,
     /// How many batches control has asked to have saved.
     pub batches: usize,
-    /// Which actuators of each gateway were last reported as interlocked.
-    pub interlocked: Vec<Vec<u16>>,
-    time_of_day: Duration,
-    program: Program,
-    gateways: Vec<Simulator>,
-    saved: BTreeMap<PointId, f64>,
+    /// What each gateway's last step gave.
+    pub last: Vec<Stepped>,
+    /// The size of each gateway's last patch.
+    pub patch_bytes: Vec<usize>,
+    /// Actuators whose devices are out of reach, by id.
+    pub lost: BTreeSet<u16>,
+    pub sections: Vec<Section>,
+    cycles: u64,
+    counter: u64,
+    epoch: Epoch,
+    gateways: Vec<Gateway>,
+    settings: Vec<Settings>,
+    journal: Journal,
+    /// Each point's saved version, with when it was issued.
+    saved: BTreeMap<PointId, (Setting, Option<Issued>)>,
     computed: BTreeMap<PointId, f32>,
     readings: Vec<f32>,
     /// Sensors that read a given value whatever the process does.
     forced: BTreeMap<PointId, f32>,
-    /// Gateways that have gone to their safe state since they were last driven.
-    safe: BTreeSet<GatewayId>,
+}
+
+struct Gateway {
+    process: Simulator,
+    life: u64,
+    born: u64,
+    upsets: u32,
+    /// Whether it has yet to report where its outputs stand, and that they are in the safe state.
+    is_upset: bool,
+    is_safe: bool,
 }
 
 impl Rig {
@@ -45,19 +62,28 @@ impl Rig {
             text.replace(from, to)
         });
         let line = Line::parse("line.toml", &text).unwrap();
-        let simulator = |id: GatewayId| Simulator::new(&line, id, id.0.into());
+        let ids = line.roster().gateway_ids();
+        let gateway = |id: GatewayId| {
+            let process = Simulator::new(&line, id, id.0.into());
+            Gateway { process, life: 0, born: 0, upsets: 0, is_upset: true, is_safe: false }
+        };
         let mut rig = Self {
             loses_saves: false,
             batches: 0,
-            interlocked: vec![Vec::new(); line.gateways.len()],
-            time_of_day: Duration::from_secs(1_800_000_000),
-            program: Program::new(&line),
-            gateways: line.roster().gateway_ids().map(simulator).collect(),
+            last: Vec::new(),
+            patch_bytes: vec![0; line.gateways.len()],
+            lost: BTreeSet::new(),
+            sections: ids.clone().map(|id| Section::new(&line, id)).collect(),
+            cycles: 0,
+            counter: 0,
+            epoch: Epoch::NONE,
+            gateways: ids.map(gateway).collect(),
+            settings: Vec::new(),
+            journal: Journal::of(&line).unwrap(),
             saved: BTreeMap::new(),
             computed: BTreeMap::new(),
             readings: vec![f32::NAN; line.catalog.len()],
             forced: BTreeMap::new(),
-            safe: BTreeSet::new(),
             line,
         };
         rig.restart();
@@ -71,7 +97,9 @@ impl Rig {
 
     pub fn value(&self, id: PointId) -> f64 {
         match self.line.catalog.kind(id) {
-            PointKind::Written => *self.saved.get(&id).unwrap_or(&self.line.catalog.initial(id)),
+            PointKind::Written => {
+                self.saved.get(&id).map_or(self.line.catalog.initial(id), |it| it.0.value)
+            }
             PointKind::Computed => self.computed[&id].into(),
             PointKind::Measured(_) => {
                 (*self.forced.get(&id).unwrap_or(&self.readings[id.index()])).into()
@@ -100,8 +128,16 @@ impl Rig {
             "{} takes no {value}",
             self.line.catalog.point(id).name
         );
-        self.saved.insert(id, value);
-        self.program.set(id, value);
+        self.write_issued(id, value, 0.0);
+    }
+
+    /// Saves a write that was issued this many seconds ago.
+    pub fn write_issued(&mut self, id: PointId, value: f64, ago_s: f64) {
+        self.counter += 1;
+        let setting = Setting { rank: Rank::new(self.counter, 0), value, ..Setting::default() };
+        // The rig's gateways share one clock, and restart together.
+        let stamp = self.stamp(GatewayId(0), self.cycles - u64::from(cycles(ago_s)));
+        self.save(id, setting, Some(Issued::after(stamp)));
     }
 
     pub fn set(&mut self, name: &str, value: f64) {
@@ -118,7 +154,7 @@ impl Rig {
 
     /// Every actuator's position, by id.
     pub fn outputs(&self) -> Vec<f32> {
-        self.gateways.iter().flat_map(|gateway| gateway.outputs()).copied().collect()
+        self.gateways.iter().flat_map(|gateway| gateway.process.outputs()).copied().collect()
     }
 
     pub fn output(&self, actuator: &str) -> f32 {
@@ -127,8 +163,7 @@ impl Rig {
 
     pub fn run(&mut self, seconds: f64) {
         for _ in 0..cycles(seconds) {
-            self.time_of_day += self.line.timing.cycle;
-            self.program.set_time_of_day(self.time_of_day);
+            self.cycles += 1;
             self.line.roster().gateway_ids().for_each(|gateway| self.cycle(gateway));
         }
     }
@@ -136,6 +171,7 @@ impl Rig {
     /// Lets time pass with no holder. After the hold, outputs go to their safe states.
     pub fn coast(&mut self, seconds: f64) {
         for cycle in 0..cycles(seconds) {
+            self.cycles += 1;
             for gateway in self.line.roster().gateway_ids() {
                 self.scan(gateway);
                 if self.line.timing.cycle * cycle == self.line.timing.hold {
@@ -145,58 +181,131 @@ impl Rig {
         }
     }
 
-    pub fn hints(&self) -> Hints {
-        Hints(self.computed.clone().into_iter().collect())
-    }
-
-    /// Another copy takes the line, knowing every saved write and the latest computed points.
+    /// Another copy takes the line. It has the saved writes, and gets the states from the gateways.
     pub fn take_over(&mut self) {
-        self.take_over_with(&self.hints());
-    }
-
-    /// Every copy restarts: only the saved writes are left.
-    pub fn restart(&mut self) {
-        self.take_over_with(&Hints(Vec::new()));
-    }
-
-    pub fn take_over_with(&mut self, hints: &Hints) {
-        self.program = Program::new(&self.line);
-        self.saved.iter().for_each(|(&id, &value)| self.program.set(id, value));
-        self.program.restore(&hints.0);
+        self.epoch = self.epoch.next_for(CopyId(0));
+        self.settings = self.sections.iter().map(Settings::new).collect();
+        self.journal = Journal::of(&self.line).unwrap();
+        self.saved.clone().into_iter().for_each(|(id, (it, issued))| self.tell(id, it, issued));
+        self.journal.resume();
         self.computed.clear();
-        for (id, gateway) in self.line.roster().gateway_ids().zip(&self.gateways) {
-            let interlocked = &self.interlocked[id.index()];
-            self.program.resume(id, gateway.outputs(), interlocked, self.safe.remove(&id));
+    }
+
+    /// Every node restarts: only the saved writes are left, and the devices' outputs.
+    pub fn restart(&mut self) {
+        self.restart_gateways();
+        let blank = |section: &Section| Stepped {
+            state: section.blank(),
+            interlocked: Vec::new(),
+            faulted: Vec::new(),
+        };
+        self.last = self.sections.iter().map(blank).collect();
+        self.take_over();
+    }
+
+    /// The gateways restart under a holder that keeps its states.
+    pub fn restart_gateways(&mut self) {
+        for gateway in &mut self.gateways {
+            (gateway.life, gateway.born, gateway.is_upset) = (gateway.life + 1, self.cycles, true);
+        }
+    }
+
+    pub fn state(&mut self, gateway: usize) -> &mut State {
+        &mut self.last[gateway].state
+    }
+
+    fn stamp(&self, gateway: GatewayId, cycles: u64) -> Stamp {
+        let time = LocalTime::default() + self.line.timing.cycle * cycles as u32;
+        Stamp::new(BootId(self.gateways[gateway.index()].life), time)
+    }
+
+    fn save(&mut self, id: PointId, setting: Setting, issued: Option<Issued>) {
+        if self.saved.get(&id).is_none_or(|(saved, _)| saved.place() < setting.place()) {
+            self.saved.insert(id, (setting, issued));
+            self.tell(id, setting, issued);
+        }
+    }
+
+    fn tell(&mut self, id: PointId, setting: Setting, issued: Option<Issued>) {
+        let issued = issued.map(|issued| Update::Issued(id, setting.rank, issued));
+        for update in [Update::Value(id, setting)].into_iter().chain(issued) {
+            self.journal.update(update);
+            for (settings, section) in self.settings.iter_mut().zip(&self.sections) {
+                settings.update(section, &self.line.catalog, update);
+            }
         }
     }
 
     fn cycle(&mut self, gateway: GatewayId) {
         self.scan(gateway);
-        let reading = |&id: &PointId| self.value(id) as f32;
-        let inputs: Vec<_> =
-            self.line.gateways[gateway.index()].inputs.iter().map(reading).collect();
-        self.program.observe(gateway, &inputs);
-        let cycle = self.program.run(gateway, self.line.timing.cycle);
-        self.gateways[gateway.index()].write(&cycle.outputs);
-        self.computed.extend(cycle.computed);
-        self.batches += usize::from(!cycle.saves.is_empty());
-        if !self.loses_saves {
-            cycle.saves.into_iter().for_each(|(id, value)| self.write(id, value));
+        let (at, step) = (gateway.index(), self.step(gateway));
+        let section = &self.sections[at];
+        let next = section.step(&self.last[at].state, &step);
+        self.patch_bytes[at] = next.state.since(&self.last[at].state).bytes();
+        let Gateway { process, is_upset, is_safe, .. } = &mut self.gateways[at];
+        process.write(&next.state.outputs(section.actuators()));
+        (*is_upset, *is_safe) = (false, false);
+        let shown = section.shown(&next.state).into_iter();
+        self.computed.extend(shown.map(|it| (it.point, it.value.unwrap_or(f32::NAN))));
+
+        let time = Duration::from_secs(1_800_000_000) + self.line.timing.cycle * self.cycles as u32;
+        let mut replies = self.settings[at].unsaved(section, &next.state, Serial::default());
+        replies.extend(self.journal.note(section, &next.state, self.epoch, Some(time)));
+        self.last[at] = next;
+        self.batches += usize::from(!replies.is_empty());
+        replies.retain(|_| !self.loses_saves);
+        for Reply { rank, serial, values } in replies {
+            values
+                .into_iter()
+                .for_each(|(id, value)| self.save(id, Setting { rank, serial, value }, None));
         }
-        self.interlocked[gateway.index()] = cycle.interlocked;
+    }
+
+    fn step(&self, id: GatewayId) -> Step {
+        let (at, config) = (id.index(), &self.line.gateways[id.index()]);
+        let (gateway, section) = (&self.gateways[at], &self.sections[at]);
+        let positions = || config.actuators.clone().zip(0..);
+        let readback = Readback {
+            outputs: gateway.process.outputs().to_vec(),
+            safe: positions().filter(|_| gateway.is_safe).map(|(_, at)| at).collect(),
+        };
+        let remote =
+            |(point, _)| Some(Aged { value: Some(self.value(point) as f32), age: Duration::ZERO });
+        Step {
+            sample: Sample {
+                taken: self.stamp(id, self.cycles),
+                number: self.cycles - gateway.born,
+                inputs: config.inputs.iter().map(|&id| self.value(id) as f32).collect(),
+                lost: positions()
+                    .filter(|(id, _)| self.lost.contains(id))
+                    .map(|(_, at)| at)
+                    .collect(),
+                upsets: gateway.upsets,
+                readback: gateway.is_upset.then_some(readback),
+                is_new: gateway.life == 1,
+            },
+            sample_age: Duration::ZERO,
+            downtime: Duration::ZERO,
+            remote: section.remote_points().map(remote).collect(),
+            offers: self.settings[at].offers(section, &self.last[at].state, false),
+            is_confirmed: true,
+            epoch: self.epoch,
+        }
     }
 
     fn scan(&mut self, gateway: GatewayId) {
         let mut changed = Vec::new();
-        self.gateways[gateway.index()].scan(&mut changed);
+        self.gateways[gateway.index()].process.scan(&mut changed);
         changed.into_iter().for_each(|(id, reading)| self.readings[id.index()] = reading);
     }
 
     fn go_safe(&mut self, id: GatewayId) {
         let gateway = &mut self.gateways[id.index()];
-        let positions = self.line.actuators_of(id).iter().zip(gateway.outputs());
-        gateway.write(&positions.map(|(a, &now)| a.safe.unwrap_or(now)).collect::<Vec<_>>());
-        self.safe.insert(id);
+        let positions = self.line.actuators_of(id).iter().zip(gateway.process.outputs());
+        gateway
+            .process
+            .write(&positions.map(|(a, &now)| a.safe.unwrap_or(now)).collect::<Vec<_>>());
+        (gateway.upsets, gateway.is_upset, gateway.is_safe) = (gateway.upsets + 1, true, true);
     }
 }
 

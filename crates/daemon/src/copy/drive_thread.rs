@@ -4,7 +4,7 @@ use std::os::fd::AsFd;
 
 use baton_lease::{self as lease, Elector};
 use baton_line::{Chronicle, Driver, DriverEffect};
-use baton_model::{GatewayId, Now};
+use baton_model::{GatewayId, Now, Update};
 use baton_points::{Notice, Request};
 
 use crate::disk::EpochSaver;
@@ -55,6 +55,18 @@ impl Merge for ToDrive {
             (_, Self::Notice(Notice::InTouch)) => None,
             (_, next) => Some(next),
         }
+    }
+}
+
+/// Newer news of a point replaces older news of the same kind.
+impl Merge for Vec<Update> {
+    fn merge(&mut self, next: Self) -> Option<Self> {
+        let key = |update: &Update| match *update {
+            Update::Value(point, _) => (point, false),
+            Update::Issued(point, ..) => (point, true),
+        };
+        queue::merge_by_key(self, next, key);
+        None
     }
 }
 
@@ -136,6 +148,7 @@ impl DriveThread {
                 DriverEffect::Chronicle(gateway, chronicle) => {
                     self.outbox.post(FromDrive::Chronicle(gateway, chronicle));
                 }
+                DriverEffect::Trace(_) => {}
                 DriverEffect::Event(event) => self.outbox.send(FromDrive::Event(event)),
             }
         }

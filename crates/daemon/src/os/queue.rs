@@ -21,13 +21,19 @@ pub trait Merge: Sized {
 /// Newer values of points replace older ones.
 impl<V> Merge for Vec<(PointId, V)> {
     fn merge(&mut self, next: Self) -> Option<Self> {
-        if self.len() + next.len() > self.capacity() {
-            *self = BTreeMap::from_iter(self.drain(..)).into_iter().collect();
-            self.reserve(self.len());
-        }
-        self.extend(next);
+        merge_by_key(self, next, |&(point, _)| point);
         None
     }
+}
+
+/// Appends `next`, and instead of growing keeps only the last item with each key.
+pub fn merge_by_key<T, K: Ord>(items: &mut Vec<T>, next: Vec<T>, key: impl Fn(&T) -> K) {
+    if items.len() + next.len() > items.capacity() {
+        let last = BTreeMap::from_iter(items.drain(..).map(|item| (key(&item), item)));
+        *items = last.into_values().collect();
+        items.reserve(items.len());
+    }
+    items.extend(next);
 }
 
 /// The end that puts things in. What the ring has no room for waits on this side.

@@ -1,20 +1,29 @@
 //! The side of a copy that drives: it votes, and while it holds the line it runs the loops.
 
+mod hearsay;
+mod lineage;
 mod pursuits;
+mod reporter;
+mod staging;
 mod task;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_control::{Cycle, Program};
-use baton_lease::{self as lease, Cause, Elector, Event, Notary};
-use baton_model::{BootId, CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, Now};
+use baton_control::{Journal, Step};
+use baton_lease::{self as lease, Cause, Elector, Event, Notary, Report};
+use baton_model::{BootId, CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, Reply};
 use baton_points::{Notice, Request, Standing};
 
+use self::lineage::Named;
 use self::pursuits::Pursuits;
-use self::task::Task;
-use crate::{Chronicle, Message, Scan};
+use self::task::{Context, Followed, Task};
+use crate::transfer::Transfers;
+use crate::{Chronicle, Message, Scan, StateId};
+
+/// The point plane says at every tick that it is in touch. After this long without, it is not.
+const IN_TOUCH_FOR: Duration = Duration::from_secs(1);
 
 /// Something that a driver needs done.
 #[derive(Clone, Debug, PartialEq)]
@@ -33,6 +42,23 @@ pub enum DriverEffect {
     Event(Event),
     /// Keep this to show to operators.
     Chronicle(GatewayId, Chronicle),
+    /// Keep this for a judge. Only a [traced](Driver::trace) driver asks it.
+    Trace(Box<Trace>),
+}
+
+/// One step that a holder took, with all that is needed to take it again.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Trace {
+    /// Whose blocks it ran.
+    pub gateway: GatewayId,
+    /// The state that it made.
+    pub id: StateId,
+    /// The state that it began from. `None` is the blank one.
+    pub parent: Option<StateId>,
+    /// Its inputs.
+    pub step: Step,
+    /// Whether the holder had by then been given every setting that was saved before its epoch.
+    pub is_refreshed: bool,
 }
 
 /// A copy's driving side, apart from its socket, clock and disk.
@@ -42,14 +68,23 @@ pub enum DriverEffect {
 pub struct Driver {
     line: Arc<Line>,
     elector: Elector,
-    program: Program,
     tasks: Vec<Task>,
-    /// The newest epoch for which the point plane has delivered every saved setpoint.
-    refreshed: Epoch,
+    transfers: Transfers,
+    journal: Option<Journal>,
+    journal_repeats_at: LocalTime,
+    time_of_day: Option<Duration>,
+    is_traced: bool,
+    /// When we first sent our newest fence.
+    fenced: (Epoch, LocalTime),
+    /// When we last did what was due. Whatever has yet to be sent leaves after that.
+    now: LocalTime,
+    /// The newest epoch for which the point plane has delivered every saved setting, and when it did.
+    refreshed: (Epoch, LocalTime),
+    in_touch_at: Option<LocalTime>,
     /// Why we were last elected.
     cause: Option<Cause>,
     pursuits: Pursuits,
-    /// Whether the point plane has given us work since the last step.
+    /// Whether work has come, other than for the elector, since the last step.
     has_work: bool,
     effects: VecDeque<DriverEffect>,
 }
@@ -66,9 +101,16 @@ impl Driver {
     ) -> Self {
         Self {
             elector: Elector::new(&line, me, boot, ceiling, notary, now),
-            program: Program::new(&line),
-            tasks: line.roster().gateway_ids().map(Task::new).collect(),
-            refreshed: Epoch::NONE,
+            tasks: line.roster().gateway_ids().map(|gateway| Task::new(&line, gateway)).collect(),
+            transfers: Transfers::new(boot),
+            journal: Journal::of(&line),
+            journal_repeats_at: now.local,
+            time_of_day: None,
+            is_traced: false,
+            fenced: (Epoch::NONE, now.local),
+            now: now.local,
+            refreshed: (Epoch::NONE, now.local),
+            in_touch_at: None,
             cause: None,
             pursuits: Pursuits::default(),
             has_work: false,
@@ -89,7 +131,12 @@ impl Driver {
 
     /// Takes the time since 1970. It dates the alarm journal's entries, and decides nothing.
     pub fn set_time_of_day(&mut self, time: Duration) {
-        self.program.set_time_of_day(time);
+        self.time_of_day = Some(time);
+    }
+
+    /// From now on, asks for a [`Trace`] of every step to be kept.
+    pub fn trace(&mut self) {
+        self.is_traced = true;
     }
 
     /// Takes a message from a node of this line.
@@ -97,13 +144,18 @@ impl Driver {
         match (from, message) {
             (_, Message::Lease(message)) => self.elector.handle_message(now, from, message),
             (NodeId::Gateway(gateway), Message::Beacon(report)) => {
-                self.elector.handle_report(now, gateway, report);
+                self.handle_report(now, gateway, report);
             }
             (NodeId::Gateway(gateway), Message::Scan(scan)) if self.fits(gateway, &scan) => {
-                self.elector.handle_report(now, gateway, scan.report);
-                if self.elector.knows_life(gateway, scan.taken.boot()) {
-                    self.tasks[gateway.index()].handle_scan(now.local, scan, &mut self.program);
+                self.handle_report(now, gateway, scan.report);
+                if self.elector.knows_life(gateway, scan.sample.taken.boot()) {
+                    self.tasks[gateway.index()].handle_scan(now.local, scan);
                 }
+            }
+            (NodeId::Gateway(gateway), Message::Packet(life, packet)) => {
+                let snapshot = self.transfers.handle_packet(now.local, (from, life), packet);
+                snapshot.into_iter().for_each(|it| self.tasks[gateway.index()].handle_snapshot(it));
+                self.has_work = true;
             }
             (NodeId::Gateway(_), Message::Outcome(id, outcome))
                 if self.pursuits.hear(&id, outcome) =>
@@ -128,15 +180,21 @@ impl Driver {
                 self.effects.push_back(DriverEffect::ForgetCeiling);
                 self.elector.handle_old_disk(now);
             }
-            Notice::InTouch => self.elector.handle_points_in_touch(now),
-            Notice::Settings(settings) => {
-                settings.into_iter().for_each(|(point, value)| self.program.set(point, value));
+            Notice::InTouch => {
+                self.in_touch_at = Some(now.local);
+                self.elector.handle_points_in_touch(now);
             }
-            Notice::Refreshed { epoch, computed } if epoch > self.refreshed => {
-                self.program.restore(&computed);
-                self.refreshed = epoch;
+            Notice::Settings(updates) => {
+                for update in updates {
+                    self.tasks.iter_mut().for_each(|task| task.update(&self.line, update));
+                    self.journal.iter_mut().for_each(|journal| journal.update(update));
+                }
             }
-            Notice::Refreshed { .. } => {}
+            Notice::Refreshed(epoch) if epoch > self.refreshed.0 => {
+                self.journal.iter_mut().for_each(Journal::resume);
+                self.refreshed = (epoch, now.local);
+            }
+            Notice::Refreshed(_) => {}
             Notice::Action(action) => {
                 self.pursuits.begin(action);
                 self.has_work = true;
@@ -154,16 +212,17 @@ impl Driver {
 
     /// Does what is due.
     pub fn handle_timeout(&mut self, now: Now) {
-        self.has_work = false;
+        (self.has_work, self.now) = (false, now.local);
         self.elector.handle_timeout(now);
         self.drain_elector();
-        for task in &mut self.tasks {
-            task.age(now.local, &self.line.timing, &mut self.program);
-        }
-        for gateway in self.line.roster().gateway_ids() {
-            self.drive(now.local, gateway);
-        }
         let epoch = self.elector.leased_epoch(now.local);
+        if let Some(epoch) = epoch {
+            // Sections read each other, so all are brought up to date before any runs.
+            self.line.roster().gateway_ids().for_each(|id| self.follow(now.local, epoch, id));
+            self.line.roster().gateway_ids().for_each(|id| self.drive(now.local, id));
+        }
+        let packets = self.transfers.poll(now.local);
+        self.effects.extend(packets.map(|(to, message)| DriverEffect::Send(to, message)));
         for action in self.pursuits.due(now.local, epoch.is_some(), &self.line.timing) {
             let gateway = self.line.actuators[action.actuator.index()].gateway;
             self.effects
@@ -179,36 +238,116 @@ impl Driver {
 
     /// When to call [`Self::handle_timeout`]. After most input, that is at once.
     pub fn deadline(&self) -> LocalTime {
-        if self.has_work { LocalTime::default() } else { self.elector.deadline() }
+        let work = self.has_work.then(LocalTime::default).into_iter();
+        work.chain(self.transfers.deadline()).fold(self.elector.deadline(), LocalTime::min)
+    }
+
+    fn handle_report(&mut self, now: Now, gateway: GatewayId, report: Report) {
+        self.elector.handle_report(now, gateway, report);
+        self.tasks[gateway.index()].handle_fence(report.quote.fence);
+    }
+
+    fn follow(&mut self, now: LocalTime, epoch: Epoch, gateway: GatewayId) {
+        let fenced_at = (self.fenced.0 == epoch).then_some(self.fenced.1);
+        match self.tasks[gateway.index()].follow(epoch, fenced_at, &self.line.timing) {
+            Some(Followed::Committed(states)) => {
+                states.iter().for_each(|state| self.note_alarms(now, epoch, gateway, state));
+                states.last().into_iter().for_each(|state| self.report(now, epoch, gateway, state));
+            }
+            Some(Followed::Lacks(id)) => {
+                self.effects.push_back(DriverEffect::Send(gateway.into(), Message::Want(id)));
+            }
+            None => {}
+        }
     }
 
     fn drive(&mut self, now: LocalTime, gateway: GatewayId) {
         let Some(certificate) = self.elector.permit(now, gateway) else { return };
-        let epoch = certificate.body.epoch;
-        let program = (self.refreshed >= epoch).then_some(&mut self.program);
-        if program.is_none() && self.tasks.iter().any(|task| task.has_held_for_too_long(epoch)) {
+        let (epoch, timing) = (certificate.body.epoch, &self.line.timing);
+        if self.refreshed.0 < epoch && self.tasks.iter().any(|it| it.lacks_settings(epoch)) {
             return;
         }
+        if self.tasks[gateway.index()].is_due(now, epoch, timing) {
+            let context = self.context(now, epoch, gateway);
+            let task = &mut self.tasks[gateway.index()];
+            let trace =
+                task.answer(now, timing, context, &mut self.transfers).filter(|_| self.is_traced);
+            self.effects.extend(trace.map(|trace| DriverEffect::Trace(trace.into())));
+        }
         let task = &mut self.tasks[gateway.index()];
-        let computed = task.compute(epoch, self.line.timing.cycle, program);
         if !self.elector.network_is_quiet(now) {
-            task.remind(now, &self.line.timing);
+            task.remind(now, timing);
         }
         if let Some(command) = task.command(certificate, self.cause.filter(|_| !epoch.is_token())) {
             self.effects.push_back(DriverEffect::Send(gateway.into(), Message::Command(command)));
         }
-        if let Some((cycle, Cycle { computed: values, saves, .. })) = computed {
+    }
+
+    fn context(&self, now: LocalTime, epoch: Epoch, gateway: GatewayId) -> Context {
+        let remote = self.tasks[gateway.index()].section.remote_points();
+        let tell =
+            |(point, of): (_, GatewayId)| self.tasks[of.index()].tell(now, &self.line, point);
+        let (is_refreshed, since) = (self.refreshed.0 >= epoch, now - self.refreshed.1);
+        let is_in_touch = self.in_touch_at.is_some_and(|at| now - at < IN_TOUCH_FOR);
+        // By then a returning survivor has saved its writes, and no order can be carried out again.
+        let has_waited =
+            since >= self.line.timing.on_another_clock(self.line.timing.action_deadline);
+        Context {
+            epoch,
+            remote: remote.map(tell).collect(),
+            is_refreshed,
+            is_complete: is_refreshed && is_in_touch && has_waited && !epoch.is_token(),
+            is_confirmed: is_in_touch || epoch.is_token(),
+        }
+    }
+
+    /// Tells the point plane what a committed state shows, and what it has replied.
+    fn report(&mut self, now: LocalTime, epoch: Epoch, gateway: GatewayId, committed: &Named) {
+        let Task { section, settings, reporter, .. } = &mut self.tasks[gateway.index()];
+        let replies = reporter.replies(now, section, settings, &committed.state);
+        let is_inherited = epoch.is_token() && committed.made_at.is_none();
+        let missed = is_inherited.then(|| settings.ahead(section, &committed.state).collect());
+        if let Some(StateId { cycle, .. }) = committed.id.filter(|id| id.epoch == epoch) {
+            let values = reporter.changes(section, &committed.state);
             self.request(Request::Computed { epoch, gateway, cycle, values });
-            if !saves.is_empty() {
-                self.request(Request::Save(saves));
-            }
+        }
+        if let Some(missed) = missed {
+            self.request(Request::InUse(missed));
+        }
+        self.save(replies);
+    }
+
+    /// The journal's next entry is not known until the point plane has brought the last.
+    fn note_alarms(&mut self, now: LocalTime, epoch: Epoch, gateway: GatewayId, committed: &Named) {
+        let Some(journal) = self.journal.as_mut().filter(|_| self.refreshed.0 >= epoch) else {
+            return;
+        };
+        let section = &self.tasks[gateway.index()].section;
+        let mut entries = journal.note(section, &committed.state, epoch, self.time_of_day);
+        if now >= self.journal_repeats_at {
+            self.journal_repeats_at = now + reporter::REPEAT_AFTER;
+            entries = journal.unsaved().collect();
+        }
+        self.save(entries);
+    }
+
+    fn save(&mut self, replies: Vec<Reply>) {
+        if !replies.is_empty() {
+            self.request(Request::Save(replies));
         }
     }
 
     fn drain_elector(&mut self) {
         while let Some(effect) = self.elector.poll_effect() {
             let effect = match effect {
-                lease::Effect::Send(to, message) => DriverEffect::Send(to, Message::Lease(message)),
+                lease::Effect::Send(to, message) => {
+                    if let lease::Message::Fence(claim) = &message
+                        && claim.body > self.fenced.0
+                    {
+                        self.fenced = (claim.body, self.now);
+                    }
+                    DriverEffect::Send(to, Message::Lease(message))
+                }
                 lease::Effect::Save(ceiling) => DriverEffect::SaveCeiling(ceiling),
                 lease::Effect::Event(event) => {
                     self.tell_points(event);
@@ -239,11 +378,7 @@ impl Driver {
     }
 
     fn fits(&self, gateway: GatewayId, scan: &Scan) -> bool {
-        let config = &self.line.gateways[gateway.index()];
-        scan.inputs.len() == config.inputs.len()
-            && scan.readback.as_ref().is_none_or(|back| {
-                back.outputs.len() == config.actuators.len()
-                    && back.outputs.iter().all(|output| output.is_finite())
-            })
+        scan.sample.inputs.len() == self.line.gateways[gateway.index()].inputs.len()
+            && scan.sample.taken.boot() == scan.report.quote.stamp.boot()
     }
 }

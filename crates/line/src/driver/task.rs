@@ -1,16 +1,21 @@
 //! The holder's work for one gateway: one command for each scan.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use baton_control::{Cycle, Program};
+use baton_control::{Aged, Section, Settings, Step, Stepped};
 use baton_lease::{Cause, Certificate, Lease, Warrant};
-use baton_model::{Epoch, GatewayId, LocalTime, Stamp, Timing};
+use baton_model::{BootId, Epoch, GatewayId, Line, LocalTime, PointId, Stamp, Timing, Update};
 
-use crate::{Command, Outputs, Readback, Scan};
+use super::hearsay::Hearsay;
+use super::lineage::{Lineage, Named};
+use super::reporter::Reporter;
+use super::staging::Staging;
+use crate::transfer::{Snapshot, Transfers};
+use crate::{Command, Computed, Scan, StateId, Trace};
 
-/// A new holder that still lacks the saved setpoints after this many cycles falls silent, so that
-/// another copy may try. It does so at all gateways at once: any that it served would renew its lease.
-const MOST_CYCLES_HELD: u64 = 15;
+/// A holder that has had nothing to compute from for this many scans falls silent, so that another copy may try.
+const MOST_HOLDS: u32 = 15;
 
 /// A gateway that has obeyed none of an epoch's first so many commands is deaf, and not unlucky.
 const FIRST_CYCLES: u64 = 5;
@@ -18,90 +23,196 @@ const FIRST_CYCLES: u64 = 5;
 #[derive(Debug)]
 pub(super) struct Task {
     gateway: GatewayId,
+    pub section: Section,
+    pub settings: Settings,
     /// The newest scan, and when it came.
     scan: Option<(Scan, LocalTime)>,
-    is_stale: bool,
+    /// Whether that sending of it has been looked at, and whether it has had its command.
+    is_followed: bool,
     is_answered: bool,
     reminded_at: LocalTime,
+    hearsay: Hearsay,
+    /// The last snapshot that the gateway sent, until a step from it is committed. An epoch of ours that
+    /// has yet to learn that it is over may begin from it too.
+    fetched: Option<Snapshot>,
+    lineage: Option<Lineage>,
+    staging: Staging,
+    pub reporter: Reporter,
+    /// The last name that we gave to a command or a snapshot.
+    last_id: StateId,
     last: Option<Answer>,
 }
 
 /// The last command, kept so that a repeated scan gets the same one.
 #[derive(Debug)]
 struct Answer {
-    epoch: Epoch,
-    cycle: u64,
+    id: StateId,
     scan: Stamp,
-    scan_number: u64,
-    outputs: Option<Outputs>,
+    computed: Option<Computed>,
+    /// For how many scans in a row nothing has been computed.
+    holds: u32,
+}
+
+/// What a step needs from the rest of the copy.
+pub(super) struct Context {
+    pub epoch: Epoch,
+    pub remote: Vec<Option<Aged>>,
+    /// Whether the point plane has brought every setting that was saved before this epoch,
+    pub is_refreshed: bool,
+    /// whether it has since had time to bring any other that was in use,
+    pub is_complete: bool,
+    /// and whether it is level with a majority now.
+    pub is_confirmed: bool,
+}
+
+/// What the newest scan says of the gateway's state.
+pub(super) enum Followed {
+    /// These states are newly known to be committed, oldest first.
+    Committed(Vec<Named>),
+    /// It has one that we lack.
+    Lacks(StateId),
 }
 
 impl Task {
-    pub fn new(gateway: GatewayId) -> Self {
+    pub fn new(line: &Line, gateway: GatewayId) -> Self {
+        let section = Section::new(line, gateway);
         Self {
             gateway,
+            settings: Settings::new(&section),
+            section,
             scan: None,
-            is_stale: true,
+            is_followed: true,
             is_answered: true,
             reminded_at: LocalTime::default(),
+            hearsay: Hearsay::default(),
+            fetched: None,
+            lineage: None,
+            staging: Staging::Idle,
+            reporter: Reporter::default(),
+            last_id: StateId { epoch: Epoch::NONE, cycle: 0 },
             last: None,
         }
     }
 
-    pub fn handle_scan(&mut self, now: LocalTime, scan: Scan, program: &mut Program) {
+    pub fn update(&mut self, line: &Line, update: Update) {
+        self.settings.update(&self.section, &line.catalog, update);
+    }
+
+    pub fn handle_scan(&mut self, now: LocalTime, scan: Scan) {
         let sent = scan.report.quote.stamp;
-        if self.scan.as_ref().is_some_and(|(newest, _)| sent.precedes(newest.report.quote.stamp)) {
-            return;
-        }
-        program.observe(self.gateway, &scan.inputs);
-        (self.scan, self.is_stale, self.is_answered) = (Some((scan, now)), false, false);
-    }
-
-    /// Tells control when this gateway's inputs have gone stale.
-    pub fn age(&mut self, now: LocalTime, timing: &Timing, program: &mut Program) {
-        let is_old = self.scan.as_ref().is_some_and(|(_, came)| now - *came > timing.max_input_age);
-        if is_old && !self.is_stale {
-            self.is_stale = true;
-            program.lose(self.gateway);
+        if self.scan.as_ref().is_none_or(|(newest, _)| !sent.precedes(newest.report.quote.stamp)) {
+            (self.scan, self.is_followed, self.is_answered) = (Some((scan, now)), false, false);
         }
     }
 
-    pub fn has_held_for_too_long(&self, epoch: Epoch) -> bool {
-        self.last.as_ref().is_some_and(|last| last.epoch == epoch && last.cycle > MOST_CYCLES_HELD)
+    pub fn handle_snapshot(&mut self, snapshot: Snapshot) {
+        (self.fetched, self.is_followed) = (Some(snapshot), false);
     }
 
-    /// Makes the command for the newest scan, if it needs one. Without a `program`, which a new
-    /// holder may not use until it has every saved setpoint, the outputs stay where they are.
-    /// Returns the cycle's number and what else control computed.
-    pub fn compute(
+    /// Frees the states that a later fence has made useless.
+    pub fn handle_fence(&mut self, fence: Epoch) {
+        self.lineage.take_if(|lineage| lineage.epoch < fence);
+    }
+
+    /// Brings our states into line with the newest scan. `fenced_at` is when we first sent this fence.
+    pub fn follow(
         &mut self,
         epoch: Epoch,
-        period: Duration,
-        program: Option<&mut Program>,
-    ) -> Option<(u64, Cycle)> {
-        let (scan, _) = self.scan.as_ref().filter(|_| !self.is_stale)?;
-        let last = self.last.as_ref().filter(|last| last.epoch == epoch);
-        let cycle = last.map_or(0, |last| last.cycle) + 1;
-        let is_new = scan.awaits_command && last.is_none_or(|last| last.scan != scan.taken);
-        // A scan from before our fence may show outputs that the old holder has since changed.
-        if !is_new || scan.report.quote.fence != epoch {
+        fenced_at: Option<LocalTime>,
+        timing: &Timing,
+    ) -> Option<Followed> {
+        // A scan from before our fence may name a state that the old holder has since replaced.
+        let (scan, _) = self.scan.as_ref().filter(|(scan, _)| scan.report.quote.fence == epoch)?;
+        if std::mem::replace(&mut self.is_followed, true) {
             return None;
         }
-        let mut computed = program.map(|program| {
-            let mut scans = last.map_or(1, |last| scan.number.saturating_sub(last.scan_number));
-            if let Some(Readback { outputs, interlocked, after_safe_state }) = &scan.readback {
-                program.resume(self.gateway, outputs, interlocked, *after_safe_state);
-                scans = 1;
-            }
-            program.run(self.gateway, period * scans.clamp(1, 20) as u32)
-        });
-        let outputs = computed.as_mut().map(|computed| Outputs {
-            values: std::mem::take(&mut computed.outputs),
-            interlocked: std::mem::take(&mut computed.interlocked),
-        });
-        self.last =
-            Some(Answer { epoch, cycle, scan: scan.taken, scan_number: scan.number, outputs });
-        Some((cycle, computed?))
+        let (report, named, stamp) = (scan.report, scan.state, scan.report.quote.stamp);
+        fenced_at.into_iter().for_each(|at| self.hearsay.learn(stamp, at, timing));
+        let is_ours =
+            |lineage: &&mut Lineage| (lineage.epoch, lineage.life) == (epoch, stamp.boot());
+        let Some(lineage) = self.lineage.as_mut().filter(is_ours) else {
+            return Some(self.begin_lineage(epoch, stamp.boot(), named));
+        };
+        let Some(committed) = named.map_or(Some(Vec::new()), |id| lineage.confirm(id)) else {
+            return Some(self.begin_lineage(epoch, stamp.boot(), named));
+        };
+        if lineage.drop_expired(stamp, timing.max_input_age) {
+            self.last = None;
+            self.staging.settle(self.last_id);
+        }
+        if let Some(&Named { id: Some(id), made_at: Some(made_at), .. }) = committed.last() {
+            let idle = report.idle.unwrap_or_default().min(timing.lease);
+            self.hearsay.learn(stamp, made_at + timing.least_on_another_clock(idle), timing);
+            self.staging.settle(id);
+            self.fetched = None;
+        }
+        Some(Followed::Committed(committed))
+    }
+
+    /// What this gateway's scans or its committed state say of a point, for another section.
+    pub fn tell(&self, now: LocalTime, line: &Line, point: PointId) -> Option<Aged> {
+        let age_of = |stamp| self.hearsay.age(now, stamp, &line.timing);
+        if let Ok(position) = line.gateways[self.gateway.index()].inputs.binary_search(&point) {
+            let sample = &self.scan.as_ref()?.0.sample;
+            return Some(Aged { value: Some(sample.inputs[position]), age: age_of(sample.taken)? });
+        }
+        let Named { state, made_at, .. } = self.lineage.as_ref()?.committed()?;
+        let age = made_at.map(|at| now - at).or_else(|| age_of(self.section.scanned(state)))?;
+        Some(Aged { value: self.section.read(state, point).map(|value| value as f32), age })
+    }
+
+    /// Whether it has waited too long for the saved settings. The holder then falls silent at all
+    /// gateways at once, since any that it served would renew its lease.
+    pub fn lacks_settings(&self, epoch: Epoch) -> bool {
+        self.lineage.as_ref().is_some_and(|lineage| lineage.is_approximate)
+            && self.last_in(epoch).is_some_and(|last| last.holds > MOST_HOLDS)
+    }
+
+    /// Whether the newest scan has yet to have anything computed from it. A hold does not use it up.
+    pub fn is_due(&self, now: LocalTime, epoch: Epoch, timing: &Timing) -> bool {
+        let Some((scan, came)) = &self.scan else { return false };
+        let last = self.last_in(epoch).filter(|last| last.scan == scan.sample.taken);
+        scan.report.quote.fence == epoch
+            && now - *came <= timing.max_input_age
+            && last.map_or(scan.awaits_command, |last| last.computed.is_none())
+    }
+
+    /// Makes the command for the newest scan, which must be [due](Self::is_due).
+    pub fn answer(
+        &mut self,
+        now: LocalTime,
+        timing: &Timing,
+        context: Context,
+        transfers: &mut Transfers,
+    ) -> Option<Trace> {
+        let (epoch, scan) = (context.epoch, self.scan.as_ref()?.0.sample.taken);
+        let is_refreshed = context.is_refreshed;
+        let Some((step, stepped)) = self.take_step(now, timing, context, transfers) else {
+            self.hold(epoch, scan);
+            return None;
+        };
+        if self.section.unconfirmed(&stepped.state) > timing.max_settings_age {
+            return None;
+        }
+        let id = self.next_id(epoch);
+        let lineage = self.lineage.as_mut()?;
+        let (origin, parent) = (lineage.committed(), lineage.tip().id);
+        let held = origin.and_then(|origin| Some((origin.id?, origin.state.clone())));
+        let (base, state) = self.staging.base_for(id).or(held).unzip();
+        let computed = Computed {
+            origin: origin.and_then(|origin| origin.id),
+            by_way_of: lineage.in_flight(),
+            base,
+            patch: stepped.state.since(&state.unwrap_or_else(|| self.section.blank().into())),
+            upsets: step.sample.upsets,
+            is_approximate: lineage.is_approximate,
+            interlocked: stepped.interlocked,
+            faulted: stepped.faulted.first().copied(),
+        };
+        lineage.push(Named { id: Some(id), state: stepped.state.into(), made_at: Some(now) }, scan);
+        self.last = Some(Answer { id, scan, computed: Some(computed), holds: 0 });
+        self.is_answered = false;
+        Some(Trace { gateway: self.gateway, id, parent, step, is_refreshed })
     }
 
     /// A gateway whose scans are being lost may still hear us, and its lease is running down. So the
@@ -112,7 +223,7 @@ impl Task {
         let is_overdue = (timing.cycle * 3 / 2..timing.usable_lease()).contains(&(now - came));
         let ends_a_gap = scan.report.idle.is_none()
             && now - came < timing.max_input_age
-            && self.last.as_ref().is_some_and(|last| last.cycle <= FIRST_CYCLES);
+            && self.last.as_ref().is_some_and(|last| last.id.cycle <= FIRST_CYCLES);
         let waited = now - self.reminded_at;
         if is_overdue && waited >= timing.retry || ends_a_gap && waited >= timing.cycle / 4 {
             (self.is_answered, self.reminded_at) = (false, now);
@@ -126,18 +237,96 @@ impl Task {
         cause: Option<Cause>,
     ) -> Option<Command> {
         let (scan, _) = self.scan.as_ref().filter(|_| !self.is_answered)?;
-        let is_current =
-            |last: &&Answer| last.epoch == certificate.body.epoch && last.scan == scan.taken;
-        let last = self.last.as_ref().filter(is_current)?;
+        let is_current = |last: &&Answer| {
+            (last.id.epoch, last.scan) == (certificate.body.epoch, scan.sample.taken)
+        };
+        let last = self.last.as_ref().filter(is_current).filter(|last| last.holds <= MOST_HOLDS)?;
         self.is_answered = true;
-        Some(Command {
-            warrant: Warrant {
-                certificate: certificate.clone(),
-                cycle: last.cycle,
-                scan: last.scan,
-            },
-            cause,
-            outputs: last.outputs.clone(),
-        })
+        let certificate = certificate.clone();
+        let warrant = Warrant { certificate, cycle: last.id.cycle, scan: last.scan };
+        Some(Command { warrant, cause, computed: last.computed.clone() })
+    }
+
+    /// Starts from the state that a scan names, or from what is left if it names none.
+    fn begin_lineage(&mut self, epoch: Epoch, life: BootId, named: Option<StateId>) -> Followed {
+        let (last, blank) = (self.lineage.take(), self.section.blank());
+        if last.as_ref().is_none_or(|last| last.epoch != epoch) {
+            self.reporter = Reporter::default();
+        }
+        self.staging = Staging::Idle;
+        let Some(id) = named else {
+            let blank = Named { id: None, state: blank.into(), made_at: None };
+            self.lineage = Some(Lineage::after_restart(last, epoch, life, blank));
+            return Followed::Committed(Vec::new());
+        };
+        let fetched = self.fetched.as_ref().filter(|snapshot| snapshot.id == id);
+        let Some(state) = fetched.and_then(|snapshot| blank.patched(&snapshot.patch)) else {
+            return Followed::Lacks(id);
+        };
+        let held = Named { id: Some(id), state: state.into(), made_at: None };
+        self.lineage = Some(Lineage::from_held(epoch, life, held.clone()));
+        Followed::Committed(vec![held])
+    }
+
+    /// Runs the blocks, unless there is nothing to run them from, or no way yet to send the result.
+    fn take_step(
+        &mut self,
+        now: LocalTime,
+        timing: &Timing,
+        context: Context,
+        transfers: &mut Transfers,
+    ) -> Option<(Step, Stepped)> {
+        let ((scan, came), epoch) = (self.scan.as_ref()?, context.epoch);
+        // With no state, the saved settings are all that there is to start from.
+        let lineage =
+            self.lineage.as_ref().filter(|it| context.is_refreshed || !it.is_approximate)?;
+        let (parent, base) = (lineage.tip().clone(), lineage.committed().cloned());
+        let age = self.hearsay.age(now, scan.sample.taken, timing);
+        let mut step = Step {
+            sample: scan.sample.clone(),
+            sample_age: age.unwrap_or(Duration::MAX).max(now - *came),
+            downtime: parent.made_at.map(|at| now - at).unwrap_or_default(),
+            remote: context.remote,
+            offers: self.settings.offers(&self.section, &parent.state, context.is_complete),
+            is_confirmed: context.is_confirmed,
+            epoch,
+        };
+        let stepped = self.section.step(&parent.state, &step);
+        let (to, patience) = ((self.gateway.into(), epoch), scan.report.response_timeout);
+        self.staging.look(|id| transfers.has_arrived(to, id));
+        let base = base.map(|base| base.state);
+        if !self.staging.is_needed(&self.section, base.as_deref(), &step, &stepped.state) {
+            return Some((step, stepped));
+        }
+        if let Staging::Idle = self.staging {
+            let id = self.next_id(epoch);
+            let snapshot = || Snapshot { id, patch: stepped.state.since(&self.section.blank()) };
+            transfers.send(now, to, id, patience, snapshot);
+            self.staging = Staging::Sending(id, Arc::new(stepped.state));
+        }
+        step.offers.clear();
+        let stepped = self.section.step(&parent.state, &step);
+        let must_wait =
+            self.staging.is_needed(&self.section, base.as_deref(), &step, &stepped.state);
+        (!must_wait && parent.id.is_some()).then_some((step, stepped))
+    }
+
+    /// Shows the gateway that we are at work, so that it does not have us replaced.
+    fn hold(&mut self, epoch: Epoch, scan: Stamp) {
+        let last = self.last_in(epoch).map(|last| (last.scan, last.holds));
+        if last.is_none_or(|(last, _)| last != scan) {
+            let (id, holds) = (self.next_id(epoch), last.map_or(0, |(_, holds)| holds) + 1);
+            self.last = Some(Answer { id, scan, computed: None, holds });
+        }
+    }
+
+    fn next_id(&mut self, epoch: Epoch) -> StateId {
+        let cycle = if self.last_id.epoch == epoch { self.last_id.cycle } else { 0 };
+        self.last_id = StateId { epoch, cycle: cycle + 1 };
+        self.last_id
+    }
+
+    fn last_in(&self, epoch: Epoch) -> Option<&Answer> {
+        self.last.as_ref().filter(|last| last.id.epoch == epoch)
     }
 }

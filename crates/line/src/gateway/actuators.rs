@@ -3,12 +3,8 @@
 
 use std::time::Duration;
 
+use baton_control::{ROUNDING, Readback, State};
 use baton_model::{Action, Cut, GatewayId, Line, LocalTime};
-
-use crate::{Outputs, Readback};
-
-/// Two outputs this close, in percent, are the same but for a device's rounding.
-const ROUNDING: f32 = 0.5;
 
 #[derive(Debug)]
 pub(super) struct Actuators {
@@ -25,8 +21,8 @@ pub(super) struct Actuators {
     ended: Vec<Ended>,
     /// When the safe state comes, unless a command does first.
     hold_until: Option<LocalTime>,
-    /// Whether we, or a device by itself, have gone to the safe state since the last command.
-    after_safe_state: bool,
+    /// How often something other than control has placed an actuator, the start included.
+    upsets: u32,
 }
 
 #[derive(Debug)]
@@ -38,6 +34,10 @@ struct Actuator {
     commanded: f32,
     /// Whether it went to the safe state, and no command has moved it since.
     stays_safe: bool,
+    /// Since the last command: whether something else has placed it, and whether that was the safe
+    /// state, ours or its device's.
+    is_upset: bool,
+    was_safe: bool,
     is_lost: bool,
     was_found: bool,
 }
@@ -75,6 +75,8 @@ impl Actuators {
             safe: config.safe,
             commanded: config.fallback().filter(|_| config.actions).unwrap_or(found),
             stays_safe: false,
+            is_upset: true,
+            was_safe: false,
             is_lost: false,
             was_found: false,
         });
@@ -87,12 +89,23 @@ impl Actuators {
             running: Vec::new(),
             ended: Vec::new(),
             hold_until: Some(now + line.timing.hold),
-            after_safe_state: false,
+            upsets: 1,
         }
     }
 
-    pub fn fit(&self, outputs: &[f32]) -> bool {
-        outputs.len() == self.each.len() && outputs.iter().all(|v| (0.0..=100.0).contains(v))
+    /// The outputs of a command's state, unless one is out of range.
+    pub fn outputs_in(&self, state: &State) -> Option<Vec<f32>> {
+        let outputs = state.outputs(self.each.len());
+        outputs.iter().all(|output| (0.0..=100.0).contains(output)).then_some(outputs)
+    }
+
+    pub fn upsets(&self) -> u32 {
+        self.upsets
+    }
+
+    /// The positions of those whose devices are out of reach.
+    pub fn lost(&self) -> Vec<u16> {
+        self.positions(|actuator| actuator.is_lost)
     }
 
     /// What the devices should be given.
@@ -102,29 +115,32 @@ impl Actuators {
         outputs
     }
 
-    /// Where the actuators were left, unless control is in charge of them.
+    /// Where the actuators stand that something else has placed since the last command.
     pub fn readback(&self) -> Option<Readback> {
-        (!self.is_controlled).then(|| Readback {
-            outputs: self.commanded(),
-            interlocked: self.interlocked.clone(),
-            after_safe_state: self.after_safe_state,
+        let output = |it: &Actuator| if it.is_upset { it.commanded } else { f32::NAN };
+        self.each.iter().any(|it| it.is_upset || it.was_safe).then(|| Readback {
+            outputs: self.each.iter().map(output).collect(),
+            safe: self.positions(|actuator| actuator.was_safe),
         })
     }
 
     /// Returns the moves back from the actions that it cuts short. Nothing else would end them if
     /// the command were withdrawn before it had left.
-    pub fn command(&mut self, now: LocalTime, outputs: Outputs) -> Vec<(usize, f32)> {
-        let Outputs { values, interlocked } = outputs;
+    pub fn command(
+        &mut self,
+        now: LocalTime,
+        values: Vec<f32>,
+        interlocked: Vec<u16>,
+    ) -> Vec<(usize, f32)> {
         for (actuator, value) in self.each.iter_mut().zip(values) {
             actuator.stays_safe &= actuator.safe == Some(value);
-            actuator.commanded = value;
+            (actuator.commanded, actuator.is_upset, actuator.was_safe) = (value, false, false);
         }
         let is_interlocked = |running: &Running| interlocked.contains(&(running.position as u16));
         let moves = self.end(now, Some(Cut::Interlock), is_interlocked);
         self.interlocked = interlocked;
         self.is_controlled = true;
         self.hold_until = Some(now + self.hold);
-        self.after_safe_state = false;
         moves
     }
 
@@ -133,22 +149,26 @@ impl Actuators {
         self.running.iter_mut().for_each(|r| r.is_lost |= positions.contains(&r.position));
     }
 
-    /// Control is to go on from where a device has its actuators. If its watchdog has put them in
+    /// Control is to go on from where a device has its actuators, if that is not where it left them. If its watchdog has put them in
     /// their safe state, that counts as ours would: motors must not start again unasked.
     pub fn find(&mut self, found: &[(usize, f32)]) {
-        self.after_safe_state |= self.watchdog_has_tripped(found);
+        let has_tripped = self.watchdog_has_tripped(found);
+        let mut is_upset = has_tripped;
         for &(position, value) in found {
             let actuator = &mut self.each[position];
-            (actuator.is_lost, actuator.was_found) = (false, true);
-            if !actuator.stays_safe && !actuator.takes_actions {
-                actuator.commanded = value;
+            let is_news = !actuator.was_found || !is_near(value, actuator.commanded);
+            if is_news && !actuator.stays_safe && !actuator.takes_actions {
+                (actuator.commanded, actuator.is_upset, is_upset) = (value, true, true);
             }
+            actuator.was_safe |= has_tripped;
+            (actuator.is_lost, actuator.was_found) = (false, true);
         }
+        self.upsets = self.upsets.wrapping_add(is_upset.into());
         for Running { position, action, is_lost, .. } in &mut self.running {
             *is_lost |=
                 found.iter().any(|&(at, value)| at == *position && !is_near(value, action.value));
         }
-        self.is_controlled = false;
+        self.is_controlled &= !is_upset;
     }
 
     /// The moves for those that were found where they must not stay, such as a dose left running.
@@ -188,10 +208,11 @@ impl Actuators {
         self.hold_until.take_if(|until| now >= *until)?;
         for &(position, value) in &self.safe_state {
             let actuator = &mut self.each[position];
-            (actuator.commanded, actuator.stays_safe) = (value, true);
+            (actuator.commanded, actuator.stays_safe, actuator.is_upset) = (value, true, true);
         }
+        self.each.iter_mut().for_each(|actuator| actuator.was_safe = true);
         self.end(now, Some(Cut::SafeState), |_| true);
-        (self.is_controlled, self.after_safe_state) = (false, true);
+        (self.is_controlled, self.upsets) = (false, self.upsets.wrapping_add(1));
         Some(self.safe_state.clone())
     }
 
@@ -212,6 +233,10 @@ impl Actuators {
             (position, self.each[position].commanded)
         };
         over.map(end).collect()
+    }
+
+    fn positions(&self, test: impl Fn(&Actuator) -> bool) -> Vec<u16> {
+        (0..).zip(&self.each).filter(|(_, it)| test(it)).map(|(position, _)| position).collect()
     }
 
     fn commanded(&self) -> Vec<f32> {
@@ -248,13 +273,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_next_holder_is_told_which_outputs_the_last_one_left_forced() {
+    fn a_device_that_comes_back_as_it_was_left_upsets_nothing() {
         let (line, now) = (baton_model::example(3), LocalTime::default());
         let mut actuators = Actuators::new(&line, GatewayId(0), &[0.0, 0.0], now);
-        actuators.command(now, Outputs { values: vec![0.0, 0.0], interlocked: vec![1] });
-        assert_eq!(actuators.readback(), None);
-        actuators.window_closed();
-        assert_eq!(actuators.readback().unwrap().interlocked, [1]);
-        assert_eq!(actuators.is_free(0), None);
+        actuators.find(&[(0, 50.0)]);
+        actuators.command(now, vec![61.0, 0.0], Vec::new());
+        let upsets = actuators.upsets();
+        actuators.lose(&[0]);
+        actuators.find(&[(0, 61.2)]);
+        assert_eq!((actuators.upsets(), actuators.readback()), (upsets, None));
+
+        actuators.find(&[(0, 0.0)]);
+        assert_eq!(actuators.upsets(), upsets + 1);
+        assert_eq!(actuators.readback().unwrap().safe, [0]);
     }
 }

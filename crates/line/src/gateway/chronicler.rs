@@ -21,6 +21,10 @@ pub struct Chronicle {
     pub tenures: Vec<Tenure>,
     /// How long ago a holder last missed a cycle and carried on, and the gap that it left.
     pub late: Option<(Duration, Duration)>,
+    /// How long ago control began again without its memory, if it has in this life.
+    pub approximate: Option<Duration>,
+    /// A loop that a fault has stopped, by its position among the line's.
+    pub faulted: Option<u16>,
 }
 
 /// One epoch at one gateway. `T` is a time on the gateway's clock, or in a message an age.
@@ -43,13 +47,22 @@ pub(super) struct Chronicler {
     late_after: Duration,
     tenures: VecDeque<Tenure<LocalTime>>,
     late: Option<(LocalTime, Duration)>,
+    approximate: Option<LocalTime>,
+    faulted: Option<u16>,
     /// When the copies were last told, unless there is news that should not wait.
     told_at: Option<LocalTime>,
 }
 
 impl Chronicler {
     pub fn new(cycle: Duration) -> Self {
-        Self { late_after: cycle * 3 / 2, tenures: VecDeque::new(), late: None, told_at: None }
+        Self {
+            late_after: cycle * 3 / 2,
+            tenures: VecDeque::new(),
+            late: None,
+            approximate: None,
+            faulted: None,
+            told_at: None,
+        }
     }
 
     pub fn obeyed(&mut self, now: LocalTime, epoch: Epoch, cause: Option<Cause>) {
@@ -66,6 +79,13 @@ impl Chronicler {
         }
         self.tenures.push_back(Tenure { epoch, cause, gap, first: now, last: now });
         self.told_at = None;
+    }
+
+    pub fn note_control(&mut self, now: LocalTime, is_approximate: bool, faulted: Option<u16>) {
+        self.approximate = self.approximate.or(is_approximate.then_some(now));
+        if std::mem::replace(&mut self.faulted, faulted) != faulted {
+            self.told_at = None;
+        }
     }
 
     pub fn window_closed(&mut self) {
@@ -88,6 +108,8 @@ impl Chronicler {
         Some(Chronicle {
             tenures: aged.collect(),
             late: self.late.map(|(at, gap)| (now - at, gap)),
+            approximate: self.approximate.map(|at| now - at),
+            faulted: self.faulted,
         })
     }
 }

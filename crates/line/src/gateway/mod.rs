@@ -5,13 +5,15 @@ mod chronicler;
 mod inputs;
 mod metronome;
 mod record;
+mod states;
 mod verdicts;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_lease::{self as lease, Admission, Audience, Gate, Notary};
+use baton_control::{Sample, Section};
+use baton_lease::{self as lease, Admission, Audience, Gate, Notary, Quote, Report};
 use baton_model::{
     Action, ActionId, BootId, CopyId, Cut, Epoch, Finding, GatewayId, Line, LocalTime, NodeId, Now,
     Outcome, Stamp,
@@ -24,8 +26,10 @@ pub use self::inputs::Inputs;
 use self::metronome::Metronome;
 use self::record::Rejections;
 pub use self::record::{LoggedAction, Record};
+use self::states::States;
 use self::verdicts::Verdicts;
-use crate::{Command, Message, Scan};
+use crate::transfer::Transfers;
+use crate::{Command, Message, Scan, StateId};
 
 /// Something that a gateway needs done. The order matters: a record is logged before its move.
 #[derive(Clone, Debug, PartialEq)]
@@ -55,8 +59,10 @@ pub struct Gateway {
     /// When the latest scan was taken, and what it read. It is sent until its command comes.
     scanned: Option<Stamp>,
     inputs: Vec<f32>,
-    /// The last scan before a device was found. Outputs computed from it would bump that device.
-    outdated: Option<Stamp>,
+    /// Whether no life of this gateway has been driven, as far as it can tell.
+    is_new: bool,
+    states: States,
+    transfers: Transfers,
     actuators: Actuators,
     verdicts: Verdicts,
     rejections: Rejections,
@@ -75,6 +81,7 @@ impl Gateway {
         notary: Box<dyn Notary>,
         now: Now,
     ) -> Self {
+        let in_flight = line.timing.max_input_age.div_duration_f64(line.timing.cycle) as usize;
         let actuators = Actuators::new(&line, me, outputs, now.local);
         let moves = actuators.corrections(outputs.iter().copied().enumerate());
         let mut gateway = Self {
@@ -83,7 +90,9 @@ impl Gateway {
             metronome: Metronome::new(&line, now.local),
             scanned: None,
             inputs: Vec::new(),
-            outdated: None,
+            is_new: fence == Some(Epoch::NONE),
+            states: States::new(Section::new(&line, me).blank(), in_flight),
+            transfers: Transfers::new(boot),
             actuators,
             verdicts: Verdicts::new(boot, line.timing.action_deadline),
             rejections: Rejections::default(),
@@ -98,6 +107,7 @@ impl Gateway {
     /// An earlier life's log shows that it obeyed this epoch. Call this before any other input.
     pub fn handle_logged(&mut self, epoch: Epoch) {
         self.gate.handle_logged(epoch);
+        self.is_new = false;
     }
 
     /// An earlier life's log shows this action. If it shows no end, the restart has ended it.
@@ -138,11 +148,26 @@ impl Gateway {
         match (from, message) {
             (_, Message::Lease(message)) => {
                 let is_fence = matches!(message, lease::Message::Fence(_));
+                let fence = self.fence(now.local);
                 self.gate.handle_message(now, from, message);
                 self.drain_gate();
+                // The successor need not ask: its state is there before the scan that names it.
+                if let Some(id) = self.states.current().filter(|_| self.fence(now.local) > fence) {
+                    self.hand_over(now.local, id);
+                }
                 if is_fence && let Some(scan) = self.scan(now.local) {
                     self.send(from, Message::Scan(scan));
                 }
+            }
+            (NodeId::Copy(copy), Message::Want(id)) if copy == self.fence(now.local).owner() => {
+                self.hand_over(now.local, id);
+            }
+            (NodeId::Copy(copy), Message::Packet(life, packet)) => {
+                let snapshot = self.transfers.handle_packet(now.local, (from, life), packet);
+                let fence = self.fence(now.local);
+                let snapshot = snapshot.filter(|it| it.id.epoch == fence && copy == fence.owner());
+                snapshot.into_iter().for_each(|snapshot| self.states.stage(snapshot));
+                self.send_packets(now.local);
             }
             (NodeId::Copy(copy), Message::Command(command)) => {
                 self.handle_command(now, copy, command)
@@ -171,7 +196,6 @@ impl Gateway {
         match finding {
             Finding::Lost(positions) => self.actuators.lose(&positions),
             Finding::Found(found) => {
-                self.outdated = self.scanned;
                 self.actuators.find(&found);
                 self.retreat(self.actuators.corrections(found));
             }
@@ -182,6 +206,7 @@ impl Gateway {
     pub fn handle_timeout(&mut self, now: Now) {
         let audience = self.gate.handle_timeout(now);
         self.catch_up(now.local);
+        self.send_packets(now.local);
         if let Some(audience) = audience {
             self.tell_copies(now, audience);
         }
@@ -194,38 +219,77 @@ impl Gateway {
 
     /// When next to scan, or to call [`Self::handle_timeout`].
     pub fn deadline(&self) -> LocalTime {
-        let others = [self.actuators.deadline(), self.rejections.deadline].into_iter().flatten();
-        others.fold(self.metronome.due.min(self.gate.deadline()), LocalTime::min)
+        let others =
+            [self.actuators.deadline(), self.rejections.deadline, self.transfers.deadline()];
+        others
+            .into_iter()
+            .flatten()
+            .fold(self.metronome.due.min(self.gate.deadline()), LocalTime::min)
     }
 
-    fn handle_command(&mut self, now: Now, from: CopyId, command: Command) {
-        let Command { warrant, cause, outputs } = command;
-        if outputs.as_ref().is_some_and(|outputs| !self.actuators.fit(&outputs.values)) {
-            return;
+    fn handle_command(&mut self, now: Now, from: CopyId, mut command: Command) {
+        let id @ StateId { epoch, .. } = command.id();
+        // A command is as old as the oldest step that it would commit.
+        let skipped = command.computed.as_ref().and_then(|it| self.states.skipped(id, it)?.first());
+        let (now_stamp, oldest) =
+            (self.gate.report(now.local).quote.stamp, self.line.timing.max_input_age);
+        if let Some(&(_, scan)) = skipped.filter(|(_, scan)| now_stamp.since(*scan) > Some(oldest))
+        {
+            command.warrant.scan = scan;
         }
-        let epoch = warrant.certificate.body.epoch;
-        let admission = self.gate.admit(now, from, &warrant);
+        let admission = self.gate.admit(now, from, &command.warrant);
         self.drain_gate();
         match admission {
-            Ok(Admission::Obey(input_age)) => {
-                let is_current = self.outdated.is_none_or(|scan| scan.precedes(warrant.scan));
-                let cycle = warrant.cycle;
-                let Some(outputs) = outputs.filter(|_| is_current) else {
-                    let values = self.actuators.outputs();
-                    return self.log_and_move(Record::Hold { epoch, cycle, input_age, values });
-                };
-                self.chronicler.obeyed(now.local, epoch, cause);
-                let moves = self.actuators.command(now.local, outputs);
-                let values = self.actuators.outputs();
-                self.log_and_move(Record::Cycle { epoch, cycle, input_age, values });
-                self.retreat(moves);
-            }
+            Ok(Admission::Obey(input_age)) => self.obey(now.local, command, input_age),
             Ok(Admission::Repeat) => {}
             Err(why) => {
                 let record = self.rejections.count(now.local, epoch, from, why);
                 self.effects.extend(record.map(GatewayEffect::Log));
             }
         }
+    }
+
+    /// Commits the outputs and the state together, or neither.
+    fn obey(&mut self, now: LocalTime, command: Command, input_age: Duration) {
+        let id @ StateId { epoch, cycle } = command.id();
+        let Command { cause, computed, .. } = command;
+        // A command that has not seen the safe state would start again what that has stopped.
+        let computed = computed.filter(|computed| computed.upsets == self.actuators.upsets());
+        let next = computed.and_then(|computed| {
+            let state = self.states.next(id, &computed)?;
+            let outputs = self.actuators.outputs_in(&state)?;
+            Some((computed, state, outputs))
+        });
+        let Some((computed, state, outputs)) = next else {
+            let values = self.actuators.outputs();
+            return self.log_and_move(Record::Hold { epoch, cycle, input_age, values });
+        };
+        let is_guess = computed.is_approximate && self.states.current().is_none() && !self.is_new;
+        self.states.commit(id, state, computed.base);
+        self.chronicler.obeyed(now, epoch, cause);
+        self.chronicler.note_control(now, is_guess, computed.faulted);
+        let moves = self.actuators.command(now, outputs, computed.interlocked);
+        let values = self.actuators.outputs();
+        self.log_and_move(Record::Cycle { epoch, cycle, input_age, values });
+        self.retreat(moves);
+    }
+
+    /// Sends a state to the owner of the fence.
+    fn hand_over(&mut self, now: LocalTime, id: StateId) {
+        let Report { quote: Quote { fence, .. }, response_timeout, .. } = self.gate.report(now);
+        if let Some(snapshot) = self.states.snapshot(id) {
+            self.transfers.send(now, (fence.owner().into(), fence), id, response_timeout, snapshot);
+        }
+        self.send_packets(now);
+    }
+
+    fn send_packets(&mut self, now: LocalTime) {
+        let packets = self.transfers.poll(now);
+        self.effects.extend(packets.map(|(to, message)| GatewayEffect::Send(to, message)));
+    }
+
+    fn fence(&self, now: LocalTime) -> Epoch {
+        self.gate.report(now).quote.fence
     }
 
     fn handle_action(
@@ -308,11 +372,17 @@ impl Gateway {
     fn scan(&self, now: LocalTime) -> Option<Scan> {
         Some(Scan {
             report: self.gate.report(now),
-            taken: self.scanned?,
-            number: self.metronome.number,
-            inputs: self.inputs.clone(),
+            sample: Sample {
+                taken: self.scanned?,
+                number: self.metronome.number,
+                inputs: self.inputs.clone(),
+                lost: self.actuators.lost(),
+                upsets: self.actuators.upsets(),
+                readback: self.actuators.readback(),
+                is_new: self.is_new,
+            },
             awaits_command: self.gate.awaits_command(),
-            readback: self.actuators.readback(),
+            state: self.states.current(),
         })
     }
 
@@ -329,7 +399,11 @@ impl Gateway {
                     self.chronicler.window_closed();
                     GatewayEffect::Log(Record::WindowClosed { epoch, why })
                 }
-                lease::Effect::Event(lease::Event::Recalled(fence)) => GatewayEffect::Ready(fence),
+                lease::Effect::Event(lease::Event::Recalled(fence)) => {
+                    // A new gateway may start just after the line's first election.
+                    self.is_new &= fence < Epoch::NONE.rounds_later(2);
+                    GatewayEffect::Ready(fence)
+                }
                 lease::Effect::Event(event) => unreachable!("{event:?} happens only to a copy"),
             };
             self.effects.push_back(effect);

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Condition, GatewayId, PointId};
 
-/// An alarm. All of its state is in written points, so it is as durable as a setpoint.
+/// An alarm. Its state is also saved in written points, so it is as durable as a setpoint.
 #[derive(Clone, Debug, Serialize)]
 pub struct Alarm {
     /// Its tag.
@@ -76,6 +76,11 @@ impl Journal {
     pub fn slot(&self, sequence: u64) -> [PointId; 3] {
         let offset = (sequence % u64::from(Self::LENGTH)) as u32;
         self.first.map(|first| PointId(first.0 + offset))
+    }
+
+    /// Whether this is one of its points.
+    pub fn has(&self, point: PointId) -> bool {
+        self.first.iter().any(|first| (first.0..first.0 + Self::LENGTH).contains(&point.0))
     }
 
     /// Every slot.

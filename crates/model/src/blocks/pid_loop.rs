@@ -56,8 +56,6 @@ pub struct LoopPoints {
     pub working_setpoint: PointId,
     /// `.ACTUAL`, computed: the [`Mode`] that it is in.
     pub actual_mode: PointId,
-    /// `.MANSEEN`, computed: the last `.MAN` that a holder dealt with, for its successor.
-    pub manual_seen: PointId,
 }
 
 impl Loop {
@@ -88,6 +86,13 @@ pub struct Leg {
     pub closed_at: f64,
     /// The output at which it is at 100%, on either side of `closed_at`.
     pub open_at: f64,
+}
+
+impl Leg {
+    /// Whether the actuator's position is simply the loop's output.
+    pub fn is_whole(self) -> bool {
+        (self.closed_at, self.open_at) == (0.0, 100.0)
+    }
 }
 
 /// Where a loop's setpoint comes from in [`Mode::Cascade`].
@@ -132,7 +137,7 @@ pub enum Mode {
     Auto = 1,
     /// The loop, from its [`Remote`] setpoint.
     Cascade = 2,
-    /// Nobody: its inner loop is not listening, so it follows that loop's setpoint.
+    /// Nobody: its inner loop is not listening, or its actuator's device is out of reach.
     #[serde(skip_deserializing)]
     Initializing = 3,
     /// Its [`Tracking`].

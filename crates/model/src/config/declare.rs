@@ -151,7 +151,6 @@ impl<'a, 'b> Block<'a, 'b> {
         self.computed("OUT", Scale::PERCENT);
         self.computed("WSP", measured);
         self.computed("ACTUAL", Scale::up_to(Mode::Tracking.value()));
-        self.computed("MANSEEN", Scale::PERCENT);
         Ok(())
     }
 

@@ -51,6 +51,7 @@ tables! {
         max_input_age_ms: Option<Spanned<NonZeroU32>>,
         hold_ms: Option<Spanned<NonZeroU32>>,
         action_deadline_ms: Option<Spanned<NonZeroU32>>,
+        max_settings_age_ms: Option<Spanned<NonZeroU32>>,
     }
 
     #[derive(Default)]

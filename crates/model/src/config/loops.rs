@@ -42,7 +42,6 @@ impl Resolver<'_> {
             output: self.own(name, "OUT"),
             working_setpoint: self.own(name, "WSP"),
             actual_mode: self.own(name, "ACTUAL"),
-            manual_seen: self.own(name, "MANSEEN"),
         }
     }
 

@@ -31,6 +31,7 @@ pub fn resolve(keys: &file::Timing) -> Checked<Timing> {
         max_input_age: read(&keys.max_input_age_ms, usual.max_input_age),
         hold: read(&keys.hold_ms, usual.hold),
         action_deadline: read(&keys.action_deadline_ms, usual.action_deadline),
+        max_settings_age: read(&keys.max_settings_age_ms, usual.max_settings_age),
     };
     check_lease(&timing, keys)?;
     check_cycle(&timing, keys)?;

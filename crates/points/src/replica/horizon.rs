@@ -73,7 +73,7 @@ mod tests {
     impl Trio {
         fn assert_each_copy_takes_a_write_that_all_show(&mut self) {
             for (at, value) in [1.0, 2.0, 3.0].into_iter().enumerate() {
-                self.copies[at].handle_write(self.now, vec![(PointId(0), value)]).unwrap();
+                self.copies[at].handle_write(self.now, vec![(PointId(0), value)], &[]).unwrap();
                 self.run_for(2);
                 let Written { version, saved } = self.written.pop().unwrap();
                 let shows = |copy: &Replica| copy.registers.get(Register(0)) == (version, value);

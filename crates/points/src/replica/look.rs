@@ -51,7 +51,7 @@ mod tests {
 
     /// A saves a write with B, and C hears nothing. Whether B hears that it is saved is up to `tells_b`.
     fn save_without_c(trio: &mut Trio, tells_b: bool) {
-        trio.copies[0].handle_write(trio.now, vec![(POINT, 7.0)]).unwrap();
+        trio.copies[0].handle_write(trio.now, vec![(POINT, 7.0)], &[]).unwrap();
         trio.deaf[2] = true;
         while trio.written.is_empty() {
             trio.deaf[1] = !tells_b && trio.copies[1].status(trio.now).pending > 0;

@@ -2,9 +2,9 @@
 
 mod actions;
 mod catch_up;
+mod control;
 mod horizon;
 mod large;
-mod latches;
 mod look;
 mod opening;
 mod peers;
@@ -35,7 +35,6 @@ use baton_model::{
 use self::actions::Actions;
 use self::catch_up::CatchUp;
 use self::large::Large;
-use self::latches::Latches;
 use self::look::Look;
 use self::opening::Opening;
 use self::peers::Peer;
@@ -95,7 +94,6 @@ pub struct Replica {
     writes: Writes,
     pending: Pending,
     withdrawals: Withdrawals,
-    latches: Latches,
     actions: Actions,
     pulls: Pulls,
     large: Large,
@@ -149,7 +147,6 @@ impl Replica {
             writes: Writes::default(),
             pending: Pending::default(),
             withdrawals: Withdrawals::default(),
-            latches: Latches::default(),
             actions: Actions::default(),
             pulls: Pulls::default(),
             large: Large::default(),
@@ -200,7 +197,8 @@ impl Replica {
             Request::Computed { epoch, gateway, cycle, values } => {
                 self.take_computed(epoch, gateway, cycle, &values);
             }
-            Request::Save(values) => self.take_control_write(values),
+            Request::Save(replies) => replies.into_iter().for_each(|reply| self.save_reply(reply)),
+            Request::InUse(settings) => self.survivor.in_use.extend(settings),
             Request::Outcome(id, outcome) => self.take_outcome(id, outcome),
             Request::Survive { epoch, reseed } => self.survive(epoch, reseed),
             Request::StopSurviving => self.survivor.stop(),
@@ -269,7 +267,6 @@ impl Replica {
         self.tick_withdrawals();
         self.sweep_ledger();
         self.tick_survivor();
-        self.tick_latches();
         self.tick_heartbeats();
         self.tick_streams();
         self.tick_reports();

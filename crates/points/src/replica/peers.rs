@@ -23,6 +23,9 @@ use crate::message::{Cursor, Echo, Heartbeat, Message, Part, Source};
 /// How long a copy goes unheard before it counts as out of reach.
 pub(super) const OUT_OF_REACH: Duration = Duration::from_secs(1);
 
+/// How long a copy may lag a majority and still be in touch. A recipe on a congested network takes two seconds.
+const LONGEST_LAG: Duration = Duration::from_secs(3);
+
 /// How long we lag a peer before we pull. A heartbeat that is ahead of us usually shows a write
 /// in flight, which needs no help.
 const LAG_BEFORE_PULL: Duration = Duration::from_millis(250);
@@ -233,9 +236,11 @@ impl Replica {
         now - self.last_with_majority(|peer| peer.heard) >= OUT_OF_REACH
     }
 
-    /// A copy that hears a majority and is not heard can neither fetch what it missed nor save.
+    /// A copy that hears a majority and is not heard can neither fetch what it missed nor save. One that
+    /// is heard may still be failing to fetch.
     pub(super) fn is_in_touch(&self, now: LocalTime) -> bool {
         now - self.last_with_majority(|peer| peer.heard_us) < OUT_OF_REACH
+            && self.written_age(now) < LONGEST_LAG
     }
 
     /// The latest time since which something has happened with enough peers to make a majority.

@@ -13,7 +13,7 @@ use crate::{Notice, Standing};
 /// How long a snapshot may take before we ask again.
 const PATIENCE: Duration = Duration::from_millis(200);
 
-/// A new holder computes nothing until its refresh is done, so that is asked again soon.
+/// A new holder goes on with the old settings until its refresh is done, so that is asked again soon.
 const REFRESH_RETRY: Duration = Duration::from_millis(15);
 
 #[derive(Clone, Debug, Default)]
@@ -86,8 +86,7 @@ impl Replica {
                 self.set_early(register, batch.version, value);
             }
         }
-        let computed = self.computed_values();
-        self.notify(Notice::Refreshed { epoch, computed });
+        self.notify(Notice::Refreshed(epoch));
     }
 
     /// A large snapshot is left to arrive. If it were begun afresh each time, it never might.

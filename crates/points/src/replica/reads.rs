@@ -32,7 +32,11 @@ impl Replica {
             _ => (Quality::Unconfirmed, Quality::Unconfirmed),
         };
         let read = |&point: &PointId| match self.registers.of_point(point) {
-            Some(register) => self.read_written(register, written_age, best_written),
+            Some(register) => self.with_in_use(
+                point,
+                register,
+                self.read_written(register, written_age, best_written),
+            ),
             None => self.read_streamed(now, point, best_streamed),
         };
         Ok(points.iter().map(read).collect())
@@ -48,6 +52,21 @@ impl Replica {
         let unsaved = self.survivor.value_of(register).map(|(_, unsaved)| unsaved);
         let quality = unsaved.map_or(saved.quality, |_| Quality::Unsaved);
         Reading { unsaved, quality, age: Some(age), ..saved }
+    }
+
+    /// A survivor may have missed a write that control has, and goes on using.
+    fn with_in_use(&self, point: PointId, register: Register, reading: Reading) -> Reading {
+        let (version, value) = self.written_value(register);
+        let used = self.survivor.in_use.get(&point);
+        match used.filter(|used| used.place() > version.setting(value).place()) {
+            None => reading,
+            Some(used) if reading.value.is_none() && reading.unsaved.is_none() => {
+                Reading { last_known: Some(used.value), ..reading }
+            }
+            Some(used) => {
+                Reading { unsaved: Some(used.value), quality: Quality::Unsaved, ..reading }
+            }
+        }
     }
 
     fn read_streamed(&self, now: Now, point: PointId, best: Quality) -> Reading {

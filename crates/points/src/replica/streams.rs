@@ -284,11 +284,4 @@ impl Replica {
         }
         Some(newest)
     }
-
-    /// Every computed point that has a value here.
-    pub(super) fn computed_values(&mut self) -> Vec<(PointId, f32)> {
-        (self.streams.gateways..self.streams.len()).for_each(|index| _ = self.show_ours(index));
-        let points = self.line.catalog.range_of(PointKind::Computed).map(PointId);
-        points.filter_map(|p| Some((p, self.streams.get(self.now.local, p)?.1.value))).collect()
-    }
 }

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 
-use baton_model::{Epoch, PointId};
+use baton_model::{Epoch, PointId, Setting};
 
 use super::Replica;
 use super::pulls::Survey;
@@ -28,10 +28,12 @@ pub(super) struct Survivor {
     token: Option<Token>,
     /// Writes on their way to our own disk. They are shown only then, so that a restart does not
     /// take them back.
-    syncing: VecDeque<(SaveNumber, Ticket, Batch)>,
+    syncing: VecDeque<(SaveNumber, Option<Ticket>, Batch)>,
     unsaved: BTreeMap<Version, Unsaved>,
     /// The unsaved values that are later than the shown ones.
     newest: BTreeMap<Register, (Version, f64)>,
+    /// What control runs on, where that came from a gateway and not from us. It is only shown.
+    pub in_use: BTreeMap<PointId, Setting>,
     /// Finds what the majority saved meanwhile, before we write over it.
     pub survey: Option<Survey>,
 }
@@ -62,6 +64,7 @@ impl Survivor {
 
     pub fn stop(&mut self) {
         self.token = None;
+        self.in_use.clear();
     }
 
     pub fn value_of(&self, register: Register) -> Option<(Version, f64)> {
@@ -99,16 +102,25 @@ impl Replica {
         self.writes.raise_counter(counter_after(epoch));
     }
 
-    pub(super) fn write_unsaved(&mut self, batch: Batch, asker: Asker) -> Result<Ticket, Error> {
+    pub(super) fn write_unsaved(&mut self, batch: Batch) -> Result<Ticket, Error> {
         if self.survivor.batches().map(Batch::weight).sum::<usize>() > MAX_WEIGHT {
             return Err(Error::Busy);
         }
-        let ticket = self.tickets.issue(self.now.local, asker)?;
+        let ticket = self.tickets.issue(self.now.local, Asker::Writer)?;
         let batch = Batch { version: self.next_version(), ..batch };
-        batch.values.iter().for_each(|&(register, _)| self.note_version(register, batch.version));
-        self.log.record(Record::Unsaved(batch.clone()));
-        self.survivor.syncing.push_back((self.log.barrier(), ticket, batch));
+        self.keep_unsaved(batch, Some(ticket));
         Ok(ticket)
+    }
+
+    pub(super) fn keep_unsaved(&mut self, batch: Batch, ticket: Option<Ticket>) {
+        if self.survivor.batches().all(|kept| kept.version != batch.version) {
+            batch
+                .values
+                .iter()
+                .for_each(|&(register, _)| self.note_version(register, batch.version));
+            self.log.record(Record::Unsaved(batch.clone()));
+            self.survivor.syncing.push_back((self.log.barrier(), ticket, batch));
+        }
     }
 
     pub(super) fn finish_unsaved_writes(&mut self) {
@@ -117,17 +129,19 @@ impl Replica {
         {
             let version = batch.version;
             self.show_unsaved(batch, false);
-            self.answer_write(ticket, Ok(Written { version, saved: false }));
+            if let Some(ticket) = ticket {
+                self.answer_write(ticket, Ok(Written { version, saved: false }));
+            }
         }
     }
 
     pub(super) fn show_unsaved(&mut self, batch: Batch, is_pending: bool) {
         let version = batch.version;
         for &(register, value) in &batch.values {
+            self.set_early(register, version, value);
             let is_point = self.registers.point_of(register).is_some();
             if is_point && version > self.written_value(register).0 {
                 self.note_version(register, version);
-                self.set_early(register, version, value);
                 self.survivor.newest.insert(register, (version, value));
             }
         }

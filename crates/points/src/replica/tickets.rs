@@ -19,8 +19,6 @@ const MAX_OPEN: usize = 1_024;
 pub(super) enum Asker {
     Writer,
     Actor,
-    /// Control sees its writes as settings, and needs no answer.
-    Control,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -52,7 +50,7 @@ impl Replica {
     }
 
     pub(super) fn answer_write(&mut self, ticket: Ticket, answer: Result<Written, Error>) {
-        if let Some((Asker::Writer, _)) = self.tickets.open.remove(&ticket) {
+        if self.tickets.open.remove(&ticket).is_some() {
             self.effects.push_back(Effect::Written(ticket, answer));
         }
     }
@@ -70,7 +68,7 @@ impl Replica {
         {
             match asker {
                 Asker::Actor => self.answer_action(ticket, Err(Error::NoMajority)),
-                Asker::Writer | Asker::Control => self.answer_write(ticket, Err(Error::NoMajority)),
+                Asker::Writer => self.answer_write(ticket, Err(Error::NoMajority)),
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use baton_model::PointId;
+use baton_model::Update;
 
 use super::Replica;
 use crate::Version;
@@ -13,7 +13,7 @@ use crate::registers::{Batch, Register};
 /// What the side that drives has been told.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Settings {
-    pub unsent: Vec<(PointId, f64)>,
+    pub unsent: Vec<Update>,
     /// Versions that it was told of before they were shown. It must never hear an older one.
     ahead: BTreeMap<Register, Version>,
 }
@@ -63,11 +63,9 @@ impl Replica {
         self.pending.make_irrevocable(version);
         let shown = self.registers.get(register).0;
         let told = self.settings.ahead.get(&register).copied().unwrap_or(shown);
-        if let Some(point) = self.registers.point_of(register).filter(|_| version > told) {
+        if let Some(update) = self.update_of(register, version, value).filter(|_| version > told) {
             self.settings.ahead.insert(register, version);
-            // A peer or a disk may have given us anything, even a value that is no number.
-            let (min, max) = self.line.catalog.span(point);
-            self.settings.unsent.push((point, value.max(min).min(max)));
+            self.settings.unsent.push(update);
         }
     }
 

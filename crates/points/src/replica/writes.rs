@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use baton_model::{Copies, CopyId, Now, PointId};
+use baton_model::{Copies, CopyId, Now, PointId, Stamp};
 
 use super::Replica;
 use super::tickets::Asker;
@@ -52,29 +52,27 @@ impl Writes {
 
 impl Replica {
     /// Begins to save a batch. The answer is an [`Effect::Written`](crate::Effect::Written).
-    /// If a point is named twice, its last value counts.
-    pub fn handle_write(&mut self, now: Now, values: Vec<(PointId, f64)>) -> Result<Ticket, Error> {
+    /// If a point is named twice, its last value counts. `heard` is each gateway's newest stamp, from
+    /// which the deadline of an order counts.
+    pub fn handle_write(
+        &mut self,
+        now: Now,
+        values: Vec<(PointId, f64)>,
+        heard: &[Option<Stamp>],
+    ) -> Result<Ticket, Error> {
         self.now = now;
         self.check_answering()?;
-        self.begin_write(self.check_values(values)?, Asker::Writer)
-    }
-
-    pub(super) fn begin_write(
-        &mut self,
-        values: Vec<(Register, f64)>,
-        asker: Asker,
-    ) -> Result<Ticket, Error> {
+        let mut values = self.check_values(values)?;
+        self.stamp_orders(&mut values, heard);
         let batch = Batch { version: Version::INITIAL, values };
         if self.survivor.is_surviving() {
-            return self.write_unsaved(batch, asker);
+            return self.write_unsaved(batch);
         }
-        if asker == Asker::Writer {
-            self.check_for_queue()?;
-        }
-        if self.writes.weight + self.pending.weight() + batch.weight() > MAX_WEIGHT {
+        self.check_for_queue()?;
+        if !self.has_room_for(&batch) {
             return Err(Error::Busy);
         }
-        let ticket = self.tickets.issue(self.now.local, asker)?;
+        let ticket = self.tickets.issue(self.now.local, Asker::Writer)?;
         if self.writes.is_idle() {
             self.writes.retry = self.begin_retry(self.round_trip.hedge());
         }
@@ -82,6 +80,10 @@ impl Replica {
         self.writes.weight += batch.weight();
         self.writes.unstamped.push_back(Unstamped { query: self.writes.query, ticket, batch });
         Ok(ticket)
+    }
+
+    pub(super) fn has_room_for(&self, batch: &Batch) -> bool {
+        self.writes.weight + self.pending.weight() + batch.weight() <= MAX_WEIGHT
     }
 
     pub(super) fn check_values(

@@ -24,16 +24,20 @@ enum RegisterName {
     Incarnation(String),
     /// The era of what that gateway's cycles compute.
     Epoch(String),
+    /// When the last order was issued to the point with this name.
+    Issued(String),
 }
 
 impl Names {
     pub fn of(line: &Line, copy: CopyId) -> Self {
         let written = line.catalog.range_of(PointKind::Written);
         let gateways = || line.gateways.iter().map(|gateway| gateway.name.clone());
+        let name = |id| line.catalog.point(id).name.to_owned();
         let registers = written
-            .map(|id| RegisterName::Point(line.catalog.point(PointId(id)).name.to_owned()))
+            .map(|id| RegisterName::Point(name(PointId(id))))
             .chain(gateways().map(RegisterName::Incarnation))
-            .chain(gateways().map(RegisterName::Epoch));
+            .chain(gateways().map(RegisterName::Epoch))
+            .chain(line.orders().into_iter().map(|(id, _)| RegisterName::Issued(name(id))));
         Self {
             line: line.name.clone(),
             copy: line.name_of(copy).to_owned(),

@@ -40,7 +40,7 @@ pub(crate) enum Asked {
 #[derive(Debug)]
 pub(super) struct Exchange {
     copy: CopyId,
-    begun: Time,
+    pub begun: Time,
     pub asked: Asked,
     is_with_survivor: bool,
     pub answer: Option<(Time, Answer)>,
@@ -86,7 +86,7 @@ impl Judge {
     }
 
     pub fn answer(&self, call: CallId) -> Option<Answer> {
-        self.exchanges[call.0 - 1].answer.map(|(_, answer)| answer)
+        self.exchanges.get(call.0 - 1)?.answer.map(|(_, answer)| answer)
     }
 
     pub fn read(

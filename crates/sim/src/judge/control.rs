@@ -2,15 +2,18 @@
 
 use std::collections::BTreeMap;
 
-use baton_audit::Time;
-use baton_line::{Command, Record};
-use baton_model::{BootId, Epoch, GatewayId, Now, PointId};
+use baton_audit::{FaultKind, Time};
+use baton_control::Sample;
+use baton_line::{Command, Record, StateId, Trace};
+use baton_model::{BootId, Epoch, GatewayId, Line, Now, PointId};
 use baton_points::Version;
 
+use super::calls::Exchange;
+use super::reference::Reference;
 use super::{Asked, CallId, Judge};
-use crate::setup::{SPAN, STATION, Tank, VALVE};
+use crate::setup::{MOTOR, PUMP, SPAN, STATION, Tank, VALVE};
 
-/// How far a takeover may move a loop's output, in percent of span.
+/// How far an approximate start may move a loop's output, in percent of span.
 const MOST_BUMP: f32 = 1.0;
 
 /// A computed command that a gateway accepted.
@@ -24,23 +27,25 @@ pub struct Accepted {
     pub station: f64,
 }
 
-#[derive(Debug)]
 pub(super) struct Control {
+    references: Vec<Reference>,
     stations: Vec<PointId>,
     accepted: Vec<Option<Accepted>>,
-    /// When each gateway went to its safe state, if it has accepted nothing since.
-    safe_state_at: Vec<Option<Time>>,
+    /// Each gateway's last computed outputs.
+    outputs: Vec<Vec<f32>>,
     elected_at: BTreeMap<Epoch, Time>,
     /// When each epoch first computed from each write of each hand station. Call 0 is its initial value.
+    /// A step from an exact state counts only once its holder's points have been refreshed.
     uses: BTreeMap<(Epoch, GatewayId, CallId), Time>,
 }
 
 impl Control {
-    pub fn new(tanks: &[Tank]) -> Self {
+    pub fn new(line: &Line, tanks: &[Tank]) -> Self {
         Self {
+            references: line.roster().gateway_ids().map(|id| Reference::new(line, id)).collect(),
             stations: tanks.iter().map(|tank| tank.station).collect(),
             accepted: vec![None; tanks.len()],
-            safe_state_at: vec![None; tanks.len()],
+            outputs: vec![Vec::new(); tanks.len()],
             elected_at: BTreeMap::new(),
             uses: BTreeMap::new(),
         }
@@ -57,13 +62,7 @@ impl Judge {
     }
 
     /// The gateway has the last word, but a holder must also stop by itself, on its own clock.
-    pub fn command_issued(
-        &mut self,
-        t: Time,
-        (boot, now): (BootId, Now),
-        to: GatewayId,
-        command: &Command,
-    ) {
+    pub fn command_issued(&mut self, t: Time, (boot, now): (BootId, Now), command: &Command) {
         let lease = &command.warrant.certificate.body;
         if lease.asked.age(boot, now.local).is_some_and(|age| age >= self.line.timing.lease) {
             self.accuse(
@@ -71,12 +70,31 @@ impl Judge {
                 format!("late command: epoch {} issued one after its lease", lease.epoch),
             );
         }
-        if let Some(outputs) = &command.outputs {
-            let call = CallId(station_value(&outputs.values) as usize);
-            self.control.uses.entry((lease.epoch, to, call)).or_insert(t);
-        }
     }
 
+    pub fn scan_sent(&mut self, t: Time, gateway: GatewayId, sample: &Sample) {
+        self.control.references[gateway.index()].scanned(t, sample);
+    }
+
+    pub(super) fn forget_state(&mut self, gateway: GatewayId) {
+        self.control.references[gateway.index()].restarted();
+    }
+
+    pub fn stepped(&mut self, t: Time, trace: Trace) {
+        let (gateway, id) = (trace.gateway, trace.id);
+        let owes_every_write = trace.is_refreshed || trace.parent.is_none();
+        match self.control.references[gateway.index()].stepped(trace) {
+            Ok(state) if owes_every_write => {
+                let call = CallId(station_value(&state.outputs(STATION + 1)) as usize);
+                self.control.uses.entry((id.epoch, gateway, call)).or_insert(t);
+            }
+            Ok(_) => {}
+            Err(what) => return self.accuse(t, what),
+        }
+        self.check_remote_ages(t, gateway, id);
+    }
+
+    /// `before` is where the devices stand before the record takes effect.
     pub(super) fn watch_outputs(
         &mut self,
         t: Time,
@@ -84,26 +102,94 @@ impl Judge {
         record: &Record,
         before: &[f32],
     ) {
-        let safe_state_at = &mut self.control.safe_state_at[gateway.index()];
-        match *record {
-            Record::SafeState => *safe_state_at = Some(t),
-            Record::Cycle { epoch, ref values, input_age, .. } => {
-                // A command that crosses the safe state takes the outputs back to where they were held.
-                let crossed = safe_state_at.take().is_some_and(|at| t - at <= input_age * 2);
-                let accepted = Accepted { t, epoch, station: station_value(values) };
-                let last = self.control.accepted[gateway.index()].replace(accepted);
-                let bump = (values[VALVE] - before[VALVE]).abs();
-                if last.is_none_or(|last| last.epoch != epoch) && !crossed && bump > MOST_BUMP {
-                    self.accuse(
-                        t,
-                        format!(
-                            "bump: epoch {epoch} moved {}'s valve by {bump:.1}%",
-                            self.name(gateway)
-                        ),
-                    );
-                }
+        let Record::Cycle { epoch, cycle, ref values, .. } = *record else { return };
+        let accepted = Accepted { t, epoch, station: station_value(values) };
+        let last = self.control.accepted[gateway.index()].replace(accepted);
+        let name = self.name(gateway);
+        let obeyed = self.control.references[gateway.index()].obeyed(StateId { epoch, cycle });
+        let (expected, is_approximate) = match obeyed {
+            Ok(obeyed) => obeyed,
+            Err(what) => return self.accuse(t, format!("{what} at {name}")),
+        };
+        // The gateway puts a running dose in place of the pump's output.
+        let differs = |&at: &usize| at != PUMP && values[at].to_bits() != expected[at].to_bits();
+        if let Some(at) = (0..values.len()).find(differs) {
+            let (got, expected) = (values[at], expected[at]);
+            self.accuse(t, format!("G9: {name}'s output {at} is {got}, and not {expected}"));
+        }
+        let bump = (values[VALVE] - before[VALVE]).abs();
+        if (is_approximate || last.is_none()) && bump > MOST_BUMP {
+            self.accuse(t, format!("bump: epoch {epoch} moved {name}'s valve by {bump:.1}%"));
+        }
+        if let Some(last) = last.filter(|_| !is_approximate) {
+            self.check_station(t, gateway, last.station, accepted.station);
+        }
+        let was = std::mem::replace(&mut self.control.outputs[gateway.index()], values.clone());
+        if self.line.motors.len() > gateway.index()
+            && was.get(MOTOR) == Some(&0.0)
+            && values[MOTOR] > 0.0
+        {
+            self.check_start(t, gateway);
+        }
+    }
+
+    /// G10. The other gateway did read that value, no longer ago than an input may be.
+    fn check_remote_ages(&mut self, t: Time, gateway: GatewayId, id: StateId) {
+        let since = Time(0) + (t - Time(0)).saturating_sub(self.line.timing.max_input_age);
+        let references = &self.control.references;
+        let is_old = |&(point, of, value): &(PointId, GatewayId, f32)| {
+            let position = self.line.gateways[of.index()].inputs.binary_search(&point);
+            !references[of.index()].has_read(position.expect("it is an input"), value, since)
+        };
+        let old =
+            references[gateway.index()].remote_readings(&self.line, id).into_iter().find(is_old);
+        if let Some((point, ..)) = old.filter(|_| self.clocks_have_kept_the_margin()) {
+            let name = self.line.catalog.point(point).name;
+            self.accuse(t, format!("G10: {id:?} used an old reading of {name} as good"));
+        }
+    }
+
+    /// From an exact state, a saved setting never gives way to an earlier one.
+    fn check_station(&mut self, t: Time, gateway: GatewayId, before: f64, after: f64) {
+        let [before, after] = [before, after].map(|value| self.version_of(CallId::of_value(value)));
+        if let Some((before, after)) = before.zip(after).filter(|(before, after)| after < before)
+            && !self.is_beyond_assumptions()
+        {
+            let name = self.name(gateway);
+            self.accuse(t, format!("old setpoint: {name} went from {before} back to {after}"));
+        }
+    }
+
+    /// A motor starts only on an order that was given within its deadline.
+    fn check_start(&mut self, t: Time, gateway: GatewayId) {
+        let timing = self.line.timing;
+        // It may wait two seconds more for a sensor in doubt, and then for its command to arrive.
+        let longest = timing
+            .on_another_clock(timing.action_deadline + crate::ms(2_000) + timing.max_input_age * 2);
+        let command = self.line.motors[gateway.index()].command;
+        let mut recent = self.exchanges.iter().rev().take_while(|asked| t - asked.begun <= longest);
+        let is_order =
+            |it: &Exchange| matches!(&it.asked, Asked::Write(points) if points.contains(&command));
+        if !recent.any(is_order) && self.clocks_have_kept_the_margin() {
+            self.accuse(t, format!("late order: {}'s motor started unasked", self.name(gateway)));
+        }
+    }
+
+    fn clocks_have_kept_the_margin(&self) -> bool {
+        self.records.faults.iter().all(|fault| match fault.what {
+            FaultKind::ClockRate { percent, .. } => {
+                percent.abs() <= self.line.timing.drift_percent.into()
             }
-            _ => {}
+            FaultKind::ClockStep { .. } => false,
+            _ => true,
+        })
+    }
+
+    /// The version under which a write of a hand station was saved, if it was.
+    fn version_of(&self, call: CallId) -> Option<Version> {
+        match call {
+            CallId(0) => Some(Version::INITIAL),
+            _ => self.answer(call)?.saved(),
         }
     }
 
@@ -114,10 +200,7 @@ impl Judge {
             let Some(&elected) = self.control.elected_at.get(&epoch).filter(|_| !is_excused) else {
                 continue;
             };
-            let used = match call {
-                CallId(0) => Some(Version::INITIAL),
-                _ => self.answer(call).and_then(|answer| answer.saved()),
-            };
+            let used = self.version_of(call);
             let owed = self.saved_before(elected, self.control.stations[gateway.index()]);
             if let Some((used, owed)) = used.zip(owed).filter(|(used, owed)| used < owed) {
                 let what = format!("epoch {epoch} computed from {used}, not {owed}");

@@ -76,6 +76,7 @@ impl Judge {
 
     pub(super) fn log_start(&mut self, t: Time, gateway: GatewayId, boot: BootId) {
         self.windows.remove(&gateway);
+        self.forget_state(gateway);
         let event = LogEvent::Start {
             line: Name::new(&self.line.name),
             gateway: self.name(gateway),

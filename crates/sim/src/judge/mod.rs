@@ -4,6 +4,7 @@
 mod calls;
 mod control;
 mod logs;
+mod reference;
 mod scrutiny;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -86,7 +87,7 @@ impl Judge {
             names: watched.iter().map(|&id| (id, Name::new(line.catalog.point(id).name))).collect(),
             watched,
             exchanges: Vec::new(),
-            control: Control::new(tanks),
+            control: Control::new(&line, tanks),
             scrutiny: scrutinises.then(Scrutiny::default),
             outages: BTreeMap::new(),
             windows: BTreeMap::new(),

@@ -5,10 +5,11 @@
 use std::collections::BTreeMap;
 
 use baton_audit::Time;
-use baton_model::{Action, ActionId, CopyId, PointId, PointKind};
+use baton_model::{Action, ActionId, CopyId, PointId, PointKind, Rank, Serial, Update};
 use baton_points::{Notice, Reading, Request, Version};
 
 use super::{Answer, Asked, CallId, Judge};
+use crate::setup::SPAN;
 
 type Versions = BTreeMap<PointId, Version>;
 type Finding = Result<(), String>;
@@ -19,8 +20,6 @@ pub(super) struct Scrutiny {
     saved: Versions,
     /// For each write, the latest version of anything that was saved before it began.
     comes_after: BTreeMap<CallId, Option<Version>>,
-    /// The version that each write has been seen to have.
-    versions: BTreeMap<CallId, Version>,
     values: BTreeMap<(PointId, Version), Option<f64>>,
     actions: BTreeMap<ActionId, Action>,
     copies: BTreeMap<CopyId, Seen>,
@@ -33,8 +32,8 @@ struct Seen {
     last_readings: Vec<Reading>,
     saved_at_start: Versions,
     saved_at_refresh: Versions,
-    /// The writes that control has been given in this life.
-    settings: BTreeMap<PointId, CallId>,
+    /// The versions that control has been given in this life.
+    settings: BTreeMap<PointId, (Rank, Serial)>,
 }
 
 impl Scrutiny {
@@ -49,7 +48,6 @@ impl Scrutiny {
     }
 
     fn saved(&mut self, call: CallId, version: Version, points: &[PointId]) -> Finding {
-        self.versions.insert(call, version);
         for &point in points {
             self.saved.entry(point).and_modify(|v| *v = version.max(*v)).or_insert(version);
         }
@@ -67,19 +65,15 @@ impl Scrutiny {
 
     fn is_told(&mut self, copy: CopyId, notice: &Notice) -> Finding {
         let seen = self.copies.entry(copy).or_default();
-        let version_of = |call: Option<&CallId>| self.versions.get(call?);
         match notice {
-            Notice::Settings(values) => values.iter().try_for_each(|&(point, value)| {
-                let call = CallId::of_value(value);
-                let before = seen.settings.insert(point, call).filter(|_| value != 0.0);
-                let versions = version_of(before.as_ref()).zip(version_of(Some(&call)));
-                check(versions.is_none_or(|(a, b)| a < b), || format!("{point:?} was set back"))
+            Notice::Settings(values) => values.iter().try_for_each(|&update| {
+                let Update::Value(point, setting) = update else { return Ok(()) };
+                let before = seen.settings.insert(point, setting.place());
+                check(before <= Some(setting.place()), || format!("{point:?} was set back"))
             }),
-            Notice::Refreshed { epoch, .. } if !epoch.is_token() => {
+            Notice::Refreshed(epoch) if !epoch.is_token() => {
                 seen.saved_at_refresh.iter().try_for_each(|(point, saved)| {
-                    let setting = seen.settings.get(point).filter(|call| call.0 > 0);
-                    let has_it =
-                        setting.is_some() && version_of(setting).is_none_or(|v| v >= saved);
+                    let has_it = seen.settings.get(point) >= Some(&saved.setting(0.0).place());
                     check(has_it, || format!("a refresh missed a write of {point:?}"))
                 })
             }
@@ -139,7 +133,9 @@ impl Judge {
         let first = *scrutiny.values.entry((point, version)).or_insert(value);
         check(first == value, || format!("{version} of {point:?} has two values"))?;
         scrutiny.shows(copy, point, version)?;
-        let is_written = self.line.catalog.kind(point) == PointKind::Written;
+        // Only these have a value that names its write.
+        let is_written = self.line.catalog.kind(point) == PointKind::Written
+            && self.line.catalog.span(point).1 == SPAN;
         let call = value.filter(|_| is_written && version > Version::INITIAL).map(CallId::of_value);
         let exchange = call.and_then(|call| self.exchanges.get(call.0.checked_sub(1)?));
         let (Some(call), Some(Asked::Write(batch))) = (call, exchange.map(|e| &e.asked)) else {
@@ -148,7 +144,6 @@ impl Judge {
         if !batch.contains(&point) {
             return Ok(());
         }
-        scrutiny.versions.insert(call, version);
         let is_whole = batch.iter().all(|other| readings[other.index()].version >= Some(version));
         check(is_whole, || format!("{copy:?} shows a part of write {}", call.0))
     }

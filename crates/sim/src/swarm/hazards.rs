@@ -16,6 +16,20 @@ const HEALTHY_RATE: f64 = 200_000.0;
 /// Twice this, the most that two readings differ by, stays under what counts as a bump.
 const NOISE_PERCENT: f32 = 0.25;
 
+/// What operators write to a tank that has logic.
+const ORDERS: &[&[(&str, f64)]] = &[
+    &[("M.TRIP", 0.0), ("M.CMD", 1.0)],
+    &[("M.CMD", 0.0)],
+    &[("LIC.MODE", 0.0), ("LIC.MAN", 80.0)],
+    &[("LIC.MODE", 1.0)],
+    &[("TIC.SP", 70.0), ("TIC.GAIN", 0.4)],
+    &[("TIC.SP", 30.0), ("TIC.GAIN", 0.1)],
+    &[("JIC.MODE", 1.0)],
+    &[("JIC.MODE", 2.0)],
+    &[("TAH.ACKED", 1.0), ("XA.ACKED", 1.0)],
+    &[("TAH.SHELVE", 0.001)],
+];
+
 /// Something that some seeds have, if it is switched on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Hazard {
@@ -27,17 +41,19 @@ pub enum Hazard {
     Flapping,
     /// Clients write batches of up to 5,000 points.
     LargeBatches,
+    /// The line has blocks of every kind, and operators give them orders.
+    Logic,
 }
 
 impl Hazard {
     /// Every hazard.
     pub const ALL: &[Self] =
-        &[Self::Noise, Self::NamedNetworks, Self::Flapping, Self::LargeBatches];
+        &[Self::Noise, Self::NamedNetworks, Self::Flapping, Self::LargeBatches, Self::Logic];
 
     /// In one of how many seeds it appears.
     fn rarity(self) -> u32 {
         match self {
-            Self::Noise => 2,
+            Self::Noise | Self::Logic => 2,
             Self::NamedNetworks | Self::Flapping => 4,
             // These are slow to simulate.
             Self::LargeBatches => 40,
@@ -60,8 +76,12 @@ impl Hazards {
     /// Switching one hazard off does not change which of the others a seed has.
     pub fn draw(seed: u64, enabled: &[Hazard]) -> Self {
         let mut dice = Dice::new(!seed);
-        let mut drawn: Vec<_> =
-            Hazard::ALL.iter().copied().filter(|hazard| dice.one_in(hazard.rarity())).collect();
+        let mut later_dice = Dice::new(!seed.rotate_left(32));
+        let is_drawn = |hazard: &Hazard| match hazard {
+            Hazard::Logic => later_dice.one_in(hazard.rarity()),
+            _ => dice.one_in(hazard.rarity()),
+        };
+        let mut drawn: Vec<_> = Hazard::ALL.iter().copied().filter(is_drawn).collect();
         // A large message comes to grief only where datagrams are lost.
         if drawn.contains(&Hazard::LargeBatches) && !drawn.contains(&Hazard::NamedNetworks) {
             drawn.extend(dice.one_in(2).then_some(Hazard::NamedNetworks));
@@ -78,6 +98,10 @@ impl Hazards {
         if self.drawn.contains(&Hazard::Noise) {
             setup.noise_percent = NOISE_PERCENT;
         }
+        setup.has_logic = self.drawn.contains(&Hazard::Logic);
+        // The alarm journal alone is fifty times the points of a line without logic.
+        setup.catch_up_rate =
+            setup.catch_up_rate.map(|rate| rate * if setup.has_logic { 50 } else { 1 });
         if self.drawn.contains(&Hazard::LargeBatches) {
             // Each gateway's hand station is part of the largest batch too.
             let points = self.dice.pick(&[1_200, 2_400, 5_000]);
@@ -100,6 +124,7 @@ impl Hazards {
                         Hazard::NamedNetworks => self.spoil_network(world),
                         Hazard::Flapping => self.lose_device(world),
                         Hazard::LargeBatches => self.write_recipe(world),
+                        Hazard::Logic => self.give_order(world),
                         Hazard::Noise => unreachable!("noise is there from the start"),
                     };
                     self.agenda.push(now + pause, Task::Strike(hazard));
@@ -108,7 +133,7 @@ impl Hazards {
         }
     }
 
-    /// This and the next two return the pause before their next turn.
+    /// This and the next three return the pause before their next turn.
     fn spoil_network(&mut self, world: &mut World) -> Duration {
         let conditions = self.dice.pick(&[
             Conditions::BUSY,
@@ -138,6 +163,16 @@ impl Hazards {
         let size = points.len() / self.dice.pick(&[1, 1, 2, 5]);
         world.write(self.dice.pick(&copies), &points[..size]);
         self.dice.up_to(ms(4_000))
+    }
+
+    fn give_order(&mut self, world: &mut World) -> Duration {
+        let copies: Vec<CopyId> = world.line.roster().copy_ids().collect();
+        let tank = self.dice.between(1, world.tanks.len() as i32);
+        let order = self.dice.pick(ORDERS).iter();
+        let batch: Vec<_> =
+            order.map(|(tag, value)| (world.point(&format!("T{tank}-{tag}")), *value)).collect();
+        world.write_values(self.dice.pick(&copies), &batch);
+        self.dice.up_to(ms(600))
     }
 
     fn inject(&mut self, world: &mut World, fault: Fault, span: Duration) {

@@ -27,10 +27,13 @@ impl World {
         let now = thread.stepped.1;
         let mut has_command = false;
         for output in &thread.outbox {
-            if let Output::Driver(DriverEffect::Send(NodeId::Gateway(to), message)) = output
+            if let Output::Driver(DriverEffect::Trace(trace)) = output {
+                self.judge.stepped(self.now, (**trace).clone());
+            }
+            if let Output::Driver(DriverEffect::Send(_, message)) = output
                 && let Message::Command(command) = message
             {
-                self.judge.command_issued(self.now, (process.boot, now), *to, command);
+                self.judge.command_issued(self.now, (process.boot, now), command);
                 has_command = true;
             }
         }
@@ -144,6 +147,8 @@ impl World {
                 self.send(at, to, Plane::Lease, message, Input::Lease)
             }
             DriverEffect::SaveCeiling(ceiling) => self.save_epoch(at, ceiling),
+            // The judge saw it when it was decided.
+            DriverEffect::Trace(_) => {}
             DriverEffect::ForgetCeiling => self.hosts[at].disk.forget_epoch(),
             DriverEffect::Chronicle(from, chronicle) => {
                 self.history.chronicles.insert((from, copy), chronicle);
@@ -167,6 +172,9 @@ impl World {
             GatewayEffect::Send(to, message) => {
                 if let Message::Lease(baton_lease::Message::Vote { .. }) = message {
                     self.reach(Path::Cosigned, node);
+                }
+                if let Message::Scan(scan) = &message {
+                    self.judge.scan_sent(decided, gateway, &scan.sample);
                 }
                 self.send(at, to, Plane::Lease, message, Input::Lease);
             }

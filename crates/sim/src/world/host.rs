@@ -86,7 +86,8 @@ impl Host {
             NodeId::Copy(me) => {
                 let recovered = self.disk.open_points(line, me);
                 let replica = Replica::new(line.clone(), me, boot, rng.u64(..), recovered, now);
-                let driver = Driver::new(line.clone(), me, boot, epoch, notary, now);
+                let mut driver = Driver::new(line.clone(), me, boot, epoch, notary, now);
+                driver.trace();
                 [
                     Machine::Driver { driver: driver.into(), leaving_since: None },
                     Machine::Replica { replica: replica.into(), tickets: BTreeMap::new() },

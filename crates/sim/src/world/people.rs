@@ -52,7 +52,9 @@ impl World {
             &points[..points.len().min(8)]
         );
         let batch = points.iter().copied().zip(values(call)).collect();
-        self.ask(copy, Plane::Points, Input::Write(call, batch));
+        let views = self.lease_status(copy).map(|status| status.gateways).unwrap_or_default();
+        let stamps = views.iter().map(|view| Some((*view)?.report.quote.stamp)).collect();
+        self.ask(copy, Plane::Points, Input::Write(call, batch, stamps));
         call
     }
 

@@ -75,11 +75,17 @@ pub struct Courier<Subject> {
     outgoing: BTreeMap<NodeId, Outgoing<Subject>>,
     incoming: BTreeMap<NodeId, Incoming>,
     messages: u64,
+    most_patience: Duration,
 }
 
 impl<Subject> Default for Courier<Subject> {
     fn default() -> Self {
-        Self { outgoing: BTreeMap::new(), incoming: BTreeMap::new(), messages: 0 }
+        Self {
+            outgoing: BTreeMap::new(),
+            incoming: BTreeMap::new(),
+            messages: 0,
+            most_patience: Duration::MAX,
+        }
     }
 }
 
@@ -97,6 +103,11 @@ impl<Subject: PartialEq> Courier<Subject> {
             self.messages += 1;
             self.outgoing.entry(to).or_default().begin(now, self.messages, subject, bytes());
         }
+    }
+
+    /// Takes a piece for lost after this long at most, for a sender that would rather repeat than wait.
+    pub fn limit_patience(&mut self, most: Duration) {
+        self.most_patience = most;
     }
 
     /// Whether a message on this subject is on its way to a peer.
@@ -124,6 +135,11 @@ impl<Subject: PartialEq> Courier<Subject> {
         self.incoming.remove(&peer);
     }
 
+    /// Like [`Self::forget`], but what we are sending goes on.
+    pub fn forget_received(&mut self, peer: NodeId) {
+        self.incoming.remove(&peer);
+    }
+
     /// Whether some of a message from this peer has come lately, and more is to come.
     pub fn is_receiving(&self, now: LocalTime, from: NodeId) -> bool {
         self.incoming.get(&from).is_some_and(|incoming| incoming.is_receiving(now))
@@ -147,13 +163,13 @@ impl<Subject: PartialEq> Courier<Subject> {
 
     /// Call this at the [deadline](Self::deadline), and now and then to free memory.
     pub fn handle_timeout(&mut self, now: LocalTime) {
-        self.outgoing.retain(|_, outgoing| outgoing.expire(now));
+        self.outgoing.retain(|_, outgoing| outgoing.expire(now, self.most_patience));
         self.incoming.retain(|_, incoming| incoming.expire(now));
     }
 
     /// When a piece will be taken for lost.
     pub fn deadline(&self) -> Option<LocalTime> {
-        self.outgoing.values().filter_map(Outgoing::deadline).min()
+        self.outgoing.values().filter_map(|outgoing| outgoing.deadline(self.most_patience)).min()
     }
 
     /// The next packet to send.

@@ -96,8 +96,8 @@ impl<Subject: PartialEq> Outgoing<Subject> {
     }
 
     /// Takes the pieces that are overdue for lost, and says whether anything is left to remember.
-    pub fn expire(&mut self, now: LocalTime) -> bool {
-        let patience = self.patience();
+    pub fn expire(&mut self, now: LocalTime, most_patience: Duration) -> bool {
+        let patience = self.patience().min(most_patience);
         let overdue = self.in_flight.extract_if(.., |_, sent| now >= *sent + patience);
         for ((number, index), sent) in overdue {
             self.is_silent |= self.answered <= sent;
@@ -112,8 +112,8 @@ impl<Subject: PartialEq> Outgoing<Subject> {
         !(self.messages.is_empty() && self.delivered.is_empty() && self.in_flight.is_empty())
     }
 
-    pub fn deadline(&self) -> Option<LocalTime> {
-        self.in_flight.values().min().map(|&sent| sent + self.patience())
+    pub fn deadline(&self, most_patience: Duration) -> Option<LocalTime> {
+        self.in_flight.values().min().map(|&sent| sent + self.patience().min(most_patience))
     }
 
     fn patience(&self) -> Duration {

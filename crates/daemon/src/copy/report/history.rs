@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_line::Chronicle;
-use baton_model::{Epoch, GatewayId, Line, LocalTime};
+use baton_model::{Epoch, GatewayId, Line, LocalTime, Loop};
 
 use crate::api::Tenure;
 
@@ -48,6 +48,21 @@ impl History {
             }
         }
         all.into_values().rev().collect()
+    }
+
+    /// The gateways at which control began again without its memory, and how long ago.
+    pub fn approximate_starts(
+        &self,
+        now: LocalTime,
+    ) -> impl Iterator<Item = (GatewayId, Duration)> {
+        self.0.iter().filter_map(move |(&gateway, (chronicle, heard))| {
+            Some((gateway, chronicle.approximate?.saturating_add(now - *heard)))
+        })
+    }
+
+    /// A loop that a fault has stopped, for each gateway that has any.
+    pub fn faulted_loops<'a>(&self, line: &'a Line) -> impl Iterator<Item = &'a Loop> {
+        self.0.values().filter_map(|(chronicle, _)| line.loops.get(usize::from(chronicle.faulted?)))
     }
 
     pub fn lateness(&self, now: LocalTime) -> impl Iterator<Item = Lateness> {

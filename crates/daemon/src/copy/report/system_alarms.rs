@@ -5,25 +5,28 @@
 
 use std::time::Duration;
 
-use baton_model::{Line, Priority};
+use baton_model::{Line, LocalTime, Loop, Priority};
 
 use super::devices;
 use super::doors::troubles;
-use super::history::Lateness;
+use super::history::{History, Lateness};
 use crate::api::{Link, Overview, State, SystemAlarm};
 
 /// A takeover is promised within this, and is no alarm.
 const STOPPED_AFTER_MS: u64 = 2_000;
 /// A late cycle is over at once, so its alarm stands this long to be seen.
 const LATE_FOR: Duration = Duration::from_secs(60);
+/// Likewise an approximate start, which gives an operator more to look over.
+const APPROXIMATE_FOR: Duration = Duration::from_secs(600);
 
 /// The most urgent first.
-pub fn all(line: &Line, seen: &Overview, late: impl Iterator<Item = Lateness>) -> Vec<SystemAlarm> {
-    let late = late.filter(|late| late.ago < LATE_FOR).max_by_key(|late| late.gap);
+pub fn all(line: &Line, seen: &Overview, history: &History, now: LocalTime) -> Vec<SystemAlarm> {
+    let late = history.lateness(now).filter(|late| late.ago < LATE_FOR).max_by_key(|late| late.gap);
     let of_line = [
         stopped(seen),
         standing(seen),
         redundancy(line, seen),
+        approximate(line, history, now),
         late.map(|late| late_cycle(line, &late)),
     ];
     let mut alarms: Vec<_> = of_line.into_iter().flatten().chain(gateways(seen)).collect();
@@ -32,6 +35,7 @@ pub fn all(line: &Line, seen: &Overview, late: impl Iterator<Item = Lateness>) -
         alarm(&format!("DEVICE-{device}"), Priority::High, text, &trouble.remedy)
     }));
     alarms.extend(doors(seen));
+    alarms.extend(history.faulted_loops(line).map(faulted));
     alarms.sort_by_key(|alarm| std::cmp::Reverse(alarm.priority));
     alarms
 }
@@ -102,6 +106,20 @@ fn doors(Overview { status, .. }: &Overview) -> impl Iterator<Item = SystemAlarm
         let (name, text) = (kind.name_at(&status.copy), format!("Copy {}: {trouble}", status.copy));
         alarm(&format!("DOOR-{name}"), Priority::Low, text, remedy)
     })
+}
+
+fn approximate(line: &Line, history: &History, now: LocalTime) -> Option<SystemAlarm> {
+    let recent = history.approximate_starts(now).filter(|&(_, ago)| ago < APPROXIMATE_FOR);
+    let gateways = recent.map(|(gateway, _)| line.name_of(gateway).to_owned());
+    let gateways = gateways.reduce(|all, next| format!("{all}, {next}"))?;
+    let text = format!("Control lost its memory at {gateways}, and began again from the outputs");
+    let remedy = "check the loops without integral action, the ramps and the delays there";
+    Some(alarm("APPROXIMATE", Priority::Medium, text, remedy))
+}
+
+fn faulted(Loop { name, .. }: &Loop) -> SystemAlarm {
+    let text = format!("Loop {name} has stopped in manual: its numbers are out of all range");
+    alarm(&format!("FAULT-{name}"), Priority::High, text, "check its sensors, then set its mode")
 }
 
 fn late_cycle(line: &Line, late: &Lateness) -> SystemAlarm {

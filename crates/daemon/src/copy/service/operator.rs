@@ -45,7 +45,7 @@ impl Service {
                 process_alarms,
             };
             overview.system_alarms =
-                system_alarms::all(line, &overview, thread.history.lateness(now.local));
+                system_alarms::all(line, &overview, &thread.history, now.local);
             overview
         })
     }

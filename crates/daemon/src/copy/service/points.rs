@@ -62,7 +62,9 @@ impl Service {
         let began = Instant::now();
         let answer = self.change(|thread, now| {
             open_state(thread, now)?;
-            Ok(enlist(thread.replica.handle_write(now, batch)?, &mut thread.writes))
+            let heard = |gateway| Some(thread.gateway(gateway, now)?.report.quote.stamp);
+            let heard: Vec<_> = self.line().roster().gateway_ids().map(heard).collect();
+            Ok(enlist(thread.replica.handle_write(now, batch, &heard)?, &mut thread.writes))
         });
         let result = wait_for(answer).await;
         self.lock().metrics.count_write(&result, began.elapsed());

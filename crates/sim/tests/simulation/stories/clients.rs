@@ -1,5 +1,6 @@
 //! What stories about points do to a copy, and ask of it.
 
+use baton_model::Update;
 use baton_model::{Outcome, PointId};
 use baton_points::{Error, Event, Notice, Quality, Reading, Standing, Status, Waiting, Written};
 use baton_sim::{Answer, CallId};
@@ -146,7 +147,10 @@ impl Story {
     /// The last value of the first point that a copy's control was given.
     pub(super) fn setting(&self, node: NodeId) -> Option<f64> {
         self.notices(node).iter().rev().find_map(|notice| match notice {
-            Notice::Settings(values) => values.iter().rfind(|v| v.0 == self.recipe(0)).map(|v| v.1),
+            Notice::Settings(values) => values.iter().rev().find_map(|update| match update {
+                Update::Value(point, setting) if *point == self.recipe(0) => Some(setting.value),
+                _ => None,
+            }),
             _ => None,
         })
     }

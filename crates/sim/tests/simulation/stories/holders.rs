@@ -27,7 +27,7 @@ fn worst_gap_of_every_failure(takeover: Takeover) -> Duration {
         story.wait(4_000);
         assert_eq!(story.holder(), Some(B));
         assert_eq!(story.outputs(G1), AT_REST, "the takeover bumped an output");
-        worst = worst.max(story.takeover_gap(&[G1, G2]));
+        worst = worst.max(story.gap_at(G1).max(story.gap_at(G2)));
         assert!(story.gap() < ms(2_000));
         story.end();
     }
@@ -108,7 +108,7 @@ fn a_gateway_that_is_long_dead_delays_nothing() {
     story.wait(4_000);
     story.kill(&[A]);
     story.wait(1_000);
-    let gap = story.takeover_gap(&[G1]);
+    let gap = story.gap_at(G1);
     assert!(gap < ms(200), "{gap:?}");
     story.end();
 }
@@ -137,7 +137,7 @@ fn a_copy_that_was_backed_for_a_gateway_that_it_has_since_lost_does_not_go_first
         story.part(&[B], &[G1]);
         story.wait(4_000);
         assert!(story.holder() == Some(C) && story.gap() < ms(2_000), "phase {phase}");
-        assert!(story.takeover_gap(&[G1]) < ms(200), "phase {phase}");
+        assert!(story.gap_at(G1) < ms(200), "phase {phase}");
         story.end();
     }
 }
@@ -166,7 +166,7 @@ fn an_absent_copy_is_passed_over() {
     story.kill(&[A]);
     story.wait(1_000);
     assert_eq!(story.holder(), Some(C));
-    let gap = story.takeover_gap(&[G1, G2]);
+    let gap = story.gap_at(G1).max(story.gap_at(G2));
     assert!(gap < ms(180), "{gap:?}");
     story.end();
 }
@@ -188,7 +188,7 @@ fn a_takeover_waits_for_no_disk() {
     story.inject_at(&story.nodes(), Fault::DiskStall);
     story.kill(&[A]);
     story.wait(1_000);
-    let gap = story.takeover_gap(&[G1, G2]);
+    let gap = story.gap_at(G1).max(story.gap_at(G2));
     assert!(gap < ms(200), "{gap:?}");
     story.end();
 }
@@ -201,7 +201,7 @@ fn a_handover_at_any_moment_keeps_the_rhythm() {
         story.wait(501);
         assert_eq!(story.holder(), Some(to));
     }
-    let gap = story.takeover_gap(&[G1, G2]);
+    let gap = story.gap_at(G1).max(story.gap_at(G2));
     assert!(gap <= ms(110), "{gap:?}");
     story.end();
 }
@@ -217,19 +217,21 @@ fn a_leaving_holder_stays_until_its_successor_drives() {
     story.end();
 }
 
-/// A dies, and its successor's point plane stands still.
+/// A dies, the gateways lose their states, and the successor's point plane stands still.
 fn with_a_successor_that_cannot_fetch_the_setpoints() -> Story {
     let mut story = Story::of(3, Fence);
     story.inject_at(&[B, C], |node| Fault::Stall(node, Some(Plane::Points)));
     story.kill(&[A]);
+    story.restart(&[G1, G2]);
     story
 }
 
 #[test]
-fn a_new_holder_holds_the_outputs_until_it_has_every_saved_setpoint() {
+fn a_holder_with_no_state_holds_the_outputs_until_it_has_every_saved_setpoint() {
     let mut story = with_a_successor_that_cannot_fetch_the_setpoints();
     story.world.set_sensor("T1-FT", SETPOINT - 15.0);
-    story.wait(1_000);
+    story.until(Path::OutputsHeld);
+    story.wait(900);
     assert_eq!((story.holder(), story.outputs(G1)[VALVE]), (Some(B), AT_REST[VALVE]));
     story.reconnect();
     story.wait(1_000);
@@ -252,7 +254,7 @@ fn a_holder_that_dies_between_two_gateways_commands_loses_no_cycle() {
     story.wait(51);
     story.kill(&[A]);
     story.wait(1_000);
-    let gap = story.takeover_gap(&[G1, G2]);
+    let gap = story.gap_at(G1).max(story.gap_at(G2));
     assert!(gap < ms(200), "{gap:?}");
     story.end();
 }

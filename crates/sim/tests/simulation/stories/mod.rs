@@ -15,6 +15,7 @@ mod forgetting;
 mod holders;
 mod ledger;
 mod lost_disks;
+mod memory;
 mod observing;
 mod old_images;
 mod outages;

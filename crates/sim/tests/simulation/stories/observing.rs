@@ -5,10 +5,6 @@ use baton_line::Record;
 
 use super::*;
 
-/// A successor still waits for its points before it computes, and so loses a cycle. With this off,
-/// the stories that ask for [`Story::takeover_gap`] fail with gaps of 200 ms. It must go.
-const A_HOLD_ENDS_A_TAKEOVERS_GAP: bool = true;
-
 impl Story {
     pub(super) fn copies(&self) -> Vec<NodeId> {
         self.world.line().roster().copy_ids().map(NodeId::from).collect()
@@ -55,20 +51,6 @@ impl Story {
 
     pub(super) fn gap(&self) -> Duration {
         self.gateways().into_iter().map(|gateway| self.gap_at(gateway)).max().unwrap()
-    }
-
-    /// The longest gap at any of these gateways, for a story in which no cycle may be lost.
-    pub(super) fn takeover_gap(&self, gateways: &[NodeId]) -> Duration {
-        let gap_at = |&at: &NodeId| {
-            let ends_it = |record: &Record| {
-                matches!(record, Record::Cycle { .. })
-                    || A_HOLD_ENDS_A_TAKEOVERS_GAP && matches!(record, Record::Hold { .. })
-            };
-            let ends = self.log().filter(|(_, logger, r)| *logger == gateway(at) && ends_it(r));
-            let times: Vec<_> = ends.map(|(t, ..)| *t).chain([self.world.now()]).collect();
-            times.windows(2).map(|pair| pair[1] - pair[0]).max().expect("it had a command")
-        };
-        gateways.iter().map(gap_at).max().unwrap()
     }
 
     pub(super) fn count(&self, matches: impl Fn(&Record) -> bool) -> usize {

@@ -105,14 +105,17 @@ fn a_copy_with_a_lost_or_old_disk_does_not_serve_without_the_only_copy_that_has_
 }
 
 #[test]
-fn a_successor_that_missed_a_setpoint_fetches_it_before_it_computes() {
+fn a_successor_that_missed_a_setpoint_computes_from_it_all_the_same() {
     let mut story = driven_with(3);
     let behind = story.part(&[A, C], &[B]);
     let write = story.write_at(A);
     story.wait(300);
     story.inject(Fault::Kill(A));
-    assert_eq!(story.until(Path::OutputsHeld), B);
     story.heal(behind);
+    story.inject(Fault::Stall(B, Some(Plane::Points)));
+    story.within(1_000, |story| story.holder_at(G1) == Some(B));
+    assert_eq!(story.world.last_accepted(GatewayId(0)).unwrap().station, write.value());
+    story.reconnect();
     story.wait(1_000);
     assert_eq!(story.world.last_accepted(GatewayId(0)).unwrap().station, write.value());
     story.end();

@@ -1,10 +1,17 @@
 //! What the driving side asks of its copy's points.
 
+use baton_model::{PointId, Rank, Reply, Serial};
 use baton_points::{Notice, Request};
 
 use super::clients::*;
 use super::writes::saved_but_shown_nowhere;
 use super::*;
+
+/// Control answers the initial value of these points with 9.
+fn reply(points: &[PointId]) -> Request {
+    let values = points.iter().map(|&point| (point, 9.0)).collect();
+    Request::Save(vec![Reply { rank: Rank::default().reply(), serial: Serial(1), values }])
+}
 
 impl Story {
     /// Has A's points refresh as if it had just been elected again.
@@ -15,8 +22,7 @@ impl Story {
     }
 
     fn a_is_refreshed(&self, for_epoch: Epoch) -> bool {
-        let is_it =
-            |n: &Notice| matches!(n, Notice::Refreshed { epoch, .. } if *epoch == for_epoch);
+        let is_it = |n: &Notice| matches!(n, Notice::Refreshed(epoch) if *epoch == for_epoch);
         self.notices(A).iter().any(is_it)
     }
 }
@@ -45,7 +51,7 @@ fn a_copy_that_is_catching_up_does_not_count_toward_a_refresh() {
 #[test]
 fn control_saves_a_value_as_a_client_would() {
     let mut story = Story::serving(small(3));
-    story.world.slip_in_request(copy(A), Request::Save(vec![(story.recipe(0), 9.0)]));
+    story.world.slip_in_request(copy(A), reply(&[story.recipe(0)]));
     story.wait(10);
     assert_eq!((story.setting(A), story.shown(C).0), (Some(9.0), 9.0));
     story.end();
@@ -56,7 +62,7 @@ fn controls_write_outlasts_a_cut_but_does_not_undo_a_later_one() {
     let mut story = Story::serving(small(3));
     let (latch, reset) = (story.recipe(2), story.recipe(3));
     story.part(&[A], &[B, C]);
-    story.world.slip_in_request(copy(A), Request::Save(vec![(latch, 9.0), (reset, 9.0)]));
+    story.world.slip_in_request(copy(A), reply(&[latch, reset]));
     let (later, answer) = story.write(B, &[reset]);
     answer.unwrap();
     story.wait(5_000);

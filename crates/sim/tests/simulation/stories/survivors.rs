@@ -5,7 +5,7 @@ use baton_points::Reading;
 use super::*;
 
 impl Story {
-    fn make_survivor(&mut self, node: NodeId) {
+    pub(super) fn make_survivor(&mut self, node: NodeId) {
         self.wait(4_000);
         let token = self.token_for(node, ms(60_000));
         self.world.present(copy(node), token);

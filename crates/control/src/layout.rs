@@ -1,0 +1,195 @@
+//! Gives a section's blocks their words in the state, and says where each point is read from.
+
+use std::collections::BTreeMap;
+use std::marker::PhantomData;
+use std::ops::Range;
+
+use baton_model::{ActuatorId, GatewayId, Line, PointId, PointKind, Rank, Serial, Setting, Target};
+
+use crate::State;
+use crate::state::Cell;
+
+/// The most words of one loop that change in every cycle, apart from its actuators'.
+const BUSY_WORDS_OF_A_LOOP: usize = 6;
+
+/// Where a block reads a point.
+#[derive(Clone, Copy, Debug)]
+pub enum Source {
+    /// At this position in the scan.
+    Input(u32),
+    /// The output of a loop that strokes one actuator over its whole span, which is that actuator's.
+    Output(Cell<f32>),
+    /// A computed point of this section, or what it last learned of another section's point.
+    Kept(Cell<Option<f32>>),
+    Setting(Slot),
+}
+
+/// A written point's version in the state.
+#[derive(Clone, Copy, Debug)]
+pub struct Slot {
+    /// Its position among the section's settings.
+    pub index: u32,
+    rank: Cell<Rank>,
+    /// Holds the difference from the initial value's bits, so that a blank state has the file's values.
+    value: Cell<u64>,
+    initial: u64,
+    /// Only a point that control can reply to has one.
+    serial: Option<Cell<Serial>>,
+}
+
+/// A point of another section, as last learned, and when that was read on the clock of this section's gateway.
+#[derive(Clone, Copy, Debug)]
+pub struct Mirror {
+    pub value: Cell<Option<f32>>,
+    pub read_at: Cell<u64>,
+}
+
+impl Slot {
+    pub fn value(self, state: &State) -> f64 {
+        f64::from_bits(state.get(self.value) ^ self.initial)
+    }
+
+    pub fn get(self, state: &State) -> Setting {
+        let serial = self.serial.map(|cell| state.get(cell)).unwrap_or_default();
+        Setting { rank: state.get(self.rank), serial, value: self.value(state) }
+    }
+
+    pub fn set(self, state: &mut State, setting: Setting) {
+        state.set(self.rank, setting.rank);
+        state.set(self.value, setting.value.to_bits() ^ self.initial);
+        self.serial.into_iter().for_each(|cell| state.set(cell, setting.serial));
+    }
+}
+
+/// A state is the outputs, then the words that change in every cycle, then the rest. A patch is shortest
+/// when what changes lies together.
+pub struct Layout<'a> {
+    pub line: &'a Line,
+    pub gateway: GatewayId,
+    /// The gateway whose blocks keep each point that control computes or replies to.
+    keepers: BTreeMap<PointId, GatewayId>,
+    busy: Range<u32>,
+    pub words: u32,
+    pub sources: BTreeMap<PointId, Source>,
+    pub settings: Vec<(PointId, Slot)>,
+    pub mirrors: Vec<(PointId, GatewayId, Mirror)>,
+}
+
+impl<'a> Layout<'a> {
+    pub fn new(line: &'a Line, gateway: GatewayId) -> Self {
+        let outputs = line.gateways[gateway.index()].actuators.len() as u32;
+        let loops = line.loops.iter().filter(|block| behind(line, block.actuator) == gateway);
+        let busy = outputs..outputs + (loops.clone().count() * BUSY_WORDS_OF_A_LOOP) as u32;
+        let mut layout = Self {
+            line,
+            gateway,
+            keepers: keepers(line).collect(),
+            words: busy.end,
+            busy,
+            sources: BTreeMap::new(),
+            settings: Vec::new(),
+            mirrors: Vec::new(),
+        };
+        for block in loops {
+            let output = match &block.target {
+                Target::Legs(legs) if matches!(legs[..], [leg] if leg.is_whole()) => {
+                    Source::Output(layout.output(block.actuator))
+                }
+                _ => Source::Kept(layout.busy_cell(true)),
+            };
+            let setpoint = Source::Kept(layout.busy_cell(block.remote.is_some()));
+            let points = block.points;
+            layout.sources.extend([(points.output, output), (points.working_setpoint, setpoint)]);
+        }
+        layout
+    }
+
+    pub fn cell<T>(&mut self) -> Cell<T> {
+        self.words += 1;
+        Cell(self.words - 1, PhantomData)
+    }
+
+    /// A word of a loop that, if `is_busy`, changes in every cycle.
+    pub fn busy_cell<T>(&mut self, is_busy: bool) -> Cell<T> {
+        let busy = is_busy.then(|| self.busy.next()).flatten();
+        busy.map_or_else(|| self.cell(), |word| Cell(word, PhantomData))
+    }
+
+    pub fn position(&self, actuator: ActuatorId) -> u16 {
+        actuator.0 - self.line.gateways[self.gateway.index()].actuators.start
+    }
+
+    pub fn output(&self, actuator: ActuatorId) -> Cell<f32> {
+        Cell(self.position(actuator).into(), PhantomData)
+    }
+
+    pub fn source(&mut self, point: PointId) -> Source {
+        if let Some(&source) = self.sources.get(&point) {
+            return source;
+        }
+        let kind = self.line.catalog.kind(point);
+        let keeper = match kind {
+            PointKind::Measured(gateway) => Some(gateway),
+            _ => self.keepers.get(&point).copied(),
+        };
+        let source = match (kind, keeper) {
+            (_, Some(keeper)) if keeper != self.gateway => {
+                let mirror = Mirror { value: self.cell(), read_at: self.cell() };
+                self.mirrors.push((point, keeper, mirror));
+                Source::Kept(mirror.value)
+            }
+            (PointKind::Measured(_), _) => {
+                let inputs = &self.line.gateways[self.gateway.index()].inputs;
+                Source::Input(inputs.binary_search(&point).expect("control's input") as u32)
+            }
+            (PointKind::Computed, _) => Source::Kept(self.cell()),
+            (PointKind::Written, _) => Source::Setting(self.new_slot(point, keeper.is_some())),
+        };
+        self.sources.insert(point, source);
+        source
+    }
+
+    /// One of a block's own written points.
+    pub fn slot(&mut self, point: PointId) -> Slot {
+        let Source::Setting(slot) = self.source(point) else { unreachable!("it is written") };
+        slot
+    }
+
+    /// One of a block's own computed points, other than a loop's output.
+    pub fn kept(&mut self, point: PointId) -> Cell<Option<f32>> {
+        let Source::Kept(cell) = self.source(point) else { unreachable!("it is computed") };
+        cell
+    }
+
+    fn new_slot(&mut self, point: PointId, takes_replies: bool) -> Slot {
+        let slot = Slot {
+            index: self.settings.len() as u32,
+            rank: self.cell(),
+            value: self.cell(),
+            initial: self.line.catalog.initial(point).to_bits(),
+            serial: takes_replies.then(|| self.cell()),
+        };
+        self.settings.push((point, slot));
+        slot
+    }
+}
+
+pub fn behind(line: &Line, actuator: ActuatorId) -> GatewayId {
+    line.actuators[actuator.index()].gateway
+}
+
+fn keepers(line: &Line) -> impl Iterator<Item = (PointId, GatewayId)> {
+    let loops = line.loops.iter().flat_map(|block| {
+        let points = block.points;
+        [points.mode, points.output, points.working_setpoint, points.actual_mode]
+            .map(|point| (point, behind(line, block.actuator)))
+    });
+    let motors = line.motors.iter().flat_map(|block| {
+        [block.command, block.trip, block.state].map(|point| (point, behind(line, block.actuator)))
+    });
+    let alarms = line.alarms.iter().flat_map(|block| {
+        [block.active, block.acknowledged, block.shelve, block.shelved]
+            .map(|point| (point, block.gateway))
+    });
+    loops.chain(motors).chain(alarms)
+}

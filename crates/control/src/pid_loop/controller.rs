@@ -1,0 +1,181 @@
+//! A loop's PID controller, and what it keeps in the state from one cycle to the next.
+//!
+//! To start a controller from an output, its integral is solved from one reading, noise and all. Integral
+//! action soon works that error off, but without it the integral is the loop's *bias*, and the error would
+//! stay for good. So a controller starts only when an operator has changed its mode or moved its output. After
+//! anything else it keeps its bias, and glides back to it from wherever the output was left.
+
+use baton_model::Loop;
+
+use crate::State;
+use crate::layout::{Layout, Slot, Source};
+use crate::pid::{Memory, Pid, Stuck, Tuning};
+use crate::scan::{Millis, Scan};
+use crate::state::{Cell, Fixed};
+
+/// The time constant of that glide.
+const GLIDE_S: f64 = 10.0;
+
+/// The controller's numbers make no sense any more, as after a reading of 1e30.
+#[derive(Clone, Copy, Debug)]
+pub struct Fault;
+
+/// What the controller is asked in one cycle.
+pub struct Demand {
+    pub setpoint: f64,
+    pub last_setpoint: f64,
+    pub measurement: f64,
+    pub last_output: f64,
+    pub stuck: Option<Stuck>,
+    pub was_paused: bool,
+}
+
+#[derive(Debug)]
+pub struct Controller {
+    /// From percent of output for each percent of the measurement, to a [`Tuning::gain`].
+    gain_scale: f64,
+    gain: Slot,
+    integral_s: Option<Slot>,
+    derivative: Option<Derivative>,
+    feedforward: Option<Feedforward>,
+
+    /// When it last started from an output, while its memory still fits the output.
+    in_step_since: Cell<Millis>,
+    has_bias: Cell<bool>,
+    integral: Cell<Fixed>,
+    /// How far the glide has yet to go.
+    offset: Cell<Fixed>,
+}
+
+#[derive(Debug)]
+struct Derivative {
+    time_s: Slot,
+    slope: Cell<f32>,
+    measurement: Cell<f32>,
+}
+
+#[derive(Debug)]
+struct Feedforward {
+    sensor: Source,
+    span: (f64, f64),
+    gain: f64,
+    last_good: Cell<Option<f32>>,
+}
+
+impl Controller {
+    pub fn new(layout: &mut Layout<'_>, config: &Loop) -> Self {
+        let (catalog, points) = (&layout.line.catalog, config.points);
+        let (min, max) = catalog.span(config.pv);
+        Self {
+            gain_scale: if config.direct { -100.0 } else { 100.0 } / (max - min),
+            gain: layout.slot(points.gain),
+            integral_s: points.integral.map(|point| layout.slot(point)),
+            derivative: points.derivative.map(|point| Derivative {
+                time_s: layout.slot(point),
+                slope: layout.busy_cell(true),
+                measurement: layout.busy_cell(true),
+            }),
+            feedforward: config.feedforward.map(|feedforward| Feedforward {
+                sensor: layout.source(feedforward.from),
+                span: catalog.span(feedforward.from),
+                gain: feedforward.gain,
+                last_good: layout.busy_cell(true),
+            }),
+            in_step_since: layout.cell(),
+            has_bias: layout.cell(),
+            integral: layout.busy_cell(true),
+            offset: layout.cell(),
+        }
+    }
+
+    pub fn is_in_step(&self, scan: &Scan<'_>) -> bool {
+        scan.get(self.in_step_since) != 0
+    }
+
+    /// Something other than an operator has taken the output out of its hands.
+    pub fn fall_out_of_step(&self, scan: &mut Scan<'_>) {
+        scan.set(self.in_step_since, 0);
+    }
+
+    /// An operator has, and the output that it next starts from is the right one.
+    pub fn forget(&self, scan: &mut Scan<'_>) {
+        self.fall_out_of_step(scan);
+        scan.set(self.has_bias, false);
+    }
+
+    /// The output for this cycle. After a fault, nothing of the cycle is kept.
+    pub fn run(
+        &self,
+        scan: &mut Scan<'_>,
+        demand: &Demand,
+        limits: (f64, f64),
+    ) -> Result<f64, Fault> {
+        let (tuning, is_in_step) = (self.tuning(&scan.next.state), self.is_in_step(scan));
+        let keeps_bias = self.integral_s.is_none() && scan.get(self.has_bias);
+        let (disturbance, shift) = self.disturbance(scan, is_in_step || keeps_bias);
+        let (mut pid, offset) = if is_in_step {
+            self.resume(scan, demand, shift)
+        } else {
+            let pid = Pid::start(tuning, demand.setpoint, demand.measurement, demand.last_output);
+            let offset = pid.memory().integral - (scan.get(self.integral).0 + shift);
+            (pid, if keeps_bias { offset } else { 0.0 })
+        };
+        pid.retune(tuning);
+        pid.set_stuck(demand.stuck);
+        let output = pid.step(demand.setpoint, demand.measurement, scan.elapsed_s, limits);
+
+        let Memory { integral, slope, .. } = pid.memory();
+        if ![output, integral, offset, slope].iter().all(|number| number.abs() < Fixed::LARGEST) {
+            return Err(Fault);
+        }
+        if !is_in_step {
+            scan.set(self.in_step_since, scan.now);
+        }
+        scan.set(self.has_bias, true);
+        scan.set(self.offset, Fixed(offset));
+        scan.set(self.integral, Fixed(integral - scan.get(self.offset).0));
+        if let Some(derivative) = &self.derivative {
+            scan.set(derivative.slope, slope as f32);
+            scan.set(derivative.measurement, demand.measurement as f32);
+        }
+        self.feedforward.iter().for_each(|forward| scan.set(forward.last_good, disturbance));
+        Ok(output)
+    }
+
+    /// The controller as the last cycle left it, moved on by the feedforward and the glide.
+    fn resume(&self, scan: &Scan<'_>, demand: &Demand, shift: f64) -> (Pid, f64) {
+        let offset = scan.get(self.offset).0 * GLIDE_S / (GLIDE_S + scan.elapsed_s);
+        let derivative = self.derivative.as_ref();
+        // What the measurement did during a pause is no slope of this one cycle.
+        let last = derivative.filter(|_| !demand.was_paused).map(|it| scan.get(it.measurement));
+        let memory = Memory {
+            integral: scan.get(self.integral).0 + offset + shift,
+            slope: derivative.map_or(0.0, |derivative| scan.get(derivative.slope).into()),
+            age_s: scan.seconds_since(scan.get(self.in_step_since)),
+            setpoint: demand.last_setpoint,
+            measurement: last.map_or(demand.measurement, f64::from),
+        };
+        (Pid::resume(self.tuning(scan.before), memory), offset)
+    }
+
+    /// The disturbance's last good reading, and how far it has moved the output since the one before.
+    /// Those moves add up to no more than the sensor's span, however often it fails.
+    fn disturbance(&self, scan: &Scan<'_>, goes_on: bool) -> (Option<f32>, f64) {
+        let Some(Feedforward { sensor, span: (min, max), gain, last_good }) = self.feedforward
+        else {
+            return (None, 0.0);
+        };
+        let before = scan.get(last_good).filter(|_| goes_on);
+        let now = scan.read(sensor).map(|reading| reading.clamp(min, max) as f32).or(before);
+        let change = now.zip(before).map(|(now, before)| f64::from(now) - f64::from(before));
+        (now, gain * change.unwrap_or_default())
+    }
+
+    fn tuning(&self, state: &State) -> Tuning {
+        Tuning {
+            gain: self.gain_scale * self.gain.value(state),
+            integral_s: self.integral_s.map(|slot| slot.value(state)),
+            derivative_s: self.derivative.as_ref().map(|it| it.time_s.value(state)),
+        }
+    }
+}

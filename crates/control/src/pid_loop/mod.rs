@@ -1,0 +1,293 @@
+//! A loop: a PID controller with its modes, its setpoint and whatever lies downstream of it.
+//!
+//! An outer loop owns its inner one. A cycle first settles the modes from the inside out, since a
+//! loop can work only if the one below is listening, and then computes from the outside in.
+
+mod controller;
+mod setpoint;
+
+use baton_model::{LoopPoints, Mode, Target};
+
+use self::controller::{Controller, Fault};
+use self::setpoint::Setpoint;
+use crate::layout::{Layout, Slot, Source};
+use crate::pid::Stuck;
+use crate::scan::{self, Millis, Order, Scan, Upset};
+use crate::split::Legs;
+use crate::state::Cell;
+use crate::watch::{GRACE_S, Guards, Timer, Verdict};
+use crate::{Shown, State};
+
+/// In percent of span.
+const DEADBAND: f32 = 0.05;
+
+#[derive(Debug)]
+pub struct LoopBlock {
+    /// Its position among the line's loops.
+    number: u16,
+    points: LoopPoints,
+    direct: bool,
+    latches: bool,
+    output_limits: (f64, f64),
+    /// The width of the measurement's span.
+    span: f64,
+    measurement: Source,
+    target_mode: Slot,
+    manual: Slot,
+    tracking: Guards,
+    tracked_output: f64,
+    setpoint: Setpoint,
+    controller: Controller,
+    downstream: Downstream,
+
+    mode: Cell<Option<f32>>,
+    output: Source,
+    bad_input: Timer,
+    /// How long it has been kept from controlling.
+    paused: Timer,
+    /// When it was last put in manual by its latch, until an operator takes it out.
+    latched_at: Cell<Millis>,
+    /// Whether tracking placed the output, and nothing has been told to move it since.
+    is_parked: Cell<bool>,
+    is_lost: Cell<bool>,
+    is_faulted: Cell<bool>,
+}
+
+#[derive(Debug)]
+enum Downstream {
+    Legs(Legs),
+    Inner(Box<LoopBlock>),
+}
+
+impl LoopBlock {
+    pub fn new(layout: &mut Layout<'_>, number: usize) -> Self {
+        let config = &layout.line.loops[number];
+        let (min, max) = layout.line.catalog.span(config.pv);
+        let tracking = config.tracking.as_ref();
+        Self {
+            number: number as u16,
+            points: config.points,
+            direct: config.direct,
+            latches: config.latch,
+            output_limits: config.output_limits,
+            span: max - min,
+            measurement: layout.source(config.pv),
+            target_mode: layout.slot(config.points.mode),
+            manual: layout.slot(config.points.manual),
+            tracking: Guards::interlocks(layout, tracking.map_or(&[], |tracking| &tracking.when)),
+            tracked_output: tracking.map_or(0.0, |tracking| tracking.output),
+            setpoint: Setpoint::new(layout, config),
+            controller: Controller::new(layout, config),
+            mode: layout.kept(config.points.actual_mode),
+            output: layout.source(config.points.output),
+            bad_input: Timer::new(layout),
+            paused: Timer::new(layout),
+            latched_at: layout.cell(),
+            is_parked: layout.cell(),
+            is_lost: layout.cell(),
+            is_faulted: layout.cell(),
+            downstream: match &config.target {
+                Target::Legs(legs) => Downstream::Legs(Legs::new(layout, legs)),
+                Target::Inner(at) => Downstream::Inner(Box::new(Self::new(layout, *at))),
+            },
+        }
+    }
+
+    /// A mode is a setting like any other, until the loop has latched. To leave manual is then an order.
+    pub fn take_orders(&self, scan: &mut Scan<'_>) {
+        let latched_at = scan.get(self.latched_at);
+        if latched_at != 0 && scan.refuse_if_late(self.target_mode, latched_at) == Order::Timely {
+            scan.set(self.latched_at, 0);
+            scan.set(self.is_faulted, false);
+        }
+        self.inner().into_iter().for_each(|inner| inner.take_orders(scan));
+    }
+
+    pub fn run(&self, scan: &mut Scan<'_>) {
+        self.settle(scan);
+        self.compute(scan, None);
+    }
+
+    /// A value that someone chose is shown exactly, and one that moves by itself within a deadband.
+    pub fn show(&self, state: &State, shown: &mut Vec<Shown>) {
+        let (mode, points) = (self.mode(state), self.points);
+        let is_sound = !state.get(self.is_lost) && !state.get(self.is_faulted);
+        let output = scan::read(self.output, state, &[]).filter(|_| is_sound);
+        let is_placed = matches!(mode, Mode::Manual | Mode::Tracking);
+        let deadband = |is_chosen| if is_chosen { 0.0 } else { DEADBAND };
+        let setpoint_deadband = deadband(mode == Mode::Auto) * self.span as f32 / 100.0;
+        let each = [
+            (points.working_setpoint, Some(self.setpoint.working(state)), setpoint_deadband),
+            (points.output, output, deadband(is_placed)),
+            (points.actual_mode, Some(mode.value()), 0.0),
+        ];
+        shown.extend(each.map(|(point, value, deadband)| Shown {
+            point,
+            value: value.map(|value| value as f32),
+            deadband,
+        }));
+        self.inner().into_iter().for_each(|inner| inner.show(state, shown));
+    }
+
+    /// Decides the actual mode, and whether the controller's memory still fits the output.
+    /// Returns what has happened to the actuators at the end of the cascade.
+    fn settle(&self, scan: &mut Scan<'_>) -> Upset {
+        let upset = match &self.downstream {
+            Downstream::Legs(legs) => legs.upset(scan),
+            Downstream::Inner(inner) => inner.settle(scan),
+        };
+        let mode = self.actual_mode(scan, upset);
+        scan.set(self.mode, Some(mode.value() as f32));
+        scan.set(self.is_lost, upset.is_lost && self.inner().is_none());
+
+        let target = Mode::of(scan.setting(self.target_mode));
+        let controls = matches!(mode, Mode::Auto | Mode::Cascade);
+        let is_long_pause = self.paused.has_lasted(scan, !controls, GRACE_S);
+        let is_adrift = self.inner().is_some_and(|inner| !inner.controller.is_in_step(scan));
+        if target == Mode::Manual || target != Mode::of(self.target_mode.value(scan.before)) {
+            self.controller.forget(scan);
+        } else if upset.is_moved || is_adrift || is_long_pause || mode == Mode::Tracking {
+            self.controller.fall_out_of_step(scan);
+        }
+        let is_in_step = self.controller.is_in_step(scan);
+        if let Some(measurement) = scan.read(self.measurement)
+            && (upset.is_moved || !controls && !is_in_step)
+        {
+            self.setpoint.follow(scan, measurement);
+        }
+        if upset.was_safe {
+            scan.set(self.is_parked, false);
+        }
+        match &self.downstream {
+            Downstream::Legs(_) if upset.is_moved && scan.get(self.is_parked) => {
+                self.place(scan, self.tracked_output);
+            }
+            Downstream::Legs(legs) if upset.is_moved => {
+                self.note_output(scan, legs.read_back(scan, scan.read(self.output)));
+            }
+            Downstream::Inner(inner) if is_adrift || mode == Mode::Initializing && !is_in_step => {
+                self.note_output(scan, inner.setpoint.percent(&scan.next.state));
+            }
+            _ => {}
+        }
+        upset
+    }
+
+    fn actual_mode(&self, scan: &mut Scan<'_>, upset: Upset) -> Mode {
+        let target = Mode::of(scan.setting(self.target_mode));
+        let tracking = self.tracking.check(scan);
+        let good = scan.read(self.measurement).is_some() && self.setpoint.is_good(scan, target);
+        let long_bad = self.bad_input.has_lasted(scan, !good, GRACE_S);
+        let forced = matches!(tracking, Verdict::Obstacle(_));
+        let latched = self.latches && (long_bad || forced || upset.was_safe);
+        // A sensor that stays bad does not latch it again, or no operator could move the output.
+        if latched && (forced || upset.was_safe || target != Mode::Manual) {
+            self.latch(scan);
+        }
+        let is_unheard = self.inner().is_some_and(|it| it.mode(&scan.next.state) != Mode::Cascade);
+        match () {
+            _ if forced => Mode::Tracking,
+            _ if is_unheard || upset.is_lost => Mode::Initializing,
+            _ if latched || !good || tracking == Verdict::Unknown => Mode::Manual,
+            _ => target,
+        }
+    }
+
+    fn latch(&self, scan: &mut Scan<'_>) {
+        scan.reply(self.target_mode, Mode::Manual.value());
+        scan.set(self.latched_at, scan.now);
+    }
+
+    /// `outer` is the output of the loop above, if there is one.
+    fn compute(&self, scan: &mut Scan<'_>, outer: Option<f64>) {
+        let mode = self.mode(&scan.next.state);
+        let moved = match mode {
+            Mode::Manual => self.manual_move(scan),
+            Mode::Auto | Mode::Cascade => self.control(scan, mode, outer).ok(),
+            Mode::Initializing => None,
+            Mode::Tracking => Some(self.tracked_output),
+        };
+        if let Some(output) = moved {
+            self.place(scan, output);
+            scan.set(self.is_parked, mode == Mode::Tracking);
+        }
+        if scan.get(self.is_faulted) {
+            scan.next.faulted.push(self.number);
+        }
+        self.inner().into_iter().for_each(|inner| inner.compute(scan, scan.read(self.output)));
+    }
+
+    /// A write to `.MAN` is an order to move, and not a standing position: otherwise a change to
+    /// manual would jump to whatever was written last week.
+    fn manual_move(&self, scan: &mut Scan<'_>) -> Option<f64> {
+        (scan.order(self.manual, scan.get(self.latched_at)) == Order::Timely).then(|| {
+            self.controller.forget(scan);
+            scan.setting(self.manual)
+        })
+    }
+
+    /// A fault leaves the output where it is, and the loop in manual until an operator says otherwise.
+    fn control(&self, scan: &mut Scan<'_>, mode: Mode, outer: Option<f64>) -> Result<f64, Fault> {
+        self.try_control(scan, mode, outer).inspect_err(|Fault| {
+            self.latch(scan);
+            scan.set(self.mode, Some(Mode::Manual.value() as f32));
+            scan.set(self.is_faulted, true);
+        })
+    }
+
+    fn try_control(
+        &self,
+        scan: &mut Scan<'_>,
+        mode: Mode,
+        outer: Option<f64>,
+    ) -> Result<f64, Fault> {
+        let demand = controller::Demand {
+            setpoint: self.setpoint.next(scan, mode, outer).ok_or(Fault)?,
+            last_setpoint: self.setpoint.working(&scan.next.state),
+            measurement: scan.read(self.measurement).ok_or(Fault)?,
+            last_output: scan.read(self.output).ok_or(Fault)?,
+            stuck: self.stuck_downstream(scan),
+            was_paused: self.paused.since(scan.before).is_some(),
+        };
+        let output = self.controller.run(scan, &demand, self.output_limits)?;
+        self.setpoint.follow(scan, demand.setpoint);
+        Ok(output)
+    }
+
+    fn place(&self, scan: &mut Scan<'_>, output: f64) {
+        self.note_output(scan, output);
+        if let Downstream::Legs(legs) = &self.downstream {
+            legs.drive(scan, output);
+        }
+    }
+
+    /// An output that is its actuator's own needs no noting.
+    fn note_output(&self, scan: &mut Scan<'_>, output: f64) {
+        if let Source::Kept(cell) = self.output {
+            scan.set(cell, Some(output as f32));
+        }
+    }
+
+    /// The way in which a change of our output would be in vain.
+    fn stuck_downstream(&self, scan: &Scan<'_>) -> Option<Stuck> {
+        let inner = self.inner()?;
+        let (output, (low, high)) = (scan.read(inner.output)? as f32, inner.output_limits);
+        let stuck = match () {
+            _ if output <= low as f32 => Stuck::Low,
+            _ if output >= high as f32 => Stuck::High,
+            _ => inner.stuck_downstream(scan)?,
+        };
+        Some(if inner.direct { stuck.opposite() } else { stuck })
+    }
+
+    fn mode(&self, state: &State) -> Mode {
+        Mode::of(state.get(self.mode).unwrap_or_default().into())
+    }
+
+    fn inner(&self) -> Option<&Self> {
+        match &self.downstream {
+            Downstream::Inner(inner) => Some(inner),
+            Downstream::Legs(_) => None,
+        }
+    }
+}

@@ -1,0 +1,281 @@
+//! The blocks that one gateway's scans run, as one function from state to state.
+
+use std::marker::PhantomData;
+use std::time::Duration;
+
+use baton_model::{
+    ActuatorId, BootId, GatewayId, Line, LocalTime, PointId, Remote, Serial, Stamp, Timing,
+};
+
+use crate::alarm::AlarmBlock;
+use crate::layout::{Layout, Mirror, Slot, Source, behind};
+use crate::motor::MotorBlock;
+use crate::pid_loop::LoopBlock;
+use crate::scan::{self, Millis, Scan, Upset};
+use crate::state::Cell;
+use crate::station::Station;
+use crate::watch::Timer;
+use crate::{AlarmState, Offer, State, Step, Stepped};
+
+/// After a longer silence than this many cycles, the error seen now says little of the time between.
+const LONGEST_STEP_CYCLES: u32 = 5;
+/// The clock starts at two days, so that what began before a start, such as a shelf, has a time too.
+const CLOCK_START: Millis = 2 * 24 * 3_600_000;
+/// What an age and a stamp can lose together by being cut to milliseconds.
+const ROUNDED_MS: Millis = 2;
+/// Two outputs this close, in percent, are the same but for a device's rounding.
+pub const ROUNDING: f32 = 0.5;
+
+/// A computed point's value, and the least change of it that is worth showing.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Shown {
+    /// The point.
+    pub point: PointId,
+    /// Its value, if it has a good one.
+    pub value: Option<f32>,
+    /// Noise moves every output in every cycle, and no display needs that.
+    pub deadband: f32,
+}
+
+/// One gateway's blocks. It holds their configuration, and nothing that changes.
+#[derive(Debug)]
+pub struct Section {
+    gateway: GatewayId,
+    timing: Timing,
+    words: usize,
+    rests: Vec<f32>,
+    header: Header,
+    /// By point.
+    sources: Vec<(PointId, Source)>,
+    pub(crate) settings: Vec<(PointId, Slot)>,
+    mirrors: Vec<(PointId, GatewayId, Mirror)>,
+    /// These run in the order in which they stand here.
+    motors: Vec<MotorBlock>,
+    loops: Vec<LoopBlock>,
+    stations: Vec<Station>,
+    alarms: Vec<AlarmBlock>,
+}
+
+/// What a state holds that belongs to no block.
+#[derive(Debug)]
+struct Header {
+    clock: Cell<Millis>,
+    /// The last scan: its number, the two halves of its stamp, and how many upsets it had counted.
+    number: Cell<u64>,
+    life: Cell<u64>,
+    taken: Cell<u64>,
+    upsets: Cell<u64>,
+    last_serial: Cell<Serial>,
+    unconfirmed: Timer,
+}
+
+impl Section {
+    /// The blocks whose actuators lie behind a gateway, and the alarms of its units.
+    pub fn new(line: &Line, gateway: GatewayId) -> Self {
+        let layout = &mut Layout::new(line, gateway);
+        let header = Header {
+            clock: layout.cell(),
+            number: layout.cell(),
+            life: layout.cell(),
+            taken: layout.cell(),
+            upsets: layout.cell(),
+            last_serial: layout.cell(),
+            unconfirmed: Timer::new(layout),
+        };
+        let motors = line.motors.iter().filter(|block| behind(line, block.actuator) == gateway);
+        let outermost = (0..line.loops.len()).filter(|&at| {
+            let block = &line.loops[at];
+            behind(line, block.actuator) == gateway && !matches!(block.remote, Some(Remote::Outer))
+        });
+        let actuators = line.gateways[gateway.index()].actuators.clone();
+        let alarms = line.alarms.iter().zip(0..).filter(|(alarm, _)| alarm.gateway == gateway);
+        Self {
+            gateway,
+            timing: line.timing,
+            rests: line.actuators_of(gateway).iter().map(|actuator| actuator.rest).collect(),
+            header,
+            motors: motors.map(|config| MotorBlock::new(layout, config)).collect(),
+            loops: outermost.map(|at| LoopBlock::new(layout, at)).collect(),
+            stations: actuators.filter_map(|id| Station::of(layout, ActuatorId(id))).collect(),
+            alarms: alarms.map(|(config, at)| AlarmBlock::new(layout, at, config)).collect(),
+            words: layout.words as usize,
+            sources: layout.sources.iter().map(|(&point, &source)| (point, source)).collect(),
+            settings: std::mem::take(&mut layout.settings),
+            mirrors: std::mem::take(&mut layout.mirrors),
+        }
+    }
+
+    /// The state before any step. A step from it starts each block from its settings and its outputs.
+    pub fn blank(&self) -> State {
+        State::blank(self.words)
+    }
+
+    /// Runs every block once.
+    pub fn step(&self, state: &State, step: &Step) -> Stepped {
+        let mut scan = self.begin(state, step);
+        self.take_readback(&mut scan);
+        self.take_remote(&mut scan);
+        step.offers.iter().for_each(|offer| self.take_offer(&mut scan, offer));
+        self.header.unconfirmed.run(&mut scan, !step.is_confirmed);
+
+        // Every late order is refused before any block can read it.
+        self.motors.iter().for_each(|block| block.take_orders(&mut scan));
+        self.loops.iter().for_each(|block| block.take_orders(&mut scan));
+        self.alarms.iter().for_each(|block| block.take_orders(&mut scan));
+
+        self.motors.iter().for_each(|block| block.run(&mut scan));
+        self.loops.iter().for_each(|block| block.run(&mut scan));
+        self.stations.iter().for_each(|block| block.run(&mut scan));
+        self.alarms.iter().for_each(|block| block.run(&mut scan));
+        scan.next
+    }
+
+    /// How many actuators it drives.
+    pub fn actuators(&self) -> usize {
+        self.rests.len()
+    }
+
+    /// When the scan was taken from which `state` was computed, or a little before.
+    pub fn scanned(&self, state: &State) -> Stamp {
+        let taken = LocalTime::default() + Duration::from_millis(state.get(self.header.taken));
+        Stamp::new(BootId(state.get(self.header.life)), taken)
+    }
+
+    /// The written points that it uses.
+    pub fn written_points(&self) -> impl Iterator<Item = PointId> {
+        self.settings.iter().map(|&(point, _)| point)
+    }
+
+    /// The points that it reads from behind other gateways, and those gateways.
+    pub fn remote_points(&self) -> impl Iterator<Item = (PointId, GatewayId)> {
+        self.mirrors.iter().map(|&(point, gateway, _)| (point, gateway))
+    }
+
+    /// The value in `state` of a point that it computes or uses, if that is good.
+    pub fn read(&self, state: &State, point: PointId) -> Option<f64> {
+        scan::read(self.source_of(point)?, state, &[])
+    }
+
+    /// Its computed points, always in the same order.
+    pub fn shown(&self, state: &State) -> Vec<Shown> {
+        let mut shown: Vec<_> = self.motors.iter().map(|block| block.shown(state)).collect();
+        self.loops.iter().for_each(|block| block.show(state, &mut shown));
+        shown
+    }
+
+    /// Each alarm's position among the line's, its state, and what it was watching when it entered that.
+    pub fn alarms(&self, state: &State) -> impl Iterator<Item = (u16, AlarmState, Option<f32>)> {
+        self.alarms.iter().map(|block| block.entry(state))
+    }
+
+    /// The serial of the last reply that went into `state`.
+    pub fn last_serial(&self, state: &State) -> Serial {
+        state.get(self.header.last_serial)
+    }
+
+    /// For how long, under any number of holders, the settings in `state` have gone unconfirmed.
+    pub fn unconfirmed(&self, state: &State) -> Duration {
+        let since = self.header.unconfirmed.since(state);
+        let now = state.get(self.header.clock);
+        Duration::from_millis(since.map_or(0, |since| now.saturating_sub(since)))
+    }
+
+    pub(crate) fn index_of(&self, point: PointId) -> Option<u32> {
+        let Source::Setting(slot) = self.source_of(point)? else { return None };
+        Some(slot.index)
+    }
+
+    fn source_of(&self, point: PointId) -> Option<Source> {
+        let at = self.sources.binary_search_by_key(&point, |&(point, _)| point).ok()?;
+        Some(self.sources[at].1)
+    }
+
+    /// Time is counted in the gateway's cycles, so a scan that was taken late adds no noise.
+    fn begin<'a>(&self, before: &'a State, step: &'a Step) -> Scan<'a> {
+        let (Header { clock, number, life, .. }, sample) = (&self.header, &step.sample);
+        let cycles = |count: u64| self.timing.cycle.saturating_mul(count.try_into().unwrap_or(!0));
+        let is_start = before.get(*clock) == 0;
+        let elapsed = match before.get(*life) == sample.taken.boot().0 {
+            _ if is_start => self.timing.cycle,
+            true => cycles(sample.number.saturating_sub(before.get(*number))),
+            false => cycles(sample.number).max(step.downtime),
+        };
+        let now = before.get(*clock).max(CLOCK_START).saturating_add(elapsed.as_millis() as u64);
+        let mut state = before.clone();
+        state.set(*clock, now);
+        state.set(*number, sample.number);
+        state.set(*life, sample.taken.boot().0);
+        state.set(self.header.taken, sample.taken.millis());
+        Scan {
+            step,
+            gateway: self.gateway,
+            before,
+            next: Stepped { state, interlocked: Vec::new(), faulted: Vec::new() },
+            now,
+            elapsed_s: elapsed.min(self.timing.cycle * LONGEST_STEP_CYCLES).as_secs_f64(),
+            is_start,
+            upsets: vec![Upset::default(); self.rests.len()],
+            written: Vec::new(),
+            last_serial: self.header.last_serial,
+        }
+    }
+
+    /// A read-back comes with every scan until its command is obeyed, and counts once.
+    fn take_readback(&self, scan: &mut Scan<'_>) {
+        let (Header { life, upsets, .. }, sample) = (&self.header, &scan.step.sample);
+        let seen = (scan.before.get(*life), scan.before.get(*upsets));
+        let is_news = seen != (sample.taken.boot().0, sample.upsets.into());
+        let readback = sample.readback.as_ref().filter(|_| is_news);
+        scan.set(*upsets, sample.upsets.into());
+        for (position, &rest) in (0_u16..).zip(&self.rests) {
+            let cell = Cell::<f32>(position.into(), PhantomData);
+            let is_output = |output: &f32| (0.0..=100.0).contains(output);
+            let left = Some(scan.get(cell)).filter(|left| is_output(left) && !scan.is_start);
+            let found = readback.and_then(|back| back.outputs.get(usize::from(position)).copied());
+            let is_elsewhere =
+                |found: &f32| left.is_none_or(|left| (found - left).abs() > ROUNDING);
+            let was_safe = readback.is_some_and(|back| back.safe.contains(&position));
+            let is_lost = sample.lost.contains(&position);
+            // A restarted gateway does not know where a device stands that has yet to answer.
+            let is_known = |_: &f32| !is_lost || was_safe || left.is_none();
+            let found = found.filter(is_output).filter(is_elsewhere).filter(is_known);
+            scan.set(cell, found.or(left).unwrap_or(rest));
+            let is_moved = found.is_some() || left.is_none();
+            scan.upsets[usize::from(position)] = Upset { is_moved, was_safe, is_lost };
+        }
+    }
+
+    /// A successor may run this section before it has heard from another, so each value is kept, with
+    /// its age, and used for as long as it is young enough.
+    fn take_remote(&self, scan: &mut Scan<'_>) {
+        let millis = |span: Duration| span.as_millis().try_into().unwrap_or(Millis::MAX);
+        // Ages are measured on clocks that may be slow.
+        let oldest = millis(self.timing.max_input_age * (100 - self.timing.drift_percent) / 100);
+        // The stamps say when the scans were really taken, but only within one life of the gateway.
+        let Header { life, taken, .. } = self.header;
+        let is_same_life = scan.get(life) == scan.before.get(life);
+        let taken = scan.get(taken).saturating_add(CLOCK_START);
+        for ((.., mirror), remote) in self.mirrors.iter().zip(&scan.step.remote) {
+            let kept_for = taken.saturating_sub(scan.get(mirror.read_at));
+            let is_young = kept_for.saturating_add(millis(scan.step.sample_age)) < oldest;
+            match remote.filter(|remote| millis(remote.age) < oldest) {
+                Some(remote) => {
+                    scan.set(mirror.value, remote.value);
+                    scan.set(mirror.read_at, taken.saturating_sub(millis(remote.age) + ROUNDED_MS));
+                }
+                None if is_same_life && is_young => {}
+                None => scan.set(mirror.value, None),
+            }
+        }
+    }
+
+    /// A reply from a state that was lost counts as a write that came too late: it can trip, but not start.
+    fn take_offer(&self, scan: &mut Scan<'_>, &Offer { index, setting, issued }: &Offer) {
+        let Some(&(_, slot)) = self.settings.get(index as usize) else { return };
+        let age = issued.and_then(|issued| issued.age_at(scan.step.sample.taken));
+        let age = age.filter(|&age| age < self.timing.action_deadline);
+        scan.written
+            .push((index, age.map(|age| scan.now.saturating_sub(age.as_millis() as Millis))));
+        slot.set(&mut scan.next.state, setting);
+    }
+}

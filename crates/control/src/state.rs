@@ -1,0 +1,200 @@
+//! All that a section remembers, as a row of words, and the difference between two such rows.
+
+use std::marker::PhantomData;
+
+use baton_model::{Rank, Serial};
+use serde::{Deserialize, Serialize};
+
+/// A section's memory. Its first words are its outputs. All zeros is the state before any step.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct State(Vec<u64>);
+
+/// What turns one [`State`] into another: runs of words, each with how far the word has moved.
+///
+/// From one cycle to the next, an output or an integrator moves by two or three bytes' worth.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Patch(Vec<u8>);
+
+/// One word of a state, and what it holds.
+#[derive(Debug)]
+pub(crate) struct Cell<T>(pub(crate) u32, pub(crate) PhantomData<T>);
+
+impl<T> Clone for Cell<T> {
+    fn clone(&self) -> Self {
+        *self
+    }
+}
+
+impl<T> Copy for Cell<T> {}
+
+/// What a word can hold. Every word stands for some value.
+pub(crate) trait Word {
+    fn of_word(word: u64) -> Self;
+    fn to_word(self) -> u64;
+}
+
+/// A number that moves a little in every cycle, held to a fixed precision so that its moves are short.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Fixed(pub f64);
+
+impl Fixed {
+    /// In percent of output, this is a hundredth of the least that an actuator can be told.
+    const STEP: f64 = 1.0 / (1 << 24) as f64;
+    pub const LARGEST: f64 = 1e9;
+}
+
+macro_rules! words {
+    ($($type:ty: $of:expr, $to:expr;)*) => {$(
+        impl Word for $type {
+            fn of_word(word: u64) -> Self {
+                $of(word)
+            }
+            fn to_word(self) -> u64 {
+                $to(self)
+            }
+        }
+    )*};
+}
+
+const NO_VALUE: u32 = f32::NAN.to_bits();
+
+words! {
+    u64: |word| word, |number| number;
+    bool: |word| word != 0, u64::from;
+    f32: |word| f32::from_bits(word as u32), |number: f32| number.to_bits().into();
+    f64: f64::from_bits, f64::to_bits;
+    Rank: Rank, |Rank(word)| word;
+    Serial: Serial, |Serial(word)| word;
+    Fixed: |word| Fixed(word as i64 as f64 * Fixed::STEP),
+        |Fixed(number)| (number / Fixed::STEP).round() as i64 as u64;
+    Option<f32>: |word| Some(f32::from_bits(word as u32 ^ NO_VALUE)).filter(|v| v.is_finite()),
+        |value: Option<f32>| value.map_or(0, |value| (value.to_bits() ^ NO_VALUE).into());
+}
+
+/// Fewer unchanged words than this are cheaper to carry than to skip.
+const SHORTEST_GAP: usize = 3;
+/// In bytes.
+const LONGEST_NUMBER: usize = 10;
+
+impl State {
+    pub(crate) fn blank(words: usize) -> Self {
+        Self(vec![0; words])
+    }
+
+    /// The outputs of the first so many actuators, in percent of span.
+    pub fn outputs(&self, actuators: usize) -> Vec<f32> {
+        self.0.iter().take(actuators).map(|&word| f32::of_word(word)).collect()
+    }
+
+    pub(crate) fn get<T: Word>(&self, cell: Cell<T>) -> T {
+        T::of_word(self.0[cell.0 as usize])
+    }
+
+    pub(crate) fn set<T: Word>(&mut self, cell: Cell<T>, value: T) {
+        self.0[cell.0 as usize] = value.to_word();
+    }
+
+    /// No patch to a state of this size has more bytes.
+    pub fn largest_patch(&self) -> usize {
+        (self.0.len() + 1) * LONGEST_NUMBER
+    }
+
+    /// What turns `base`, another state of the same section, into this one.
+    pub fn since(&self, base: &Self) -> Patch {
+        assert_eq!(self.0.len(), base.0.len(), "compared the states of two sections");
+        let differs = |&at: &usize| self.0[at] != base.0[at];
+        let (mut bytes, mut done, len) = (Vec::new(), 0, self.0.len());
+        while let Some(start) = (done..len).find(differs) {
+            let mut end = start + 1;
+            while let Some(next) = (end..len.min(end + SHORTEST_GAP)).find(differs) {
+                end = next + 1;
+            }
+            let moves = (start..end).map(|at| fold_sign(self.0[at].wrapping_sub(base.0[at])));
+            let header = [start - done, end - start].map(|count| count as u64);
+            header.into_iter().chain(moves).for_each(|number| write_number(&mut bytes, number));
+            done = end;
+        }
+        Patch(bytes)
+    }
+
+    /// This state with a patch applied, unless the patch is not for a state of this size.
+    pub fn patched(&self, Patch(bytes): &Patch) -> Option<Self> {
+        let mut patched = self.clone();
+        let (mut rest, mut bytes) = (&mut patched.0[..], bytes.iter());
+        while bytes.len() > 0 {
+            let (gap, run) = (read_number(&mut bytes)?, read_number(&mut bytes)?);
+            let after_gap = rest.get_mut(usize::try_from(gap).ok()?..)?;
+            let (words, after) = after_gap.split_at_mut_checked(run.try_into().ok()?)?;
+            for word in words {
+                *word = word.wrapping_add(unfold_sign(read_number(&mut bytes)?));
+            }
+            rest = after;
+        }
+        Some(patched)
+    }
+
+    /// A state of the same size with any words at all, for tests of what a step can be given.
+    pub fn scrambled(&self, scramble: impl FnMut(u64) -> u64) -> Self {
+        Self(self.0.iter().copied().map(scramble).collect())
+    }
+}
+
+impl Patch {
+    /// Its size on the wire.
+    pub fn bytes(&self) -> usize {
+        self.0.len()
+    }
+}
+
+/// Maps 0, -1, 1, -2… to 0, 1, 2, 3…
+fn fold_sign(difference: u64) -> u64 {
+    difference << 1 ^ (difference as i64 >> 63) as u64
+}
+
+fn unfold_sign(number: u64) -> u64 {
+    number >> 1 ^ (number & 1).wrapping_neg()
+}
+
+/// Seven bits to a byte, the lowest first. The eighth says that more follow.
+fn write_number(bytes: &mut Vec<u8>, mut number: u64) {
+    while number >= 0x80 {
+        bytes.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    bytes.push(number as u8);
+}
+
+fn read_number(bytes: &mut std::slice::Iter<'_, u8>) -> Option<u64> {
+    let mut number = 0;
+    for (shift, &byte) in (0..u64::BITS).step_by(7).zip(bytes) {
+        number |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some(number);
+        }
+    }
+    None
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_patch_turns_any_state_into_any_other() {
+        let mut random = fastrand::Rng::with_seed(1);
+        for share in 0..=100 {
+            let base = State::blank(200).scrambled(|_| random.u64(..) >> random.u32(..64));
+            let mut change = |word| if random.u8(..100) < share { random.u64(..) } else { word };
+            let next = base.scrambled(&mut change);
+            assert_eq!(base.patched(&next.since(&base)), Some(next));
+        }
+    }
+
+    #[test]
+    fn a_patch_that_is_cut_short_or_reaches_past_the_end_is_refused() {
+        let long = State::blank(9).scrambled(|_| u64::MAX / 3);
+        let Patch(bytes) = long.since(&State::blank(9));
+        assert_eq!(State::blank(8).patched(&Patch(bytes.clone())), None);
+        assert_eq!(State::blank(9).patched(&Patch(bytes[..bytes.len() - 1].to_vec())), None);
+    }
+}

@@ -1,0 +1,75 @@
+//! What goes into one step of a section, and what comes out.
+
+use std::time::Duration;
+
+use baton_model::{Epoch, Stamp};
+use serde::{Deserialize, Serialize};
+
+use crate::{Offer, State};
+
+/// What a gateway found in one scan. Actuators are named by their positions in its order.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sample {
+    /// When the inputs were read.
+    pub taken: Stamp,
+    /// How many cycles this life of the gateway had begun by then.
+    pub number: u64,
+    /// The inputs, in the configuration's order. A bad one is NaN.
+    pub inputs: Vec<f32>,
+    /// The actuators whose devices are out of reach.
+    pub lost: Vec<u16>,
+    /// How often, in this life, something other than control has placed an actuator.
+    pub upsets: u32,
+    /// Where those were placed, until a command that has seen the last of them is obeyed.
+    pub readback: Option<Readback>,
+    /// Whether the gateway has never been driven, so that there is no past to be cautious about.
+    pub is_new: bool,
+}
+
+/// Where the safe state or a device has put actuators, or where a starting gateway found them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Readback {
+    /// An output for each actuator. It is NaN for one that control placed last.
+    pub outputs: Vec<f32>,
+    /// Those that have been in the safe state.
+    pub safe: Vec<u16>,
+}
+
+/// A value from behind another gateway.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Aged {
+    /// The value, if it is good.
+    pub value: Option<f32>,
+    /// The longest ago that it can have been read.
+    pub age: Duration,
+}
+
+/// Everything that a step depends on, apart from the state.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Step {
+    /// The gateway's scan.
+    pub sample: Sample,
+    /// The longest ago that it can have been taken.
+    pub sample_age: Duration,
+    /// The time since the state's last scan, if the gateway has restarted since and that is known.
+    pub downtime: Duration,
+    /// The newest that is known of each of [`Section::remote_points`](crate::Section::remote_points).
+    pub remote: Vec<Option<Aged>>,
+    /// Settings to take in place of those in the state.
+    pub offers: Vec<Offer>,
+    /// Whether a majority has lately confirmed that there are no others.
+    pub is_confirmed: bool,
+    /// Who computes it. That orders the step's replies, and moves no output.
+    pub epoch: Epoch,
+}
+
+/// The outcome of a step.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Stepped {
+    /// The next state, which holds the outputs.
+    pub state: State,
+    /// The actuators that an interlock is forcing. They take no action.
+    pub interlocked: Vec<u16>,
+    /// The loops that a fault has stopped, by their positions among the line's.
+    pub faulted: Vec<u16>,
+}

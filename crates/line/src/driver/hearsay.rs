@@ -1,0 +1,32 @@
+//! How long ago a gateway can have issued a stamp, on our own clock.
+//!
+//! When a scan arrived says nothing of that: it may have lain in a queue for ten seconds. But a gateway that
+//! shows our fence, or names our command, stamped that report after we had sent them.
+
+use std::time::Duration;
+
+use baton_model::{LocalTime, Stamp, Timing};
+
+/// One of a gateway's stamps, and the earliest that it can have been issued.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Hearsay(Option<(Stamp, LocalTime)>);
+
+impl Hearsay {
+    /// `stamp` was issued no sooner than `earliest`.
+    pub fn learn(&mut self, stamp: Stamp, earliest: LocalTime, timing: &Timing) {
+        if self.earliest(stamp, timing).is_none_or(|known| known < earliest) {
+            self.0 = Some((stamp, earliest));
+        }
+    }
+
+    /// The longest ago that `stamp` can have been issued, if anything is known of its life.
+    pub fn age(&self, now: LocalTime, stamp: Stamp, timing: &Timing) -> Option<Duration> {
+        Some(now - self.earliest(stamp, timing)?)
+    }
+
+    fn earliest(&self, stamp: Stamp, timing: &Timing) -> Option<LocalTime> {
+        let (known, earliest) = self.0?;
+        let (after, before) = (stamp.since(known)?, known.since(stamp)?);
+        Some(earliest + timing.least_on_another_clock(after) - timing.on_another_clock(before))
+    }
+}

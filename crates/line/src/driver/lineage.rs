@@ -1,0 +1,94 @@
+//! The holder's cache of one gateway's state, and the steps that it has sent since.
+//!
+//! A scan names the last state that the gateway committed. On a slow network that is some steps behind
+//! what has been sent, so the holder goes on from its last step, and each command carries all the changes
+//! since the named state. Whichever of those commands arrive, the gateway's states form one line.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_control::State;
+use baton_model::{BootId, Epoch, LocalTime, Stamp};
+
+use crate::StateId;
+
+/// A state with its name. The blank one has none.
+#[derive(Clone, Debug)]
+pub(super) struct Named {
+    pub id: Option<StateId>,
+    pub state: Arc<State>,
+    /// When we computed it, if we did. The gateway can have obeyed it no sooner.
+    pub made_at: Option<LocalTime>,
+}
+
+#[derive(Debug)]
+pub(super) struct Lineage {
+    /// It is good under this fence alone: under any other, another copy may have driven.
+    pub epoch: Epoch,
+    pub life: BootId,
+    /// What the steps in flight start from, and whether the gateway has said that it holds that.
+    anchor: Named,
+    is_held: bool,
+    /// Each with its scan's stamp.
+    in_flight: Vec<(Named, Stamp)>,
+    /// Whether it began from the blank state, and the gateway has yet to commit any of it.
+    pub is_approximate: bool,
+}
+
+impl Lineage {
+    /// Goes on from the state that a gateway holds.
+    pub fn from_held(epoch: Epoch, life: BootId, anchor: Named) -> Self {
+        Self { epoch, life, anchor, is_held: true, in_flight: Vec::new(), is_approximate: false }
+    }
+
+    /// For a gateway that holds no state. An unbroken holder goes on from the last that it sent.
+    pub fn after_restart(last: Option<Self>, epoch: Epoch, life: BootId, blank: Named) -> Self {
+        let (anchor, is_approximate) = match last.filter(|last| last.epoch == epoch) {
+            Some(last) => (last.tip().clone(), last.is_approximate),
+            None => (blank, true),
+        };
+        Self { epoch, life, anchor, is_held: false, in_flight: Vec::new(), is_approximate }
+    }
+
+    /// The last state that we computed or learned.
+    pub fn tip(&self) -> &Named {
+        self.in_flight.last().map_or(&self.anchor, |(step, _)| step)
+    }
+
+    /// The newest state that the gateway is known to have committed.
+    pub fn committed(&self) -> Option<&Named> {
+        self.is_held.then_some(&self.anchor)
+    }
+
+    /// Each step in flight: its command's number, and its scan's stamp.
+    pub fn in_flight(&self) -> Vec<(u64, Stamp)> {
+        self.in_flight.iter().filter_map(|(step, scan)| Some((step.id?.cycle, *scan))).collect()
+    }
+
+    pub fn push(&mut self, step: Named, scan: Stamp) {
+        self.in_flight.push((step, scan));
+    }
+
+    /// A scan names this state. Returns those that are newly known to be committed, oldest first, or
+    /// `None` if we do not have it.
+    pub fn confirm(&mut self, id: StateId) -> Option<Vec<Named>> {
+        if self.committed().is_some_and(|anchor| anchor.id == Some(id)) {
+            return Some(Vec::new());
+        }
+        let at = self.in_flight.iter().position(|(step, _)| step.id == Some(id))?;
+        let committed: Vec<_> = self.in_flight.drain(..=at).map(|(step, _)| step).collect();
+        (self.anchor, self.is_held, self.is_approximate) = (committed[at].clone(), true, false);
+        Some(committed)
+    }
+
+    /// The gateway commits no step whose scan is too old. So if it had not committed the first one in
+    /// flight by then, none of them ever happened. Returns whether that is so.
+    pub fn drop_expired(&mut self, reported: Stamp, max_input_age: Duration) -> bool {
+        let age = self.in_flight.first().and_then(|&(_, scan)| reported.since(scan));
+        let is_expired = age > Some(max_input_age);
+        if is_expired {
+            self.in_flight.clear();
+        }
+        is_expired
+    }
+}

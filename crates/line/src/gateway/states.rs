@@ -1,0 +1,69 @@
+//! Control's memory, which a gateway commits together with the outputs and does not read.
+
+use baton_control::State;
+use baton_model::Stamp;
+
+use crate::transfer::Snapshot;
+use crate::{Computed, StateId};
+
+#[derive(Debug)]
+pub(super) struct States {
+    blank: State,
+    /// The state of the last command that was obeyed in this life.
+    current: Option<StateId>,
+    /// That one last, and before it any other that a command may come as a patch to.
+    kept: Vec<(StateId, State)>,
+    most_kept: usize,
+    /// The last snapshot from a holder. Until a command refers to it, it changes nothing.
+    staged: Option<(StateId, State)>,
+}
+
+impl States {
+    /// A holder has at most `in_flight` steps that it has not heard of.
+    pub fn new(blank: State, in_flight: usize) -> Self {
+        Self { blank, current: None, kept: Vec::new(), most_kept: in_flight + 3, staged: None }
+    }
+
+    pub fn current(&self) -> Option<StateId> {
+        self.current
+    }
+
+    /// The steps before its own that a command would commit, if it descends from the current state.
+    pub fn skipped<'a>(&self, id: StateId, computed: &'a Computed) -> Option<&'a [(u64, Stamp)]> {
+        let is_current = |&(cycle, _): &(u64, Stamp)| self.current == Some(StateId { cycle, ..id });
+        match computed.by_way_of.iter().position(is_current) {
+            Some(at) => Some(&computed.by_way_of[at + 1..]),
+            None => (self.current == computed.origin).then_some(&computed.by_way_of),
+        }
+    }
+
+    /// The state that a command brings, if that descends from the current one.
+    pub fn next(&self, id: StateId, computed: &Computed) -> Option<State> {
+        self.skipped(id, computed)?;
+        self.get(computed.base)?.patched(&computed.patch)
+    }
+
+    /// No later command needs a state from before this one's base, unless that is a snapshot.
+    pub fn commit(&mut self, id: StateId, state: State, base: Option<StateId>) {
+        self.kept.splice(..0, self.staged.take_if(|&mut (staged, _)| Some(staged) == base));
+        self.kept.retain(|&(kept, _)| Some(kept) >= base);
+        self.kept.push((id, state));
+        self.kept.drain(..self.kept.len().saturating_sub(self.most_kept));
+        self.current = Some(id);
+    }
+
+    pub fn stage(&mut self, Snapshot { id, patch }: Snapshot) {
+        self.staged = self.blank.patched(&patch).map(|state| (id, state));
+    }
+
+    /// A state that we keep, for a holder that has none.
+    pub fn snapshot(&self, id: StateId) -> Option<impl FnOnce() -> Snapshot> {
+        let state = self.get(Some(id))?;
+        Some(move || Snapshot { id, patch: state.since(&self.blank) })
+    }
+
+    fn get(&self, id: Option<StateId>) -> Option<&State> {
+        let mut all = self.kept.iter().chain(&self.staged);
+        id.map_or(Some(&self.blank), |id| Some(&all.find(|(kept, _)| *kept == id)?.1))
+    }
+}

@@ -1,0 +1,88 @@
+//! States on their way between a gateway and a holder, when they are too large for a command.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_control::Patch;
+use baton_model::{BootId, Epoch, LocalTime, NodeId};
+use baton_wire::{Courier, Packet};
+use serde::{Deserialize, Serialize};
+
+use crate::{Message, StateId};
+
+/// Whatever a peer says of the network, no piece is sent more often than this.
+const LEAST_PATIENCE: Duration = Duration::from_millis(2);
+
+/// One state, whole.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Snapshot {
+    pub id: StateId,
+    /// To the blank state.
+    pub patch: Patch,
+}
+
+/// One node's snapshots, to and from its peers. Only a piece that was lost is sent again.
+#[derive(Debug)]
+pub(crate) struct Transfers {
+    boot: BootId,
+    /// A state that is wanted again under another fence is sent again.
+    courier: Courier<(Epoch, StateId)>,
+    lives: BTreeMap<NodeId, BootId>,
+}
+
+impl Transfers {
+    pub fn new(boot: BootId) -> Self {
+        Self { boot, courier: Courier::default(), lives: BTreeMap::new() }
+    }
+
+    /// Begins to send a snapshot, in place of any other to that peer, unless it is on its way.
+    /// Output waits for it, so a piece is sent again after `patience`, which is the gateway's for a command.
+    pub fn send(
+        &mut self,
+        now: LocalTime,
+        (to, fence): (NodeId, Epoch),
+        id: StateId,
+        patience: Duration,
+        snapshot: impl FnOnce() -> Snapshot,
+    ) {
+        self.courier.limit_patience(patience.max(LEAST_PATIENCE));
+        self.courier.cancel(to, |&other| other != (fence, id));
+        let encode = || postcard::to_stdvec(&snapshot()).expect("our types encode");
+        self.courier.send(now, to, (fence, id), encode);
+    }
+
+    /// Whether a snapshot has arrived, once it is no longer on its way.
+    pub fn has_arrived(&self, (to, fence): (NodeId, Epoch), id: StateId) -> Option<bool> {
+        let subject = &(fence, id);
+        (!self.courier.is_sending(to, subject)).then(|| self.courier.has_in_hand(to, subject))
+    }
+
+    /// Takes a packet, and returns the snapshot that it completes.
+    pub fn handle_packet(
+        &mut self,
+        now: LocalTime,
+        (from, life): (NodeId, BootId),
+        packet: Packet,
+    ) -> Option<Snapshot> {
+        // What we send is never for an earlier life of its peer: it has another fence or another name.
+        if self.lives.insert(from, life).is_some_and(|last| last != life) {
+            self.courier.forget_received(from);
+        }
+        postcard::from_bytes(&self.courier.handle_packet(now, from, packet)?).ok()
+    }
+
+    /// The messages that are due.
+    pub fn poll(&mut self, now: LocalTime) -> impl Iterator<Item = (NodeId, Message)> {
+        self.courier.handle_timeout(now);
+        let packets = std::iter::from_fn({
+            let courier = &mut self.courier;
+            move || courier.poll_packet(now)
+        });
+        let boot = self.boot;
+        packets.map(move |(to, packet)| (to, Message::Packet(boot, packet)))
+    }
+
+    pub fn deadline(&self) -> Option<LocalTime> {
+        self.courier.deadline()
+    }
+}

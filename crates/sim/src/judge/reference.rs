@@ -1,0 +1,105 @@
+//! One controller that never fails, for each gateway. It takes the steps that went into the obeyed
+//! commands, and every output must be the same as its own, bit for bit.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use baton_audit::Time;
+use baton_control::{Sample, Section, State};
+use baton_line::{StateId, Trace};
+use baton_model::{GatewayId, Line, PointId, PointKind};
+
+/// Longer than any value may be used, on any clock that the guarantee allows.
+const SCANS_KEPT_FOR: Duration = Duration::from_secs(3);
+
+type Finding<T = ()> = Result<T, String>;
+
+pub(super) struct Reference {
+    section: Section,
+    /// What it has made of the steps that were obeyed.
+    state: State,
+    last_obeyed: Option<StateId>,
+    /// Whether the gateway has restarted since.
+    has_forgotten: bool,
+    /// Every step that a holder took, and the state that follows from it.
+    steps: BTreeMap<StateId, (Trace, State)>,
+    /// What the gateway has read lately, and when.
+    scans: VecDeque<(Time, Sample)>,
+}
+
+impl Reference {
+    pub fn new(line: &Line, gateway: GatewayId) -> Self {
+        let section = Section::new(line, gateway);
+        Self {
+            state: section.blank(),
+            section,
+            last_obeyed: None,
+            has_forgotten: false,
+            steps: BTreeMap::new(),
+            scans: VecDeque::new(),
+        }
+    }
+
+    pub fn restarted(&mut self) {
+        self.has_forgotten = true;
+    }
+
+    /// The gateway sends a scan, perhaps not for the first time.
+    pub fn scanned(&mut self, t: Time, sample: &Sample) {
+        if self.scans.back().is_none_or(|(_, last)| last.taken != sample.taken) {
+            self.scans.push_back((t, sample.clone()));
+        }
+        while self.scans.pop_front_if(|(at, _)| t - *at > SCANS_KEPT_FOR).is_some() {}
+    }
+
+    /// A holder has taken a step. Returns the state that it must have made.
+    pub fn stepped(&mut self, trace: Trace) -> Finding<&State> {
+        let (id, blank) = (trace.id, self.section.blank());
+        let parent = trace.parent.map_or(Some(&blank), |id| Some(&self.steps.get(&id)?.1));
+        let parent = parent.ok_or(format!("G9: {id:?} comes from a state that nobody made"))?;
+        let state = self.section.step(parent, &trace.step).state;
+        match self.steps.insert(id, (trace, state)) {
+            Some(_) => Err(format!("G9: two states are named {id:?}")),
+            None => Ok(&self.steps[&id].1),
+        }
+    }
+
+    /// The gateway has obeyed a command. Returns the outputs that it must have had, and whether it was
+    /// an approximate start.
+    pub fn obeyed(&mut self, id: StateId) -> Finding<(Vec<f32>, bool)> {
+        let (mut steps, mut at) = (Vec::new(), Some(id));
+        while let Some(id) = at.filter(|&id| Some(id) > self.last_obeyed) {
+            let (trace, _) = self.steps.get(&id).ok_or(format!("G9: nobody computed {id:?}"))?;
+            steps.push(&trace.step);
+            at = trace.parent;
+        }
+        let last = self.last_obeyed.replace(id);
+        let is_exact = at == last;
+        let may_begin_again = std::mem::take(&mut self.has_forgotten) && at.is_none();
+        if !is_exact && !may_begin_again {
+            self.state = self.steps[&id].1.clone();
+            return Err(format!("G9: {id:?} comes from {at:?}, and forgets {last:?}"));
+        }
+        if !is_exact {
+            self.state = self.section.blank();
+        }
+        for step in steps.into_iter().rev() {
+            self.state = self.section.step(&self.state, step).state;
+        }
+        Ok((self.state.outputs(self.section.actuators()), !is_exact))
+    }
+
+    /// The sensors behind other gateways that a step has used as good, with the values that it used.
+    pub fn remote_readings(&self, line: &Line, id: StateId) -> Vec<(PointId, GatewayId, f32)> {
+        let is_sensor =
+            |&(point, _): &_| matches!(line.catalog.kind(point), PointKind::Measured(_));
+        let used =
+            |(point, of)| Some((point, of, self.section.read(&self.steps[&id].1, point)? as f32));
+        self.section.remote_points().filter(is_sensor).filter_map(used).collect()
+    }
+
+    /// Whether the input at this position has had this value at any scan since then.
+    pub fn has_read(&self, position: usize, value: f32, since: Time) -> bool {
+        self.scans.iter().any(|(t, sample)| *t >= since && sample.inputs[position] == value)
+    }
+}

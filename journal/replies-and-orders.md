@@ -1,0 +1,29 @@
+# Replies and orders
+
+**Problem.** Control saved a trip by writing `.TRIP` as a client would, with a new version. A holder that was cut off while it owed one went on trying, and
+an hour later its write landed over whatever its successor and the operators had done. The other way round, a write of `.CMD = 1` that had failed could be saved
+an hour later, and start a motor.
+
+**Options.**
+
+| | |
+|---|---|
+| Two points for each, one control's and one the operators' | Clean, but every display and script changes, and control's would still need saving and ordering |
+| Drop what a holder owes when it is deposed | It may not know that it is, and a write that is already pending is finished by other copies |
+| **Give control's write a version of its own making** | One name, no extra round trip, and to save it twice changes nothing |
+
+**A reply answers a version.** The state holds the version of each setting that it uses. When control changes one, the new version is that same counter, with control as
+the author and a serial number from the state. It sorts after the write that control saw, and before any write begun after that one was saved. Among replies, the serial
+rises along the one line of committed states, and jumps with the epoch in case that line is lost. So a deposed holder's reply is either the very reply that its successor makes, or an older one.
+The holder compares the committed state with what its point plane shows, and saves what is missing. A successor does the same, and needs no list of what was owed.
+
+**An order is stamped.** The copy that takes a write to `.MAN`, `.MODE`, `.CMD`, `.TRIP`, `.ACKED` or `.SHELVE` adds the newest stamp that it has heard from the block's gateway, in a hidden register of
+the same batch. Control applies each version once, because the state remembers it. It refuses one that is over 5 s old on that gateway's clock, from another life of the gateway, or from
+before the trip or alarm that it would undo, and replies with the old value, so that the point says what is in force. To stop, to lock out and to unshelve are never too late.
+A late `.MAN` gets no reply, since that point never said where the output is.
+
+**What I tried on paper and dropped.** The write counter could serve as the clock, if the holder ticked it, but a blackout stops that clock. A stamp in the version's spare bits serves only one
+gateway, and a batch can span several. One hidden register for each gateway loses an order's stamp to the next order's.
+
+**The price.** A trip, its alarm and its journal entry are no longer one batch, though they are sent and synced together. A client's write that is concurrent with the one that control answers, and
+has the same counter, is ordered before the reply. The point then shows the reply, so the client can see that. The hidden registers are 1,120 on the generated line.
