@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use opcua::core::{RequestMessage, ResponseMessage};
 use opcua::types::{ServiceFault, StatusCode};
 use tokio::net::TcpStream;
-use tokio::time::{sleep, timeout, timeout_at};
+use tokio::time::{timeout, timeout_at};
 
 use crate::library::{Library, Socket};
 use crate::porch::Place;
@@ -15,8 +15,6 @@ use crate::reception::Reception;
 use crate::transport::chunk::{self, Hello, Message};
 use crate::transport::{Channel, Result, messages, require};
 
-/// Between the chunks of a connection that has shown no token.
-const STRANGER_PAUSE: Duration = Duration::from_millis(5);
 const TIME_FOR_HELLO: Duration = Duration::from_secs(30);
 /// For our last words to reach a client.
 const PARTING: Duration = Duration::from_secs(1);
@@ -76,7 +74,7 @@ impl Connection<'_> {
         let is_known = self.place.is_known();
         require_brevity(&chunk, is_known)?;
         if !is_known {
-            sleep(STRANGER_PAUSE).await;
+            self.place.wait_as_a_stranger().await;
         }
         match &chunk[..3] {
             b"OPN" => self.open(chunk, is_known).await,

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use baton_door::lock;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
 use tokio::task::AbortHandle;
 use tokio::time::sleep;
 
@@ -21,10 +22,15 @@ const MOST_KNOWN: usize = 128;
 const MOST_STRANGERS: usize = 128;
 /// While strangers fill their places, one goes this often, so each has had over a second.
 const CROWDED_PAUSE: Duration = Duration::from_millis(10);
+/// Between any two chunks of strangers, during which the thread is free for known users.
+const STRANGER_PAUSE: Duration = Duration::from_millis(1);
 /// After so long a client has given up, and its write could overwrite a later one.
 const ABANDONED_AFTER: Duration = Duration::from_secs(2);
 
-pub struct Porch(Mutex<State>);
+pub struct Porch {
+    state: Mutex<State>,
+    strangers_turn: Semaphore,
+}
 
 /// One connection's place on the porch.
 pub struct Place {
@@ -59,7 +65,8 @@ pub async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
 
 impl Porch {
     pub fn new() -> Self {
-        Self(Mutex::new(State { visits: BTreeMap::new(), arrivals: 0, last_awake: Instant::now() }))
+        let state = State { visits: BTreeMap::new(), arrivals: 0, last_awake: Instant::now() };
+        Self { state: Mutex::new(state), strangers_turn: Semaphore::new(1) }
     }
 
     pub async fn serve(
@@ -120,7 +127,7 @@ impl Porch {
     /// If we have just been frozen, every connection is closed first: its client has moved on, and a
     /// write that it left here could overwrite one that it has since made at another copy.
     fn awake(&self) -> MutexGuard<'_, State> {
-        let mut state = lock(&self.0);
+        let mut state = lock(&self.state);
         if std::mem::replace(&mut state.last_awake, Instant::now()).elapsed() >= ABANDONED_AFTER {
             state.close_if(|_| true);
         }
@@ -136,6 +143,12 @@ impl Place {
 
     pub fn is_known(&self) -> bool {
         self.porch.awake().visits.get(&self.id).is_some_and(|visit| visit.known.is_some())
+    }
+
+    /// Strangers share one queue, so a known user waits for one chunk of theirs and not one of each.
+    pub async fn wait_as_a_stranger(&self) {
+        let _turn = self.porch.strangers_turn.acquire().await;
+        sleep(STRANGER_PAUSE).await;
     }
 
     pub fn note_library_channel(&self, channel: u32) {

@@ -5,7 +5,7 @@ use bytes::BytesMut;
 use rumqttc::Packet;
 use rumqttc::mqttbytes::Error;
 
-/// No command that we understand comes near this. Decoded, one can take two hundred times its size.
+/// No command that we understand comes near this. Decoded, one can take many times its size.
 const MAX_INCOMING: usize = 64 << 10;
 
 /// Takes the first packet from what has arrived, once it is whole.

@@ -112,6 +112,7 @@ async fn run_until_stopped(supervisor: &Supervisor, args: &Args) -> Result<()> {
     let mut starting = true;
     let mut announcement = pin!(announce(manifest, &args.dir).fuse());
     let mut respawns = BTreeMap::<ProcessId, Instant>::new();
+    let is_door = |id: &ProcessId| manifest.process(id).is_some_and(|process| !process.is_node());
     loop {
         let next = respawns.iter().min_by_key(|&(_, at)| at).map(|(id, &at)| (id.clone(), at));
         tokio::select! {
@@ -119,12 +120,11 @@ async fn run_until_stopped(supervisor: &Supervisor, args: &Args) -> Result<()> {
             _ = terminate.recv() => return Ok(()),
             () = &mut announcement => starting = manifest.is_share(),
             _ = child_ended.recv() => for exit in supervisor.reap() {
-                let is_door = manifest.doors().any(|door| door.process_id() == exit.id);
-                let never_started = !is_door && starting && started.elapsed() < FAILED_START;
+                let never_started = !is_door(&exit.id) && starting && started.elapsed() < FAILED_START;
                 if never_started && exit.status.code().is_some_and(|code| code != 0) {
                     bail!("{} could not start: {}", exit.id, exit_message(supervisor, &exit.id));
                 }
-                let respawn = args.respawn || is_door;
+                let respawn = args.respawn || is_door(&exit.id);
                 print::warning(describe_exit(supervisor, &exit, respawn));
                 respawns.extend(respawn.then(|| (exit.id, Instant::now() + RESPAWN_DELAY)));
             },
@@ -132,7 +132,10 @@ async fn run_until_stopped(supervisor: &Supervisor, args: &Args) -> Result<()> {
                 respawns.remove(&id);
                 match supervisor.start(&id) {
                     Ok(()) => say(format!("Started {id} again.")),
-                    Err(error) => print::warning(format!("{error:#}")),
+                    Err(error) => {
+                        print::warning(format!("{error:#}"));
+                        respawns.extend(is_door(&id).then(|| (id, Instant::now() + RESPAWN_DELAY)));
+                    }
                 }
             }
         }

@@ -86,6 +86,16 @@ fn strangers_who_bring_rsa_work_hold_up_no_client_that_has_signed_in() {
 }
 
 #[test]
+fn strangers_who_bring_decoding_work_hold_up_no_client_that_has_signed_in() {
+    Plant::start("--opcua").play_without_losing_a_cycle(ATTACKS, "decoding_work");
+}
+
+#[test]
+fn a_filter_whose_elements_name_each_other_is_refused() {
+    Plant::start("--opcua").play(ATTACKS, "chained_filter");
+}
+
+#[test]
 fn a_channel_and_a_session_are_only_for_the_application_that_has_their_key() {
     Plant::start("--opcua").play(ATTACKS, "borrowed_certificate");
 }

@@ -155,6 +155,44 @@ async def rsa_work():
     await beside_a_client(attack)
 
 
+async def decoding_work():
+    """A hundred strangers each keep sending the request that takes longest to decode."""
+    request = write_of(b"\x97" + numbers(65_000) + bytes(65_000))
+    plain = ua.OpenSecureChannelRequest()
+    plain.Parameters.SecurityMode = ua.MessageSecurityMode.None_
+
+    async def stranger():
+        reader, writer = await dial("a")
+
+        async def answer():
+            header = await reader.readexactly(8)
+            return header + await reader.readexactly(int.from_bytes(header[4:], "little") - 8)
+
+        with contextlib.closing(writer):
+            writer.write(HELLO + opening(b"None", numbers(0, 0) + struct_to_binary(plain)))
+            await answer()
+            channel = (await answer())[8:12]
+            for sequence in range(1, 21):
+                writer.write(chunk(b"MSGF", channel + numbers(1, sequence, sequence) + request))
+            for _ in range(20):
+                assert (await answer()).startswith(b"MSGF")
+
+    await beside_a_client(lambda: asyncio.gather(*(stranger() for _ in range(100))))
+
+
+async def chained_filter():
+    """Each element of an event filter may name the next, and the library follows them by recursion."""
+    session = await connected("a")
+    subscription = await session.create_subscription(100, Screen())
+    negations = [ua.ContentFilterElement(ua.FilterOperator.Not, [ua.ElementOperand(at + 1)]) for at in range(65_000)]
+    last = ua.ContentFilterElement(ua.FilterOperator.Not, [ua.LiteralOperand(ua.Variant(True))])
+    parameters = ua.MonitoringParameters(1, 0.0, ua.EventFilter([], ua.ContentFilter([*negations, last])), 1, True)
+    item = ua.MonitoredItemCreateRequest(ua.ReadValueId(ua.NodeId(2253), 12), ua.MonitoringMode.Reporting, parameters)
+    request = ua.CreateMonitoredItemsParameters(subscription.subscription_id, ua.TimestampsToReturn.Both, [item])
+    assert await outcome(session.uaclient.create_monitored_items(request)) == "BadNotSupported"
+    await point(session).write_value(1.0)
+
+
 async def borrowed_certificate():
     """A certificate is public, so naming one that the door trusts must be of no use without its key."""
     session = await secure_client(SecurityPolicyBasic256Sha256)
