@@ -5,6 +5,7 @@
 use std::cell::RefCell;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use axum::Router;
 use axum::http::StatusCode;
@@ -28,6 +29,8 @@ use tokio::runtime::Runtime;
 
 /// After so many, subscriptions are numbered from one again, as the seeds expect.
 const CASES_FOR_A_DOOR: usize = 5_000;
+/// A door that has stood still for this long hangs up on everyone, as it may on a busy machine.
+const FROZEN: Duration = Duration::from_millis(1900);
 /// Where a request's session token lies, if its type's id is short and the token is null.
 const TOKEN: std::ops::Range<usize> = 4..6;
 /// Where a chunk's request id lies. Its body follows.
@@ -55,6 +58,7 @@ struct Client {
     channel: u32,
     sent: u32,
     token: Vec<u8>,
+    answered: Instant,
 }
 
 /// The case is a request with a null session token, which is replaced by that of a real session.
@@ -77,7 +81,12 @@ pub fn run(bytes: &[u8]) {
                 (runtime.block_on(open_door()), runtime, 0)
             });
             *cases += 1;
-            runtime.block_on(client.try_case(bytes));
+            if runtime.block_on(client.try_case(bytes)).is_none() {
+                let waited = client.answered.elapsed();
+                assert!(waited >= FROZEN, "the door has gone, {waited:?} after its last answer");
+                eprintln!("the door has hung up, after this process stood still for {waited:?}");
+                *door = None;
+            }
         }),
     }
 }
@@ -112,8 +121,14 @@ impl Client {
             }
         };
         stream.set_nodelay(true).unwrap();
-        let mut client =
-            Self { stream, unread: BytesMut::new(), channel: 0, sent: 0, token: vec![0, 0] };
+        let mut client = Self {
+            stream,
+            unread: BytesMut::new(),
+            channel: 0,
+            sent: 0,
+            token: vec![0, 0],
+            answered: Instant::now(),
+        };
         client.open().await;
         let session = CreateSessionRequest { requested_session_timeout: 1e6, ..Default::default() };
         let ResponseMessage::CreateSession(created) = client.ask(session).await else {
@@ -150,22 +165,23 @@ impl Client {
         let rest = [policy, vec![0; 16], messages::encode(&RequestMessage::from(request)).unwrap()];
         let opening = chunk::build(b"OPNF", &[0], &rest.concat());
         self.stream.write_all(&[hello, opening].concat()).await.unwrap();
-        self.next_chunk().await;
-        self.channel = u32::from_le_bytes(self.next_chunk().await[8..12].try_into().unwrap());
+        self.next_chunk().await.unwrap();
+        self.channel =
+            u32::from_le_bytes(self.next_chunk().await.unwrap()[8..12].try_into().unwrap());
     }
 
     /// Not every request is answered at once, so the case is followed by one that is.
-    async fn try_case(&mut self, body: &[u8]) {
+    async fn try_case(&mut self, body: &[u8]) -> Option<Bytes> {
         let case = self.chunk_of(body);
         let after =
             messages::encode(&RequestMessage::from(UnregisterNodesRequest::default())).unwrap();
         let chunks = [case, self.chunk_of(&after)].concat();
-        self.exchange(&chunks).await;
+        self.exchange(&chunks).await
     }
 
     async fn ask(&mut self, request: impl Into<RequestMessage>) -> ResponseMessage {
         let chunk = self.chunk_of(&messages::encode(&request.into()).unwrap());
-        messages::decode(&self.exchange(&chunk).await[REQUEST_ID.end..]).unwrap()
+        messages::decode(&self.exchange(&chunk).await.unwrap()[REQUEST_ID.end..]).unwrap()
     }
 
     fn chunk_of(&mut self, body: &[u8]) -> Vec<u8> {
@@ -174,24 +190,25 @@ impl Client {
         chunk::build(b"MSGF", &[self.channel, 1, self.sent, self.sent], &body)
     }
 
-    /// Gives the answer to the last of these chunks.
-    async fn exchange(&mut self, chunks: &[u8]) -> Bytes {
-        self.stream.write_all(chunks).await.unwrap();
+    /// Gives the answer to the last of these chunks, unless the door hangs up without a word.
+    async fn exchange(&mut self, chunks: &[u8]) -> Option<Bytes> {
+        self.stream.write_all(chunks).await.ok()?;
         loop {
-            let chunk = self.next_chunk().await;
+            let chunk = self.next_chunk().await?;
             assert!(chunk.starts_with(b"MSG"), "the door has hung up: {chunk:?}");
             if chunk[REQUEST_ID] == self.sent.to_le_bytes() {
-                return chunk;
+                self.answered = Instant::now();
+                return Some(chunk);
             }
         }
     }
 
-    async fn next_chunk(&mut self) -> Bytes {
+    async fn next_chunk(&mut self) -> Option<Bytes> {
         loop {
             if let Some(chunk) = chunk::take(&mut self.unread).unwrap() {
-                return chunk;
+                return Some(chunk);
             }
-            assert!(self.stream.read_buf(&mut self.unread).await.unwrap() > 0, "the door has gone");
+            self.stream.read_buf(&mut self.unread).await.ok().filter(|&count| count > 0)?;
         }
     }
 }
