@@ -84,6 +84,6 @@ RUNS = [
 if len(sys.argv) == 4:
     asyncio.run(subscribe(sys.argv[1], sys.argv[2], int(sys.argv[3])))
 else:
-    print("| For each line | Copies, % of a core | MiB | Write p50 / p99, ms | Lost cycles | Changes or bytes received |")
+    print("| For each line | Copies and doors, % of a core | MiB | Write p50 / p99, ms | Lost cycles | Changes or bytes received |")
     print("|---|---|---|---|---|---|")
     print(*ThreadPoolExecutor(len(RUNS)).map(lambda row: run(*row), RUNS), sep="\n")
