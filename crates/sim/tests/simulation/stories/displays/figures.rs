@@ -83,3 +83,23 @@ fn print_them() {
         story.watch(30)
     });
 }
+
+#[test]
+#[ignore = "it measures, and asserts nothing"]
+fn print_what_congestion_does_to_takeovers() {
+    let healthy = mean(&Story::full_line(3, 0).watch(10).both);
+    let (mut gaps, mut needless) = (Vec::new(), 0);
+    for seed in 0..100 {
+        let mut story = Story::full_line(3, seed);
+        story.inject(Fault::Network(capped(healthy * 1.25, 50, Conditions::CONGESTED_LINKS)));
+        story.watch(5);
+        let holder = story.epoch().owner().into();
+        gaps.push(story.watch_under(Fault::PowerCut(holder), 2).longest_gap);
+        needless += story.watch(10).takeovers;
+    }
+    gaps.sort();
+    println!(
+        "gaps {:?}, and {needless} takeovers during the restarts",
+        [49, 89, 99].map(|at| gaps[at])
+    );
+}
