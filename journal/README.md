@@ -45,6 +45,7 @@ Gaps in entries from before it are [too short](commands-that-computed-nothing.md
 - [Behind a deep queue](behind-a-deep-queue.md): a network that delays and loses nothing kept a plant dark for good, and five steps that ended it.
 - [The end of congestion](the-end-of-congestion.md): an outage that was the drill's own, a surge that was ours, a smoothing that made it worse, and live pages that nobody could use.
 - [Asking for pages](asking-for-pages.md): copies that never converged without their gateway, answers that did not say what they answered, and two tests that had passed by luck.
+- [A carousel for displays](a-carousel-for-displays.md): a fixed budget replaced the streams of the four entries above, and had to learn to yield all the same.
 - [When everybody returns at once](when-everybody-returns-at-once.md): gaps that we blamed on the processors, a full queue, a slow curve, and five seconds of our own.
 - [What a write costs](what-a-write-costs.md): from 9.3 cores to 5.8 by waking fewer threads and running less cold code, an overload that nobody could see, and half a core that we turned down.
 - [The slowest writes](the-slowest-writes.md): a save that nothing waited for held up every write, and a burst in which the client gave out first.

@@ -1,5 +1,7 @@
 # Asking for pages
 
+*These streams have since been replaced by [a carousel](a-carousel-for-displays.md).*
+
 **Problem.** Four hostile reviews of [the pace after congestion](the-end-of-congestion.md#a-slower-trickle-was-not-enough) tried the point plane with streams of full size, and with many seeds where our tests had one. Most of what they found was older than that change.
 Figures are on virtual time unless machines are named. "Before" is `e4b8c50`, and "now" is `9905663`.
 

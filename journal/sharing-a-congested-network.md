@@ -1,5 +1,7 @@
 # Sharing a congested network
 
+*These streams have since been replaced by [a carousel](a-carousel-for-displays.md).*
+
 **Problem.** The planes share no socket or thread, but they share the wire. The congested network loses 10%, adds delay, and caps all traffic at
 1.25 times the healthy rate. The first drill on it collapsed: a line offered 654 kB/s against 228 in health, and a third was dropped at the shared queue.
 Nearly all the excess was the point plane's, and the leases paid for it. Every test of the plane alone had passed, because none had a cap.

@@ -1,5 +1,7 @@
 # The end of congestion
 
+*These streams have since been replaced by [a carousel](a-carousel-for-displays.md).*
+
 **Problem.** [A long drill](what-the-drills-found.md#the-fifth-run-with-a-new-seed-failed) lost the whole plant for 8 s, just after a congested network had cleared. We blamed the surge that follows: every copy has
 fallen behind on its sensors, and all 240 learn within a second or two that they may catch up. We were wrong about the drill, and right that the surge is a fault.
 
