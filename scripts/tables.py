@@ -68,11 +68,13 @@ def headline(runs):
     """For each network, the current version under the standard load; or else the last that was measured there."""
     rows, is_dated = [], False
     for network, name in NETWORKS.items():
-        found = [run for run in runs if is_standard(run) and run["network"] == network and run["failures"] and run["profile"] == "release"]
+        found = [run for run in runs if is_standard(run) and run["network"] == network and run["failures"]]
         if not found:
             continue
-        label = CURRENT if any(run["label"] == CURRENT for run in found) else found[-1]["label"]
-        found = [run for run in found if run["label"] == label]
+        last = ([run for run in found if run["label"] == CURRENT] or found)[-1]
+        label, profile = last["label"], last["profile"]
+        found = [run for run in found if (run["label"], run["profile"]) == (label, profile)]
+        name += "" if profile == "release" else f" (`{profile}` profile)"
         is_dated |= label != CURRENT
         rows.append([name + ("" if label == CURRENT else " †"), one(found, "failures", sum), both(found, "gap_p50_ms"),
                      one(found, "gap_worst_ms", max), both(found, "cores", 1), failed(found)])
