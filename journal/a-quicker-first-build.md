@@ -21,17 +21,21 @@ It had no instruction counters. The programs ran `baton bench --lines 4 --copies
 | **Busy crates at level 2, the rest at `z`, no LTO, one unit** | **387** | 17 | +4 to 12%, median 7 | 93 |
 | The same, with thin LTO at level `s` | 443 | 17 | +2 to 10%, median 3 | 90 |
 
-Three more were built from a later and larger source, with the whole workspace's features, as `cargo run` has them, and under the heaviest load.
+Four more were built from a later and larger source, with the whole workspace's features, as `cargo run` has them, and under the heaviest load.
 
 | Profile | Build, s | The four crates, s | The plant's CPU, against the first |
 |---|---|---|---|
 | **The chosen one** | **453** | 22 | |
 | With `s` for `z` | 468 | 21 | not run |
 | Busy crates at level 1, and thin LTO at level `s` | 445 | 21 | +8 to 14% |
+| The same, with thin LTO at level 2 | 494 | 20 | not run |
 
 ## The choice
 
-`release` is the row in bold. No build with LTO came under 7 minutes. The old settings are now the profile `dist`, which the package and the release check use.
+`release` is the row in bold. As committed, it took **439 s** under a load of about 80, with 21.5 s for the four crates. So it was under the aim of 420 s
+once, and over it twice, on a crowded machine. **A quiet one has not been measured.** What is left is mostly the daemon (72 s) and the model (29).
+
+No build with LTO came under 7 minutes. The old settings are now the profile `dist`, which the package and the release check use.
 
 **The price is about 7% of a plant's CPU and of its memory**, for whoever runs `release`, and about 40% more CPU in the benchmark's clients. A comparison with a version from before this
 change carries that handicap, unless this one is built with `--profile dist`. Four lines were measured, and not sixty.
