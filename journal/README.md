@@ -86,7 +86,7 @@ Gaps in entries from before it are [too short](commands-that-computed-nothing.md
 - [Measuring from outside](measuring-from-outside.md): a thousand failures in three minutes, a bump with no twin run, and four wrong guesses at a collapse.
 - [The outside check on several machines](the-outside-check-on-several-machines.md): exact times from a rough list of outages, and exceptions that are counted.
 - [Model checking, and a hostile reading](model-check.md): where the guarantees end, three rules wrongly thought needed, and the bugs that only reading found.
-- [Fuzzing at speed](fuzzing-at-speed.md): a warm line from a copy of its memory, a fuzzer that spent half its time on itself, and two values that killed a copy.
+- [Fuzzing at speed](fuzzing-at-speed.md): a warm line from a copy of its memory, a fuzzer that spent half its time on itself, and three values that killed a copy.
 - [Bugs found by simulation](bugs-found-by-simulation.md): seventeen, most in the time a takeover takes, and two places where the promises end.
 - [One simulator](one-simulator.md): two harnesses that faked a plane, what they had hidden, and where each of their tests went.
 - [What the drills found](what-the-drills-found.md): a congestion collapse, a reseed that never ended, and three missing rules that the first drills did not notice.

@@ -35,9 +35,10 @@ impl Epoch {
         Self(Self::of_generation(generation).0 | u64::from(survivor.0))
     }
 
-    /// The epoch of `copy` in the round after this one.
+    /// The epoch of `copy` in the round after this one, or in the one after that if it is a token's.
     pub fn next_for(self, copy: CopyId) -> Self {
-        Self(self.rounds_later(1).0 | u64::from(copy.0))
+        let next = Self(self.rounds_later(1).0 | u64::from(copy.0));
+        if next.is_token() { next.next_for(copy) } else { next }
     }
 
     /// The lowest epoch that is `rounds` after this one.
@@ -84,6 +85,12 @@ mod tests {
         let (a, b) = (old.next_for(CopyId(0)), old.next_for(CopyId(1)));
         assert!(old < a && a < b);
         assert_eq!((a.owner(), b.owner()), (CopyId(0), CopyId(1)));
+    }
+
+    #[test]
+    fn a_majority_that_is_told_of_a_generations_last_round_draws_no_tokens_epoch() {
+        let last = Epoch(Epoch::of_generation(64).0 - 1);
+        assert!(last < last.next_for(CopyId(0)) && !last.next_for(CopyId(0)).is_token());
     }
 
     #[test]
