@@ -75,6 +75,7 @@ impl Story {
     }
 
     fn seeded(setup: Setup, seed: u64) -> Self {
+        let seed = seed + (other_draws() << 32);
         Self { world: World::new(setup, seed, Detail::Story), plane: None, since: Time(0) }
     }
 
@@ -201,6 +202,12 @@ impl Story {
         let verdict = self.world.verdict();
         assert!(verdict.violations.is_empty(), "{verdict}");
     }
+}
+
+/// With `STORY_DRAWS=1`, or 2, and so on, every story meets other losses and delays. One that fails
+/// then was passing by luck.
+fn other_draws() -> u64 {
+    std::env::var("STORY_DRAWS").map_or(0, |number| number.parse().expect("a whole number"))
 }
 
 fn on_the_lease_plane(mut story: Story) -> Story {
