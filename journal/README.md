@@ -23,6 +23,7 @@ Gaps in entries from before it are [too short](commands-that-computed-nothing.md
 - [The gap, measured](the-gap-measured.md): three designs on three networks, against the baseline and etcd, and the targets missed.
 - [A token is a change of voters](tokens-as-leases.md), not a second protocol.
 - [A gateway with an old disk](a-gateway-with-an-old-disk.md): a limit that was really a bug, and why some of it must remain.
+- [Weighing failure detection](weighing-failure-detection.md): forty rules removed in turn; three went, and a late takeover was found.
 - [Admitting a gateway](admitting-a-gateway.md): an epoch fell; whom a gateway that has forgotten must wait for, and how the arbiter ends the wait.
 - [Old images after a blackout](old-images-after-a-blackout.md): the gateways' disks as witnesses, and the half second that they miss.
 - [Why the lease is not kept in etcd](why-not-etcd.md): a gateway cannot check its lease, and it breaks the 2 s promise at its defaults.

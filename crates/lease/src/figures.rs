@@ -72,8 +72,7 @@ pub fn patience_when_waiting(timing: &Timing) -> Duration {
 
 /// With no report or no command for this long, one has been missed. The link is suspect.
 pub const MISSED_CYCLES: u32 = 2;
-/// The same for a gap between two reports, or for the age of a sign that the gateway hears us, which
-/// is a cycle old when it comes.
+/// The same for a sign that the gateway hears us, which is a cycle old when it comes.
 pub const DOUBTED_CYCLES: f64 = 2.5;
 /// With no such sign for this long, probes included, it is deaf, and is not quoted afresh.
 pub const DEAF_CYCLES: u32 = 4;

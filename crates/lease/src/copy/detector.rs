@@ -32,8 +32,6 @@ pub(super) struct Heard {
     pub report: Report,
     pub at: LocalTime,
     patiently_at: PatientTime,
-    /// Whether two scans or more were lost before this.
-    pub was_missed: bool,
     /// When it last showed that it hears us, by an echo, our fence or obeying us.
     heard_us_at: Option<LocalTime>,
     previous_life: Option<BootId>,
@@ -99,8 +97,6 @@ impl Detector {
             }
             _ => (1, now),
         };
-        let was_missed = last
-            .is_some_and(|last| now - last.at > self.timing.cycle.mul_f64(figures::DOUBTED_CYCLES));
         let is_just_fenced = last.is_some_and(|last| last.report.quote.fence < report.quote.fence);
         let obeyed_at = report.idle.map(|idle| now - idle).or(is_just_fenced.then_some(now));
         let obeyed_us_at = obeyed_at.filter(|_| report.quote.fence.owner() == self.me);
@@ -109,7 +105,6 @@ impl Detector {
             report,
             at: now,
             patiently_at: patient,
-            was_missed,
             heard_us_at,
             previous_life,
             complaints,

@@ -59,9 +59,8 @@ pub struct Elector {
     reminders: Reminders,
     detector: Detector,
 
-    /// A majority's lease, and when its first certificate came.
+    /// A majority's lease.
     term: Option<Term>,
-    leased_at: LocalTime,
     campaign: Option<Campaign>,
     suspecting_since: Option<LocalTime>,
     proven_since: Option<LocalTime>,
@@ -103,7 +102,6 @@ impl Elector {
             reminders: Reminders::default(),
             detector: Detector::new(line, me),
             term: None,
-            leased_at: now.local,
             campaign: None,
             suspecting_since: None,
             proven_since: None,

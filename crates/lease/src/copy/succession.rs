@@ -35,9 +35,7 @@ impl Elector {
         let Some(term) = &mut self.term else { return };
         let epoch = term.epoch;
         let is_replaced = self.detector.newest_obeyed() > epoch;
-        let was_never_obeyed = self.detector.newest_obeyed() < epoch
-            && now - self.leased_at >= self.out.timing.lease * figures::TAKEOVER_LEASES;
-        if is_replaced || was_never_obeyed || !term.is_leased(now, &self.out) {
+        if is_replaced || !term.is_leased(now, &self.out) {
             let is_fenced = self.detector.newest_fence() > epoch;
             self.end_term(if is_fenced { Closure::Fenced } else { Closure::Expired });
         } else {
@@ -86,7 +84,7 @@ impl Elector {
             Progress::Won(term) => {
                 self.end_term(Closure::Fenced);
                 self.out.tell(Event::Leased(term.epoch));
-                (self.term, self.leased_at) = (Some(*term), now);
+                self.term = Some(*term);
                 (self.suspecting_since, self.proven_since) = (None, None);
             }
         }
@@ -122,12 +120,8 @@ impl Elector {
     /// Candidates come forward one by one, beginning after the holder and passing over the absent.
     fn wait_for_turn(&self, now: LocalTime, suspicion: Suspicion) -> Duration {
         let Suspicion { suspect, cause, .. } = suspicion;
-        if cause == Cause::Handover {
+        if matches!(cause, Cause::Handover | Cause::Outranked) {
             return Duration::ZERO;
-        }
-        // A rival may be behind the later epoch after all, and its claim still on its way to us.
-        if cause == Cause::Outranked {
-            return self.detector.response_timeout(now) * figures::TURN_TIMEOUTS;
         }
         // A survivor goes first, because only it knows what was written to it.
         let holder_is_next = suspect == Epoch::NONE || suspect.is_token();

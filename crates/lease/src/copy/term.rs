@@ -110,11 +110,7 @@ impl Term {
     /// or do not arrive, lets its lease run out; and the stamp that it quotes is a fresh one.
     pub fn handle_report(&mut self, now: LocalTime, report: &Report, detector: &Detector) {
         let confirms = report.quote.fence == self.epoch && detector.shows_service(report);
-        // A gateway that went unheard was quoted with an old stamp, and cannot wait its turn.
-        let was_missed =
-            detector.last_heard(report.quote.gateway).is_some_and(|heard| heard.was_missed);
-        self.renewal_is_due |= confirms && now >= self.next_renewal
-            || was_missed && !detector.served(now, |epoch| epoch == self.epoch).is_empty();
+        self.renewal_is_due |= confirms && now >= self.next_renewal;
     }
 
     /// The requests that are still gathering votes, or waiting for them to count.
