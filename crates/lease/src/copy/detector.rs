@@ -7,8 +7,7 @@
 use std::time::Duration;
 
 use baton_model::{
-    BootId, CopyId, Epoch, GatewayId, Gateways, Line, LocalTime, Now, PatientTime, Stamp, Takeover,
-    Timing,
+    CopyId, Epoch, GatewayId, Gateways, Line, LocalTime, Now, PatientTime, Stamp, Takeover, Timing,
 };
 
 use super::Cause;
@@ -34,7 +33,6 @@ pub(super) struct Heard {
     patiently_at: PatientTime,
     /// When it last showed that it hears us, by an echo, our fence or obeying us.
     heard_us_at: Option<LocalTime>,
-    previous_life: Option<BootId>,
     complaints: u32,
     first_complaint_at: LocalTime,
 }
@@ -77,18 +75,15 @@ impl Detector {
         {
             return false;
         }
-        // A straggler from the life before. If we took the two in the wrong order, time will tell.
-        let is_superseded = |newer: Heard| {
-            newer.previous_life == Some(stamp.boot())
-                && now - newer.at < self.timing.cycle * figures::CURRENT_CYCLES
+        // Lives have no order, but each begins with a long silence, and fences rise. So while we
+        // hear one life, another with no higher fence is a straggler.
+        let is_current = |other: Heard| {
+            now - other.at < self.timing.cycle * figures::CURRENT_CYCLES
+                && other.report.quote.fence >= report.quote.fence
         };
-        if slot.is_some_and(is_superseded) {
+        if last.is_none() && slot.is_some_and(is_current) {
             return false;
         }
-        let previous_life = match last {
-            Some(last) => last.previous_life,
-            None => slot.map(|other| other.report.quote.stamp.boot()),
-        };
         let earlier = last.and_then(|last| Some((last, last.report.complaint?)));
         let (complaints, first_complaint_at) = match (report.complaint, earlier) {
             (None, _) => (0, now),
@@ -106,7 +101,6 @@ impl Detector {
             at: now,
             patiently_at: patient,
             heard_us_at,
-            previous_life,
             complaints,
             first_complaint_at,
         });
