@@ -90,6 +90,14 @@ impl Campaign {
         self.suspicion = suspicion;
     }
 
+    /// A copy that is asking to recall has ended its silence, and is about to vote. An overdue
+    /// pre-vote would otherwise not reach it for several cycles.
+    pub fn handle_recall(&mut self, now: LocalTime, from: CopyId, out: &Outbox) {
+        if matches!(self.phase, Phase::PreVoting { backers, .. } if !backers.contains(from)) {
+            self.next_retry = self.next_retry.min(now + out.timing.retry);
+        }
+    }
+
     pub fn handle_pre_vote_reply(
         &mut self,
         from: CopyId,

@@ -129,6 +129,9 @@ impl Elector {
                 if let Some(memory) = self.memory_for(now, from, asker) {
                     self.out.send(from, Message::Memory { asker, memory });
                 }
+                if let (NodeId::Copy(copy), Some(campaign)) = (from, &mut self.campaign) {
+                    campaign.handle_recall(now.local, copy, &self.out);
+                }
             }
             (_, Message::Vote { epoch, asked, signature, remainders }) => {
                 let elected = self.campaign.as_mut().and_then(Campaign::term_mut);
