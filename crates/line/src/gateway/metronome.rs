@@ -38,11 +38,13 @@ impl Metronome {
         let behind =
             Duration::from_micros(((wall_at_beginning + cycle - self.phase) % cycle) as u64);
         let most = if gently { self.cycle / 50 } else { self.cycle };
-        self.due = if behind < self.cycle / 2 {
+        let due = if behind < self.cycle / 2 {
             began + (self.cycle - behind.min(most))
         } else {
             began + (self.cycle + (self.cycle - behind).min(most))
         };
+        // After a stall that may have passed already. A stamp names its scan, so no two may share one.
+        self.due = due.max(now + self.cycle / 100);
     }
 }
 
