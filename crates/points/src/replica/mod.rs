@@ -177,6 +177,11 @@ impl Replica {
         }
         let is_for_us = message.to == Some(self.boot);
         match from {
+            NodeId::Copy(copy)
+                if self.peers[copy.index()].has_outlived(now.local, message.from) =>
+            {
+                return;
+            }
             NodeId::Copy(copy) => self.hear_copy(copy, &message, is_for_us),
             NodeId::Gateway(gateway) => self.hear_gateway(gateway, message.from, is_for_us),
         }

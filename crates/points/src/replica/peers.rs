@@ -13,7 +13,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use baton_model::{Copies, CopyId, LocalTime};
+use baton_model::{BootId, Copies, CopyId, LocalTime};
 
 use super::Replica;
 use super::pulls::Transfer;
@@ -32,6 +32,12 @@ const LAG_BEFORE_PULL: Duration = Duration::from_millis(250);
 
 /// How much longer, while something large is arriving. A pull would fetch it a second time.
 const LAG_WHILE_RECEIVING: Duration = Duration::from_secs(2);
+
+/// A life that has echoed a heartbeat which we sent so lately is surely the present one.
+const SURELY_ALIVE_FOR: Duration = Duration::from_millis(500);
+
+/// How many lives of a copy we remember. The network holds no message for as long as so many take.
+const MOST_LIVES: usize = 8;
 
 /// What we know of the present life of another copy.
 #[derive(Clone, Debug)]
@@ -65,6 +71,10 @@ pub(super) struct Peer {
     pub merged: Option<Source>,
     /// The number of its newest pull from us.
     pub pulled: u64,
+    /// When we sent the newest heartbeat that it has echoed.
+    alive_at: Option<LocalTime>,
+    /// The lives that we have met, this one last.
+    lives: Vec<BootId>,
 }
 
 impl Peer {
@@ -86,7 +96,24 @@ impl Peer {
             answered: now,
             merged: None,
             pulled: 0,
+            alive_at: None,
+            lives: Vec::new(),
         }
+    }
+
+    /// Whether this is a life that the present one has replaced. To take each of its stragglers for
+    /// a restart would be safe, but no round would last long enough to save a write or to catch up.
+    pub fn has_outlived(&self, now: LocalTime, life: BootId) -> bool {
+        self.alive_at.is_some_and(|at| now - at < SURELY_ALIVE_FOR)
+            && self.lives.iter().rev().skip(1).any(|&earlier| earlier == life)
+    }
+
+    fn begin_life(&mut self, now: LocalTime, life: BootId) {
+        let mut lives = std::mem::take(&mut self.lives);
+        lives.retain(|&other| other != life);
+        lives.push(life);
+        lives.drain(..lives.len().saturating_sub(MOST_LIVES));
+        *self = Self { lives, ..Self::new(now) };
     }
 
     fn echo(&self, now: LocalTime) -> Option<Echo> {
@@ -102,6 +129,9 @@ impl Peer {
                 uptime.saturating_sub(Duration::from_millis(sent_ms.saturating_add(held_ms)))
             });
             self.round_trips = [self.round_trips[1], round_trip];
+            let sent =
+                |echo: Echo| now - uptime.saturating_sub(Duration::from_millis(echo.sent_ms));
+            self.alive_at = self.alive_at.max(heartbeat.echo.map(sent));
         }
     }
 }
@@ -111,7 +141,7 @@ impl Replica {
         let is_new_life = self.outbox.meet(from.into(), message.from);
         let peer = &mut self.peers[from.index()];
         if is_new_life {
-            *peer = Peer::new(self.now.local);
+            peer.begin_life(self.now.local, message.from);
             self.restarts_seen += 1;
             self.large.courier.forget(from.into());
             self.withheld.retain(|withheld| withheld.to != from);
