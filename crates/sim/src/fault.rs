@@ -77,6 +77,8 @@ pub struct FaultId(pub(crate) usize);
 
 /// A thread that wakes later than this can no longer be said to be in reach.
 const TOLERABLE_LAG: Duration = Duration::from_millis(5);
+/// Queues that are slower than a cycle stall the point plane, as far as the driver can tell.
+const TOLERABLE_QUEUE_LAG: Duration = Duration::from_millis(100);
 
 impl Fault {
     /// The node that it strikes, unless it strikes the network.
@@ -120,6 +122,10 @@ impl Fault {
                 FaultKind::ClockRate { node: name(node), percent: (*percent).into() }
             }
             Self::Cut(_) | Self::Clog(_) | Self::Stall(..) | Self::Lag(..) => FaultKind::Points,
+            // They are the only way from a copy's point plane to its driver.
+            Self::SlowQueues(NodeId::Copy(_), lag) if *lag > TOLERABLE_QUEUE_LAG => {
+                FaultKind::Points
+            }
             _ => FaultKind::Other(Name::default()),
         }
     }

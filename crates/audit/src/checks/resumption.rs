@@ -261,10 +261,13 @@ impl<'a> Chance<'a> {
                 && fault.overlaps(self.from - LIMIT, self.until)
         });
         let silence = if is_impaired { self.run.lease() } else { Duration::ZERO };
+        // Its silence does not run while its host sleeps.
+        let slept = |f: &Fault| f.what.halts(copy) && f.overlaps(self.from - silence, self.until);
         let vouches = |gateway: &&Name| self.are_linked(copy, gateway);
         self.run.restarts_count
             && 2 * self.run.gateways.iter().filter(vouches).count() >= self.run.gateways.len()
             && self.conditions.was_running(copy, self.from - silence, self.until)
+            && !self.conditions.faults.iter().any(slept)
             && !self.conditions.was_damaged(copy, last_served, self.until)
             && !self.faults.iter().any(hinders)
     }

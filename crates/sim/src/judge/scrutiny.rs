@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use baton_audit::Time;
-use baton_model::{Action, ActionId, CopyId, PointId, PointKind, Rank, Serial, Update};
+use baton_model::{Action, ActionId, CopyId, Epoch, PointId, PointKind, Rank, Serial, Update};
 use baton_points::{Notice, Reading, Request, Version};
 
 use super::{Answer, Asked, CallId, Judge};
@@ -31,7 +31,7 @@ struct Seen {
     shown: Versions,
     last_readings: Vec<Reading>,
     saved_at_start: Versions,
-    saved_at_refresh: Versions,
+    saved_at_refresh: BTreeMap<Epoch, Versions>,
     /// The versions that control has been given in this life.
     settings: BTreeMap<PointId, (Rank, Serial)>,
 }
@@ -72,7 +72,8 @@ impl Scrutiny {
                 check(before <= Some(setting.place()), || format!("{point:?} was set back"))
             }),
             Notice::Refreshed(epoch) if !epoch.is_token() => {
-                seen.saved_at_refresh.iter().try_for_each(|(point, saved)| {
+                let owed = seen.saved_at_refresh.get(epoch).ok_or("a refresh came unasked")?;
+                owed.iter().try_for_each(|(point, saved)| {
                     let has_it = seen.settings.get(point) >= Some(&saved.setting(0.0).place());
                     check(has_it, || format!("a refresh missed a write of {point:?}"))
                 })
@@ -101,8 +102,9 @@ impl Judge {
     }
 
     pub fn scrutinise_request(&mut self, copy: CopyId, request: &Request) {
-        if let (Some(scrutiny), Request::Refresh(_)) = (&mut self.scrutiny, request) {
-            scrutiny.copies.entry(copy).or_default().saved_at_refresh = scrutiny.saved.clone();
+        if let (Some(scrutiny), &Request::Refresh(epoch)) = (&mut self.scrutiny, request) {
+            let seen = scrutiny.copies.entry(copy).or_default();
+            seen.saved_at_refresh.insert(epoch, scrutiny.saved.clone());
         }
     }
 

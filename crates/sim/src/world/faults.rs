@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use baton_audit::Time;
 use baton_model::{Epoch, GatewayId, NodeId};
 
 use super::host::HostFaults;
@@ -34,8 +35,10 @@ impl World {
     pub fn heal(&mut self, id: FaultId) {
         let Some(fault) = self.faults.remove(&id) else { return };
         trace!(self, Story, None, "healed {}: {fault:?}", id.0);
+        let mut until = self.now;
         match fault {
             Fault::Terminate(copy) => self.stop(copy.index()),
+            Fault::SlowQueues(node, _) => until = until.max(self.queues_empty_at(node)),
             Fault::Clog(links) if links.from.iter().any(|&node| self.is_halted(node)) => {
                 self.judge.was_only_a_delay(id);
             }
@@ -46,7 +49,7 @@ impl World {
             }
             _ => {}
         }
-        self.judge.fault_ends(self.now, id);
+        self.judge.fault_ends(until, id);
         self.apply_faults();
     }
 
@@ -161,6 +164,13 @@ impl World {
             let known = &self.hosts[self.position(gateway)].disk.positions;
             known.get(copy.index()).is_some_and(|&known| known > position)
         })
+    }
+
+    /// What is in a slow queue stays there when the fault is healed.
+    fn queues_empty_at(&mut self, node: NodeId) -> Time {
+        let at = self.position(node);
+        let tail = |plane| self.hosts[at].thread(plane).map_or(Time(0), |it| it.queue_tail);
+        Plane::BOTH.map(tail).into_iter().fold(Time(0), Time::max)
     }
 
     fn is_halted(&self, node: NodeId) -> bool {
