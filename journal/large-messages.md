@@ -58,6 +58,11 @@ On real processes, `baton bench --lines 3 --copies mixed --case power-cut --roun
 | lossy | 14 of 14 | 116 ms, 2.6 s | 399 ms |
 | congested | 14 of 14 | 980 ms, 3.4 s | 1,043 ms |
 
+## Review
+
+"Shortest first" could starve a long message. The oldest was meant always to move, but did so only when *nothing* was in flight to its peer. Behind ten recipes a second on a round trip of 80 ms,
+a snapshot of 100 kB had not arrived after 20 s, so a starting copy would not have caught up. The oldest now always has a piece of its own in flight.
+
 ## What remains
 
 A copy that has been cut off pulls from all its peers at once when it returns, and gets what it missed from each of them.

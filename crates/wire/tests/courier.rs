@@ -130,6 +130,18 @@ fn a_short_message_does_not_wait_for_a_long_one() {
 }
 
 #[test]
+fn a_long_message_is_not_starved_by_short_ones_that_never_stop() {
+    let mut network = Network::new(1);
+    network.delay_ms = 30..50;
+    let long = network.send(B, "snapshot", 100_000);
+    for number in 0..200 {
+        network.send(B, format!("recipe {number}").leak(), 24_000);
+        network.run_ms(100);
+    }
+    assert!(network.arrived.contains(&(B, long)));
+}
+
+#[test]
 fn a_dead_peer_does_not_keep_a_message_from_a_live_one_and_is_given_up() {
     let mut network = Network::new(1);
     network.couriers.remove(&B);

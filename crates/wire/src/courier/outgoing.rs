@@ -124,9 +124,11 @@ impl<Subject: PartialEq> Outgoing<Subject> {
         self.in_flight.len()
     }
 
-    /// The oldest message, if nothing is in flight.
+    /// The oldest message, if none of it is in flight. A silent peer must have nothing in flight at all.
     pub fn oldest_if_idle(&self) -> Option<u64> {
-        self.messages.keys().next().copied().filter(|_| self.in_flight.is_empty())
+        let &oldest = self.messages.keys().next()?;
+        let is_in_the_way = |&(number, _): &(u64, u32)| number == oldest || self.is_silent;
+        (!self.in_flight.keys().any(is_in_the_way)).then_some(oldest)
     }
 
     /// Of the messages with a piece to send, the one with the fewest missing, and how many those are.
