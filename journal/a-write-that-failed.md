@@ -40,9 +40,18 @@ Each way of going further was tried in the `points` model, and loses a saved wri
 
 The rules as built hold in 1,767,011 states of three copies and 507,367 of four, with one restart. Seven stories in `failed_writes.rs` failed before the change.
 
+## Review
+
+A second reader found that a withdrawn recipe was still carried. The courier waits 3 s for a silent peer, and a write fails after 1.6 s. So if a cut healed between the two, the withdrawal
+overtook the last piece, and the batch was then held and saved like any other. To let go of a batch now cancels it in the courier.
+
+Control's replies have no writer to withdraw them. They are only ever written back, so they are irrevocable wherever they are acknowledged, and a starting copy does not set them aside.
+
 ## What remains
 
 Beside the case above, there are those that only a seal would close. They all take a second fault, while a majority runs without the write:
 
 - A copy that holds it restarts while another is away, and so has too few witnesses. That copy was a helper, or its own withdrawal had not reached its disk.
 - A helper is cut off with it, and its writer dies or restarts before the two meet again.
+- A new holder is waiting for its refresh when the partition heals. It can then fetch the batch from a helper before the writer's next tick has withdrawn it there, and control's use makes it irrevocable.
+  With five copies in three parts and the old holder killed, that happened in 4 of 10 phases of the tick.

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use baton_model::{Copies, CopyId, LocalTime};
 
+use super::large::Subject;
 use super::{Replica, TICK};
 use crate::message::Part;
 use crate::registers::Batch;
@@ -95,6 +96,10 @@ impl Replica {
 
     fn let_go(&mut self, version: Version) {
         self.drop_pending(version);
+        // Its last piece could arrive after the withdrawal, and would then be held like any other.
+        for peer in self.others() {
+            self.large.courier.cancel(peer.into(), |&subject| subject == Subject::Batch(version));
+        }
         self.log.rewrite();
         self.report(Event::Withdrew);
     }

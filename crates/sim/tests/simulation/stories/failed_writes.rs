@@ -58,6 +58,22 @@ fn a_failed_write_stays_failed_when_its_copy_is_reconnected() {
 }
 
 #[test]
+fn a_failed_recipe_that_was_still_on_its_way_does_not_arrive_after_its_withdrawal() {
+    for phase in (0..200).step_by(25) {
+        let mut story = Story::steady(Setup { recipe_points: 2_400, ..Setup::default() }, 0);
+        story.plane = Some(Plane::Points);
+        story.inject(Fault::Network(Conditions { latency: ms(20), ..QUIET }));
+        let write = story.world.write(copy(B), &story.world.writable_points());
+        assert_eq!(story.until(Path::PointSaveBegun), B);
+        let cut = story.part(&[B], &[A, C]);
+        story.await_failure(write);
+        story.wait(phase);
+        story.heal(cut);
+        story.end_with_station_at(0.0);
+    }
+}
+
+#[test]
 fn a_failed_write_stays_failed_when_its_copy_is_killed_at_once_and_restarts_later() {
     let mut story = line_of(3);
     let write = story.stamp_write_at_b();
@@ -127,6 +143,20 @@ fn a_helper_that_was_away_when_the_write_failed_is_told_before_it_spreads_it() {
     story.wait(LONG);
     story.heal([cut, apart].concat());
     story.end_with_station_at(0.0);
+}
+
+#[test]
+fn a_failed_write_stays_failed_when_a_partition_that_stopped_the_line_heals() {
+    for phase in (0..200).step_by(25) {
+        let (mut story, write, _) = with_a_write_at_a_minority();
+        story.plane = None;
+        story.part(&[B], &[A, C, D, E]);
+        story.part(&[A, C], &[D, E]);
+        story.await_failure(write);
+        story.wait(10_000 + phase);
+        story.reconnect();
+        story.end_with_station_at(0.0);
+    }
 }
 
 #[test]
