@@ -1,6 +1,6 @@
 //! `baton arbiter`.
 
-use std::io;
+use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
@@ -48,7 +48,7 @@ enum Step {
         /// The gateway that waits
         #[arg(long)]
         gateway: String,
-        /// Sign without asking
+        /// Sign without asking, even at a terminal
         #[arg(short, long)]
         yes: bool,
     },
@@ -191,7 +191,8 @@ fn sign_pass(arbiter: &Arbiter, petition: &Petition, gateway: &str, yes: bool) -
          other copy of the key has signed one, and arbiter/grants has not been lost or restored.",
         petition.line
     ));
-    confirm("pass", yes)?;
+    // Unlike a token, a pass lets nobody drive. So a script, which cannot be asked, is not refused.
+    confirm("pass", yes || !io::stdin().is_terminal())?;
     arbiter.admit(petition, gateway)
 }
 

@@ -341,12 +341,11 @@ fn the_arbiter_admits_a_gateway_that_has_forgotten_a_token() {
     let plant = without_majority("");
     let token = forget_a_token(&plant);
     let admit = "arbiter admit plant --line line-01 --gateway";
-    plant.site.fails(&format!("{admit} g1"), "nothing was signed");
     plant.site.fails(&format!("{admit} g9 --yes"), "choose from g1, g2");
     plant.site.fails(&format!("{admit} g2 --yes"), "no copy that answers hears g2");
     assert_eq!(plant.commands("g1"), []);
 
-    plant.site.ok(&format!("{admit} g1 --yes"));
+    plant.site.ok(&format!("{admit} g1"));
     assert!(first_epoch_at_g1(&plant) > token);
     plant.site.ok(&format!("{admit} g1 --yes"));
 }
