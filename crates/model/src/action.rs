@@ -74,7 +74,7 @@ impl Outcome {
 pub enum Cut {
     /// The gateway stopped. A real device may have gone on until its watchdog tripped.
     GatewayRestart,
-    /// Its device fell silent or refused a write, and may have gone on in the same way.
+    /// Its device fell silent, refused a write or never acknowledged this one. It may have gone on in the same way.
     DeviceLost,
     /// Commands stopped, and the gateway moved its actuators to their safe state.
     SafeState,

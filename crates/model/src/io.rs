@@ -31,6 +31,11 @@ pub trait Io {
         self.write(&outputs);
     }
 
+    /// Whether this is the last value that the device has acknowledged for the actuator at `position`.
+    fn has_delivered(&self, _position: usize, _value: f32) -> bool {
+        true
+    }
+
     /// Whether nothing more of the holder's writes can be sent to a device.
     fn is_settled(&self) -> bool {
         true

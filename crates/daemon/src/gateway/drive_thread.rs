@@ -111,6 +111,7 @@ impl DriveThread {
     fn decide(&mut self, life: &mut Life, input: impl FnOnce(&mut Gateway, Now)) -> io::Result<()> {
         // In this order, a stall between the two cannot make a timely command look late.
         let (t, now) = (host_time(), self.clock.now());
+        life.gateway.handle_deliveries(|position, value| self.io.has_delivered(position, value));
         life.gateway.handle_settled(now, self.io.is_settled());
         input(&mut life.gateway, now);
         while let Some(effect) = life.gateway.poll_effect() {

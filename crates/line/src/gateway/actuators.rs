@@ -49,6 +49,8 @@ struct Running {
     since: LocalTime,
     /// Whether its device has been out of reach, or was found elsewhere.
     is_lost: bool,
+    /// Whether its device has acknowledged its value. A write can be withdrawn, or outlast a short action.
+    is_delivered: bool,
 }
 
 /// An action that has just ended, early or not.
@@ -190,7 +192,14 @@ impl Actuators {
     }
 
     pub fn start_action(&mut self, now: LocalTime, position: usize, action: Action) {
-        self.running.push(Running { position, action, since: now, is_lost: false });
+        let (is_lost, is_delivered) = (false, true);
+        self.running.push(Running { position, action, since: now, is_lost, is_delivered });
+    }
+
+    pub fn note_deliveries(&mut self, has_delivered: impl Fn(usize, f32) -> bool) {
+        for running in &mut self.running {
+            running.is_delivered = has_delivered(running.position, running.action.value);
+        }
     }
 
     /// Returns the moves back from the actions whose device is lost, or whose time is up.
@@ -228,8 +237,10 @@ impl Actuators {
         is_over: impl Fn(&Running) -> bool,
     ) -> Vec<(usize, f32)> {
         let over = self.running.extract_if(.., |running| is_over(running));
-        let end = |Running { position, action, since, .. }| {
-            self.ended.push(Ended { action, ran: now - since, cut });
+        let end = |Running { position, action, since, is_delivered, .. }| {
+            let undelivered = (Duration::ZERO, cut.or(Some(Cut::DeviceLost)));
+            let (ran, cut) = if is_delivered { (now - since, cut) } else { undelivered };
+            self.ended.push(Ended { action, ran, cut });
             (position, self.each[position].commanded)
         };
         over.map(end).collect()
@@ -270,7 +281,27 @@ fn is_near(one: f32, other: f32) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use baton_model::{ActionId, ActuatorId, BootId, Stamp};
+
     use super::*;
+
+    #[test]
+    fn a_dose_is_done_only_if_its_device_has_acknowledged_it() {
+        let (line, now) = (baton_model::example(3), LocalTime::default());
+        let duration = Duration::from_millis(20);
+        let (id, stamp) = (ActionId("dose".into()), Stamp::new(BootId(1), now));
+        let dose = Action { id, actuator: ActuatorId(1), value: 80.0, duration, stamp };
+        for (acknowledged, end) in
+            [(80.0, (duration, None)), (0.0, (Duration::ZERO, Some(Cut::DeviceLost)))]
+        {
+            let mut actuators = Actuators::new(&line, GatewayId(0), &[0.0, 0.0], now);
+            actuators.start_action(now, 1, dose.clone());
+            actuators.note_deliveries(|position, value| (position, value) == (1, acknowledged));
+            assert_eq!(actuators.end_actions(now + duration), [(1, 0.0)]);
+            let Ended { ran, cut, .. } = actuators.take_ended()[0];
+            assert_eq!((ran, cut), end);
+        }
+    }
 
     #[test]
     fn a_device_that_comes_back_as_it_was_left_upsets_nothing() {

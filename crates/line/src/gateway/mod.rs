@@ -191,6 +191,12 @@ impl Gateway {
         self.drain_gate();
     }
 
+    /// Takes the I/O's word on which values have reached their devices, by position. Unless they
+    /// always have, call this before every other input.
+    pub fn handle_deliveries(&mut self, has_delivered: impl Fn(usize, f32) -> bool) {
+        self.actuators.note_deliveries(has_delivered);
+    }
+
     /// Takes news of a device, just before the scan that brought it.
     pub fn handle_finding(&mut self, finding: Finding) {
         match finding {

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
+use baton_model::modbus::Device;
 use baton_model::{Deadline, DeviceFault};
 
 use crate::os::threads::Doorbell;
@@ -51,6 +52,8 @@ pub struct Desk {
     is_writing: AtomicBool,
     /// The last command that the link has taken. It never takes one twice.
     taken: AtomicU64,
+    /// The bits of the last value that the device has acknowledged for each of its positions.
+    acknowledged: BTreeMap<usize, AtomicU32>,
     pub link_bell: Doorbell,
     drive_bell: Doorbell,
 }
@@ -59,12 +62,14 @@ pub struct Desk {
 pub struct Writing(Arc<Desk>);
 
 impl Desk {
-    pub fn new(drive_bell: Doorbell) -> io::Result<Self> {
+    pub fn new(device: &Device, drive_bell: Doorbell) -> io::Result<Self> {
+        let nothing_yet = |&(position, _): &_| (position, f32::NAN.to_bits().into());
         Ok(Self {
             orders: ArcSwap::default(),
             report: ArcSwapOption::empty(),
             is_writing: AtomicBool::new(false),
             taken: AtomicU64::new(0),
+            acknowledged: device.outputs.iter().map(nothing_yet).collect(),
             link_bell: Doorbell::new()?,
             drive_bell,
         })
@@ -85,6 +90,14 @@ impl Desk {
 
     pub fn report(&self) -> Option<Arc<Report>> {
         self.report.load_full()
+    }
+
+    pub fn note_acknowledged(&self, position: usize, value: f32) {
+        self.acknowledged[&position].store(value.to_bits(), SeqCst);
+    }
+
+    pub fn has_acknowledged(&self, position: usize, value: f32) -> bool {
+        self.acknowledged.get(&position).is_some_and(|bits| bits.load(SeqCst) == value.to_bits())
     }
 
     /// The drive thread withdraws a command and then looks at the flag. The link raises the flag

@@ -10,7 +10,7 @@ use baton_model::modbus::{Channel, Device, Table};
 use baton_model::{Deadline, LocalTime, Timing};
 
 use super::channels::{self, Block};
-use super::connection::Connection;
+use super::connection::{Answer, Connection};
 use super::desk::{Desk, Report};
 use super::refusals::Refusals;
 use crate::os::clock::{SystemClock, deadline_in, left_until};
@@ -159,9 +159,9 @@ impl Link {
             }) else {
                 return Ok(());
             };
-            let words =
-                block.encode(|at| *orders.retreats.get(&at).unwrap_or(&command.outputs[at]));
-            self.refusals.note_write(&block, connection.write(&block, words).await?);
+            let value_at = |at| *orders.retreats.get(&at).unwrap_or(&command.outputs[at]);
+            let answer = self.write_outputs(connection, &block, value_at).await?;
+            self.refusals.note_write(&block, answer);
         }
         self.has_commanded = true;
         Ok(())
@@ -174,9 +174,25 @@ impl Link {
             |&&(position, _): &&(usize, Channel)| orders.retreats.contains_key(&position);
         let outputs: Vec<_> = self.device.outputs.iter().filter(retreats).copied().collect();
         for block in channels::blocks(&outputs) {
-            let words = block.encode(|at| orders.retreats[&at]);
-            self.refusals.note_write(&block, connection.write(&block, words).await?);
+            let answer = self.write_outputs(connection, &block, |at| orders.retreats[&at]).await?;
+            self.refusals.note_write(&block, answer);
         }
         Ok(())
+    }
+
+    async fn write_outputs(
+        &self,
+        connection: &mut Connection,
+        block: &Block<'_, usize>,
+        value_at: impl Fn(usize) -> f32,
+    ) -> Result<Answer<()>> {
+        let answer = connection.write(block, block.encode(&value_at)).await?;
+        if answer.is_ok() {
+            block
+                .channels
+                .iter()
+                .for_each(|&(at, _)| self.desk.note_acknowledged(at, value_at(at)));
+        }
+        Ok(answer)
     }
 }

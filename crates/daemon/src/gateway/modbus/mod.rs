@@ -60,7 +60,7 @@ impl Modbus {
         let mut devices = Vec::new();
         for config in &line.gateways[gateway.index()].devices {
             let _timers_are_its_own = runtime.enter();
-            let desk = Arc::new(Desk::new(drive_bell.clone())?);
+            let desk = Arc::new(Desk::new(config, drive_bell.clone())?);
             runtime.spawn(Link::new(config.clone(), line.timing, desk.clone())?.run());
             let (config, readings) = (config.clone(), vec![f32::NAN; config.inputs.len()]);
             devices.push(Remote {
@@ -144,6 +144,10 @@ impl Io for Modbus {
             orders.retreats_ordered += 1;
             desk.order(orders);
         }
+    }
+
+    fn has_delivered(&self, position: usize, value: f32) -> bool {
+        self.devices.iter().any(|device| device.desk.has_acknowledged(position, value))
     }
 
     fn is_settled(&self) -> bool {

@@ -10,6 +10,8 @@ use super::*;
 
 const READ_HOLDING: u8 = 3;
 const WRITE_HOLDING: u8 = 16;
+/// The answer to a write, with the exception for a device that has failed.
+const REFUSAL: [u8; 2] = [0x80 | WRITE_HOLDING, 4];
 const AMPLE: Duration = Duration::from_secs(60);
 
 /// The example's first gateway, with its valve in register 0 and its dosing pump in register 10.
@@ -103,6 +105,26 @@ fn a_write_that_could_outlast_its_window_never_leaves() {
     until(|| io.is_settled());
     io.retreat(&[(1, 9.0)]);
     assert_eq!(written(&mut device).0, (10, 9));
+}
+
+#[test]
+fn a_value_is_delivered_only_once_its_device_has_acknowledged_it() {
+    let (mut io, mut device) = connected(AMPLE);
+    io.permit(Some(deadline_in(AMPLE / 2)));
+    io.write(&[40.0, 80.0]);
+    until(|| io.is_settled());
+    assert!(!io.has_delivered(1, 80.0), "it never left");
+
+    io.permit(Some(deadline_in(AMPLE * 2)));
+    for is_refused in [true, false] {
+        io.write(&[40.0, 80.0]);
+        written(&mut device).1(&mut device);
+        let dose = request(&mut device);
+        assert!(!io.has_delivered(1, 80.0), "it has no answer yet");
+        answer(&mut device, &dose, if is_refused { &REFUSAL } else { &dose[7..12] });
+        until(|| io.is_settled());
+        assert_eq!(io.has_delivered(1, 80.0), !is_refused);
+    }
 }
 
 #[test]
