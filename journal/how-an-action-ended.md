@@ -30,9 +30,16 @@ deadline, and run what it had refused. Letting it run at once was the other choi
 A relative turned up on reading the ledger. Ages count running time, so a copy that was down for a day brings yesterday's ids back, `done` and all. A copy now compares the
 record's stamp with the gateway's present one, and refuses if they are further apart than ids are kept.
 
+## Two more, closed in review
+- **A night with everything off.** If the gateway has restarted too, the two stamps cannot be compared, and no other clock is trusted. From inside, that night is a blackout of one second, after which
+  a repeat must not dose again. So yesterday's id must get yesterday's answer. But the client knows whether it has asked before, and only needs telling that *somebody* has. The answer now says `repeat` if the id's record was known
+  when the request came, or has another stamp. `baton act` used to guess this from how soon `done` came, which missed a short dose.
+- **A short dose over Modbus.** Its write could be withdrawn, or refused, and its time be up before the next scan told the gateway. The link now notes each value that its device acknowledges, and a dose that ends while its value is not
+  the last of those is `cut`, after 0 ms. To wait for the acknowledgement was the other choice, but a slow device would then lengthen a dose.
+
 ## What remains
-- If the gateway has restarted too, the two stamps cannot be compared, and no other clock is trusted. So after a night with everything off, yesterday's id is a repeat, and gets yesterday's answer.
-  From inside, that night is the same as a blackout of one second, after which a repeat must not dose again. `baton act` says so when `done` comes sooner than the dose could have run.
+- A client that looks only at `state` does not see `repeat`.
+- A dose's time counts from its acceptance, so one whose write was late is `done`, though the device had it for less.
 - `ran_ms` is the gateway's knowledge. A real device that loses its gateway goes on until its watchdog trips.
 - With the log lost as well, a running dose becomes `unknown`.
 

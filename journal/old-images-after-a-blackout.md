@@ -36,4 +36,6 @@ The audit alone cannot know when an image was taken, so it still excuses them; t
 
 - **The last moments** (6 steps: image, save, blackout, restore, ask, settle). B's image is taken, a write is saved, and the power fails before a gateway has synced a later position. What is left is then bit for bit what a blackout just *before* the write
   would have left, and in that case a sound majority must restart. So only the second option above can close it. By the figures, the image must be from the last 450 ms and a sync on a busy line (a tick, a scan and the rest), or the write from the last sync on a quiet one.
-- **Gateways that cannot know.** Half of them are enough to start on. If that half had not heard B since the image, or has lost its disks, nothing in reach differs from a sound restart either (11 steps, for one lost disk of two).
+- **Gateways that cannot know.** Half of them are enough to start on. If that half had not heard B since the image, nothing in reach differs from a sound restart either.
+- **Gateways that have lost their disks** count toward that half too (11 steps, for one lost disk of two). A second reader pointed out that these do differ, since they know that they are blank, and could keep silent until they are admitted.
+  That is not built. It would also stop a sound copy from restarting beside them, and once admitted they would still know nothing.

@@ -315,6 +315,9 @@ pub struct ActionRequest {
 pub struct ActionAnswer {
     /// Where it stands.
     pub state: ActionState,
+    /// An earlier request gave this id, perhaps days ago. This one started nothing, and the answer is about that one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub repeat: bool,
     /// With `done`: its gateway has yet to say that it ran for its whole time, so it may still be cut.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub running: bool,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_model::PointId;
+use baton_model::{Outcome, PointId};
 
 use crate::Version;
 
@@ -23,6 +23,15 @@ pub struct Written {
     pub version: Version,
     /// Whether a majority has synced it. Only a survivor says no.
     pub saved: bool,
+}
+
+/// An action that is saved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Acted {
+    /// What its gateway has said of it. Until then it is pending.
+    pub outcome: Option<Outcome>,
+    /// Whether an earlier request gave its id, so that this one has started nothing.
+    pub is_repeat: bool,
 }
 
 /// One point, as this copy shows it. Only `value` has a version, and only it never goes backward.

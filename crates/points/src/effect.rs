@@ -1,8 +1,8 @@
 //! What a replica asks of the process around it.
 
-use baton_model::{NodeId, Outcome, PointId};
+use baton_model::{NodeId, PointId};
 
-use crate::{Error, Loss, Message, Notice, Save, Ticket, Written};
+use crate::{Acted, Error, Loss, Message, Notice, Save, Ticket, Written};
 
 /// Something to do, in the order given.
 #[derive(Clone, Debug)]
@@ -22,8 +22,8 @@ pub enum Effect {
     Notice(Notice),
     /// Answer a write.
     Written(Ticket, Result<Written, Error>),
-    /// Answer an action. Without an outcome, it is saved and pending.
-    Acted(Ticket, Result<Option<Outcome>, Error>),
+    /// Answer an action.
+    Acted(Ticket, Result<Acted, Error>),
     /// Log or count this.
     Event(Event),
 }

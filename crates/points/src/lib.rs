@@ -34,7 +34,7 @@ mod store;
 mod stream;
 mod version;
 
-pub use answer::{Error, MAX_ACTION_ID, MAX_BATCH, Quality, Reading, Ticket, Written};
+pub use answer::{Acted, Error, MAX_ACTION_ID, MAX_BATCH, Quality, Reading, Ticket, Written};
 pub use effect::{Basis, Effect, Event};
 pub use exchange::{Notice, Request, Standing};
 pub use ledger::ACTION_RETENTION;

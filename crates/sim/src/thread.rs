@@ -229,7 +229,7 @@ fn feed_replica(
 fn answer_or_pass(effect: Effect, tickets: &mut BTreeMap<Ticket, CallId>) -> Output {
     let (ticket, answer) = match effect {
         Effect::Written(ticket, result) => (ticket, result.map(Answer::Written)),
-        Effect::Acted(ticket, result) => (ticket, result.map(Answer::Acted)),
+        Effect::Acted(ticket, result) => (ticket, result.map(|it| Answer::Acted(it.outcome))),
         effect => return Output::Points(effect),
     };
     let call = tickets.remove(&ticket).expect("a ticket was answered twice");

@@ -1,10 +1,13 @@
 //! `baton act`.
 
+use std::cell::Cell;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
-use baton_admin::client::{ActionAnswer, ActionRequest, ActionState, Error, LineClient};
+use baton_admin::client::{
+    ActionAnswer, ActionRequest, ActionState, CopyClient, Error, LineClient,
+};
 use baton_model::Cut;
 use serde_json::json;
 
@@ -43,7 +46,6 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let Args { actuator, value, duration_ms, id, wait, target, format } = args;
     let action = ActionRequest { actuator, value, duration_ms };
     let id = id.unwrap_or_else(|| format!("act-{:016x}", fastrand::u64(..)));
-    let started = Instant::now();
     let answer = block_on(async {
         let line = target.connect().await?;
         // Said first, so that whoever interrupts us can still ask again without a second dose.
@@ -53,20 +55,19 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
     let mut report = json!(answer);
     report["id"] = id.into();
-    format.report(&report, describe(answer, &action, started.elapsed()))?;
+    format.report(&report, describe(answer, &action))?;
     let is_well = answer.state == ActionState::Done && !(wait && answer.running);
     Ok(if is_well { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn describe(answer: ActionAnswer, action: &ActionRequest, took: Duration) -> String {
+fn describe(answer: ActionAnswer, action: &ActionRequest) -> String {
     let ActionRequest { actuator, value, duration_ms } = action;
-    let is_too_soon = took < Duration::from_millis(*duration_ms);
     match answer.state {
         ActionState::Done if answer.running => format!(
             "started: {actuator} at {value}%, and its gateway has not yet said how it ended; \
              ask again, or use --wait"
         ),
-        ActionState::Done if is_too_soon => {
+        ActionState::Done if answer.repeat => {
             format!(
                 "done when this id was first given: {actuator} at {value}% for {duration_ms} ms"
             )
@@ -105,8 +106,17 @@ async fn pursue(
     let is_open = |answer: &ActionAnswer| {
         answer.state == ActionState::Pending || to_its_end && answer.running
     };
+    // Only the answer to our first request says whether somebody gave the id before us.
+    let (requests, mut was_given) = (Cell::new(0), false);
     loop {
-        let answer = line.any(async |copy| copy.act(id, action).await).await;
+        let ask = async |copy: &CopyClient| {
+            requests.set(requests.get() + 1);
+            copy.act(id, action).await
+        };
+        let answer = line.any(ask).await.map(|answer| {
+            was_given |= answer.repeat && requests.get() == 1;
+            ActionAnswer { repeat: was_given, ..answer }
+        });
         let out_of_time = started.elapsed() > patience;
         match answer {
             Ok(answer) if !is_open(&answer) || out_of_time => return Ok(answer),

@@ -88,3 +88,35 @@ fn a_dose_whose_gateway_is_killed_is_cut_by_the_next_life() {
     assert!(ran_ms >= 80 * (cycles_on(&plant) - 1), "{ran_ms}");
     plant.assert_audit_is_clean();
 }
+
+/// No clock that is trusted can tell this from a night with everything off.
+#[test]
+fn an_id_that_is_given_again_after_a_blackout_is_answered_as_a_repeat() {
+    let plant = dosing();
+    plant.site.ok("set T1-LID=1");
+    assert_cut(&plant, Cut::Interlock);
+    plant.site.ok("set T1-LID=0");
+    let request = ActionRequest { actuator: "T1-PUMP".into(), value: 80.0, duration_ms: 1 };
+    let mut ids = (0..).map(|number| format!("daily-{number}"));
+    let id = eventually(|| {
+        let id = ids.next().unwrap();
+        let first = plant.site.output(&format!("act T1-PUMP 80 --duration-ms 1 --wait --id {id}"));
+        let said = String::from_utf8(first.stdout).unwrap();
+        if said.starts_with("done:") { Ok(id) } else { Err(said) }
+    });
+
+    let nodes = ["a", "b", "c", "g1"];
+    plant.kill(&nodes);
+    plant.restart(&nodes);
+    for copy in ["a", "b", "c"] {
+        let again = eventually(|| match block_on(plant.client(copy).act(&id, &request)) {
+            Ok(answer) if answer.state == ActionState::Done && !answer.running => Ok(answer),
+            other => Err(format!("{copy} to say `done`: {other:?}")),
+        });
+        assert!(again.repeat, "at {copy}");
+    }
+    let said = plant.site.ok(&format!("act T1-PUMP 80 --duration-ms 1 --id {id}"));
+    assert!(said.starts_with("done when this id was first given"), "{said}");
+    assert!(!block_on(plant.client("a").act("another", &request)).is_ok_and(|first| first.repeat));
+    plant.assert_audit_is_clean();
+}

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_model::{CopyId, Line, LocalTime, Now, Outcome};
-use baton_points::{Effect, Error, Notice, Replica, Request, Ticket, Written};
+use baton_model::{CopyId, Line, LocalTime, Now};
+use baton_points::{Acted, Effect, Error, Notice, Replica, Request, Ticket, Written};
 use tokio::sync::oneshot;
 
 use super::drive_thread::{FromDrive, ToDrive, View};
@@ -38,7 +38,7 @@ pub struct PointThread {
     pub history: History,
     pub doors: Doors,
     pub writes: Waiters<Written>,
-    pub actions: Waiters<Option<Outcome>>,
+    pub actions: Waiters<Acted>,
     pub metrics: Metrics,
 }
 

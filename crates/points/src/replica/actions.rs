@@ -13,7 +13,7 @@ use crate::log::SaveNumber;
 use crate::message::Part;
 use crate::record::Record;
 use crate::retry::Retry;
-use crate::{Error, MAX_ACTION_ID, Notice, Ticket, Version};
+use crate::{Acted, Error, MAX_ACTION_ID, Notice, Ticket, Version};
 
 /// How long a client waits for a saved action's outcome before it is told "pending".
 const WAIT_FOR_OUTCOME: Duration = Duration::from_secs(1);
@@ -32,6 +32,8 @@ struct Client {
     value: f32,
     duration: Duration,
     stamp: Option<Stamp>,
+    /// Whether we knew of a record of its id when it came.
+    is_known: bool,
 }
 
 /// One phase of one ballot.
@@ -57,6 +59,12 @@ impl Client {
     fn comes_long_after(&self, action: &Action) -> bool {
         let age = self.stamp.and_then(|stamp| stamp.since(action.stamp));
         age.is_some_and(|age| age > ACTION_RETENTION)
+    }
+
+    /// A record that we learned of only later is another request's unless it has this one's stamp.
+    fn answer(&self, action: &Action, outcome: Option<Outcome>) -> Acted {
+        let outcome = if self.comes_long_after(action) { Some(Outcome::Reused) } else { outcome };
+        Acted { outcome, is_repeat: self.is_known || self.stamp != Some(action.stamp) }
     }
 }
 
@@ -96,7 +104,9 @@ impl Replica {
             self.check_for_queue()?;
         }
         let ticket = self.tickets.issue(now.local, Asker::Actor)?;
-        let client = Client { ticket, since: now.local, actuator, value, duration, stamp };
+        let is_known = self.ledger.get(&id).and_then(Entry::action).is_some();
+        let client =
+            Client { ticket, since: now.local, actuator, value, duration, stamp, is_known };
         self.actions.clients.entry(id.clone()).or_default().push(client);
         if self.ledger.get(&id).is_some_and(Entry::is_saved) {
             self.answer_actors(&id);
@@ -217,12 +227,11 @@ impl Replica {
         let Some(Entry::Saved { action, outcome }) = self.ledger.get(id).cloned() else { return };
         let body = (action.actuator, action.value, action.duration);
         for client in self.actions.clients.remove(id).unwrap_or_default() {
+            let acted = client.answer(&action, outcome);
             if (client.actuator, client.value, client.duration) != body {
                 self.answer_action(client.ticket, Err(Error::Conflict));
-            } else if client.comes_long_after(&action) {
-                self.answer_action(client.ticket, Ok(Some(Outcome::Reused)));
-            } else if outcome.is_some() || self.now.local - client.since >= WAIT_FOR_OUTCOME {
-                self.answer_action(client.ticket, Ok(outcome));
+            } else if acted.outcome.is_some() || self.now.local - client.since >= WAIT_FOR_OUTCOME {
+                self.answer_action(client.ticket, Ok(acted));
             } else {
                 self.actions.clients.entry(id.clone()).or_default().push(client);
             }

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_model::{LocalTime, Outcome};
+use baton_model::LocalTime;
 
 use super::Replica;
-use crate::{Effect, Error, Ticket, Written};
+use crate::{Acted, Effect, Error, Ticket, Written};
 
 /// With a tick's lateness and a clock 10% slow, this is still under 2 s.
 const PATIENCE: Duration = Duration::from_millis(1_600);
@@ -55,7 +55,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn answer_action(&mut self, ticket: Ticket, answer: Result<Option<Outcome>, Error>) {
+    pub(super) fn answer_action(&mut self, ticket: Ticket, answer: Result<Acted, Error>) {
         if self.tickets.open.remove(&ticket).is_some() {
             self.effects.push_back(Effect::Acted(ticket, answer));
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use baton_model::{ActionId, ActuatorId, Now, Outcome, PointId};
-use baton_points::{self as points, Error, MAX_ACTION_ID, Ticket};
+use baton_points::{self as points, Acted, Error, MAX_ACTION_ID, Ticket};
 use tokio::sync::oneshot;
 
 use super::{Refusal, Service};
@@ -146,8 +146,9 @@ async fn wait_for<T>(answer: Result<Answer<T>, Error>) -> Result<T, Error> {
     answer?.await.expect("every ticket is answered")
 }
 
-fn action_answer(outcome: Option<Outcome>) -> Result<ActionAnswer, Refusal> {
-    let just = |state| ActionAnswer { state, running: false, ran_ms: None, why: None };
+fn action_answer(Acted { outcome, is_repeat }: Acted) -> Result<ActionAnswer, Refusal> {
+    let just =
+        |state| ActionAnswer { state, repeat: is_repeat, running: false, ran_ms: None, why: None };
     Ok(match outcome {
         None => just(ActionState::Pending),
         Some(Outcome::Running) => ActionAnswer { running: true, ..just(ActionState::Done) },
