@@ -43,7 +43,7 @@ These used to start unaided, and now wait for a node or for `baton arbiter admit
 - a blank gateway, while any node is away;
 - a sound one, while a copy *and* half the gateways or more are away. On a line of two gateways that can be one machine;
 - a sound one, while half the gateways or more are away, if a copy has lost its disk and has restarted since it last heard this gateway;
-- blank gateways, if all of them and a copy have lost their disks together.
+- blank gateways, if all of them are blank and a copy has restarted since it last heard them.
 
 A new plant is not among them, because `init` writes each fence. `status` names whom a gateway waits for, and gives the command.
 
@@ -63,6 +63,19 @@ Some checks had to claim less, because the system now waits on purpose:
 - Three stories had a blank gateway start while a node was away, or while no disk could know. They now admit it.
 - Two helpers of stories began with the two gateways cut off from each other for good, so neither could start. That link is now whole. Neither gateway restarts in those stories, so it carries no epoch.
 - The model no longer needs "silence, then learning" for a *lost* disk, since the survivor is always asked. That rule's test now uses an old one.
+
+## Review
+
+A second reader made an epoch fall again, within the faults that the promise allows. Take a line of *one* gateway, and an image of the survivor's disk from after the partition and before the token. Stop everything, restore the image, and
+empty the gateway's data and log. No peer knows that the image is old, so every copy vouched, and the gateway obeyed 8,201. The table of options names this very weakness, but with no sibling the rule that we chose *is* that option.
+The model had an old survivor only beside three gateways. The story's image was so old that the peers found it out.
+
+A copy cannot tell that its disk is old, but it knows whether it has restarted. One that has heard a gateway at work in this life has that gateway's fence in memory, whatever its disk holds. Any other answers `Restarted`, which is good enough for a gateway
+with a fence and not for a blank one. So a gateway's disk can still be replaced unaided under running copies. If a copy restarts meanwhile and no sibling has a fence, it takes the arbiter, and the audit and the outside check no longer owe output there.
+
+Two checks of the older rules used a lone blank gateway, which the new rule now stops by itself. They use an old disk instead.
+
+`baton arbiter admit` also refused a script that did not give `--yes`. It now asks only at a terminal, since a pass lets nobody drive. No way was found to forge a pass, or to use one for another life, gateway or line.
 
 ## What remains
 

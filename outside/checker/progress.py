@@ -101,7 +101,8 @@ class Conditions:
         has_copies = all(copy in reached and within(self.serving[copy], t) for copy in record.copies)
         copies_vouch = has_copies and not any(self._has_forgotten(copy, t) for copy in record.copies)
         if self._has_forgotten(gateway, t):
-            has_source = copies_vouch or not all(self._has_forgotten(other, t) for other in gateways)
+            copies_recall = copies_vouch and all(record.world.started(copy, t) <= last_obeyed for copy in record.copies)
+            has_source = copies_recall or not all(self._has_forgotten(other, t) for other in gateways)
             return not (has_copies and gateways == record.gateways and has_source)
         return not copies_vouch and 2 * len(gateways) <= len(record.gateways)
 

@@ -58,6 +58,8 @@ pub enum Message {
 pub enum Memory {
     /// It is at work, and has promised or fenced this epoch.
     Live(Epoch),
+    /// The same, from a copy that has not heard the asking gateway at work in this life. Its disk may be old.
+    Restarted(Epoch),
     /// The same, from a copy that has lost a disk, and that the asking gateway has not reminded since.
     Incomplete(Epoch),
     /// It drives under the token of this epoch, which lets lost disks be written off.
@@ -74,7 +76,10 @@ pub enum Memory {
 impl Memory {
     pub(crate) fn epoch(self) -> Option<Epoch> {
         match self {
-            Self::Live(epoch) | Self::Incomplete(epoch) | Self::Reseed(epoch) => Some(epoch),
+            Self::Live(epoch)
+            | Self::Restarted(epoch)
+            | Self::Incomplete(epoch)
+            | Self::Reseed(epoch) => Some(epoch),
             Self::Disk { saved, .. } => saved,
         }
     }

@@ -16,6 +16,7 @@ const FORGETFUL: Tokens = Tokens { survivors_disk: Disks::Lost, requests: 1, ..O
 const LEFT_OUT: Tokens = Tokens { left_out: 1, requests: 1, ..ONE_TOKEN };
 const BOTH_FORGET: Tokens =
     Tokens { gateways: 3, survivors_disk: Disks::Old, restarts: AtMost(1), ..LEFT_OUT };
+const LONE: Tokens = Tokens { gateways: 1, survivors_disk: Disks::Old, ..FORGETFUL };
 const FOUR: Tokens = Tokens { gateways: 4, left_out: 1, restarts: AtMost(1), ..OLD_DISK };
 
 #[test]
@@ -56,6 +57,11 @@ fn every_gateway_and_the_survivor_may_lose_their_disks_at_once() {
 #[test]
 fn a_gateway_with_no_sibling_and_the_survivor_may_both_lose_their_disks() {
     common::holds(Tokens { gateways: 1, tokens: 2, ..FORGETFUL });
+}
+
+#[test]
+fn a_blank_gateway_with_no_sibling_is_not_misled_by_a_survivor_with_an_old_disk() {
+    common::holds(Tokens { tokens: 2, ..LONE });
 }
 
 #[test]
@@ -118,7 +124,8 @@ common::each_rule_is_needed! {
         in BOTH_FORGET;
     without_most_gateways: MostGateways keeps EpochsNeverFall in FOUR;
     without_a_copy_owning_to_its_loss: ForgetfulCopySaysSo keeps EpochsNeverFall
-        in Tokens { gateways: 1, ..FORGETFUL };
+        in Tokens { disks: Disks::Old, ..FORGETFUL };
+    without_a_copy_owning_to_its_restart: RestartedCopySaysSo keeps EpochsNeverFall in LONE;
     without_a_pass_naming_its_boot: PassNamesBoot keeps EpochsNeverFall in ONE_TOKEN;
     without_the_survivors_ceiling: SurvivorCeiling keeps EpochsNeverFall in LEFT_OUT;
 }

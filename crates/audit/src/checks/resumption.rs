@@ -170,7 +170,8 @@ impl<'a> Chance<'a> {
         let copies_answer = copies.iter().all(copy_answers);
         let copies_vouch = copies_answer && !copies.iter().any(|c| self.may_be_blank(c));
         let is_enough = if self.may_be_blank(gateway) {
-            let has_source = copies_vouch || !siblings().all(|sibling| self.may_be_blank(sibling));
+            let copies_recall = copies_vouch && !copies.iter().any(|c| self.may_be_unreminded(c));
+            let has_source = copies_recall || !siblings().all(|sibling| self.may_be_blank(sibling));
             heard == gateways.len() && copies_answer && has_source
         } else {
             copies_vouch || 2 * heard > gateways.len()
@@ -186,14 +187,25 @@ impl<'a> Chance<'a> {
     /// Whether the node's disk was lost, and may not have been made good. A gateway's is once it has
     /// obeyed, and a copy's once it has caught up and every gateway has. Each is given a lease to sync.
     fn may_be_blank(&self, node: &Name) -> bool {
-        let is_copy = self.run.copies.contains(node);
         let losses = self.conditions.faults.iter().filter(|fault| match &fault.what {
             FaultKind::DiskLost(of) | FaultKind::DiskRolledBack(of) => {
                 of == node && fault.from < self.until
             }
             _ => false,
         });
-        let Some(lost) = losses.map(|fault| fault.from).max() else { return false };
+        losses.map(|fault| fault.from).max().is_some_and(|lost| !self.is_made_good(node, lost))
+    }
+
+    /// Whether a copy has restarted, and may not have heard the gateways at work since.
+    fn may_be_unreminded(&self, copy: &Name) -> bool {
+        let outages = self.conditions.faults.iter().filter(|fault| {
+            matches!(&fault.what, FaultKind::Down(down) if down == copy) && fault.from < self.until
+        });
+        outages.map(|fault| fault.from).max().is_some_and(|down| !self.is_made_good(copy, down))
+    }
+
+    fn is_made_good(&self, node: &Name, lost: Time) -> bool {
+        let is_copy = self.run.copies.contains(node);
         let sources = self.run.gateways.iter().filter(|&gateway| is_copy || gateway == node);
         let hinders = |what: &FaultKind| match what {
             FaultKind::DiskStalled(of) | FaultKind::DiskFull(of) => of == node,
@@ -214,7 +226,7 @@ impl<'a> Chance<'a> {
                     .all(|gateway| self.has_obeyed(gateway, t, t + self.run.lease() / 2))
         };
         let tries = (1..).map(|leases| lost + self.run.lease() * leases);
-        !tries.take_while(|&t| t + self.run.lease() < self.from).any(is_made_good)
+        tries.take_while(|&t| t + self.run.lease() < self.from).any(is_made_good)
     }
 
     fn has_obeyed(&self, gateway: &Name, from: Time, until: Time) -> bool {

@@ -165,6 +165,9 @@ impl Elector {
             && self.horizon.admits(now.local, report.quote.fence)
             && self.detector.hear(now, report)
         {
+            if report.ready {
+                self.reminders.hear_at_work(from, report.quote.fence);
+            }
             let survival = self.survival.as_mut().map(|survival| &mut survival.term);
             for term in self.term.iter_mut().chain(survival) {
                 term.handle_report(now.local, &report, &self.detector);

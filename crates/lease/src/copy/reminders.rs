@@ -3,6 +3,9 @@
 //! A copy that has lost its disk may have been a survivor. Its peers cannot tell it so, since they
 //! need never have heard of the token. So it vouches for nothing to a gateway until that gateway has
 //! reminded it, and its ceiling stays marked until they all have.
+//!
+//! A copy whose disk is old cannot even tell. So a gateway that has nothing of its own takes the word
+//! only of a life that has heard it at work.
 
 use baton_model::{Epoch, GatewayId, Gateways, LocalTime, Now};
 
@@ -14,6 +17,8 @@ use crate::{Message, Pass, PassError};
 #[derive(Debug, Default)]
 pub(super) struct Reminders {
     from: Gateways,
+    /// Those that have reported a fence while at work, asked or not.
+    at_work: Gateways,
     newest: Epoch,
     next_ask: LocalTime,
 }
@@ -21,6 +26,11 @@ pub(super) struct Reminders {
 impl Reminders {
     pub fn hear(&mut self, from: GatewayId, fence: Epoch) {
         self.from.insert(from);
+        self.hear_at_work(from, fence);
+    }
+
+    pub fn hear_at_work(&mut self, from: GatewayId, fence: Epoch) {
+        self.at_work.insert(from);
         self.newest = self.newest.max(fence);
     }
 }
@@ -44,7 +54,7 @@ impl Elector {
         if self.role.voter().is_none() || !self.ceiling.is_marked() {
             return;
         }
-        let Reminders { from, newest, next_ask } = &mut self.reminders;
+        let Reminders { from, newest, next_ask, .. } = &mut self.reminders;
         let awaited = self.out.roster.gateway_ids().collect::<Gateways>().without(*from);
         if awaited.is_empty() {
             self.ceiling.unmark(*newest, &mut self.out);
@@ -62,6 +72,12 @@ impl Elector {
             newest = Epoch::of_token(generation, self.me).rounds_later(1);
         }
         let may_have_forgotten = self.ceiling.is_marked() && !self.reminders.from.contains(asker);
-        if may_have_forgotten { Memory::Incomplete(newest) } else { Memory::Live(newest) }
+        if may_have_forgotten {
+            Memory::Incomplete(newest)
+        } else if self.reminders.at_work.contains(asker) {
+            Memory::Live(newest)
+        } else {
+            Memory::Restarted(newest)
+        }
     }
 }

@@ -55,7 +55,11 @@ impl Gate {
         let (roster, timing) = (self.out.roster, self.out.timing);
         let absent = self.awaited(recall);
         let all_have_answered = absent.copies.is_empty() && absent.gateways.is_empty();
-        let copies_vouch = roster.copy_ids().all(|copy| recall.is_live(copy));
+        let vouches = |copy| match recall.answer_of(copy) {
+            Some(Memory::Restarted(_)) => !absent.has_forgotten,
+            _ => recall.is_live(copy),
+        };
+        let copies_vouch = roster.copy_ids().all(vouches);
         let has_fence = |gateway| recall.answer_of(gateway).and_then(Memory::epoch).is_some();
         if all_have_answered && (copies_vouch || roster.gateway_ids().any(has_fence)) {
             return true;

@@ -113,5 +113,7 @@ fn a_copy_that_lost_its_ceiling_vouches_for_nothing_until_it_is_reminded_even_af
 
     copy.hear(G2, answer(Memory::Live(Epoch::NONE)));
     copy.sync();
-    assert!(matches!(Copy::voting(copy.on_disk).tells(G1), Memory::Live(newest) if newest > token));
+    assert!(
+        matches!(Copy::voting(copy.on_disk).tells(G1), Memory::Restarted(newest) if newest > token)
+    );
 }

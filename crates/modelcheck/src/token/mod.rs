@@ -71,6 +71,8 @@ pub enum Rule {
     MostGateways,
     /// A copy that has lost its disk vouches for nothing to a gateway that has not reminded it.
     ForgetfulCopySaysSo,
+    /// A blank gateway does not take the word of a copy that has restarted since it last heard it.
+    RestartedCopySaysSo,
     /// The arbiter's pass names one boot of its gateway, so it counts every token before that.
     PassNamesBoot,
     /// A survivor's ceiling covers the token before the survivor uses it.
@@ -139,6 +141,8 @@ struct Gateway {
     has_bad_disk: bool,
     /// Whether the survivor knows that it has lost its disk since this gateway last reminded it.
     owes_reminder: bool,
+    /// Whether the survivor has restarted since then.
+    is_unheard: bool,
     /// The tokens that name this boot, and since whose stamp it has obeyed no majority.
     honours: Set,
     /// The requests that quote this boot.

@@ -21,6 +21,7 @@ impl Tokens {
             saved_fence,
             has_bad_disk: last.has_bad_disk || disk != Disks::Kept,
             owes_reminder: last.owes_reminder,
+            is_unheard: last.is_unheard,
             honours: granted.filter(|_| !self.keeps(Rule::TokenNamesBoots)).collect(),
             quoted_by: Set::default(),
             promised: Set::default(),
@@ -56,7 +57,7 @@ impl Tokens {
             None => {
                 (every_copy || !self.keeps(Rule::BlankDiskWaitsForCopies))
                     && (heard == self.gateways || !self.keeps(Rule::BlankDiskWaitsForSiblings))
-                    && (copies_vouch || of_siblings.is_some())
+                    && (copies_vouch && !gateway.is_unheard || of_siblings.is_some())
             }
         })?;
         let of_copies = every_copy.then_some(state.newest_majority.max(state.survivor_knows));
@@ -80,6 +81,7 @@ impl Tokens {
         (state.survivor_knows, state.orphaned) = (0, state.newest_token);
         for gateway in &mut state.gateways[..self.gateways] {
             gateway.owes_reminder = disk == Disks::Lost && self.keeps(Rule::ForgetfulCopySaysSo);
+            gateway.is_unheard = self.keeps(Rule::RestartedCopySaysSo);
         }
         Some(())
     }
@@ -95,9 +97,9 @@ impl Tokens {
 impl State {
     pub(super) fn remind(&mut self, index: usize, seen: &mut Observer) -> Option<()> {
         let gateway = &mut self.gateways[index];
-        require(gateway.owes_reminder && !gateway.is_starting)?;
+        require((gateway.owes_reminder || gateway.is_unheard) && !gateway.is_starting)?;
         seen.reach(REMINDED, gateway.fence == 2);
-        gateway.owes_reminder = false;
+        (gateway.owes_reminder, gateway.is_unheard) = (false, false);
         self.survivor_knows = self.survivor_knows.max(gateway.fence);
         Some(())
     }

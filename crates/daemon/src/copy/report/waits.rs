@@ -168,7 +168,7 @@ fn for_starting_gateway(line: &Line, gateway: &str, awaited: Awaited) -> Wait {
     let absent = names(line, copies.chain(awaited.gateways.iter().map(NodeId::Gateway)));
     let (reason, remedy) = match (awaited.has_forgotten, absent.is_empty()) {
         (true, true) => (
-            "has lost its memory, and so has a copy: only the arbiter knows the newest epoch"
+            "has lost its memory, and a copy may have too: only the arbiter knows the newest epoch"
                 .into(),
             admit,
         ),

@@ -18,6 +18,8 @@ impl Blackout {
         story.part(&[A, B], &nodes[2..]);
         story.part(left_out, &[C]);
         story.wait(2_000);
+        // Nobody else can know that this image is old.
+        story.back_up(C);
         let token = story.token_for(C, ms(60_000));
         story.world.present(copy(C), token);
         story.wait(500);
@@ -106,6 +108,15 @@ fn a_lone_gateway_and_a_survivor_that_have_both_forgotten_wait_for_the_arbiter()
 }
 
 #[test]
+fn a_lone_blank_gateway_is_not_let_go_by_a_survivor_whose_disk_is_old() {
+    let mut line = Blackout::after_a_token(1, &[]).damage(C, Damage::Old).damage(G1, Damage::Empty);
+    line.start(&[A, B, C, G1]);
+    line.assert_g1_waits_for(&[]);
+    line.admit_g1();
+    line.ends_above_the_token();
+}
+
+#[test]
 fn a_survivor_that_lost_its_disk_learns_of_its_token_again_and_keeps_it() {
     let mut line = Blackout::after_a_token(1, &[]).damage(C, Damage::Empty);
     line.story.part(&[A, B], &[G1]);
@@ -114,7 +125,7 @@ fn a_survivor_that_lost_its_disk_learns_of_its_token_again_and_keeps_it() {
     line.story.part(&[A, B], &[C]);
     line.start(&[G1]);
     let down = line.story.inject_at(&[C, G1], Fault::PowerCut);
-    line.story.world.damage(G1, Damage::Empty);
+    line.story.world.damage(G1, Damage::Old);
     line.story.reconnect();
     line.story.heal(down);
     line.story.wait(8_000);
@@ -128,6 +139,28 @@ fn an_old_disk_is_not_confirmed_by_a_survivor_that_lost_its_own() {
     line.assert_g1_waits_for(&[G2]);
     line.start(&[G2]);
     line.ends_above_the_token();
+}
+
+#[test]
+fn a_survivor_that_lost_its_disk_does_not_confirm_an_old_one_after_a_restart_either() {
+    let mut line = Blackout::after_a_token(2, &[]).damage(C, Damage::Empty).damage(G1, Damage::Old);
+    line.start(&[A, B, C]);
+    line.story.restart(&[C]);
+    line.start(&[G1]);
+    line.assert_g1_waits_for(&[G2]);
+    line.start(&[G2]);
+    line.ends_above_the_token();
+}
+
+#[test]
+fn gateways_that_all_lose_their_disks_under_running_copies_need_no_arbiter() {
+    for gateways in [&[G1][..], &[G1, G2]] {
+        let mut story = Story::driven(Setup { gateways: gateways.len() as u8, ..Setup::default() });
+        gateways.iter().for_each(|&gateway| story.restart_with(gateway, Damage::Empty));
+        story.wait(4_000);
+        assert!(gateways.iter().all(|&gateway| story.epoch_at(gateway).is_some()));
+        story.end();
+    }
 }
 
 #[test]
