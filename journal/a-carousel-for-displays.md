@@ -71,6 +71,7 @@ We had wanted half. The part that paced and fetched did shrink by more than that
   Half pay while answers slow down, and for 2 s after writes return, ended it. A delay that comes suddenly is taken for a queue for some seconds, which is why the slow round trips above take over 10 s.
 - **That a queue has gone when the round trip is under 250 ms.** On a steady 300 that never happens. After 5 s under 400 it now counts as distance.
 - **That holes in a starting copy's blocks show loss.** The carousel may begin anywhere. Its turns are numbered instead.
+- **That a gap in those numbers is a loss.** With 60 ms of jitter it is often a page that was overtaken, and a quarter of starts then served without every sensor. A late page now takes the loss back.
 
 ## A dead gateway's sensors
 A restarted copy used to lack them, because a peer's reading may be older than one that it showed in its last life. It now takes them as *hearsay*, and gives them as `last_known`, with no version.

@@ -63,8 +63,12 @@ impl Mirror {
             (self.heard, self.silent_turns) = (now, 0);
             let step = self.turn.map_or(1, |last| delivery.turn.wrapping_sub(last).cast_signed());
             self.turn = if step > 0 { Some(delivery.turn) } else { self.turn };
-            self.loss_memory =
-                (self.loss_memory + LOSS_MEMORY * u8::from(step > 1)).min(3 * LOSS_MEMORY);
+            self.loss_memory = match step {
+                // It was only overtaken.
+                ..0 => self.loss_memory.saturating_sub(LOSS_MEMORY),
+                0..=1 => self.loss_memory,
+                2.. => (self.loss_memory + LOSS_MEMORY).min(3 * LOSS_MEMORY),
+            };
         }
         self.was_prompt |= delivery.answers == Some(self.asked.0) && now - self.asked.1 < PROMPT;
         self.table.apply(now, &delivery.page, delivery.relayed)
