@@ -75,3 +75,6 @@ A limit on address space would have been simpler, but the library reserves far m
 An idle door is no longer free: about 10 MiB, most likely for the catalog, and five reports a second. In return `baton` links neither library, and can be position-independent again.
 
 The fuzzer also found a cost that we had always paid. It managed 120 cases a second through the whole door, because the library's sockets held back small answers. With that turned off it managed over 7,000.
+
+One run of that target ended after 21 minutes and 9.6 million cases, when the door hung up without a word. Its last case does nothing by itself. The likely cause is the machine, at a load average near 80:
+a door that stands still for 2 s hangs up on purpose. That is not proved. The target now measures the wait, and fails only on a hang-up that no such pause explains.
