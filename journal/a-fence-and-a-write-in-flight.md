@@ -44,7 +44,7 @@ from the scan before the finding would put the old values back, so its outputs a
 
 ## Do the stories notice?
 
-Each rule was removed in turn, against `crates/sim/tests/simulation/stories/devices.rs`.
+Each rule was removed in turn, against `checks/sim/tests/simulation/stories/devices.rs`.
 
 | Removed | Stories that fail |
 |---|---|

@@ -6,7 +6,7 @@ Accepted epochs must never fall at a gateway. A majority's epoch proves itself, 
 So a gateway that had obeyed a survivor, came back with an old disk, and heard from nobody who knew, obeyed the returning majority at a lower epoch.
 
 The model check showed this, and so did the simulator (seed 137443). We had called it a limit, and kept the simulator's random faults away from it. That was wrong: the promise has no such
-condition, and an old disk is one of the faults that it is meant for. On real processes [the outside check](../outside/REPORT.md) then broke it on purpose in 11 of 12 tries, over six variants.
+condition, and an old disk is one of the faults that it is meant for. On real processes [the outside check](../checks/outside/REPORT.md) then broke it on purpose in 11 of 12 tries, over six variants.
 
 ## What can be had
 

@@ -42,7 +42,7 @@ is it as strict as before, and was the change fair? Most first versions were nev
 
 ## The outside check's own changes
 
-No check was loosened. Its recorder was mended twice after a failure; both are in [its report](../outside/REPORT.md#findings).
+No check was loosened. Its recorder was mended twice after a failure; both are in [its report](../checks/outside/REPORT.md#findings).
 A third reader judged those two, and the changes below them, which nobody had read.
 
 | Change | As strict? | Fair? |

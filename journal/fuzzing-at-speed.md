@@ -12,7 +12,7 @@ went unseen. HTTP, Modbus and the gateways' logs had no target. And the targets 
 | `Clone` on the whole simulator | Every type of four crates, and a boxed notary, would have to keep it up for one test |
 | **Copy its memory** | Chosen |
 
-`fuzz/src/snapshot.rs` builds a line with an allocator that keeps it in one region, and copies that region back before each case. It is the only unsafe code of the targets, and works because the
+`checks/fuzz/src/snapshot.rs` builds a line with an allocator that keeps it in one region, and copies that region back before each case. It is the only unsafe code of the targets, and works because the
 planes have no I/O and no statics. There are eight snapshots, taken just before the rarer messages are sent: a holder has died, a copy is about to vote, a token has been presented.
 So a case needs only 200 simulated milliseconds.
 

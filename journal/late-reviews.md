@@ -5,7 +5,7 @@ wrote none of them read each, looking for a sequence of faults that breaks a pro
 
 ## Four bugs
 
-Each has a story in `crates/sim/tests/simulation/stories` that failed before its fix. None lets two epochs overlap or loses a saved write.
+Each has a story in `checks/sim/tests/simulation/stories` that failed before its fix. None lets two epochs overlap or loses a saved write.
 
 | Bug | Found by | Fix |
 |---|---|---|

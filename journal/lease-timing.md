@@ -7,7 +7,7 @@ the gateway rejects epochs older than the newest it has seen. That is not enough
 there is no successor, so the old epoch is still the newest, and a valve moves seconds after its
 holder lost the right to move it. The same happens at a gateway that the successor cannot reach.
 
-We knew that this is no corner case from the etcd harness (`peers/etcd`): a worker that checks its
+We knew that this is no corner case from the etcd harness (`checks/peers/etcd`): a worker that checks its
 lease before every send, stopped for 3 s, sent a command after its successor had begun in 17 of 40
 trials. The story `a_holder_that_wakes_with_no_successor_is_stopped_by_the_gateways_clock` is the
 case that no epoch can catch.

@@ -78,7 +78,7 @@ bystander's disk happened to tear. Without `write-back-before-serving`, `a_provi
 
 ## Where each test went
 
-Stories are in `crates/sim/tests/simulation/stories`. Every test keeps its name, limits and numbers of seeds unless it is listed.
+Stories are in `checks/sim/tests/simulation/stories`. Every test keeps its name, limits and numbers of seeds unless it is listed.
 
 What differs for all of them: both planes run; time is continuous; a cut also loses what is in flight; a wiped disk loses its points as well as its epoch; and the story ends
 with the audit. The stage's own check, that no gateway anywhere obeys an older epoch after a newer, is made at the end of every story, with no excuses.

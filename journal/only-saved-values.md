@@ -24,7 +24,7 @@ saved is `unsaved` too, and under a token that is every computed point. Neither 
 `replica/continuity.rs` is gone, and with it the read that waited for a sync and the 503 for a doubtful point. The audit and the outside checker lost their exceptions, and now accept no fall of a version.
 The stories of survivors keep their faults, and expect the saved value or none where they expected a refusal.
 
-`outside/run --lines 3 --duration 100s --seed 21 --episodes harm_under_token`, on a crowded machine, gave nodes 11 empty and 6 old disks under 46 grants. Of 11,330 values
+`checks/outside/run --lines 3 --duration 100s --seed 21 --episodes harm_under_token`, on a crowded machine, gave nodes 11 empty and 6 old disks under 46 grants. Of 11,330 values
 that were read again after a restart, none went backward.
 
 ## The last moments of a start

@@ -147,7 +147,7 @@ bench() {
 }
 etcd_peer() {
   name=runs/$1.$run; shift
-  (cd peers/etcd && go run . "$@") | scripts/digest $name
+  (cd checks/peers/etcd && go run . "$@") | scripts/digest $name
 }
 plant="--lines 60 --copies mixed --seconds 10"
 short="--takeover wait --lease-ms 500 --renew-ms 150 --retry-ms 50"

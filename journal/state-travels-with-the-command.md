@@ -21,7 +21,7 @@ row and the outputs together, without reading more than the outputs. It is the o
    Otherwise the start is *approximate*: it waits for the saved settings, starts from the devices' outputs, and raises an alarm.
 6. What control tells the point plane follows from states that a scan has named as committed.
 
-`crates/modelcheck/src/commit.rs` checks rules 1 to 3 and 5. Each is needed, but for the first half of rule 2: a holder that keeps the
+`checks/modelcheck/src/commit.rs` checks rules 1 to 3 and 5. Each is needed, but for the first half of rule 2: a holder that keeps the
 others sends nothing else. The gateway checks it all the same.
 
 ## Where the plan was wrong

@@ -30,7 +30,7 @@ All reopened in under 6 ms.
 | redb, defaults | 278 / 416 / **306** | 0 / 0 / **1000** | 0 / 1000 / **0** |
 | redb, two-phase and integrity check | 584 / 416 / **0** | 1000 / 0 / **0** | 0 / 1000 / **0** |
 
-To repeat: `cargo run --release --manifest-path peers/redb/Cargo.toml`.
+To repeat: `cargo run --release --manifest-path checks/peers/redb/Cargo.toml`.
 
 ## Choice
 Careful redb is as safe, and for single writes latency does not separate the two. The log writes an eighth to a twentieth of the bytes, with one sync and not two.
@@ -43,7 +43,7 @@ looks like a disk one save old, and is left to the positions that other nodes re
 
 ## A torn write, or a file cut short?
 Cutting a file takes its seals too, and leaves a perfect earlier log. The outside check did that to a survivor while every gateway restarted, and
-[11 values read backward](../outside/REPORT.md#findings). We first wrote that nothing could tell, and drafted an exception for the check. That was wrong: a restored backup is a
+[11 values read backward](../checks/outside/REPORT.md#findings). We first wrote that nothing could tell, and drafted an exception for the check. That was wrong: a restored backup is a
 file that we once wrote, but a cut one need not be.
 
 | Way to tell | |

@@ -50,6 +50,6 @@ half a recipe.
 | Review | A latch that control asked to save was dropped after one failed try | Retried until its point has a new version |
 | The story for that fix | The retry ran as the cut healed, before the copy had learned of an operator's reset, and undid it | No retry until level |
 
-The random test is now `crates/sim/tests/simulation/stories/dense_faults.rs`. The first bug appeared in none of the 150 seeds that CI runs. After both fixes,
+The random test is now `checks/sim/tests/simulation/stories/dense_faults.rs`. The first bug appeared in none of the 150 seeds that CI runs. After both fixes,
 28,000 fresh seeds passed. Thirteen rules were then removed in turn, and the plane's own tests caught ten. They missed an acceptor's promise, merging within one round,
 and keeping two snapshots' chunks apart.

@@ -5,7 +5,7 @@
 Leader election is a solved problem, and a plant would rather run a system that it has heard of. So
 before writing a lease protocol we built the obvious alternative and measured it: three etcd 3.4
 members, and a worker on each that campaigns and sends a command every 100 ms while it leads. The
-harness is in `peers/etcd`. These figures are from its first run, on 20 cores of a virtual machine.
+harness is in `checks/peers/etcd`. These figures are from its first run, on 20 cores of a virtual machine.
 
 | Output gap, medians of two runs of 20 / worst, ms | Default | Tuned (10 ms heartbeat, 1 s TTL) |
 |---|---|---|

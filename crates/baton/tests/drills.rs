@@ -1,5 +1,5 @@
 //! Real processes under the standard load and real faults. Each test runs `baton drill`, which
-//! makes a network of its own; the stories are in `crates/lab/scenarios`.
+//! makes a network of its own; the stories are in `checks/lab/scenarios`.
 
 use std::fs;
 use std::path::Path;

@@ -13,7 +13,7 @@ const LAYERS: &[&[&str]] = &[
     &["line", "api"],
     &["daemon", "sim", "door"],
     &["admin", "opcua", "sparkplug"],
-    &["lab"],
+    &["lab", "fuzz"],
     &["baton"],
 ];
 
@@ -36,6 +36,19 @@ const WORLDLY: &[&str] = &["std::net::Udp", "std::thread", "Instant::now", "Syst
 
 fn crates() -> &'static Path {
     Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap()
+}
+
+/// Each crate in one of the two folders, with the others of ours that it is built from.
+fn parts_in(folder: &str) -> Vec<(String, Vec<String>)> {
+    let dirs = fs::read_dir(crates().with_file_name(folder)).unwrap().map(Result::unwrap);
+    let parts = dirs.filter_map(|dir| {
+        let manifest = fs::read_to_string(dir.path().join("Cargo.toml")).ok()?;
+        let shipped = manifest.split("[dev-dependencies]").next().unwrap();
+        let used = shipped.lines().filter_map(|line| line.strip_prefix("baton-"));
+        let used = used.filter_map(|rest| rest.split(['.', ' ']).next());
+        Some((dir.file_name().into_string().unwrap(), used.map(String::from).collect()))
+    });
+    parts.collect()
 }
 
 fn layer_in(layers: &[&[&str]], part: &str) -> usize {
@@ -63,16 +76,19 @@ fn modules_used_in(source: &str) -> impl Iterator<Item = &str> {
 #[test]
 fn a_part_uses_only_parts_below_it() {
     let layer_of = |part: &str| layer_in(LAYERS, part);
-    for entry in fs::read_dir(crates()).unwrap() {
-        let part = entry.unwrap().file_name().into_string().unwrap();
-        let manifest = fs::read_to_string(crates().join(&part).join("Cargo.toml")).unwrap();
-        let shipped = manifest.split("[dev-dependencies]").next().unwrap();
-        let used = shipped.lines().filter_map(|line| line.strip_prefix("baton-"));
-        for used in used.filter_map(|rest| rest.split(['.', ' ']).next()) {
-            assert!(layer_of(used) < layer_of(&part), "{part} reaches up to {used}");
-            assert!(!PURE.contains(&&*part) || layer_of(used) > 0, "{part} uses its own judge");
+    for (part, uses) in [parts_in("crates"), parts_in("checks")].concat() {
+        for used in uses {
+            assert!(layer_of(&used) < layer_of(&part), "{part} reaches up to {used}");
         }
     }
+}
+
+#[test]
+fn only_the_command_line_carries_a_check() {
+    let checks: Vec<_> = parts_in("checks").into_iter().map(|(check, _)| check).collect();
+    let carriers = parts_in("crates").into_iter();
+    let carriers = carriers.filter(|(_, uses)| uses.iter().any(|used| checks.contains(used)));
+    assert_eq!(carriers.map(|(part, _)| part).collect::<Vec<_>>(), ["baton"]);
 }
 
 #[test]

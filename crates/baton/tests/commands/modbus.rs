@@ -12,7 +12,7 @@ use crate::guide;
 use crate::harness::{Plant, Running, Site, block_on, eventually, peer};
 
 const GUIDE: &str = include_str!("../../../../docs/modbus.md");
-const DEVICE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../peers/modbus_tank.py");
+const DEVICE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../checks/peers/modbus_tank.py");
 /// Where the device starts its heater.
 const BALANCE: f64 = 37.0;
 

@@ -87,7 +87,7 @@ fn schemathesis_finds_no_answer_that_the_document_does_not_allow() {
     let mut run = peer("schemathesis");
     run.args([
         "--config-file",
-        &format!("{MONITORING}/../peers/schemathesis.toml"),
+        &format!("{MONITORING}/../checks/peers/schemathesis.toml"),
         "run",
         &document,
     ]);

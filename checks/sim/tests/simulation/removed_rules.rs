@@ -25,12 +25,12 @@ struct Edit {
 #[test]
 fn every_rule_can_still_be_removed() {
     let table: Table = toml::from_str(include_str!("../../removed-rules.toml")).unwrap();
-    let crates = Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap();
+    let crates = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../crates");
     let applies = |edit: &Edit| {
         let source = fs::read_to_string(crates.join(&edit.file)).unwrap_or_default();
         source.matches(&edit.text).count() == 1
     };
     let stale = table.rule.iter().filter(|rule| !rule.edit.iter().all(applies));
     let stale: Vec<_> = stale.map(|rule| &rule.name).collect();
-    assert!(stale.is_empty(), "out of date in crates/sim/removed-rules.toml: {stale:?}");
+    assert!(stale.is_empty(), "out of date in checks/sim/removed-rules.toml: {stale:?}");
 }

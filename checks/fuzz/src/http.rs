@@ -86,7 +86,7 @@ fn start_line() -> (SocketAddr, TempDir) {
     let [.., high, low] = std::process::id().to_be_bytes();
     let block = format!("127.{}.{low}.", high | 0x80);
     let copy = |(name, host)| format!("[[copy]]\nname = '{name}'\naddress = '{block}{host}'\n");
-    let text = include_str!("../../crates/model/src/config/example.toml")
+    let text = include_str!("../../../crates/model/src/config/example.toml")
         .replace("127.20.0.", &block)
         + &[('a', 1), ('b', 2), ('c', 3)].map(copy).concat();
     let (line, root) = (Line::parse("example", &text).unwrap(), tempfile::tempdir().unwrap());

@@ -1,1 +1,0 @@
-"""Run with `python3 -m unittest discover -s outside`."""
