@@ -78,3 +78,4 @@ The fuzzer also found a cost that we had always paid. It managed 120 cases a sec
 
 One run of that target ended after 21 minutes and 9.6 million cases, when the door hung up without a word. Its last case does nothing by itself. The likely cause is the machine, at a load average near 80:
 a door that stands still for 2 s hangs up on purpose. That is not proved. The target now measures the wait, and fails only on a hang-up that no such pause explains.
+In the next run that happened once, after a pause of 113 s. libFuzzer saw no slow case, so the time was lost between cases and not in the door.
