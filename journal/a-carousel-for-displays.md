@@ -62,7 +62,8 @@ cargo test -p baton-sim --test simulation figures -- --ignored --nocapture
 
 We had wanted half. The part that paced and fetched did shrink by more than that. The table of values, the saving of eras and the detection of queues, which writes need, did not.
 
-**The price** is that an idle network no longer makes up for an outage at once. It takes 7 s, because the budget is half as much again as the changes. A plant that minds can raise `display_rate`.
+**The price** is that an idle network no longer makes up for congestion at once. It takes 6 s, because the budget is half as much again as the changes. A plant that minds can raise `display_rate`.
+The same went for a cut when the table was made. After a second without pages a copy now fills its blocks again as a starting one does, unless a queue is near.
 
 ## Wrong guesses
 - **That a fixed rate needs no yielding.** With none, sensors were 0.7 s old at 10% loss, but the congested network was 88% full and the worst gap in three takeovers was 831 ms against 654.
@@ -72,6 +73,11 @@ We had wanted half. The part that paced and fetched did shrink by more than that
 - **That a queue has gone when the round trip is under 250 ms.** On a steady 300 that never happens. After 5 s under 400 it now counts as distance.
 - **That holes in a starting copy's blocks show loss.** The carousel may begin anywhere. Its turns are numbered instead.
 - **That a gap in those numbers is a loss.** With 60 ms of jitter it is often a page that was overtaken, and a quarter of starts then served without every sensor. A late page now takes the loss back.
+
+## What is still wrong
+- One run of the outside check, on a starved machine, ended with a sensor `stale` 12 s after the line was whole. We did not find the cause. We suspect that late threads passed for a growing queue, and halved the pay.
+- With other random draws than their own (`STORY_DRAWS`), four stories miss their limits: the cut at a 340 ms round trip (20.5 s against 20, in most draws), the stoppage (106 ms against 100),
+  convergence within 10 s when a gateway dies just as congestion ends, and two copies serving 3 s after a blackout at 25% loss.
 
 ## A dead gateway's sensors
 A restarted copy used to lack them, because a peer's reading may be older than one that it showed in its last life. It now takes them as *hearsay*, and gives them as `last_known`, with no version.

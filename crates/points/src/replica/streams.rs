@@ -207,6 +207,10 @@ impl Replica {
         let silence = self.line.timing.cycle.max(TICK) * SILENT_CYCLES;
         let is_other = origin != self.me.into() && self.roster.node_ids().any(|n| n == origin);
         let shown = &mut self.streams.streams[index].shown;
+        if self.congestion.is_near() {
+            // A queue ends for every line at once, and they must not all hurry.
+            shown.resumed = Mark::default();
+        }
         let admitted = shown.admit(now, share);
         let relay = shown.relay(now, silence, &peers, is_due);
         if era == 0 || !(relay.is_some() || (is_other && shown.era == era && may_show)) {

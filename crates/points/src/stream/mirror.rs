@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use baton_model::LocalTime;
 
-use super::{Delivery, Receipt, Run, Table};
+use super::{Delivery, Mark, Receipt, Run, Table};
 
 /// The most runs that a receipt names. A turn adds about one, so they outlast any round trip.
 const MOST_RUNS: usize = 16;
@@ -13,6 +13,9 @@ const MOST_RUNS: usize = 16;
 /// An answer that comes this soon has met no queue worth the name, so a copy with blocks to fill may
 /// ask again at once. That alone goes beyond the budget, and cannot fill a queue of 50 ms.
 const PROMPT: Duration = Duration::from_millis(30);
+
+/// After so long without a page from the origin, every block has to be filled again.
+const OUTAGE: Duration = Duration::from_secs(1);
 
 /// For how many receipts a loss is remembered. They pay half while more than one loss is, which at
 /// 10% loss leaves about what the usual changes take, and at 1% is hardly felt.
@@ -30,6 +33,8 @@ pub(crate) struct Mirror {
     /// The number of our last question, and when we asked it.
     asked: (u32, LocalTime),
     was_prompt: bool,
+    /// Where the stream was when the last outage ended.
+    pub resumed: Mark,
     /// The latest of the origin's turns that has come, and for how many more receipts we remember losses.
     turn: Option<u8>,
     loss_memory: u8,
@@ -45,6 +50,7 @@ impl Mirror {
             silent_turns: 0,
             asked: (0, now),
             was_prompt: false,
+            resumed: Mark::default(),
             turn: None,
             loss_memory: 0,
         }
@@ -60,6 +66,9 @@ impl Mirror {
     /// Takes a page, and says whether it filled a block.
     pub fn take(&mut self, now: LocalTime, delivery: &Delivery) -> bool {
         if !delivery.relayed {
+            if now - self.heard >= OUTAGE {
+                self.resumed = delivery.page.mark;
+            }
             (self.heard, self.silent_turns) = (now, 0);
             let step = self.turn.map_or(1, |last| delivery.turn.wrapping_sub(last).cast_signed());
             self.turn = if step > 0 { Some(delivery.turn) } else { self.turn };
@@ -124,7 +133,9 @@ impl Mirror {
         relayed: bool,
         is_due: bool,
     ) -> Option<Receipt> {
-        let is_filling = self.table.lacking(era, relayed).next().is_some_and(|at| at < admitted);
+        let mut runs = self.table.runs(admitted);
+        let is_filling = self.table.lacking(era, relayed).next().is_some_and(|at| at < admitted)
+            || (!relayed && runs.iter().any(|run| run.mark < self.resumed));
         if is_filling {
             self.asked = (self.asked.0.wrapping_add(1), now);
         }
@@ -133,7 +144,6 @@ impl Mirror {
         if !(is_due || is_filling) {
             return None;
         }
-        let mut runs = self.table.runs(admitted);
         runs.sort_by_key(|run| run.mark);
         runs.truncate(MOST_RUNS);
         runs.sort_by_key(|run| run.blocks.start);

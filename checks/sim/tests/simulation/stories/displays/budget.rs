@@ -32,6 +32,15 @@ fn a_copy_that_was_cut_off_becomes_current_on_any_round_trip_that_the_line_survi
 }
 
 #[test]
+fn on_an_idle_network_a_copy_that_was_cut_off_is_current_again_at_once() {
+    let mut story = Story::full_line(3, 0);
+    story.deafen_c(10);
+    let poor = story.watch(5).last_poor;
+    assert!(poor < ms(1_500), "{poor:?}");
+    story.end();
+}
+
+#[test]
 fn sensors_are_300_ms_old_at_most_in_health_and_ten_seconds_when_a_tenth_is_lost() {
     let networks = [(Conditions::HEALTHY, 300), (Conditions::LOSSY, 10_000)];
     for (network, limit) in networks.into_iter().chain([(Conditions::CONGESTED_LINKS, 10_000)]) {
