@@ -57,6 +57,8 @@ pub struct Setup {
     pub changes_per_scan: usize,
     /// How many more loops there are behind each gateway, as a load: `T1-XIC1` and on.
     pub more_loops: u32,
+    /// Whether each of those has a flow meter of its own, `T1-XT1` and on, as noisy as the tank's.
+    pub has_more_meters: bool,
     /// Whether each tank also has a P-only loop, a cascade, a motor and alarms.
     pub has_logic: bool,
     /// Changes to the line's file, each a text in it and what replaces that.
@@ -84,6 +86,7 @@ impl Default for Setup {
             displayed_sensors: 0,
             changes_per_scan: 0,
             more_loops: 0,
+            has_more_meters: false,
             has_logic: false,
             amendments: &[],
             sync_time: Duration::from_millis(2),
@@ -101,6 +104,8 @@ pub(crate) struct Tank {
     pub recipe: Vec<PointId>,
     /// The loop's measurement. By default the valve creeps open at 1% a second.
     pub flow: PointId,
+    /// The other loops' measurements.
+    pub more_flows: Vec<PointId>,
     /// Measured, and different in most scans.
     pub temperature: PointId,
     /// Measured, and read by no block.
@@ -129,9 +134,13 @@ impl Setup {
             (1..=self.more_loops).map(|number| text.replace('#', &number.to_string())).collect()
         };
         let valves = more(", { name = 'XV#', safe = 0, rest = 30 }");
-        let loops = more(
-            ", { name = 'XIC#', pv = 'FT', actuator = 'XV#', setpoint = 60, gain = 0.1, integral_s = 10 }",
-        );
+        let (pv, meters) = match self.has_more_meters {
+            true => ("XT#", more(", { name = 'XT#', span = [0, 100] }")),
+            false => ("FT", String::new()),
+        };
+        let loops = more(&format!(
+            ", {{ name = 'XIC#', pv = '{pv}', actuator = 'XV#', setpoint = 60, gain = 0.1, integral_s = 10 }}",
+        ));
         let [actuators, logic, blocks] =
             if self.has_logic { [MORE_ACTUATORS, MORE_LOOPS, MORE_BLOCKS] } else { [""; 3] };
         let names: Vec<_> = (1..=*gateways).map(|number| format!("g{number}")).collect();
@@ -143,7 +152,7 @@ impl Setup {
             points = [{{ name = "HS", span = [0, {SPAN}], initial = 0 }},
                       {{ name = "RCP{{0001..{recipe_points:04}}}", span = [0, {SPAN}], initial = 0 }}]
             sensors = [{{ name = "FT", span = [0, 100] }},
-                       {{ name = "TE", span = [0, 100], simulate = {{ start = 0 }} }}{displayed}]
+                       {{ name = "TE", span = [0, 100], simulate = {{ start = 0 }} }}{meters}{displayed}]
             actuators = [{{ name = "FV", safe = 0, rest = 30 }},
                          {{ name = "HV", safe = "hold", follows = "HS" }},
                          {{ name = "DP", safe = 0, actions = true }}{actuators}{valves}]
@@ -170,10 +179,12 @@ impl Setup {
             let name = format!("T{}-{tag}", gateway.0 + 1);
             line.catalog.find(&name).unwrap_or_else(|| panic!("the line has no {name}"))
         };
+        let meters = if self.has_more_meters { self.more_loops } else { 0 };
         Tank {
             station: point("HS"),
             recipe: (1..=self.recipe_points).map(|n| point(&format!("RCP{n:04}"))).collect(),
             flow: point("FT"),
+            more_flows: (1..=meters).map(|n| point(&format!("XT{n}"))).collect(),
             temperature: point("TE"),
             displayed: (1..=self.displayed_sensors).map(|n| point(&format!("TI{n:05}"))).collect(),
             valve_output: point("FIC.OUT"),

@@ -10,6 +10,7 @@ use crate::setup::Tank;
 
 pub(crate) struct Sensors {
     flow: PointId,
+    more_flows: Vec<PointId>,
     temperature: PointId,
     /// Those that read what they were last set to, the flow among them.
     steady: BTreeMap<PointId, f32>,
@@ -29,6 +30,7 @@ impl Sensors {
     pub fn new(setup: &Setup, tank: &Tank, seed: u64) -> Self {
         Self {
             flow: tank.flow,
+            more_flows: tank.more_flows.clone(),
             temperature: tank.temperature,
             steady: [(tank.flow, setup.flow)].into(),
             told: BTreeMap::new(),
@@ -56,6 +58,10 @@ impl Sensors {
         let mut changed = self.scan_displayed();
         if !self.scans.is_multiple_of(4) && !self.steady.contains_key(&self.temperature) {
             changed.insert(self.temperature, (self.scans % 100) as f32);
+        }
+        for &point in &self.more_flows {
+            let noise = self.noise * (self.rng.f32() * 2.0 - 1.0);
+            changed.insert(point, self.steady[&self.flow] + noise);
         }
         for (&point, &value) in &self.steady {
             let reading = match point == self.flow {

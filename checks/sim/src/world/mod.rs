@@ -51,6 +51,8 @@ pub struct World {
     generation: u32,
     history: History,
     tally: Tally,
+    /// By plane.
+    wake_ups: [usize; 2],
     traps: Vec<Path>,
     sprung: Option<Moment>,
     trace: Trace,
@@ -101,6 +103,7 @@ impl World {
             generation: 0,
             history: History::default(),
             tally: Tally::default(),
+            wake_ups: [0; 2],
             traps: Vec::new(),
             sprung: None,
             trace: Trace::new(detail),
@@ -152,6 +155,11 @@ impl World {
     /// How often each path has been reached so far.
     pub fn tally(&self) -> &Tally {
         &self.tally
+    }
+
+    /// How often a plane's threads have woken since this was last asked.
+    pub fn take_wake_ups(&mut self, plane: Plane) -> usize {
+        std::mem::take(&mut self.wake_ups[plane as usize])
     }
 
     /// What the nodes have logged and reported so far.
@@ -237,6 +245,7 @@ impl World {
                 }
             }
         }
+        self.wake_ups[plane as usize] += 1;
         let sleep = self.hosts[at].step(self.now, plane);
         if plane == Plane::Points && self.setup.scrutinises {
             self.scrutinise(at);

@@ -31,13 +31,13 @@ impl Story {
         self.world.write_values(copy(at), &batch)
     }
 
-    fn value_at(&mut self, at: NodeId, name: &str) -> Option<f64> {
+    pub(super) fn value_at(&mut self, at: NodeId, name: &str) -> Option<f64> {
         let point = self.world.point(name);
         self.world.look(copy(at), &[point]).unwrap()[0].value
     }
 
     /// Gives every loop of a large line a new setpoint and a new gain, in one batch.
-    fn retune_everything(&mut self, at: NodeId, setpoint: f64) -> baton_sim::CallId {
+    pub(super) fn retune_everything(&mut self, at: NodeId, setpoint: f64) -> baton_sim::CallId {
         let values = self.world.line().loops.iter().flat_map(|block| {
             let gain = self.world.line().catalog.initial(block.points.gain) * setpoint / 50.1;
             [(block.points.setpoint, setpoint), (block.points.gain, gain)]

@@ -28,6 +28,7 @@ mod restarting_standby;
 mod restarts;
 mod returning;
 mod settings;
+mod state_survey;
 mod stolen_keys;
 mod survivors;
 mod takeovers;
