@@ -6,12 +6,14 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use crate::{Epoch, GatewayId, Line, PointId, Stamp};
 
 const AUTHOR_BITS: u32 = 3;
 
 /// A write's place in its point's order: its counter, and then the copy that took it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Rank(pub u64);
 
 impl Rank {
@@ -40,7 +42,7 @@ impl Rank {
 }
 
 /// Orders the replies to one write, by epoch and then by when they were made. No two replies share one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Serial(pub u64);
 
 impl Serial {
@@ -63,7 +65,7 @@ impl Serial {
 }
 
 /// One version of a written point.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Setting {
     /// Its place in the point's order.
     pub rank: Rank,
@@ -102,7 +104,7 @@ pub struct Reply {
 
 /// When an order was issued, on the clock of the gateway that is to carry it out. It is a [`Stamp`]
 /// cut down to fit where a point's value does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Issued(u64);
 
 impl Issued {
