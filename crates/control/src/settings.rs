@@ -6,13 +6,12 @@
 use std::collections::BTreeMap;
 
 use baton_model::{Catalog, Issued, PointId, Rank, Reply, Serial, Setting, Update};
-use serde::{Deserialize, Serialize};
 
 use crate::layout::Slot;
 use crate::{Section, State};
 
 /// A setting for a section to take.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Offer {
     /// Its position among [`Section::written_points`].
     pub index: u32,

@@ -94,18 +94,6 @@ impl State {
         self.0[cell.0 as usize] = value.to_word();
     }
 
-    /// Tells states apart that differ by accident. Four lanes keep the multiplier busy.
-    pub fn hash(&self) -> u64 {
-        let mix = |hash: u64, word: u64| {
-            (hash ^ word).wrapping_mul(0x9E37_79B9_7F4A_7C15).rotate_left(29)
-        };
-        let mut lanes = [1, 2, 3, 4];
-        for words in self.0.chunks(lanes.len()) {
-            lanes.iter_mut().zip(words).for_each(|(lane, &word)| *lane = mix(*lane, word));
-        }
-        lanes.into_iter().fold(0, mix)
-    }
-
     /// No patch to a state of this size has more bytes.
     pub fn largest_patch(&self) -> usize {
         (self.0.len() + 1) * LONGEST_NUMBER

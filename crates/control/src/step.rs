@@ -36,7 +36,7 @@ pub struct Readback {
 }
 
 /// A value from behind another gateway.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Aged {
     /// The value, if it is good.
     pub value: Option<f32>,
@@ -45,7 +45,7 @@ pub struct Aged {
 }
 
 /// Everything that a step depends on, apart from the state.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Step {
     /// The gateway's scan.
     pub sample: Sample,

@@ -3,7 +3,7 @@
 //! A [`Gateway`] scans its inputs every cycle and sends them to the holder. The holder's [`Driver`]
 //! runs the blocks whose actuators lie behind that gateway and answers at once, with its lease.
 //! The gateway checks the lease, logs the command and moves the actuators. The command also carries
-//! the step's inputs, which the gateway commits with the outputs and passes on. Every standby takes the step too.
+//! what the blocks remember, which the gateway commits with the outputs and hands to the next holder.
 //!
 //! So the gateways clock the cycle, not the holder. The rhythm at an actuator does not depend on
 //! who drives, and a gateway knows to the millisecond when its command is late.
@@ -15,4 +15,4 @@ mod transfer;
 
 pub use driver::{Driver, DriverEffect, Trace};
 pub use gateway::{Chronicle, Gateway, GatewayEffect, Inputs, LoggedAction, Record, Tenure};
-pub use message::{Command, Computed, Message, Scan, StateId, Taken};
+pub use message::{Command, Computed, Message, Scan, StateId};

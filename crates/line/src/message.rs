@@ -1,8 +1,8 @@
 //! Everything that travels on the lease plane's socket.
 
-use baton_control::{Sample, Step};
+use baton_control::{Patch, Sample};
 use baton_lease::{Cause, Report, Warrant};
-use baton_model::{Action, ActionId, BootId, Epoch, GatewayId, Outcome};
+use baton_model::{Action, ActionId, BootId, Epoch, Outcome, Stamp};
 use baton_wire::Packet;
 use serde::{Deserialize, Serialize};
 
@@ -26,16 +26,9 @@ pub enum Message {
     Outcome(ActionId, Outcome),
     /// From a gateway to every copy, for operators to see.
     Chronicle(Chronicle),
-    /// In place of a beacon, from a gateway that has been driven: the name of its state, and the steps
-    /// that it has committed since the last one. So a standby wakes no more often for them.
-    Progress(Report, StateId, Vec<Taken>),
-    /// From a copy to a gateway: the steps that lead from the first state to the second.
-    Want(Option<StateId>, StateId),
-    /// From a gateway to a copy: some of those. If there are none, it no longer has them.
-    Steps(Vec<Taken>),
-    /// From a copy that is too far behind, to another: the whole state of that gateway's blocks.
-    WantState(GatewayId),
-    /// Between this life of a copy and another: part of a state, or a receipt for one.
+    /// From the holder to a gateway whose scan names a state that the holder lacks.
+    Want(StateId),
+    /// Between this life of one of them and the other: part of a state, or a receipt for one.
     Packet(BootId, Packet),
 }
 
@@ -80,28 +73,17 @@ impl Command {
     }
 }
 
-/// One step, with all that a standby needs to take it too.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Taken {
-    /// The state that it makes.
-    pub id: StateId,
-    /// The state that it begins from. `None` is the blank one.
-    pub parent: Option<StateId>,
-    /// Its inputs. A command leaves out the scan's readings, which the gateway has.
-    pub step: Step,
-    /// The hash of the state that it made at the holder.
-    pub hash: u64,
-}
-
-/// The outputs for one gateway, and the steps that gave them.
+/// The next state of one gateway's blocks, with the outputs in it, and where it comes from.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Computed {
     /// The state that the holder last knew the gateway to hold. This one descends from it.
     pub origin: Option<StateId>,
-    /// Every step since, and this command's own last.
-    pub steps: Vec<Taken>,
-    /// In percent of span.
-    pub outputs: Vec<f32>,
+    /// The steps in between: each one's number in the epoch, and the stamp of its scan.
+    pub by_way_of: Vec<(u64, Stamp)>,
+    /// What `patch` applies to. `None` is the blank state.
+    pub base: Option<StateId>,
+    /// The changes.
+    pub patch: Patch,
     /// The [`Sample::upsets`] that it has seen.
     pub upsets: u32,
     /// Whether no exact state survived, so that it began from the settings and the outputs.

@@ -1,18 +1,21 @@
-//! Whole states on their way to a copy that is too far behind to catch up step by step.
+//! States on their way between a gateway and a holder, when they are too large for a command.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use baton_control::Patch;
-use baton_model::{BootId, GatewayId, LocalTime, NodeId};
+use baton_model::{BootId, Epoch, LocalTime, NodeId};
 use baton_wire::{Courier, Packet};
 use serde::{Deserialize, Serialize};
 
 use crate::{Message, StateId};
 
+/// Whatever a peer says of the network, no piece is sent more often than this.
+const LEAST_PATIENCE: Duration = Duration::from_millis(2);
+
 /// One state, whole.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Snapshot {
-    pub gateway: GatewayId,
     pub id: StateId,
     /// To the blank state.
     pub patch: Patch,
@@ -22,7 +25,8 @@ pub(crate) struct Snapshot {
 #[derive(Debug)]
 pub(crate) struct Transfers {
     boot: BootId,
-    courier: Courier<GatewayId>,
+    /// A state that is wanted again under another fence is sent again.
+    courier: Courier<(Epoch, StateId)>,
     lives: BTreeMap<NodeId, BootId>,
 }
 
@@ -31,16 +35,26 @@ impl Transfers {
         Self { boot, courier: Courier::default(), lives: BTreeMap::new() }
     }
 
-    /// Begins to send a snapshot, unless one for that gateway is on its way.
+    /// Begins to send a snapshot, in place of any other to that peer, unless it is on its way.
+    /// Output waits for it, so a piece is sent again after `patience`, which is the gateway's for a command.
     pub fn send(
         &mut self,
         now: LocalTime,
-        to: NodeId,
-        of: GatewayId,
+        (to, fence): (NodeId, Epoch),
+        id: StateId,
+        patience: Duration,
         snapshot: impl FnOnce() -> Snapshot,
     ) {
+        self.courier.limit_patience(patience.max(LEAST_PATIENCE));
+        self.courier.cancel(to, |&other| other != (fence, id));
         let encode = || postcard::to_stdvec(&snapshot()).expect("our types encode");
-        self.courier.send(now, to, of, encode);
+        self.courier.send(now, to, (fence, id), encode);
+    }
+
+    /// Whether a snapshot has arrived, once it is no longer on its way.
+    pub fn has_arrived(&self, (to, fence): (NodeId, Epoch), id: StateId) -> Option<bool> {
+        let subject = &(fence, id);
+        (!self.courier.is_sending(to, subject)).then(|| self.courier.has_in_hand(to, subject))
     }
 
     /// Takes a packet, and returns the snapshot that it completes.
@@ -50,6 +64,7 @@ impl Transfers {
         (from, life): (NodeId, BootId),
         packet: Packet,
     ) -> Option<Snapshot> {
+        // What we send is never for an earlier life of its peer: it has another fence or another name.
         if self.lives.insert(from, life).is_some_and(|last| last != life) {
             self.courier.forget_received(from);
         }

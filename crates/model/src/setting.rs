@@ -6,14 +6,12 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
 use crate::{Epoch, GatewayId, Line, PointId, Stamp};
 
 const AUTHOR_BITS: u32 = 3;
 
 /// A write's place in its point's order: its counter, and then the copy that took it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Rank(pub u64);
 
 impl Rank {
@@ -42,7 +40,7 @@ impl Rank {
 }
 
 /// Orders the replies to one write, by epoch and then by when they were made. No two replies share one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Serial(pub u64);
 
 impl Serial {
@@ -65,7 +63,7 @@ impl Serial {
 }
 
 /// One version of a written point.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Setting {
     /// Its place in the point's order.
     pub rank: Rank,
@@ -104,7 +102,7 @@ pub struct Reply {
 
 /// When an order was issued, on the clock of the gateway that is to carry it out. It is a [`Stamp`]
 /// cut down to fit where a point's value does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Issued(u64);
 
 impl Issued {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use baton_control::State;
 use baton_model::{BootId, Epoch, LocalTime, Stamp};
 
-use crate::{StateId, Taken};
+use crate::StateId;
 
 /// A state with its name. The blank one has none.
 #[derive(Clone, Debug)]
@@ -29,7 +29,8 @@ pub(super) struct Lineage {
     /// What the steps in flight start from, and whether the gateway has said that it holds that.
     anchor: Named,
     is_held: bool,
-    in_flight: Vec<(Named, Taken)>,
+    /// Each with its scan's stamp.
+    in_flight: Vec<(Named, Stamp)>,
     /// Whether it began from the blank state, and the gateway has yet to commit any of it.
     pub is_approximate: bool,
 }
@@ -59,12 +60,13 @@ impl Lineage {
         self.is_held.then_some(&self.anchor)
     }
 
-    pub fn in_flight(&self) -> Vec<Taken> {
-        self.in_flight.iter().map(|(_, taken)| taken.clone()).collect()
+    /// Each step in flight: its command's number, and its scan's stamp.
+    pub fn in_flight(&self) -> Vec<(u64, Stamp)> {
+        self.in_flight.iter().filter_map(|(step, scan)| Some((step.id?.cycle, *scan))).collect()
     }
 
-    pub fn push(&mut self, step: Named, taken: Taken) {
-        self.in_flight.push((step, taken));
+    pub fn push(&mut self, step: Named, scan: Stamp) {
+        self.in_flight.push((step, scan));
     }
 
     /// A scan names this state. Returns those that are newly known to be committed, oldest first, or
@@ -82,7 +84,7 @@ impl Lineage {
     /// The gateway commits no step whose scan is too old. So if it had not committed the first one in
     /// flight by then, none of them ever happened. Returns whether that is so.
     pub fn drop_expired(&mut self, reported: Stamp, max_input_age: Duration) -> bool {
-        let age = self.in_flight.first().and_then(|(_, it)| reported.since(it.step.sample.taken));
+        let age = self.in_flight.first().and_then(|&(_, scan)| reported.since(scan));
         let is_expired = age > Some(max_input_age);
         if is_expired {
             self.in_flight.clear();

@@ -4,7 +4,7 @@ mod hearsay;
 mod lineage;
 mod pursuits;
 mod reporter;
-mod shadow;
+mod staging;
 mod task;
 
 use std::collections::VecDeque;
@@ -67,12 +67,9 @@ pub struct Trace {
 /// commands, so after a pause it answers the newest scan and not the backlog.
 pub struct Driver {
     line: Arc<Line>,
-    me: CopyId,
     elector: Elector,
     tasks: Vec<Task>,
     transfers: Transfers,
-    /// How often we have asked a copy for a whole state. They are asked in turn.
-    askings: Vec<usize>,
     journal: Option<Journal>,
     journal_repeats_at: LocalTime,
     time_of_day: Option<Duration>,
@@ -106,8 +103,6 @@ impl Driver {
             elector: Elector::new(&line, me, boot, ceiling, notary, now),
             tasks: line.roster().gateway_ids().map(|gateway| Task::new(&line, gateway)).collect(),
             transfers: Transfers::new(boot),
-            askings: vec![0; line.gateways.len()],
-            me,
             journal: Journal::of(&line),
             journal_repeats_at: now.local,
             time_of_day: None,
@@ -157,31 +152,9 @@ impl Driver {
                     self.tasks[gateway.index()].handle_scan(now.local, scan);
                 }
             }
-            (NodeId::Gateway(gateway), Message::Progress(report, id, steps)) => {
-                self.handle_report(now, gateway, report);
-                self.tasks[gateway.index()].handle_steps(steps);
-                self.ask_for_steps(gateway, id);
-            }
-            (NodeId::Gateway(gateway), Message::Steps(steps)) if steps.is_empty() => {
-                self.ask_for_state(gateway);
-            }
-            (NodeId::Gateway(gateway), Message::Steps(steps)) => {
-                self.tasks[gateway.index()].handle_steps(steps);
-                self.has_work = true;
-            }
-            (NodeId::Copy(_), Message::WantState(gateway)) => {
-                if let Some(snapshot) = self.tasks.get(gateway.index()).and_then(Task::snapshot) {
-                    self.transfers.send(now.local, from, gateway, snapshot);
-                }
-                self.has_work = true;
-            }
-            (NodeId::Copy(_), Message::Packet(life, packet)) => {
-                if let Some(snapshot) =
-                    self.transfers.handle_packet(now.local, (from, life), packet)
-                    && let Some(task) = self.tasks.get_mut(snapshot.gateway.index())
-                {
-                    task.handle_snapshot(snapshot);
-                }
+            (NodeId::Gateway(gateway), Message::Packet(life, packet)) => {
+                let snapshot = self.transfers.handle_packet(now.local, (from, life), packet);
+                snapshot.into_iter().for_each(|it| self.tasks[gateway.index()].handle_snapshot(it));
                 self.has_work = true;
             }
             (NodeId::Gateway(_), Message::Outcome(id, outcome))
@@ -274,19 +247,6 @@ impl Driver {
         self.tasks[gateway.index()].handle_fence(report.quote.fence);
     }
 
-    fn ask_for_steps(&mut self, gateway: GatewayId, current: StateId) {
-        let want = self.tasks[gateway.index()].shadow.want(current);
-        self.effects.extend(want.map(|want| DriverEffect::Send(gateway.into(), want)));
-    }
-
-    fn ask_for_state(&mut self, gateway: GatewayId) {
-        let askings = &mut self.askings[gateway.index()];
-        *askings = (*askings + 1) % self.line.copies.len().saturating_sub(1).max(1);
-        let peer = self.line.roster().copy_ids().filter(|&copy| copy != self.me).nth(*askings);
-        self.effects
-            .extend(peer.map(|it| DriverEffect::Send(it.into(), Message::WantState(gateway))));
-    }
-
     fn follow(&mut self, now: LocalTime, epoch: Epoch, gateway: GatewayId) {
         let fenced_at = (self.fenced.0 == epoch).then_some(self.fenced.1);
         match self.tasks[gateway.index()].follow(epoch, fenced_at, &self.line.timing) {
@@ -294,7 +254,9 @@ impl Driver {
                 states.iter().for_each(|state| self.note_alarms(now, epoch, gateway, state));
                 states.last().into_iter().for_each(|state| self.report(now, epoch, gateway, state));
             }
-            Some(Followed::Lacks(id)) => self.ask_for_steps(gateway, id),
+            Some(Followed::Lacks(id)) => {
+                self.effects.push_back(DriverEffect::Send(gateway.into(), Message::Want(id)));
+            }
             None => {}
         }
     }
@@ -308,7 +270,8 @@ impl Driver {
         if self.tasks[gateway.index()].is_due(now, epoch, timing) {
             let context = self.context(now, epoch, gateway);
             let task = &mut self.tasks[gateway.index()];
-            let trace = task.answer(now, timing, context).filter(|_| self.is_traced);
+            let trace =
+                task.answer(now, timing, context, &mut self.transfers).filter(|_| self.is_traced);
             self.effects.extend(trace.map(|trace| DriverEffect::Trace(trace.into())));
         }
         let task = &mut self.tasks[gateway.index()];

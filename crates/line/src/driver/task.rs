@@ -1,5 +1,6 @@
 //! The holder's work for one gateway: one command for each scan.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_control::{Aged, Section, Settings, Step, Stepped};
@@ -9,9 +10,9 @@ use baton_model::{BootId, Epoch, GatewayId, Line, LocalTime, PointId, Stamp, Tim
 use super::hearsay::Hearsay;
 use super::lineage::{Lineage, Named};
 use super::reporter::Reporter;
-use super::shadow::Shadow;
-use crate::transfer::Snapshot;
-use crate::{Command, Computed, Scan, StateId, Taken, Trace};
+use super::staging::Staging;
+use crate::transfer::{Snapshot, Transfers};
+use crate::{Command, Computed, Scan, StateId, Trace};
 
 /// A holder that has had nothing to compute from for this many scans falls silent, so that another copy may try.
 const MOST_HOLDS: u32 = 15;
@@ -31,10 +32,13 @@ pub(super) struct Task {
     is_answered: bool,
     reminded_at: LocalTime,
     hearsay: Hearsay,
-    pub shadow: Shadow,
+    /// The last snapshot that the gateway sent, until a step from it is committed. An epoch of ours that
+    /// has yet to learn that it is over may begin from it too.
+    fetched: Option<Snapshot>,
     lineage: Option<Lineage>,
+    staging: Staging,
     pub reporter: Reporter,
-    /// The last name that we gave to a command.
+    /// The last name that we gave to a command or a snapshot.
     last_id: StateId,
     last: Option<Answer>,
 }
@@ -75,14 +79,15 @@ impl Task {
         Self {
             gateway,
             settings: Settings::new(&section),
-            shadow: Shadow::new(&section),
             section,
             scan: None,
             is_followed: true,
             is_answered: true,
             reminded_at: LocalTime::default(),
             hearsay: Hearsay::default(),
+            fetched: None,
             lineage: None,
+            staging: Staging::Idle,
             reporter: Reporter::default(),
             last_id: StateId { epoch: Epoch::NONE, cycle: 0 },
             last: None,
@@ -101,19 +106,7 @@ impl Task {
     }
 
     pub fn handle_snapshot(&mut self, snapshot: Snapshot) {
-        self.shadow.handle_snapshot(&self.section, snapshot);
-        self.is_followed &= self.lineage.is_some();
-    }
-
-    pub fn handle_steps(&mut self, steps: Vec<Taken>) {
-        self.shadow.handle_steps(&self.section, steps);
-        self.is_followed &= self.lineage.is_some();
-    }
-
-    /// Our state, for a copy that has fallen behind.
-    pub fn snapshot(&self) -> Option<impl FnOnce() -> Snapshot> {
-        let (gateway, id, state) = (self.gateway, self.shadow.named.id?, &self.shadow.named.state);
-        Some(move || Snapshot { gateway, id, patch: state.since(&self.section.blank()) })
+        (self.fetched, self.is_followed) = (Some(snapshot), false);
     }
 
     /// Frees the states that a later fence has made useless.
@@ -145,12 +138,14 @@ impl Task {
         };
         if lineage.drop_expired(stamp, timing.max_input_age) {
             self.last = None;
+            self.staging.settle(self.last_id);
         }
-        if let Some(&Named { made_at: Some(made_at), .. }) = committed.last() {
+        if let Some(&Named { id: Some(id), made_at: Some(made_at), .. }) = committed.last() {
             let idle = report.idle.unwrap_or_default().min(timing.lease);
             self.hearsay.learn(stamp, made_at + timing.least_on_another_clock(idle), timing);
+            self.staging.settle(id);
+            self.fetched = None;
         }
-        committed.last().into_iter().for_each(|named| self.shadow.adopt(named.clone()));
         Some(Followed::Committed(committed))
     }
 
@@ -183,10 +178,16 @@ impl Task {
     }
 
     /// Makes the command for the newest scan, which must be [due](Self::is_due).
-    pub fn answer(&mut self, now: LocalTime, timing: &Timing, context: Context) -> Option<Trace> {
+    pub fn answer(
+        &mut self,
+        now: LocalTime,
+        timing: &Timing,
+        context: Context,
+        transfers: &mut Transfers,
+    ) -> Option<Trace> {
         let (epoch, scan) = (context.epoch, self.scan.as_ref()?.0.sample.taken);
         let is_refreshed = context.is_refreshed;
-        let Some((step, stepped)) = self.take_step(now, timing, context) else {
+        let Some((step, stepped)) = self.take_step(now, timing, context, transfers) else {
             self.hold(epoch, scan);
             return None;
         };
@@ -195,21 +196,20 @@ impl Task {
         }
         let id = self.next_id(epoch);
         let lineage = self.lineage.as_mut()?;
-        let (origin, parent) = (lineage.committed().and_then(|origin| origin.id), lineage.tip().id);
-        let mut taken = Taken { id, parent, step: step.clone(), hash: stepped.state.hash() };
-        taken.step.sample.inputs = Vec::new();
-        let outputs = stepped.state.outputs(self.section.actuators());
-        lineage
-            .push(Named { id: Some(id), state: stepped.state.into(), made_at: Some(now) }, taken);
+        let (origin, parent) = (lineage.committed(), lineage.tip().id);
+        let held = origin.and_then(|origin| Some((origin.id?, origin.state.clone())));
+        let (base, state) = self.staging.base_for(id).or(held).unzip();
         let computed = Computed {
-            origin,
-            steps: lineage.in_flight(),
-            outputs,
+            origin: origin.and_then(|origin| origin.id),
+            by_way_of: lineage.in_flight(),
+            base,
+            patch: stepped.state.since(&state.unwrap_or_else(|| self.section.blank().into())),
             upsets: step.sample.upsets,
             is_approximate: lineage.is_approximate,
             interlocked: stepped.interlocked,
             faulted: stepped.faulted.first().copied(),
         };
+        lineage.push(Named { id: Some(id), state: stepped.state.into(), made_at: Some(now) }, scan);
         self.last = Some(Answer { id, scan, computed: Some(computed), holds: 0 });
         self.is_answered = false;
         Some(Trace { gateway: self.gateway, id, parent, step, is_refreshed })
@@ -253,33 +253,36 @@ impl Task {
         if last.as_ref().is_none_or(|last| last.epoch != epoch) {
             self.reporter = Reporter::default();
         }
+        self.staging = Staging::Idle;
         let Some(id) = named else {
             let blank = Named { id: None, state: blank.into(), made_at: None };
             self.lineage = Some(Lineage::after_restart(last, epoch, life, blank));
             return Followed::Committed(Vec::new());
         };
-        let held = self.shadow.named.clone();
-        if held.id != Some(id) {
+        let fetched = self.fetched.as_ref().filter(|snapshot| snapshot.id == id);
+        let Some(state) = fetched.and_then(|snapshot| blank.patched(&snapshot.patch)) else {
             return Followed::Lacks(id);
-        }
+        };
+        let held = Named { id: Some(id), state: state.into(), made_at: None };
         self.lineage = Some(Lineage::from_held(epoch, life, held.clone()));
         Followed::Committed(vec![held])
     }
 
-    /// Runs the blocks, unless there is nothing to run them from.
+    /// Runs the blocks, unless there is nothing to run them from, or no way yet to send the result.
     fn take_step(
-        &self,
+        &mut self,
         now: LocalTime,
         timing: &Timing,
         context: Context,
+        transfers: &mut Transfers,
     ) -> Option<(Step, Stepped)> {
         let ((scan, came), epoch) = (self.scan.as_ref()?, context.epoch);
         // With no state, the saved settings are all that there is to start from.
         let lineage =
             self.lineage.as_ref().filter(|it| context.is_refreshed || !it.is_approximate)?;
-        let parent = lineage.tip();
+        let (parent, base) = (lineage.tip().clone(), lineage.committed().cloned());
         let age = self.hearsay.age(now, scan.sample.taken, timing);
-        let step = Step {
+        let mut step = Step {
             sample: scan.sample.clone(),
             sample_age: age.unwrap_or(Duration::MAX).max(now - *came),
             downtime: parent.made_at.map(|at| now - at).unwrap_or_default(),
@@ -289,7 +292,23 @@ impl Task {
             epoch,
         };
         let stepped = self.section.step(&parent.state, &step);
-        Some((step, stepped))
+        let (to, patience) = ((self.gateway.into(), epoch), scan.report.response_timeout);
+        self.staging.look(|id| transfers.has_arrived(to, id));
+        let base = base.map(|base| base.state);
+        if !self.staging.is_needed(&self.section, base.as_deref(), &step, &stepped.state) {
+            return Some((step, stepped));
+        }
+        if let Staging::Idle = self.staging {
+            let id = self.next_id(epoch);
+            let snapshot = || Snapshot { id, patch: stepped.state.since(&self.section.blank()) };
+            transfers.send(now, to, id, patience, snapshot);
+            self.staging = Staging::Sending(id, Arc::new(stepped.state));
+        }
+        step.offers.clear();
+        let stepped = self.section.step(&parent.state, &step);
+        let must_wait =
+            self.staging.is_needed(&self.section, base.as_deref(), &step, &stepped.state);
+        (!must_wait && parent.id.is_some()).then_some((step, stepped))
     }
 
     /// Shows the gateway that we are at work, so that it does not have us replaced.

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use baton_control::{ROUNDING, Readback};
+use baton_control::{ROUNDING, Readback, State};
 use baton_model::{Action, Cut, GatewayId, Line, LocalTime};
 
 #[derive(Debug)]
@@ -95,8 +95,10 @@ impl Actuators {
         }
     }
 
-    pub fn can_take(&self, outputs: &[f32]) -> bool {
-        outputs.len() == self.each.len() && outputs.iter().all(|it| (0.0..=100.0).contains(it))
+    /// The outputs of a command's state, unless one is out of range.
+    pub fn outputs_in(&self, state: &State) -> Option<Vec<f32>> {
+        let outputs = state.outputs(self.each.len());
+        outputs.iter().all(|output| (0.0..=100.0).contains(output)).then_some(outputs)
     }
 
     pub fn upsets(&self) -> u32 {

@@ -12,8 +12,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_control::Sample;
-use baton_lease::{self as lease, Admission, Audience, Gate, Notary};
+use baton_control::{Sample, Section};
+use baton_lease::{self as lease, Admission, Audience, Gate, Notary, Quote, Report};
 use baton_model::{
     Action, ActionId, BootId, CopyId, Cut, Epoch, Finding, GatewayId, Line, LocalTime, NodeId, Now,
     Outcome, Stamp,
@@ -26,9 +26,10 @@ pub use self::inputs::Inputs;
 use self::metronome::Metronome;
 use self::record::Rejections;
 pub use self::record::{LoggedAction, Record};
-use self::states::{STEPS_IN_A_MESSAGE, States};
+use self::states::States;
 use self::verdicts::Verdicts;
-use crate::{Command, Message, Scan, StateId, Taken};
+use crate::transfer::Transfers;
+use crate::{Command, Message, Scan, StateId};
 
 /// Something that a gateway needs done. The order matters: a record is logged before its move.
 #[derive(Clone, Debug, PartialEq)]
@@ -61,6 +62,7 @@ pub struct Gateway {
     /// Whether no life of this gateway has been driven, as far as it can tell.
     is_new: bool,
     states: States,
+    transfers: Transfers,
     actuators: Actuators,
     verdicts: Verdicts,
     rejections: Rejections,
@@ -89,7 +91,8 @@ impl Gateway {
             scanned: None,
             inputs: Vec::new(),
             is_new: fence == Some(Epoch::NONE),
-            states: States::new(in_flight),
+            states: States::new(Section::new(&line, me).blank(), in_flight),
+            transfers: Transfers::new(boot),
             actuators,
             verdicts: Verdicts::new(boot, line.timing.action_deadline),
             rejections: Rejections::default(),
@@ -126,9 +129,7 @@ impl Gateway {
     pub fn handle_scan(&mut self, now: Now, wall: Duration, inputs: &Inputs) {
         self.inputs.clone_from(&inputs.readings);
         self.metronome.tick(now.local, wall, !self.gate.is_silent(now));
-        let stamp = self.gate.handle_scan(now);
-        self.scanned = Some(stamp);
-        self.states.scanned(stamp, self.inputs.clone());
+        self.scanned = Some(self.gate.handle_scan(now));
         self.catch_up(now.local);
         self.tell_copies(now, Audience::Everyone);
         if let Some(chronicle) = self.chronicler.due(now.local) {
@@ -147,21 +148,26 @@ impl Gateway {
         match (from, message) {
             (_, Message::Lease(message)) => {
                 let is_fence = matches!(message, lease::Message::Fence(_));
+                let fence = self.fence(now.local);
                 self.gate.handle_message(now, from, message);
                 self.drain_gate();
-                // The successor need not ask for the steps that it is most likely to lack.
-                if is_fence {
-                    self.send_steps(from, &self.states.last(STEPS_IN_A_MESSAGE));
+                // The successor need not ask: its state is there before the scan that names it.
+                if let Some(id) = self.states.current().filter(|_| self.fence(now.local) > fence) {
+                    self.hand_over(now.local, id);
                 }
                 if is_fence && let Some(scan) = self.scan(now.local) {
                     self.send(from, Message::Scan(scan));
                 }
             }
-            (NodeId::Copy(_), Message::Want(have, up_to)) => {
-                match &self.states.between(have, up_to)[..] {
-                    [] => self.send(from, Message::Steps(Vec::new())),
-                    steps => self.send_steps(from, steps),
-                }
+            (NodeId::Copy(copy), Message::Want(id)) if copy == self.fence(now.local).owner() => {
+                self.hand_over(now.local, id);
+            }
+            (NodeId::Copy(copy), Message::Packet(life, packet)) => {
+                let snapshot = self.transfers.handle_packet(now.local, (from, life), packet);
+                let fence = self.fence(now.local);
+                let snapshot = snapshot.filter(|it| it.id.epoch == fence && copy == fence.owner());
+                snapshot.into_iter().for_each(|snapshot| self.states.stage(snapshot));
+                self.send_packets(now.local);
             }
             (NodeId::Copy(copy), Message::Command(command)) => {
                 self.handle_command(now, copy, command)
@@ -206,6 +212,7 @@ impl Gateway {
     pub fn handle_timeout(&mut self, now: Now) {
         let audience = self.gate.handle_timeout(now);
         self.catch_up(now.local);
+        self.send_packets(now.local);
         if let Some(audience) = audience {
             self.tell_copies(now, audience);
         }
@@ -218,7 +225,8 @@ impl Gateway {
 
     /// When next to scan, or to call [`Self::handle_timeout`].
     pub fn deadline(&self) -> LocalTime {
-        let others = [self.actuators.deadline(), self.rejections.deadline];
+        let others =
+            [self.actuators.deadline(), self.rejections.deadline, self.transfers.deadline()];
         others
             .into_iter()
             .flatten()
@@ -226,13 +234,13 @@ impl Gateway {
     }
 
     fn handle_command(&mut self, now: Now, from: CopyId, mut command: Command) {
-        let epoch = command.id().epoch;
+        let id @ StateId { epoch, .. } = command.id();
         // A command is as old as the oldest step that it would commit.
-        let skipped = command.computed.as_ref().and_then(|it| self.states.new_in(it)?.first());
-        let skipped = skipped.map(|taken| taken.step.sample.taken);
+        let skipped = command.computed.as_ref().and_then(|it| self.states.skipped(id, it)?.first());
         let (now_stamp, oldest) =
             (self.gate.report(now.local).quote.stamp, self.line.timing.max_input_age);
-        if let Some(scan) = skipped.filter(|scan| now_stamp.since(*scan) > Some(oldest)) {
+        if let Some(&(_, scan)) = skipped.filter(|(_, scan)| now_stamp.since(*scan) > Some(oldest))
+        {
             command.warrant.scan = scan;
         }
         let admission = self.gate.admit(now, from, &command.warrant);
@@ -254,27 +262,40 @@ impl Gateway {
         // A command that has not seen the safe state would start again what that has stopped.
         let computed = computed.filter(|computed| computed.upsets == self.actuators.upsets());
         let next = computed.and_then(|computed| {
-            let steps = self.states.next(id, &computed)?;
-            self.actuators.can_take(&computed.outputs).then_some((computed, steps))
+            let state = self.states.next(id, &computed)?;
+            let outputs = self.actuators.outputs_in(&state)?;
+            Some((computed, state, outputs))
         });
-        let Some((computed, steps)) = next else {
+        let Some((computed, state, outputs)) = next else {
             let values = self.actuators.outputs();
             return self.log_and_move(Record::Hold { epoch, cycle, input_age, values });
         };
         let is_guess = computed.is_approximate && self.states.current().is_none() && !self.is_new;
-        self.states.commit(steps);
+        self.states.commit(id, state, computed.base);
         self.chronicler.obeyed(now, epoch, cause);
         self.chronicler.note_control(now, is_guess, computed.faulted);
-        let moves = self.actuators.command(now, computed.outputs, computed.interlocked);
+        let moves = self.actuators.command(now, outputs, computed.interlocked);
         let values = self.actuators.outputs();
         self.log_and_move(Record::Cycle { epoch, cycle, input_age, values });
         self.retreat(moves);
     }
 
-    fn send_steps(&mut self, to: NodeId, steps: &[Taken]) {
-        for steps in steps.chunks(STEPS_IN_A_MESSAGE) {
-            self.send(to, Message::Steps(steps.to_vec()));
+    /// Sends a state to the owner of the fence.
+    fn hand_over(&mut self, now: LocalTime, id: StateId) {
+        let Report { quote: Quote { fence, .. }, response_timeout, .. } = self.gate.report(now);
+        if let Some(snapshot) = self.states.snapshot(id) {
+            self.transfers.send(now, (fence.owner().into(), fence), id, response_timeout, snapshot);
         }
+        self.send_packets(now);
+    }
+
+    fn send_packets(&mut self, now: LocalTime) {
+        let packets = self.transfers.poll(now);
+        self.effects.extend(packets.map(|(to, message)| GatewayEffect::Send(to, message)));
+    }
+
+    fn fence(&self, now: LocalTime) -> Epoch {
+        self.gate.report(now).quote.fence
     }
 
     fn handle_action(
@@ -349,15 +370,8 @@ impl Gateway {
         if let Some((holder, scan)) = holder.zip(self.scan(now.local)) {
             self.send(holder, Message::Scan(scan));
         }
-        if audience != Audience::Everyone {
-            return;
-        }
-        let untold = self.states.take_untold();
-        let (first, rest) = untold.split_at(untold.len().saturating_sub(STEPS_IN_A_MESSAGE));
-        let progress = self.states.current().map(|id| Message::Progress(report, id, rest.to_vec()));
-        for copy in copies.filter(|&copy| Some(copy) != holder) {
-            self.send_steps(copy.into(), first);
-            self.send(copy, progress.clone().unwrap_or(Message::Beacon(report)));
+        for copy in copies.filter(|&copy| audience == Audience::Everyone && Some(copy) != holder) {
+            self.send(copy, Message::Beacon(report));
         }
     }
 

@@ -1,86 +1,69 @@
-//! The steps that a gateway has committed together with the outputs. It passes them on, and does not run them.
+//! Control's memory, which a gateway commits together with the outputs and does not read.
 
-use std::collections::VecDeque;
-
+use baton_control::State;
 use baton_model::Stamp;
 
-use crate::{Computed, StateId, Taken};
-
-/// Five seconds' worth. A copy that is further behind asks another for the whole state.
-const STEPS_KEPT: usize = 50;
-/// So many steps of a line of full size fit in a datagram.
-pub(super) const STEPS_IN_A_MESSAGE: usize = 2;
+use crate::transfer::Snapshot;
+use crate::{Computed, StateId};
 
 #[derive(Debug)]
 pub(super) struct States {
-    /// Oldest first. Each begins from the one before.
-    steps: VecDeque<Taken>,
-    /// How many of the last have been in no beacon.
-    untold: usize,
-    /// The readings of every scan that is young enough to be answered.
-    scans: VecDeque<(Stamp, Vec<f32>)>,
-    most_scans: usize,
+    blank: State,
+    /// The state of the last command that was obeyed in this life.
+    current: Option<StateId>,
+    /// That one last, and before it any other that a command may come as a patch to.
+    kept: Vec<(StateId, State)>,
+    most_kept: usize,
+    /// The last snapshot from a holder. Until a command refers to it, it changes nothing.
+    staged: Option<(StateId, State)>,
 }
 
 impl States {
     /// A holder has at most `in_flight` steps that it has not heard of.
-    pub fn new(in_flight: usize) -> Self {
-        Self {
-            steps: VecDeque::new(),
-            untold: 0,
-            scans: VecDeque::new(),
-            most_scans: in_flight + 3,
-        }
+    pub fn new(blank: State, in_flight: usize) -> Self {
+        Self { blank, current: None, kept: Vec::new(), most_kept: in_flight + 3, staged: None }
     }
 
     pub fn current(&self) -> Option<StateId> {
-        self.steps.back().map(|taken| taken.id)
+        self.current
     }
 
-    pub fn scanned(&mut self, stamp: Stamp, readings: Vec<f32>) {
-        self.scans.push_back((stamp, readings));
-        self.scans.drain(..self.scans.len().saturating_sub(self.most_scans));
-    }
-
-    /// The steps that a command would commit, if it descends from the current state.
-    pub fn new_in<'a>(&self, computed: &'a Computed) -> Option<&'a [Taken]> {
-        match computed.steps.iter().position(|taken| Some(taken.id) == self.current()) {
-            Some(at) => Some(&computed.steps[at + 1..]),
-            None => (self.current() == computed.origin).then_some(&computed.steps),
+    /// The steps before its own that a command would commit, if it descends from the current state.
+    pub fn skipped<'a>(&self, id: StateId, computed: &'a Computed) -> Option<&'a [(u64, Stamp)]> {
+        let is_current = |&(cycle, _): &(u64, Stamp)| self.current == Some(StateId { cycle, ..id });
+        match computed.by_way_of.iter().position(is_current) {
+            Some(at) => Some(&computed.by_way_of[at + 1..]),
+            None => (self.current == computed.origin).then_some(&computed.by_way_of),
         }
     }
 
-    /// Those steps, with their readings.
-    pub fn next(&self, id: StateId, computed: &Computed) -> Option<Vec<Taken>> {
-        let complete = |taken: &Taken| {
-            let mut taken = taken.clone();
-            let scan = self.scans.iter().find(|(stamp, _)| *stamp == taken.step.sample.taken)?;
-            taken.step.sample.inputs.clone_from(&scan.1);
-            Some(taken)
-        };
-        let steps =
-            self.new_in(computed).filter(|steps| steps.last().is_some_and(|it| it.id == id));
-        steps?.iter().map(complete).collect()
+    /// The state that a command brings, if that descends from the current one.
+    pub fn next(&self, id: StateId, computed: &Computed) -> Option<State> {
+        self.skipped(id, computed)?;
+        self.get(computed.base)?.patched(&computed.patch)
     }
 
-    pub fn commit(&mut self, steps: Vec<Taken>) {
-        self.untold += steps.len();
-        self.steps.extend(steps);
-        self.steps.drain(..self.steps.len().saturating_sub(STEPS_KEPT));
+    /// No later command needs a state from before this one's base, unless that is a snapshot.
+    pub fn commit(&mut self, id: StateId, state: State, base: Option<StateId>) {
+        self.kept.splice(..0, self.staged.take_if(|&mut (staged, _)| Some(staged) == base));
+        self.kept.retain(|&(kept, _)| Some(kept) >= base);
+        self.kept.push((id, state));
+        self.kept.drain(..self.kept.len().saturating_sub(self.most_kept));
+        self.current = Some(id);
     }
 
-    pub fn take_untold(&mut self) -> Vec<Taken> {
-        let untold = std::mem::take(&mut self.untold);
-        self.last(untold)
+    pub fn stage(&mut self, Snapshot { id, patch }: Snapshot) {
+        self.staged = self.blank.patched(&patch).map(|state| (id, state));
     }
 
-    pub fn last(&self, count: usize) -> Vec<Taken> {
-        self.steps.range(self.steps.len().saturating_sub(count)..).cloned().collect()
+    /// A state that we keep, for a holder that has none.
+    pub fn snapshot(&self, id: StateId) -> Option<impl FnOnce() -> Snapshot> {
+        let state = self.get(Some(id))?;
+        Some(move || Snapshot { id, patch: state.since(&self.blank) })
     }
 
-    /// The steps from one state to another, or none if we do not have them all.
-    pub fn between(&self, from: Option<StateId>, to: StateId) -> Vec<Taken> {
-        let since = self.steps.iter().skip_while(|taken| taken.parent != from);
-        since.take_while(|taken| taken.id <= to).cloned().collect()
+    fn get(&self, id: Option<StateId>) -> Option<&State> {
+        let mut all = self.kept.iter().chain(&self.staged);
+        id.map_or(Some(&self.blank), |id| Some(&all.find(|(kept, _)| *kept == id)?.1))
     }
 }
