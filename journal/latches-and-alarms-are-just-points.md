@@ -1,5 +1,7 @@
 # Latches and alarms are just points
 
+*Latches now live in [the committed state](state-travels-with-the-command.md), and reach these points as [replies](replies-and-orders.md).*
+
 **Problem.** A trip, an acknowledgement or a shelf must survive a takeover and a blackout, and operators reach it through any copy.
 
 **Choice.** No third kind of replication: each is a written point, which control writes as a client would. The alternative,

@@ -76,6 +76,7 @@ fn check_cycle(timing: &Timing, keys: &file::Timing) -> Checked<()> {
     for (name, key, span) in [
         ("max_input_age_ms", &keys.max_input_age_ms, timing.max_input_age),
         ("action_deadline_ms", &keys.action_deadline_ms, timing.action_deadline),
+        ("max_settings_age_ms", &keys.max_settings_age_ms, timing.max_settings_age),
     ] {
         if span < timing.cycle {
             let problem = format!("{name} is shorter than a cycle");
