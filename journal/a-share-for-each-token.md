@@ -13,7 +13,7 @@ that arrived together were all admitted on one second's allowance. Looking for r
 | 100 reads of the whole line, never collected | the peak grew by 628 MiB | under the test's limit of 150 MiB |
 
 ## What we do
-Each token has an account (`daemon/src/access/account.rs`), and everything is taken from it before the work begins.
+Each token has an account (`node/src/access/account.rs`), and everything is taken from it before the work begins.
 
 - **Time.** The only measure of a request that is known before reading it is its length, so that is what is charged. Afterwards the processor time that it really took is charged too.
   That replaced guesses at the cost of faceplates, alarms and the plant's map, and covers `/metrics` and `/openapi.json`, which had none. Wall time would have been simpler, but on a busy host it

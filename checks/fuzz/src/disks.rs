@@ -5,7 +5,7 @@ use std::fs;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use baton_daemon::{EpochFile, PositionsFile};
+use baton_files::disk::{EpochFile, PositionsFile};
 use baton_model::{BootId, CopyId, Epoch, Line, Now, PointId};
 use baton_points::{Disk, Effect, MemoryDisk, Replica, Request, Store};
 use tempfile::TempDir;

@@ -19,9 +19,9 @@ pub fn run(bytes: &[u8]) {
         let extension = if bytes.starts_with(&[0x1f]) { "jsonl.gz" } else { "jsonl" };
         let path = dir.path().join("0000000001-20270101T000000Z").with_extension(extension);
         fs::write(&path, bytes).unwrap();
-        let obeyed = baton_daemon::last_epoch_obeyed(dir.path(), &LINE);
+        let obeyed = baton_node::gateway::last_epoch_obeyed(dir.path(), &LINE);
         assert!(obeyed.is_none_or(|epoch| LINE.roster().could_draw(epoch)));
-        baton_daemon::logged_actions(dir.path());
+        baton_node::gateway::logged_actions(dir.path());
         fs::remove_file(path).unwrap();
     });
     let mut records = Records::new("example");

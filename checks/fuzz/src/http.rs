@@ -11,8 +11,9 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use baton_daemon::layout::PlantDir;
-use baton_daemon::{NodeOptions, provision};
+use baton_daemon::NodeOptions;
+use baton_files::layout::PlantDir;
+use baton_files::provision;
 use baton_model::{Line, NodeId};
 use clap::{Args, Command, FromArgMatches};
 use nix::poll::{PollFd, PollFlags, poll};

@@ -1,6 +1,6 @@
 //! Any text as each kind of key file, and as the file of bearer tokens.
 
-use baton_daemon::access::ApiTokens;
+use baton_files::tokens::ApiTokens;
 use baton_wire::{ArbiterKey, NodeKey, PublicKeys};
 
 /// Runs one case.

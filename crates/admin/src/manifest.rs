@@ -8,8 +8,8 @@ use std::time::SystemTime;
 use anyhow::{Context, Result, ensure};
 use baton_api::client::Endpoint;
 use baton_api::{Directory, DoorKind};
-use baton_daemon::access::sign_in_code;
-use baton_daemon::layout::{LineDir, NodeDir, PlantDir};
+use baton_files::layout::{LineDir, NodeDir, PlantDir};
+use baton_files::sign_in::sign_in_code;
 use baton_model::Line;
 use serde::{Deserialize, Serialize};
 

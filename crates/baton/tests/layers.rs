@@ -8,27 +8,19 @@ use std::process::Command;
 const LAYERS: &[&[&str]] = &[
     &["audit", "modelcheck", "preload"],
     &["model"],
-    &["wire", "plant"],
-    &["lease", "points", "control"],
+    &["wire", "plant", "os"],
+    &["lease", "points", "control", "devices"],
     &["line", "api"],
-    &["daemon", "sim", "door"],
-    &["admin", "opcua", "sparkplug"],
+    &["files", "sim", "door"],
+    &["node", "admin", "opcua", "sparkplug"],
+    &["daemon"],
     &["lab", "fuzz"],
     &["baton"],
 ];
 
-/// The same for the daemon's own modules.
-const DAEMON: &[&[&str]] = &[
-    &["api"],
-    &["os", "layout", "tls"],
-    &["disk"],
-    &["node"],
-    &["access", "transport"],
-    &["copy", "gateway"],
-    &["http"],
-    &["run", "provision"],
-    &["lib"],
-];
+/// The same for the modules of `node`.
+const NODE: &[&[&str]] =
+    &[&["node", "queue"], &["access", "transport"], &["copy", "gateway"], &["lib"]];
 
 /// Parts that the simulator runs, and that must therefore bring no world of their own.
 const PURE: &[&str] = &["lease", "points", "control", "line"];
@@ -92,13 +84,21 @@ fn only_the_command_line_carries_a_check() {
 }
 
 #[test]
-fn a_module_of_the_daemon_uses_only_modules_below_it() {
-    for entry in fs::read_dir(crates().join("daemon/src")).unwrap() {
+fn only_the_command_line_and_the_fuzzers_link_a_running_node() {
+    for (part, uses) in [parts_in("crates"), parts_in("checks")].concat() {
+        let runs_one = uses.iter().any(|used| used == "node" || used == "daemon");
+        assert_eq!(runs_one, ["daemon", "baton", "fuzz"].contains(&&*part), "{part}");
+    }
+}
+
+#[test]
+fn a_module_of_a_node_uses_only_modules_below_it() {
+    for entry in fs::read_dir(crates().join("node/src")).unwrap() {
         let root = entry.unwrap().path();
         let module = root.file_stem().unwrap().to_str().unwrap();
         for (path, source) in sources(&root) {
             for used in modules_used_in(&source).filter(|&used| used != module) {
-                let is_below = layer_in(DAEMON, used) < layer_in(DAEMON, module);
+                let is_below = layer_in(NODE, used) < layer_in(NODE, module);
                 assert!(is_below, "{} reaches up to {used}", path.display());
             }
         }
@@ -129,7 +129,7 @@ fn the_program_that_drives_links_no_library_of_a_door_and_a_door_nothing_of_a_no
         ("baton-sparkplug", "srad"),
     ] {
         let theirs = linked_by(door);
-        assert!(theirs.contains(library) && !theirs.contains("baton-daemon"), "{door}");
+        assert!(theirs.contains(library) && !theirs.contains("baton-node"), "{door}");
         assert!(!ours.contains(library), "baton links {library}");
     }
 }

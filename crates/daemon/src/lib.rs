@@ -1,37 +1,8 @@
-//! Runs one node of a line: the sockets, clocks, disks and threads around the protocol machines.
-//!
-//! `ARCHITECTURE.md` has the map of its modules. A process begins in `run`, and has these threads:
-//!
-//! | Thread | In a copy | In a gateway |
-//! |---|---|---|
-//! | `drive` | the lease socket and the driver | the lease socket, the gateway, its log and its I/O |
-//! | main, the *point thread* | the point socket, the replica and HTTP | the point socket and the publisher |
-//! | `epoch-file` | syncs the ceiling | syncs the fence |
-//! | `modbus` | | talks to the devices, if it has any |
-//! | `point-log` | syncs the point log | |
-//! | `changes` | syncs the record of who changed what | |
-//! | `housekeeping` | takes up changed keys, tokens and certificates | takes up changed keys |
-//! | `diagnostics` | writes to standard error | the same |
-//!
-//! A copy's drive thread touches no disk and takes no lock. It meets the other threads only in
-//! wait-free queues and atomic words.
+//! A node's process, from its start to its exit, and the HTTP server through which clients reach a copy.
 
-pub mod access;
-pub mod layout;
-pub mod provision;
-pub mod tls;
-
-mod copy;
-mod disk;
-mod gateway;
 mod http;
-mod node;
-mod os;
 mod run;
-mod transport;
 
-pub use baton_api as api;
-pub use disk::{EpochFile, PositionsFile};
-pub use gateway::{last_epoch_obeyed, logged_actions, read_device};
-pub use node::{NodeOptions, RELOAD_EVERY};
+pub use baton_node::NodeOptions;
+
 pub use run::{run_copy, run_gateway};

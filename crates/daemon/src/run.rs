@@ -4,13 +4,14 @@ use std::io;
 
 use anyhow::{Result, bail};
 use baton_model::NodeId;
+use baton_node::access::Access;
+use baton_node::{Diagnostics, Node, NodeOptions};
+use baton_node::{copy, gateway};
+use baton_os::memory;
+use baton_os::systemd::Manager;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::access::Access;
-use crate::node::{Diagnostics, Node, NodeOptions};
-use crate::os::memory;
-use crate::os::systemd::Manager;
-use crate::{copy, gateway, http};
+use crate::http;
 
 /// Diagnostics wait here while standard error is stalled, and beyond this many lines are lost.
 const DIAGNOSTICS_BUFFER: usize = 256;

@@ -11,7 +11,7 @@ use anyhow::{Result, ensure};
 use baton_admin::files;
 use baton_admin::init::LineFile;
 use baton_admin::manifest::Manifest;
-use baton_daemon::layout::PlantDir;
+use baton_files::layout::PlantDir;
 use baton_model::{GatewayId, Io, Line, PointId};
 use baton_plant::Simulator;
 use serde::Serialize;

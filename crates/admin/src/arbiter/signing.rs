@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
-use baton_daemon::layout::PlantDir;
-use baton_daemon::provision;
+use baton_files::layout::PlantDir;
+use baton_files::provision;
 use baton_lease::{Pass, Petition, Token};
 use baton_model::{GatewayId, Line, NodeId};
 use baton_wire::ArbiterKey;

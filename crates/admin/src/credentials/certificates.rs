@@ -4,8 +4,8 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use baton_daemon::layout::PlantDir;
-use baton_daemon::provision;
+use baton_files::layout::PlantDir;
+use baton_files::provision;
 
 use super::Credentials;
 use crate::files;

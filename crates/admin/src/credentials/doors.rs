@@ -6,9 +6,9 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use baton_api::{DoorKind, PAPERS_FILE, Papers};
-use baton_daemon::access::ApiTokens;
-use baton_daemon::layout::LineDir;
-use baton_daemon::provision;
+use baton_files::layout::LineDir;
+use baton_files::provision;
+use baton_files::tokens::ApiTokens;
 use baton_model::Line;
 use rayon::prelude::*;
 

@@ -14,10 +14,10 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
-use baton_daemon::layout::{LineDir, PlantDir};
+use baton_files::layout::{LineDir, PlantDir};
 
-pub use baton_daemon::access::{Grant, Role};
-pub use baton_daemon::tls::CERTIFICATE_LIFE;
+pub use baton_files::tls::CERTIFICATE_LIFE;
+pub use baton_files::tokens::{Grant, Role};
 pub(crate) use certificates::certify;
 pub use rotation::Step;
 

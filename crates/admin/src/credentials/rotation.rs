@@ -9,8 +9,8 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use baton_daemon::layout::{LineDir, PlantDir};
-use baton_daemon::provision;
+use baton_files::layout::{LineDir, PlantDir};
+use baton_files::provision;
 use baton_wire::{ArbiterKey, Editions, NodeKey, PublicKey, PublicKeys};
 use futures_util::future::join_all;
 use tokio::time::sleep;

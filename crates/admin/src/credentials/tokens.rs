@@ -6,9 +6,9 @@ use std::time::SystemTime;
 use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
-use baton_daemon::access::ApiTokens;
-use baton_daemon::layout::LineDir;
-use baton_daemon::{RELOAD_EVERY, provision};
+use baton_files::layout::LineDir;
+use baton_files::tokens::ApiTokens;
+use baton_files::{RELOAD_EVERY, provision};
 
 use super::{Credentials, Grant, Role};
 

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use baton_daemon::layout::LineDir;
+use baton_files::layout::LineDir;
 use baton_model::Line;
 use baton_wire::PublicKeys;
 

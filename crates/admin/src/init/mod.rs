@@ -12,8 +12,8 @@ use std::{fs, io};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use baton_api::DoorKind;
-use baton_daemon::layout::PlantDir;
-use baton_daemon::provision;
+use baton_files::layout::PlantDir;
+use baton_files::provision;
 use baton_model::{ConfigError, Line};
 use rayon::prelude::*;
 

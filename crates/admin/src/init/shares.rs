@@ -11,7 +11,7 @@ use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use baton_daemon::layout::PlantDir;
+use baton_files::layout::PlantDir;
 
 use crate::manifest::{Manifest, Process};
 

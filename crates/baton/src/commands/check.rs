@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use baton_admin::init::{self, LineFile};
 use baton_admin::manifest::Manifest;
-use baton_daemon::layout::PlantDir;
+use baton_files::layout::PlantDir;
 use baton_model::Line;
 use serde::Serialize;
 

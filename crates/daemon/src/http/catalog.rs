@@ -4,11 +4,10 @@ use std::convert::Infallible;
 use std::iter::once;
 
 use axum::body::Body;
+use baton_api::{CatalogActuator, CatalogLoop, CatalogPoint, Kind};
 use baton_model::{Line, PointId, PointKind};
+use baton_node::copy::Service;
 use serde::Serialize;
-
-use crate::api::{CatalogActuator, CatalogLoop, CatalogPoint, Kind};
-use crate::copy::Service;
 
 const POINTS_PER_PIECE: usize = 256;
 const POINTS_PER_REQUEST: usize = 100;
@@ -18,7 +17,7 @@ pub fn cost(line: &Line) -> usize {
     line.catalog.ids().len() / POINTS_PER_REQUEST
 }
 
-/// An [`api::Catalog`](crate::api::Catalog).
+/// An [`api::Catalog`](baton_api::Catalog).
 pub fn body(service: Service) -> Body {
     let line = service.line();
     let (loops, actuators) = (json(&loops(line)), json(&actuators(line)));

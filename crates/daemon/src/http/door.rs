@@ -11,6 +11,13 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use axum::Router;
 use axum::http::StatusCode;
+use baton_api::Problem;
+use baton_files::disk::read_secret;
+use baton_files::tls;
+use baton_node::copy::{Service, TurnedAway};
+use baton_node::{Live, Node};
+use baton_os::retry;
+use baton_os::threads::Timer;
 use futures_util::StreamExt;
 use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
@@ -24,13 +31,6 @@ use super::console::allow_other_origins;
 use super::patience::Patience;
 use super::problem::PROBLEM_JSON;
 use super::seats::{SWEEP_EVERY, Seat, Seated, Seats};
-use crate::api::Problem;
-use crate::copy::{Service, TurnedAway};
-use crate::disk::read_secret;
-use crate::node::{Live, Node};
-use crate::os::retry;
-use crate::os::threads::Timer;
-use crate::tls;
 
 const MAX_CONNECTIONS: usize = 16_384;
 /// Clients get at most this share of the files that we may open, so the disk never goes without.

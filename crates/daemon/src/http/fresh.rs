@@ -9,12 +9,12 @@ use std::time::Duration;
 
 use axum::extract::{FromRequest, Request};
 use axum::http::StatusCode;
+use baton_api::Problem;
+use baton_node::copy::{Service, TurnedAway};
 use serde::de::DeserializeOwned;
 
 use super::problem::{parse, read_body};
 use super::seats::Seat;
-use crate::api::Problem;
-use crate::copy::{Service, TurnedAway};
 
 /// The longest that a change may have lain in its socket.
 const STALE_AFTER: Duration = Duration::from_secs(1);

@@ -10,12 +10,12 @@ use axum::http::StatusCode;
 use axum::http::header::{AUTHORIZATION, RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use baton_api::{Problem, RELAYED_HEADER};
+use baton_node::access::{Caller, MAX_BODY};
+use baton_node::copy::{Service, TurnedAway};
 
 use super::metered;
 use super::seats::Seat;
-use crate::access::{Caller, MAX_BODY};
-use crate::api::{Problem, RELAYED_HEADER};
-use crate::copy::{Service, TurnedAway};
 
 /// A refusal is held back for this long, so that asking again at once costs us next to nothing.
 /// No harm is done if a step of the clock cuts it short, so Tokio's timer will do.

@@ -15,12 +15,12 @@ mod sign_in;
 
 use axum::http::{Method, StatusCode, Uri};
 use axum::{Router, middleware};
+use baton_api::Problem;
+use baton_node::copy::Service;
 use tower_http::compression::predicate::{NotForContentType, Predicate, SizeAbove};
 use tower_http::compression::{CompressionLayer, CompressionLevel};
 
 pub use self::door::Door;
-use crate::api::Problem;
-use crate::copy::Service;
 
 /// Each layer is cloned and boxed for every request, so there are as few as will do.
 fn router(service: Service) -> Router {

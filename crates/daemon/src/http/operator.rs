@@ -6,6 +6,9 @@ use axum::http::StatusCode;
 use axum::response::sse::{Event, Sse};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
+use baton_api::{Alarms, Directory, Faceplates, Overview, Problem, Tenure, WatchRequest};
+use baton_node::access::Caller;
+use baton_node::copy::Service;
 use futures_util::{StreamExt, stream};
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -13,9 +16,6 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::problem::JsonBody;
-use crate::access::Caller;
-use crate::api::{Alarms, Directory, Faceplates, Overview, Problem, Tenure, WatchRequest};
-use crate::copy::Service;
 
 pub fn documented() -> OpenApiRouter<Service> {
     OpenApiRouter::new()

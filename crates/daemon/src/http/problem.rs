@@ -1,26 +1,11 @@
-//! Turns refusals, and bodies that cannot be read, into a [`Problem`].
+//! Turns a body that cannot be read into a [`Problem`].
 
 use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{FromRequest, Request};
-use axum::http::StatusCode;
+pub use baton_api::PROBLEM_JSON;
+use baton_api::Problem;
 use serde::de::DeserializeOwned;
-
-pub use crate::api::PROBLEM_JSON;
-use crate::api::Problem;
-use crate::copy::Refusal;
-
-impl From<Refusal> for Problem {
-    fn from(refusal: Refusal) -> Self {
-        match refusal {
-            Refusal::Invalid(detail) => Self::new(StatusCode::UNPROCESSABLE_ENTITY, detail),
-            Refusal::Conflict(detail) => Self::new(StatusCode::CONFLICT, detail),
-            Refusal::Forbidden(detail) => Self::new(StatusCode::FORBIDDEN, detail),
-            Refusal::Busy(detail) => Self::new(StatusCode::TOO_MANY_REQUESTS, detail),
-            Refusal::Unavailable(detail) => Self::new(StatusCode::SERVICE_UNAVAILABLE, detail),
-        }
-    }
-}
 
 /// A request's body, taken as JSON whatever its `Content-Type`, so that a plain `curl -d` works.
 pub struct JsonBody<T>(pub T);

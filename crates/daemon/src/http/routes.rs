@@ -6,6 +6,13 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
+use baton_api::{
+    ActionAnswer, ActionRequest, Briefing, Catalog, DoorKind, DoorReport, HandoverRequest,
+    Identity, PassDelivery, Problem, ReadRequest, Readings, Status, TokenDelivery, TokenRequest,
+    WriteRequest, Written,
+};
+use baton_node::access::Caller;
+use baton_node::copy::Service;
 use prometheus_client::encoding::prometheus_text;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -16,13 +23,6 @@ use utoipa_axum::routes;
 use super::catalog;
 use super::fresh::FreshBody;
 use super::problem::{JsonBody, PROBLEM_JSON};
-use crate::access::Caller;
-use crate::api::{
-    ActionAnswer, ActionRequest, Briefing, Catalog, DoorKind, DoorReport, HandoverRequest,
-    Identity, PassDelivery, Problem, ReadRequest, Readings, Status, TokenDelivery, TokenRequest,
-    WriteRequest, Written,
-};
-use crate::copy::Service;
 
 type Answer<T> = Result<Json<T>, Problem>;
 

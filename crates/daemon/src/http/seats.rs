@@ -15,12 +15,11 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use baton_node::access::Caller;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::JoinHandle;
-
-use crate::access::Caller;
 
 /// Age is counted in sweeps, which no step of a clock can hurry.
 pub const SWEEP_EVERY: Duration = Duration::from_secs(5);
@@ -226,7 +225,7 @@ mod tests {
     use tokio::task::AbortHandle;
 
     use super::*;
-    use crate::access::Role;
+    use baton_node::access::Role;
 
     fn arrive(seats: &mut Seats, host: u8, role: Option<Role>) -> AbortHandle {
         let seat = Seat::new([127, 0, 0, host].into(), -1);

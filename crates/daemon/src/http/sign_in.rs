@@ -6,12 +6,12 @@ use axum::http::header::CACHE_CONTROL;
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Json, Router};
+use baton_api::Problem;
+use baton_node::copy::{Service, TurnedAway};
 use serde::Deserialize;
 
 use super::guard::PAUSE;
 use super::problem::JsonBody;
-use crate::api::Problem;
-use crate::copy::{Service, TurnedAway};
 
 const LONGEST_BODY: usize = 1024;
 

@@ -1,9 +1,0 @@
-//! What the operating system gives a node: clocks, threads, random numbers, ports and a supervisor.
-
-pub mod clock;
-pub mod memory;
-pub mod queue;
-pub mod random;
-pub mod retry;
-pub mod systemd;
-pub mod threads;

@@ -1,0 +1,5 @@
+//! Field protocols. Each is a [`baton_model::Io`], which is all that a gateway knows of it.
+
+mod modbus;
+
+pub use modbus::{Modbus, read_device};

@@ -1,0 +1,107 @@
+//! Whose a data directory is.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail};
+use baton_model::{Epoch, Line, NodeId};
+use baton_os::retry::once_released;
+use baton_points::{FileDisk, Store};
+
+use super::{EpochFile, sync_entry};
+
+/// A node's data directory, which no other process can open while this exists.
+#[derive(Debug)]
+pub struct DataDir {
+    /// Where it lies.
+    pub path: PathBuf,
+    /// A copy's ceiling, or a gateway's fence.
+    pub epoch_file: EpochFile,
+    _lock: File,
+}
+
+impl DataDir {
+    /// Makes the directory of a node whose line has never run.
+    pub fn mark_as_member(path: &Path, line: &Line, node: NodeId) -> Result<()> {
+        let mark = || -> io::Result<()> {
+            fs::create_dir(path)?;
+            if let NodeId::Copy(copy) = node {
+                Store::init(FileDisk::new(path), line, copy)?;
+            }
+            EpochFile::new(path, line, node).save(Epoch::NONE)?;
+            sync_entry(path)
+        };
+        mark().with_context(|| format!("cannot create the data directory {}", path.display()))
+    }
+
+    /// Takes the directory. If it is missing, empty or damaged, that is lost data and no error.
+    pub fn open(path: PathBuf, line: &Line, node: NodeId) -> Result<Self> {
+        let shown = path.display();
+        let lock = match lock(&path) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => bail!(
+                "{shown} is in use, so this node is probably running already; stop that process \
+                 first (`fuser {shown}` names it)"
+            ),
+            lock => lock.with_context(|| format!("cannot open the data directory {shown}"))?,
+        };
+        let epoch_file = EpochFile::new(&path, line, node);
+        if let Some(owner) = epoch_file.other_owner() {
+            bail!("{shown} belongs to {owner}; give this node its own directory, or an empty one");
+        }
+        Ok(Self { path, epoch_file, _lock: lock })
+    }
+}
+
+fn lock(path: &Path) -> io::Result<File> {
+    if !path.exists() {
+        fs::create_dir_all(path)?;
+        sync_entry(path)?;
+    }
+    let directory = File::open(path)?;
+    once_released(ErrorKind::WouldBlock, || Ok(directory.try_lock()?))?;
+    Ok(directory)
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_model::{CopyId, GatewayId};
+
+    use super::*;
+
+    const A: NodeId = NodeId::Copy(CopyId(0));
+
+    fn marked() -> (tempfile::TempDir, PathBuf, Line) {
+        let (root, line) = (tempfile::tempdir().unwrap(), baton_model::example(3));
+        let path = root.path().join("data");
+        DataDir::mark_as_member(&path, &line, A).unwrap();
+        (root, path, line)
+    }
+
+    #[test]
+    fn a_marked_directory_is_new_and_a_damaged_or_missing_one_is_lost() {
+        let (_root, path, line) = marked();
+        let ceiling = || DataDir::open(path.clone(), &line, A).unwrap().epoch_file.load();
+        assert_eq!(ceiling(), Some(Epoch::NONE));
+        fs::write(path.join("ceiling"), "rubbish").unwrap();
+        assert_eq!(ceiling(), None);
+        fs::remove_dir_all(&path).unwrap();
+        assert_eq!(ceiling(), None);
+    }
+
+    #[test]
+    fn another_nodes_directory_is_refused() {
+        let (_root, path, line) = marked();
+        for other in [CopyId(1).into(), GatewayId(0).into()] {
+            let error = DataDir::open(path.clone(), &line, other).unwrap_err().to_string();
+            assert!(error.contains(&format!("belongs to {}/a;", line.name)), "{error}");
+        }
+    }
+
+    #[test]
+    fn a_directory_in_use_is_refused() {
+        let (_root, path, line) = marked();
+        let _first = DataDir::open(path.clone(), &line, A).unwrap();
+        assert!(DataDir::open(path, &line, A).unwrap_err().to_string().contains("in use"));
+    }
+}

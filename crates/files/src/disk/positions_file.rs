@@ -1,0 +1,98 @@
+//! How far a gateway knows each copy's log to have come, kept for after a blackout.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::thread::{self, Thread};
+use std::time::Duration;
+
+use baton_model::Line;
+use baton_os::threads;
+
+use super::checked;
+
+const RETRY: Duration = Duration::from_millis(250);
+
+/// A thread of its own does the saving, so that a disk that hangs holds up no reading.
+pub struct PositionsFile {
+    path: PathBuf,
+    copies: Vec<String>,
+    unsaved: Arc<Unsaved>,
+    saver: Thread,
+}
+
+type Unsaved = Mutex<Option<String>>;
+
+impl PositionsFile {
+    /// The file in a gateway's data directory.
+    pub fn start(data: &Path, line: &Line) -> io::Result<Self> {
+        let (path, unsaved) = (data.join("positions"), Arc::<Unsaved>::default());
+        let theirs = (path.clone(), unsaved.clone());
+        let saver = threads::spawn("positions", move || keep_saving(&theirs.0, &theirs.1))?;
+        let copies = line.copies.iter().map(|copy| copy.name.clone()).collect();
+        Ok(Self { path, copies, unsaved, saver: saver.thread().clone() })
+    }
+
+    /// Each copy's position, which is zero if the file is missing or damaged, or does not name it.
+    pub fn load(&self) -> Vec<u64> {
+        let text = checked::read(&self.path).unwrap_or_default();
+        let position = |copy: &String| {
+            let mut entries = text.split(' ').filter_map(|entry| entry.split_once('='));
+            entries.find(|(name, _)| name == copy)?.1.parse().ok()
+        };
+        self.copies.iter().map(|copy| position(copy).unwrap_or(0)).collect()
+    }
+
+    /// Has these positions saved, or later ones, however many tries that takes.
+    pub fn save(&self, positions: &[u64]) {
+        // Every position takes the same room, so that the file can be written in place.
+        let entries =
+            self.copies.iter().zip(positions).map(|(name, at)| format!("{name}={at:020}"));
+        *self.unsaved.lock().expect("nobody panics") = Some(entries.collect::<Vec<_>>().join(" "));
+        self.saver.unpark();
+    }
+}
+
+fn keep_saving(path: &Path, unsaved: &Unsaved) {
+    let (mut is_in_place, mut is_failing) = (false, false);
+    loop {
+        let Some(text) = unsaved.lock().expect("nobody panics").take() else {
+            thread::park();
+            continue;
+        };
+        let save = if is_in_place { checked::overwrite } else { checked::replace };
+        let saved = save(path, &text);
+        if let Err(error) = &saved {
+            unsaved.lock().expect("nobody panics").get_or_insert(text);
+            if !is_failing {
+                tracing::error!("cannot save {}: {error}", path.display());
+            }
+            thread::sleep(RETRY);
+        }
+        (is_in_place, is_failing) = (saved.is_ok(), saved.is_err());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_save_is_tried_until_it_works_and_is_found_again_by_the_copies_names() {
+        let (root, mut line) = (tempfile::tempdir().unwrap(), baton_model::example(4));
+        let data = root.path().join("not there yet");
+        let file = PositionsFile::start(&data, &line).unwrap();
+        file.save(&[1, 2, 3, u64::MAX]);
+        thread::sleep(RETRY);
+        assert_eq!(file.load(), [0; 4]);
+
+        std::fs::create_dir(&data).unwrap();
+        line.copies.remove(0);
+        let shorter = PositionsFile::start(&data, &line).unwrap();
+        let is_saved = |_| {
+            thread::sleep(RETRY);
+            shorter.load() == [2, 3, u64::MAX]
+        };
+        assert!((0..100).any(is_saved));
+    }
+}

@@ -1,0 +1,87 @@
+//! Makes the keys and data directories of a new plant.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use baton_model::Line;
+use baton_os::random;
+use baton_wire::{ArbiterKey, NodeKey, PublicKey, PublicKeys};
+
+use crate::disk::{DataDir, PUBLIC, SECRET, create, read_text};
+use crate::layout::{LineDir, PlantDir};
+use crate::tls::Authority;
+use crate::tokens::{ApiTokens, Grant, Role};
+
+/// The key of the plant's arbiter, which is made if there is none yet.
+pub fn arbiter(plant: &PlantDir) -> Result<ArbiterKey> {
+    let path = plant.arbiter_key();
+    if !path.exists() {
+        create(&path, &new_arbiter_key().to_text(), SECRET)?;
+    }
+    read_text(&path, ArbiterKey::from_text)
+}
+
+/// The plant's certificate authority, which is made if there is none yet.
+pub fn authority(plant: &PlantDir) -> Result<Authority> {
+    if !plant.authority_key().exists() {
+        create(&plant.authority_key(), &Authority::generate()?, SECRET)?;
+    }
+    read_text(&plant.authority_key(), Authority::from_text)
+}
+
+/// A new key for the arbiter.
+pub fn new_arbiter_key() -> ArbiterKey {
+    ArbiterKey::from_seed(random::bytes())
+}
+
+/// A new key for a node.
+pub fn new_node_key() -> NodeKey {
+    NodeKey::from_seed(random::bytes())
+}
+
+/// A new bearer token for the HTTP API.
+pub fn new_api_token() -> String {
+    hex::encode(random::bytes::<24>())
+}
+
+/// Gives each node of a new line its key and its data directory, and the line its shared files.
+///
+/// This is the only moment at which a blank disk is known to have missed nothing. So it refuses to
+/// replace a key: a line that has run must never be made to look new.
+pub fn line(dir: &LineDir, line: &Line, arbiter: PublicKey, api_token: &str) -> Result<()> {
+    let mut nodes = BTreeMap::new();
+    for node in line.roster().node_ids() {
+        let (name, key) = (line.name_of(node), new_node_key());
+        create(&dir.node(name).key(), &key.to_text(), SECRET)?;
+        DataDir::mark_as_member(&dir.node(name).data(), line, node)?;
+        nodes.insert(name.to_owned(), key.public());
+    }
+    create(&dir.public_keys(), &PublicKeys::first(arbiter, nodes).to_text(), PUBLIC)?;
+    let first = ("engineer".to_owned(), Grant::new(api_token, Role::Engineer, None));
+    create(&dir.api_tokens(), &ApiTokens([first].into()).to_text(), PUBLIC)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+
+    #[test]
+    fn secrets_are_private_and_a_line_is_never_provisioned_twice() {
+        let (root, config) = (tempfile::tempdir().unwrap(), baton_model::example(3));
+        let plant = PlantDir::new(root.path());
+        let (dir, public) = (plant.line(&config.name), arbiter(&plant).unwrap().public());
+        line(&dir, &config, public, "open sesame").unwrap();
+        for secret in [plant.arbiter_key(), dir.node("a").key()] {
+            assert_eq!(fs::metadata(secret).unwrap().permissions().mode() & 0o077, 0);
+        }
+        assert!(!fs::read_to_string(dir.api_tokens()).unwrap().contains("sesame"));
+
+        fs::remove_dir_all(dir.node("a").data()).unwrap();
+        assert!(line(&dir, &config, public, "open sesame").is_err());
+        assert!(!dir.node("a").data().exists(), "a lost disk was made to look new");
+        assert_eq!(arbiter(&plant).unwrap().public(), public);
+    }
+}

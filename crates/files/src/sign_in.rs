@@ -1,0 +1,69 @@
+//! The one-time codes with which a browser signs in to the console.
+//!
+//! A code is a token, sealed with a key that only one copy has. So it can be made while that copy is
+//! down, outlasts its restarts, and needs no agreement among copies on whether it has been used.
+
+use std::path::Path;
+use std::time::SystemTime;
+
+use anyhow::{Context, Result};
+use baton_os::random;
+use baton_wire::NodeKey;
+use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use ring::hkdf::{HKDF_SHA256, Salt};
+
+use crate::disk::read_text;
+use crate::layout::NodeDir;
+
+/// A code for `token` that the copy in `dir` takes once, until `expires` or until its key is replaced.
+pub fn sign_in_code(dir: &NodeDir, token: &str, expires: Option<SystemTime>) -> Result<String> {
+    let newest = read_keys(&dir.key())?.pop().context("the copy has no key")?;
+    Ok(seal(&newest, token, expires.map_or(u64::MAX, unix_seconds)))
+}
+
+/// The keys that seal codes, from a copy's key file. The newest is last.
+pub fn read_keys(path: &Path) -> Result<Vec<LessSafeKey>> {
+    Ok(read_text(path, NodeKey::from_text)?.iter().map(derive).collect())
+}
+
+fn derive(key: &NodeKey) -> LessSafeKey {
+    let secret = Salt::new(HKDF_SHA256, b"baton sign-in 1").extract(key.to_text().as_bytes());
+    LessSafeKey::new(UnboundKey::from(secret.expand(&[], &CHACHA20_POLY1305).expect("it is short")))
+}
+
+fn seal(key: &LessSafeKey, token: &str, expires: u64) -> String {
+    let (nonce, mut text) = (random::bytes(), [&expires.to_be_bytes(), token.as_bytes()].concat());
+    key.seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut text)
+        .expect("a token is short");
+    hex::encode(nonce) + &hex::encode(text)
+}
+
+/// A code's nonce, which names it however it is spelled, and its token.
+pub fn open(key: &LessSafeKey, code: &str, now: u64) -> Option<(String, String)> {
+    let mut code = hex::decode(code).ok()?;
+    let (&mut nonce, sealed) = code.split_first_chunk_mut::<NONCE_LEN>()?;
+    let text = key.open_in_place(Nonce::assume_unique_for_key(nonce), Aad::empty(), sealed).ok()?;
+    let (&expires, token) = text.split_first_chunk()?;
+    let token = String::from_utf8(token.into()).ok()?;
+    (now < u64::from_be_bytes(expires)).then(|| (hex::encode(nonce), token))
+}
+
+/// A time as a code holds it.
+pub fn unix_seconds(time: SystemTime) -> u64 {
+    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_code_opens_only_at_its_own_copy_in_time_and_has_one_name() {
+        let [ours, theirs] = [1, 2].map(|seed| derive(&NodeKey::from_seed([seed; 32])));
+        let code = seal(&ours, "sesame", 100);
+        let opened = open(&ours, &code, 99).unwrap();
+        assert_eq!(opened.1, "sesame");
+        assert_eq!(open(&ours, &code.to_uppercase(), 99), Some(opened));
+        assert_eq!([open(&ours, &code, 100), open(&theirs, &code, 99)], [None, None]);
+    }
+}

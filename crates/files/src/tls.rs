@@ -1,0 +1,144 @@
+//! A plant's own certificate authority, and the certificates that it gives to copies.
+
+use std::collections::BTreeSet;
+use std::net::IpAddr;
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+pub use baton_api::tls::client;
+use baton_api::tls::provider;
+use rcgen::{
+    BasicConstraints, CertificateParams, CidrSubnet, DnType, ExtendedKeyUsagePurpose,
+    GeneralSubtree, IsCa, Issuer, KeyPair, KeyUsagePurpose, NameConstraints,
+};
+use time::OffsetDateTime;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::rustls::{self, ServerConfig};
+use x509_cert::Certificate;
+use x509_cert::der::Decode;
+
+/// The longest that every browser allows a private authority's servers. The authority lasts as long.
+pub const CERTIFICATE_LIFE: Duration = Duration::from_hours(24 * (825 - BACKDATED_DAYS));
+/// A client's wall clock may be behind ours.
+const BACKDATED_DAYS: u64 = 7;
+
+/// The one domain that the authority may vouch for, which by RFC 2606 has no hosts.
+const NO_DOMAIN: &str = "invalid";
+
+/// Signs the certificates of one plant's copies. No node holds it.
+pub struct Authority(Issuer<'static, KeyPair>);
+
+impl Authority {
+    /// The PEM of a new secret key.
+    pub fn generate() -> Result<String> {
+        Ok(new_key()?.serialize_pem())
+    }
+
+    /// Reads the PEM of its secret key.
+    pub fn from_text(text: &str) -> Result<Self, rcgen::Error> {
+        let key = KeyPair::from_pem(text)?;
+        Ok(Self(Issuer::new(authority_params(&key), key)))
+    }
+
+    /// The PEM of its own certificate. Whoever trusts that trusts it for servers at these addresses, and
+    /// for no other address or name, so that its key cannot be used to pose as a bank.
+    pub fn certificate(&self, addresses: impl Iterator<Item = IpAddr>) -> Result<String> {
+        let subnet = |(first, prefix)| CidrSubnet::from_addr_prefix(first, prefix);
+        let subnets = subnets(addresses).into_iter().map(subnet).map(GeneralSubtree::IpAddress);
+        let permitted_subtrees =
+            subnets.chain([GeneralSubtree::DnsName(NO_DOMAIN.into())]).collect();
+        let mut params = authority_params(self.0.key());
+        params.name_constraints =
+            Some(NameConstraints { permitted_subtrees, excluded_subtrees: Vec::new() });
+        Ok(params.self_signed(self.0.key())?.pem())
+    }
+
+    /// The PEM of a new secret key and its certificate, for the copy of that name and address. It ends
+    /// with the authority's own, so that a plant has one date to watch.
+    pub fn issue(&self, name: &str, address: IpAddr, own_certificate: &str) -> Result<String> {
+        let mut params = params(name);
+        params.not_after = params.not_after.min(expiry(own_certificate)?.into());
+        params.subject_alt_names = vec![rcgen::SanType::IpAddress(address)];
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
+        params.use_authority_key_identifier_extension = true;
+        let key = new_key()?;
+        Ok(key.serialize_pem() + &params.signed_by(&key, &self.0)?.pem())
+    }
+}
+
+/// When the first certificate in a PEM text expires.
+pub fn expiry(pem: &str) -> Result<SystemTime> {
+    let certificate = Certificate::from_der(&CertificateDer::from_pem_slice(pem.as_bytes())?)?;
+    Ok(certificate.tbs_certificate.validity.not_after.to_system_time())
+}
+
+/// The fewest subnets that hold just these addresses, each as its first address and its prefix's length.
+fn subnets(addresses: impl Iterator<Item = IpAddr>) -> Vec<(IpAddr, u8)> {
+    let bits = |address| match address {
+        IpAddr::V4(address) => (u128::from(address.to_bits()), 32),
+        IpAddr::V6(address) => (address.to_bits(), 128),
+    };
+    let mut subnets: Vec<(IpAddr, u8)> = Vec::new();
+    for address in addresses.collect::<BTreeSet<_>>() {
+        let (mut first, (_, width)) = (address, bits(address));
+        let mut prefix = width;
+        while let Some((lower_half, _)) = subnets.pop_if(|&mut (other, its_prefix)| {
+            let other_half = bits(first).0 ^ (1 << (width - prefix));
+            (bits(other), its_prefix) == ((other_half, width), prefix)
+        }) {
+            (first, prefix) = (lower_half, prefix - 1);
+        }
+        subnets.push((first, prefix));
+    }
+    subnets
+}
+
+/// Not rcgen's default curve, P-384, which is so slow that clients who all connect at once fall
+/// behind, and then open still more connections. Nothing else here is stronger than P-256.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
+}
+
+/// Its name comes from its key, so that a browser can trust two plants at once.
+fn authority_params(key: &KeyPair) -> CertificateParams {
+    let name = format!("Baton plant {}", hex::encode(&key.public_key_raw()[1..5]));
+    let mut params = params(&name);
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
+    params
+}
+
+fn params(name: &str) -> CertificateParams {
+    let (mut params, now) = (CertificateParams::default(), OffsetDateTime::now_utc());
+    params.distinguished_name.push(DnType::CommonName, name);
+    params.not_before = now - Duration::from_hours(24 * BACKDATED_DAYS);
+    params.not_after = now + CERTIFICATE_LIFE;
+    params
+}
+
+/// Reads a private key and a certificate chain from one PEM text. No error quotes it.
+pub fn server(text: &str) -> Result<ServerConfig, rustls::Error> {
+    let lacks = |what| rustls::Error::General(format!("it holds no {what} in PEM"));
+    let key = PrivateKeyDer::from_pem_slice(text.as_bytes()).map_err(|_| lacks("private key"))?;
+    let chain: Result<_, _> = CertificateDer::pem_slice_iter(text.as_bytes()).collect();
+    ServerConfig::builder_with_provider(provider())
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(chain.map_err(|_| lacks("sound certificate"))?, key)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn subnets_hold_the_addresses_and_no_others() {
+        let address = |host| IpAddr::from([10, 0, 0, host]);
+        let hosts = [9, 1, 2, 3, 4, 5, 6, 7, 3, 10].map(address);
+        let expected = [(1, 32), (2, 31), (4, 30), (9, 32), (10, 32)];
+        assert_eq!(subnets(hosts.into_iter()), expected.map(|(host, bits)| (address(host), bits)));
+    }
+}

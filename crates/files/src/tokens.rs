@@ -1,0 +1,71 @@
+//! The file of a line's bearer tokens. It holds only their digests, and so no secret.
+
+use std::collections::BTreeMap;
+use std::num::NonZeroU32;
+use std::time::SystemTime;
+
+pub use baton_api::Role;
+use ring::digest::{SHA256, digest};
+use serde::{Deserialize, Serialize};
+
+/// Requests a second, at each copy, for a token that is not an engineer's and names no rate.
+const USUAL_RATE: NonZeroU32 = NonZeroU32::new(1000).unwrap();
+
+/// The bearer tokens that a line accepts, by the name of their owner.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ApiTokens(pub BTreeMap<String, Grant>);
+
+/// What one token is good for.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Grant {
+    /// What it may do.
+    pub role: Role,
+    rate: Option<NonZeroU32>,
+    /// When it stops working, by each copy's wall clock.
+    #[serde(default, with = "humantime_serde", skip_serializing_if = "Option::is_none")]
+    pub expires: Option<SystemTime>,
+    /// The digest of the token.
+    #[serde(with = "hex")]
+    pub sha256: Digest,
+}
+
+/// A SHA-256.
+pub type Digest = [u8; 32];
+
+impl Grant {
+    /// Gives `token` a role, and a rate other than the role's own.
+    pub fn new(token: &str, role: Role, rate: Option<NonZeroU32>) -> Self {
+        Self { role, rate, expires: None, sha256: sha256(token) }
+    }
+
+    /// How many requests a second it may make at each copy, if that is limited.
+    pub fn rate(&self) -> Option<NonZeroU32> {
+        self.rate.or((self.role != Role::Engineer).then_some(USUAL_RATE))
+    }
+
+    /// Whether it is that of `token`.
+    pub fn is_for(&self, token: &str) -> bool {
+        self.sha256 == sha256(token)
+    }
+}
+
+impl ApiTokens {
+    /// Reads the text of the file.
+    pub fn from_text(text: &str) -> Result<Self, toml::de::Error> {
+        toml::from_str(text)
+    }
+
+    /// The text of the file.
+    pub fn to_text(&self) -> String {
+        let tokens = toml::to_string(self).expect("names and hex are valid TOML");
+        format!(
+            "# Who may use this line: the SHA-256 of each bearer token. See `baton token`.\n{tokens}"
+        )
+    }
+}
+
+/// Only digests are compared, so the time that a look-up takes tells nothing about a token.
+pub fn sha256(token: &str) -> Digest {
+    digest(&SHA256, token.as_bytes()).as_ref().try_into().expect("SHA-256 gives 32 bytes")
+}

@@ -1,0 +1,116 @@
+//! One token's shares of a copy: of its time, its memory, its connections and its watches.
+//!
+//! Each is taken before the work that it pays for, and is the token's own, so that nothing which one
+//! token does can use up another's.
+
+use std::net::IpAddr;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::allowance::Allowance;
+use super::{Grant, Role};
+
+/// Enough to read every point of a full line by name. It is also the most that one token's large
+/// requests may add up to, from before they are read until their answers have left.
+pub const MAX_BODY: usize = 4 << 20;
+
+/// The connections that a token may hold at one copy: with a limited rate, and without.
+const CONNECTIONS: usize = 256;
+const CONNECTIONS_WITHOUT_RATE: usize = 8_192;
+
+/// Each of these costs as much as another request. So the usual rate is a fifth of a processor.
+const BYTES_PER_REQUEST: usize = 1_600;
+const TIME_PER_REQUEST: Duration = Duration::from_micros(200);
+
+/// In points that are looked at in each beat: room for two watches of a whole line.
+const WATCHING: usize = 10_200;
+
+pub(super) struct Account {
+    pub name: String,
+    pub grant: Grant,
+    allowance: Option<Mutex<Allowance>>,
+    connections: Arc<Semaphore>,
+    memory: Arc<Semaphore>,
+    watching: Arc<Semaphore>,
+}
+
+/// Someone who has shown a token.
+#[derive(Clone)]
+pub struct Caller {
+    pub(super) account: Arc<Account>,
+    /// Where the request came from.
+    pub from: IpAddr,
+}
+
+impl Account {
+    pub fn new(name: String, grant: Grant) -> Self {
+        let allowance = grant.rate().map(|rate| Mutex::new(Allowance::new(rate, Instant::now())));
+        let connections = if allowance.is_some() { CONNECTIONS } else { CONNECTIONS_WITHOUT_RATE };
+        let [connections, memory, watching] =
+            [connections, MAX_BODY, WATCHING].map(|share| Arc::new(Semaphore::new(share)));
+        Self { name, grant, allowance, connections, memory, watching }
+    }
+}
+
+impl Caller {
+    /// A caller for tests.
+    pub fn example(role: Role) -> Self {
+        let account = Account::new(role.to_string(), Grant::new("", role, None));
+        Self { account: Arc::new(account), from: [127, 0, 0, 1].into() }
+    }
+
+    /// The name of its token.
+    pub fn name(&self) -> &str {
+        &self.account.name
+    }
+
+    /// The role that it had when it showed its token.
+    pub fn role(&self) -> Role {
+        self.account.grant.role
+    }
+
+    /// Whether its rate is limited.
+    pub fn has_rate(&self) -> bool {
+        self.account.allowance.is_some()
+    }
+
+    /// Counts a request with a body of this length against its rate, and says whether it may be served.
+    pub fn admit(&self, body: usize) -> bool {
+        let cost = 1 + body / BYTES_PER_REQUEST;
+        self.with_allowance(|allowance| allowance.admit(Instant::now(), cost)).unwrap_or(true)
+    }
+
+    /// Counts whatever time an admitted request took, beyond what its length paid for.
+    pub fn settle(&self, body: usize, took: Duration) {
+        let cost = took.div_duration_f32(TIME_PER_REQUEST) as usize;
+        self.charge(cost.saturating_sub(body / BYTES_PER_REQUEST));
+    }
+
+    /// Counts so many more requests against its rate.
+    pub fn charge(&self, requests: usize) {
+        self.with_allowance(|allowance| allowance.charge(requests));
+    }
+
+    /// Leave to keep one more connection open.
+    pub fn connect(&self) -> Option<OwnedSemaphorePermit> {
+        self.account.connections.clone().try_acquire_owned().ok()
+    }
+
+    /// Waits until its earlier requests leave room for one with a body of this length.
+    pub async fn make_room(&self, body: usize) -> OwnedSemaphorePermit {
+        let room = self.account.memory.clone().acquire_many_owned(body.min(MAX_BODY) as u32);
+        room.await.expect("it is never closed")
+    }
+
+    /// Leave for a watch of this cost, if its own share has that much left.
+    pub fn watch(&self, cost: u32) -> Option<OwnedSemaphorePermit> {
+        self.account.watching.clone().try_acquire_many_owned(cost).ok()
+    }
+
+    fn with_allowance<T>(&self, change: impl FnOnce(&mut Allowance) -> T) -> Option<T> {
+        let allowance = self.account.allowance.as_ref()?;
+        Some(change(&mut allowance.lock().expect("a panic ends the process")))
+    }
+}

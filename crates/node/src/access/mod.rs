@@ -1,0 +1,85 @@
+//! Who may use a copy, for what, and how often.
+
+mod account;
+mod allowance;
+mod sign_in;
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use anyhow::Result;
+pub use baton_api::Role;
+use baton_files::disk::read_text;
+use baton_files::tokens::{ApiTokens, Digest, Grant, sha256};
+use baton_model::{Line, PointId};
+use baton_os::clock;
+
+use self::account::Account;
+pub use self::account::{Caller, MAX_BODY};
+use self::sign_in::SignIn;
+use crate::node::{Live, Node};
+
+/// The tokens that a copy accepts at this moment.
+pub struct Access {
+    accounts: Live<BTreeMap<Digest, Arc<Account>>>,
+    /// Takes the console's one-time codes.
+    pub sign_in: SignIn,
+    /// Sorted.
+    engineers_points: Vec<PointId>,
+}
+
+impl Access {
+    /// Reads the line's tokens, now and whenever their file changes.
+    pub fn watch(node: &Node, changes_dir: &Path) -> Result<Self> {
+        let path = node.line_dir.api_tokens();
+        let accounts = node.housekeeping.watch(vec![path.clone()], move || {
+            let ApiTokens(grants) = read_text(&path, ApiTokens::from_text)?;
+            let accounts = grants.into_iter().map(|(name, grant)| Account::new(name, grant));
+            Ok(accounts.map(|account| (account.grant.sha256, Arc::new(account))).collect())
+        })?;
+        let sign_in = SignIn::new(node, changes_dir)?;
+        Ok(Self { accounts, sign_in, engineers_points: engineers_points(&node.line) })
+    }
+
+    /// Whose `token` is, if it is good.
+    pub fn authenticate(&self, token: &str, from: IpAddr) -> Option<Caller> {
+        Some(Caller { account: self.account(&sha256(token))?, from })
+    }
+
+    /// When a token expires or expired, if it is ours and has a limit.
+    pub fn expiry_of(&self, token: &str) -> Option<SystemTime> {
+        self.accounts.load().get(&sha256(token))?.grant.expires
+    }
+
+    /// The caller's role, unless its token has been revoked or has expired since it was shown.
+    pub fn role_of(&self, caller: &Caller) -> Option<Role> {
+        self.account(&caller.account.grant.sha256).map(|account| account.grant.role)
+    }
+
+    /// The least role that may write `point`.
+    pub fn role_to_write(&self, point: PointId) -> Role {
+        match self.engineers_points.binary_search(&point) {
+            Ok(_) => Role::Engineer,
+            Err(_) => Role::Operator,
+        }
+    }
+
+    fn account(&self, digest: &Digest) -> Option<Arc<Account>> {
+        let account = self.accounts.load().get(digest)?.clone();
+        account.grant.expires.is_none_or(|expires| clock::wall() < expires).then_some(account)
+    }
+}
+
+/// Tuning, and the points in which control keeps its own record of alarms.
+fn engineers_points(line: &Line) -> Vec<PointId> {
+    let tuning = line.loops.iter().map(|control| control.points);
+    let tuning = tuning.flat_map(|p| [Some(p.gain), p.integral, p.derivative, p.ramp]).flatten();
+    let alarms = line.alarms.iter().flat_map(|alarm| [alarm.active, alarm.shelved]);
+    let journal = line.journal.iter().flat_map(|journal| journal.slots().flatten());
+    let mut points: Vec<_> = tuning.chain(alarms).chain(journal).collect();
+    points.sort_unstable();
+    points
+}

@@ -1,0 +1,62 @@
+//! Takes each of the console's one-time codes once.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::time::Duration;
+
+use anyhow::Result;
+use baton_files::disk::sync_entry;
+use baton_files::sign_in::{open, read_keys, unix_seconds};
+use baton_os::clock;
+use ring::aead::LessSafeKey;
+
+use crate::node::{Live, Node};
+
+/// Lies beside the record of changes, so that a copy which loses its data does not forget it.
+const USED: &str = "used-sign-in-codes";
+
+/// Nobody is kept out by a stalled disk. The code is then remembered only until the copy restarts.
+const DISK_PATIENCE: Duration = Duration::from_secs(1);
+
+/// One copy's end of signing in.
+pub struct SignIn {
+    keys: Live<Vec<LessSafeKey>>,
+    /// The nonce of each code that has been used, in hex.
+    used: Mutex<BTreeSet<String>>,
+    path: PathBuf,
+}
+
+impl SignIn {
+    pub(super) fn new(node: &Node, changes_dir: &Path) -> Result<Self> {
+        let (key, path) = (node.dir.key(), changes_dir.join(USED));
+        let keys = node.housekeeping.watch(vec![key.clone()], move || read_keys(&key))?;
+        let used = fs::read_to_string(&path).unwrap_or_default();
+        Ok(Self { keys, used: Mutex::new(used.lines().map(String::from).collect()), path })
+    }
+
+    /// The token of a code that is ours, in time and unused.
+    pub async fn redeem(&self, code: &str) -> Option<String> {
+        let now = unix_seconds(clock::wall());
+        let (nonce, token) = self.keys.load().iter().find_map(|key| open(key, code, now))?;
+        self.used.lock().expect("a panic ends the process").insert(nonce.clone()).then_some(())?;
+        let path = self.path.clone();
+        let noting = tokio::task::spawn_blocking(move || note(&path, &nonce));
+        if !matches!(tokio::time::timeout(DISK_PATIENCE, noting).await, Ok(Ok(Ok(())))) {
+            let path = self.path.display();
+            tracing::warn!("cannot write {path}, so a restart will let a code be used again");
+        }
+        Some(token)
+    }
+}
+
+/// The line begins with its newline, so that a torn one before it spoils only itself.
+fn note(path: &Path, nonce: &str) -> io::Result<()> {
+    path.parent().map(fs::create_dir_all).transpose()?;
+    let mut file = File::options().append(true).create(true).open(path)?;
+    file.write_all(format!("\n{nonce}").as_bytes())?;
+    file.sync_data()?;
+    sync_entry(path)
+}

@@ -1,0 +1,252 @@
+//! The record of who changed what: one JSON object a line, in `changes.log`.
+//!
+//! No change waits for it. A handover away from a stalled disk must not need that disk, and a write
+//! should not pay for a second sync. The price is that a crash can lose the last second of records.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::net::IpAddr;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread::{self, Thread};
+use std::time::Duration;
+
+use baton_api::{ActionRequest, ActionState};
+use baton_files::disk::sync_entry;
+use baton_os::{clock, threads};
+use prometheus_client::metrics::counter::Counter;
+use serde::Serialize;
+
+use crate::access::{Caller, Role};
+
+/// A lone change is synced at once. Those that follow it share one sync in this time.
+const SYNC_EVERY: Duration = Duration::from_secs(1);
+/// While the disk is stalled, records beyond this many bytes are lost, and counted.
+const MAX_WAITING: usize = 16 << 20;
+const FILE_BYTES: u64 = 32 << 20;
+const OLDER_FILES: usize = 15;
+
+const CLOSING_TRIES: usize = 30;
+const CLOSING_PAUSE: Duration = Duration::from_millis(10);
+
+/// What a client asked for.
+#[derive(Serialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Change<'a> {
+    Write {
+        points: &'a BTreeMap<String, f64>,
+    },
+    Action {
+        id: &'a str,
+        #[serde(flatten)]
+        request: &'a ActionRequest,
+    },
+    Handover {
+        to: &'a str,
+    },
+    ArbiterToken {
+        epoch: u64,
+    },
+    ArbiterPass {
+        gateway: &'a str,
+        generation: u32,
+    },
+    /// Its details are left out, or a viewer could push the history off the disk.
+    Forbidden {
+        needs: Role,
+    },
+}
+
+/// What came of it.
+#[derive(Serialize)]
+#[serde(tag = "outcome", rename_all = "snake_case")]
+pub enum Outcome {
+    Saved {
+        version: String,
+    },
+    Unsaved {
+        version: String,
+    },
+    Answered {
+        state: ActionState,
+    },
+    Done,
+    /// Nothing has changed.
+    Refused,
+    /// It may have taken effect.
+    Unknown,
+}
+
+pub struct ChangeLog {
+    waiting: Arc<Mutex<Waiting>>,
+    writer: Thread,
+}
+
+#[derive(Default)]
+struct Waiting {
+    text: Vec<u8>,
+    records: u64,
+    /// Records that were lost, and that no record says so yet.
+    lost: u64,
+    writer_is_idle: bool,
+}
+
+/// A change under way. It is recorded when dropped, so a client cannot escape by hanging up.
+pub struct Entry<'a> {
+    log: &'a ChangeLog,
+    caller: &'a Caller,
+    change: Change<'a>,
+    pub outcome: Outcome,
+}
+
+#[derive(Serialize)]
+struct Record<'a> {
+    wall: String,
+    who: &'a str,
+    role: Role,
+    from: IpAddr,
+    #[serde(flatten)]
+    change: &'a Change<'a>,
+    #[serde(flatten)]
+    outcome: &'a Outcome,
+}
+
+impl ChangeLog {
+    pub fn start(dir: PathBuf, lost: Counter) -> io::Result<Self> {
+        let waiting = Arc::<Mutex<Waiting>>::default();
+        let theirs = waiting.clone();
+        let writer = threads::spawn("changes", move || keep_writing(&dir, &theirs, &lost))?;
+        Ok(Self { waiting, writer: writer.thread().clone() })
+    }
+
+    pub fn begin<'a>(&'a self, caller: &'a Caller, change: Change<'a>) -> Entry<'a> {
+        Entry { log: self, caller, change, outcome: Outcome::Unknown }
+    }
+
+    /// Gives the last records a moment to reach the disk, before the process exits.
+    pub fn close(&self) {
+        for _ in 0..CLOSING_TRIES {
+            if lock(&self.waiting).writer_is_idle {
+                return;
+            }
+            self.writer.unpark();
+            thread::sleep(CLOSING_PAUSE);
+        }
+    }
+}
+
+impl Drop for Entry<'_> {
+    fn drop(&mut self) {
+        let Self { log, caller, ref change, ref outcome } = *self;
+        let (who, role, from) = (caller.name(), caller.role(), caller.from);
+        let record = Record { wall: wall(), who, role, from, change, outcome };
+        let mut waiting = lock(&log.waiting);
+        if waiting.text.len() < MAX_WAITING {
+            serde_json::to_writer(&mut waiting.text, &record).expect("a record is plain data");
+            waiting.text.push(b'\n');
+            waiting.records += 1;
+        } else {
+            waiting.lost += 1;
+        }
+        if std::mem::take(&mut waiting.writer_is_idle) {
+            log.writer.unpark();
+        }
+    }
+}
+
+fn keep_writing(dir: &Path, waiting: &Mutex<Waiting>, lost_ever: &Counter) {
+    let mut unreported = 0;
+    loop {
+        let Waiting { mut text, records, lost, .. } = {
+            let mut waiting = lock(waiting);
+            let writer_is_idle = waiting.records == 0 && unreported == 0;
+            std::mem::replace(&mut *waiting, Waiting { writer_is_idle, ..Waiting::default() })
+        };
+        lost_ever.inc_by(lost);
+        let count = unreported + lost;
+        if count > 0 {
+            text.extend(
+                format!("{{\"wall\":{:?},\"kind\":\"lost\",\"count\":{count}}}\n", wall()).bytes(),
+            );
+        } else if records == 0 {
+            thread::park();
+            continue;
+        }
+        match append(dir, &text) {
+            Ok(()) => unreported = 0,
+            Err(error) => {
+                if unreported == 0 {
+                    tracing::error!("cannot record changes in {}: {error}", dir.display());
+                }
+                lost_ever.inc_by(records);
+                unreported = count + records;
+            }
+        }
+        thread::park_timeout(SYNC_EVERY);
+    }
+}
+
+/// The file is opened each time, so that anyone may move it away.
+fn append(dir: &Path, text: &[u8]) -> io::Result<()> {
+    let path = dir.join("changes.log");
+    fs::create_dir_all(dir)?;
+    let mut file = File::options().read(true).append(true).create(true).mode(0o640).open(&path)?;
+    let length = file.metadata()?.len();
+    if ends_torn(&file, length)? {
+        file.write_all(b"\n")?;
+    }
+    file.write_all(text)?;
+    file.sync_data()?;
+    if length >= FILE_BYTES {
+        rotate(&path)?;
+    } else if length > 0 {
+        return Ok(());
+    }
+    sync_entry(&path)?;
+    sync_entry(dir)
+}
+
+fn ends_torn(file: &File, length: u64) -> io::Result<bool> {
+    let Some(end) = length.checked_sub(1) else { return Ok(false) };
+    let mut last = [0];
+    file.read_exact_at(&mut last, end)?;
+    Ok(last != *b"\n")
+}
+
+fn rotate(path: &Path) -> io::Result<()> {
+    let older = |age: usize| path.with_extension(format!("log.{age}"));
+    for age in (1..OLDER_FILES).rev().filter(|&age| older(age).exists()) {
+        fs::rename(older(age), older(age + 1))?;
+    }
+    fs::rename(path, older(1))
+}
+
+fn wall() -> String {
+    humantime::format_rfc3339_millis(clock::wall()).to_string()
+}
+
+fn lock(waiting: &Mutex<Waiting>) -> MutexGuard<'_, Waiting> {
+    waiting.lock().expect("a panic ends the process")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_torn_line_spoils_no_other_and_a_full_file_is_kept_as_an_older_one() {
+        let dir = tempfile::tempdir().unwrap();
+        let read = |name| fs::read_to_string(dir.path().join(name)).unwrap();
+        append(dir.path(), b"torn").unwrap();
+        append(dir.path(), b"whole\n").unwrap();
+        assert_eq!(read("changes.log"), "torn\nwhole\n");
+
+        for text in [&vec![b'\n'; FILE_BYTES as usize][..], b"last\n", b"first\n"] {
+            append(dir.path(), text).unwrap();
+        }
+        assert!(read("changes.log.1").ends_with("last\n"));
+        assert_eq!(read("changes.log"), "first\n");
+    }
+}

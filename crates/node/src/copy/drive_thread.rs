@@ -1,0 +1,156 @@
+//! A copy's drive thread. Nothing here may block: no disk, no lock, not even a line of diagnostics.
+
+use std::os::fd::AsFd;
+
+use baton_files::disk::EpochSaver;
+use baton_lease::{self as lease, Elector};
+use baton_line::{Chronicle, Driver, DriverEffect};
+use baton_model::{GatewayId, Now, Update};
+use baton_os::clock::{SystemClock, time_of_day};
+use baton_os::systemd::Heart;
+use baton_os::threads::Doorbell;
+use baton_points::{Notice, Request};
+
+use crate::queue::{self, Merge};
+use crate::transport::Transport;
+
+/// An operator's order, to be run on the drive thread.
+pub type Order = Box<dyn FnOnce(&mut Elector, Now) -> Reply + Send>;
+
+/// Passes on an order's result. It is run on the point thread, because waking a task takes a lock.
+pub type Reply = Box<dyn FnOnce() + Send>;
+
+pub enum ToDrive {
+    Notice(Notice),
+    Order(Order),
+}
+
+pub enum FromDrive {
+    Request(Request),
+    Event(lease::Event),
+    Chronicle(GatewayId, Chronicle),
+    View(View),
+    Reply(Reply),
+}
+
+/// How things stood when the drive thread last went to sleep.
+pub struct View {
+    pub lease: lease::Status,
+    pub may_stop: bool,
+}
+
+impl View {
+    pub fn of(driver: &Driver, now: Now) -> Self {
+        Self { lease: driver.elector().status(now), may_stop: driver.elector().may_stop(now) }
+    }
+}
+
+impl Merge for ToDrive {
+    fn merge(&mut self, next: Self) -> Option<Self> {
+        match (self, next) {
+            (Self::Notice(Notice::Settings(ours)), Self::Notice(Notice::Settings(next))) => {
+                ours.merge(next).map(|next| Self::Notice(Notice::Settings(next)))
+            }
+            // Only a receiver that is stuck merges, and to that one this would be old news.
+            (_, Self::Notice(Notice::InTouch)) => None,
+            (_, next) => Some(next),
+        }
+    }
+}
+
+/// Newer news of a point replaces older news of the same kind.
+impl Merge for Vec<Update> {
+    fn merge(&mut self, next: Self) -> Option<Self> {
+        let key = |update: &Update| match *update {
+            Update::Value(point, _) => (point, false),
+            Update::Issued(point, ..) => (point, true),
+        };
+        queue::merge_by_key(self, next, key);
+        None
+    }
+}
+
+impl Merge for FromDrive {
+    fn merge(&mut self, next: Self) -> Option<Self> {
+        match (self, next) {
+            (Self::View(ours), Self::View(next)) => {
+                *ours = next;
+                None
+            }
+            (_, next) => Some(next),
+        }
+    }
+}
+
+pub struct DriveThread {
+    pub driver: Driver,
+    pub transport: Transport,
+    pub clock: SystemClock,
+    pub ceiling_saver: EpochSaver,
+    pub doorbell: Doorbell,
+    pub heart: Heart,
+    pub inbox: queue::Receiver<ToDrive>,
+    pub outbox: queue::Sender<FromDrive>,
+}
+
+impl DriveThread {
+    pub fn run(mut self) {
+        loop {
+            let replies = self.take_inputs();
+            let now = self.clock.now();
+            if self.driver.deadline() <= now.local {
+                self.driver.set_time_of_day(time_of_day());
+                self.driver.handle_timeout(now);
+            }
+            self.perform_effects(now);
+
+            // Whoever gets a reply finds a view that already shows the order's effect.
+            self.outbox.post(FromDrive::View(View::of(&self.driver, now)));
+            replies.into_iter().for_each(|reply| self.outbox.send(FromDrive::Reply(reply)));
+            self.outbox.flush();
+            self.heart.beat();
+
+            let patience = self.transport.patience(self.clock.now().local, self.driver.deadline());
+            self.doorbell.wait(self.transport.as_fd(), patience);
+        }
+    }
+
+    /// Takes all that has arrived, so that after a pause we act on the present and not the past.
+    fn take_inputs(&mut self) -> Vec<Reply> {
+        if let Some(ceiling) = self.ceiling_saver.take_saved() {
+            self.driver.handle_ceiling_saved(self.clock.now(), ceiling);
+        }
+        for (from, message) in self.transport.drain(self.clock.now().local) {
+            self.driver.handle_message(self.clock.now(), from, message);
+        }
+        let mut replies = Vec::new();
+        for input in self.inbox.drain() {
+            let now = self.clock.now();
+            match input {
+                ToDrive::Notice(notice) => self.driver.handle_notice(now, notice),
+                ToDrive::Order(order) => replies.push(order(self.driver.elector_mut(), now)),
+            }
+        }
+        replies
+    }
+
+    fn perform_effects(&mut self, now: Now) {
+        while let Some(effect) = self.driver.poll_effect() {
+            match effect {
+                DriverEffect::Send(to, message) => self.transport.send(now.local, to, &message),
+                DriverEffect::SaveCeiling(ceiling) => self.ceiling_saver.save(ceiling),
+                DriverEffect::ForgetCeiling => self.ceiling_saver.forget(),
+                // The point thread publishes these on its own tick.
+                DriverEffect::Points(request @ Request::Computed { .. }) => {
+                    self.outbox.post(FromDrive::Request(request));
+                }
+                DriverEffect::Points(request) => self.outbox.send(FromDrive::Request(request)),
+                DriverEffect::Chronicle(gateway, chronicle) => {
+                    self.outbox.post(FromDrive::Chronicle(gateway, chronicle));
+                }
+                DriverEffect::Trace(_) => {}
+                DriverEffect::Event(event) => self.outbox.send(FromDrive::Event(event)),
+            }
+        }
+    }
+}

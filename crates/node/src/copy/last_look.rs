@@ -1,0 +1,93 @@
+//! The moment at which a copy first says `serving`.
+//!
+//! Writes go on while it starts, so whatever it has fetched, another may have been saved since. It
+//! therefore takes a last look at a majority, and makes its readers wait until that has ended. Nobody
+//! who asks after the look has begun hears any state but `serving`, and all that was saved before is shown.
+
+use std::time::Duration;
+
+use baton_api::State;
+use baton_model::LocalTime;
+
+/// How long readers wait for the first look. It takes a round trip, and a tick if a write is in flight.
+const FIRST_PATIENCE: Duration = Duration::from_millis(250);
+
+/// Each later one gets twice as long, up to this, which outlasts any write in flight.
+const MOST_PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum LastLook {
+    /// The copy says this, and is not yet fit to say more.
+    NotDue(State),
+    /// It goes on saying this until the look ends. At the deadline it begins another.
+    Begun {
+        says: State,
+        deadline: LocalTime,
+        patience: Duration,
+    },
+    Done,
+}
+
+impl LastLook {
+    /// What the copy says, if it is otherwise fit to say `fit`.
+    pub fn state(self, fit: State) -> State {
+        match self {
+            Self::NotDue(says) | Self::Begun { says, .. } if fit == State::Serving => says,
+            _ => fit,
+        }
+    }
+
+    /// Returns whether the replica is to begin a look. One that is cut off would only keep readers waiting.
+    pub fn advance(
+        &mut self,
+        now: LocalTime,
+        fit: State,
+        is_cut_off: bool,
+        has_looked: bool,
+    ) -> bool {
+        let says = Some(self.state(fit)).filter(|&says| says != State::Survivor);
+        let says = says.unwrap_or(State::CatchingUp);
+        let begun = |patience| Self::Begun { says, deadline: now + patience, patience };
+        let before = *self;
+        *self = match before {
+            Self::Done => Self::Done,
+            _ if fit != State::Serving || is_cut_off => Self::NotDue(says),
+            Self::NotDue(_) => begun(FIRST_PATIENCE),
+            Self::Begun { .. } if has_looked => Self::Done,
+            Self::Begun { deadline, .. } if now < deadline => before,
+            Self::Begun { patience, .. } => begun((patience * 2).min(MOST_PATIENCE)),
+        };
+        self.is_under_way() && *self != before
+    }
+
+    pub fn is_under_way(self) -> bool {
+        matches!(self, Self::Begun { .. })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_says_serving_only_after_a_look_that_began_when_it_was_fit_to() {
+        for before in [State::CatchingUp, State::Provisional] {
+            let (mut look, now) = (LastLook::NotDue(State::CatchingUp), LocalTime::default());
+            assert!(!look.advance(now, before, false, true));
+            assert!(look.advance(now, State::Serving, false, true));
+            assert!(!look.advance(now, State::Serving, false, false));
+            assert_eq!(look.state(State::Serving), before);
+            assert!(!look.advance(now, State::Serving, false, true));
+            assert_eq!(look.state(State::Serving), State::Serving);
+        }
+    }
+
+    #[test]
+    fn a_look_that_readers_have_stopped_waiting_for_is_begun_again() {
+        let (mut look, now) = (LastLook::NotDue(State::CatchingUp), LocalTime::default());
+        assert!(look.advance(now, State::Serving, false, false));
+        assert!(look.advance(now + FIRST_PATIENCE, State::Serving, false, false));
+        assert!(!look.advance(now + FIRST_PATIENCE, State::Serving, true, false));
+        assert!(!look.is_under_way() && look.state(State::Serving) == State::CatchingUp);
+    }
+}

@@ -1,0 +1,102 @@
+//! A copy's two planes, each on its thread, and the [`Service`] through which clients reach them.
+
+mod change_log;
+mod drive_thread;
+mod last_look;
+mod plant_directory;
+mod point_log;
+mod point_thread;
+mod report;
+mod service;
+mod start;
+
+use anyhow::{Context, Result};
+use baton_files::disk::{DataDir, EpochSaver};
+use baton_line::Driver;
+use baton_model::{BootId, CopyId};
+use baton_os::clock::SystemClock;
+use baton_os::random;
+use baton_os::threads::{self, Doorbell};
+use baton_points::{FileDisk, Replica, Store};
+use baton_wire::Plane;
+
+use self::change_log::ChangeLog;
+use self::drive_thread::{DriveThread, View};
+use self::plant_directory::DirectoryFile;
+use self::point_log::PointLog;
+use self::point_thread::PointThread;
+pub use self::report::TurnedAway;
+use self::report::{Doors, Metrics};
+pub use self::service::{Refusal, Service};
+use crate::access::Access;
+use crate::node::{Node, NodeOptions};
+use crate::queue;
+use crate::transport::{TrafficMetrics, Transport};
+
+/// Starts a copy's other threads, and gives what the calling thread is to run.
+pub fn start(
+    node: &Node,
+    me: CopyId,
+    data: DataDir,
+    access: Access,
+    options: &NodeOptions,
+) -> Result<Service> {
+    let thread = start_planes(node, me, data)?;
+    let changes_dir = node.changes_dir(options);
+    let change_log = ChangeLog::start(changes_dir, thread.metrics.changes_lost.clone())?;
+    Ok(Service::new(thread, access, change_log, DirectoryFile::of(node)))
+}
+
+fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
+    let traffic = TrafficMetrics::default();
+    let lease_transport = Transport::bind(node, Plane::Lease, &traffic)?;
+    let transport = Transport::bind(node, Plane::Points, &traffic)?;
+    let (store, recovered) = Store::open(FileDisk::new(&data.path), &node.line, me)
+        .with_context(|| format!("cannot use {}", data.path.display()))?;
+    let ceiling = data.epoch_file.load();
+    tracing::info!(ceiling = ceiling.map(|ceiling| ceiling.0), "copy {} starts", node.name());
+
+    let (drive_bell, doorbell) = (Doorbell::new()?, Doorbell::new()?);
+    let (to_drive, inbox) = queue::to(&drive_bell);
+    let (outbox, from_drive) = queue::to(&doorbell);
+    let (boot, mut clock) = (BootId(random::number()), SystemClock::start());
+    let now = clock.now();
+    let driver = Driver::new(node.line.clone(), me, boot, ceiling, node.notary(), now);
+    let view = View::of(&driver, now);
+    let drive_thread = DriveThread {
+        driver,
+        transport: lease_transport,
+        clock: clock.clone(),
+        ceiling_saver: EpochSaver::start(data.epoch_file.clone(), drive_bell.clone())?,
+        doorbell: drive_bell,
+        heart: node.heart.clone(),
+        inbox,
+        outbox,
+    };
+    let log = PointLog::start(store, drive_thread.ceiling_saver.forgotten(), doorbell.clone())?;
+    threads::spawn_urgent("drive", node.priority, move || {
+        // This thread lasts as long as the process, and so must the lock.
+        let _locked = data;
+        drive_thread.run();
+    })?;
+    Ok(PointThread {
+        line: node.line.clone(),
+        me,
+        replica: Replica::new(node.line.clone(), me, boot, random::number(), recovered, now),
+        transport,
+        clock,
+        log,
+        doorbell,
+        to_drive,
+        from_drive,
+        view,
+        viewed_at: now.local,
+        start: start::Start::Lease,
+        last_look: last_look::LastLook::NotDue(baton_api::State::CatchingUp),
+        history: Default::default(),
+        doors: Doors::new(&node.line),
+        writes: Default::default(),
+        actions: Default::default(),
+        metrics: Metrics::new(node, &traffic),
+    })
+}

@@ -1,0 +1,139 @@
+//! What a copy's point thread owns: the replica, and its ends of the queues to the other threads.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_model::{CopyId, Line, LocalTime, Now};
+use baton_os::clock::SystemClock;
+use baton_os::threads::Doorbell;
+use baton_points::{Acted, Effect, Error, Notice, Replica, Request, Ticket, Written};
+use tokio::sync::oneshot;
+
+use super::drive_thread::{FromDrive, ToDrive, View};
+use super::last_look::LastLook;
+use super::point_log::PointLog;
+use super::report::{Doors, History, Metrics, events};
+use super::start::Start;
+use crate::queue;
+use crate::transport::{Parcel, Transport};
+
+/// The clients that wait for an answer. The replica bounds their number.
+pub type Waiters<T> = BTreeMap<Ticket, oneshot::Sender<Result<T, Error>>>;
+
+pub struct PointThread {
+    pub line: Arc<Line>,
+    pub me: CopyId,
+    pub replica: Replica,
+    pub transport: Transport,
+    pub clock: SystemClock,
+    pub doorbell: Doorbell,
+    pub log: PointLog,
+    pub to_drive: queue::Sender<ToDrive>,
+    pub from_drive: queue::Receiver<FromDrive>,
+    pub view: View,
+    pub viewed_at: LocalTime,
+    pub start: Start,
+    pub last_look: LastLook,
+    pub history: History,
+    pub doors: Doors,
+    pub writes: Waiters<Written>,
+    pub actions: Waiters<Acted>,
+    pub metrics: Metrics,
+}
+
+impl PointThread {
+    /// Takes every waiting input, does all that follows, and says how long nothing more is due.
+    pub fn turn(&mut self) -> Duration {
+        let parcels = self.transport.drain(self.clock.now().local);
+        let now = self.clock.now();
+        for (from, parcel) in parcels {
+            match parcel {
+                Parcel::Points(message) => self.replica.handle_message(now, from, message),
+                Parcel::Vitals(vitals) => self.metrics.gateways.hear(from, *vitals),
+            }
+        }
+        if let Some(result) = self.log.take_result() {
+            self.replica.handle_saved(self.clock.now(), result);
+        }
+        let now = self.hear_drive_thread();
+        if self.replica.deadline() <= now.local {
+            self.replica.handle_timeout(now);
+        }
+        if self.start != Start::Over || self.last_look != LastLook::Done {
+            self.advance_start(now);
+        }
+        self.perform_effects(now);
+        self.to_drive.flush();
+        if self.log.set_awaited(self.replica.awaits_save()) {
+            return Duration::ZERO;
+        }
+        self.transport.patience(self.clock.now().local, self.replica.deadline())
+    }
+
+    /// Brings the view up to date, and returns the time. Whatever calls for a turn has rung for it.
+    pub fn hear_drive_thread(&mut self) -> Now {
+        let now = self.clock.now();
+        for news in self.from_drive.drain() {
+            match news {
+                FromDrive::Request(request) => {
+                    if matches!(request, Request::Computed { .. }) {
+                        let age = now.local - self.viewed_at;
+                        let left = self.view.lease.lease_left.map(|left| left.saturating_sub(age));
+                        self.metrics.count_cycle(left);
+                    }
+                    self.replica.handle_request(now, request);
+                }
+                FromDrive::Event(event) => events::report_lease(event, &self.metrics),
+                FromDrive::Chronicle(gateway, chronicle) => {
+                    self.history.hear(now.local, gateway, chronicle);
+                }
+                FromDrive::View(view) => {
+                    self.start.note_lease(&view.lease.readiness);
+                    (self.view, self.viewed_at) = (view, now.local);
+                }
+                FromDrive::Reply(reply) => reply(),
+            }
+        }
+        now
+    }
+
+    fn advance_start(&mut self, now: Now) {
+        let points = self.replica.status(now);
+        self.start.note_points(now.local, points.standing, points.age);
+        let (fit, has_looked) = (self.fitness(&points), self.replica.has_looked());
+        if self.last_look.advance(now.local, fit, points.cut_off, has_looked) {
+            self.replica.begin_look(now);
+        }
+    }
+
+    fn perform_effects(&mut self, now: Now) {
+        while let Some(effect) = self.replica.poll_effect() {
+            match effect {
+                Effect::Send { to, message } => self.transport.send_points(now.local, to, message),
+                Effect::Save(mut save) => {
+                    let then_send = std::mem::take(&mut save.then_send);
+                    self.log.save(save, self.transport.prepare(now.local, then_send));
+                }
+                // They matter only to the next cycle, and its scan will wake the drive thread.
+                Effect::Notice(notice @ (Notice::Settings(_) | Notice::InTouch)) => {
+                    self.to_drive.post(ToDrive::Notice(notice));
+                }
+                Effect::Notice(notice) => {
+                    if notice == Notice::OldDisk {
+                        self.log.handle_old_disk();
+                    }
+                    self.to_drive.send(ToDrive::Notice(notice));
+                }
+                Effect::Written(ticket, result) => answer(&mut self.writes, ticket, result),
+                Effect::Acted(ticket, result) => answer(&mut self.actions, ticket, result),
+                Effect::Event(event) => events::report_points(&event, &self.line, &self.metrics),
+            }
+        }
+    }
+}
+
+fn answer<T>(waiters: &mut Waiters<T>, ticket: Ticket, result: Result<T, Error>) {
+    // A client that has hung up is no concern of ours.
+    drop(waiters.remove(&ticket).map(|waiter| waiter.send(result)));
+}

@@ -1,0 +1,32 @@
+//! What is amiss with the gateways' devices, in plain words.
+
+use baton_api::{Status, Wait};
+use baton_model::DeviceFault;
+
+/// Each faulty device's name, with what is wrong and what to do.
+pub fn troubles(status: &Status) -> impl Iterator<Item = (&str, Wait)> {
+    status.gateways.iter().flat_map(|gateway| {
+        gateway.faulty_devices.iter().map(|(device, &fault)| {
+            let (trouble, remedy) = explain(fault);
+            let reason = format!("device {device} behind {} {trouble}", gateway.name);
+            (device.as_str(), Wait { reason, remedy: remedy.into() })
+        })
+    })
+}
+
+fn explain(fault: DeviceFault) -> (&'static str, &'static str) {
+    match fault {
+        DeviceFault::Silent => (
+            "is silent, so its sensors are bad and its actuators are not controlled",
+            "check its power, its cable and its address in line.toml",
+        ),
+        DeviceFault::RefusesWrites => (
+            "refuses writes, so its actuators may not be where control wants them",
+            "check that it allows remote writes; the gateway's diagnostics name the addresses",
+        ),
+        DeviceFault::RefusesReads => (
+            "refuses reads, so some of its sensors are bad",
+            "compare its map with line.toml; the gateway's diagnostics name the addresses",
+        ),
+    }
+}

@@ -1,0 +1,73 @@
+//! Who has held the line, put together from what each gateway remembers.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_api::Tenure;
+use baton_line::Chronicle;
+use baton_model::{Epoch, GatewayId, Line, LocalTime, Loop};
+
+/// Each gateway's last chronicle, and when it came.
+#[derive(Default)]
+pub struct History(BTreeMap<GatewayId, (Chronicle, LocalTime)>);
+
+/// The last time that a holder missed a cycle at a gateway.
+pub struct Lateness {
+    pub gateway: GatewayId,
+    pub ago: Duration,
+    pub gap: Duration,
+}
+
+impl History {
+    pub fn hear(&mut self, now: LocalTime, gateway: GatewayId, chronicle: Chronicle) {
+        self.0.insert(gateway, (chronicle, now));
+    }
+
+    /// Newest first. `driving` is the epoch that drives now, if one does.
+    pub fn tenures(&self, line: &Line, now: LocalTime, driving: Option<Epoch>) -> Vec<Tenure> {
+        let mut all = BTreeMap::new();
+        for (&gateway, (chronicle, heard)) in &self.0 {
+            let ms_ago = |age: Duration| age.saturating_add(now - *heard).as_millis() as u64;
+            for seen in &chronicle.tenures {
+                let Some(holder) = line.copies.get(seen.epoch.owner().index()) else { continue };
+                let tenure = all.entry(seen.epoch).or_insert_with(|| Tenure {
+                    epoch: seen.epoch.0,
+                    holder: holder.name.clone(),
+                    cause: seen.cause.map_or("token", Into::into).to_owned(),
+                    began_ms_ago: 0,
+                    ended_ms_ago: (driving != Some(seen.epoch)).then_some(u64::MAX),
+                    gaps_ms: BTreeMap::new(),
+                });
+                tenure.began_ms_ago = tenure.began_ms_ago.max(ms_ago(seen.first));
+                tenure.ended_ms_ago = tenure.ended_ms_ago.min(Some(ms_ago(seen.last)));
+                let named = |gap: Duration| {
+                    (line.name_of(gateway).to_owned(), gap.as_micros() as f64 / 1e3)
+                };
+                tenure.gaps_ms.extend(seen.gap.map(named));
+            }
+        }
+        all.into_values().rev().collect()
+    }
+
+    /// The gateways at which control began again without its memory, and how long ago.
+    pub fn approximate_starts(
+        &self,
+        now: LocalTime,
+    ) -> impl Iterator<Item = (GatewayId, Duration)> {
+        self.0.iter().filter_map(move |(&gateway, (chronicle, heard))| {
+            Some((gateway, chronicle.approximate?.saturating_add(now - *heard)))
+        })
+    }
+
+    /// A loop that a fault has stopped, for each gateway that has any.
+    pub fn faulted_loops<'a>(&self, line: &'a Line) -> impl Iterator<Item = &'a Loop> {
+        self.0.values().filter_map(|(chronicle, _)| line.loops.get(usize::from(chronicle.faulted?)))
+    }
+
+    pub fn lateness(&self, now: LocalTime) -> impl Iterator<Item = Lateness> {
+        self.0.iter().filter_map(move |(&gateway, (chronicle, heard))| {
+            let (ago, gap) = chronicle.late?;
+            Some(Lateness { gateway, ago: ago.saturating_add(now - *heard), gap })
+        })
+    }
+}

@@ -1,0 +1,112 @@
+//! What a copy says of itself, put together from both planes.
+
+use std::time::Duration;
+
+use baton_api::{Footing, Link, Neighbour, State, Status};
+use baton_lease::{GatewayView, Readiness};
+use baton_model::{GatewayId, NodeId, Now};
+use baton_points::{self as points, Standing};
+use baton_wire::LinkState;
+
+use super::waits;
+use crate::copy::point_thread::PointThread;
+use crate::copy::start::Start;
+
+impl PointThread {
+    pub fn footing(&self, now: Now) -> Footing {
+        let points = self.replica.status(now);
+        let holds = (!self.lease_left(now).is_zero()).then_some(self.view.lease.epoch.0);
+        Footing { state: self.state_given(&points), is_cut_off: points.cut_off, holds }
+    }
+
+    pub fn state(&self, now: Now) -> State {
+        self.state_given(&self.replica.status(now))
+    }
+
+    fn state_given(&self, points: &points::Status) -> State {
+        self.last_look.state(self.fitness(points))
+    }
+
+    /// A copy that says it is serving must also be able to vote, or an operator who restarts the
+    /// copies one after another would take the line's majority away.
+    pub fn fitness(&self, points: &points::Status) -> State {
+        let is_sure = !matches!(self.view.lease.readiness, Readiness::Provisional(_));
+        let has_started = self.start == Start::Over;
+        match points.standing {
+            _ if points.surviving => State::Survivor,
+            Standing::Serving if has_started && is_sure => State::Serving,
+            Standing::Serving | Standing::Provisional if has_started => State::Provisional,
+            _ => State::CatchingUp,
+        }
+    }
+
+    pub fn status(&self, now: Now) -> Status {
+        let (line, points) = (&self.line, self.replica.status(now));
+        let view_age = now.local - self.viewed_at;
+        let is_stuck = view_age >= line.timing.lease;
+        let holder = self.view.lease.holder.filter(|_| !is_stuck);
+        let driven = line.roster().gateway_ids().filter(|&gateway| self.is_driven(gateway, now));
+        let mut status = Status {
+            line: line.name.clone(),
+            copy: line.name_of(self.me).to_owned(),
+            state: self.state_given(&points),
+            epoch: self.view.lease.epoch.0,
+            holder: holder.map(|holder| line.name_of(holder).to_owned()),
+            keys: self.transport.editions(),
+            waiting: Vec::new(),
+            doors: self.doors.statuses(now.local),
+            peers: Vec::new(),
+            gateways: Vec::new(),
+            driven: driven.map(|gateway| line.name_of(gateway).to_owned()).collect(),
+        };
+        for (node, link, heard) in self.transport.links() {
+            // What counts of a gateway is whether the side that drives hears it.
+            let (list, silence) = match node {
+                NodeId::Copy(_) => (&mut status.peers, heard.map(|at| now.local - at)),
+                NodeId::Gateway(id) => (&mut status.gateways, self.gateway(id, now).map(|g| g.age)),
+            };
+            list.push(self.neighbour(node, link, silence));
+        }
+        status.waiting = waits::all(line, &status, &points, &self.view.lease, is_stuck);
+        status
+    }
+
+    pub fn lease_left(&self, now: Now) -> Duration {
+        self.view.lease.lease_left.unwrap_or_default().saturating_sub(now.local - self.viewed_at)
+    }
+
+    /// The last word from a gateway.
+    pub fn gateway(&self, gateway: GatewayId, now: Now) -> Option<GatewayView> {
+        let view = self.view.lease.gateways[gateway.index()]?;
+        Some(GatewayView { age: view.age + (now.local - self.viewed_at), ..view })
+    }
+
+    fn is_driven(&self, gateway: GatewayId, now: Now) -> bool {
+        self.gateway(gateway, now).is_some_and(|GatewayView { report, age }| {
+            let is_recent = |idle| idle + age < self.line.timing.lease;
+            report.quote.fence == self.view.lease.epoch && report.idle.is_some_and(is_recent)
+        })
+    }
+
+    fn neighbour(&self, node: NodeId, link: LinkState, silence: Option<Duration>) -> Neighbour {
+        let link = match (link, silence) {
+            (LinkState::OtherConfiguration, _) => Link::OtherConfiguration,
+            (_, Some(silence)) if silence < self.line.timing.lease => Link::Up,
+            _ => Link::Silent,
+        };
+        let silent_ms = silence.map(|silence| silence.as_millis() as u64);
+        let vitals = self.metrics.gateways.vitals_of(node);
+        Neighbour {
+            name: self.line.name_of(node).to_owned(),
+            link,
+            silent_ms,
+            keys: vitals.as_ref().map(|vitals| vitals.keys),
+            simulated: vitals.as_ref().is_some_and(|vitals| vitals.is_simulated),
+            faulty_devices: vitals
+                .filter(|_| link == Link::Up)
+                .into_iter()
+                .flat_map(|v| v.faulty_devices)
+                .collect(),
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! The alarms that the controller raises about itself.
+//!
+//! They matter most when nothing can be saved and nobody drives, so unlike process alarms they are
+//! not points. Each copy works them out from what it sees.
+
+use std::time::Duration;
+
+use baton_api::{Link, Overview, State, SystemAlarm};
+use baton_model::{Line, LocalTime, Loop, Priority};
+
+use super::devices;
+use super::doors::troubles;
+use super::history::{History, Lateness};
+
+/// A takeover is promised within this, and is no alarm.
+const STOPPED_AFTER_MS: u64 = 2_000;
+/// A late cycle is over at once, so its alarm stands this long to be seen.
+const LATE_FOR: Duration = Duration::from_secs(60);
+/// Likewise an approximate start, which gives an operator more to look over.
+const APPROXIMATE_FOR: Duration = Duration::from_secs(600);
+
+/// The most urgent first.
+pub fn all(line: &Line, seen: &Overview, history: &History, now: LocalTime) -> Vec<SystemAlarm> {
+    let late = history.lateness(now).filter(|late| late.ago < LATE_FOR).max_by_key(|late| late.gap);
+    let of_line = [
+        stopped(seen),
+        standing(seen),
+        redundancy(line, seen),
+        approximate(line, history, now),
+        late.map(|late| late_cycle(line, &late)),
+    ];
+    let mut alarms: Vec<_> = of_line.into_iter().flatten().chain(gateways(seen)).collect();
+    alarms.extend(devices::troubles(&seen.status).map(|(device, trouble)| {
+        let text = format!("The {}", trouble.reason);
+        alarm(&format!("DEVICE-{device}"), Priority::High, text, &trouble.remedy)
+    }));
+    alarms.extend(doors(seen));
+    alarms.extend(history.faulted_loops(line).map(faulted));
+    alarms.sort_by_key(|alarm| std::cmp::Reverse(alarm.priority));
+    alarms
+}
+
+fn stopped(Overview { status, latest, .. }: &Overview) -> Option<SystemAlarm> {
+    let idle_ms = latest.as_ref().and_then(|tenure| tenure.ended_ms_ago);
+    if status.holder.is_some() || idle_ms.is_some_and(|ms| ms < STOPPED_AFTER_MS) {
+        return None;
+    }
+    let text = match status.gateways.iter().any(|gateway| gateway.link == Link::Up) {
+        true => "Output has stopped: nobody drives the line".to_owned(),
+        false => format!("Output may have stopped: copy {} hears no gateway", status.copy),
+    };
+    Some(alarm("STOPPED", Priority::High, text, "see what each copy waits for"))
+}
+
+fn standing(Overview { status, copies, .. }: &Overview) -> Option<SystemAlarm> {
+    if status.state == State::Survivor {
+        let text = format!("Copy {} drives alone under a token, and saves no writes", status.copy);
+        let remedy = "bring the other copies back before the token ends";
+        return Some(alarm("SURVIVOR", Priority::High, text, remedy));
+    }
+    copies.values().any(|&state| state == State::Provisional).then(|| {
+        let text = "The line is provisional: a saved write may be missing";
+        alarm("PROVISIONAL", Priority::Medium, text, "start the missing copies, to confirm it")
+    })
+}
+
+fn redundancy(line: &Line, Overview { copies, spare, .. }: &Overview) -> Option<SystemAlarm> {
+    let trouble = line.copies.iter().filter_map(|copy| match copies.get(&copy.name) {
+        None => Some(format!("{} is silent", copy.name)),
+        Some(State::CatchingUp) => Some(format!("{} is catching up", copy.name)),
+        Some(_) => None,
+    });
+    let trouble = trouble.reduce(|all, next| format!("{all}, {next}"))?;
+    let (priority, loss) = match spare {
+        1.. => (Priority::Low, "Redundancy is reduced"),
+        0 => (Priority::Medium, "Redundancy is lost"),
+        _ => (Priority::Medium, "The majority is lost"),
+    };
+    let remedy = "start or reconnect any copy that is silent, and stop no other meanwhile";
+    Some(alarm("REDUNDANCY", priority, format!("{loss}: {trouble}"), remedy))
+}
+
+fn gateways(Overview { status, .. }: &Overview) -> impl Iterator<Item = SystemAlarm> {
+    // In a takeover the gateways change over one by one.
+    let any_is_driven = !status.driven.is_empty();
+    status.gateways.iter().filter_map(move |gateway| {
+        let name = &gateway.name;
+        let trouble = match gateway.link {
+            Link::Silent => "is silent",
+            Link::OtherConfiguration => "runs another configuration",
+            Link::Up if any_is_driven && !status.driven.contains(name) => "takes no commands",
+            Link::Up => return None,
+        };
+        let remedy = "check that it runs, is connected and has room for its log";
+        Some(alarm(
+            &format!("GATEWAY-{name}"),
+            Priority::High,
+            format!("Gateway {name} {trouble}"),
+            remedy,
+        ))
+    })
+}
+
+fn doors(Overview { status, .. }: &Overview) -> impl Iterator<Item = SystemAlarm> {
+    troubles(&status.doors).map(|(kind, trouble, remedy)| {
+        let (name, text) = (kind.name_at(&status.copy), format!("Copy {}: {trouble}", status.copy));
+        alarm(&format!("DOOR-{name}"), Priority::Low, text, remedy)
+    })
+}
+
+fn approximate(line: &Line, history: &History, now: LocalTime) -> Option<SystemAlarm> {
+    let recent = history.approximate_starts(now).filter(|&(_, ago)| ago < APPROXIMATE_FOR);
+    let gateways = recent.map(|(gateway, _)| line.name_of(gateway).to_owned());
+    let gateways = gateways.reduce(|all, next| format!("{all}, {next}"))?;
+    let text = format!("Control lost its memory at {gateways}, and began again from the outputs");
+    let remedy = "check the loops without integral action, the ramps and the delays there";
+    Some(alarm("APPROXIMATE", Priority::Medium, text, remedy))
+}
+
+fn faulted(Loop { name, .. }: &Loop) -> SystemAlarm {
+    let text = format!("Loop {name} has stopped in manual: its numbers are out of all range");
+    alarm(&format!("FAULT-{name}"), Priority::High, text, "check its sensors, then set its mode")
+}
+
+fn late_cycle(line: &Line, late: &Lateness) -> SystemAlarm {
+    let (gateway, ms) = (line.name_of(late.gateway), late.gap.as_millis());
+    let text = format!("A cycle was late: {gateway} went {ms} ms without a command");
+    alarm(
+        "LATE-CYCLE",
+        Priority::Low,
+        text,
+        "if it recurs, check the holder's load and the network",
+    )
+}
+
+fn alarm(name: &str, priority: Priority, text: impl Into<String>, remedy: &str) -> SystemAlarm {
+    SystemAlarm { name: format!("SYS-{name}"), priority, text: text.into(), remedy: remedy.into() }
+}

@@ -1,0 +1,299 @@
+//! What a copy waits for, and what an operator can do about it, in plain words.
+
+use baton_api::{Link, State, Status, Wait};
+use baton_lease::{self as lease, Awaited, GatewayView, Readiness};
+use baton_model::{Line, NodeId};
+use baton_points::{self as points, Waiting};
+
+use super::devices;
+use super::doors;
+
+const NOTHING: &str = "nothing; this passes by itself";
+const CHECK_DISK: &str = "if this lasts, check that its disk works and has room";
+
+/// Everything that is amiss, the copy's own troubles first.
+pub fn all(
+    line: &Line,
+    status: &Status,
+    points: &points::Status,
+    lease: &lease::Status,
+    is_stuck: bool,
+) -> Vec<Wait> {
+    // Whatever else it lacks follows from this, and the usual remedies would do harm.
+    if status.runs_other_logic() {
+        return vec![wait(
+            "it runs another configuration than the gateways, so it will never drive",
+            "give it their line.toml and restart it; to change the logic, restart every node with the new file",
+        )];
+    }
+    let stuck = is_stuck.then(|| wait("its drive thread is not running", "restart this copy"));
+    let disk = points.disk_error.as_ref().map(|error| {
+        wait(format!("its disk takes no writes: {error}"), "make room on the disk, or replace it")
+    });
+    let catching_up =
+        points.waiting.as_ref().map(|waiting| for_points(line, status, points, lease, waiting));
+    let starting = for_vote(line, status, lease);
+    let has_only_to_level =
+        status.state == State::CatchingUp && catching_up.is_none() && starting.is_none();
+    let levelling = has_only_to_level.then(|| {
+        wait(
+            "its points have yet to be level with a majority's",
+            "if this lasts, check that the copies reach each other's points ports, both ways",
+        )
+    });
+    let own = [stuck, disk, catching_up, starting, levelling, for_majority(status, points, lease)];
+    let doors = doors::troubles(&status.doors).map(|(_, reason, remedy)| wait(reason, remedy));
+    own.into_iter()
+        .flatten()
+        .chain(for_neighbours(line, status, lease))
+        .chain(devices::troubles(status).map(|(_, wait)| wait))
+        .chain(doors)
+        .collect()
+}
+
+fn for_points(
+    line: &Line,
+    status: &Status,
+    points: &points::Status,
+    lease: &lease::Status,
+    waiting: &Waiting,
+) -> Wait {
+    match waiting {
+        Waiting::Fetching => {
+            wait(format!("fetching points: {} of {}", points.fetched, points.points), NOTHING)
+        }
+        Waiting::Copies(copies) => wait(
+            format!(
+                "it needs the points of {} to be sure of every saved write",
+                names(line, copies.iter().copied())
+            ),
+            "start or reconnect them; one whose disk is gone can start with an empty one",
+        ),
+        Waiting::Gateways(gateways) => wait(
+            format!(
+                "it needs {} to confirm that its disk is not old",
+                names(line, gateways.iter().copied())
+            ),
+            "start or reconnect those gateways, or the missing copies",
+        ),
+        Waiting::Reseed(copies) => wait(
+            format!(
+                "too many disks have lost data: those of {}",
+                names(line, copies.iter().copied())
+            ),
+            reseed(status, lease),
+        ),
+        Waiting::WriteBack => wait(
+            "a majority has yet to save the unfinished writes that it found",
+            "if this lasts, check the other copies' disks and links",
+        ),
+        Waiting::Disk => wait("its disk has yet to sync what it fetched", CHECK_DISK),
+    }
+}
+
+fn for_vote(line: &Line, status: &Status, lease: &lease::Status) -> Option<Wait> {
+    match lease.readiness {
+        Readiness::Silent(_) => Some(wait("it keeps silent for one lease after a start", NOTHING)),
+        Readiness::Recalling(copies) | Readiness::Provisional(copies) => Some(wait(
+            format!("it needs {} to say what the newest epoch is", names(line, copies.iter())),
+            "start or reconnect them",
+        )),
+        Readiness::CeilingsLost(copies) => Some(wait(
+            format!(
+                "too many disks have lost their ceilings: those of {}",
+                names(line, copies.iter())
+            ),
+            reseed(status, lease),
+        )),
+        Readiness::SavingCeiling => Some(wait("its disk has yet to sync a ceiling", CHECK_DISK)),
+        Readiness::CatchingUp | Readiness::Voting => None,
+    }
+}
+
+fn for_majority(status: &Status, points: &points::Status, lease: &lease::Status) -> Option<Wait> {
+    if status.state == State::Survivor {
+        return Some(wait(
+            "it drives alone under a token, and writes to it are not saved",
+            "bring the other copies back before the token ends",
+        ));
+    }
+    match (points.cut_off, &status.holder) {
+        (false, Some(_)) => None,
+        (false, None) => (lease.readiness == Readiness::Voting).then(|| {
+            wait("nobody drives the line", "if this lasts, see what the other copies wait for")
+        }),
+        (true, Some(_)) => Some(wait(
+            "it is cut off from a majority, so it saves no writes and its values may be stale",
+            "reconnect it, and use another copy meanwhile",
+        )),
+        (true, None) if matches!(lease.readiness, Readiness::Silent(_)) => None,
+        (true, None) => {
+            let token = lease.token_refusal.map(|why| format!("; {why}")).unwrap_or_default();
+            Some(wait(
+                format!("it hears no majority, and nobody that it hears drives the line{token}"),
+                why_no_token(status, lease).unwrap_or_else(|| {
+                    format!("start or reconnect the other copies, or run `{}`", grant(status))
+                }),
+            ))
+        }
+    }
+}
+
+fn for_neighbours(line: &Line, status: &Status, lease: &lease::Status) -> Vec<Wait> {
+    let different = status.peers.iter().chain(&status.gateways);
+    let different = different.filter(|node| node.link == Link::OtherConfiguration).map(|node| {
+        wait(
+            format!("{} runs another configuration", node.name),
+            "give every node of the line the same line.toml, and restart those that had another",
+        )
+    });
+    let is_driving = status.holder.as_ref() == Some(&status.copy);
+    let gateways = status.gateways.iter().zip(&lease.gateways).filter_map(|(gateway, view)| {
+        match view.filter(|_| gateway.link == Link::Up).and_then(|view| view.report.awaited) {
+            Some(awaited) => Some(for_starting_gateway(line, &gateway.name, awaited)),
+            None => (is_driving && !status.driven.contains(&gateway.name)).then(|| {
+                wait(
+                    format!("gateway {} takes no commands", gateway.name),
+                    "if this lasts, check that it runs, is connected and has room for its log",
+                )
+            }),
+        }
+    });
+    different.chain(gateways).collect()
+}
+
+fn for_starting_gateway(line: &Line, gateway: &str, awaited: Awaited) -> Wait {
+    let admit = format!("run `baton arbiter admit --line {} --gateway {gateway}`", line.name);
+    let copies = awaited.copies.iter().map(NodeId::Copy);
+    let absent = names(line, copies.chain(awaited.gateways.iter().map(NodeId::Gateway)));
+    let (reason, remedy) = match (awaited.has_forgotten, absent.is_empty()) {
+        (true, true) => (
+            "has lost its memory, and a copy may have too: only the arbiter knows the newest epoch"
+                .into(),
+            admit,
+        ),
+        (true, false) => (
+            format!("has lost its memory, and waits for {absent} to say what the newest epoch is"),
+            format!("start or reconnect them, or {admit}"),
+        ),
+        (false, true) => ("is starting".into(), NOTHING.into()),
+        (false, false) => (
+            format!("is starting, and needs most gateways or every copy, but lacks {absent}"),
+            format!("if this lasts, start or reconnect them, or {admit}"),
+        ),
+    };
+    wait(format!("gateway {gateway} {reason}"), remedy)
+}
+
+/// What to do instead, unless this copy can see for itself that nobody drives any gateway.
+fn why_no_token(status: &Status, lease: &lease::Status) -> Option<String> {
+    if status.peers.iter().chain(&status.gateways).any(|n| n.link == Link::OtherConfiguration) {
+        return Some("mend the configuration first; the others may be driving the line".into());
+    }
+    let may_be_driven = |view: &Option<GatewayView>| view.is_none_or(|v| v.report.idle.is_some());
+    let gateways = status.gateways.iter().zip(&lease.gateways);
+    let doubtful = gateways.filter(|(node, view)| node.link != Link::Up || may_be_driven(view));
+    let doubtful: Vec<_> = doubtful.map(|(node, _)| node.name.as_str()).collect();
+    (!doubtful.is_empty()).then(|| {
+        format!(
+            "start or reconnect the other nodes. Another copy may be driving {}: see what the \
+             others say, and only if none drives, follow the runbook for a lost majority",
+            doubtful.join(", ")
+        )
+    })
+}
+
+fn grant(status: &Status) -> String {
+    format!("baton arbiter grant --line {} --survivor {}", status.line, status.copy)
+}
+
+/// Only a survivor's token can be replaced by one that reseeds. A majority's disks are good enough.
+fn reseed(status: &Status, lease: &lease::Status) -> String {
+    let grant = || format!("run `{} --reseed`, if this copy has the best disk", grant(status));
+    match &status.holder {
+        None => why_no_token(status, lease).unwrap_or_else(grant),
+        Some(holder) if !lease.epoch.is_token() => format!("nothing yet, while {holder} drives"),
+        Some(holder) if *holder == status.copy => grant(),
+        Some(holder) => format!("see what the survivor, {holder}, advises"),
+    }
+}
+
+fn wait(reason: impl Into<String>, remedy: impl Into<String>) -> Wait {
+    Wait { reason: reason.into(), remedy: remedy.into() }
+}
+
+fn names(line: &Line, nodes: impl Iterator<Item = impl Into<NodeId>>) -> String {
+    nodes.map(|node| line.name_of(node)).collect::<Vec<_>>().join(", ")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use baton_model::{CopyId, Epoch};
+    use baton_points::Standing;
+
+    use super::*;
+
+    /// The waits of copy a, which hears the others and whose points once caught up.
+    fn waits(state: State, readiness: Readiness) -> Vec<Wait> {
+        let line = baton_model::example(3);
+        let status = Status {
+            line: line.name.clone(),
+            copy: "a".into(),
+            state,
+            epoch: 9,
+            holder: (readiness == Readiness::Voting).then(|| "b".into()),
+            keys: Default::default(),
+            waiting: Vec::new(),
+            peers: Vec::new(),
+            gateways: Vec::new(),
+            driven: Vec::new(),
+            doors: Vec::new(),
+        };
+        let points = points::Status {
+            standing: Standing::Serving,
+            surviving: false,
+            waiting: None,
+            fetched: 0,
+            points: 0,
+            cut_off: false,
+            age: Duration::from_secs(5),
+            peers: Vec::new(),
+            loss: None,
+            disk_error: None,
+            position: 0,
+            pending: 0,
+            unsaved: 0,
+            actions: 0,
+        };
+        let lease = lease::Status {
+            readiness,
+            epoch: Epoch(status.epoch),
+            holder: None,
+            token_used: None,
+            token_refusal: None,
+            lease_left: None,
+            present: Default::default(),
+            gateways: Vec::new(),
+        };
+        all(&line, &status, &points, &lease, false)
+    }
+
+    #[test]
+    fn a_starting_copy_that_hears_the_others_and_is_not_heard_points_to_the_cut() {
+        let [wait] = &waits(State::CatchingUp, Readiness::Voting)[..] else {
+            panic!("neither plane waits for anything, and yet the copy must say what it waits for");
+        };
+        assert!(wait.remedy.contains("points ports, both ways"), "{wait:?}");
+        assert_eq!(waits(State::Serving, Readiness::Voting), []);
+    }
+
+    #[test]
+    fn a_line_that_has_lost_most_ceilings_asks_for_a_token_that_reseeds() {
+        let lost = Readiness::CeilingsLost([CopyId(1), CopyId(2)].into_iter().collect());
+        let [wait] = &waits(State::CatchingUp, lost)[..] else { panic!("one thing is amiss") };
+        assert!(wait.reason.ends_with("those of b, c"), "{wait:?}");
+        assert!(wait.remedy.contains("--survivor a --reseed"), "{wait:?}");
+    }
+}

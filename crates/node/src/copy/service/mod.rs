@@ -1,0 +1,176 @@
+//! All that clients can ask of a copy, by name.
+
+mod backlog;
+mod doors;
+mod operator;
+mod orders;
+mod points;
+mod roles;
+mod watch;
+
+use std::os::fd::AsFd;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use baton_api::{Problem, Status};
+use baton_model::{Line, Now};
+use baton_os::random;
+use baton_os::threads::AsyncWaiter;
+use http::StatusCode;
+use tokio::sync::Notify;
+
+use self::backlog::Backlog;
+use self::watch::Gallery;
+use super::TurnedAway;
+use super::change_log::ChangeLog;
+use super::point_thread::PointThread;
+use crate::access::Access;
+use crate::copy::plant_directory::DirectoryFile;
+
+/// Why a request was not met, with the words for its client.
+#[derive(Debug)]
+pub enum Refusal {
+    /// It makes no sense for this line. Nothing has changed.
+    Invalid(String),
+    /// It does not fit the state of the line. Nothing has changed.
+    Conflict(String),
+    /// The caller's role does not allow it. Nothing has changed.
+    Forbidden(String),
+    /// There is too much to do. Nothing has changed.
+    Busy(String),
+    /// This copy cannot do it now. The words say whether it may still take effect.
+    Unavailable(String),
+}
+
+impl From<Refusal> for Problem {
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::Invalid(detail) => Self::new(StatusCode::UNPROCESSABLE_ENTITY, detail),
+            Refusal::Conflict(detail) => Self::new(StatusCode::CONFLICT, detail),
+            Refusal::Forbidden(detail) => Self::new(StatusCode::FORBIDDEN, detail),
+            Refusal::Busy(detail) => Self::new(StatusCode::TOO_MANY_REQUESTS, detail),
+            Refusal::Unavailable(detail) => Self::new(StatusCode::SERVICE_UNAVAILABLE, detail),
+        }
+    }
+}
+
+/// A handle on the copy, for the tasks of its point thread.
+#[derive(Clone)]
+pub struct Service(Arc<Shared>);
+
+struct Shared {
+    line: Arc<Line>,
+    /// New at each start, and so whenever the catalog may be.
+    life: u32,
+    access: Access,
+    change_log: ChangeLog,
+    directory: DirectoryFile,
+    gallery: Gallery,
+    /// Only one thread ever takes this lock, and never across an `await`.
+    thread: Mutex<PointThread>,
+    has_input: Notify,
+    backlog: Mutex<Backlog>,
+}
+
+impl Service {
+    pub(super) fn new(
+        thread: PointThread,
+        access: Access,
+        change_log: ChangeLog,
+        directory: DirectoryFile,
+    ) -> Self {
+        let line = thread.line.clone();
+        Self(Arc::new(Shared {
+            line,
+            life: random::number() as u32,
+            access,
+            change_log,
+            directory,
+            gallery: Gallery::new(),
+            thread: Mutex::new(thread),
+            has_input: Notify::new(),
+            backlog: Mutex::default(),
+        }))
+    }
+
+    /// Runs the point plane. Requests that arrive together are all handed in before its next turn,
+    /// and so share their messages and their sync.
+    pub async fn keep_turning(self) -> anyhow::Result<()> {
+        let mut waiter = {
+            let thread = self.lock();
+            AsyncWaiter::new(thread.doorbell.clone(), thread.transport.as_fd())?
+        };
+        loop {
+            let patience = self.lock().turn();
+            tokio::select! {
+                biased;
+                () = waiter.wait(patience) => {}
+                () = self.0.has_input.notified() => {}
+            }
+        }
+    }
+
+    /// The line's configuration.
+    pub fn line(&self) -> &Arc<Line> {
+        &self.0.line
+    }
+
+    /// Who may use it.
+    pub fn access(&self) -> &Access {
+        &self.0.access
+    }
+
+    /// The plant's other lines.
+    pub fn directory(&self) -> &DirectoryFile {
+        &self.0.directory
+    }
+
+    /// Whether to refuse a change that has `waited` to be read, because more come than we can take.
+    pub fn is_overloaded(&self, waited: Duration) -> bool {
+        let now = self.lock().clock.now().local;
+        self.0.backlog.lock().expect("a panic ends the process").sheds(now, waited)
+    }
+
+    /// Counts a client that was turned away, for the metrics.
+    pub fn count_refusal(&self, why: TurnedAway) {
+        self.lock().metrics.count_refusal(why);
+    }
+
+    /// Waits for the end of the [last look](super::last_look) that is under way, if one is.
+    pub async fn await_last_look(&self) {
+        let under_way = self.lock().last_look;
+        while under_way.is_under_way() && self.look(|thread, _| thread.last_look) == under_way {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    }
+
+    /// How this copy and its line are.
+    pub fn status(&self) -> Status {
+        self.look(|thread, now| thread.status(now))
+    }
+
+    /// Its metrics, as Prometheus reads them.
+    pub fn metrics(&self) -> String {
+        self.look(|thread, now| thread.metrics.encode(thread, now))
+    }
+
+    /// Takes a turn first, so that whoever looks sees what has come quietly.
+    fn look<T>(&self, look: impl FnOnce(&PointThread, Now) -> T) -> T {
+        let mut thread = self.lock();
+        thread.turn();
+        self.0.has_input.notify_one();
+        let now = thread.hear_drive_thread();
+        look(&thread, now)
+    }
+
+    fn change<T>(&self, change: impl FnOnce(&mut PointThread, Now) -> T) -> T {
+        let mut thread = self.lock();
+        let now = thread.hear_drive_thread();
+        self.0.has_input.notify_one();
+        change(&mut thread, now)
+    }
+
+    fn lock(&self) -> MutexGuard<'_, PointThread> {
+        self.0.thread.lock().expect("a panic ends the process")
+    }
+}

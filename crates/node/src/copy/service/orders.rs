@@ -1,0 +1,181 @@
+//! An operator's orders, which change who drives.
+
+use std::time::Duration;
+
+use baton_api::{Link, State, Status, TokenDelivery, TokenRequest};
+use baton_lease::{Elector, HandoverError, Pass, PassError, TokenError};
+use baton_model::{CopyId, Epoch, NodeId, Now};
+use baton_os::threads::Timer;
+use tokio::sync::oneshot;
+
+use super::{Refusal, Service};
+use crate::access::{Caller, Role};
+use crate::copy::change_log::{Change, Outcome};
+use crate::copy::drive_thread::{Order, ToDrive};
+use crate::copy::point_thread::PointThread;
+
+/// Orders are rare and short, so their effect is polled for, and the drive thread wakes nobody.
+const POLL: Duration = Duration::from_millis(10);
+
+impl Service {
+    /// Moves the line to the copy of that name, and waits until the gateways obey it.
+    pub async fn hand_over(&self, caller: &Caller, name: &str) -> Result<Status, Refusal> {
+        let line = self.line();
+        let Some(NodeId::Copy(to)) = line.node_named(name) else {
+            let copies: Vec<_> = line.copies.iter().map(|copy| &*copy.name).collect();
+            let words = format!("there is no copy {name:.80}; choose from {}", copies.join(", "));
+            return Err(Refusal::Invalid(words));
+        };
+        let (change, work) = (Change::Handover { to: name }, self.move_line(to));
+        self.on_behalf_of(caller, Role::Engineer, change, work, |_| Outcome::Done).await
+    }
+
+    async fn move_line(&self, to: CopyId) -> Result<Status, Refusal> {
+        let name = self.line().name_of(to);
+        let timer = &mut new_timer()?;
+        let ordered =
+            self.order(timer, move |elector, now| elector.hand_over(now, Some(to))).await?;
+        ordered.map_err(|why| match why {
+            HandoverError::Starting => Refusal::Unavailable(format!("{why}; ask another")),
+            _ => Refusal::Conflict(format!("{why}; the status says what the line waits for")),
+        })?;
+        let holds = |status: &Status| status.holder.as_deref() == Some(name);
+        let drives = |status: &Status| holds(status) && all_heard_are_driven(status);
+        self.until(timer, |thread, now| drives(&thread.status(now))).await;
+        Some(self.status()).filter(holds).ok_or_else(|| {
+            Refusal::Conflict(format!("{name} did not take the line; see `baton status` for why"))
+        })
+    }
+
+    /// What the arbiter must see before it makes this copy the survivor.
+    pub async fn token_request(&self, caller: &Caller) -> Result<TokenRequest, Refusal> {
+        self.require(caller, Role::Engineer)?;
+        if self.status().runs_other_logic() {
+            let words =
+                "it runs another configuration than the gateways, so no token can make it drive";
+            return Err(Refusal::Conflict(format!("{words}; give it their line.toml first")));
+        }
+        let timer = &mut new_timer()?;
+        Ok(TokenRequest {
+            petition: self.order(timer, |elector, now| elector.petition(now)).await?,
+        })
+    }
+
+    /// Takes a token to the gateways, and waits until this copy drives under it.
+    pub async fn deliver_token(
+        &self,
+        caller: &Caller,
+        delivery: TokenDelivery,
+    ) -> Result<Status, Refusal> {
+        let change = Change::ArbiterToken { epoch: delivery.token.terms.epoch.0 };
+        self.on_behalf_of(caller, Role::Engineer, change, self.survive(delivery), |_| Outcome::Done)
+            .await
+    }
+
+    async fn survive(&self, delivery: TokenDelivery) -> Result<Status, Refusal> {
+        let refusal = |why: TokenError| Refusal::Conflict(why.to_string());
+        let epoch = delivery.token.terms.epoch;
+        let timer = &mut new_timer()?;
+        let taken =
+            self.order(timer, |elector, now| elector.handle_token(now, delivery.token)).await?;
+        taken.map_err(refusal)?;
+        let refused = |thread: &PointThread| {
+            let lease = &thread.view.lease;
+            lease.token_refusal.filter(|_| lease.token_used != Some(epoch))
+        };
+        let drives = |status: &Status| has_worked(epoch, status) && all_heard_are_driven(status);
+        self.until(timer, |thread, now| refused(thread).is_some() || drives(&thread.status(now)))
+            .await;
+        match self.look(|thread, now| (refused(thread), thread.status(now))) {
+            (_, status) if has_worked(epoch, &status) => Ok(status),
+            (Some(why), _) => Err(refusal(why)),
+            (None, _) => Err(Refusal::Unavailable(
+                "not every gateway has co-signed the token yet; it may still take effect".into(),
+            )),
+        }
+    }
+
+    /// Takes a pass to its gateway, and waits until that has started.
+    pub async fn deliver_pass(&self, caller: &Caller, pass: Pass) -> Result<Status, Refusal> {
+        let gateway = self.line().gateways.get(pass.terms.gateway.index());
+        let gateway = gateway.ok_or_else(|| Refusal::Conflict(PassError::Forged.to_string()))?;
+        let change =
+            Change::ArbiterPass { gateway: &gateway.name, generation: pass.terms.generation };
+        self.on_behalf_of(caller, Role::Engineer, change, self.admit(pass), |_| Outcome::Done).await
+    }
+
+    async fn admit(&self, pass: Pass) -> Result<Status, Refusal> {
+        let (timer, timing) = (&mut new_timer()?, self.line().timing);
+        let has_started = |thread: &PointThread, now| {
+            thread.gateway(pass.terms.gateway, now).is_some_and(|view| view.report.ready)
+        };
+        for _ in 0..timing.lease.div_duration_f32(timing.cycle) as u32 {
+            let sent = pass.clone();
+            let taken = self.order(timer, |elector, now| elector.handle_pass(now, sent)).await?;
+            taken.map_err(|why| Refusal::Conflict(why.to_string()))?;
+            timer.sleep(timing.cycle).await;
+            if self.look(has_started) {
+                return Ok(self.status());
+            }
+        }
+        Err(Refusal::Unavailable("the gateway does not seem to hear this copy; ask another".into()))
+    }
+
+    /// Gives the line away if we have it, and waits until stopping would cost it nothing.
+    pub async fn leave(&self) {
+        tracing::info!("stopping");
+        if let Ok(timer) = &mut new_timer()
+            && self.order(timer, Elector::leave).await.is_ok()
+        {
+            self.until(timer, |thread, _| thread.view.may_stop).await;
+        }
+        self.0.change_log.close();
+    }
+
+    async fn order<T: Send + 'static>(
+        &self,
+        timer: &mut Timer,
+        order: impl FnOnce(&mut Elector, Now) -> T + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let (waiter, answer) = oneshot::channel();
+        let order: Order = Box::new(move |elector, now| {
+            let result = order(elector, now);
+            Box::new(move || drop(waiter.send(result)))
+        });
+        self.change(|thread, _| thread.to_drive.send(ToDrive::Order(order)));
+        tokio::select! {
+            biased;
+            Ok(result) = answer => Ok(result),
+            () = timer.sleep(self.line().timing.lease) => Err(Refusal::Unavailable(
+                "this copy's drive thread is stalled, and may yet obey".into(),
+            )),
+        }
+    }
+
+    /// Waits for a condition, but no longer than the slowest change of holder takes.
+    async fn until(&self, timer: &mut Timer, is_met: impl Fn(&PointThread, Now) -> bool) {
+        for _ in 0..(self.line().timing.lease * 2).div_duration_f32(POLL) as u32 {
+            if self.look(&is_met) {
+                return;
+            }
+            timer.sleep(POLL).await;
+        }
+    }
+}
+
+fn new_timer() -> Result<Timer, Refusal> {
+    Timer::new().map_err(|error| Refusal::Busy(format!("{error}; nothing was done, try again")))
+}
+
+/// A token that reseeds can bring the majority back, and give way to it, between two looks.
+fn has_worked(token: Epoch, status: &Status) -> bool {
+    let epoch = Epoch(status.epoch);
+    let survives = status.state == State::Survivor && epoch == token;
+    let has_made_way = epoch > token && epoch.generation() == token.generation();
+    survives || (has_made_way && status.holder.is_some())
+}
+
+fn all_heard_are_driven(status: &Status) -> bool {
+    let mut heard = status.gateways.iter().filter(|gateway| gateway.link == Link::Up);
+    heard.all(|gateway| status.driven.contains(&gateway.name))
+}

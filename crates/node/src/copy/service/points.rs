@@ -1,0 +1,175 @@
+//! Reads, writes and actions.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use baton_api::{
+    ActionAnswer, ActionRequest, ActionState, ReadRequest, Reading, Readings, State, Written,
+};
+use baton_model::{ActionId, ActuatorId, Now, Outcome, PointId};
+use baton_points::{self as points, Acted, Error, MAX_ACTION_ID, Ticket};
+use tokio::sync::oneshot;
+
+use super::{Refusal, Service};
+use crate::access::{Caller, Role};
+use crate::copy::change_log::{self, Change};
+use crate::copy::point_thread::{PointThread, Waiters};
+
+impl Service {
+    /// Reads points by name.
+    pub async fn read(&self, request: ReadRequest) -> Result<Readings, Refusal> {
+        let ReadRequest { points: mut names } = request;
+        // A name can be repeated many more times than the line has points.
+        names.sort_unstable();
+        names.dedup();
+        let ids: Vec<_> = names.iter().map(|name| self.find(name)).collect::<Result<_, _>>()?;
+        let (state, readings) = self.sample(&ids).await?;
+        let readings = readings.into_iter().map(Reading::from);
+        Ok(Readings { state, points: names.into_iter().zip(readings).collect() })
+    }
+
+    /// The copy's state and the readings of these points, all at one moment.
+    pub async fn sample(
+        &self,
+        points: &[PointId],
+    ) -> Result<(State, Vec<points::Reading>), Refusal> {
+        self.await_last_look().await;
+        self.look(|thread, now| Ok((open_state(thread, now)?, thread.replica.read(now, points)?)))
+            .map_err(|error| self.refusal(error))
+    }
+
+    /// Writes a batch, and waits until it is saved.
+    pub async fn write(
+        &self,
+        caller: &Caller,
+        values: BTreeMap<String, f64>,
+    ) -> Result<Written, Refusal> {
+        let batch = values.iter().map(|(name, &value)| Ok((self.find(name)?, value)));
+        let batch: Vec<_> = batch.collect::<Result<_, Refusal>>()?;
+        let roles = batch.iter().map(|&(point, _)| self.access().role_to_write(point));
+        let needs = roles.fold(Role::Operator, Role::max);
+        let outcome = |written: &points::Written| match written.version.to_string() {
+            version if written.saved => change_log::Outcome::Saved { version },
+            version => change_log::Outcome::Unsaved { version },
+        };
+        let change = Change::Write { points: &values };
+        let points::Written { version, saved } =
+            self.on_behalf_of(caller, needs, change, self.save(batch), outcome).await?;
+        let version = version.to_string();
+        let versions = values.into_keys().map(|name| (name, version.clone()));
+        Ok(Written { saved, versions: versions.collect() })
+    }
+
+    async fn save(&self, batch: Vec<(PointId, f64)>) -> Result<points::Written, Refusal> {
+        let began = Instant::now();
+        let answer = self.change(|thread, now| {
+            open_state(thread, now)?;
+            let heard = |gateway| Some(thread.gateway(gateway, now)?.report.quote.stamp);
+            let heard: Vec<_> = self.line().roster().gateway_ids().map(heard).collect();
+            Ok(enlist(thread.replica.handle_write(now, batch, &heard)?, &mut thread.writes))
+        });
+        let result = wait_for(answer).await;
+        self.lock().metrics.count_write(&result, began.elapsed());
+        result.map_err(|error| self.refusal(error))
+    }
+
+    /// Has an action done once, and waits for its outcome.
+    pub async fn act(
+        &self,
+        caller: &Caller,
+        id: &str,
+        request: &ActionRequest,
+    ) -> Result<ActionAnswer, Refusal> {
+        let actuator = self.line().actuator_named(&request.actuator);
+        let actuator = actuator.ok_or_else(|| unknown("actuator", &request.actuator))?;
+        let change = Change::Action { id: &id[..id.floor_char_boundary(MAX_ACTION_ID)], request };
+        let work = self.pursue(ActionId(id.into()), actuator, request);
+        let outcome = |&ActionAnswer { state, .. }: &_| change_log::Outcome::Answered { state };
+        self.on_behalf_of(caller, Role::Operator, change, work, outcome).await
+    }
+
+    async fn pursue(
+        &self,
+        id: ActionId,
+        actuator: ActuatorId,
+        request: &ActionRequest,
+    ) -> Result<ActionAnswer, Refusal> {
+        let line = self.line();
+        let (value, duration) = (request.value as f32, Duration::from_millis(request.duration_ms));
+        let answer = self.change(|thread, now| {
+            open_state(thread, now)?;
+            // Taken before the id is looked up. An old stamp would only make the action expire.
+            let gateway = thread.gateway(line.actuators[actuator.index()].gateway, now);
+            let heard = gateway.filter(|gateway| gateway.age < line.timing.lease);
+            let stamp = heard.map(|gateway| gateway.report.quote.stamp);
+            let ticket = thread.replica.handle_action(now, id, actuator, value, duration, stamp)?;
+            Ok(enlist(ticket, &mut thread.actions))
+        });
+        action_answer(wait_for(answer).await.map_err(|error| self.refusal(error))?)
+    }
+
+    pub(super) fn find(&self, name: &str) -> Result<PointId, Refusal> {
+        self.line().catalog.find(name).ok_or_else(|| unknown("point", name))
+    }
+
+    pub(super) fn refusal(&self, error: Error) -> Refusal {
+        let words = error.to_string();
+        match error {
+            Error::NotWritable(id) => {
+                Refusal::Invalid(format!("{}: {words}", self.line().catalog.point(id).name))
+            }
+            Error::OutOfRange(id) => {
+                let point = self.line().catalog.point(id);
+                Refusal::Invalid(format!("{}: {words}, {} to {}", point.name, point.min, point.max))
+            }
+            Error::BatchSize | Error::BadAction => Refusal::Invalid(words),
+            Error::Conflict => Refusal::Conflict(words),
+            Error::Busy => Refusal::Busy(words),
+            Error::CatchingUp | Error::Swamped | Error::NoMajority | Error::GatewayUnheard => {
+                Refusal::Unavailable(words)
+            }
+        }
+    }
+}
+
+/// The copy's state, unless it is one in which clients get no answers.
+pub(super) fn open_state(thread: &PointThread, now: Now) -> Result<State, Error> {
+    Some(thread.state(now)).filter(|&state| state != State::CatchingUp).ok_or(Error::CatchingUp)
+}
+
+type Answer<T> = oneshot::Receiver<Result<T, Error>>;
+
+fn enlist<T>(ticket: Ticket, waiters: &mut Waiters<T>) -> Answer<T> {
+    let (waiter, answer) = oneshot::channel();
+    waiters.insert(ticket, waiter);
+    answer
+}
+
+async fn wait_for<T>(answer: Result<Answer<T>, Error>) -> Result<T, Error> {
+    answer?.await.expect("every ticket is answered")
+}
+
+fn action_answer(Acted { outcome, is_repeat }: Acted) -> Result<ActionAnswer, Refusal> {
+    let just =
+        |state| ActionAnswer { state, repeat: is_repeat, running: false, ran_ms: None, why: None };
+    Ok(match outcome {
+        None => just(ActionState::Pending),
+        Some(Outcome::Running) => ActionAnswer { running: true, ..just(ActionState::Done) },
+        Some(Outcome::Done) => just(ActionState::Done),
+        Some(Outcome::Cut { ran, why }) => {
+            let ran_ms = Some(ran.as_millis() as u64);
+            ActionAnswer { ran_ms, why: Some(why), ..just(ActionState::Cut) }
+        }
+        Some(Outcome::Expired) => just(ActionState::Expired),
+        Some(Outcome::Refused) => just(ActionState::Refused),
+        Some(Outcome::Unknown) => just(ActionState::Unknown),
+        Some(Outcome::Reused) => {
+            let words = "this id was used over an hour ago, and nothing has run now; use a new id";
+            return Err(Refusal::Conflict(words.into()));
+        }
+    })
+}
+
+fn unknown(kind: &str, name: &str) -> Refusal {
+    Refusal::Invalid(format!("this line has no {kind} {name:.80}; its catalog lists those it has"))
+}

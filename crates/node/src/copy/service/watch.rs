@@ -1,0 +1,148 @@
+//! Watching points.
+//!
+//! Nothing is queued for a watcher. When its connection has room, it is given whatever now differs
+//! from what it was last given. So a slow one misses values, and costs less than a quick one.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_api::{ReadRequest, Readings, WatchRequest};
+use baton_model::PointId;
+use baton_os::threads::Timer;
+use baton_points::Quality;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
+
+use super::{Refusal, Service};
+use crate::access::Caller;
+
+/// All watchers look on this beat, and so share their wake-ups.
+const BEAT_MS: u64 = 100;
+const USUAL_EVERY_MS: u64 = 200;
+const LONGEST_EVERY_MS: u64 = 10_000;
+/// A watcher with no news is told so after this many beats, so that it can tell quiet from death.
+const LONGEST_SILENCE: u64 = 10;
+
+/// The points that one watcher may have looked at in each beat, and that all may borrow together
+/// beyond their tokens' own shares.
+const SHARE: usize = 5_000;
+const BUDGET: usize = 20 * SHARE;
+/// What a watcher costs apart from its points.
+const OVERHEAD: usize = 100;
+/// Looking less often than this saves time but no memory, and so makes a watch no cheaper.
+const CHEAPEST_PERIOD: usize = 10;
+
+/// What a copy's watchers share.
+pub(super) struct Gallery {
+    beat: watch::Sender<u64>,
+    arrival: Notify,
+    budget: Arc<Semaphore>,
+}
+
+/// One client's watch.
+pub struct Watcher {
+    service: Service,
+    beat: watch::Receiver<u64>,
+    /// In beats, as are the next two.
+    period: u64,
+    looked_at: u64,
+    spoke_at: u64,
+    points: Vec<PointId>,
+    /// What it was last given of each point.
+    given: Vec<Option<(Option<f64>, Quality)>>,
+    _share: OwnedSemaphorePermit,
+}
+
+impl Gallery {
+    pub fn new() -> Self {
+        let budget = Arc::new(Semaphore::new(BUDGET));
+        Self { beat: watch::Sender::new(0), arrival: Notify::new(), budget }
+    }
+}
+
+impl Service {
+    /// Beats while anyone watches, and otherwise sleeps.
+    pub async fn keep_beat(&self) -> io::Result<()> {
+        let (gallery, mut timer) = (&self.0.gallery, Timer::new()?);
+        loop {
+            gallery.arrival.notified().await;
+            while !gallery.beat.is_closed() {
+                timer.sleep(Duration::from_millis(BEAT_MS)).await;
+                gallery.beat.send_modify(|beat| *beat += 1);
+            }
+        }
+    }
+
+    /// Begins a watch, and gives every point's first reading with it.
+    pub async fn watch(
+        &self,
+        caller: &Caller,
+        request: &WatchRequest,
+    ) -> Result<(Readings, Watcher), Refusal> {
+        let every_ms = request.every_ms.unwrap_or(USUAL_EVERY_MS);
+        if every_ms > LONGEST_EVERY_MS {
+            return Err(Refusal::Invalid(format!("every_ms is {LONGEST_EVERY_MS} at most")));
+        }
+        let points: Vec<_> =
+            request.points.iter().map(|name| self.find(name)).collect::<Result<_, _>>()?;
+        let period = (every_ms.div_ceil(BEAT_MS) as usize).max(points.len().div_ceil(SHARE)).max(1);
+        let (gallery, cost) =
+            (&self.0.gallery, (OVERHEAD + points.len() / period.min(CHEAPEST_PERIOD)) as u32);
+        let borrow = || gallery.budget.clone().try_acquire_many_owned(cost).ok();
+        let share = caller.watch(cost).or_else(borrow).ok_or_else(|| {
+            Refusal::Busy(
+                "this token has all the watches that it may here; ask another copy".into(),
+            )
+        })?;
+        let beat = gallery.beat.subscribe();
+        gallery.arrival.notify_one();
+        let now = *beat.borrow();
+        let mut watcher = Watcher {
+            service: self.clone(),
+            beat,
+            period: period as u64,
+            looked_at: now,
+            spoke_at: now,
+            given: vec![None; points.len()],
+            points,
+            _share: share,
+        };
+        Ok((watcher.look().await?, watcher))
+    }
+}
+
+impl Watcher {
+    /// Waits for the points whose value or quality has changed. After a second there may be none.
+    /// It fails once the copy answers no reads.
+    pub async fn next(&mut self) -> Result<Readings, Refusal> {
+        loop {
+            self.beat.changed().await.expect("we hold the service, which holds the beat");
+            let beat = *self.beat.borrow();
+            let must_speak = beat - self.spoke_at >= LONGEST_SILENCE;
+            // By multiples, so that watchers with one period look in the same wake-up.
+            let news = if beat / self.period > self.looked_at / self.period {
+                self.looked_at = beat;
+                self.look().await?
+            } else if must_speak {
+                self.service.read(ReadRequest::default()).await?
+            } else {
+                continue;
+            };
+            if must_speak || !news.points.is_empty() {
+                self.spoke_at = beat;
+                return Ok(news);
+            }
+        }
+    }
+
+    async fn look(&mut self) -> Result<Readings, Refusal> {
+        let Self { service, points, given, .. } = self;
+        let (state, readings) = service.sample(points).await?;
+        let news = points.iter().zip(given).zip(readings).filter_map(|((&id, given), reading)| {
+            let shown = (reading.latest(), reading.quality);
+            let is_news = given.replace(shown) != Some(shown);
+            is_news.then(|| (service.line().catalog.point(id).name.to_owned(), reading.into()))
+        });
+        Ok(Readings { state, points: news.collect() })
+    }
+}

@@ -1,0 +1,155 @@
+//! A gateway's drive thread, which scans, takes commands, logs them and moves the actuators.
+
+use std::convert::Infallible;
+use std::io;
+use std::os::fd::AsFd;
+use std::path::PathBuf;
+
+use baton_files::disk::{DataDir, EpochSaver};
+use baton_line::{Gateway, GatewayEffect, Inputs};
+use baton_model::{BootId, GatewayId, Io, Now};
+use baton_os::clock::{SystemClock, host_time, time_of_day};
+use baton_os::random;
+use baton_os::threads::Doorbell;
+
+use super::log::{self, Log};
+use super::logged_actions;
+use super::meter::Meter;
+use super::point_thread::Changed;
+use crate::node::Node;
+use crate::queue;
+use crate::transport::{Transport, Vitals};
+
+pub struct DriveThread {
+    pub node: Node,
+    pub me: GatewayId,
+    pub io: Box<dyn Io + Send>,
+    pub transport: Transport,
+    pub clock: SystemClock,
+    pub doorbell: Doorbell,
+    pub data: DataDir,
+    pub fence_saver: EpochSaver,
+    pub log_dir: PathBuf,
+    pub scans: queue::Sender<Changed>,
+    pub meter: Meter,
+    pub vitals: queue::Sender<Vitals>,
+}
+
+/// What is lost when the gateway restarts.
+struct Life {
+    gateway: Gateway,
+    log: Log,
+}
+
+impl DriveThread {
+    /// A command that cannot be logged must not move anything, and the machine that accepted it
+    /// must not go on as if it had. So a failure of the log ends this life of the gateway, just as a
+    /// crash would. The next begins, with a new boot id, when the log can be written again.
+    pub fn run(mut self) {
+        let mut inputs = Inputs::new(&self.node.line, self.me);
+        let mut is_failing = false;
+        loop {
+            let Err(error) = self.begin_life().and_then(|mut life| {
+                is_failing = false;
+                self.live(&mut life, &mut inputs)
+            });
+            if !std::mem::replace(&mut is_failing, true) {
+                tracing::error!(
+                    "cannot write the log in {}: {error}; the outputs go to their safe state and \
+                     take no commands until there is room",
+                    self.log_dir.display()
+                );
+                self.io.permit(None);
+                self.io.retreat(&self.node.line.safe_state(self.me));
+            }
+            std::thread::sleep(self.node.line.timing.cycle);
+            let changed = self.read_sensors(&mut inputs);
+            self.publish(changed);
+        }
+    }
+
+    fn begin_life(&mut self) -> io::Result<Life> {
+        let (line, boot) = (self.node.line.clone(), BootId(random::number()));
+        let actions = logged_actions::read(&self.log_dir);
+        let log = Log::start(self.log_dir.clone(), line.clone(), self.me, boot, &actions)?;
+        let fence = self.data.epoch_file.load();
+        tracing::info!(fence = fence.map(|fence| fence.0), "gateway {} starts", self.node.name());
+        let (notary, now) = (self.node.notary(), self.clock.now());
+        let mut gateway = Gateway::new(line, self.me, boot, fence, self.io.outputs(), notary, now);
+        if let Some(epoch) = log::last_epoch_obeyed(&self.log_dir, &self.node.line) {
+            gateway.handle_logged(epoch);
+        }
+        actions.into_iter().for_each(|action| gateway.handle_logged_action(action));
+        Ok(Life { gateway, log })
+    }
+
+    fn live(&mut self, life: &mut Life, inputs: &mut Inputs) -> io::Result<Infallible> {
+        loop {
+            if let Some(fence) = self.fence_saver.take_saved() {
+                life.gateway.handle_fence_saved(fence);
+            }
+            for (from, message) in self.transport.drain(self.clock.now().local) {
+                self.decide(life, |gateway, now| gateway.handle_message(now, from, message))?;
+            }
+            if life.gateway.scan_is_due(self.clock.now()) {
+                let changed = self.read_sensors(inputs);
+                self.io.take_findings().into_iter().for_each(|f| life.gateway.handle_finding(f));
+                let wall = time_of_day();
+                self.decide(life, |gateway, now| gateway.handle_scan(now, wall, inputs))?;
+                self.publish(changed);
+            }
+            // The I/O may have settled, if only because a closing window withdrew its writes.
+            self.decide(life, |_, _| {})?;
+            if life.gateway.deadline() <= self.clock.now().local {
+                self.decide(life, Gateway::handle_timeout)?;
+            }
+            let patience = self.transport.patience(self.clock.now().local, life.gateway.deadline());
+            self.doorbell.wait(self.transport.as_fd(), patience);
+        }
+    }
+
+    /// Gives the machine one input, and does all that follows from it before the next.
+    fn decide(&mut self, life: &mut Life, input: impl FnOnce(&mut Gateway, Now)) -> io::Result<()> {
+        // In this order, a stall between the two cannot make a timely command look late.
+        let (t, now) = (host_time(), self.clock.now());
+        life.gateway.handle_deliveries(|position, value| self.io.has_delivered(position, value));
+        life.gateway.handle_settled(now, self.io.is_settled());
+        input(&mut life.gateway, now);
+        while let Some(effect) = life.gateway.poll_effect() {
+            match effect {
+                GatewayEffect::Log(record) => {
+                    life.log.write(t, &record)?;
+                    self.meter.count(now.local, &record);
+                }
+                GatewayEffect::Permit(until) => {
+                    self.io.permit(until.map(|until| self.clock.deadline(until)));
+                }
+                GatewayEffect::Move(outputs) => self.io.write(&outputs),
+                GatewayEffect::Retreat(moves) => self.io.retreat(&moves),
+                GatewayEffect::Send(to, message) => self.transport.send(now.local, to, &message),
+                GatewayEffect::SaveFence(fence) => self.fence_saver.save(fence),
+                GatewayEffect::Ready(fence) => tracing::info!(%fence, "taking commands"),
+            }
+        }
+        Ok(())
+    }
+
+    fn read_sensors(&mut self, inputs: &mut Inputs) -> Changed {
+        let mut changed = Vec::new();
+        self.io.scan(&mut changed);
+        inputs.update(&changed);
+        changed
+    }
+
+    /// Ends a scan.
+    fn publish(&mut self, changed: Changed) {
+        self.node.heart.beat();
+        if let Some(vitals) = self.meter.report(self.clock.now().local, self.transport.editions()) {
+            let is_simulated = self.node.line.gateways[self.me.index()].devices.is_empty();
+            self.vitals.post(Vitals { is_simulated, faulty_devices: self.io.faults(), ..vitals });
+            self.vitals.flush();
+        }
+        self.scans.send(changed);
+        self.scans.flush();
+    }
+}

@@ -1,0 +1,306 @@
+//! A gateway's log: one JSON object a line, handed to the kernel before the actuators move.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use baton_line::{LoggedAction, Record};
+use baton_model::{BootId, Cut, Epoch, GatewayId, Line};
+use baton_os::clock::{self, host_time};
+use baton_os::{random, threads};
+use serde::{Deserialize, Serialize};
+
+use super::log_files;
+use super::logged_actions::{Carried, Unended};
+
+/// How much time one file covers.
+const ROTATE_AFTER: Duration = Duration::from_secs(300);
+/// A running line cannot be given another configuration, so it is always on its first.
+const REVISION: u64 = 1;
+
+/// The log of one life of a gateway. After an error it must not be used again.
+pub struct Log {
+    dir: PathBuf,
+    line: Arc<Line>,
+    me: GatewayId,
+    boot: BootId,
+    file: LogFile,
+    unended: Unended,
+}
+
+impl Log {
+    /// Begins a new file, so that nothing is ever appended to a line that a crash tore.
+    pub fn start(
+        dir: PathBuf,
+        line: Arc<Line>,
+        me: GatewayId,
+        boot: BootId,
+        earlier: &[LoggedAction],
+    ) -> io::Result<Self> {
+        let (t, unended) = (host_time(), Unended::new(earlier));
+        let file = LogFile::begin(&dir, t, Entry::start(&line, me, boot, unended.at(t)))?;
+        Ok(Self { dir, line, me, boot, file, unended })
+    }
+
+    /// Logs what was decided at `t`, on the host's clock.
+    pub fn write(&mut self, t: Duration, record: &Record) -> io::Result<()> {
+        if t.saturating_sub(self.file.begun) >= ROTATE_AFTER {
+            let start = Entry::start(&self.line, self.me, self.boot, self.unended.at(t));
+            self.file = LogFile::begin(&self.dir, t, start)?;
+        }
+        self.unended.note(t, self.boot, record);
+        self.file.append(t, Entry::of(record, &self.line))
+    }
+}
+
+/// The epoch of the last command in the log, whichever life accepted it.
+pub fn last_epoch_obeyed(dir: &Path, line: &Line) -> Option<Epoch> {
+    #[derive(Deserialize)]
+    struct Logged {
+        kind: String,
+        epoch: Epoch,
+    }
+    let obeyed = |text: &[u8]| {
+        let Logged { kind, epoch } = serde_json::from_slice(text).ok()?;
+        (matches!(&*kind, "cycle" | "hold") && line.roster().could_draw(epoch)).then_some(epoch)
+    };
+    log_files::read_backward(dir).find_map(|file| file.rsplit(|&b| b == b'\n').find_map(obeyed))
+}
+
+struct LogFile {
+    file: File,
+    begun: Duration,
+    length: u64,
+}
+
+impl LogFile {
+    fn begin(dir: &Path, t: Duration, start: Entry<'_>) -> io::Result<Self> {
+        let mut file = Self { file: log_files::create_next(dir)?, begun: t, length: 0 };
+        file.append(t, start)?;
+        tidy_in_background(dir.into());
+        Ok(file)
+    }
+
+    fn append(&mut self, t: Duration, entry: Entry<'_>) -> io::Result<()> {
+        let wall = humantime::format_rfc3339_micros(clock::wall());
+        let timed = Timed { t: t.as_nanos() as u64, wall: wall.to_string(), entry };
+        let mut text = serde_json::to_vec(&timed)?;
+        text.push(b'\n');
+        if let Err(error) = self.file.write_all(&text) {
+            // A full disk may have taken part of the line.
+            return self.file.set_len(self.length).and(Err(error));
+        }
+        self.length += text.len() as u64;
+        Ok(())
+    }
+}
+
+fn tidy_in_background(dir: PathBuf) {
+    static TIDYING: Mutex<()> = Mutex::new(());
+    let tidy = move || {
+        let Ok(_alone) = TIDYING.try_lock() else { return };
+        // Gateways that started together rotate together, and must not take every core at once.
+        let before_next_rotation = random::number() % (ROTATE_AFTER.as_millis() as u64 * 4 / 5);
+        std::thread::sleep(Duration::from_millis(before_next_rotation));
+
+        if let Err(error) = log_files::tidy(&dir, log_files::KEEP_BYTES) {
+            tracing::warn!("cannot compress or delete old logs in {}: {error}", dir.display());
+        }
+    };
+    // If there is no thread to be had now, the next rotation catches up.
+    drop(threads::spawn("log-tidy", tidy));
+}
+
+#[derive(Serialize)]
+struct Timed<'a> {
+    t: u64,
+    wall: String,
+    #[serde(flatten)]
+    entry: Entry<'a>,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+enum Entry<'a> {
+    Start {
+        line: &'a str,
+        gateway: &'a str,
+        boot: String,
+        actuators: Vec<&'a str>,
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        running: Vec<Carried>,
+    },
+    Cycle {
+        epoch: Epoch,
+        holder: &'a str,
+        cycle: u64,
+        revision: u64,
+        input_age_ms: f64,
+        values: &'a [f32],
+    },
+    Hold {
+        epoch: Epoch,
+        holder: &'a str,
+        cycle: u64,
+        input_age_ms: f64,
+        values: &'a [f32],
+    },
+    Action {
+        epoch: Epoch,
+        holder: &'a str,
+        id: &'a str,
+        actuator: &'a str,
+        value: f32,
+        duration_ms: u64,
+    },
+    ActionDone {
+        id: &'a str,
+        ran_ms: u64,
+    },
+    ActionCut {
+        id: &'a str,
+        ran_ms: u64,
+        why: Cut,
+    },
+    WindowClosed {
+        epoch: Epoch,
+        holder: &'a str,
+        why: &'a str,
+    },
+    Rejected {
+        epoch: Epoch,
+        holder: &'a str,
+        why: &'a str,
+        count: u64,
+    },
+    SafeState,
+}
+
+impl<'a> Entry<'a> {
+    fn start(line: &'a Line, me: GatewayId, boot: BootId, running: Vec<Carried>) -> Self {
+        Self::Start {
+            line: &line.name,
+            gateway: line.name_of(me),
+            // As text, because JSON's numbers are exact only below 2^53.
+            boot: format!("{:016x}", boot.0),
+            actuators: line.actuators_of(me).iter().map(|actuator| &*actuator.name).collect(),
+            running,
+        }
+    }
+
+    fn of(record: &'a Record, line: &'a Line) -> Self {
+        let owner = |epoch: Epoch| line.name_of(epoch.owner());
+        let ms = |age: Duration| age.as_micros() as f64 / 1e3;
+        match *record {
+            Record::Cycle { epoch, cycle, input_age, ref values } => {
+                let (holder, input_age_ms) = (owner(epoch), ms(input_age));
+                Self::Cycle { epoch, holder, cycle, revision: REVISION, input_age_ms, values }
+            }
+            Record::Hold { epoch, cycle, input_age, ref values } => Self::Hold {
+                epoch,
+                holder: owner(epoch),
+                cycle,
+                input_age_ms: ms(input_age),
+                values,
+            },
+            Record::Action { epoch, ref action } => Self::Action {
+                epoch,
+                holder: owner(epoch),
+                id: &action.id.0,
+                actuator: &line.actuators[action.actuator.index()].name,
+                value: action.value,
+                duration_ms: action.duration.as_millis() as u64,
+            },
+            Record::ActionEnded { ref id, ran, cut } => {
+                let (id, ran_ms) = (&*id.0, ran.as_millis() as u64);
+                cut.map_or(Self::ActionDone { id, ran_ms }, |why| Self::ActionCut {
+                    id,
+                    ran_ms,
+                    why,
+                })
+            }
+            Record::WindowClosed { epoch, why } => {
+                Self::WindowClosed { epoch, holder: owner(epoch), why: why.into() }
+            }
+            Record::Rejected { epoch, holder, why, count } => {
+                Self::Rejected { epoch, holder: line.name_of(holder), why: why.into(), count }
+            }
+            Record::SafeState => Self::SafeState,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    fn files(dir: &tempfile::TempDir) -> Vec<Vec<Value>> {
+        let mut paths: Vec<_> = dir.path().read_dir().unwrap().map(|e| e.unwrap().path()).collect();
+        paths.sort();
+        let parse = |text: String| text.lines().map(|l| serde_json::from_str(l).unwrap()).collect();
+        paths.iter().map(|path| parse(std::fs::read_to_string(path).unwrap())).collect()
+    }
+
+    #[test]
+    fn the_last_epoch_obeyed_is_found_behind_rejections_torn_lines_and_idle_lives() {
+        let (dir, line) = (tempfile::tempdir().unwrap(), Arc::new(baton_model::example(3)));
+        let start =
+            |boot| Log::start(dir.path().into(), line.clone(), GatewayId(0), BootId(boot), &[]);
+        let mut log = start(1).unwrap();
+        assert_eq!(last_epoch_obeyed(dir.path(), &line), None);
+
+        for epoch in [Epoch(8), Epoch(17)] {
+            let cycle =
+                Record::Cycle { epoch, cycle: 1, input_age: Duration::ZERO, values: vec![] };
+            log.write(host_time(), &cycle).unwrap();
+        }
+        let (epoch, why) = (Epoch(24), baton_lease::Rejection::BadCertificate);
+        let rejected = Record::Rejected { epoch, holder: epoch.owner(), why, count: 1 };
+        log.write(host_time(), &rejected).unwrap();
+        log.file.file.write_all(br#"{"kind":"cycle","epoch":3"#).unwrap();
+        start(2).unwrap();
+        assert_eq!(last_epoch_obeyed(dir.path(), &line), Some(Epoch(17)));
+    }
+
+    #[test]
+    fn a_hold_is_no_cycle_but_its_epoch_was_obeyed() {
+        let (dir, line) = (tempfile::tempdir().unwrap(), Arc::new(baton_model::example(3)));
+        let mut log =
+            Log::start(dir.path().into(), line.clone(), GatewayId(0), BootId(1), &[]).unwrap();
+        let hold =
+            Record::Hold { epoch: Epoch(9), cycle: 1, input_age: Duration::ZERO, values: vec![] };
+        log.write(host_time(), &hold).unwrap();
+
+        let logged = &files(&dir)[0][1];
+        assert_eq!([&logged["kind"], &logged["holder"]], ["hold", "b"]);
+        assert_eq!(last_epoch_obeyed(dir.path(), &line), Some(Epoch(9)));
+    }
+
+    #[test]
+    fn every_file_begins_with_a_start_and_a_restart_begins_a_file() {
+        let (dir, line) = (tempfile::tempdir().unwrap(), Arc::new(baton_model::example(3)));
+        let start =
+            |boot| Log::start(dir.path().into(), line.clone(), GatewayId(0), BootId(boot), &[]);
+        let (input_age, values) = (Duration::from_micros(1500), vec![0.1, 100.0]);
+        let cycle = Record::Cycle { epoch: Epoch(9), cycle: 4, input_age, values };
+        let mut log = start(1).unwrap();
+        let later = host_time() + ROTATE_AFTER;
+        log.write(later, &cycle).unwrap();
+        start(2).unwrap();
+
+        let mut files = files(&dir);
+        let boots: Vec<_> = files.iter().map(|file| file[0]["boot"].as_str().unwrap()).collect();
+        assert_eq!(boots, ["0000000000000001", "0000000000000001", "0000000000000002"]);
+        let wall = files[1][1].as_object_mut().unwrap().remove("wall").unwrap();
+        humantime::parse_rfc3339(wall.as_str().unwrap()).unwrap();
+        let expected = json!({
+            "t": later.as_nanos() as u64, "kind": "cycle", "epoch": 9, "holder": "b", "cycle": 4,
+            "revision": 1, "input_age_ms": 1.5, "values": [0.1, 100.0],
+        });
+        assert_eq!(files[1][1], expected);
+    }
+}

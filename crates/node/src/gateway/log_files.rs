@@ -1,0 +1,175 @@
+//! The files of a gateway's log: their names, their compression and how long they are kept.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use baton_files::disk::sync_entry;
+use baton_os::clock;
+use flate2::Compression;
+use flate2::read::GzDecoder;
+use flate2::write::GzEncoder;
+
+const PLAIN: &str = "jsonl";
+const COMPRESSED: &str = "gz";
+/// Of the number that begins a file's name.
+const DIGITS: usize = 10;
+
+/// A file that has not been written for this long is compressed.
+const COMPRESS_AFTER: Duration = Duration::from_secs(600);
+
+/// The oldest files are deleted once the log is larger than this.
+pub const KEEP_BYTES: u64 = 1 << 30;
+
+/// Creates the log's next file.
+///
+/// Its number is what orders it, since the wall clock can step back. The time is there for people.
+pub fn create_next(dir: &Path) -> io::Result<File> {
+    fs::create_dir_all(dir)?;
+    let newest = list(dir)?.pop();
+    // A full disk leaves an empty file at every try, and these must not pile up.
+    if let Some((_, path)) = &newest
+        && fs::metadata(path)?.len() == 0
+    {
+        fs::remove_file(path)?;
+    }
+    let number = newest.map_or(0, |(number, _)| number) + 1;
+    let time = humantime::format_rfc3339_seconds(clock::wall()).to_string();
+    let name = format!("{number:0DIGITS$}-{}.{PLAIN}", time.replace(['-', ':'], ""));
+    File::options().append(true).create_new(true).open(dir.join(name))
+}
+
+/// Compresses old files, and deletes the oldest ones beyond `keep_bytes`. The newest is left alone.
+pub fn tidy(dir: &Path, keep_bytes: u64) -> io::Result<()> {
+    let mut files = list(dir)?;
+    let Some((_, newest)) = files.pop() else { return Ok(()) };
+    // The kernel's time, as the other files have it, whatever our own clock says.
+    let now = fs::metadata(newest)?.modified()?;
+    let mut kept = 0;
+    for (_, path) in files.into_iter().rev() {
+        let metadata = fs::metadata(&path)?;
+        let is_old = now.duration_since(metadata.modified()?).is_ok_and(|age| age > COMPRESS_AFTER);
+        if kept >= keep_bytes {
+            fs::remove_file(path)?;
+        } else if is_old && path.extension().is_some_and(|extension| extension == PLAIN) {
+            kept += compress(&path)?;
+        } else {
+            kept += metadata.len();
+        }
+    }
+    Ok(())
+}
+
+/// What each file holds, newest first. One that cannot be read gives as much as could be.
+pub fn read_backward(dir: &Path) -> impl Iterator<Item = Vec<u8>> + use<> {
+    list(dir).unwrap_or_default().into_iter().rev().map(|(_, path)| {
+        let mut text = Vec::new();
+        _ = open(&path).and_then(|mut file| file.read_to_end(&mut text));
+        text
+    })
+}
+
+/// Opens a file that may have been compressed since it was listed, as happens just after a start.
+fn open(path: &Path) -> io::Result<Box<dyn Read>> {
+    if path.extension().is_some_and(|extension| extension == COMPRESSED) {
+        return Ok(Box::new(GzDecoder::new(File::open(path)?)));
+    }
+    match File::open(path) {
+        Ok(file) => Ok(Box::new(file)),
+        Err(_) => open(&path.with_added_extension(COMPRESSED)),
+    }
+}
+
+/// Replaces a file with its gzip, and returns the new size. A crash leaves at least one of the two.
+fn compress(path: &Path) -> io::Result<u64> {
+    let draft = path.with_file_name("compressing.tmp");
+    let mut encoder = GzEncoder::new(File::create(&draft)?, Compression::fast());
+    io::copy(&mut File::open(path)?, &mut encoder)?;
+    let compressed = encoder.finish()?;
+    compressed.sync_all()?;
+    fs::rename(draft, path.with_added_extension(COMPRESSED))?;
+    sync_entry(path)?;
+    fs::remove_file(path)?;
+    Ok(compressed.metadata()?.len())
+}
+
+/// The log's files with their numbers, oldest first.
+fn list(dir: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(dir)? {
+        let path = entry?.path();
+        files.extend(number_of(&path).map(|number| (number, path)));
+    }
+    files.sort();
+    Ok(files)
+}
+
+fn number_of(path: &Path) -> Option<u64> {
+    let (number, rest) = path.file_name()?.to_str()?.split_once('-')?;
+    (rest.contains(PLAIN) && number.len() <= DIGITS).then(|| number.parse().ok())?
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::time::SystemTime;
+
+    use super::*;
+
+    fn add(dir: &Path, text: &str, minutes_ago: u64) {
+        let mut file = create_next(dir).unwrap();
+        file.write_all(text.as_bytes()).unwrap();
+        file.set_modified(SystemTime::now() - Duration::from_secs(60 * minutes_ago)).unwrap();
+    }
+
+    fn contents(dir: &Path) -> Vec<String> {
+        let read = |(_, path): (u64, PathBuf)| {
+            if path.extension().unwrap() == PLAIN {
+                return fs::read_to_string(path).unwrap();
+            }
+            let mut text = "compressed ".to_owned();
+            GzDecoder::new(File::open(path).unwrap()).read_to_string(&mut text).unwrap();
+            text
+        };
+        list(dir).unwrap().into_iter().map(read).collect()
+    }
+
+    #[test]
+    fn names_sort_in_order_of_creation_when_the_clock_has_stepped_back() {
+        let dir = tempfile::tempdir().unwrap();
+        fs::write(dir.path().join("0000000009-29990101T000000Z.jsonl"), "first").unwrap();
+        add(dir.path(), "second", 0);
+        let mut paths: Vec<_> = fs::read_dir(&dir).unwrap().map(|e| e.unwrap().path()).collect();
+        paths.sort();
+        assert_eq!(fs::read_to_string(&paths[1]).unwrap(), "second");
+    }
+
+    #[test]
+    fn only_files_older_than_ten_minutes_are_compressed() {
+        let dir = tempfile::tempdir().unwrap();
+        [("a", 11), ("b", 9), ("c", 0)].into_iter().for_each(|(t, age)| add(dir.path(), t, age));
+        tidy(dir.path(), KEEP_BYTES).unwrap();
+        assert_eq!(contents(dir.path()), ["compressed a", "b", "c"]);
+        assert_eq!(read_backward(dir.path()).collect::<Vec<_>>(), [b"c", b"b", b"a"]);
+    }
+
+    #[test]
+    fn a_file_that_is_compressed_while_newer_ones_are_read_is_not_missed() {
+        let dir = tempfile::tempdir().unwrap();
+        [("a", 11), ("b", 0)].into_iter().for_each(|(text, age)| add(dir.path(), text, age));
+        let files = read_backward(dir.path());
+        tidy(dir.path(), KEEP_BYTES).unwrap();
+        assert_eq!(files.collect::<Vec<_>>(), [b"b", b"a"]);
+    }
+
+    #[test]
+    fn the_oldest_files_go_first_and_strangers_stay() {
+        let dir = tempfile::tempdir().unwrap();
+        fs::write(dir.path().join("1-notes.txt"), "mine").unwrap();
+        ["aa", "bb", "", "cc", "dd"].into_iter().for_each(|text| add(dir.path(), text, 0));
+        tidy(dir.path(), 4).unwrap();
+        assert_eq!(contents(dir.path()), ["bb", "cc", "dd"]);
+        assert!(dir.path().join("1-notes.txt").exists());
+    }
+}

@@ -1,0 +1,65 @@
+//! Counts what a gateway logs, on its drive thread.
+
+use std::time::Duration;
+
+use baton_line::Record;
+use baton_model::LocalTime;
+use baton_wire::{Editions, Plane};
+
+use crate::queue::Merge;
+use crate::transport::{Traffic, TrafficMetrics, Vitals};
+
+/// Vitals go out with a scan's readings, so they wake no thread that was not waking anyway.
+const REPORT_EVERY: Duration = Duration::from_secs(1);
+
+pub struct Meter {
+    vitals: Vitals,
+    planes: [Traffic; 2],
+    last_command: Option<LocalTime>,
+    report_due: LocalTime,
+}
+
+impl Meter {
+    pub fn new(traffic: &TrafficMetrics) -> Self {
+        Self {
+            vitals: Vitals::default(),
+            planes: [Plane::Lease, Plane::Points].map(|plane| traffic.of(plane)),
+            last_command: None,
+            report_due: LocalTime::default(),
+        }
+    }
+
+    pub fn count(&mut self, now: LocalTime, record: &Record) {
+        match *record {
+            Record::Cycle { input_age, .. } => {
+                self.vitals.lateness.observe(input_age);
+                if let Some(last) = self.last_command.replace(now) {
+                    self.vitals.gaps.observe(now - last);
+                }
+            }
+            Record::Rejected { why, count, .. } => self.vitals.rejections[why as usize] += count,
+            Record::SafeState => self.vitals.safe_states += 1,
+            Record::Hold { .. }
+            | Record::ActionEnded { .. }
+            | Record::Action { .. }
+            | Record::WindowClosed { .. } => {}
+        }
+    }
+
+    /// The vitals, if it is time to send them.
+    pub fn report(&mut self, now: LocalTime, keys: Editions) -> Option<Vitals> {
+        (now >= self.report_due).then(|| {
+            self.report_due = now + REPORT_EVERY;
+            let [lease, points] = self.planes.each_ref().map(Traffic::dropped);
+            let dropped = std::array::from_fn(|why| lease[why] + points[why]);
+            Vitals { keys, dropped, ..self.vitals.clone() }
+        })
+    }
+}
+
+impl Merge for Vitals {
+    fn merge(&mut self, next: Self) -> Option<Self> {
+        *self = next;
+        None
+    }
+}

@@ -1,0 +1,82 @@
+//! A gateway's two planes, each on its thread, and its devices.
+
+mod drive_thread;
+mod log;
+mod log_files;
+mod logged_actions;
+mod meter;
+mod point_thread;
+
+use anyhow::{Context, Result, bail};
+use baton_devices::Modbus;
+use baton_files::disk::{EpochSaver, PositionsFile};
+use baton_model::{BootId, GatewayId, Io, NodeId};
+use baton_os::clock::SystemClock;
+use baton_os::random;
+use baton_os::threads::{self, Doorbell};
+use baton_plant::Simulator;
+use baton_points::Publisher;
+use baton_wire::Plane;
+
+use self::drive_thread::DriveThread;
+pub use self::log::last_epoch_obeyed;
+pub use self::logged_actions::read as logged_actions;
+use self::meter::Meter;
+use self::point_thread::PointThread;
+use crate::node::{Node, NodeOptions};
+use crate::queue;
+use crate::transport::{TrafficMetrics, Transport};
+
+/// Starts the drive thread, and gives what the calling thread is to run.
+pub fn start(node: Node, options: &NodeOptions) -> Result<PointThread> {
+    let NodeId::Gateway(me) = node.id else {
+        bail!("{} is a copy; start it with `baton copy`", node.name());
+    };
+    let data = node.open_data(options)?;
+    let log_dir = options.log.clone().unwrap_or_else(|| node.dir.log());
+    std::fs::create_dir_all(&log_dir)
+        .with_context(|| format!("cannot create the log directory {}", log_dir.display()))?;
+
+    let traffic = TrafficMetrics::default();
+    let (drive_bell, doorbell) = (Doorbell::new()?, Doorbell::new()?);
+    let (scans_in, scans) = queue::to(&doorbell);
+    let (vitals_in, vitals) = queue::to(&doorbell);
+    let positions = PositionsFile::start(&data.path, &node.line)?;
+    let mut publisher = Publisher::new(node.line.clone(), me, BootId(random::number()));
+    publisher.handle_recovered(&positions.load());
+    let point_thread = PointThread {
+        roster: node.line.roster(),
+        vitals,
+        publisher,
+        positions,
+        transport: Transport::bind(&node, Plane::Points, &traffic)?,
+        scans,
+        doorbell,
+    };
+    let drive_thread = DriveThread {
+        me,
+        io: open_io(&node, me, &drive_bell)?,
+        transport: Transport::bind(&node, Plane::Lease, &traffic)?,
+        clock: SystemClock::start(),
+        fence_saver: EpochSaver::start(data.epoch_file.clone(), drive_bell.clone())?,
+        doorbell: drive_bell,
+        scans: scans_in,
+        meter: Meter::new(&traffic),
+        vitals: vitals_in,
+        data,
+        log_dir,
+        node,
+    };
+    threads::spawn_urgent("drive", options.realtime_priority, move || drive_thread.run())?;
+    Ok(point_thread)
+}
+
+fn open_io(node: &Node, me: GatewayId, drive_bell: &Doorbell) -> Result<Box<dyn Io + Send>> {
+    let line = &node.line;
+    Ok(if line.gateways[me.index()].devices.is_empty() {
+        // The same noise in every run, so that a run with a fault can be compared with one without.
+        Box::new(Simulator::new(line, me, me.0.into()))
+    } else {
+        Box::new(Modbus::start(line, me, drive_bell, node.priority)?)
+    })
+}

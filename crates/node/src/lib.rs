@@ -1,0 +1,27 @@
+//! A copy's and a gateway's threads: the sockets, clocks and disks around the protocol machines.
+//!
+//! `ARCHITECTURE.md` has the map of its modules. A node has these threads:
+//!
+//! | Thread | In a copy | In a gateway |
+//! |---|---|---|
+//! | `drive` | the lease socket and the driver | the lease socket, the gateway, its log and its I/O |
+//! | main, the *point thread* | the point socket, the replica and HTTP | the point socket and the publisher |
+//! | `epoch-file` | syncs the ceiling | syncs the fence |
+//! | `modbus` | | talks to the devices, if it has any |
+//! | `point-log` | syncs the point log | |
+//! | `changes` | syncs the record of who changed what | |
+//! | `housekeeping` | takes up changed keys, tokens and certificates | takes up changed keys |
+//! | `diagnostics` | writes to standard error | the same |
+//!
+//! A copy's drive thread touches no disk and takes no lock. It meets the other threads only in
+//! wait-free queues and atomic words.
+
+pub mod access;
+pub mod copy;
+pub mod gateway;
+
+mod node;
+mod queue;
+mod transport;
+
+pub use node::{Diagnostics, Live, Node, NodeOptions};

@@ -1,0 +1,106 @@
+//! What copies and gateways alike are given to run with: their configuration, keys and directories.
+
+mod housekeeping;
+mod keys;
+mod options;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail};
+use baton_files::disk::DataDir;
+use baton_files::layout::{LineDir, NodeDir};
+use baton_lease::Notary;
+use baton_model::{Line, NodeId};
+use baton_os::systemd::Heart;
+use baton_wire::Keyring;
+
+use self::housekeeping::Housekeeping;
+pub use self::housekeeping::Live;
+use self::keys::KeyringNotary;
+pub use self::options::{Diagnostics, NodeOptions};
+
+/// A node that has its configuration and its keys.
+pub struct Node {
+    /// Which of the line's nodes it is.
+    pub id: NodeId,
+    /// The line's configuration.
+    pub line: Arc<Line>,
+    /// Its own keys, and the others' public ones.
+    pub keys: Live<Keyring>,
+    /// The files that the line's nodes share.
+    pub line_dir: LineDir,
+    /// Its own files.
+    pub dir: NodeDir,
+    /// Takes up files that change.
+    pub housekeeping: Housekeeping,
+    /// The drive thread's sign of life.
+    pub heart: Heart,
+    /// The drive thread's real-time priority, if it is to have one.
+    pub priority: Option<u8>,
+    /// The DSCP of the lease plane's datagrams.
+    pub dscp: u8,
+}
+
+impl Node {
+    /// Reads the configuration and the keys.
+    pub fn load(options: &NodeOptions) -> Result<Self> {
+        let (line_dir, name) = locate(options).with_context(|| {
+            let dir = options.dir.display();
+            format!("{dir} is not a node's directory; `baton init` makes PLANT/lines/LINE/NODE")
+        })?;
+        let line = Arc::new(Line::load(line_dir.config())?);
+        let Some(id) = line.node_named(&name) else {
+            let names: Vec<_> = line.roster().node_ids().map(|node| line.name_of(node)).collect();
+            bail!("{} has no node {name}; its nodes are {}", line.name, names.join(", "));
+        };
+        let (dir, housekeeping) = (line_dir.node(&name), Housekeeping::start()?);
+        let (public, secret, theirs) = (line_dir.public_keys(), dir.key(), line.clone());
+        let files = vec![public.clone(), secret.clone()];
+        let keys = housekeeping.watch(files, move || keys::load(&theirs, id, &secret, &public))?;
+        Ok(Self {
+            id,
+            line,
+            keys,
+            line_dir,
+            dir,
+            housekeeping,
+            heart: Heart::default(),
+            priority: options.realtime_priority,
+            dscp: options.dscp,
+        })
+    }
+
+    /// Its name in the line's configuration.
+    pub fn name(&self) -> &str {
+        self.line.name_of(self.id)
+    }
+
+    /// Signs and verifies for the lease plane.
+    pub fn notary(&self) -> Box<dyn Notary> {
+        Box::new(KeyringNotary(self.keys.clone()))
+    }
+
+    /// Where a copy keeps its record of changes.
+    pub fn changes_dir(&self, options: &NodeOptions) -> PathBuf {
+        options.log.clone().unwrap_or_else(|| self.dir.changes())
+    }
+
+    /// Locks its data directory.
+    pub fn open_data(&self, options: &NodeOptions) -> Result<DataDir> {
+        DataDir::open(options.data.clone().unwrap_or_else(|| self.dir.data()), &self.line, self.id)
+    }
+}
+
+fn locate(options: &NodeOptions) -> Result<(LineDir, String)> {
+    // The name of a systemd instance cannot hold a slash, and that of a line or a node has no dot.
+    let dir = match options.dir.extension() {
+        Some(node) if !options.dir.exists() => options.dir.with_extension("").join(node),
+        _ => options.dir.clone(),
+    };
+    let dir = dir.canonicalize()?;
+    let name = dir.file_name().and_then(|name| name.to_str()).context("it has no name")?;
+    let line_dir = LineDir::new(dir.parent().context("it has no parent")?);
+    anyhow::ensure!(line_dir.config().exists(), "there is no {}", line_dir.config().display());
+    Ok((line_dir, name.to_owned()))
+}

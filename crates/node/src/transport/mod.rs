@@ -1,0 +1,256 @@
+//! One plane's socket, and for the point plane a second, quiet one that wakes nobody.
+
+mod counters;
+mod flood_filter;
+mod parcel;
+mod precedence;
+
+use std::collections::BTreeMap;
+use std::io::ErrorKind;
+use std::net::{SocketAddr, UdpSocket};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use baton_model::{BootId, Line, LocalTime, NodeId};
+use baton_os::{random, retry};
+use baton_wire::{Datagram, Editions, Endpoint, Keyring, LinkState, MAX_DATAGRAM, Plane};
+use nix::sys::socket::{setsockopt, sockopt};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub use self::counters::{Traffic, TrafficMetrics};
+use self::flood_filter::FloodFilter;
+pub use self::parcel::{Parcel, Spread, Vitals};
+use crate::node::{Live, Node};
+
+/// The most datagrams read in one go, so that a flood cannot keep a thread from its timers.
+const MAX_DRAIN: usize = 512;
+
+/// Room for a burst while the thread is busy. The kernel may grant less, and charges only for use.
+const SOCKET_BUFFER: usize = 2 << 20;
+
+/// A non-blocking socket on the node's own address, with the sessions of one plane.
+pub struct Transport {
+    socket: Arc<UdpSocket>,
+    /// Read whenever the thread is awake anyway.
+    quiet: Option<Arc<UdpSocket>>,
+    endpoint: Endpoint,
+    keys: Live<Keyring>,
+    keys_in_use: Arc<Keyring>,
+    line: Arc<Line>,
+    plane: Plane,
+    traffic: Arc<Traffic>,
+    flood_filter: FloodFilter,
+    heard: BTreeMap<NodeId, LocalTime>,
+    is_drained: bool,
+}
+
+impl Transport {
+    pub fn bind(node: &Node, plane: Plane, traffic: &TrafficMetrics) -> Result<Self> {
+        let socket = Arc::new(bind(address(&node.line, plane, node.id))?);
+        if plane == Plane::Lease
+            && let Err(error) = precedence::claim(&socket, node.dscp)
+        {
+            tracing::warn!("commands will queue behind other traffic, being unmarked: {error}");
+        }
+        let quiet = (plane == Plane::Points)
+            .then(|| bind(quiet_address(&node.line, node.id)))
+            .transpose()?;
+        node.housekeeping.add(traffic.of(plane).drop_reporter());
+        let (boot, keys) = (BootId(random::number()), node.keys.load_full());
+        let nodes = node.line.roster().node_ids().map(|id| address(&node.line, plane, id));
+        let flood_filter = FloodFilter::new(quiet.iter().chain([&*socket]), nodes)?;
+        Ok(Self {
+            socket,
+            quiet: quiet.map(Arc::new),
+            endpoint: Endpoint::new(&keys, plane, node.line.fingerprint(), boot),
+            keys: node.keys.clone(),
+            keys_in_use: keys,
+            line: node.line.clone(),
+            plane,
+            traffic: Arc::new(traffic.of(plane)),
+            flood_filter,
+            heard: BTreeMap::new(),
+            is_drained: true,
+        })
+    }
+
+    /// Sends `message`, or loses it.
+    pub fn send(&mut self, now: LocalTime, to: NodeId, message: &impl Serialize) {
+        self.seal(now, to, message);
+        self.flush();
+    }
+
+    /// Sends `message` to a node's quiet socket, where it lies until that node next wakes.
+    pub fn post(&mut self, now: LocalTime, to: NodeId, message: &impl Serialize) {
+        self.seal(now, to, message);
+        self.flush_to(quiet_address);
+    }
+
+    /// Sends or posts a message of the point plane, as it asks.
+    pub fn send_points(&mut self, now: LocalTime, to: NodeId, message: baton_points::Message) {
+        match message.is_quiet() {
+            true => self.post(now, to, &Parcel::Points(message)),
+            false => self.send(now, to, &Parcel::Points(message)),
+        }
+    }
+
+    /// Seals messages now, for another thread to send later.
+    pub fn prepare(
+        &mut self,
+        now: LocalTime,
+        messages: Vec<(NodeId, baton_points::Message)>,
+    ) -> Prepared {
+        messages.into_iter().for_each(|(to, message)| self.seal(now, to, &Parcel::Points(message)));
+        let datagrams = std::iter::from_fn(|| self.endpoint.poll_datagram());
+        let addressed = |Datagram { to, bytes }| (address(&self.line, self.plane, to), bytes);
+        Prepared {
+            datagrams: datagrams.map(addressed).collect(),
+            socket: self.socket.clone(),
+            traffic: self.traffic.clone(),
+        }
+    }
+
+    fn seal(&mut self, now: LocalTime, to: NodeId, message: &impl Serialize) {
+        // It would be our own bug, but not one for which every copy of a line should stop at once.
+        if self.endpoint.send(now, to, message).is_err() {
+            self.traffic.count_oversized();
+        }
+    }
+
+    /// The messages that have arrived. It also keeps the sessions up, so call it at every wake-up.
+    pub fn drain<M: DeserializeOwned>(&mut self, now: LocalTime) -> Vec<(NodeId, M)> {
+        if !Arc::ptr_eq(&self.keys.load(), &self.keys_in_use) {
+            self.keys_in_use = self.keys.load_full();
+            self.endpoint.handle_keys(&self.keys_in_use);
+        }
+        let mut messages = Vec::new();
+        self.is_drained = true;
+        // The quiet socket goes first, since what lies in it is the older.
+        for socket in [self.quiet.clone(), Some(self.socket.clone())].iter().flatten() {
+            self.is_drained &= self.read_until_empty(now, socket, &mut messages);
+        }
+        self.endpoint.handle_timeout(now);
+        self.flood_filter.handle_timeout(now);
+        self.flush();
+        messages
+    }
+
+    /// Returns false if it had to stop before the socket was empty.
+    fn read_until_empty<M: DeserializeOwned>(
+        &mut self,
+        now: LocalTime,
+        socket: &UdpSocket,
+        messages: &mut Vec<(NodeId, M)>,
+    ) -> bool {
+        // One byte more, so that an oversized datagram is not cut down to a valid size.
+        let mut buffer = [0; MAX_DATAGRAM + 1];
+        for _ in 0..MAX_DRAIN {
+            match socket.recv(&mut buffer) {
+                Ok(length) => messages.extend(self.open(now, &mut buffer[..length])),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return true,
+                Err(_) => {}
+            }
+        }
+        false
+    }
+
+    fn open<M: DeserializeOwned>(
+        &mut self,
+        now: LocalTime,
+        bytes: &mut [u8],
+    ) -> Option<(NodeId, M)> {
+        self.traffic.count_received(bytes.len());
+        let opened = self.endpoint.receive(now, bytes);
+        if let Err(why) = opened {
+            self.traffic.count_dropped(why);
+            self.flood_filter.handle_rubbish(now);
+        }
+        let (from, message) = opened.ok()??;
+        self.heard.insert(from, now);
+        Some((from, message))
+    }
+
+    fn flush(&mut self) {
+        let plane = self.plane;
+        self.flush_to(|line, to| address(line, plane, to));
+    }
+
+    fn flush_to(&mut self, address: impl Fn(&Line, NodeId) -> SocketAddr) {
+        while let Some(Datagram { to, bytes }) = self.endpoint.poll_datagram() {
+            transmit(&self.socket, &self.traffic, address(&self.line, to), &bytes);
+        }
+    }
+
+    /// How long its thread may sleep, given when that thread's machine needs it.
+    pub fn patience(&self, now: LocalTime, deadline: LocalTime) -> Duration {
+        if !self.is_drained {
+            return Duration::ZERO;
+        }
+        self.endpoint.deadline().map_or(deadline, |ours| ours.min(deadline)) - now
+    }
+
+    pub fn editions(&self) -> Editions {
+        self.keys_in_use.editions()
+    }
+
+    /// Each other node, the state of our link, and when its last message came.
+    pub fn links(&self) -> impl Iterator<Item = (NodeId, LinkState, Option<LocalTime>)> {
+        self.endpoint.links().map(|(node, state)| (node, state, self.heard.get(&node).copied()))
+    }
+}
+
+impl AsFd for Transport {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}
+
+/// Sealed datagrams, and the means to send them.
+pub struct Prepared {
+    datagrams: Vec<(SocketAddr, Vec<u8>)>,
+    socket: Arc<UdpSocket>,
+    traffic: Arc<Traffic>,
+}
+
+impl Prepared {
+    pub fn send(self) {
+        for (to, bytes) in &self.datagrams {
+            transmit(&self.socket, &self.traffic, *to, bytes);
+        }
+    }
+}
+
+/// A firewall's refusal or a full buffer is a loss like any other.
+fn transmit(socket: &UdpSocket, traffic: &Traffic, to: SocketAddr, bytes: &[u8]) {
+    match socket.send_to(bytes, to) {
+        Ok(length) => traffic.count_sent(length),
+        Err(_) => traffic.count_unsent(),
+    }
+}
+
+fn bind(address: SocketAddr) -> Result<UdpSocket> {
+    let socket = retry::bind(address, UdpSocket::bind)?;
+    socket.set_nonblocking(true)?;
+    setsockopt(&socket, sockopt::RcvBuf, &SOCKET_BUFFER)?;
+    setsockopt(&socket, sockopt::SndBuf, &SOCKET_BUFFER)?;
+    Ok(socket)
+}
+
+fn quiet_address(line: &Line, node: NodeId) -> SocketAddr {
+    match node {
+        NodeId::Copy(copy) => line.copies[copy.index()].quiet,
+        NodeId::Gateway(gateway) => line.gateways[gateway.index()].quiet,
+    }
+}
+
+fn address(line: &Line, plane: Plane, node: NodeId) -> SocketAddr {
+    match (node, plane) {
+        (NodeId::Copy(copy), Plane::Lease) => line.copies[copy.index()].lease,
+        (NodeId::Copy(copy), Plane::Points) => line.copies[copy.index()].points,
+        (NodeId::Gateway(gateway), Plane::Lease) => line.gateways[gateway.index()].lease,
+        (NodeId::Gateway(gateway), Plane::Points) => line.gateways[gateway.index()].points,
+    }
+}

@@ -1,0 +1,66 @@
+//! The system's clocks.
+
+use std::time::{Duration, SystemTime};
+
+use baton_model::{Clock, Deadline, LocalTime, Now};
+use nix::time::{ClockId, clock_gettime};
+
+/// The clock that the protocols run by. Each thread has its own, and none is compared with another.
+///
+/// It is read through libc, so that a fault test can bend it in the binary that ships.
+#[derive(Clone)]
+pub struct SystemClock(Clock);
+
+impl SystemClock {
+    /// A clock whose time begins now.
+    pub fn start() -> Self {
+        Self(Clock::new(readings()))
+    }
+
+    /// Reads it.
+    pub fn now(&mut self) -> Now {
+        self.0.advance(readings())
+    }
+
+    /// One of its times, in a form that another thread can check.
+    pub fn deadline(&self, time: LocalTime) -> Deadline {
+        self.0.deadline(time)
+    }
+}
+
+/// The deadline that is `span` from now.
+pub fn deadline_in(span: Duration) -> Deadline {
+    SystemClock::start().deadline(LocalTime::default() + span)
+}
+
+/// How long there is until `deadline`.
+pub fn left_until(deadline: Deadline) -> Duration {
+    deadline.left(readings())
+}
+
+fn readings() -> [Duration; 2] {
+    [ClockId::CLOCK_MONOTONIC_RAW, ClockId::CLOCK_BOOTTIME]
+        .map(|clock| clock_gettime(clock).expect("Linux has had both clocks since 2.6.39").into())
+}
+
+/// The wall clock, as a span since 1970 or zero before. Nothing that must be right rests on it.
+pub fn time_of_day() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+/// [`time_of_day`], to be formatted. The formatter panics at a time before 1970.
+pub fn wall() -> SystemTime {
+    SystemTime::UNIX_EPOCH + time_of_day()
+}
+
+/// The host's `CLOCK_MONOTONIC`, from the kernel itself, so that a gateway's log stays true when
+/// libc's clocks are bent. It is for the record only: nothing may be decided by it.
+#[allow(unsafe_code)]
+pub fn host_time() -> Duration {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: the kernel writes one `timespec`, and `time` is one that outlives the call.
+    let result =
+        unsafe { libc::syscall(libc::SYS_clock_gettime, libc::CLOCK_MONOTONIC, &mut time) };
+    assert_eq!(result, 0, "the kernel has a monotonic clock");
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}

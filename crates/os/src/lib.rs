@@ -1,0 +1,8 @@
+//! What the operating system gives a node: clocks, threads, random numbers, ports and a supervisor.
+
+pub mod clock;
+pub mod memory;
+pub mod random;
+pub mod retry;
+pub mod systemd;
+pub mod threads;

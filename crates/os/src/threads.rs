@@ -1,0 +1,242 @@
+//! How a node's threads start, sleep and wake one another, without sharing a lock.
+
+use std::future::poll_fn;
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use nix::errno::Errno;
+use nix::poll::{PollFd, PollFlags, ppoll};
+use nix::sys::eventfd::{EfdFlags, EventFd};
+use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+
+const OPEN: &str = "the runtime outlives its tasks";
+
+/// Nine times the weight of an ordinary thread.
+const URGENT_NICENESS: i32 = -10;
+/// The shortest turn that Linux grants.
+const URGENT_TURN: Duration = Duration::from_micros(100);
+
+/// Starts a thread under the name that `ps` and profilers show.
+pub fn spawn(name: &str, run: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
+    thread::Builder::new().name(name.into()).spawn(run)
+}
+
+/// [`spawn`], ahead of ordinary threads, and at a real-time priority if one is given. A stopped line
+/// is worse than a late cycle, so a thread that is refused either runs without it.
+pub fn spawn_urgent(
+    name: &'static str,
+    priority: Option<u8>,
+    run: impl FnOnce() + Send + 'static,
+) -> io::Result<JoinHandle<()>> {
+    spawn(name, move || {
+        get_ahead();
+        if let Some(Err(error)) = priority.map(take_priority) {
+            tracing::warn!(
+                "the {name} thread runs without a real-time priority: {error}; raise RLIMIT_RTPRIO"
+            );
+        }
+        run();
+    })
+}
+
+/// Asks that this thread get a core soon after it wakes, on a host whose cores are all busy.
+///
+/// Since Linux 6.12 a thread with short turns goes before those with long ones, and anyone may ask
+/// for them. The weight needs `RLIMIT_NICE`. Threads that this one starts inherit neither.
+#[allow(unsafe_code)]
+fn get_ahead() {
+    // SAFETY: it takes no pointer, and on Linux it speaks of this thread.
+    let niceness = unsafe { libc::getpriority(libc::PRIO_PROCESS, 0) };
+    // SAFETY: the same.
+    if unsafe { libc::sched_getscheduler(0) } != libc::SCHED_OTHER {
+        // Whoever started us has chosen otherwise.
+        return;
+    }
+    for sched_nice in [niceness, niceness.min(URGENT_NICENESS)] {
+        let wish = libc::sched_attr {
+            size: size_of::<libc::sched_attr>() as u32,
+            sched_policy: libc::SCHED_OTHER as u32,
+            sched_flags: libc::SCHED_FLAG_RESET_ON_FORK as u64,
+            sched_nice,
+            sched_priority: 0,
+            sched_runtime: URGENT_TURN.as_nanos() as u64,
+            sched_deadline: 0,
+            sched_period: 0,
+        };
+        // SAFETY: the kernel reads `size` bytes of `wish`, which outlives the call.
+        unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &wish, 0) };
+    }
+}
+
+/// Threads that this one starts, to compress logs for example, do not inherit it.
+#[allow(unsafe_code)]
+fn take_priority(priority: u8) -> nix::Result<()> {
+    let (policy, priority) =
+        (libc::SCHED_FIFO | libc::SCHED_RESET_ON_FORK, libc::c_int::from(priority));
+    // SAFETY: the kernel reads one `sched_param`, which is one `int`, and `priority` outlives the call.
+    Errno::result(unsafe { libc::syscall(libc::SYS_sched_setscheduler, 0, policy, &priority) })
+        .map(drop)
+}
+
+/// Wakes one thread. Ringing never blocks.
+#[derive(Clone)]
+pub struct Doorbell(Arc<EventFd>);
+
+impl Doorbell {
+    /// One that nobody has used yet.
+    pub fn new() -> io::Result<Self> {
+        Ok(Self(Arc::new(EventFd::from_flags(EfdFlags::EFD_NONBLOCK | EfdFlags::EFD_CLOEXEC)?)))
+    }
+
+    /// Ends the thread's present wait, or else its next.
+    pub fn ring(&self) {
+        self.0.write(1).expect("an eventfd takes 2^64 rings");
+    }
+
+    fn silence(&self) {
+        // It fails only if nobody has rung.
+        let _ = self.0.read();
+    }
+
+    /// Blocks until it rings, `socket` is readable or `timeout` has passed.
+    ///
+    /// The timeout is relative, so it means the same whatever has been done to our clocks.
+    pub fn wait(&self, socket: BorrowedFd<'_>, timeout: Duration) {
+        let mut files = [self.0.as_fd(), socket].map(|file| PollFd::new(file, PollFlags::POLLIN));
+        match ppoll(&mut files, Some(timeout.into()), None) {
+            Ok(_) if files[0].any() == Some(true) => self.silence(),
+            Ok(_) | Err(Errno::EINTR) => {}
+            Err(error) => panic!("cannot wait for the socket: {error}"),
+        }
+    }
+}
+
+/// Lets a task wait for a doorbell.
+pub struct Listener {
+    doorbell: Doorbell,
+    rung: AsyncFd<OwnedFd>,
+}
+
+impl Listener {
+    /// It must be made inside a Tokio runtime.
+    pub fn new(doorbell: Doorbell) -> io::Result<Self> {
+        Ok(Self { rung: watch(doorbell.0.as_fd())?, doorbell })
+    }
+
+    /// Returns once it has been woken.
+    pub async fn wait(&self) {
+        poll_fn(|context| self.poll_rung(context)).await;
+    }
+
+    fn poll_rung(&self, context: &mut Context<'_>) -> Poll<()> {
+        poll_news(&self.rung, context).map(|()| self.doorbell.silence())
+    }
+}
+
+/// [`Doorbell::wait`], for a thread that also runs other tasks.
+pub struct AsyncWaiter {
+    doorbell: Listener,
+    readable: AsyncFd<OwnedFd>,
+    timer: Timer,
+    /// When the timer will expire, unless it has.
+    expires: Option<Instant>,
+}
+
+impl AsyncWaiter {
+    /// It must be made inside a Tokio runtime.
+    pub fn new(doorbell: Doorbell, socket: BorrowedFd<'_>) -> io::Result<Self> {
+        Ok(Self {
+            doorbell: Listener::new(doorbell)?,
+            readable: watch(socket)?,
+            timer: Timer::new()?,
+            expires: None,
+        })
+    }
+
+    /// Returns when there may be something new, and perhaps sooner. A zero timeout only lets the other tasks run.
+    ///
+    /// What lay in the socket before the last wait does not count as new.
+    pub async fn wait(&mut self, timeout: Duration) {
+        if timeout.is_zero() {
+            return tokio::task::yield_now().await;
+        }
+        self.keep_timer_within(timeout.min(Timer::LONGEST));
+        poll_fn(|context| {
+            let has_expired = self.timer.poll_expired(context).is_ready();
+            self.expires.take_if(|_| has_expired);
+            let has_rung = self.doorbell.poll_rung(context).is_ready();
+            let is_readable = poll_news(&self.readable, context).is_ready();
+            if has_expired || has_rung || is_readable { Poll::Ready(()) } else { Poll::Pending }
+        })
+        .await;
+    }
+
+    /// Most waits are for the same deadline as the last, and setting a timer takes a system call.
+    fn keep_timer_within(&mut self, timeout: Duration) {
+        let now = Instant::now();
+        let good_enough = now + timeout / 2..now + timeout + Timer::SHORTEST;
+        if !self.expires.is_some_and(|expires| good_enough.contains(&expires)) {
+            self.timer.set(timeout);
+            self.expires = Some(now + timeout);
+        }
+    }
+}
+
+/// Lets a task sleep for a span that the kernel counts.
+///
+/// Tokio's timers compare readings of libc's clock, and all fire at once after it has stepped back.
+pub struct Timer {
+    timer: TimerFd,
+    expired: AsyncFd<OwnedFd>,
+}
+
+impl Timer {
+    const SHORTEST: Duration = Duration::from_millis(1);
+    const LONGEST: Duration = Duration::from_secs(3600);
+
+    /// It must be made inside a Tokio runtime.
+    pub fn new() -> io::Result<Self> {
+        let flags = TimerFlags::TFD_NONBLOCK | TimerFlags::TFD_CLOEXEC;
+        let timer = TimerFd::new(ClockId::CLOCK_MONOTONIC, flags)?;
+        Ok(Self { expired: watch(timer.as_fd())?, timer })
+    }
+
+    /// Sleeps for `span`, but for at least a millisecond and at most an hour.
+    pub async fn sleep(&mut self, span: Duration) {
+        self.set(span);
+        poll_fn(|context| self.poll_expired(context)).await;
+    }
+
+    fn set(&mut self, span: Duration) {
+        let span = Expiration::OneShot(span.clamp(Self::SHORTEST, Self::LONGEST).into());
+        self.timer.set(span, TimerSetTimeFlags::empty()).expect("the span is in range");
+    }
+
+    fn poll_expired(&self, context: &mut Context<'_>) -> Poll<()> {
+        // An earlier sleep that was given up may have left it looking ready.
+        loop {
+            ready!(poll_news(&self.expired, context));
+            if self.timer.wait().is_ok() {
+                return Poll::Ready(());
+            }
+        }
+    }
+}
+
+/// Ready once for each time that the file becomes readable. Only one task may ask.
+fn poll_news(file: &AsyncFd<OwnedFd>, context: &mut Context<'_>) -> Poll<()> {
+    file.poll_read_ready(context).map(|ready| ready.expect(OPEN).clear_ready())
+}
+
+#[allow(unsafe_code)]
+fn watch(file: BorrowedFd<'_>) -> io::Result<AsyncFd<OwnedFd>> {
+    let file = file.try_clone_to_owned()?;
+    // SAFETY: an `OwnedFd` stays open and the same until it is dropped, and `AsyncFd` owns this one.
+    Ok(unsafe { AsyncFd::register_with_interest(file, Interest::READABLE) }?)
+}
