@@ -155,12 +155,12 @@ pub(crate) fn with_priority<T: Send>(priority: Priority, start: impl FnOnce() ->
 }
 
 /// A thread that does nothing but sleep, and notes how late it is woken.
-pub(crate) struct Metronome {
+pub(crate) struct JitterProbe {
     stop: SyncSender<()>,
     thread: JoinHandle<Vec<(Time, Duration)>>,
 }
 
-impl Metronome {
+impl JitterProbe {
     pub fn start() -> Self {
         let (stop, stopped) = mpsc::sync_channel(0);
         let beat = move || {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use baton_audit::Time;
-use baton_line::{Chronicle, Record};
+use baton_line::{HolderHistory, Record};
 use baton_model::{CopyId, GatewayId};
 
 /// All that the nodes have told of, in order.
@@ -20,5 +20,5 @@ pub struct History {
     /// The tokens that a copy turned down as soon as it saw them.
     pub refusals: Vec<(Time, CopyId, baton_lease::TokenError)>,
     /// What each gateway last told each copy of the past.
-    pub chronicles: BTreeMap<(GatewayId, CopyId), Chronicle>,
+    pub histories: BTreeMap<(GatewayId, CopyId), HolderHistory>,
 }

@@ -27,15 +27,15 @@ pub fn run_copy(options: NodeOptions) -> Result<()> {
         };
         let access = Access::watch(&node, &node.changes_dir(&options))?;
         let data = node.open_data(&options)?;
-        let door = http::Door::open(&node, node.line.copies[me.index()].http)?;
+        let listener = http::Listener::open(&node, node.line.copies[me.index()].http)?;
         let service = copy::start(&node, me, data, access, &options)?;
         // A task of its own, so that its many wake-ups do not poll all the rest.
         let turning = tokio::spawn(service.clone().keep_turning());
         tokio::select! {
             result = turning => result?,
             result = service.keep_beat() => Ok(result?),
-            result = door.serve(service.clone()) => Ok(result?),
-            Err(error) = manager.keep_told(&node.heart, || service.status().summary()) => Err(error),
+            result = listener.serve(service.clone()) => Ok(result?),
+            Err(error) = manager.keep_told(&node.heartbeat, || service.status().summary()) => Err(error),
             () = async { stop.await; manager.tell_of_stopping(); service.leave().await } => Ok(()),
         }
     })
@@ -46,11 +46,11 @@ pub fn run_gateway(options: NodeOptions) -> Result<()> {
     on_point_thread(options.diagnostics, async {
         let stop = stop_signal()?;
         let (node, manager) = (Node::load(&options)?, Manager::find()?);
-        let heart = node.heart.clone();
+        let heartbeat = node.heartbeat.clone();
         let point_thread = gateway::start(node, &options)?;
         tokio::select! {
             result = tokio::spawn(point_thread.run()) => result?,
-            Err(error) = manager.keep_told(&heart, || "running".into()) => Err(error),
+            Err(error) = manager.keep_told(&heartbeat, || "running".into()) => Err(error),
             () = async { stop.await; manager.tell_of_stopping() } => Ok(()),
         }
     })

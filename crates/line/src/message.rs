@@ -1,12 +1,12 @@
 //! Everything that travels on the lease plane's socket.
 
 use baton_control::{Patch, Sample};
-use baton_lease::{Cause, Report, Warrant};
+use baton_lease::{Cause, Proof, Report};
 use baton_model::{Action, ActionId, BootId, Epoch, Outcome, Stamp};
 use baton_wire::Packet;
 use serde::{Deserialize, Serialize};
 
-use crate::Chronicle;
+use crate::HolderHistory;
 
 /// A message between a line's drivers and gateways.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -25,7 +25,7 @@ pub enum Message {
     /// From a gateway to a copy.
     Outcome(ActionId, Outcome),
     /// From a gateway to every copy, for operators to see.
-    Chronicle(Chronicle),
+    HolderHistory(HolderHistory),
     /// From the holder to a gateway whose scan names a state that the holder lacks.
     Want(StateId),
     /// Between this life of one of them and the other: part of a state, or a receipt for one.
@@ -58,8 +58,8 @@ pub struct StateId {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Command {
     /// Why it may be obeyed.
-    pub warrant: Warrant,
-    /// Why its sender was elected, for the gateway's [`Chronicle`]. A survivor was not.
+    pub proof: Proof,
+    /// Why its sender was elected, for the gateway's [`HolderHistory`]. A survivor was not.
     pub cause: Option<Cause>,
     /// `None` leaves the actuators where they are, while the holder waits for a state, or with none for
     /// the saved settings. No interlock is being watched meanwhile, so it does not put off the safe state.
@@ -69,7 +69,7 @@ pub struct Command {
 impl Command {
     /// The name of the state that it brings.
     pub fn id(&self) -> StateId {
-        StateId { epoch: self.warrant.certificate.body.epoch, cycle: self.warrant.cycle }
+        StateId { epoch: self.proof.certificate.body.epoch, cycle: self.proof.cycle }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use baton_model::PointId;
-use baton_os::threads::Doorbell;
+use baton_os::threads::Waker;
 
 const RING: usize = 256;
 
@@ -39,7 +39,7 @@ pub fn merge_by_key<T, K: Ord>(items: &mut Vec<T>, next: Vec<T>, key: impl Fn(&T
 pub struct Sender<T> {
     ring: rtrb::Producer<T>,
     backlog: VecDeque<T>,
-    doorbell: Doorbell,
+    waker: Waker,
     is_urgent: bool,
 }
 
@@ -53,11 +53,11 @@ impl<T> Receiver<T> {
     }
 }
 
-/// A queue to the thread that `doorbell` wakes.
-pub fn to<T>(doorbell: &Doorbell) -> (Sender<T>, Receiver<T>) {
+/// A queue to the thread that `waker` wakes.
+pub fn to<T>(waker: &Waker) -> (Sender<T>, Receiver<T>) {
     let (ring, receiver) = rtrb::RingBuffer::new(RING);
-    let doorbell = doorbell.clone();
-    (Sender { ring, backlog: VecDeque::new(), doorbell, is_urgent: false }, Receiver(receiver))
+    let waker = waker.clone();
+    (Sender { ring, backlog: VecDeque::new(), waker, is_urgent: false }, Receiver(receiver))
 }
 
 impl<T: Merge> Sender<T> {
@@ -85,7 +85,7 @@ impl<T: Merge> Sender<T> {
         }
         let is_behind = !self.backlog.is_empty();
         if std::mem::replace(&mut self.is_urgent, is_behind) || is_behind {
-            self.doorbell.ring();
+            self.waker.wake();
         }
     }
 }
@@ -96,7 +96,7 @@ mod tests {
 
     #[test]
     fn a_stalled_receiver_costs_bounded_memory_and_then_gets_every_latest_value() {
-        let (mut sender, mut receiver) = to(&Doorbell::new().unwrap());
+        let (mut sender, mut receiver) = to(&Waker::new().unwrap());
         for value in 0..100_000 {
             sender.send(vec![(PointId(value % 10), value)]);
             sender.flush();

@@ -9,9 +9,9 @@ use opcua::types::{ServiceFault, StatusCode};
 use tokio::net::TcpStream;
 use tokio::time::{timeout, timeout_at};
 
+use crate::connections::Place;
+use crate::handshake::Handshake;
 use crate::library::{Library, Socket};
-use crate::porch::Place;
-use crate::reception::Reception;
 use crate::transport::chunk::{self, Hello, Message};
 use crate::transport::{Channel, Result, messages, require};
 
@@ -22,29 +22,29 @@ const PARTING: Duration = Duration::from_secs(1);
 struct Connection<'a> {
     client: &'a mut Socket,
     place: &'a Place,
-    reception: &'a Reception,
+    handshake: &'a Handshake,
     hello: Hello,
     channel: Channel,
     /// From the first call about a session.
     library: Option<Library>,
 }
 
-pub async fn serve(client: TcpStream, place: &Place, reception: &Reception) {
+pub async fn serve(client: TcpStream, place: &Place, handshake: &Handshake) {
     let mut client = Socket::new(client);
-    let Err(status) = converse(&mut client, place, reception).await;
+    let Err(status) = converse(&mut client, place, handshake).await;
     if status != StatusCode::BadConnectionClosed {
         drop(timeout(PARTING, client.send(&chunk::error(status))).await);
     }
 }
 
-async fn converse(client: &mut Socket, place: &Place, reception: &Reception) -> Result<Infallible> {
+async fn converse(client: &mut Socket, place: &Place, handshake: &Handshake) -> Result<Infallible> {
     let first = timeout(TIME_FOR_HELLO, client.next_chunk()).await;
     let first = first.or(Err(StatusCode::BadTimeout))??;
     require_brevity(&first, false)?;
     let hello = Hello::read(&first)?;
     client.send(&hello.acknowledge()).await?;
     let channel = Channel::new(place.channel_id(), hello, Instant::now());
-    let mut connection = Connection { client, place, reception, hello, channel, library: None };
+    let mut connection = Connection { client, place, handshake, hello, channel, library: None };
     loop {
         let deadline = connection.channel.deadline().into();
         timeout_at(deadline, connection.turn()).await.or(Err(StatusCode::BadTimeout))??;
@@ -87,11 +87,11 @@ impl Connection<'_> {
     }
 
     async fn open(&mut self, chunk: Vec<u8>, is_known: bool) -> Result<()> {
-        let opening = self.reception.with_key(is_known, move |key| key.open(&chunk)).await?;
+        let opening = self.handshake.with_key(is_known, move |key| key.open(&chunk)).await?;
         let answer = self.channel.handle_opening(Instant::now(), opening)?;
         let (peer, id) = (self.channel.peer().cloned(), self.place.channel_id());
         let seal =
-            self.reception.with_key(is_known, move |key| key.seal(peer.as_ref(), id, &answer));
+            self.handshake.with_key(is_known, move |key| key.seal(peer.as_ref(), id, &answer));
         self.client.send(&seal.await?).await
     }
 
@@ -108,17 +108,17 @@ impl Connection<'_> {
 
     /// Gives nothing for a request that the library will answer in its own time.
     async fn answer(&mut self, message: &Message) -> Result<Option<ResponseMessage>> {
-        let (reception, peer) = (self.reception, self.channel.peer().cloned());
+        let (handshake, peer) = (self.handshake, self.channel.peer().cloned());
         let (request_id, is_known) = (message.request_id, self.place.is_known());
         let ask = async |request| self.ask(request_id, request).await;
         Ok(Some(match messages::decode(&message.body)? {
-            RequestMessage::GetEndpoints(request) => reception.get_endpoints(&request),
-            RequestMessage::FindServers(request) => reception.find_servers(&request),
+            RequestMessage::GetEndpoints(request) => handshake.get_endpoints(&request),
+            RequestMessage::FindServers(request) => handshake.find_servers(&request),
             RequestMessage::CreateSession(request) => {
-                reception.create_session(peer, is_known, *request, ask).await?
+                handshake.create_session(peer, is_known, *request, ask).await?
             }
             RequestMessage::ActivateSession(request) => {
-                reception.activate_session(peer, *request, ask).await?
+                handshake.activate_session(peer, *request, ask).await?
             }
             RequestMessage::OpenSecureChannel(_) | RequestMessage::CloseSecureChannel(_) => {
                 return Err(StatusCode::BadServiceUnsupported);
@@ -134,7 +134,7 @@ impl Connection<'_> {
     async fn ask(&mut self, request_id: u32, request: RequestMessage) -> Result<ResponseMessage> {
         let library = match self.library.take() {
             Some(library) => library,
-            None => Library::connect(&self.reception.entrance, self.hello).await?,
+            None => Library::connect(&self.handshake.upstream, self.hello).await?,
         };
         self.place.note_library_channel(library.channel);
         let library = self.library.insert(library);

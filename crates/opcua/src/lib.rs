@@ -1,9 +1,9 @@
 //! An OPC UA server for the points of one copy. `docs/opc-ua.md` is its manual.
 //!
 //! ```text
-//! client ── porch ── connection ── library ── nodes ── the copy's HTTP API
-//!           how many  transport,   sessions,   ours, with
-//!                     reception    services    the client's token
+//! client ── connections ── connection ── library ── nodes ── the copy's HTTP API
+//!           how many       transport,   sessions,   ours, with
+//!                          handshake    services    the client's token
 //! ```
 //!
 //! The library never meets a stranger's bytes. It listens on loopback, at a path that only this
@@ -14,12 +14,12 @@ pub mod transport;
 mod attributes;
 mod certificates;
 mod connection;
+mod connections;
 mod feeds;
+mod handshake;
 mod library;
 mod monitors;
 mod nodes;
-mod porch;
-mod reception;
 mod redundancy;
 mod settings;
 mod tree;
@@ -39,11 +39,11 @@ use tokio::net::TcpListener;
 use tokio::time::sleep;
 
 use self::certificates::Certificates;
-use self::library::Entrance;
+use self::connections::Connections;
+use self::handshake::Handshake;
+use self::library::Upstream;
 use self::monitors::Monitors;
 use self::nodes::Nodes;
-use self::porch::Porch;
-use self::reception::Reception;
 use self::users::Users;
 
 /// How often subscribers are given what has changed, and the service level is set.
@@ -88,14 +88,15 @@ async fn serve_clients(
     listener: &TcpListener,
 ) -> Result<()> {
     // The standard nodes take megabytes, and most doors never see a client.
-    let first = porch::accept(listener).await;
+    let first = connections::accept(listener).await;
 
     let inside = library::listen()?;
-    let entrance = Entrance::new(inside.local_addr()?);
-    let (porch, monitors) = (Arc::new(Porch::new()), Arc::new(Monitors::new(door.clone())));
-    let users = Arc::new(Users::new(door.clone(), porch.clone()));
+    let upstream = Upstream::new(inside.local_addr()?);
+    let (connections, monitors) =
+        (Arc::new(Connections::new()), Arc::new(Monitors::new(door.clone())));
+    let users = Arc::new(Users::new(door.clone(), connections.clone()));
     let nodes = (door.clone(), users.clone(), monitors.clone());
-    let (server, handle) = settings::of(&door.settings, &entrance, &certificates)
+    let (server, handle) = settings::of(&door.settings, &upstream, &certificates)
         .with_authenticator(users.clone())
         .with_node_manager(move |context: ServerContext| {
             Nodes::new(&context, nodes.0, nodes.1, nodes.2)
@@ -103,14 +104,14 @@ async fn serve_clients(
         .build()
         .map_err(|error| anyhow!(error))?;
     redundancy::declare(&handle, &door.settings)?;
-    let reception = Reception::new(door.clone(), config, certificates, entrance, handle.clone());
+    let handshake = Handshake::new(door.clone(), config, certificates, upstream, handle.clone());
 
     let sampling = async {
         let mut ticks = ticks(TICK);
         for turn in (0..=u32::MAX).cycle() {
             ticks.tick().await;
             redundancy::show_level(&handle, door.footing());
-            monitors.sample(handle.subscriptions(), &porch.sessions(), turn);
+            monitors.sample(handle.subscriptions(), &connections.sessions(), turn);
         }
     };
     tokio::select! {
@@ -118,6 +119,6 @@ async fn serve_clients(
         result = server.run_with(inside) => result.map_err(|error| anyhow!(error)),
         () = sampling => Ok(()),
         () = users.keep_checking() => Ok(()),
-        () = porch.serve(first, listener, Arc::new(reception)) => Ok(()),
+        () = connections.serve(first, listener, Arc::new(handshake)) => Ok(()),
     }
 }

@@ -14,12 +14,12 @@ use crate::transport::chunk::{self, Assembly, Fields, Hello, MAX_CHUNK, Message}
 use crate::transport::{Result, messages};
 
 const CLOSED: StatusCode = StatusCode::BadConnectionClosed;
-/// More than the porch has connections.
+/// More than there can be connections.
 const BACKLOG: u32 = 512;
 
 /// Where the library listens. It hangs up on a Hello that names any other path, so the host's other
 /// users cannot go round us.
-pub struct Entrance {
+pub struct Upstream {
     pub socket: SocketAddr,
     pub path: String,
 }
@@ -46,7 +46,7 @@ pub fn listen() -> io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
-impl Entrance {
+impl Upstream {
     pub fn new(socket: SocketAddr) -> Self {
         Self { socket, path: format!("/{}", hex::encode(random::byte_string(16))) }
     }
@@ -81,10 +81,10 @@ impl Socket {
 
 impl Library {
     /// Opens a channel that never needs renewing, for a client that takes what its `hello` says.
-    pub async fn connect(entrance: &Entrance, hello: Hello) -> Result<Self> {
-        let mut socket = Socket::new(TcpStream::connect(entrance.socket).await.or(Err(CLOSED))?);
+    pub async fn connect(upstream: &Upstream, hello: Hello) -> Result<Self> {
+        let mut socket = Socket::new(TcpStream::connect(upstream.socket).await.or(Err(CLOSED))?);
         let sizes = [0, MAX_CHUNK, MAX_CHUNK, hello.max_message, 0].map(|size| size as u32);
-        let url = chunk::string(entrance.url().as_bytes());
+        let url = chunk::string(upstream.url().as_bytes());
         socket.send(&chunk::build(b"HELF", &sizes, &url)).await?;
         socket.next_chunk().await?;
 

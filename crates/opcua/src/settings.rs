@@ -13,7 +13,7 @@ use opcua::types::{
 };
 
 use crate::certificates::Certificates;
-use crate::library::Entrance;
+use crate::library::Upstream;
 use crate::transport::POLICIES;
 use crate::transport::chunk::MAX_MESSAGE;
 use crate::transport::messages::MOST_NODES;
@@ -24,8 +24,8 @@ const PRODUCT_URI: &str = "urn:baton";
 pub const MOST_SESSIONS: usize = 4096;
 
 /// What the library is told. It has no key, and one endpoint, which is for us.
-pub fn of(door: &DoorSettings, entrance: &Entrance, certificates: &Certificates) -> ServerBuilder {
-    let endpoint = ServerEndpoint::new_none(&entrance.path, &[ANONYMOUS_USER_TOKEN_ID.into()]);
+pub fn of(door: &DoorSettings, upstream: &Upstream, certificates: &Certificates) -> ServerBuilder {
+    let endpoint = ServerEndpoint::new_none(&upstream.path, &[ANONYMOUS_USER_TOKEN_ID.into()]);
     ServerBuilder::new()
         .application_name(application_name(door))
         .application_uri(application_uri(door, &door.copy))
@@ -36,7 +36,7 @@ pub fn of(door: &DoorSettings, entrance: &Entrance, certificates: &Certificates)
             software_version: env!("CARGO_PKG_VERSION").into(),
             ..BuildInfo::default()
         })
-        .host(entrance.socket.ip().to_string())
+        .host(upstream.socket.ip().to_string())
         .discovery_urls(door.opcua.iter().map(OpcUa::url).collect())
         .pki_dir(&certificates.clients)
         .max_secure_channel_token_lifetime_ms(u32::MAX)

@@ -22,7 +22,7 @@ use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
 use crate::TICK;
-use crate::porch::Porch;
+use crate::connections::Connections;
 use crate::transport::{self, require};
 use crate::values::status_of_error;
 
@@ -38,7 +38,7 @@ const CALLS_AT_ONCE: usize = 16;
 
 pub struct Users {
     door: Arc<Door>,
-    porch: Arc<Porch>,
+    connections: Arc<Connections>,
     by_token: Mutex<HashMap<String, Arc<User>>>,
 }
 
@@ -86,14 +86,14 @@ impl User {
 }
 
 impl Users {
-    pub fn new(door: Arc<Door>, porch: Arc<Porch>) -> Self {
-        Self { door, porch, by_token: Mutex::default() }
+    pub fn new(door: Arc<Door>, connections: Arc<Connections>) -> Self {
+        Self { door, connections, by_token: Mutex::default() }
     }
 
-    /// Tells the porch whose connection this is.
+    /// Tells the table of connections whose connection this is.
     pub fn welcome(&self, context: &RequestContext) {
         if let Ok(user) = self.of(context) {
-            self.porch.recognise(channel(context), context.session_id, user);
+            self.connections.recognise(channel(context), context.session_id, user);
         }
     }
 
@@ -104,7 +104,7 @@ impl Users {
 
     /// Where the sender of a request is, unless it has gone.
     pub fn address_of(&self, context: &RequestContext) -> Option<IpAddr> {
-        self.porch.address_of(channel(context))
+        self.connections.address_of(channel(context))
     }
 
     /// Forgets the tokens that have been revoked, and closes their connections.
@@ -117,7 +117,7 @@ impl Users {
                 let answer = user.copy.get::<Identity>("/v1/me").await;
                 if matches!(answer, Err(CopyError::Refused { status: 401, .. })) {
                     lock(&self.by_token).remove(&token);
-                    self.porch.turn_out(&user);
+                    self.connections.turn_out(&user);
                 }
             }
         }

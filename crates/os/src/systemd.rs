@@ -23,9 +23,9 @@ const EVERY_AT_FIRST: Duration = Duration::from_millis(20);
 
 /// A drive thread's sign of life.
 #[derive(Clone, Default)]
-pub struct Heart(Arc<AtomicBool>);
+pub struct Heartbeat(Arc<AtomicBool>);
 
-impl Heart {
+impl Heartbeat {
     /// To be called when all that was due has been done.
     pub fn beat(&self) {
         self.0.store(true, Ordering::Relaxed);
@@ -58,7 +58,7 @@ impl Manager {
     /// Must run on the point thread, so that it falls silent if that does.
     pub async fn keep_told(
         &self,
-        heart: &Heart,
+        heartbeat: &Heartbeat,
         status: impl Fn() -> String,
     ) -> Result<Infallible> {
         if self.0.is_none() {
@@ -67,7 +67,7 @@ impl Manager {
         let (mut timer, mut pause) = (Timer::new()?, EVERY_AT_FIRST);
         loop {
             timer.sleep(pause).await;
-            if heart.has_beaten() {
+            if heartbeat.has_beaten() {
                 let ready = if pause == EVERY { "" } else { "READY=1\n" };
                 let status = status().replace('\n', " ");
                 if self.tell(&format!("{ready}WATCHDOG=1\nSTATUS={status}")) {

@@ -84,64 +84,64 @@ fn take_priority(priority: u8) -> nix::Result<()> {
         .map(drop)
 }
 
-/// Wakes one thread. Ringing never blocks.
+/// Wakes one thread. Waking never blocks.
 #[derive(Clone)]
-pub struct Doorbell(Arc<EventFd>);
+pub struct Waker(Arc<EventFd>);
 
-impl Doorbell {
+impl Waker {
     /// One that nobody has used yet.
     pub fn new() -> io::Result<Self> {
         Ok(Self(Arc::new(EventFd::from_flags(EfdFlags::EFD_NONBLOCK | EfdFlags::EFD_CLOEXEC)?)))
     }
 
     /// Ends the thread's present wait, or else its next.
-    pub fn ring(&self) {
-        self.0.write(1).expect("an eventfd takes 2^64 rings");
+    pub fn wake(&self) {
+        self.0.write(1).expect("an eventfd takes 2^64 writes");
     }
 
-    fn silence(&self) {
-        // It fails only if nobody has rung.
+    fn reset(&self) {
+        // It fails only if nobody has woken it.
         let _ = self.0.read();
     }
 
-    /// Blocks until it rings, `socket` is readable or `timeout` has passed.
+    /// Blocks until it is woken, `socket` is readable or `timeout` has passed.
     ///
     /// The timeout is relative, so it means the same whatever has been done to our clocks.
     pub fn wait(&self, socket: BorrowedFd<'_>, timeout: Duration) {
         let mut files = [self.0.as_fd(), socket].map(|file| PollFd::new(file, PollFlags::POLLIN));
         match ppoll(&mut files, Some(timeout.into()), None) {
-            Ok(_) if files[0].any() == Some(true) => self.silence(),
+            Ok(_) if files[0].any() == Some(true) => self.reset(),
             Ok(_) | Err(Errno::EINTR) => {}
             Err(error) => panic!("cannot wait for the socket: {error}"),
         }
     }
 }
 
-/// Lets a task wait for a doorbell.
-pub struct Listener {
-    doorbell: Doorbell,
-    rung: AsyncFd<OwnedFd>,
+/// Lets a task wait for a waker.
+pub struct Wakeups {
+    waker: Waker,
+    woken: AsyncFd<OwnedFd>,
 }
 
-impl Listener {
+impl Wakeups {
     /// It must be made inside a Tokio runtime.
-    pub fn new(doorbell: Doorbell) -> io::Result<Self> {
-        Ok(Self { rung: watch(doorbell.0.as_fd())?, doorbell })
+    pub fn new(waker: Waker) -> io::Result<Self> {
+        Ok(Self { woken: watch(waker.0.as_fd())?, waker })
     }
 
     /// Returns once it has been woken.
     pub async fn wait(&self) {
-        poll_fn(|context| self.poll_rung(context)).await;
+        poll_fn(|context| self.poll_woken(context)).await;
     }
 
-    fn poll_rung(&self, context: &mut Context<'_>) -> Poll<()> {
-        poll_news(&self.rung, context).map(|()| self.doorbell.silence())
+    fn poll_woken(&self, context: &mut Context<'_>) -> Poll<()> {
+        poll_news(&self.woken, context).map(|()| self.waker.reset())
     }
 }
 
-/// [`Doorbell::wait`], for a thread that also runs other tasks.
+/// [`Waker::wait`], for a thread that also runs other tasks.
 pub struct AsyncWaiter {
-    doorbell: Listener,
+    waker: Wakeups,
     readable: AsyncFd<OwnedFd>,
     timer: Timer,
     /// When the timer will expire, unless it has.
@@ -150,9 +150,9 @@ pub struct AsyncWaiter {
 
 impl AsyncWaiter {
     /// It must be made inside a Tokio runtime.
-    pub fn new(doorbell: Doorbell, socket: BorrowedFd<'_>) -> io::Result<Self> {
+    pub fn new(waker: Waker, socket: BorrowedFd<'_>) -> io::Result<Self> {
         Ok(Self {
-            doorbell: Listener::new(doorbell)?,
+            waker: Wakeups::new(waker)?,
             readable: watch(socket)?,
             timer: Timer::new()?,
             expires: None,
@@ -170,9 +170,9 @@ impl AsyncWaiter {
         poll_fn(|context| {
             let has_expired = self.timer.poll_expired(context).is_ready();
             self.expires.take_if(|_| has_expired);
-            let has_rung = self.doorbell.poll_rung(context).is_ready();
+            let has_woken = self.waker.poll_woken(context).is_ready();
             let is_readable = poll_news(&self.readable, context).is_ready();
-            if has_expired || has_rung || is_readable { Poll::Ready(()) } else { Poll::Pending }
+            if has_expired || has_woken || is_readable { Poll::Ready(()) } else { Poll::Pending }
         })
         .await;
     }

@@ -24,7 +24,7 @@ use self::racks::Racks;
 pub use self::report::Report;
 use self::stage::Stage;
 use crate::faults::Sandbox;
-use crate::machine::Metronome;
+use crate::machine::JitterProbe;
 use crate::rig::Rig;
 
 /// Runs the benchmark with nodes started from `binary`, and tells `progress` of each step.
@@ -48,9 +48,9 @@ pub fn run(
     let manifest = init::init(&dir, &options.plant, binary)?;
     let racks = options.modbus.then(|| Racks::install(&dir, &manifest)).transpose()?;
     let rig = Rig::start(sandbox, &dir, manifest, stalls_disks)?;
-    let metronome = Metronome::start();
+    let jitter_probe = JitterProbe::start();
     let run = Stage::set(&rig, &dir, options)?.play(&cases, progress)?;
-    let lateness = metronome.stop();
+    let lateness = jitter_probe.stop();
     drop(rig);
 
     progress("auditing");

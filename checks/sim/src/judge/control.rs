@@ -63,7 +63,7 @@ impl Judge {
 
     /// The gateway has the last word, but a holder must also stop by itself, on its own clock.
     pub fn command_issued(&mut self, t: Time, (boot, now): (BootId, Now), command: &Command) {
-        let lease = &command.warrant.certificate.body;
+        let lease = &command.proof.certificate.body;
         if lease.asked.age(boot, now.local).is_some_and(|age| age >= self.line.timing.lease) {
             self.accuse(
                 t,

@@ -150,8 +150,8 @@ impl World {
             // The judge saw it when it was decided.
             DriverEffect::Trace(_) => {}
             DriverEffect::ForgetCeiling => self.hosts[at].disk.forget_epoch(),
-            DriverEffect::Chronicle(from, chronicle) => {
-                self.history.chronicles.insert((from, copy), chronicle);
+            DriverEffect::HolderHistory(from, history) => {
+                self.history.histories.insert((from, copy), history);
             }
             DriverEffect::Points(request) => {
                 self.enqueue(at, Plane::Points, Input::Request(request));

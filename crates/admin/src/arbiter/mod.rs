@@ -5,9 +5,9 @@
 //! need no key, so both papers can be carried as files. A [`Pass`], which admits a gateway that
 //! waits for absent nodes, takes the same three.
 
-mod courier;
+mod delivery;
 mod signing;
 
 pub use baton_lease::{Pass, Petition, Token};
-pub use courier::{deliver, deliver_pass, request, request_for_gateway};
+pub use delivery::{deliver, deliver_pass, request, request_for_gateway};
 pub use signing::{Arbiter, Proposal};

@@ -1,4 +1,4 @@
-//! A flood at any door loses no cycle, and locks no operator out.
+//! A flood at any port loses no cycle, and locks no operator out.
 
 use std::collections::VecDeque;
 use std::io::{self, Read, Write};
@@ -50,8 +50,8 @@ fn forged_datagrams_at_a_holder_and_a_gateway() {
     let line = Line::load(plant.site.path("plant/lines/line-01/line.toml")).unwrap();
     let (holder, gateway) = (holder(&plant), &line.gateways[0]);
     let holder = line.copies.iter().find(|copy| copy.name == holder).unwrap();
-    let doors = [holder.lease, holder.points, holder.quiet, gateway.lease, gateway.points];
-    flood(&plant, doors.repeat(3).into_iter().map(forgeries).collect());
+    let ports = [holder.lease, holder.points, holder.quiet, gateway.lease, gateway.points];
+    flood(&plant, ports.repeat(3).into_iter().map(forgeries).collect());
 }
 
 /// Sends a request over and over, on a new connection whenever the last one is closed.
@@ -138,7 +138,7 @@ fn an_operator_who_connects_during_a_flood_of_silent_connections_is_served() {
     };
     let answers = thread::scope(|scope| {
         let mut squat = squatters(to);
-        // By then the strangers' seats are all taken.
+        // By then the strangers are at their connection limit.
         (0..1200).for_each(|_| squat());
         let operators = scope.spawn(operators);
         while !operators.is_finished() {

@@ -13,8 +13,8 @@ use baton_api::Problem;
 use baton_node::copy::{Service, TurnedAway};
 use serde::de::DeserializeOwned;
 
+use super::connections::Connection;
 use super::problem::{parse, read_body};
-use super::seats::Seat;
 
 /// The longest that a change may have lain in its socket.
 const STALE_AFTER: Duration = Duration::from_secs(1);
@@ -28,7 +28,11 @@ impl<T: DeserializeOwned> FromRequest<Service> for FreshBody<T> {
     type Rejection = Problem;
 
     async fn from_request(request: Request, service: &Service) -> Result<Self, Problem> {
-        let socket = request.extensions().get::<Arc<Seat>>().expect("the door seats all").socket;
+        let socket = request
+            .extensions()
+            .get::<Arc<Connection>>()
+            .expect("the listener tracks every connection")
+            .socket;
         let bytes = read_body(request, service).await?;
         let Some(waited) = client_has_waited(socket).filter(|&waited| waited < STALE_AFTER) else {
             service.count_refusal(TurnedAway::Stale);

@@ -14,8 +14,8 @@ use baton_api::{Problem, RELAYED_HEADER};
 use baton_node::access::{Caller, MAX_BODY};
 use baton_node::copy::{Service, TurnedAway};
 
+use super::connections::Connection;
 use super::metered;
-use super::seats::Seat;
 
 /// A refusal is held back for this long, so that asking again at once costs us next to nothing.
 /// No harm is done if a step of the clock cuts it short, so Tokio's timer will do.
@@ -30,19 +30,20 @@ const LONGEST_WAIT: Duration = Duration::from_secs(2);
 /// Lets a request through with its [`Caller`] as an extension, or refuses it.
 pub async fn authorize(
     State(service): State<Service>,
-    Extension(seat): Extension<Arc<Seat>>,
+    Extension(connection): Extension<Arc<Connection>>,
     request: Request,
     next: Next,
 ) -> Response {
     let relayed = request.headers().get(RELAYED_HEADER).and_then(|value| value.to_str().ok());
-    let from = relayed.and_then(|it| service.relayed_for(it, seat.from)).unwrap_or(seat.from);
+    let from =
+        relayed.and_then(|it| service.relayed_for(it, connection.from)).unwrap_or(connection.from);
     let (access, token) = (service.access(), bearer_token(&request));
     let (why, refusal) = match token.and_then(|token| access.authenticate(token, from)) {
         None => {
             let expired = token.and_then(|token| access.expiry_of(token));
             (TurnedAway::Unauthenticated, unauthenticated(expired))
         }
-        Some(caller) if !seat.take(&caller) => {
+        Some(caller) if !connection.authenticate(&caller) => {
             (TurnedAway::Connections, too_many("this token has too many connections; close some"))
         }
         Some(caller) => match serve(caller, request, next).await {

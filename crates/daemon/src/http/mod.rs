@@ -1,16 +1,16 @@
 //! The HTTP API. It runs on the point thread, so no client can delay a cycle.
 
 mod catalog;
+mod connections;
 mod console;
-mod door;
 mod fresh;
 mod guard;
+mod listener;
 mod metered;
 mod operator;
 mod patience;
 mod problem;
 mod routes;
-mod seats;
 mod sign_in;
 
 use axum::http::{Method, StatusCode, Uri};
@@ -20,7 +20,7 @@ use baton_node::copy::Service;
 use tower_http::compression::predicate::{NotForContentType, Predicate, SizeAbove};
 use tower_http::compression::{CompressionLayer, CompressionLevel};
 
-pub use self::door::Door;
+pub use self::listener::Listener;
 
 /// Each layer is cloned and boxed for every request, so there are as few as will do.
 fn router(service: Service) -> Router {

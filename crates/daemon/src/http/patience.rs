@@ -1,4 +1,4 @@
-//! Whether to wait for the strangers that fill their seats, or to push them out at once.
+//! Whether to wait for the strangers that are at their connection limit, or to push them out at once.
 //!
 //! Clients that arrive together need a moment to show their tokens. But while we wait the kernel's
 //! queue fills, and it then drops newcomers, whoever they are. So a flood is waited for only once.

@@ -9,11 +9,11 @@ use anyhow::{Context, Result};
 use baton_model::modbus::{Channel, Device, Table};
 use baton_model::{Deadline, LocalTime, Timing};
 use baton_os::clock::{SystemClock, deadline_in, left_until};
-use baton_os::threads::{Listener, Timer};
+use baton_os::threads::{Timer, Wakeups};
 
 use super::channels::{self, Block};
 use super::connection::{Answer, Connection};
-use super::desk::{Desk, Report};
+use super::mailbox::{Mailbox, Report};
 use super::refusals::Refusals;
 
 /// A poll is timed to end this long before the scan that wants it.
@@ -22,8 +22,8 @@ const POLL_MARGIN: Duration = Duration::from_millis(10);
 pub struct Link {
     device: Device,
     timing: Timing,
-    desk: Arc<Desk>,
-    bell: Listener,
+    mailbox: Arc<Mailbox>,
+    waker: Wakeups,
     timer: Timer,
     connections: u64,
     /// The scan for which it last polled, and how long that took.
@@ -38,14 +38,14 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn new(device: Device, timing: Timing, desk: Arc<Desk>) -> io::Result<Self> {
+    pub fn new(device: Device, timing: Timing, mailbox: Arc<Mailbox>) -> io::Result<Self> {
         Ok(Self {
-            bell: Listener::new(desk.link_bell.clone())?,
+            waker: Wakeups::new(mailbox.link_waker.clone())?,
             timer: Timer::new()?,
             refusals: Refusals::new(device.name.clone()),
             device,
             timing,
-            desk,
+            mailbox,
             connections: 0,
             polled_for: None,
             poll_took: Duration::ZERO,
@@ -59,15 +59,15 @@ impl Link {
     /// It connects again after any failure, since a late answer would be taken for the next one's.
     pub async fn run(mut self) {
         loop {
-            let tried_for = self.desk.orders().next_scan;
+            let tried_for = self.mailbox.orders().next_scan;
             let Err(error) = self.serve().await;
-            self.desk.file(None);
+            self.mailbox.file(None);
             if !std::mem::replace(&mut self.is_down, true) {
                 let Device { name, address, .. } = &self.device;
                 tracing::error!("device {name} at {address} is out of reach: {error:#}");
             }
-            while self.desk.orders().next_scan == tried_for {
-                self.bell.wait().await;
+            while self.mailbox.orders().next_scan == tried_for {
+                self.waker.wait().await;
             }
         }
     }
@@ -81,7 +81,7 @@ impl Link {
         tracing::info!("device {} is in reach", self.device.name);
         loop {
             self.write_command(connection).await?;
-            let orders = self.desk.orders();
+            let orders = self.mailbox.orders();
             if orders.retreats_ordered != self.retreats_made {
                 self.write_retreats(connection).await?;
             }
@@ -94,10 +94,10 @@ impl Link {
                     self.keep_up(connection).await?;
                 }
                 Some(wait) => tokio::select! {
-                    () = self.bell.wait() => {}
+                    () = self.waker.wait() => {}
                     () = self.timer.sleep(wait) => {}
                 },
-                None => self.bell.wait().await,
+                None => self.waker.wait().await,
             }
         }
     }
@@ -127,7 +127,14 @@ impl Link {
         self.poll_took = stopwatch.now().local - LocalTime::default();
         let (connection, found) = (self.connections, found.clone());
         let (refused, fault) = (self.refusals.outputs(&self.device), self.refusals.fault());
-        self.desk.file(Some(Report { connection, found, readings, fresh_until, refused, fault }));
+        self.mailbox.file(Some(Report {
+            connection,
+            found,
+            readings,
+            fresh_until,
+            refused,
+            fault,
+        }));
         Ok(())
     }
 
@@ -149,10 +156,10 @@ impl Link {
     /// Each request leaves only if its whole timeout fits in the permit. So by the time a window has
     /// expired, each of its writes has been answered or its connection has been reset.
     async fn write_command(&mut self, connection: &mut Connection) -> Result<()> {
-        let Some(_writing) = self.desk.take_command() else { return Ok(()) };
+        let Some(_writing) = self.mailbox.take_command() else { return Ok(()) };
         for block in channels::blocks(&self.device.outputs) {
             // A later command takes over from here, so that a slow device's last block is not starved.
-            let orders = self.desk.orders();
+            let orders = self.mailbox.orders();
             let Some(command) = orders.command.as_ref().filter(|command| {
                 command.connection == self.connections
                     && left_until(command.until) > self.device.timeout
@@ -168,7 +175,7 @@ impl Link {
     }
 
     async fn write_retreats(&mut self, connection: &mut Connection) -> Result<()> {
-        let orders = self.desk.orders();
+        let orders = self.mailbox.orders();
         self.retreats_made = orders.retreats_ordered;
         let retreats =
             |&&(position, _): &&(usize, Channel)| orders.retreats.contains_key(&position);
@@ -191,7 +198,7 @@ impl Link {
             block
                 .channels
                 .iter()
-                .for_each(|&(at, _)| self.desk.note_acknowledged(at, value_at(at)));
+                .for_each(|&(at, _)| self.mailbox.note_acknowledged(at, value_at(at)));
         }
         Ok(answer)
     }

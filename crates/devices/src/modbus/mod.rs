@@ -1,12 +1,12 @@
 //! Real I/O, over Modbus TCP.
 //!
 //! The `modbus` thread has a [`Link`] for each device. The drive thread leaves it orders and picks
-//! up its reports through a [`Desk`], and never waits for it.
+//! up its reports through a [`Mailbox`], and never waits for it.
 
 mod channels;
 mod connection;
-mod desk;
 mod link;
+mod mailbox;
 mod refusals;
 #[cfg(test)]
 mod tests;
@@ -18,11 +18,11 @@ use std::time::Duration;
 use baton_model::modbus::Device;
 use baton_model::{Deadline, DeviceFault, Finding, GatewayId, Io, Line, PointId};
 use baton_os::clock::{deadline_in, left_until};
-use baton_os::threads::{self, Doorbell};
+use baton_os::threads::{self, Waker};
 
 pub use self::connection::read_device;
-use self::desk::{Command, Desk, Orders, Report};
 use self::link::Link;
+use self::mailbox::{Command, Mailbox, Orders, Report};
 
 /// A gateway's devices, as its drive thread sees them.
 pub struct Modbus {
@@ -37,7 +37,7 @@ pub struct Modbus {
 
 struct Remote {
     config: Device,
-    desk: Arc<Desk>,
+    mailbox: Arc<Mailbox>,
     orders: Orders,
     /// The connection of which the gateway last had news.
     connection: Option<u64>,
@@ -49,23 +49,23 @@ struct Remote {
 }
 
 impl Modbus {
-    /// `drive_bell` rings when a write that outlasted its permit has ended.
+    /// `drive_waker` is woken when a write that outlasted its permit has ended.
     pub fn start(
         line: &Line,
         gateway: GatewayId,
-        drive_bell: &Doorbell,
+        drive_waker: &Waker,
         priority: Option<u8>,
     ) -> io::Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
         let mut devices = Vec::new();
         for config in &line.gateways[gateway.index()].devices {
             let _timers_are_its_own = runtime.enter();
-            let desk = Arc::new(Desk::new(config, drive_bell.clone())?);
-            runtime.spawn(Link::new(config.clone(), line.timing, desk.clone())?.run());
+            let mailbox = Arc::new(Mailbox::new(config, drive_waker.clone())?);
+            runtime.spawn(Link::new(config.clone(), line.timing, mailbox.clone())?.run());
             let (config, readings) = (config.clone(), vec![f32::NAN; config.inputs.len()]);
             devices.push(Remote {
                 config,
-                desk,
+                mailbox,
                 orders: Orders::default(),
                 connection: None,
                 readings,
@@ -93,7 +93,7 @@ impl Io for Modbus {
         self.findings.clear();
         let is_first = !std::mem::replace(&mut self.has_scanned, true);
         for device in &mut self.devices {
-            let report = device.desk.report();
+            let report = device.mailbox.report();
             device.read(report.as_deref(), is_first, changed);
             for finding in device.findings(report.as_deref(), &self.outputs) {
                 if let Finding::Found(found) = &finding {
@@ -105,7 +105,7 @@ impl Io for Modbus {
                 self.findings.push(finding);
             }
             device.orders.next_scan = Some(deadline_in(self.cycle));
-            device.desk.order(&device.orders);
+            device.mailbox.order(&device.orders);
         }
     }
 
@@ -119,13 +119,13 @@ impl Io for Modbus {
         self.outputs.copy_from_slice(outputs);
         self.commands += 1;
         let (number, outputs) = (self.commands, Arc::<[f32]>::from(outputs));
-        for Remote { desk, orders, connection, .. } in &mut self.devices {
+        for Remote { mailbox, orders, connection, .. } in &mut self.devices {
             // The command may be withdrawn, and a retreat that it agrees with must not go with it.
             orders.retreats.retain(|&position, value| outputs[position] == *value);
             let command =
                 |connection| Command { number, outputs: outputs.clone(), until, connection };
             orders.command = connection.map(command);
-            desk.order(orders);
+            mailbox.order(orders);
         }
     }
 
@@ -133,25 +133,25 @@ impl Io for Modbus {
         self.permit = until;
         for device in self.devices.iter_mut().filter(|_| until.is_none()) {
             device.orders.command = None;
-            device.desk.order(&device.orders);
+            device.mailbox.order(&device.orders);
         }
     }
 
     fn retreat(&mut self, moves: &[(usize, f32)]) {
         moves.iter().for_each(|&(position, value)| self.outputs[position] = value);
-        for Remote { desk, orders, .. } in &mut self.devices {
+        for Remote { mailbox, orders, .. } in &mut self.devices {
             orders.retreats.extend(moves.iter().copied());
             orders.retreats_ordered += 1;
-            desk.order(orders);
+            mailbox.order(orders);
         }
     }
 
     fn has_delivered(&self, position: usize, value: f32) -> bool {
-        self.devices.iter().any(|device| device.desk.has_acknowledged(position, value))
+        self.devices.iter().any(|device| device.mailbox.has_acknowledged(position, value))
     }
 
     fn is_settled(&self) -> bool {
-        self.devices.iter().all(|device| device.desk.is_settled(&device.orders))
+        self.devices.iter().all(|device| device.mailbox.is_settled(&device.orders))
     }
 
     fn take_findings(&mut self) -> Vec<Finding> {

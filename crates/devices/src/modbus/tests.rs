@@ -31,7 +31,7 @@ fn gateway(timeout: Duration) -> (Modbus, TcpListener) {
         outputs: vec![(0, at(0)), (1, at(10))],
     });
     line.timing.cycle = AMPLE;
-    (Modbus::start(&line, GatewayId(0), &Doorbell::new().unwrap(), None).unwrap(), listener)
+    (Modbus::start(&line, GatewayId(0), &Waker::new().unwrap(), None).unwrap(), listener)
 }
 
 fn connected(timeout: Duration) -> (Modbus, TcpStream) {

@@ -7,7 +7,7 @@ use std::thread::{self, Thread};
 use std::time::Duration;
 
 use baton_model::Epoch;
-use baton_os::threads::{self, Doorbell};
+use baton_os::threads::{self, Waker};
 
 use super::EpochFile;
 
@@ -30,11 +30,11 @@ struct Slots {
 }
 
 impl EpochSaver {
-    /// Starts the thread, which rings `doorbell` after each save.
-    pub fn start(file: EpochFile, doorbell: Doorbell) -> io::Result<Self> {
+    /// Starts the thread, which wakes `waker` after each save.
+    pub fn start(file: EpochFile, waker: Waker) -> io::Result<Self> {
         let slots = Arc::<Slots>::default();
         let theirs = slots.clone();
-        let thread = threads::spawn("epoch-file", move || keep_saving(&file, &theirs, &doorbell))?;
+        let thread = threads::spawn("epoch-file", move || keep_saving(&file, &theirs, &waker))?;
         Ok(Self { slots, thread: thread.thread().clone() })
     }
 
@@ -61,7 +61,7 @@ impl EpochSaver {
     }
 }
 
-fn keep_saving(file: &EpochFile, slots: &Slots, doorbell: &Doorbell) {
+fn keep_saving(file: &EpochFile, slots: &Slots, waker: &Waker) {
     let mut highest = Epoch::NONE;
     // An earlier life may have died before it had synced the file's name.
     let mut is_in_place = false;
@@ -80,7 +80,7 @@ fn keep_saving(file: &EpochFile, slots: &Slots, doorbell: &Doorbell) {
             }
             is_in_place = true;
             slots.saved.raise(highest);
-            doorbell.ring();
+            waker.wake();
         }
         thread::park();
     }
@@ -127,22 +127,21 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         let data = root.path().join("not there yet");
         let file = EpochFile::new(&data, &baton_model::example(3), CopyId(0).into());
-        let (doorbell, socket) =
-            (Doorbell::new().unwrap(), UdpSocket::bind("127.0.0.1:0").unwrap());
-        let saver = EpochSaver::start(file.clone(), doorbell.clone()).unwrap();
+        let (waker, socket) = (Waker::new().unwrap(), UdpSocket::bind("127.0.0.1:0").unwrap());
+        let saver = EpochSaver::start(file.clone(), waker.clone()).unwrap();
 
         saver.save(Epoch(8));
-        doorbell.wait(socket.as_fd(), 2 * RETRY);
+        waker.wait(socket.as_fd(), 2 * RETRY);
         assert_eq!(saver.take_saved(), None);
 
         std::fs::create_dir(data).unwrap();
-        doorbell.wait(socket.as_fd(), Duration::from_secs(30));
+        waker.wait(socket.as_fd(), Duration::from_secs(30));
         assert_eq!((saver.take_saved(), file.load()), (Some(Epoch(8)), Some(Epoch(8))));
 
         saver.save(Epoch(16));
         saver.forget();
         saver.forgotten().wait();
-        doorbell.wait(socket.as_fd(), RETRY);
+        waker.wait(socket.as_fd(), RETRY);
         assert_eq!(file.load(), None, "a save from before brought the file back");
     }
 }

@@ -9,7 +9,7 @@ use crate::{Certificate, Lease};
 
 /// What a command carries to show that it may be obeyed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Warrant {
+pub struct Proof {
     /// The holder's newest lease.
     pub certificate: Certificate<Lease>,
     /// The command's number, which rises within an epoch.
@@ -67,15 +67,10 @@ pub enum Rejection {
 impl Gate {
     /// Decides on a command. Effects that it causes, such as the closing of the last window, come
     /// before the command.
-    pub fn admit(
-        &mut self,
-        now: Now,
-        from: CopyId,
-        warrant: &Warrant,
-    ) -> Result<Admission, Rejection> {
+    pub fn admit(&mut self, now: Now, from: CopyId, proof: &Proof) -> Result<Admission, Rejection> {
         self.expire(now.local);
-        let lease = &warrant.certificate.body;
-        let until = self.check_lease(now, from, &warrant.certificate)?;
+        let lease = &proof.certificate.body;
+        let until = self.check_lease(now, from, &proof.certificate)?;
 
         // A certificate is as good as a fence, and the fence is what releases a co-signature.
         self.raise_fence(lease.epoch);
@@ -87,13 +82,13 @@ impl Gate {
         }
         // The lease is good even if the command that brought it is too late to obey.
         self.window.iter_mut().for_each(|window| window.until = window.until.max(until));
-        let admission = self.check_cycle(now.local, warrant)?;
+        let admission = self.check_cycle(now.local, proof)?;
         if let Admission::Obey(input_age) = admission {
             if self.window.is_some() {
                 self.pulse.measure(input_age);
             }
             self.window.get_or_insert(Window { until });
-            self.obeyed(now.local, warrant);
+            self.obeyed(now.local, proof);
         }
         let is_answer = admission != Admission::Repeat || self.unanswered.is_none();
         if is_answer && !self.lease_is_failing(now.local) {
@@ -152,24 +147,24 @@ impl Gate {
         Ok(until)
     }
 
-    fn check_cycle(&self, now: LocalTime, warrant: &Warrant) -> Result<Admission, Rejection> {
-        let last = self.last_command.filter(|last| last.epoch == warrant.certificate.body.epoch);
+    fn check_cycle(&self, now: LocalTime, proof: &Proof) -> Result<Admission, Rejection> {
+        let last = self.last_command.filter(|last| last.epoch == proof.certificate.body.epoch);
         match last {
-            Some(last) if warrant.cycle < last.cycle => Err(Rejection::StaleCycle),
-            Some(last) if warrant.cycle == last.cycle => Ok(Admission::Repeat),
-            _ => (warrant.scan.age(self.out.boot, now))
+            Some(last) if proof.cycle < last.cycle => Err(Rejection::StaleCycle),
+            Some(last) if proof.cycle == last.cycle => Ok(Admission::Repeat),
+            _ => (proof.scan.age(self.out.boot, now))
                 .filter(|&age| age <= self.out.timing.max_input_age)
                 .map(Admission::Obey)
                 .ok_or(Rejection::StaleInputs),
         }
     }
 
-    fn obeyed(&mut self, now: LocalTime, warrant: &Warrant) {
-        let Lease { epoch, asked, .. } = warrant.certificate.body;
+    fn obeyed(&mut self, now: LocalTime, proof: &Proof) {
+        let Lease { epoch, asked, .. } = proof.certificate.body;
         assert_eq!(epoch, self.fence, "obeyed an epoch other than the fence's");
         self.last_command =
-            Some(LastCommand { epoch, boot: asked.boot(), cycle: warrant.cycle, at: now });
-        self.unanswered = self.unanswered.filter(|&scan| scan != warrant.scan);
+            Some(LastCommand { epoch, boot: asked.boot(), cycle: proof.cycle, at: now });
+        self.unanswered = self.unanswered.filter(|&scan| scan != proof.scan);
         if !epoch.is_token() {
             self.obeyed_majority_at = Some(now);
         }

@@ -9,7 +9,7 @@ use baton_model::{
     BootId, Epoch, GatewayId, Horizon, Line, LocalTime, NodeId, Now, Stamp, Takeover,
 };
 
-pub use self::admit::{Admission, Rejection, Warrant};
+pub use self::admit::{Admission, Proof, Rejection};
 use self::cosign::HeldToken;
 use self::pulse::Pulse;
 use crate::certificate::Voters;

@@ -29,23 +29,23 @@ fn at_work() -> Gate {
 }
 
 /// A command from a scan at `millis`, under a lease that counts from [`LATER`].
-fn warrant(epoch: Epoch, cycle: u64, millis: u64) -> Warrant {
+fn proof(epoch: Epoch, cycle: u64, millis: u64) -> Proof {
     let certificate = signed(lease(epoch, quote(OURS, LATER, Epoch::NONE)), &[A, B]);
-    Warrant { certificate, cycle, scan: Stamp::new(OURS, at(millis).local) }
+    Proof { certificate, cycle, scan: Stamp::new(OURS, at(millis).local) }
 }
 
-fn admit(gate: &mut Gate, millis: u64, warrant: &Warrant) -> Result<Admission, Rejection> {
-    gate.admit(at(millis), warrant.certificate.body.epoch.owner(), warrant)
+fn admit(gate: &mut Gate, millis: u64, proof: &Proof) -> Result<Admission, Rejection> {
+    gate.admit(at(millis), proof.certificate.body.epoch.owner(), proof)
 }
 
 #[test]
 fn a_command_is_obeyed_once_and_in_order() {
-    let (gate, second) = (&mut at_work(), warrant(epoch(1, A), 2, LATER));
+    let (gate, second) = (&mut at_work(), proof(epoch(1, A), 2, LATER));
     assert_eq!(admit(gate, LATER + 5, &second), Ok(Admission::Obey(ms(5))));
     assert_eq!(admit(gate, LATER + 6, &second), Ok(Admission::Repeat));
-    assert_eq!(admit(gate, LATER + 7, &warrant(epoch(1, A), 1, LATER)), Err(Rejection::StaleCycle));
+    assert_eq!(admit(gate, LATER + 7, &proof(epoch(1, A), 1, LATER)), Err(Rejection::StaleCycle));
     assert_eq!(
-        admit(gate, LATER + 501, &warrant(epoch(1, A), 3, LATER)),
+        admit(gate, LATER + 501, &proof(epoch(1, A), 3, LATER)),
         Err(Rejection::StaleInputs)
     );
 }
@@ -53,24 +53,21 @@ fn a_command_is_obeyed_once_and_in_order() {
 #[test]
 fn a_lease_ends_on_the_gateways_clock_a_drift_margin_before_its_grants() {
     let last = LATER + line().timing.usable_lease().as_millis() as u64;
-    let command = warrant(epoch(1, A), 1, last);
+    let command = proof(epoch(1, A), 1, last);
     assert!(last < LATER + 1_500 && admit(&mut at_work(), last, &command).is_ok());
     assert_eq!(admit(&mut at_work(), last + 1, &command), Err(Rejection::LeaseExpired));
 }
 
 #[test]
 fn a_command_needs_its_owner_a_majority_and_a_stamp_of_this_life() {
-    let good = warrant(epoch(1, A), 1, LATER);
+    let good = proof(epoch(1, A), 1, LATER);
     assert_eq!(at_work().admit(at(LATER), B, &good), Err(Rejection::WrongHolder));
     let of_last_life = lease(epoch(1, A), quote(THEIRS, LATER, Epoch::NONE));
     for (certificate, why) in [
         (signed(good.certificate.body.clone(), &[A]), Rejection::BadCertificate),
         (signed(of_last_life, &[A, B]), Rejection::NotCovered),
     ] {
-        assert_eq!(
-            admit(&mut at_work(), LATER, &Warrant { certificate, ..good.clone() }),
-            Err(why)
-        );
+        assert_eq!(admit(&mut at_work(), LATER, &Proof { certificate, ..good.clone() }), Err(why));
     }
 }
 
@@ -78,10 +75,10 @@ fn a_command_needs_its_owner_a_majority_and_a_stamp_of_this_life() {
 fn only_a_majoritys_fence_closes_the_window() {
     let gate = &mut at_work();
     for (cycle, voters) in [(1, &[B][..]), (2, &[B, C])] {
-        assert!(admit(gate, LATER, &warrant(epoch(1, A), cycle, LATER)).is_ok());
+        assert!(admit(gate, LATER, &proof(epoch(1, A), cycle, LATER)).is_ok());
         gate.handle_message(at(LATER), B.into(), Message::Fence(signed(epoch(2, B), voters)));
     }
-    assert_eq!(admit(gate, LATER, &warrant(epoch(1, A), 3, LATER)), Err(Rejection::StaleEpoch));
+    assert_eq!(admit(gate, LATER, &proof(epoch(1, A), 3, LATER)), Err(Rejection::StaleEpoch));
     let closed = Effect::Event(Event::WindowClosed(epoch(1, A), Closure::Fenced));
     assert!(std::iter::from_fn(|| gate.poll_effect()).any(|effect| effect == closed));
 }
@@ -90,7 +87,7 @@ fn only_a_majoritys_fence_closes_the_window() {
 fn answers_that_come_during_the_silence_count_for_nothing() {
     let gate = &mut starting(Some(Epoch::NONE));
     assert!(!is_ready_after(gate, SILENCE - 1, &SIBLING) && !is_ready_after(gate, LATER, &[]));
-    assert_eq!(admit(gate, LATER, &warrant(epoch(1, A), 1, LATER)), Err(Rejection::Starting));
+    assert_eq!(admit(gate, LATER, &proof(epoch(1, A), 1, LATER)), Err(Rejection::Starting));
 }
 
 #[test]

@@ -1,8 +1,8 @@
 //! The side of a copy that drives: it votes, and while it holds the line it runs the loops.
 
-mod hearsay;
+mod clock_bound;
 mod lineage;
-mod pursuits;
+mod pending_actions;
 mod reporter;
 mod staging;
 mod task;
@@ -17,10 +17,10 @@ use baton_model::{BootId, CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, Now
 use baton_points::{Notice, Request, Standing};
 
 use self::lineage::Named;
-use self::pursuits::Pursuits;
+use self::pending_actions::PendingActions;
 use self::task::{Context, Followed, Task};
 use crate::transfer::Transfers;
-use crate::{Chronicle, Message, Scan, StateId};
+use crate::{HolderHistory, Message, Scan, StateId};
 
 /// The point plane says at every tick that it is in touch. After this long without, it is not.
 const IN_TOUCH_FOR: Duration = Duration::from_secs(1);
@@ -41,7 +41,7 @@ pub enum DriverEffect {
     /// Log or count this.
     Event(Event),
     /// Keep this to show to operators.
-    Chronicle(GatewayId, Chronicle),
+    HolderHistory(GatewayId, HolderHistory),
     /// Keep this for a judge. Only a [traced](Driver::trace) driver asks it.
     Trace(Box<Trace>),
 }
@@ -83,7 +83,7 @@ pub struct Driver {
     in_touch_at: Option<LocalTime>,
     /// Why we were last elected.
     cause: Option<Cause>,
-    pursuits: Pursuits,
+    pending_actions: PendingActions,
     /// Whether work has come, other than for the elector, since the last step.
     has_work: bool,
     effects: VecDeque<DriverEffect>,
@@ -112,7 +112,7 @@ impl Driver {
             refreshed: (Epoch::NONE, now.local),
             in_touch_at: None,
             cause: None,
-            pursuits: Pursuits::default(),
+            pending_actions: PendingActions::default(),
             has_work: false,
             effects: VecDeque::new(),
             line,
@@ -158,12 +158,12 @@ impl Driver {
                 self.has_work = true;
             }
             (NodeId::Gateway(_), Message::Outcome(id, outcome))
-                if self.pursuits.hear(&id, outcome) =>
+                if self.pending_actions.hear(&id, outcome) =>
             {
                 self.request(Request::Outcome(id, outcome));
             }
-            (NodeId::Gateway(gateway), Message::Chronicle(chronicle)) => {
-                self.effects.push_back(DriverEffect::Chronicle(gateway, chronicle));
+            (NodeId::Gateway(gateway), Message::HolderHistory(history)) => {
+                self.effects.push_back(DriverEffect::HolderHistory(gateway, history));
             }
             _ => {}
         }
@@ -196,11 +196,11 @@ impl Driver {
             }
             Notice::Refreshed(_) => {}
             Notice::Action(action) => {
-                self.pursuits.begin(action);
+                self.pending_actions.begin(action);
                 self.has_work = true;
             }
             Notice::Settled(id) => {
-                self.pursuits.end(&id);
+                self.pending_actions.end(&id);
             }
         }
     }
@@ -223,7 +223,7 @@ impl Driver {
         }
         let packets = self.transfers.poll(now.local);
         self.effects.extend(packets.map(|(to, message)| DriverEffect::Send(to, message)));
-        for action in self.pursuits.due(now.local, epoch.is_some(), &self.line.timing) {
+        for action in self.pending_actions.due(now.local, epoch.is_some(), &self.line.timing) {
             let gateway = self.line.actuators[action.actuator.index()].gateway;
             self.effects
                 .push_back(DriverEffect::Send(gateway.into(), Message::Pursue(action, epoch)));

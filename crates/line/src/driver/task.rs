@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_control::{Aged, Section, Settings, Step, Stepped};
-use baton_lease::{Cause, Certificate, Lease, Warrant};
+use baton_lease::{Cause, Certificate, Lease, Proof};
 use baton_model::{BootId, Epoch, GatewayId, Line, LocalTime, PointId, Stamp, Timing, Update};
 
-use super::hearsay::Hearsay;
+use super::clock_bound::ClockBound;
 use super::lineage::{Lineage, Named};
 use super::reporter::Reporter;
 use super::staging::Staging;
@@ -31,7 +31,7 @@ pub(super) struct Task {
     is_followed: bool,
     is_answered: bool,
     reminded_at: LocalTime,
-    hearsay: Hearsay,
+    clock_bound: ClockBound,
     /// The last snapshot that the gateway sent, until a step from it is committed. An epoch of ours that
     /// has yet to learn that it is over may begin from it too.
     fetched: Option<Snapshot>,
@@ -84,7 +84,7 @@ impl Task {
             is_followed: true,
             is_answered: true,
             reminded_at: LocalTime::default(),
-            hearsay: Hearsay::default(),
+            clock_bound: ClockBound::default(),
             fetched: None,
             lineage: None,
             staging: Staging::Idle,
@@ -127,7 +127,7 @@ impl Task {
             return None;
         }
         let (report, named, stamp) = (scan.report, scan.state, scan.report.quote.stamp);
-        fenced_at.into_iter().for_each(|at| self.hearsay.learn(stamp, at, timing));
+        fenced_at.into_iter().for_each(|at| self.clock_bound.learn(stamp, at, timing));
         let is_ours =
             |lineage: &&mut Lineage| (lineage.epoch, lineage.life) == (epoch, stamp.boot());
         let Some(lineage) = self.lineage.as_mut().filter(is_ours) else {
@@ -142,7 +142,7 @@ impl Task {
         }
         if let Some(&Named { id: Some(id), made_at: Some(made_at), .. }) = committed.last() {
             let idle = report.idle.unwrap_or_default().min(timing.lease);
-            self.hearsay.learn(stamp, made_at + timing.least_on_another_clock(idle), timing);
+            self.clock_bound.learn(stamp, made_at + timing.least_on_another_clock(idle), timing);
             self.staging.settle(id);
             self.fetched = None;
         }
@@ -151,7 +151,7 @@ impl Task {
 
     /// What this gateway's scans or its committed state say of a point, for another section.
     pub fn tell(&self, now: LocalTime, line: &Line, point: PointId) -> Option<Aged> {
-        let age_of = |stamp| self.hearsay.age(now, stamp, &line.timing);
+        let age_of = |stamp| self.clock_bound.age(now, stamp, &line.timing);
         if let Ok(position) = line.gateways[self.gateway.index()].inputs.binary_search(&point) {
             let sample = &self.scan.as_ref()?.0.sample;
             return Some(Aged { value: Some(sample.inputs[position]), age: age_of(sample.taken)? });
@@ -243,8 +243,8 @@ impl Task {
         let last = self.last.as_ref().filter(is_current).filter(|last| last.holds <= MOST_HOLDS)?;
         self.is_answered = true;
         let certificate = certificate.clone();
-        let warrant = Warrant { certificate, cycle: last.id.cycle, scan: last.scan };
-        Some(Command { warrant, cause, computed: last.computed.clone() })
+        let proof = Proof { certificate, cycle: last.id.cycle, scan: last.scan };
+        Some(Command { proof, cause, computed: last.computed.clone() })
     }
 
     /// Starts from the state that a scan names, or from what is left if it names none.
@@ -281,7 +281,7 @@ impl Task {
         let lineage =
             self.lineage.as_ref().filter(|it| context.is_refreshed || !it.is_approximate)?;
         let (parent, base) = (lineage.tip().clone(), lineage.committed().cloned());
-        let age = self.hearsay.age(now, scan.sample.taken, timing);
+        let age = self.clock_bound.age(now, scan.sample.taken, timing);
         let mut step = Step {
             sample: scan.sample.clone(),
             sample_age: age.unwrap_or(Duration::MAX).max(now - *came),

@@ -1,10 +1,10 @@
 //! A gateway: it scans, and lets only the holder move its actuators.
 
 mod actuators;
-mod chronicler;
+mod history;
 mod inputs;
-mod metronome;
 mod record;
+mod scan_timer;
 mod states;
 mod verdicts;
 
@@ -20,12 +20,12 @@ use baton_model::{
 };
 
 use self::actuators::{Actuators, Ended};
-use self::chronicler::Chronicler;
-pub use self::chronicler::{Chronicle, Tenure};
+use self::history::HistoryKeeper;
+pub use self::history::{HolderHistory, Tenure};
 pub use self::inputs::Inputs;
-use self::metronome::Metronome;
 use self::record::Rejections;
 pub use self::record::{LoggedAction, Record};
+use self::scan_timer::ScanTimer;
 use self::states::States;
 use self::verdicts::Verdicts;
 use crate::transfer::Transfers;
@@ -55,7 +55,7 @@ pub struct Gateway {
     line: Arc<Line>,
     me: GatewayId,
     gate: Gate,
-    metronome: Metronome,
+    scan_timer: ScanTimer,
     /// When the latest scan was taken, and what it read. It is sent until its command comes.
     scanned: Option<Stamp>,
     inputs: Vec<f32>,
@@ -66,7 +66,7 @@ pub struct Gateway {
     actuators: Actuators,
     verdicts: Verdicts,
     rejections: Rejections,
-    chronicler: Chronicler,
+    history_keeper: HistoryKeeper,
     effects: VecDeque<GatewayEffect>,
 }
 
@@ -87,7 +87,7 @@ impl Gateway {
         let mut gateway = Self {
             me,
             gate: Gate::new(&line, me, boot, fence, notary, now),
-            metronome: Metronome::new(&line, now.local),
+            scan_timer: ScanTimer::new(&line, now.local),
             scanned: None,
             inputs: Vec::new(),
             is_new: fence == Some(Epoch::NONE),
@@ -96,7 +96,7 @@ impl Gateway {
             actuators,
             verdicts: Verdicts::new(boot, line.timing.action_deadline),
             rejections: Rejections::default(),
-            chronicler: Chronicler::new(line.timing.cycle),
+            history_keeper: HistoryKeeper::new(line.timing.cycle),
             effects: VecDeque::new(),
             line,
         };
@@ -122,19 +122,19 @@ impl Gateway {
 
     /// Whether it is time to scan the I/O and call [`Self::handle_scan`].
     pub fn scan_is_due(&self, now: Now) -> bool {
-        now.local >= self.metronome.due
+        now.local >= self.scan_timer.due
     }
 
     /// Takes a scan. `wall` is the time since 1970, and only sets the phase.
     pub fn handle_scan(&mut self, now: Now, wall: Duration, inputs: &Inputs) {
         self.inputs.clone_from(&inputs.readings);
-        self.metronome.tick(now.local, wall, !self.gate.is_silent(now));
+        self.scan_timer.tick(now.local, wall, !self.gate.is_silent(now));
         self.scanned = Some(self.gate.handle_scan(now));
         self.catch_up(now.local);
         self.tell_copies(now, Audience::Everyone);
-        if let Some(chronicle) = self.chronicler.due(now.local) {
+        if let Some(history) = self.history_keeper.due(now.local) {
             for copy in self.line.roster().copy_ids() {
-                self.send(copy, Message::Chronicle(chronicle.clone()));
+                self.send(copy, Message::HolderHistory(history.clone()));
             }
         }
     }
@@ -230,7 +230,7 @@ impl Gateway {
         others
             .into_iter()
             .flatten()
-            .fold(self.metronome.due.min(self.gate.deadline()), LocalTime::min)
+            .fold(self.scan_timer.due.min(self.gate.deadline()), LocalTime::min)
     }
 
     fn handle_command(&mut self, now: Now, from: CopyId, mut command: Command) {
@@ -241,9 +241,9 @@ impl Gateway {
             (self.gate.report(now.local).quote.stamp, self.line.timing.max_input_age);
         if let Some(&(_, scan)) = skipped.filter(|(_, scan)| now_stamp.since(*scan) > Some(oldest))
         {
-            command.warrant.scan = scan;
+            command.proof.scan = scan;
         }
-        let admission = self.gate.admit(now, from, &command.warrant);
+        let admission = self.gate.admit(now, from, &command.proof);
         self.drain_gate();
         match admission {
             Ok(Admission::Obey(input_age)) => self.obey(now.local, command, input_age),
@@ -272,8 +272,8 @@ impl Gateway {
         };
         let is_guess = computed.is_approximate && self.states.current().is_none() && !self.is_new;
         self.states.commit(id, state, computed.base);
-        self.chronicler.obeyed(now, epoch, cause);
-        self.chronicler.note_control(now, is_guess, computed.faulted);
+        self.history_keeper.obeyed(now, epoch, cause);
+        self.history_keeper.note_control(now, is_guess, computed.faulted);
         let moves = self.actuators.command(now, outputs, computed.interlocked);
         let values = self.actuators.outputs();
         self.log_and_move(Record::Cycle { epoch, cycle, input_age, values });
@@ -380,7 +380,7 @@ impl Gateway {
             report: self.gate.report(now),
             sample: Sample {
                 taken: self.scanned?,
-                number: self.metronome.number,
+                number: self.scan_timer.number,
                 inputs: self.inputs.clone(),
                 lost: self.actuators.lost(),
                 upsets: self.actuators.upsets(),
@@ -402,7 +402,7 @@ impl Gateway {
                 lease::Effect::Event(lease::Event::WindowClosed(epoch, why)) => {
                     self.effects.push_back(GatewayEffect::Permit(None));
                     self.actuators.window_closed();
-                    self.chronicler.window_closed();
+                    self.history_keeper.window_closed();
                     GatewayEffect::Log(Record::WindowClosed { epoch, why })
                 }
                 lease::Effect::Event(lease::Event::Recalled(fence)) => {

@@ -4,11 +4,11 @@ use std::os::fd::AsFd;
 
 use baton_files::disk::EpochSaver;
 use baton_lease::{self as lease, Elector};
-use baton_line::{Chronicle, Driver, DriverEffect};
+use baton_line::{Driver, DriverEffect, HolderHistory};
 use baton_model::{GatewayId, Now, Update};
 use baton_os::clock::{SystemClock, time_of_day};
-use baton_os::systemd::Heart;
-use baton_os::threads::Doorbell;
+use baton_os::systemd::Heartbeat;
+use baton_os::threads::Waker;
 use baton_points::{Notice, Request};
 
 use crate::queue::{self, Merge};
@@ -28,7 +28,7 @@ pub enum ToDrive {
 pub enum FromDrive {
     Request(Request),
     Event(lease::Event),
-    Chronicle(GatewayId, Chronicle),
+    HolderHistory(GatewayId, HolderHistory),
     View(View),
     Reply(Reply),
 }
@@ -87,8 +87,8 @@ pub struct DriveThread {
     pub transport: Transport,
     pub clock: SystemClock,
     pub ceiling_saver: EpochSaver,
-    pub doorbell: Doorbell,
-    pub heart: Heart,
+    pub waker: Waker,
+    pub heartbeat: Heartbeat,
     pub inbox: queue::Receiver<ToDrive>,
     pub outbox: queue::Sender<FromDrive>,
 }
@@ -108,10 +108,10 @@ impl DriveThread {
             self.outbox.post(FromDrive::View(View::of(&self.driver, now)));
             replies.into_iter().for_each(|reply| self.outbox.send(FromDrive::Reply(reply)));
             self.outbox.flush();
-            self.heart.beat();
+            self.heartbeat.beat();
 
             let patience = self.transport.patience(self.clock.now().local, self.driver.deadline());
-            self.doorbell.wait(self.transport.as_fd(), patience);
+            self.waker.wait(self.transport.as_fd(), patience);
         }
     }
 
@@ -145,8 +145,8 @@ impl DriveThread {
                     self.outbox.post(FromDrive::Request(request));
                 }
                 DriverEffect::Points(request) => self.outbox.send(FromDrive::Request(request)),
-                DriverEffect::Chronicle(gateway, chronicle) => {
-                    self.outbox.post(FromDrive::Chronicle(gateway, chronicle));
+                DriverEffect::HolderHistory(gateway, history) => {
+                    self.outbox.post(FromDrive::HolderHistory(gateway, history));
                 }
                 DriverEffect::Trace(_) => {}
                 DriverEffect::Event(event) => self.outbox.send(FromDrive::Event(event)),

@@ -16,7 +16,7 @@ use baton_line::Driver;
 use baton_model::{BootId, CopyId};
 use baton_os::clock::SystemClock;
 use baton_os::random;
-use baton_os::threads::{self, Doorbell};
+use baton_os::threads::{self, Waker};
 use baton_points::{FileDisk, Replica, Store};
 use baton_wire::Plane;
 
@@ -56,9 +56,9 @@ fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
     let ceiling = data.epoch_file.load();
     tracing::info!(ceiling = ceiling.map(|ceiling| ceiling.0), "copy {} starts", node.name());
 
-    let (drive_bell, doorbell) = (Doorbell::new()?, Doorbell::new()?);
-    let (to_drive, inbox) = queue::to(&drive_bell);
-    let (outbox, from_drive) = queue::to(&doorbell);
+    let (drive_waker, waker) = (Waker::new()?, Waker::new()?);
+    let (to_drive, inbox) = queue::to(&drive_waker);
+    let (outbox, from_drive) = queue::to(&waker);
     let (boot, mut clock) = (BootId(random::number()), SystemClock::start());
     let now = clock.now();
     let driver = Driver::new(node.line.clone(), me, boot, ceiling, node.notary(), now);
@@ -67,13 +67,13 @@ fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
         driver,
         transport: lease_transport,
         clock: clock.clone(),
-        ceiling_saver: EpochSaver::start(data.epoch_file.clone(), drive_bell.clone())?,
-        doorbell: drive_bell,
-        heart: node.heart.clone(),
+        ceiling_saver: EpochSaver::start(data.epoch_file.clone(), drive_waker.clone())?,
+        waker: drive_waker,
+        heartbeat: node.heartbeat.clone(),
         inbox,
         outbox,
     };
-    let log = PointLog::start(store, drive_thread.ceiling_saver.forgotten(), doorbell.clone())?;
+    let log = PointLog::start(store, drive_thread.ceiling_saver.forgotten(), waker.clone())?;
     threads::spawn_urgent("drive", node.priority, move || {
         // This thread lasts as long as the process, and so must the lock.
         let _locked = data;
@@ -86,7 +86,7 @@ fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
         transport,
         clock,
         log,
-        doorbell,
+        waker,
         to_drive,
         from_drive,
         view,

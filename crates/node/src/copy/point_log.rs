@@ -7,7 +7,7 @@ use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use baton_files::disk::Forgotten;
-use baton_os::threads::{self, Doorbell};
+use baton_os::threads::{self, Waker};
 use baton_points::{FileDisk, Save, Store};
 
 use crate::transport::Prepared;
@@ -32,11 +32,11 @@ struct Progress {
 }
 
 impl PointLog {
-    /// Starts the thread, which rings `doorbell` after a save that has failed or is awaited.
+    /// Starts the thread, which wakes `waker` after a save that has failed or is awaited.
     pub fn start(
         mut store: Store<FileDisk>,
         old_ceiling: Forgotten,
-        doorbell: Doorbell,
+        waker: Waker,
     ) -> io::Result<Self> {
         let (jobs, to_do) = sync_channel(1);
         let progress = Arc::<Mutex<Progress>>::default();
@@ -57,7 +57,7 @@ impl PointLog {
                     progress.is_awaited
                 };
                 if has_failed || is_awaited {
-                    doorbell.ring();
+                    waker.wake();
                 }
             }
         })?;
@@ -80,7 +80,7 @@ impl PointLog {
         lock(&self.progress).result.take()
     }
 
-    /// Says whether to ring for the save in flight, and learns whether it is too late for that.
+    /// Says whether to wake us for the save in flight, and learns whether it is too late for that.
     pub fn set_awaited(&self, is_awaited: bool) -> bool {
         let mut progress = lock(&self.progress);
         progress.is_awaited = is_awaited;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use baton_model::{CopyId, Line, LocalTime, Now};
 use baton_os::clock::SystemClock;
-use baton_os::threads::Doorbell;
+use baton_os::threads::Waker;
 use baton_points::{Acted, Effect, Error, Notice, Replica, Request, Ticket, Written};
 use tokio::sync::oneshot;
 
@@ -16,7 +16,7 @@ use super::point_log::PointLog;
 use super::report::{Doors, History, Metrics, events};
 use super::start::Start;
 use crate::queue;
-use crate::transport::{Parcel, Transport};
+use crate::transport::{Payload, Transport};
 
 /// The clients that wait for an answer. The replica bounds their number.
 pub type Waiters<T> = BTreeMap<Ticket, oneshot::Sender<Result<T, Error>>>;
@@ -27,7 +27,7 @@ pub struct PointThread {
     pub replica: Replica,
     pub transport: Transport,
     pub clock: SystemClock,
-    pub doorbell: Doorbell,
+    pub waker: Waker,
     pub log: PointLog,
     pub to_drive: queue::Sender<ToDrive>,
     pub from_drive: queue::Receiver<FromDrive>,
@@ -45,12 +45,12 @@ pub struct PointThread {
 impl PointThread {
     /// Takes every waiting input, does all that follows, and says how long nothing more is due.
     pub fn turn(&mut self) -> Duration {
-        let parcels = self.transport.drain(self.clock.now().local);
+        let payloads = self.transport.drain(self.clock.now().local);
         let now = self.clock.now();
-        for (from, parcel) in parcels {
-            match parcel {
-                Parcel::Points(message) => self.replica.handle_message(now, from, message),
-                Parcel::Vitals(vitals) => self.metrics.gateways.hear(from, *vitals),
+        for (from, payload) in payloads {
+            match payload {
+                Payload::Points(message) => self.replica.handle_message(now, from, message),
+                Payload::Telemetry(telemetry) => self.metrics.gateways.hear(from, *telemetry),
             }
         }
         if let Some(result) = self.log.take_result() {
@@ -71,7 +71,7 @@ impl PointThread {
         self.transport.patience(self.clock.now().local, self.replica.deadline())
     }
 
-    /// Brings the view up to date, and returns the time. Whatever calls for a turn has rung for it.
+    /// Brings the view up to date, and returns the time. Whatever calls for a turn has woken us for it.
     pub fn hear_drive_thread(&mut self) -> Now {
         let now = self.clock.now();
         for news in self.from_drive.drain() {
@@ -85,8 +85,8 @@ impl PointThread {
                     self.replica.handle_request(now, request);
                 }
                 FromDrive::Event(event) => events::report_lease(event, &self.metrics),
-                FromDrive::Chronicle(gateway, chronicle) => {
-                    self.history.hear(now.local, gateway, chronicle);
+                FromDrive::HolderHistory(gateway, history) => {
+                    self.history.hear(now.local, gateway, history);
                 }
                 FromDrive::View(view) => {
                     self.start.note_lease(&view.lease.readiness);

@@ -10,7 +10,7 @@ use baton_line::{Gateway, GatewayEffect, Inputs};
 use baton_model::{BootId, GatewayId, Io, Now};
 use baton_os::clock::{SystemClock, host_time, time_of_day};
 use baton_os::random;
-use baton_os::threads::Doorbell;
+use baton_os::threads::Waker;
 
 use super::log::{self, Log};
 use super::logged_actions;
@@ -18,7 +18,7 @@ use super::meter::Meter;
 use super::point_thread::Changed;
 use crate::node::Node;
 use crate::queue;
-use crate::transport::{Transport, Vitals};
+use crate::transport::{Telemetry, Transport};
 
 pub struct DriveThread {
     pub node: Node,
@@ -26,13 +26,13 @@ pub struct DriveThread {
     pub io: Box<dyn Io + Send>,
     pub transport: Transport,
     pub clock: SystemClock,
-    pub doorbell: Doorbell,
+    pub waker: Waker,
     pub data: DataDir,
     pub fence_saver: EpochSaver,
     pub log_dir: PathBuf,
     pub scans: queue::Sender<Changed>,
     pub meter: Meter,
-    pub vitals: queue::Sender<Vitals>,
+    pub telemetry: queue::Sender<Telemetry>,
 }
 
 /// What is lost when the gateway restarts.
@@ -104,7 +104,7 @@ impl DriveThread {
                 self.decide(life, Gateway::handle_timeout)?;
             }
             let patience = self.transport.patience(self.clock.now().local, life.gateway.deadline());
-            self.doorbell.wait(self.transport.as_fd(), patience);
+            self.waker.wait(self.transport.as_fd(), patience);
         }
     }
 
@@ -143,11 +143,17 @@ impl DriveThread {
 
     /// Ends a scan.
     fn publish(&mut self, changed: Changed) {
-        self.node.heart.beat();
-        if let Some(vitals) = self.meter.report(self.clock.now().local, self.transport.editions()) {
+        self.node.heartbeat.beat();
+        if let Some(telemetry) =
+            self.meter.report(self.clock.now().local, self.transport.editions())
+        {
             let is_simulated = self.node.line.gateways[self.me.index()].devices.is_empty();
-            self.vitals.post(Vitals { is_simulated, faulty_devices: self.io.faults(), ..vitals });
-            self.vitals.flush();
+            self.telemetry.post(Telemetry {
+                is_simulated,
+                faulty_devices: self.io.faults(),
+                ..telemetry
+            });
+            self.telemetry.flush();
         }
         self.scans.send(changed);
         self.scans.flush();

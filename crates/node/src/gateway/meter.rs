@@ -7,13 +7,13 @@ use baton_model::LocalTime;
 use baton_wire::{Editions, Plane};
 
 use crate::queue::Merge;
-use crate::transport::{Traffic, TrafficMetrics, Vitals};
+use crate::transport::{Telemetry, Traffic, TrafficMetrics};
 
-/// Vitals go out with a scan's readings, so they wake no thread that was not waking anyway.
+/// Telemetry goes out with a scan's readings, so it wakes no thread that was not waking anyway.
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Meter {
-    vitals: Vitals,
+    telemetry: Telemetry,
     planes: [Traffic; 2],
     last_command: Option<LocalTime>,
     report_due: LocalTime,
@@ -22,7 +22,7 @@ pub struct Meter {
 impl Meter {
     pub fn new(traffic: &TrafficMetrics) -> Self {
         Self {
-            vitals: Vitals::default(),
+            telemetry: Telemetry::default(),
             planes: [Plane::Lease, Plane::Points].map(|plane| traffic.of(plane)),
             last_command: None,
             report_due: LocalTime::default(),
@@ -32,13 +32,13 @@ impl Meter {
     pub fn count(&mut self, now: LocalTime, record: &Record) {
         match *record {
             Record::Cycle { input_age, .. } => {
-                self.vitals.lateness.observe(input_age);
+                self.telemetry.lateness.observe(input_age);
                 if let Some(last) = self.last_command.replace(now) {
-                    self.vitals.gaps.observe(now - last);
+                    self.telemetry.gaps.observe(now - last);
                 }
             }
-            Record::Rejected { why, count, .. } => self.vitals.rejections[why as usize] += count,
-            Record::SafeState => self.vitals.safe_states += 1,
+            Record::Rejected { why, count, .. } => self.telemetry.rejections[why as usize] += count,
+            Record::SafeState => self.telemetry.safe_states += 1,
             Record::Hold { .. }
             | Record::ActionEnded { .. }
             | Record::Action { .. }
@@ -46,18 +46,18 @@ impl Meter {
         }
     }
 
-    /// The vitals, if it is time to send them.
-    pub fn report(&mut self, now: LocalTime, keys: Editions) -> Option<Vitals> {
+    /// The telemetry, if it is time to send it.
+    pub fn report(&mut self, now: LocalTime, keys: Editions) -> Option<Telemetry> {
         (now >= self.report_due).then(|| {
             self.report_due = now + REPORT_EVERY;
             let [lease, points] = self.planes.each_ref().map(Traffic::dropped);
             let dropped = std::array::from_fn(|why| lease[why] + points[why]);
-            Vitals { keys, dropped, ..self.vitals.clone() }
+            Telemetry { keys, dropped, ..self.telemetry.clone() }
         })
     }
 }
 
-impl Merge for Vitals {
+impl Merge for Telemetry {
     fn merge(&mut self, next: Self) -> Option<Self> {
         *self = next;
         None

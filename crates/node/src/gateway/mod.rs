@@ -13,7 +13,7 @@ use baton_files::disk::{EpochSaver, PositionsFile};
 use baton_model::{BootId, GatewayId, Io, NodeId};
 use baton_os::clock::SystemClock;
 use baton_os::random;
-use baton_os::threads::{self, Doorbell};
+use baton_os::threads::{self, Waker};
 use baton_plant::Simulator;
 use baton_points::Publisher;
 use baton_wire::Plane;
@@ -38,31 +38,31 @@ pub fn start(node: Node, options: &NodeOptions) -> Result<PointThread> {
         .with_context(|| format!("cannot create the log directory {}", log_dir.display()))?;
 
     let traffic = TrafficMetrics::default();
-    let (drive_bell, doorbell) = (Doorbell::new()?, Doorbell::new()?);
-    let (scans_in, scans) = queue::to(&doorbell);
-    let (vitals_in, vitals) = queue::to(&doorbell);
+    let (drive_waker, waker) = (Waker::new()?, Waker::new()?);
+    let (scans_in, scans) = queue::to(&waker);
+    let (telemetry_in, telemetry) = queue::to(&waker);
     let positions = PositionsFile::start(&data.path, &node.line)?;
     let mut publisher = Publisher::new(node.line.clone(), me, BootId(random::number()));
     publisher.handle_recovered(&positions.load());
     let point_thread = PointThread {
         roster: node.line.roster(),
-        vitals,
+        telemetry,
         publisher,
         positions,
         transport: Transport::bind(&node, Plane::Points, &traffic)?,
         scans,
-        doorbell,
+        waker,
     };
     let drive_thread = DriveThread {
         me,
-        io: open_io(&node, me, &drive_bell)?,
+        io: open_io(&node, me, &drive_waker)?,
         transport: Transport::bind(&node, Plane::Lease, &traffic)?,
         clock: SystemClock::start(),
-        fence_saver: EpochSaver::start(data.epoch_file.clone(), drive_bell.clone())?,
-        doorbell: drive_bell,
+        fence_saver: EpochSaver::start(data.epoch_file.clone(), drive_waker.clone())?,
+        waker: drive_waker,
         scans: scans_in,
         meter: Meter::new(&traffic),
-        vitals: vitals_in,
+        telemetry: telemetry_in,
         data,
         log_dir,
         node,
@@ -71,12 +71,12 @@ pub fn start(node: Node, options: &NodeOptions) -> Result<PointThread> {
     Ok(point_thread)
 }
 
-fn open_io(node: &Node, me: GatewayId, drive_bell: &Doorbell) -> Result<Box<dyn Io + Send>> {
+fn open_io(node: &Node, me: GatewayId, drive_waker: &Waker) -> Result<Box<dyn Io + Send>> {
     let line = &node.line;
     Ok(if line.gateways[me.index()].devices.is_empty() {
         // The same noise in every run, so that a run with a fault can be compared with one without.
         Box::new(Simulator::new(line, me, me.0.into()))
     } else {
-        Box::new(Modbus::start(line, me, drive_bell, node.priority)?)
+        Box::new(Modbus::start(line, me, drive_waker, node.priority)?)
     })
 }

@@ -7,11 +7,11 @@ use anyhow::Result;
 use baton_files::disk::PositionsFile;
 use baton_model::{PointId, Roster};
 use baton_os::clock::SystemClock;
-use baton_os::threads::{AsyncWaiter, Doorbell};
+use baton_os::threads::{AsyncWaiter, Waker};
 use baton_points::Publisher;
 
 use crate::queue;
-use crate::transport::{Parcel, Transport, Vitals};
+use crate::transport::{Payload, Telemetry, Transport};
 
 /// The readings that changed in one scan.
 pub type Changed = Vec<(PointId, f32)>;
@@ -22,17 +22,17 @@ pub struct PointThread {
     pub transport: Transport,
     pub scans: queue::Receiver<Changed>,
     pub roster: Roster,
-    pub vitals: queue::Receiver<Vitals>,
-    pub doorbell: Doorbell,
+    pub telemetry: queue::Receiver<Telemetry>,
+    pub waker: Waker,
 }
 
 impl PointThread {
     pub async fn run(mut self) -> Result<()> {
-        let mut waiter = AsyncWaiter::new(self.doorbell.clone(), self.transport.as_fd())?;
+        let mut waiter = AsyncWaiter::new(self.waker.clone(), self.transport.as_fd())?;
         let mut clock = SystemClock::start();
         loop {
-            for (from, parcel) in self.transport.drain(clock.now().local) {
-                if let Parcel::Points(message) = parcel {
+            for (from, payload) in self.transport.drain(clock.now().local) {
+                if let Payload::Points(message) = payload {
                     self.publisher.handle_message(clock.now(), from, message);
                 }
             }
@@ -46,9 +46,9 @@ impl PointThread {
             if let Some(positions) = self.publisher.poll_positions(clock.now()) {
                 self.positions.save(positions);
             }
-            if let Some(vitals) = self.vitals.drain().last() {
-                let parcel = Parcel::Vitals(vitals.into());
-                self.roster.copy_ids().for_each(|to| self.transport.post(now, to.into(), &parcel));
+            if let Some(telemetry) = self.telemetry.drain().last() {
+                let payload = Payload::Telemetry(telemetry.into());
+                self.roster.copy_ids().for_each(|to| self.transport.post(now, to.into(), &payload));
             }
             waiter.wait(self.transport.patience(now, now + Duration::MAX)).await;
         }

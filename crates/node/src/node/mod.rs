@@ -12,7 +12,7 @@ use baton_files::disk::DataDir;
 use baton_files::layout::{LineDir, NodeDir};
 use baton_lease::Notary;
 use baton_model::{Line, NodeId};
-use baton_os::systemd::Heart;
+use baton_os::systemd::Heartbeat;
 use baton_wire::Keyring;
 
 use self::housekeeping::Housekeeping;
@@ -35,7 +35,7 @@ pub struct Node {
     /// Takes up files that change.
     pub housekeeping: Housekeeping,
     /// The drive thread's sign of life.
-    pub heart: Heart,
+    pub heartbeat: Heartbeat,
     /// The drive thread's real-time priority, if it is to have one.
     pub priority: Option<u8>,
     /// The DSCP of the lease plane's datagrams.
@@ -65,7 +65,7 @@ impl Node {
             line_dir,
             dir,
             housekeeping,
-            heart: Heart::default(),
+            heartbeat: Heartbeat::default(),
             priority: options.realtime_priority,
             dscp: options.dscp,
         })

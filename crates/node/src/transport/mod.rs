@@ -2,7 +2,7 @@
 
 mod counters;
 mod flood_filter;
-mod parcel;
+mod payload;
 mod precedence;
 
 use std::collections::BTreeMap;
@@ -22,7 +22,7 @@ use serde::de::DeserializeOwned;
 
 pub use self::counters::{Traffic, TrafficMetrics};
 use self::flood_filter::FloodFilter;
-pub use self::parcel::{Parcel, Spread, Vitals};
+pub use self::payload::{Buckets, Payload, Telemetry};
 use crate::node::{Live, Node};
 
 /// The most datagrams read in one go, so that a flood cannot keep a thread from its timers.
@@ -92,8 +92,8 @@ impl Transport {
     /// Sends or posts a message of the point plane, as it asks.
     pub fn send_points(&mut self, now: LocalTime, to: NodeId, message: baton_points::Message) {
         match message.is_quiet() {
-            true => self.post(now, to, &Parcel::Points(message)),
-            false => self.send(now, to, &Parcel::Points(message)),
+            true => self.post(now, to, &Payload::Points(message)),
+            false => self.send(now, to, &Payload::Points(message)),
         }
     }
 
@@ -103,7 +103,9 @@ impl Transport {
         now: LocalTime,
         messages: Vec<(NodeId, baton_points::Message)>,
     ) -> Prepared {
-        messages.into_iter().for_each(|(to, message)| self.seal(now, to, &Parcel::Points(message)));
+        messages
+            .into_iter()
+            .for_each(|(to, message)| self.seal(now, to, &Payload::Points(message)));
         let datagrams = std::iter::from_fn(|| self.endpoint.poll_datagram());
         let addressed = |Datagram { to, bytes }| (address(&self.line, self.plane, to), bytes);
         Prepared {

@@ -83,8 +83,8 @@ fn a_successor_that_does_not_wait_to_see_its_fence_is_rejected() {
 
     // B has outwaited A's lease and drives G2. It sends G1 the like, for the scan that its lease quotes.
     let mut command = last_command.take().unwrap();
-    let mut quotes = command.warrant.certificate.body.quotes.iter();
-    command.warrant.scan = quotes.find(|quote| quote.gateway == gateway(G1)).unwrap().stamp;
+    let mut quotes = command.proof.certificate.body.quotes.iter();
+    command.proof.scan = quotes.find(|quote| quote.gateway == gateway(G1)).unwrap().stamp;
     story.world.slip_in(B, G1, Message::Command(command));
     story.wait(2);
     assert!(story.commands(G1).all(|(_, epoch)| epoch.owner() == copy(A)));

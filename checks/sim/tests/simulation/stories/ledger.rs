@@ -8,14 +8,14 @@ use super::clients::*;
 use super::*;
 
 impl Story {
-    fn is_pursuing(&self, node: NodeId) -> bool {
+    fn is_pending(&self, node: NodeId) -> bool {
         let mut notices = self.notices(node).iter();
         let last = notices.rfind(|notice| matches!(notice, Notice::Action(_) | Notice::Settled(_)));
         matches!(last, Some(Notice::Action(_)))
     }
 
     fn pursuers(&self) -> Vec<NodeId> {
-        self.copies().into_iter().filter(|&node| self.is_pursuing(node)).collect()
+        self.copies().into_iter().filter(|&node| self.is_pending(node)).collect()
     }
 
     fn cut_leases(&mut self, from: &[NodeId], to: &[NodeId]) -> Vec<FaultId> {
@@ -48,7 +48,7 @@ fn a_saved_action_is_pursued_everywhere_until_its_outcome_is_known() {
     story.heal(deaf);
     let answer = story.await_answer(call);
     assert!(matches!(answer, Answer::Acted(Some(Outcome::Running | Outcome::Done))), "{answer:?}");
-    story.the_moment(200, |story| !story.is_pursuing(C));
+    story.the_moment(200, |story| !story.is_pending(C));
     story.wait(1);
     assert_eq!(story.pursuers(), []);
     assert_eq!(story.act(A, "dose", G1), Ok(Some(Outcome::Done)));

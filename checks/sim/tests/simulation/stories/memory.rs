@@ -47,8 +47,8 @@ impl Story {
     }
 
     fn is_approximate(&self, at: NodeId) -> bool {
-        let told = |node| self.world.history().chronicles.get(&(gateway(at), copy(node)));
-        self.copies().into_iter().filter_map(told).any(|chronicle| chronicle.approximate.is_some())
+        let told = |node| self.world.history().histories.get(&(gateway(at), copy(node)));
+        self.copies().into_iter().filter_map(told).any(|history| history.approximate.is_some())
     }
 }
 

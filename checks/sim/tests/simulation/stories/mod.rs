@@ -2,7 +2,6 @@
 
 mod bad_networks;
 mod catching_up;
-mod chronicles;
 mod clients;
 mod dense_faults;
 mod detection_survey;
@@ -12,6 +11,7 @@ mod doses;
 mod early_votes;
 mod failed_writes;
 mod forgetting;
+mod holder_histories;
 mod holders;
 mod ledger;
 mod lost_disks;

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_api::Tenure;
-use baton_line::Chronicle;
+use baton_line::HolderHistory;
 use baton_model::{Epoch, GatewayId, Line, LocalTime, Loop};
 
-/// Each gateway's last chronicle, and when it came.
+/// Each gateway's last history, and when it came.
 #[derive(Default)]
-pub struct History(BTreeMap<GatewayId, (Chronicle, LocalTime)>);
+pub struct History(BTreeMap<GatewayId, (HolderHistory, LocalTime)>);
 
 /// The last time that a holder missed a cycle at a gateway.
 pub struct Lateness {
@@ -19,16 +19,16 @@ pub struct Lateness {
 }
 
 impl History {
-    pub fn hear(&mut self, now: LocalTime, gateway: GatewayId, chronicle: Chronicle) {
-        self.0.insert(gateway, (chronicle, now));
+    pub fn hear(&mut self, now: LocalTime, gateway: GatewayId, history: HolderHistory) {
+        self.0.insert(gateway, (history, now));
     }
 
     /// Newest first. `driving` is the epoch that drives now, if one does.
     pub fn tenures(&self, line: &Line, now: LocalTime, driving: Option<Epoch>) -> Vec<Tenure> {
         let mut all = BTreeMap::new();
-        for (&gateway, (chronicle, heard)) in &self.0 {
+        for (&gateway, (history, heard)) in &self.0 {
             let ms_ago = |age: Duration| age.saturating_add(now - *heard).as_millis() as u64;
-            for seen in &chronicle.tenures {
+            for seen in &history.tenures {
                 let Some(holder) = line.copies.get(seen.epoch.owner().index()) else { continue };
                 let tenure = all.entry(seen.epoch).or_insert_with(|| Tenure {
                     epoch: seen.epoch.0,
@@ -54,19 +54,19 @@ impl History {
         &self,
         now: LocalTime,
     ) -> impl Iterator<Item = (GatewayId, Duration)> {
-        self.0.iter().filter_map(move |(&gateway, (chronicle, heard))| {
-            Some((gateway, chronicle.approximate?.saturating_add(now - *heard)))
+        self.0.iter().filter_map(move |(&gateway, (history, heard))| {
+            Some((gateway, history.approximate?.saturating_add(now - *heard)))
         })
     }
 
     /// A loop that a fault has stopped, for each gateway that has any.
     pub fn faulted_loops<'a>(&self, line: &'a Line) -> impl Iterator<Item = &'a Loop> {
-        self.0.values().filter_map(|(chronicle, _)| line.loops.get(usize::from(chronicle.faulted?)))
+        self.0.values().filter_map(|(history, _)| line.loops.get(usize::from(history.faulted?)))
     }
 
     pub fn lateness(&self, now: LocalTime) -> impl Iterator<Item = Lateness> {
-        self.0.iter().filter_map(move |(&gateway, (chronicle, heard))| {
-            let (ago, gap) = chronicle.late?;
+        self.0.iter().filter_map(move |(&gateway, (history, heard))| {
+            let (ago, gap) = history.late?;
             Some(Lateness { gateway, ago: ago.saturating_add(now - *heard), gap })
         })
     }

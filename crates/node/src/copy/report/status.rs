@@ -95,14 +95,14 @@ impl PointThread {
             _ => Link::Silent,
         };
         let silent_ms = silence.map(|silence| silence.as_millis() as u64);
-        let vitals = self.metrics.gateways.vitals_of(node);
+        let telemetry = self.metrics.gateways.telemetry_of(node);
         Neighbour {
             name: self.line.name_of(node).to_owned(),
             link,
             silent_ms,
-            keys: vitals.as_ref().map(|vitals| vitals.keys),
-            simulated: vitals.as_ref().is_some_and(|vitals| vitals.is_simulated),
-            faulty_devices: vitals
+            keys: telemetry.as_ref().map(|telemetry| telemetry.keys),
+            simulated: telemetry.as_ref().is_some_and(|telemetry| telemetry.is_simulated),
+            faulty_devices: telemetry
                 .filter(|_| link == Link::Up)
                 .into_iter()
                 .flat_map(|v| v.faulty_devices)

@@ -20,7 +20,7 @@ use http::StatusCode;
 use tokio::sync::Notify;
 
 use self::backlog::Backlog;
-use self::watch::Gallery;
+use self::watch::Watchers;
 use super::TurnedAway;
 use super::change_log::ChangeLog;
 use super::point_thread::PointThread;
@@ -65,7 +65,7 @@ struct Shared {
     access: Access,
     change_log: ChangeLog,
     directory: DirectoryFile,
-    gallery: Gallery,
+    watchers: Watchers,
     /// Only one thread ever takes this lock, and never across an `await`.
     thread: Mutex<PointThread>,
     has_input: Notify,
@@ -86,7 +86,7 @@ impl Service {
             access,
             change_log,
             directory,
-            gallery: Gallery::new(),
+            watchers: Watchers::new(),
             thread: Mutex::new(thread),
             has_input: Notify::new(),
             backlog: Mutex::default(),
@@ -98,7 +98,7 @@ impl Service {
     pub async fn keep_turning(self) -> anyhow::Result<()> {
         let mut waiter = {
             let thread = self.lock();
-            AsyncWaiter::new(thread.doorbell.clone(), thread.transport.as_fd())?
+            AsyncWaiter::new(thread.waker.clone(), thread.transport.as_fd())?
         };
         loop {
             let patience = self.lock().turn();

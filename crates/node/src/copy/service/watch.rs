@@ -33,7 +33,7 @@ const OVERHEAD: usize = 100;
 const CHEAPEST_PERIOD: usize = 10;
 
 /// What a copy's watchers share.
-pub(super) struct Gallery {
+pub(super) struct Watchers {
     beat: watch::Sender<u64>,
     arrival: Notify,
     budget: Arc<Semaphore>,
@@ -53,7 +53,7 @@ pub struct Watcher {
     _share: OwnedSemaphorePermit,
 }
 
-impl Gallery {
+impl Watchers {
     pub fn new() -> Self {
         let budget = Arc::new(Semaphore::new(BUDGET));
         Self { beat: watch::Sender::new(0), arrival: Notify::new(), budget }
@@ -63,12 +63,12 @@ impl Gallery {
 impl Service {
     /// Beats while anyone watches, and otherwise sleeps.
     pub async fn keep_beat(&self) -> io::Result<()> {
-        let (gallery, mut timer) = (&self.0.gallery, Timer::new()?);
+        let (watchers, mut timer) = (&self.0.watchers, Timer::new()?);
         loop {
-            gallery.arrival.notified().await;
-            while !gallery.beat.is_closed() {
+            watchers.arrival.notified().await;
+            while !watchers.beat.is_closed() {
                 timer.sleep(Duration::from_millis(BEAT_MS)).await;
-                gallery.beat.send_modify(|beat| *beat += 1);
+                watchers.beat.send_modify(|beat| *beat += 1);
             }
         }
     }
@@ -86,16 +86,16 @@ impl Service {
         let points: Vec<_> =
             request.points.iter().map(|name| self.find(name)).collect::<Result<_, _>>()?;
         let period = (every_ms.div_ceil(BEAT_MS) as usize).max(points.len().div_ceil(SHARE)).max(1);
-        let (gallery, cost) =
-            (&self.0.gallery, (OVERHEAD + points.len() / period.min(CHEAPEST_PERIOD)) as u32);
-        let borrow = || gallery.budget.clone().try_acquire_many_owned(cost).ok();
+        let (watchers, cost) =
+            (&self.0.watchers, (OVERHEAD + points.len() / period.min(CHEAPEST_PERIOD)) as u32);
+        let borrow = || watchers.budget.clone().try_acquire_many_owned(cost).ok();
         let share = caller.watch(cost).or_else(borrow).ok_or_else(|| {
             Refusal::Busy(
                 "this token has all the watches that it may here; ask another copy".into(),
             )
         })?;
-        let beat = gallery.beat.subscribe();
-        gallery.arrival.notify_one();
+        let beat = watchers.beat.subscribe();
+        watchers.arrival.notify_one();
         let now = *beat.borrow();
         let mut watcher = Watcher {
             service: self.clone(),

@@ -1,4 +1,4 @@
-//! The gateways' vitals, as this copy last heard them.
+//! The gateways' telemetry, as this copy last heard it.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -14,14 +14,14 @@ use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use strum::VariantArray;
 
-use crate::transport::{Spread, Vitals};
+use crate::transport::{Buckets, Telemetry};
 
 type Labels<'a> = [(&'a str, &'a str)];
 
 #[derive(Clone)]
 pub struct Gateways {
     line: Arc<Line>,
-    heard: Arc<Mutex<BTreeMap<NodeId, Vitals>>>,
+    heard: Arc<Mutex<BTreeMap<NodeId, Telemetry>>>,
 }
 
 impl Gateways {
@@ -29,15 +29,15 @@ impl Gateways {
         Self { line, heard: Arc::default() }
     }
 
-    pub fn hear(&self, from: NodeId, vitals: Vitals) {
-        self.heard().insert(from, vitals);
+    pub fn hear(&self, from: NodeId, telemetry: Telemetry) {
+        self.heard().insert(from, telemetry);
     }
 
-    pub fn vitals_of(&self, node: NodeId) -> Option<Vitals> {
+    pub fn telemetry_of(&self, node: NodeId) -> Option<Telemetry> {
         self.heard().get(&node).cloned()
     }
 
-    fn heard(&self) -> MutexGuard<'_, BTreeMap<NodeId, Vitals>> {
+    fn heard(&self) -> MutexGuard<'_, BTreeMap<NodeId, Telemetry>> {
         self.heard.lock().expect("a panic ends the process")
     }
 
@@ -45,13 +45,13 @@ impl Gateways {
         &self,
         encoder: &mut DescriptorEncoder<'_>,
         (name, kind, help): (&str, MetricType, &str),
-        encode: impl Fn(&mut MetricEncoder<'_>, &str, &Vitals) -> fmt::Result,
+        encode: impl Fn(&mut MetricEncoder<'_>, &str, &Telemetry) -> fmt::Result,
     ) -> fmt::Result {
         let mut family = encoder.encode_descriptor(name, help, None, kind)?;
         let heard = self.heard();
-        heard
-            .iter()
-            .try_for_each(|(&node, vitals)| encode(&mut family, self.line.name_of(node), vitals))
+        heard.iter().try_for_each(|(&node, telemetry)| {
+            encode(&mut family, self.line.name_of(node), telemetry)
+        })
     }
 }
 
@@ -60,33 +60,33 @@ impl Collector for Gateways {
         use MetricType::{Counter, Gauge, Histogram};
         let encoder = &mut encoder;
         let about = ("gateway_gap_seconds", Histogram, "From one accepted command to the next.");
-        self.family(encoder, about, |family, gateway, vitals| {
-            spread(family, gateway, &vitals.gaps)
+        self.family(encoder, about, |family, gateway, telemetry| {
+            spread(family, gateway, &telemetry.gaps)
         })?;
         let about = ("gateway_lateness_seconds", Histogram, "From a scan to its command.");
-        self.family(encoder, about, |family, gateway, vitals| {
-            spread(family, gateway, &vitals.lateness)
+        self.family(encoder, about, |family, gateway, telemetry| {
+            spread(family, gateway, &telemetry.lateness)
         })?;
         let about = ("gateway_safe_states", Counter, "Times that outputs fell to the safe state.");
-        self.family(encoder, about, |family, gateway, vitals| {
-            count(family, &[("gateway", gateway)], vitals.safe_states)
+        self.family(encoder, about, |family, gateway, telemetry| {
+            count(family, &[("gateway", gateway)], telemetry.safe_states)
         })?;
         let about =
             ("gateway_faulty_devices", Gauge, "Devices that are silent, or refuse requests.");
-        self.family(encoder, about, |family, gateway, vitals| {
-            gauge(family, gateway, vitals.faulty_devices.len() as i64)
+        self.family(encoder, about, |family, gateway, telemetry| {
+            gauge(family, gateway, telemetry.faulty_devices.len() as i64)
         })?;
         let about = ("gateway_simulated", Gauge, "Whether a gateway simulates its devices.");
-        self.family(encoder, about, |family, gateway, vitals| {
-            gauge(family, gateway, vitals.is_simulated.into())
+        self.family(encoder, about, |family, gateway, telemetry| {
+            gauge(family, gateway, telemetry.is_simulated.into())
         })?;
         let about = ("gateway_rejections", Counter, "Commands that were not obeyed.");
-        self.family(encoder, about, |family, gateway, vitals| {
-            by_reason(family, gateway, Rejection::VARIANTS, &vitals.rejections)
+        self.family(encoder, about, |family, gateway, telemetry| {
+            by_reason(family, gateway, Rejection::VARIANTS, &telemetry.rejections)
         })?;
         let about = ("gateway_dropped_datagrams", Counter, "Datagrams that a gateway dropped.");
-        self.family(encoder, about, |family, gateway, vitals| {
-            by_reason(family, gateway, Dropped::VARIANTS, &vitals.dropped)
+        self.family(encoder, about, |family, gateway, telemetry| {
+            by_reason(family, gateway, Dropped::VARIANTS, &telemetry.dropped)
         })
     }
 }
@@ -117,10 +117,10 @@ fn by_reason(
     })
 }
 
-fn spread(family: &mut MetricEncoder<'_>, gateway: &str, spread: &Spread) -> fmt::Result {
+fn spread(family: &mut MetricEncoder<'_>, gateway: &str, spread: &Buckets) -> fmt::Result {
     // The encoder adds them up, and they came from another process.
     let counts = spread.counts.map(|count| count.min(1 << 53));
-    let bounds = Spread::BOUNDS_MS.iter().map(|&ms| ms as f64 / 1000.0).chain([f64::MAX]);
+    let bounds = Buckets::BOUNDS_MS.iter().map(|&ms| ms as f64 / 1000.0).chain([f64::MAX]);
     let buckets: Vec<_> = bounds.zip(counts).collect();
     let (sum, count) = (spread.sum.as_secs_f64(), counts.iter().sum());
     family

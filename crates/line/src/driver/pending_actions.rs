@@ -8,23 +8,23 @@ use std::collections::BTreeMap;
 use baton_model::{Action, ActionId, LocalTime, Outcome, Timing};
 
 #[derive(Debug, Default)]
-pub(super) struct Pursuits {
-    open: BTreeMap<ActionId, Pursuit>,
+pub(super) struct PendingActions {
+    open: BTreeMap<ActionId, PendingAction>,
 }
 
 #[derive(Debug)]
-struct Pursuit {
+struct PendingAction {
     action: Action,
     asked_at: Option<LocalTime>,
     /// Its gateway tells of its end unasked, so asking only makes up for a loss or a restart.
     is_running: bool,
 }
 
-impl Pursuits {
+impl PendingActions {
     pub fn begin(&mut self, action: Action) {
-        if self.open.get(&action.id).is_none_or(|pursuit| pursuit.action != action) {
-            let pursuit = Pursuit { action, asked_at: None, is_running: false };
-            self.open.insert(pursuit.action.id.clone(), pursuit);
+        if self.open.get(&action.id).is_none_or(|pending| pending.action != action) {
+            let pending = PendingAction { action, asked_at: None, is_running: false };
+            self.open.insert(pending.action.id.clone(), pending);
         }
     }
 
@@ -43,14 +43,14 @@ impl Pursuits {
 
     /// The actions to ask after now. Scans wake a copy often enough that this needs no timer.
     pub fn due(&mut self, now: LocalTime, is_holder: bool, timing: &Timing) -> Vec<Action> {
-        let is_due = |pursuit: &&mut Pursuit| {
+        let is_due = |pending: &&mut PendingAction| {
             let interval =
-                if is_holder && !pursuit.is_running { timing.retry } else { timing.renew };
-            pursuit.asked_at.is_none_or(|at| now - at >= interval)
+                if is_holder && !pending.is_running { timing.retry } else { timing.renew };
+            pending.asked_at.is_none_or(|at| now - at >= interval)
         };
-        let ask = |pursuit: &mut Pursuit| {
-            pursuit.asked_at = Some(now);
-            pursuit.action.clone()
+        let ask = |pending: &mut PendingAction| {
+            pending.asked_at = Some(now);
+            pending.action.clone()
         };
         self.open.values_mut().filter(is_due).map(ask).collect()
     }

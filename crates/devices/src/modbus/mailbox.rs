@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use arc_swap::{ArcSwap, ArcSwapOption};
 use baton_model::modbus::Device;
 use baton_model::{Deadline, DeviceFault};
-use baton_os::threads::Doorbell;
+use baton_os::threads::Waker;
 
 /// What the gateway wants of a device.
 #[derive(Clone, Default)]
@@ -45,7 +45,7 @@ pub struct Report {
     pub fault: Option<DeviceFault>,
 }
 
-pub struct Desk {
+pub struct Mailbox {
     orders: ArcSwap<Orders>,
     report: ArcSwapOption<Report>,
     is_writing: AtomicBool,
@@ -53,15 +53,15 @@ pub struct Desk {
     taken: AtomicU64,
     /// The bits of the last value that the device has acknowledged for each of its positions.
     acknowledged: BTreeMap<usize, AtomicU32>,
-    pub link_bell: Doorbell,
-    drive_bell: Doorbell,
+    pub link_waker: Waker,
+    drive_waker: Waker,
 }
 
 /// While this exists, a command may be on its way to the device.
-pub struct Writing(Arc<Desk>);
+pub struct Writing(Arc<Mailbox>);
 
-impl Desk {
-    pub fn new(device: &Device, drive_bell: Doorbell) -> io::Result<Self> {
+impl Mailbox {
+    pub fn new(device: &Device, drive_waker: Waker) -> io::Result<Self> {
         let nothing_yet = |&(position, _): &_| (position, f32::NAN.to_bits().into());
         Ok(Self {
             orders: ArcSwap::default(),
@@ -69,14 +69,14 @@ impl Desk {
             is_writing: AtomicBool::new(false),
             taken: AtomicU64::new(0),
             acknowledged: device.outputs.iter().map(nothing_yet).collect(),
-            link_bell: Doorbell::new()?,
-            drive_bell,
+            link_waker: Waker::new()?,
+            drive_waker,
         })
     }
 
     pub fn order(&self, orders: &Orders) {
         self.orders.store(Arc::new(orders.clone()));
-        self.link_bell.ring();
+        self.link_waker.wake();
     }
 
     pub fn orders(&self) -> Arc<Orders> {
@@ -126,7 +126,7 @@ impl Drop for Writing {
         self.0.is_writing.store(false, SeqCst);
         // The window has closed meanwhile, and a fence may be waiting for this.
         if self.0.orders().command.is_none() {
-            self.0.drive_bell.ring();
+            self.0.drive_waker.wake();
         }
     }
 }

@@ -9,21 +9,21 @@ use serde::{Deserialize, Serialize};
 use strum::EnumCount;
 
 #[derive(Serialize, Deserialize)]
-pub enum Parcel {
+pub enum Payload {
     Points(baton_points::Message),
-    Vitals(Box<Vitals>),
+    Telemetry(Box<Telemetry>),
 }
 
 /// What a gateway says of itself. It serves no HTTP, so the copies publish this for it.
 ///
-/// Every count is since the gateway's process started, so a lost parcel loses nothing.
+/// Every count is since the gateway's process started, so a lost payload loses nothing.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Vitals {
+pub struct Telemetry {
     pub keys: Editions,
     /// From one accepted command to the next.
-    pub gaps: Spread,
+    pub gaps: Buckets,
     /// From a scan to the acceptance of its command.
-    pub lateness: Spread,
+    pub lateness: Buckets,
     pub rejections: [u64; Rejection::COUNT],
     pub safe_states: u64,
     pub dropped: [u64; Dropped::COUNT],
@@ -34,13 +34,13 @@ pub struct Vitals {
 
 /// A histogram.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Spread {
+pub struct Buckets {
     /// The last is for whatever is above every bound.
-    pub counts: [u64; Spread::BOUNDS_MS.len() + 1],
+    pub counts: [u64; Buckets::BOUNDS_MS.len() + 1],
     pub sum: Duration,
 }
 
-impl Spread {
+impl Buckets {
     pub const BOUNDS_MS: [u64; 11] = [1, 2, 5, 10, 25, 50, 110, 150, 500, 1000, 2000];
 
     pub fn observe(&mut self, span: Duration) {

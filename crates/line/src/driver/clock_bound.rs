@@ -9,9 +9,9 @@ use baton_model::{LocalTime, Stamp, Timing};
 
 /// One of a gateway's stamps, and the earliest that it can have been issued.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Hearsay(Option<(Stamp, LocalTime)>);
+pub(super) struct ClockBound(Option<(Stamp, LocalTime)>);
 
-impl Hearsay {
+impl ClockBound {
     /// `stamp` was issued no sooner than `earliest`.
     pub fn learn(&mut self, stamp: Stamp, earliest: LocalTime, timing: &Timing) {
         if self.earliest(stamp, timing).is_none_or(|known| known < earliest) {

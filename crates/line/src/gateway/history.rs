@@ -11,12 +11,12 @@ use serde::{Deserialize, Serialize};
 
 /// As many as fit in one datagram.
 const MOST_TENURES: usize = 24;
-/// A copy that has restarted, or lost a chronicle, has it again after this long.
+/// A copy that has restarted, or lost a history, has it again after this long.
 const RETELL_EVERY: Duration = Duration::from_secs(5);
 
 /// What a gateway has seen in this life.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Chronicle {
+pub struct HolderHistory {
     /// The latest holders, oldest first.
     pub tenures: Vec<Tenure>,
     /// How long ago a holder last missed a cycle and carried on, and the gap that it left.
@@ -43,7 +43,7 @@ pub struct Tenure<T = Duration> {
 }
 
 #[derive(Debug)]
-pub(super) struct Chronicler {
+pub(super) struct HistoryKeeper {
     late_after: Duration,
     tenures: VecDeque<Tenure<LocalTime>>,
     late: Option<(LocalTime, Duration)>,
@@ -53,7 +53,7 @@ pub(super) struct Chronicler {
     told_at: Option<LocalTime>,
 }
 
-impl Chronicler {
+impl HistoryKeeper {
     pub fn new(cycle: Duration) -> Self {
         Self {
             late_after: cycle * 3 / 2,
@@ -92,8 +92,8 @@ impl Chronicler {
         self.told_at = None;
     }
 
-    /// The chronicle, if it is time to tell it.
-    pub fn due(&mut self, now: LocalTime) -> Option<Chronicle> {
+    /// The history, if it is time to tell it.
+    pub fn due(&mut self, now: LocalTime) -> Option<HolderHistory> {
         if self.tenures.is_empty() || self.told_at.is_some_and(|at| now - at < RETELL_EVERY) {
             return None;
         }
@@ -105,7 +105,7 @@ impl Chronicler {
             first: now - first,
             last: now - last,
         });
-        Some(Chronicle {
+        Some(HolderHistory {
             tenures: aged.collect(),
             late: self.late.map(|(at, gap)| (now - at, gap)),
             approximate: self.approximate.map(|at| now - at),

@@ -1,6 +1,6 @@
 //! The open connections, and which of them must go.
 //!
-//! A connection is a *stranger* until it has shown a token. Strangers have few seats and push out
+//! A connection is a *stranger* until it has shown a token. Strangers have a low limit and push out
 //! only each other, so no flood without a token can close a connection that has one. The address with the
 //! most strangers loses them first, so a flood from one machine closes only its own.
 
@@ -31,7 +31,7 @@ const IDLE_SWEEPS: u32 = 24;
 const MAX_STRANGERS: usize = 1024;
 
 /// What is known of one connection.
-pub struct Seat {
+pub struct Connection {
     pub from: IpAddr,
     /// Open for as long as one of its requests is being answered.
     pub socket: RawFd,
@@ -40,41 +40,41 @@ pub struct Seat {
     quiet_sweeps: AtomicU32,
 }
 
-impl Seat {
+impl Connection {
     pub fn new(from: IpAddr, socket: RawFd) -> Arc<Self> {
         Arc::new(Self { from, socket, owner: OnceLock::new(), quiet_sweeps: AtomicU32::new(0) })
     }
 
     /// Counts the connection as its first caller's, unless that one has too many.
-    pub fn take(&self, caller: &Caller) -> bool {
-        self.is_taken()
+    pub fn authenticate(&self, caller: &Caller) -> bool {
+        self.is_authenticated()
             || caller.connect().is_some_and(|leave| self.owner.set((caller.clone(), leave)).is_ok())
     }
 
-    fn is_taken(&self) -> bool {
+    fn is_authenticated(&self) -> bool {
         self.owner.get().is_some()
     }
 }
 
-struct Guest {
+struct Entry {
     /// Weak, so that a token gets its connection back the moment that it closes.
-    seat: Weak<Seat>,
+    connection: Weak<Connection>,
     from: IpAddr,
     task: JoinHandle<()>,
     sweeps: u32,
 }
 
 #[derive(Default)]
-pub struct Seats {
+pub struct Connections {
     /// The oldest first.
-    strangers: VecDeque<Guest>,
-    known: Vec<Guest>,
+    strangers: VecDeque<Entry>,
+    known: Vec<Entry>,
 }
 
-impl Seats {
-    pub fn add(&mut self, seat: &Arc<Seat>, task: JoinHandle<()>) {
-        let (from, seat) = (seat.from, Arc::downgrade(seat));
-        self.strangers.push_back(Guest { seat, from, task, sweeps: 0 });
+impl Connections {
+    pub fn add(&mut self, connection: &Arc<Connection>, task: JoinHandle<()>) {
+        let (from, connection) = (connection.from, Arc::downgrade(connection));
+        self.strangers.push_back(Entry { connection, from, task, sweeps: 0 });
     }
 
     pub fn is_empty(&self) -> bool {
@@ -83,10 +83,11 @@ impl Seats {
 
     /// Whether `most` connections are open.
     pub fn is_full(&mut self, most: usize) -> bool {
-        let is_full = |seats: &Self| seats.strangers.len() + seats.known.len() >= most;
+        let is_full =
+            |connections: &Self| connections.strangers.len() + connections.known.len() >= most;
         if is_full(self) {
             self.sort_strangers();
-            self.known.retain(|guest| !guest.task.is_finished());
+            self.known.retain(|entry| !entry.task.is_finished());
         }
         is_full(self)
     }
@@ -118,9 +119,9 @@ impl Seats {
             .rev()
             .filter_map(|&position| self.strangers.remove(position))
             .collect();
-        leaving.iter().for_each(|guest| guest.task.abort());
-        for guest in leaving {
-            drop(guest.task.await);
+        leaving.iter().for_each(|entry| entry.task.abort());
+        for entry in leaving {
+            drop(entry.task.await);
         }
         count
     }
@@ -128,14 +129,14 @@ impl Seats {
     /// Closes the connections that have shown no token in time, are idle, or whose token is revoked.
     pub fn sweep(&mut self, is_valid: impl Fn(&Caller) -> bool) {
         self.sort_strangers();
-        self.strangers.retain_mut(|guest| {
-            guest.sweeps += 1;
-            guest.stays_if(guest.sweeps <= STRANGER_SWEEPS)
+        self.strangers.retain_mut(|entry| {
+            entry.sweeps += 1;
+            entry.stays_if(entry.sweeps <= STRANGER_SWEEPS)
         });
-        self.known.retain(|guest| {
-            guest.stays_if(guest.seat.upgrade().is_some_and(|seat| {
-                seat.quiet_sweeps.fetch_add(1, Ordering::Relaxed) < IDLE_SWEEPS
-                    && seat.owner.get().is_some_and(|(caller, _)| is_valid(caller))
+        self.known.retain(|entry| {
+            entry.stays_if(entry.connection.upgrade().is_some_and(|connection| {
+                connection.quiet_sweeps.fetch_add(1, Ordering::Relaxed) < IDLE_SWEEPS
+                    && connection.owner.get().is_some_and(|(caller, _)| is_valid(caller))
             }))
         });
     }
@@ -144,8 +145,8 @@ impl Seats {
     /// among equals the oldest.
     fn most_followed(&self) -> impl Iterator<Item = usize> {
         let mut seen = HashMap::<IpAddr, usize>::new();
-        let rank = |(position, guest): (usize, &Guest)| {
-            let followers = seen.entry(guest.from).and_modify(|count| *count += 1).or_default();
+        let rank = |(position, entry): (usize, &Entry)| {
+            let followers = seen.entry(entry.from).and_modify(|count| *count += 1).or_default();
             (Reverse(*followers), position)
         };
         let mut ranks: Vec<_> = self.strangers.iter().enumerate().rev().map(rank).collect();
@@ -154,17 +155,17 @@ impl Seats {
     }
 
     fn sort_strangers(&mut self) {
-        for guest in std::mem::take(&mut self.strangers) {
-            match guest.seat.upgrade() {
-                Some(seat) if seat.is_taken() => self.known.push(guest),
-                Some(_) => self.strangers.push_back(guest),
+        for entry in std::mem::take(&mut self.strangers) {
+            match entry.connection.upgrade() {
+                Some(connection) if connection.is_authenticated() => self.known.push(entry),
+                Some(_) => self.strangers.push_back(entry),
                 None => {}
             }
         }
     }
 }
 
-impl Guest {
+impl Entry {
     fn stays_if(&self, stays: bool) -> bool {
         if !stays {
             self.task.abort();
@@ -173,10 +174,10 @@ impl Guest {
     }
 }
 
-/// A connection that tells its seat whenever we get a byte into it.
-pub struct Seated(pub TcpStream, pub Arc<Seat>);
+/// A stream that tells its [`Connection`] whenever we get a byte into it.
+pub struct TrackedStream(pub TcpStream, pub Arc<Connection>);
 
-impl AsyncRead for Seated {
+impl AsyncRead for TrackedStream {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
@@ -186,7 +187,7 @@ impl AsyncRead for Seated {
     }
 }
 
-impl AsyncWrite for Seated {
+impl AsyncWrite for TrackedStream {
     fn poll_write(
         self: Pin<&mut Self>,
         context: &mut Context<'_>,
@@ -227,38 +228,40 @@ mod tests {
     use super::*;
     use baton_node::access::Role;
 
-    fn arrive(seats: &mut Seats, host: u8, role: Option<Role>) -> AbortHandle {
-        let seat = Seat::new([127, 0, 0, host].into(), -1);
-        role.inspect(|&role| assert!(seat.take(&Caller::example(role))));
-        let held = seat.clone();
+    fn arrive(connections: &mut Connections, host: u8, role: Option<Role>) -> AbortHandle {
+        let connection = Connection::new([127, 0, 0, host].into(), -1);
+        role.inspect(|&role| assert!(connection.authenticate(&Caller::example(role))));
+        let held = connection.clone();
         let task = tokio::spawn(async move {
             let _held = held;
             std::future::pending::<()>().await;
         });
         let handle = task.abort_handle();
-        seats.add(&seat, task);
+        connections.add(&connection, task);
         handle
     }
 
     #[tokio::test]
     async fn a_flood_from_one_address_pushes_out_its_own_oldest() {
-        let mut seats = Seats::default();
-        let mut tasks =
-            vec![arrive(&mut seats, 1, None), arrive(&mut seats, 2, Some(Role::Viewer))];
-        tasks.extend((0..15).map(|_| arrive(&mut seats, 2, None)));
-        assert_eq!(seats.push_out_strangers().await, 2);
+        let mut connections = Connections::default();
+        let mut tasks = vec![
+            arrive(&mut connections, 1, None),
+            arrive(&mut connections, 2, Some(Role::Viewer)),
+        ];
+        tasks.extend((0..15).map(|_| arrive(&mut connections, 2, None)));
+        assert_eq!(connections.push_out_strangers().await, 2);
         let closed: Vec<_> = (0..tasks.len()).filter(|&at| tasks[at].is_finished()).collect();
         assert_eq!(closed, [2, 3]);
     }
 
     #[tokio::test]
     async fn a_stranger_has_half_a_minute_an_idle_client_two_and_a_revoked_one_none() {
-        let mut seats = Seats::default();
+        let mut connections = Connections::default();
         let callers = [None, Some(Role::Operator), Some(Role::Viewer)];
-        let tasks = callers.map(|role| arrive(&mut seats, 1, role));
+        let tasks = callers.map(|role| arrive(&mut connections, 1, role));
         let mut lasted = [0; 3];
-        while !seats.is_empty() {
-            seats.sweep(|caller| caller.role() != Role::Viewer);
+        while !connections.is_empty() {
+            connections.sweep(|caller| caller.role() != Role::Viewer);
             tokio::task::yield_now().await;
             for (seconds, task) in lasted.iter_mut().zip(&tasks) {
                 *seconds += if task.is_finished() { 0 } else { SWEEP_EVERY.as_secs() };

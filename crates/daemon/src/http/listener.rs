@@ -1,4 +1,4 @@
-//! The listener: it takes connections while there are seats, and insists on TLS off loopback.
+//! The listener: it takes connections up to a limit, and insists on TLS off loopback.
 
 use std::io;
 use std::net::SocketAddr;
@@ -27,28 +27,28 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 
+use super::connections::{Connection, Connections, SWEEP_EVERY, TrackedStream};
 use super::console::allow_other_origins;
 use super::patience::Patience;
 use super::problem::PROBLEM_JSON;
-use super::seats::{SWEEP_EVERY, Seat, Seated, Seats};
 
 const MAX_CONNECTIONS: usize = 16_384;
 /// Clients get at most this share of the files that we may open, so the disk never goes without.
 const SHARE_OF_FILES: (u64, u64) = (3, 4);
 /// The most that one connection buffers, and so the limit on a request's head.
 const MAX_BUFFER: usize = 64 << 10;
-/// While strangers fill their seats, we look this often whether some have shown a token.
+/// While strangers are at their limit, we look this often whether some have shown a token.
 const CROWDED_PAUSE: Duration = Duration::from_millis(125);
 /// The first byte of a TLS handshake.
 const HANDSHAKE: u8 = 22;
 
-pub struct Door {
-    listener: TcpListener,
+pub struct Listener {
+    socket: TcpListener,
     tls: Option<Live<ServerConfig>>,
     most_connections: usize,
 }
 
-impl Door {
+impl Listener {
     /// Listens with TLS if the copy has a certificate, which off loopback it must.
     pub fn open(node: &Node, address: SocketAddr) -> Result<Self> {
         let path = node.dir.certificate();
@@ -62,19 +62,19 @@ impl Door {
             node.housekeeping.watch(vec![path.clone()], move || read_secret(&path, tls::server))
         };
         let tls = path.exists().then(|| watch(path)).transpose()?;
-        let listener = retry::bind(address, std::net::TcpListener::bind)?;
-        listener.set_nonblocking(true)?;
+        let socket = retry::bind(address, std::net::TcpListener::bind)?;
+        socket.set_nonblocking(true)?;
         let (_, files) = getrlimit(Resource::RLIMIT_NOFILE)?;
         setrlimit(Resource::RLIMIT_NOFILE, files, files)?;
         let most_connections =
             MAX_CONNECTIONS.min((files / SHARE_OF_FILES.1 * SHARE_OF_FILES.0) as usize);
-        Ok(Self { listener: listener.try_into()?, tls, most_connections })
+        Ok(Self { socket: socket.try_into()?, tls, most_connections })
     }
 
     /// Answers requests until the node stops.
     pub async fn serve(self, service: Service) -> io::Result<()> {
         let router = super::router(service.clone());
-        let (mut seats, mut pause) = (Seats::default(), Timer::new()?);
+        let (mut connections, mut pause) = (Connections::default(), Timer::new()?);
         let mut sweeps = pin!(futures_util::stream::unfold(Timer::new()?, async |mut timer| {
             timer.sleep(SWEEP_EVERY).await;
             Some(((), timer))
@@ -82,9 +82,9 @@ impl Door {
         let mut patience = Patience::default();
         loop {
             let accepted = tokio::select! {
-                accepted = self.listener.accept() => accepted,
-                _ = sweeps.next(), if !seats.is_empty() => {
-                    seats.sweep(|caller| service.access().role_of(caller).is_some());
+                accepted = self.socket.accept() => accepted,
+                _ = sweeps.next(), if !connections.is_empty() => {
+                    connections.sweep(|caller| service.access().role_of(caller).is_some());
                     patience.handle_sweep();
                     continue;
                 }
@@ -93,52 +93,62 @@ impl Door {
                 pause.sleep(CROWDED_PAUSE).await;
                 continue;
             };
-            if seats.is_full(self.most_connections) {
+            if connections.is_full(self.most_connections) {
                 service.count_refusal(TurnedAway::Connections);
                 continue;
             }
             // It fails only on a connection that has already ended.
             drop(stream.set_nodelay(true));
-            let (seat, tls) = (
-                Seat::new(from.ip(), stream.as_raw_fd()),
+            let (connection, tls) = (
+                Connection::new(from.ip(), stream.as_raw_fd()),
                 self.tls.as_ref().map(|tls| tls.load_full()),
             );
-            let visit = visit(Seated(stream, seat.clone()), tls, router.clone(), service.clone());
-            seats.add(&seat, tokio::spawn(visit));
-            self.make_room(&mut seats, &mut patience, &mut pause, &service).await;
+            let visit = visit(
+                TrackedStream(stream, connection.clone()),
+                tls,
+                router.clone(),
+                service.clone(),
+            );
+            connections.add(&connection, tokio::spawn(visit));
+            self.make_room(&mut connections, &mut patience, &mut pause, &service).await;
         }
     }
 
     /// Meanwhile new connections wait in the kernel's queue, as many as it holds.
     async fn make_room(
         &self,
-        seats: &mut Seats,
+        connections: &mut Connections,
         patience: &mut Patience,
         pause: &mut Timer,
         service: &Service,
     ) {
-        while self.is_crowded(seats) && patience.is_left() {
-            let known = seats.count_known();
+        while self.is_crowded(connections) && patience.is_left() {
+            let known = connections.count_known();
             pause.sleep(CROWDED_PAUSE).await;
-            if seats.count_known() == known {
+            if connections.count_known() == known {
                 patience.handle_wasted_pause();
             }
         }
-        if self.is_crowded(seats) {
+        if self.is_crowded(connections) {
             patience.handle_flood();
-            (0..seats.push_out_strangers().await)
+            (0..connections.push_out_strangers().await)
                 .for_each(|_| service.count_refusal(TurnedAway::Connections));
         }
     }
 
-    fn is_crowded(&self, seats: &mut Seats) -> bool {
-        seats.has_too_many_strangers() || seats.is_full(self.most_connections)
+    fn is_crowded(&self, connections: &mut Connections) -> bool {
+        connections.has_too_many_strangers() || connections.is_full(self.most_connections)
     }
 }
 
-async fn visit(stream: Seated, tls: Option<Arc<ServerConfig>>, router: Router, service: Service) {
-    let seat = stream.1.clone();
-    let Some(tls) = tls else { return converse(stream, seat, router).await };
+async fn visit(
+    stream: TrackedStream,
+    tls: Option<Arc<ServerConfig>>,
+    router: Router,
+    service: Service,
+) {
+    let connection = stream.1.clone();
+    let Some(tls) = tls else { return converse(stream, connection, router).await };
     let mut first = [0];
     if stream.0.peek(&mut first).await.is_ok_and(|length| length > 0) && first != [HANDSHAKE] {
         service.count_refusal(TurnedAway::NoTls);
@@ -148,15 +158,19 @@ async fn visit(stream: Seated, tls: Option<Arc<ServerConfig>>, router: Router, s
     // Boxed, or every plain connection would carry the memory of a TLS session.
     Box::pin(async {
         if let Ok(stream) = TlsAcceptor::from(tls).accept(stream).await {
-            converse(stream, seat, router).await;
+            converse(stream, connection, router).await;
         }
     })
     .await;
 }
 
-async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, seat: Arc<Seat>, router: Router) {
+async fn converse(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    connection: Arc<Connection>,
+    router: Router,
+) {
     let answer = hyper::service::service_fn(|mut request| {
-        request.extensions_mut().insert(seat.clone());
+        request.extensions_mut().insert(connection.clone());
         allow_other_origins(request, router.clone())
     });
     let mut http = http1::Builder::new();

@@ -9,7 +9,7 @@ use std::time::Duration;
 use baton_model::{Line, LocalTime};
 
 #[derive(Debug)]
-pub(super) struct Metronome {
+pub(super) struct ScanTimer {
     cycle: Duration,
     /// Where in the wall clock's cycle this line scans, in microseconds.
     phase: u128,
@@ -18,7 +18,7 @@ pub(super) struct Metronome {
     pub number: u64,
 }
 
-impl Metronome {
+impl ScanTimer {
     pub fn new(line: &Line, now: LocalTime) -> Self {
         // Multiples of the golden ratio spread names that differ by one digit evenly round the cycle.
         let name = line.name.bytes().fold(0u32, |n, b| n.wrapping_mul(10).wrapping_add(b.into()));
@@ -58,13 +58,13 @@ mod tests {
         let ms = Duration::from_millis;
         let phases = [ms(7), ms(41), ms(93)].map(|started| {
             let wall = |now: LocalTime| ms(1_000_000) + started + (now - LocalTime::default());
-            let mut metronome = Metronome::new(&line, LocalTime::default());
+            let mut scan_timer = ScanTimer::new(&line, LocalTime::default());
             for _ in 0..30 {
-                let now = metronome.due;
-                metronome.tick(now, wall(now), true);
-                assert!((metronome.due - now).abs_diff(ms(100)) <= ms(2));
+                let now = scan_timer.due;
+                scan_timer.tick(now, wall(now), true);
+                assert!((scan_timer.due - now).abs_diff(ms(100)) <= ms(2));
             }
-            wall(metronome.due).as_micros() % 100_000
+            wall(scan_timer.due).as_micros() % 100_000
         });
         assert_eq!(phases, [phases[0]; 3]);
     }

@@ -1,13 +1,13 @@
 //! Gateways remember who has driven them, and tell every copy.
 
 use baton_lease::Cause;
-use baton_line::Chronicle;
+use baton_line::HolderHistory;
 use baton_model::Takeover::Wait;
 
 use super::*;
 
-fn chronicle_of_g1(story: &Story, told: NodeId) -> &Chronicle {
-    &story.world.history().chronicles[&(gateway(G1), copy(told))]
+fn history_of_g1(story: &Story, told: NodeId) -> &HolderHistory {
+    &story.world.history().histories[&(gateway(G1), copy(told))]
 }
 
 #[test]
@@ -17,12 +17,12 @@ fn a_copy_that_was_dead_learns_the_cause_and_gap_of_the_takeover_that_it_missed(
     story.wait(3_000);
     story.heal(dead);
     story.wait(5_100);
-    let chronicle = chronicle_of_g1(&story, A);
+    let history = history_of_g1(&story, A);
     let told: Vec<_> =
-        chronicle.tenures.iter().map(|t| (t.epoch.owner().into(), t.cause, t.gap)).collect();
+        history.tenures.iter().map(|t| (t.epoch.owner().into(), t.cause, t.gap)).collect();
     let takeover = (B, Some(Cause::HolderFailed), Some(story.gap_at(G1)));
     assert_eq!(told, [(A, Some(Cause::Vacant), None), takeover]);
-    assert_eq!(chronicle.late, None);
+    assert_eq!(history.late, None);
     story.end();
 }
 
@@ -33,8 +33,8 @@ fn a_missed_cycle_is_late_and_no_takeover() {
     story.wait(220);
     story.reconnect();
     story.wait(5_100);
-    let chronicle = chronicle_of_g1(&story, B);
-    assert_eq!(chronicle.tenures.len(), 1);
-    assert_eq!(chronicle.late.map(|(_, gap)| gap), Some(story.gap_at(G1)));
+    let history = history_of_g1(&story, B);
+    assert_eq!(history.tenures.len(), 1);
+    assert_eq!(history.late.map(|(_, gap)| gap), Some(story.gap_at(G1)));
     story.end();
 }

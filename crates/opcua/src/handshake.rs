@@ -19,7 +19,7 @@ use opcua::types::{
 use tokio::sync::Semaphore;
 
 use crate::certificates::Certificates;
-use crate::library::Entrance;
+use crate::library::Upstream;
 use crate::settings::{self, MOST_SESSIONS};
 use crate::transport::{Identity, Peer, Result, leaf_of, require};
 use crate::{redundancy, users};
@@ -27,8 +27,8 @@ use crate::{redundancy, users};
 /// The least that the standard allows for a session.
 const NONCE_BYTES: usize = 32;
 
-pub struct Reception {
-    pub entrance: Entrance,
+pub struct Handshake {
+    pub upstream: Upstream,
     door: Arc<Door>,
     config: OpcUa,
     certificates: Arc<Certificates>,
@@ -47,17 +47,17 @@ struct Session {
     nonce: ByteString,
 }
 
-impl Reception {
+impl Handshake {
     pub fn new(
         door: Arc<Door>,
         config: OpcUa,
         certificates: Certificates,
-        entrance: Entrance,
+        upstream: Upstream,
         library: ServerHandle,
     ) -> Self {
         let (certificates, turns) =
             (Arc::new(certificates), [1, 1].map(Semaphore::new).map(Arc::new));
-        Self { entrance, door, config, certificates, library, sessions: Mutex::default(), turns }
+        Self { upstream, door, config, certificates, library, sessions: Mutex::default(), turns }
     }
 
     /// Does slow work on another thread. The turn lasts until it is done, even if its client has gone.
@@ -100,7 +100,7 @@ impl Reception {
             Some(peer) => self.vet(peer, is_known, &request).await?,
             None => SignatureData::null(),
         };
-        let url = std::mem::replace(&mut request.endpoint_url, self.entrance.url().into());
+        let url = std::mem::replace(&mut request.endpoint_url, self.upstream.url().into());
         let mut response = ask(request.into()).await?;
         if let ResponseMessage::CreateSession(created) = &mut response {
             created.server_signature = signature;
