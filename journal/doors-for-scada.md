@@ -6,7 +6,7 @@ A plant wants OPC UA and Sparkplug B. Both bring large libraries, and one takes 
 The aim was that a door costs nothing when it is shut, and cannot hurt the line when it is open.
 
 ## What they cost
-`scripts/measure-doors` runs `baton bench` five times side by side: two lines of three copies each, the standard load, 20 s. The machine had 32 cores
+`scripts/measure-adapters` runs `baton bench` five times side by side: two lines of three copies each, the standard load, 20 s. The machine had 32 cores
 and a load average near 60 from other work, so **these are rough**, the latencies most of all. One client subscribes at one copy of each line.
 
 | For each line | Copies, % of a core | Memory of all nodes, MiB | Write p50 / p99, ms | Lost cycles |

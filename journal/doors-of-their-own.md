@@ -62,7 +62,7 @@ So a door keeps putting off a timer of the kernel's, whose signal is `SIGKILL`. 
 A limit on address space would have been simpler, but the library reserves far more than it touches.
 
 ## What it costs
-`scripts/measure-doors`: two lines of three copies, the standard load, 20 s, one run of each. The last column but one is from [the first design](doors-for-scada.md), on another day.
+`scripts/measure-adapters`: two lines of three copies, the standard load, 20 s, one run of each. The last column but one is from [the first design](doors-for-scada.md), on another day.
 
 | For each line | Copies and doors, % of a core | MiB | Inside the copies: %, MiB | Lost cycles |
 |---|---|---|---|---|

@@ -286,39 +286,39 @@ tests:
 
   - interval: 30s
     input_series:
-      - {series: 'baton_door_down{line="l",copy="a",door="opcua"}', values: 0x20 1x30}
+      - {series: 'baton_adapter_down{line="l",copy="a",adapter="opcua"}', values: 0x20 1x30}
     alert_rule_test:
-      - {alertname: BatonDoorDown, eval_time: 5m}
-      - alertname: BatonDoorDown
+      - {alertname: BatonAdapterDown, eval_time: 5m}
+      - alertname: BatonAdapterDown
         eval_time: 16m
         exp_alerts:
-          - exp_labels: {severity: warning, line: l, copy: a, door: opcua}
+          - exp_labels: {severity: warning, line: l, copy: a, adapter: opcua}
             exp_annotations:
-              summary: "The opcua door of a of l is down, or keeps restarting"
+              summary: "The opcua adapter of a of l is down, or keeps restarting"
               remedy: "Control does not need it. Its own diagnostics say why."
 
   - interval: 30s
     input_series:
-      - {series: 'baton_door_starts_total{line="l",copy="a",door="opcua"}', values: 1x20 1+1x30}
+      - {series: 'baton_adapter_starts_total{line="l",copy="a",adapter="opcua"}', values: 1x20 1+1x30}
     alert_rule_test:
-      - {alertname: BatonDoorDown, eval_time: 5m}
-      - alertname: BatonDoorDown
+      - {alertname: BatonAdapterDown, eval_time: 5m}
+      - alertname: BatonAdapterDown
         eval_time: 16m
         exp_alerts:
-          - exp_labels: {severity: warning, line: l, copy: a, door: opcua}
+          - exp_labels: {severity: warning, line: l, copy: a, adapter: opcua}
             exp_annotations:
-              summary: "The opcua door of a of l is down, or keeps restarting"
+              summary: "The opcua adapter of a of l is down, or keeps restarting"
               remedy: "Control does not need it. Its own diagnostics say why."
 
   - interval: 30s
     input_series:
-      - {series: 'baton_door_troubled{line="l",copy="a",door="opcua"}', values: 0x20 1x30}
+      - {series: 'baton_adapter_troubled{line="l",copy="a",adapter="opcua"}', values: 0x20 1x30}
     alert_rule_test:
-      - {alertname: BatonDoorTroubled, eval_time: 5m}
-      - alertname: BatonDoorTroubled
+      - {alertname: BatonAdapterTroubled, eval_time: 5m}
+      - alertname: BatonAdapterTroubled
         eval_time: 16m
         exp_alerts:
-          - exp_labels: {severity: warning, line: l, door: opcua}
+          - exp_labels: {severity: warning, line: l, adapter: opcua}
             exp_annotations:
-              summary: "The opcua door of l cannot do its work"
+              summary: "The opcua adapter of l cannot do its work"
               remedy: "`baton status` says why. Usually the broker does not answer."

@@ -170,18 +170,18 @@ groups:
           summary: "The certificates of {{ $labels.line }} expire within 90 days"
           remedy: "Run `baton renew`, and give browsers and other clients the new authority.pem."
 
-      - alert: BatonDoorDown
+      - alert: BatonAdapterDown
         expr: >-
-          min_over_time(baton_door_down[30s]) == 1 or increase(baton_door_starts_total[10m]) > 3
+          min_over_time(baton_adapter_down[30s]) == 1 or increase(baton_adapter_starts_total[10m]) > 3
         labels: {severity: warning}
         annotations:
-          summary: "The {{ $labels.door }} door of {{ $labels.copy }} of {{ $labels.line }} is down, or keeps restarting"
+          summary: "The {{ $labels.adapter }} adapter of {{ $labels.copy }} of {{ $labels.line }} is down, or keeps restarting"
           remedy: "Control does not need it. Its own diagnostics say why."
 
-      - alert: BatonDoorTroubled
-        expr: max by (line, door) (baton_door_troubled) == 1
+      - alert: BatonAdapterTroubled
+        expr: max by (line, adapter) (baton_adapter_troubled) == 1
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "The {{ $labels.door }} door of {{ $labels.line }} cannot do its work"
+          summary: "The {{ $labels.adapter }} adapter of {{ $labels.line }} cannot do its work"
           remedy: "`baton status` says why. Usually the broker does not answer."

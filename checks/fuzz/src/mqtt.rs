@@ -1,4 +1,4 @@
-//! What a broker sends to the Sparkplug door, and what a host sends through it.
+//! What a broker sends to the Sparkplug adapter, and what a host sends through it.
 
 use baton_sparkplug::edge_node::asks_for_rebirth;
 use baton_sparkplug::inbox;

@@ -1,4 +1,4 @@
-//! All that a stranger can send to the OPC UA door, up to the point where a request is decoded.
+//! All that a stranger can send to the OPC UA adapter, up to the point where a request is decoded.
 
 use std::sync::LazyLock;
 use std::time::Instant;

@@ -1,6 +1,6 @@
-//! The requests of a client that has signed in, through the whole OPC UA door and its library.
+//! The requests of a client that has signed in, through the whole OPC UA adapter and its library.
 //!
-//! One door lasts for many cases, so a case that fails may need those that came before it.
+//! One adapter lasts for many cases, so a case that fails may need those that came before it.
 
 use std::cell::RefCell;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 use axum::Router;
 use axum::http::StatusCode;
 use axum::routing::any;
-use baton_api::{CatalogPoint, DoorSettings, Kind, Papers, Role};
-use baton_door::{Catalog, Door};
+use baton_adapter::{Adapter, Catalog};
+use baton_api::{AdapterCredentials, AdapterSettings, CatalogPoint, Kind, Role};
 use baton_model::{ClientCertificates, OpcUa};
 use baton_opcua::transport::chunk::{self, MAX_CHUNK};
 use baton_opcua::transport::messages;
@@ -28,15 +28,15 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
 
 /// After so many, subscriptions are numbered from one again, as the seeds expect.
-const CASES_FOR_A_DOOR: usize = 5_000;
-/// A door that has stood still for this long hangs up on everyone, as it may on a busy machine.
+const CASES_FOR_AN_ADAPTER: usize = 5_000;
+/// An adapter that has stood still for this long hangs up on everyone, as it may on a busy machine.
 const FROZEN: Duration = Duration::from_millis(1900);
 /// Where a request's session token lies, if its type's id is short and the token is null.
 const TOKEN: std::ops::Range<usize> = 4..6;
 /// Where a chunk's request id lies. Its body follows.
 const REQUEST_ID: std::ops::Range<usize> = 20..24;
 
-/// The little that the door needs of a copy.
+/// The little that the adapter needs of a copy.
 const ANSWERS: [(&str, &str); 3] = [
     ("/v1/me", r#"{"name": "fuzz", "role": "engineer"}"#),
     ("/v1/write", r#"{"saved": true, "versions": {}}"#),
@@ -47,9 +47,9 @@ const ANSWERS: [(&str, &str); 3] = [
 ];
 
 thread_local! {
-    /// It keeps the door's key, which is slow to make.
+    /// It keeps the adapter's key, which is slow to make.
     static DIR: TempDir = tempfile::tempdir().unwrap();
-    static DOOR: RefCell<Option<(Client, Runtime, usize)>> = const { RefCell::new(None) };
+    static ADAPTER: RefCell<Option<(Client, Runtime, usize)>> = const { RefCell::new(None) };
 }
 
 struct Client {
@@ -73,25 +73,25 @@ pub fn run(bytes: &[u8]) {
             | RequestMessage::CloseSecureChannel(_)
             | RequestMessage::CloseSession(_),
         ) => {}
-        Some(_) => DOOR.with_borrow_mut(|door| {
-            door.take_if(|(_, _, cases)| *cases >= CASES_FOR_A_DOOR);
-            let (client, runtime, cases) = door.get_or_insert_with(|| {
+        Some(_) => ADAPTER.with_borrow_mut(|adapter| {
+            adapter.take_if(|(_, _, cases)| *cases >= CASES_FOR_AN_ADAPTER);
+            let (client, runtime, cases) = adapter.get_or_insert_with(|| {
                 let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
                 let runtime = runtime.unwrap();
-                (runtime.block_on(open_door()), runtime, 0)
+                (runtime.block_on(open_adapter()), runtime, 0)
             });
             *cases += 1;
             if runtime.block_on(client.try_case(bytes)).is_none() {
                 let waited = client.answered.elapsed();
-                assert!(waited >= FROZEN, "the door has gone, {waited:?} after its last answer");
-                eprintln!("the door has hung up, after this process stood still for {waited:?}");
-                *door = None;
+                assert!(waited >= FROZEN, "the adapter has gone, {waited:?} after its last answer");
+                eprintln!("the adapter has hung up, after this process stood still for {waited:?}");
+                *adapter = None;
             }
         }),
     }
 }
 
-async fn open_door() -> Client {
+async fn open_adapter() -> Client {
     let listen = async || TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
     let (copy, socket) = (listen().await, listen().await.local_addr().unwrap());
     let http = format!("http://{}", copy.local_addr().unwrap());
@@ -100,15 +100,17 @@ async fn open_door() -> Client {
     });
     tokio::spawn(axum::serve(copy, routes.fallback(StatusCode::SERVICE_UNAVAILABLE)).into_future());
 
-    let papers = Papers { http, authority: None, address: socket.ip(), token: "door".into() };
+    let credentials =
+        AdapterCredentials { http, authority: None, address: socket.ip(), token: "adapter".into() };
     let opcua = Some(OpcUa { socket, client_certificates: ClientCertificates::Any });
     let (line, copy) = ("line".into(), "a".to_owned());
-    let settings = DoorSettings { line, copies: vec![copy.clone()], copy, opcua, mqtt: None };
+    let settings = AdapterSettings { line, copies: vec![copy.clone()], copy, opcua, mqtt: None };
     let (name, unit, role) = ("U-A".into(), "%".into(), Some(Role::Operator));
     let point = CatalogPoint { name, kind: Kind::Written, unit, min: 0.0, max: 100.0, role };
-    let door =
-        DIR.with(|dir| Door::detached(dir.path(), papers, settings, Catalog::new(vec![point])));
-    tokio::spawn(async { baton_opcua::serve(Arc::new(door)).await.unwrap() });
+    let adapter = DIR.with(|dir| {
+        Adapter::detached(dir.path(), credentials, settings, Catalog::new(vec![point]))
+    });
+    tokio::spawn(async { baton_opcua::serve(Arc::new(adapter)).await.unwrap() });
     Client::sign_in(socket).await
 }
 
@@ -190,12 +192,12 @@ impl Client {
         chunk::build(b"MSGF", &[self.channel, 1, self.sent, self.sent], &body)
     }
 
-    /// Gives the answer to the last of these chunks, unless the door hangs up without a word.
+    /// Gives the answer to the last of these chunks, unless the adapter hangs up without a word.
     async fn exchange(&mut self, chunks: &[u8]) -> Option<Bytes> {
         self.stream.write_all(chunks).await.ok()?;
         loop {
             let chunk = self.next_chunk().await?;
-            assert!(chunk.starts_with(b"MSG"), "the door has hung up: {chunk:?}");
+            assert!(chunk.starts_with(b"MSG"), "the adapter has hung up: {chunk:?}");
             if chunk[REQUEST_ID] == self.sent.to_le_bytes() {
                 self.answered = Instant::now();
                 return Some(chunk);

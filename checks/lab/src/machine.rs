@@ -66,7 +66,7 @@ impl Usage {
         };
         Self {
             t: clock::now(),
-            // A door does what it does for its copy.
+            // An adapter does what it does for its copy.
             copy_seconds: seconds(|kind| kind != Kind::Gateway),
             gateway_seconds: seconds(|kind| kind == Kind::Gateway),
             bench_seconds: cpu_seconds(std::process::id()).unwrap_or_default(),

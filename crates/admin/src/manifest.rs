@@ -7,7 +7,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use baton_api::client::Endpoint;
-use baton_api::{Directory, DoorKind};
+use baton_api::{AdapterKind, Directory};
 use baton_files::layout::{LineDir, NodeDir, PlantDir};
 use baton_files::sign_in::sign_in_code;
 use baton_model::Line;
@@ -26,7 +26,7 @@ pub struct Manifest {
     pub token: String,
     /// A URL that opens the console, signed in. It works once.
     pub console: String,
-    /// Every process, line by line, with each line's copies first and its doors last.
+    /// Every process, line by line, with each line's copies first and its adapters last.
     pub processes: Vec<Process>,
 }
 
@@ -67,9 +67,9 @@ pub enum Kind {
     Copy,
     /// A gateway.
     Gateway,
-    /// A door, which speaks another protocol for one copy. Control does not need it.
+    /// An adapter, which speaks another protocol for one copy. Control does not need it.
     #[serde(untagged)]
-    Door(DoorKind),
+    Adapter(AdapterKind),
 }
 
 /// A process's name in the whole plant, shown as `line-01/a`.
@@ -144,8 +144,8 @@ impl Manifest {
         self.processes.iter().filter(|process| process.is_node())
     }
 
-    /// The doors of every line.
-    pub fn doors(&self) -> impl Iterator<Item = &Process> + Clone {
+    /// The adapters of every line.
+    pub fn adapters(&self) -> impl Iterator<Item = &Process> + Clone {
         self.processes.iter().filter(|process| !process.is_node())
     }
 
@@ -201,18 +201,18 @@ impl Process {
         matches!(self.kind, Kind::Copy | Kind::Gateway)
     }
 
-    /// Points its command line and its paths into `plant`. A door's program lies beside `binary`.
+    /// Points its command line and its paths into `plant`. An adapter's program lies beside `binary`.
     pub(crate) fn locate(&mut self, plant: &PlantDir, binary: &Path) {
-        let (node, door) =
-            (plant.line(&self.line).node(&self.id), plant.door(&self.line, &self.id));
+        let (node, adapter) =
+            (plant.line(&self.line).node(&self.id), plant.adapter(&self.line, &self.id));
         let text = |path: &Path| path.display().to_string();
         let run = |command: &str| vec![text(binary), command.into(), text(node.path())];
         (self.argv, self.data, self.log) = match self.kind {
             Kind::Copy => (run("copy"), node.data(), None),
             Kind::Gateway => (run("gateway"), node.data(), Some(node.log())),
-            Kind::Door(kind) => {
-                let argv = vec![text(&binary.with_file_name(kind.program())), text(&door)];
-                (argv, door.join("data"), None)
+            Kind::Adapter(kind) => {
+                let argv = vec![text(&binary.with_file_name(kind.program())), text(&adapter)];
+                (argv, adapter.join("data"), None)
             }
         };
     }

@@ -39,11 +39,11 @@ pub async fn wait_for_line(line: &LineClient, patience: Duration) -> Result<Stri
     }
 }
 
-/// Waits for a while until every door is open, and says whether they are.
-pub async fn wait_for_doors(manifest: &Manifest, patience: Duration) -> bool {
+/// Waits for a while until every adapter is open, and says whether they are.
+pub async fn wait_for_adapters(manifest: &Manifest, patience: Duration) -> bool {
     let are_open = async |line| {
         let statuses = LineClient::new(manifest, line).statuses().await;
-        statuses.iter().flatten().flat_map(|status| &status.doors).all(|door| door.up)
+        statuses.iter().flatten().flat_map(|status| &status.adapters).all(|adapter| adapter.up)
     };
     let wait = async {
         for line in manifest.lines() {
@@ -52,7 +52,7 @@ pub async fn wait_for_doors(manifest: &Manifest, patience: Duration) -> bool {
             }
         }
     };
-    manifest.doors().next().is_none() || timeout(patience, wait).await.is_ok()
+    manifest.adapters().next().is_none() || timeout(patience, wait).await.is_ok()
 }
 
 fn describe(status: &Result<Status, Error>) -> String {

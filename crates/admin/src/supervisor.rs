@@ -74,10 +74,12 @@ impl Supervisor {
 
     /// Starts every process that is not running.
     pub fn start_all(&self) -> Result<()> {
-        for program in self.manifest.doors().filter_map(|door| door.argv.first()).map(Path::new) {
+        for program in
+            self.manifest.adapters().filter_map(|adapter| adapter.argv.first()).map(Path::new)
+        {
             ensure!(
                 program.exists(),
-                "this plant has a door, and its program {} is missing: build it with \
+                "this plant has an adapter, and its program {} is missing: build it with \
                  `cargo build --release`, or install it beside `baton`",
                 program.display()
             );

@@ -30,7 +30,7 @@ pub struct LineSurvey {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Health {
-    /// Every copy is serving and has its doors, every gateway is driven, and no device is faulty.
+    /// Every copy is serving and has its adapters, every gateway is driven, and no device is faulty.
     Healthy,
     /// It is driven, but something is missing.
     Degraded,
@@ -124,7 +124,7 @@ impl LineSurvey {
         let gateways: Vec<_> = gateways.collect();
 
         let content = statuses().filter(|s| s.state == State::Serving && s.holder == holder);
-        let content = content.filter(|s| s.doors.iter().all(|door| door.up));
+        let content = content.filter(|s| s.adapters.iter().all(|adapter| adapter.up));
         let whole = content.count() == copies.len() && gateways.iter().all(GatewaySurvey::is_well);
         let health = match (&holder, holders_own.map(|status| status.state)) {
             _ if statuses().next().is_none() => Health::Unreachable,

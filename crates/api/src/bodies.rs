@@ -7,7 +7,7 @@ use baton_wire::Editions;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{DoorStatus, Role};
+use crate::{AdapterStatus, Role};
 
 pub use baton_points::MAX_BATCH;
 
@@ -63,7 +63,7 @@ pub struct Status {
     pub driven: Vec<String>,
     /// The programs that speak OPC UA and Sparkplug for it, if its line has any.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub doors: Vec<DoorStatus>,
+    pub adapters: Vec<AdapterStatus>,
 }
 
 impl Status {

@@ -3,14 +3,14 @@
 pub mod client;
 pub mod tls;
 
+mod adapters;
 mod bodies;
-mod doors;
 mod operator;
 mod problem;
 mod role;
 
+pub use self::adapters::*;
 pub use self::bodies::*;
-pub use self::doors::*;
 pub use self::operator::*;
 pub use self::problem::PROBLEM_JSON;
 pub use self::role::Role;

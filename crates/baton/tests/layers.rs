@@ -11,7 +11,7 @@ const LAYERS: &[&[&str]] = &[
     &["wire", "plant", "os"],
     &["lease", "points", "control", "devices"],
     &["line", "api"],
-    &["files", "sim", "door"],
+    &["files", "sim", "adapter"],
     &["node", "admin", "opcua", "sparkplug"],
     &["daemon"],
     &["lab", "fuzz"],
@@ -114,7 +114,7 @@ fn the_protocols_have_no_sockets_clocks_or_threads() {
 }
 
 #[test]
-fn the_program_that_drives_links_no_library_of_a_door_and_a_door_nothing_of_a_node() {
+fn the_program_that_drives_links_no_library_of_an_adapter_and_an_adapter_nothing_of_a_node() {
     let linked_by = |package: &str| {
         let mut tree = Command::new(env!("CARGO"));
         tree.args(["tree", "--offline", "--edges", "normal", "--prefix", "none", "-p", package]);
@@ -123,13 +123,13 @@ fn the_program_that_drives_links_no_library_of_a_door_and_a_door_nothing_of_a_no
         tree
     };
     let ours = linked_by("baton");
-    for (door, library) in [
+    for (adapter, library) in [
         ("baton-opcua", "async-opcua"),
         ("baton-sparkplug", "rumqttc"),
         ("baton-sparkplug", "srad"),
     ] {
-        let theirs = linked_by(door);
-        assert!(theirs.contains(library) && !theirs.contains("baton-node"), "{door}");
+        let theirs = linked_by(adapter);
+        assert!(theirs.contains(library) && !theirs.contains("baton-node"), "{adapter}");
         assert!(!ours.contains(library), "baton links {library}");
     }
 }

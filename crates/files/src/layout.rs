@@ -13,7 +13,7 @@
 //! lines/LINE/NODE/changes/      a copy's record of who changed what
 //! lines/LINE/NODE/data/         state, and nothing else
 //! lines/LINE/NODE/log/          a gateway's record of what it did
-//! doors/LINE.COPY.KIND/         secret; all that a door may read: its token, and its own keys
+//! adapters/LINE.COPY.KIND/         secret; all that an adapter may read: its token, and its own keys
 //! ```
 
 use std::path::{Path, PathBuf};
@@ -58,9 +58,9 @@ impl PlantDir {
         self.0.join("lines")
     }
 
-    /// The directory of one door, such as `a.opcua`. It lies apart from every node's key.
-    pub fn door(&self, line: &str, name: &str) -> PathBuf {
-        self.0.join("doors").join(format!("{line}.{name}"))
+    /// The directory of one adapter, such as `a.opcua`. It lies apart from every node's key.
+    pub fn adapter(&self, line: &str, name: &str) -> PathBuf {
+        self.0.join("adapters").join(format!("{line}.{name}"))
     }
 
     /// The directory of one line.

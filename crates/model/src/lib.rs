@@ -4,10 +4,10 @@ pub mod bounded;
 pub mod modbus;
 
 mod action;
+mod adapters;
 mod blocks;
 mod catalog;
 mod config;
-mod doors;
 mod epoch;
 mod fingerprint;
 mod horizon;
@@ -21,13 +21,13 @@ mod time;
 mod timing;
 
 pub use action::{Action, ActionId, Cut, Outcome};
+pub use adapters::{Broker, ClientCertificates, Mqtt, OpcUa};
 pub use blocks::{
     Alarm, Command, Comparison, Condition, Confirmation, Feedforward, Journal, Leg, Loop,
     LoopPoints, Mode, Motor, OnOff, Priority, Remote, Target, Tracking,
 };
 pub use catalog::{Catalog, Point, PointKind};
 pub use config::{ConfigError, example};
-pub use doors::{Broker, ClientCertificates, Mqtt, OpcUa};
 pub use epoch::Epoch;
 pub use horizon::Horizon;
 pub use ids::{ActuatorId, BootId, CopyId, GatewayId, NodeId, PointId, Roster};

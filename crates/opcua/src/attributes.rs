@@ -17,8 +17,8 @@ const NO_UNIT_ID: i32 = -1;
 
 /// The attribute as a user with `role` sees it, if the node has it. A point's value is not one.
 pub fn of(tree: &Tree, role: Option<Role>, node: Node, attribute: AttributeId) -> Option<Variant> {
-    let is_written = |point| tree.door.catalog.point(point).kind == Kind::Written;
-    let may_write = |point| is_written(point) && role >= tree.door.catalog.point(point).role;
+    let is_written = |point| tree.adapter.catalog.point(point).kind == Kind::Written;
+    let may_write = |point| is_written(point) && role >= tree.adapter.catalog.point(point).role;
     Some(match attribute {
         AttributeId::NodeId => tree.id(node).into(),
         AttributeId::NodeClass => (node.class() as i32).into(),
@@ -42,7 +42,7 @@ pub fn of(tree: &Tree, role: Option<Role>, node: Node, attribute: AttributeId) -
 
 fn description(tree: &Tree, node: Node) -> &'static str {
     let Node::Point(point) = node else { return "" };
-    match tree.door.catalog.point(point).kind {
+    match tree.adapter.catalog.point(point).kind {
         Kind::Written => "written",
         Kind::Computed => "computed",
         Kind::Measured => "measured",
@@ -50,7 +50,7 @@ fn description(tree: &Tree, node: Node) -> &'static str {
 }
 
 fn property(tree: &Tree, node: Node) -> Option<ExtensionObject> {
-    let catalog = &tree.door.catalog;
+    let catalog = &tree.adapter.catalog;
     match node {
         Node::Range(point) => {
             let (low, high) = (catalog.point(point).min, catalog.point(point).max);

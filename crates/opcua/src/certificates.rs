@@ -1,4 +1,4 @@
-//! The door's application certificate, and the directories of its clients'.
+//! The adapter's application certificate, and the directories of its clients'.
 
 use std::fs;
 use std::io::Write;
@@ -6,8 +6,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow};
-use baton_api::DoorSettings;
-use baton_door::Door;
+use baton_adapter::Adapter;
+use baton_api::AdapterSettings;
 use baton_model::{ClientCertificates, OpcUa};
 use opcua::crypto::{CertificateStore, PrivateKey, X509, X509Data};
 use tempfile::NamedTempFile;
@@ -33,23 +33,24 @@ pub struct Certificates {
 
 impl Certificates {
     /// Makes whatever is missing.
-    pub fn open(door: &Door, config: OpcUa) -> Result<Self> {
+    pub fn open(adapter: &Adapter, config: OpcUa) -> Result<Self> {
         // Those let in unseen are kept apart, or they would still be trusted under a stricter rule.
         let (clients, unknown) = match config.client_certificates {
-            ClientCertificates::Trusted => (door.state.clone(), "rejected"),
-            ClientCertificates::Any => (door.state.join("any"), "trusted"),
+            ClientCertificates::Trusted => (adapter.state.clone(), "rejected"),
+            ClientCertificates::Any => (adapter.state.join("any"), "trusted"),
         };
         let mut store = CertificateStore::new(&clients);
         store.set_trust_unknown_certs(config.client_certificates == ClientCertificates::Any);
         store.ensure_pki_path().map_err(|error| anyhow!(error))?;
 
-        // The door's own directory may be read-only, and then has a certificate only if it was given one.
-        let homes = [&door.dir, &door.state];
+        // The adapter's own directory may be read-only, and then has a certificate only if it was given one.
+        let homes = [&adapter.dir, &adapter.state];
         let home = homes.into_iter().find(|dir| dir.join(CERTIFICATE_FILE).exists());
         if home.is_none() {
-            make_own(&door.state, &door.settings, config).context("cannot make a certificate")?;
+            make_own(&adapter.state, &adapter.settings, config)
+                .context("cannot make a certificate")?;
         }
-        let home = home.unwrap_or(&door.state);
+        let home = home.unwrap_or(&adapter.state);
         let identity = Identity {
             certificate: read(&home.join(CERTIFICATE_FILE), |pem| Ok(X509::from_pem(pem)?))?,
             key: read(&home.join(KEY_FILE), |pem| Ok(PrivateKey::from_pem(pem)?))?,
@@ -70,13 +71,13 @@ impl Certificates {
     }
 }
 
-fn make_own(dir: &Path, door: &DoorSettings, config: OpcUa) -> Result<()> {
-    let (uri, address) = (application_uri(door, &door.copy), config.socket.ip().to_string());
+fn make_own(dir: &Path, adapter: &AdapterSettings, config: OpcUa) -> Result<()> {
+    let (uri, address) = (application_uri(adapter, &adapter.copy), config.socket.ip().to_string());
     let (certificate, key) = X509::cert_and_pkey(&X509Data {
         key_size: KEY_BITS,
-        common_name: application_name(door),
+        common_name: application_name(adapter),
         organization: "Baton".into(),
-        organizational_unit: door.line.clone(),
+        organizational_unit: adapter.line.clone(),
         country: String::new(),
         state: String::new(),
         alt_host_names: X509Data::alt_host_names(&uri, Some(vec![address]), false, false, false),

@@ -4,9 +4,9 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use baton_adapter::{Adapter, lock};
 use baton_api::WatchRequest;
 use baton_api::client::Error;
-use baton_door::{Door, lock};
 use baton_model::PointId;
 use opcua::types::{DateTime, StatusCode};
 use tokio::sync::watch;
@@ -37,9 +37,9 @@ pub struct Latest {
 }
 
 impl Feed {
-    pub fn new(door: Arc<Door>, user: Arc<User>) -> Self {
+    pub fn new(adapter: Arc<Adapter>, user: Arc<User>) -> Self {
         let (latest, (wanted, theirs)) = (Arc::default(), watch::channel(Default::default()));
-        let task = tokio::spawn(keep_watching(door, user.clone(), theirs, Arc::clone(&latest)));
+        let task = tokio::spawn(keep_watching(adapter, user.clone(), theirs, Arc::clone(&latest)));
         Self { user, latest, wanted, task: task.abort_handle() }
     }
 
@@ -66,14 +66,14 @@ impl Latest {
 }
 
 async fn keep_watching(
-    door: Arc<Door>,
+    adapter: Arc<Adapter>,
     user: Arc<User>,
     mut wanted: watch::Receiver<(u64, BTreeSet<PointId>)>,
     latest: Arc<Mutex<Latest>>,
 ) {
     loop {
         sleep(TICK).await;
-        if let Err(error) = watch(&door, &user, &mut wanted, &latest).await {
+        if let Err(error) = watch(&adapter, &user, &mut wanted, &latest).await {
             lock(&latest).failure = Some(status_of_error(&error));
         }
     }
@@ -81,14 +81,14 @@ async fn keep_watching(
 
 /// Returns when other points are wanted, but never before it has brought these once.
 async fn watch(
-    door: &Door,
+    adapter: &Adapter,
     user: &User,
     wanted: &mut watch::Receiver<(u64, BTreeSet<PointId>)>,
     latest: &Mutex<Latest>,
 ) -> Result<(), Error> {
     let (round, points) = wanted.borrow_and_update().clone();
     let may_end = Instant::now() + KEPT_PER_POINT * points.len() as u32;
-    let points = points.into_iter().map(|id| door.catalog.point(id).name.clone()).collect();
+    let points = points.into_iter().map(|id| adapter.catalog.point(id).name.clone()).collect();
     let request = WatchRequest { points, every_ms: Some(TICK.as_millis() as u64) };
     let mut watch = user.patiently(|| user.copy.watch(&request)).await?;
     let mut news = watch.next().await?;
@@ -96,7 +96,7 @@ async fn watch(
     loop {
         let now = DateTime::now();
         let shown = |(name, reading): (String, _)| {
-            Some((door.catalog.find(&name)?, Shown::new(&reading, now)))
+            Some((adapter.catalog.find(&name)?, Shown::new(&reading, now)))
         };
         lock(latest).points.extend(news.points.into_iter().filter_map(shown));
         tokio::select! {

@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 
-use baton_door::{Door, lock};
+use baton_adapter::{Adapter, lock};
 use baton_model::OpcUa;
 use opcua::core::{RequestMessage, ResponseMessage};
 use opcua::crypto::{create_signature_data, random, verify_signature_data};
@@ -29,7 +29,7 @@ const NONCE_BYTES: usize = 32;
 
 pub struct Handshake {
     pub upstream: Upstream,
-    door: Arc<Door>,
+    adapter: Arc<Adapter>,
     config: OpcUa,
     certificates: Arc<Certificates>,
     library: ServerHandle,
@@ -49,7 +49,7 @@ struct Session {
 
 impl Handshake {
     pub fn new(
-        door: Arc<Door>,
+        adapter: Arc<Adapter>,
         config: OpcUa,
         certificates: Certificates,
         upstream: Upstream,
@@ -57,7 +57,7 @@ impl Handshake {
     ) -> Self {
         let (certificates, turns) =
             (Arc::new(certificates), [1, 1].map(Semaphore::new).map(Arc::new));
-        Self { upstream, door, config, certificates, library, sessions: Mutex::default(), turns }
+        Self { upstream, adapter, config, certificates, library, sessions: Mutex::default(), turns }
     }
 
     /// Does slow work on another thread. The turn lasts until it is done, even if its client has gone.
@@ -81,7 +81,7 @@ impl Handshake {
     }
 
     pub fn find_servers(&self, request: &FindServersRequest) -> ResponseMessage {
-        let mut servers = vec![settings::application(&self.door.settings, self.config)];
+        let mut servers = vec![settings::application(&self.adapter.settings, self.config)];
         servers.retain(|ours| is_wanted(&request.server_uris, &ours.application_uri));
         let response_header = ResponseHeader::new_good(&request.request_header);
         FindServersResponse { response_header, servers: Some(servers) }.into()
@@ -133,7 +133,7 @@ impl Handshake {
         if let ResponseMessage::ActivateSession(activated) = &mut response {
             activated.server_nonce = self.challenge(token, peer);
             // A client that has just moved here reads the level next, and chooses by it.
-            redundancy::show_level(&self.library, self.door.fresh_footing().await);
+            redundancy::show_level(&self.library, self.adapter.fresh_copy_state().await);
         }
         Ok(response)
     }
@@ -173,7 +173,7 @@ impl Handshake {
         let is_ours = asked.as_ref().starts_with("opc.tcp://");
         let common = EndpointDescription {
             endpoint_url: if is_ours { asked.clone() } else { self.config.url().into() },
-            server: settings::application(&self.door.settings, self.config),
+            server: settings::application(&self.adapter.settings, self.config),
             server_certificate: self.certificates.identity.certificate.as_byte_string(),
             ..Default::default()
         };

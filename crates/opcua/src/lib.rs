@@ -32,7 +32,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use baton_door::{Door, ticks};
+use baton_adapter::{Adapter, ticks};
 use baton_model::OpcUa;
 use opcua::server::node_manager::ServerContext;
 use tokio::net::TcpListener;
@@ -51,20 +51,20 @@ const TICK: Duration = Duration::from_millis(100);
 /// A killed process keeps its port until the kernel has torn it down.
 const RELEASE_TRIES: usize = 10;
 
-/// Serves until the door is stopped.
-pub async fn serve(door: Arc<Door>) -> Result<()> {
-    let config = door.settings.opcua.context("the line's file has no [opcua]")?;
+/// Serves until the adapter is stopped.
+pub async fn serve(adapter: Arc<Adapter>) -> Result<()> {
+    let config = adapter.settings.opcua.context("the line's file has no [opcua]")?;
     let open = async {
-        let (listener, theirs) = (listen(config.socket).await?, door.clone());
+        let (listener, theirs) = (listen(config.socket).await?, adapter.clone());
         // Making a key can take seconds.
         let certificates = tokio::task::spawn_blocking(move || Certificates::open(&theirs, config));
         let certificates = certificates.await??;
-        door.report(None);
-        serve_clients(&door, config, certificates, &listener).await
+        adapter.report(None);
+        serve_clients(&adapter, config, certificates, &listener).await
     };
     tokio::select! {
         result = open => result,
-        () = door.stopping() => Ok(()),
+        () = adapter.stopping() => Ok(()),
     }
 }
 
@@ -82,35 +82,35 @@ async fn listen(socket: SocketAddr) -> Result<TcpListener> {
 }
 
 async fn serve_clients(
-    door: &Arc<Door>,
+    adapter: &Arc<Adapter>,
     config: OpcUa,
     certificates: Certificates,
     listener: &TcpListener,
 ) -> Result<()> {
-    // The standard nodes take megabytes, and most doors never see a client.
+    // The standard nodes take megabytes, and most adapters never see a client.
     let first = connections::accept(listener).await;
 
     let inside = library::listen()?;
     let upstream = Upstream::new(inside.local_addr()?);
     let (connections, monitors) =
-        (Arc::new(Connections::new()), Arc::new(Monitors::new(door.clone())));
-    let users = Arc::new(Users::new(door.clone(), connections.clone()));
-    let nodes = (door.clone(), users.clone(), monitors.clone());
-    let (server, handle) = settings::of(&door.settings, &upstream, &certificates)
+        (Arc::new(Connections::new()), Arc::new(Monitors::new(adapter.clone())));
+    let users = Arc::new(Users::new(adapter.clone(), connections.clone()));
+    let nodes = (adapter.clone(), users.clone(), monitors.clone());
+    let (server, handle) = settings::of(&adapter.settings, &upstream, &certificates)
         .with_authenticator(users.clone())
         .with_node_manager(move |context: ServerContext| {
             Nodes::new(&context, nodes.0, nodes.1, nodes.2)
         })
         .build()
         .map_err(|error| anyhow!(error))?;
-    redundancy::declare(&handle, &door.settings)?;
-    let handshake = Handshake::new(door.clone(), config, certificates, upstream, handle.clone());
+    redundancy::declare(&handle, &adapter.settings)?;
+    let handshake = Handshake::new(adapter.clone(), config, certificates, upstream, handle.clone());
 
     let sampling = async {
         let mut ticks = ticks(TICK);
         for turn in (0..=u32::MAX).cycle() {
             ticks.tick().await;
-            redundancy::show_level(&handle, door.footing());
+            redundancy::show_level(&handle, adapter.copy_state());
             monitors.sample(handle.subscriptions(), &connections.sessions(), turn);
         }
     };

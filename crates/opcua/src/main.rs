@@ -2,10 +2,10 @@
 
 use std::process::ExitCode;
 
-use baton_api::DoorKind;
-use baton_door::Program;
+use baton_adapter::Program;
+use baton_api::AdapterKind;
 
 fn main() -> ExitCode {
     let about = "Serves the points of one copy of Baton over OPC UA";
-    Program { kind: DoorKind::Opcua, about, memory_mib: 800 }.run(baton_opcua::serve)
+    Program { kind: AdapterKind::Opcua, about, memory_mib: 800 }.run(baton_opcua::serve)
 }

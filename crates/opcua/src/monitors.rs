@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
-use baton_door::{Door, lock};
+use baton_adapter::{Adapter, lock};
 use baton_model::PointId;
 use opcua::server::{CreateMonitoredItem, Subscription, SubscriptionCache};
 use opcua::types::{DataValue, DateTime, StatusCode, TimestampsToReturn, Variant};
@@ -14,13 +14,13 @@ use crate::feeds::Feed;
 use crate::users::User;
 use crate::values::Shown;
 
-/// At one door. Each takes over a kilobyte in the library.
+/// At one adapter. Each takes over a kilobyte in the library.
 const MOST_ITEMS: usize = 250_000;
 /// In so many turns, an item that was deleted or disabled is noticed even if its point is steady.
 const LOOK_UP_EVERY: u32 = 20;
 
 pub struct Monitors {
-    door: Arc<Door>,
+    adapter: Arc<Adapter>,
     audiences: Mutex<Vec<Audience>>,
 }
 
@@ -49,8 +49,8 @@ struct Item {
 }
 
 impl Monitors {
-    pub fn new(door: Arc<Door>) -> Self {
-        Self { door, audiences: Mutex::default() }
+    pub fn new(adapter: Arc<Adapter>) -> Self {
+        Self { adapter, audiences: Mutex::default() }
     }
 
     /// Gives each new item its first value and its status.
@@ -64,7 +64,7 @@ impl Monitors {
         let room = MOST_ITEMS - audiences.iter().map(|of| of.items().count()).sum::<usize>();
         let at = audiences.iter().position(|audience| Arc::ptr_eq(&audience.feed.user, &user));
         let at = at.unwrap_or_else(|| {
-            let (feed, subscriptions) = (Feed::new(self.door.clone(), user), BTreeMap::new());
+            let (feed, subscriptions) = (Feed::new(self.adapter.clone(), user), BTreeMap::new());
             audiences.push(Audience { feed, round: 0, subscriptions, has_changed: false });
             audiences.len() - 1
         });

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use baton_api::{Footing, Role, State};
-use baton_door::Door;
+use baton_adapter::Adapter;
+use baton_api::{CopyState, Role, State};
 use baton_model::PointId;
 use opcua::nodes::{DefaultTypeTree, TypeTree};
 use opcua::server::CreateMonitoredItem;
@@ -50,13 +50,13 @@ enum Asked {
 impl Nodes {
     pub fn new(
         context: &ServerContext,
-        door: Arc<Door>,
+        adapter: Arc<Adapter>,
         users: Arc<Users>,
         monitors: Arc<Monitors>,
     ) -> Self {
-        let uri = namespace_uri(&door);
+        let uri = namespace_uri(&adapter);
         let namespace = context.type_tree.write().namespaces_mut().add_namespace(&uri);
-        let tree = Tree::new(door, namespace);
+        let tree = Tree::new(adapter, namespace);
         Self { tree, users, monitors, in_hand: Semaphore::new(POINTS_IN_HAND) }
     }
 
@@ -72,7 +72,7 @@ impl Nodes {
 
     /// What the copy shows this user of each point, all at one moment.
     async fn read_points(&self, user: &User, points: &[PointId]) -> Result<Vec<Shown>, StatusCode> {
-        let name = |&id| self.tree.door.catalog.point(id).name.as_str();
+        let name = |&id| self.tree.adapter.catalog.point(id).name.as_str();
         let names = Vec::from_iter(points.iter().map(name).collect::<BTreeSet<_>>());
         if names.is_empty() {
             return Ok(Vec::new());
@@ -96,16 +96,16 @@ impl Nodes {
         user: &User,
         batch: &[(String, f64)],
     ) -> StatusCode {
-        let (door, _turn) = (&self.tree.door, user.calls.acquire().await);
+        let (adapter, _turn) = (&self.tree.adapter, user.calls.acquire().await);
         // A copy's 503 does not say that nothing has changed, so one that would give it is not asked.
-        let is_open = |footing: Option<Footing>| {
-            footing.is_some_and(|footing| footing.state != State::CatchingUp)
+        let is_open = |copy_state: Option<CopyState>| {
+            copy_state.is_some_and(|copy_state| copy_state.state != State::CatchingUp)
         };
-        let is_open = is_open(door.footing()) || is_open(door.fresh_footing().await);
+        let is_open = is_open(adapter.copy_state()) || is_open(adapter.fresh_copy_state().await);
         // A client that has gone may have written something newer elsewhere.
         match self.users.address_of(context).filter(|_| is_open) {
             Some(from) => {
-                values::status_of_write(&door.relay(user.copy.clone(), from).write(batch).await)
+                values::status_of_write(&adapter.relay(user.copy.clone(), from).write(batch).await)
             }
             None => StatusCode::BadOutOfService,
         }
@@ -163,7 +163,8 @@ impl Nodes {
     fn to_write(&self, write: &WriteNode) -> Result<(String, f64), StatusCode> {
         match self.tree.find(&write.value().node_id).ok_or(StatusCode::BadNodeIdUnknown)? {
             node @ Node::Point(point) => {
-                let value = values::to_write(self.tree.door.catalog.point(point), write.value())?;
+                let value =
+                    values::to_write(self.tree.adapter.catalog.point(point), write.value())?;
                 Ok((self.tree.name(node).1.to_owned(), value))
             }
             _ => Err(StatusCode::BadNotWritable),
@@ -185,7 +186,7 @@ impl NodeManager for Nodes {
     fn namespaces_for_user(&self, context: &RequestContext) -> Vec<NamespaceMetadata> {
         self.users.welcome(context);
         vec![NamespaceMetadata {
-            namespace_uri: namespace_uri(&self.tree.door),
+            namespace_uri: namespace_uri(&self.tree.adapter),
             namespace_index: self.tree.namespace,
             ..NamespaceMetadata::default()
         }]
@@ -306,6 +307,6 @@ impl NodeManager for Nodes {
 }
 
 /// The same at every copy, so that a client's node ids hold when it moves.
-fn namespace_uri(door: &Door) -> String {
-    format!("urn:baton:{}", door.settings.line)
+fn namespace_uri(adapter: &Adapter) -> String {
+    format!("urn:baton:{}", adapter.settings.line)
 }

@@ -1,7 +1,7 @@
 //! Hot redundancy: each copy names the others, and says how good a choice it is.
 
 use anyhow::{Context, Result};
-use baton_api::{DoorSettings, Footing, State};
+use baton_api::{AdapterSettings, CopyState, State};
 use opcua::server::ServerHandle;
 use opcua::server::node_manager::memory::CoreNodeManager;
 use opcua::types::{DataValue, RedundancySupport, VariableId, Variant};
@@ -17,9 +17,9 @@ const CUT_OFF: u8 = 50;
 const NO_DATA: u8 = 1;
 
 /// It must come before any client does, since the library starts at the highest level.
-pub fn declare(server: &ServerHandle, door: &DoorSettings) -> Result<()> {
+pub fn declare(server: &ServerHandle, adapter: &AdapterSettings) -> Result<()> {
     server.set_service_level(NO_DATA);
-    let copies: Vec<_> = door.copies.iter().map(|copy| application_uri(door, copy)).collect();
+    let copies: Vec<_> = adapter.copies.iter().map(|copy| application_uri(adapter, copy)).collect();
     let core = server.node_managers().get_of_type::<CoreNodeManager>();
     let core = core.context("the standard nodes are missing")?;
     for (variable, value) in [
@@ -34,18 +34,18 @@ pub fn declare(server: &ServerHandle, door: &DoorSettings) -> Result<()> {
     Ok(())
 }
 
-/// There is no footing while the copy does not answer.
-pub fn show_level(server: &ServerHandle, footing: Option<Footing>) {
-    server.set_service_level(footing.map_or(NO_DATA, level));
+/// There is no state while the copy does not answer.
+pub fn show_level(server: &ServerHandle, copy_state: Option<CopyState>) {
+    server.set_service_level(copy_state.map_or(NO_DATA, level));
 }
 
-fn level(footing: Footing) -> u8 {
-    match footing.state {
+fn level(copy_state: CopyState) -> u8 {
+    match copy_state.state {
         State::CatchingUp => NO_DATA,
         State::Survivor => SURVIVOR,
-        _ if footing.is_cut_off => CUT_OFF,
+        _ if copy_state.is_cut_off => CUT_OFF,
         State::Provisional => PROVISIONAL,
-        State::Serving if footing.holds.is_some() => HOLDER,
+        State::Serving if copy_state.holds.is_some() => HOLDER,
         State::Serving => SERVING,
     }
 }

@@ -1,6 +1,6 @@
 //! Who we are, our endpoints and our limits.
 
-use baton_api::{DoorSettings, MAX_BATCH};
+use baton_api::{AdapterSettings, MAX_BATCH};
 use baton_model::OpcUa;
 use opcua::crypto::SecurityPolicy;
 use opcua::server::{
@@ -24,11 +24,15 @@ const PRODUCT_URI: &str = "urn:baton";
 pub const MOST_SESSIONS: usize = 4096;
 
 /// What the library is told. It has no key, and one endpoint, which is for us.
-pub fn of(door: &DoorSettings, upstream: &Upstream, certificates: &Certificates) -> ServerBuilder {
+pub fn of(
+    adapter: &AdapterSettings,
+    upstream: &Upstream,
+    certificates: &Certificates,
+) -> ServerBuilder {
     let endpoint = ServerEndpoint::new_none(&upstream.path, &[ANONYMOUS_USER_TOKEN_ID.into()]);
     ServerBuilder::new()
-        .application_name(application_name(door))
-        .application_uri(application_uri(door, &door.copy))
+        .application_name(application_name(adapter))
+        .application_uri(application_uri(adapter, &adapter.copy))
         .product_uri(PRODUCT_URI)
         .build_info(BuildInfo {
             product_uri: PRODUCT_URI.into(),
@@ -37,7 +41,7 @@ pub fn of(door: &DoorSettings, upstream: &Upstream, certificates: &Certificates)
             ..BuildInfo::default()
         })
         .host(upstream.socket.ip().to_string())
-        .discovery_urls(door.opcua.iter().map(OpcUa::url).collect())
+        .discovery_urls(adapter.opcua.iter().map(OpcUa::url).collect())
         .pki_dir(&certificates.clients)
         .max_secure_channel_token_lifetime_ms(u32::MAX)
         .limits(limits())
@@ -45,19 +49,19 @@ pub fn of(door: &DoorSettings, upstream: &Upstream, certificates: &Certificates)
 }
 
 /// What names a copy among all OPC UA applications.
-pub fn application_uri(door: &DoorSettings, copy: &str) -> String {
-    format!("urn:baton:{}:{copy}", door.line)
+pub fn application_uri(adapter: &AdapterSettings, copy: &str) -> String {
+    format!("urn:baton:{}:{copy}", adapter.line)
 }
 
-pub fn application_name(door: &DoorSettings) -> String {
-    format!("Baton {} {}", door.line, door.copy)
+pub fn application_name(adapter: &AdapterSettings) -> String {
+    format!("Baton {} {}", adapter.line, adapter.copy)
 }
 
-pub fn application(door: &DoorSettings, config: OpcUa) -> ApplicationDescription {
+pub fn application(adapter: &AdapterSettings, config: OpcUa) -> ApplicationDescription {
     ApplicationDescription {
-        application_uri: application_uri(door, &door.copy).into(),
+        application_uri: application_uri(adapter, &adapter.copy).into(),
         product_uri: PRODUCT_URI.into(),
-        application_name: application_name(door).into(),
+        application_name: application_name(adapter).into(),
         application_type: ApplicationType::Server,
         discovery_urls: Some(vec![config.url().into()]),
         ..Default::default()

@@ -12,7 +12,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use baton_door::Door;
+use baton_adapter::Adapter;
 use baton_model::PointId;
 use opcua::server::node_manager::NodeMetadata;
 use opcua::types::{
@@ -43,20 +43,23 @@ pub struct Reference {
 }
 
 pub struct Tree {
-    pub door: Arc<Door>,
+    pub adapter: Arc<Adapter>,
     pub namespace: u16,
     /// Sorted, and so are the points in each.
     folders: Vec<(String, Vec<PointId>)>,
 }
 
 impl Tree {
-    pub fn new(door: Arc<Door>, namespace: u16) -> Self {
-        let name = |id| door.catalog.point(id).name.as_str();
+    pub fn new(adapter: Arc<Adapter>, namespace: u16) -> Self {
+        let name = |id| adapter.catalog.point(id).name.as_str();
         let mut folders = BTreeMap::<_, Vec<_>>::new();
-        door.catalog.ids().for_each(|id| folders.entry(folder_of(name(id))).or_default().push(id));
+        adapter
+            .catalog
+            .ids()
+            .for_each(|id| folders.entry(folder_of(name(id))).or_default().push(id));
         folders.values_mut().for_each(|points| points.sort_by_cached_key(|&id| name(id)));
         let folders = folders.into_iter().map(|(name, points)| (name.into(), points)).collect();
-        Self { door, namespace, folders }
+        Self { adapter, namespace, folders }
     }
 
     /// The node with this id, if it is ours or is the folder in which ours hang.
@@ -65,7 +68,7 @@ impl Tree {
             Identifier::String(text) if id.namespace == self.namespace => text.as_ref(),
             _ => return (*id == ObjectId::ObjectsFolder).then_some(Node::Objects),
         };
-        let point = |name| self.door.catalog.find(name);
+        let point = |name| self.adapter.catalog.find(name);
         match text.split_once('/') {
             None => point(text).map(Node::Point),
             Some(("", "")) => Some(Node::Line),
@@ -95,9 +98,9 @@ impl Tree {
     /// A node's browse name, and that name's namespace.
     pub fn name(&self, node: Node) -> (u16, &str) {
         match node {
-            Node::Line => (self.namespace, &self.door.settings.line),
+            Node::Line => (self.namespace, &self.adapter.settings.line),
             Node::Folder(at) => (self.namespace, &self.folders[at].0),
-            Node::Point(point) => (self.namespace, &self.door.catalog.point(point).name),
+            Node::Point(point) => (self.namespace, &self.adapter.catalog.point(point).name),
             Node::Objects => (0, "Objects"),
             Node::Range(_) => (0, "EURange"),
             Node::Units(_) => (0, "EngineeringUnits"),

@@ -8,9 +8,9 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
+use baton_adapter::{Adapter, lock, ticks};
 use baton_api::client::{CopyClient, Error as CopyError};
 use baton_api::{Identity, Role};
-use baton_door::{Door, lock, ticks};
 use opcua::crypto::SecurityPolicy;
 use opcua::server::ServerEndpoint;
 use opcua::server::authenticator::{AuthManager, Password, UserToken};
@@ -37,7 +37,7 @@ const PATIENCE: Duration = Duration::from_secs(3);
 const CALLS_AT_ONCE: usize = 16;
 
 pub struct Users {
-    door: Arc<Door>,
+    adapter: Arc<Adapter>,
     connections: Arc<Connections>,
     by_token: Mutex<HashMap<String, Arc<User>>>,
 }
@@ -86,8 +86,8 @@ impl User {
 }
 
 impl Users {
-    pub fn new(door: Arc<Door>, connections: Arc<Connections>) -> Self {
-        Self { door, connections, by_token: Mutex::default() }
+    pub fn new(adapter: Arc<Adapter>, connections: Arc<Connections>) -> Self {
+        Self { adapter, connections, by_token: Mutex::default() }
     }
 
     /// Tells the table of connections whose connection this is.
@@ -141,7 +141,7 @@ impl AuthManager for Users {
         let fits_a_header = token.bytes().all(|byte| byte.is_ascii_graphic());
         require(fits_a_header, StatusCode::BadUserAccessDenied).map_err(refusal)?;
         if !lock(&self.by_token).contains_key(token) {
-            let copy = self.door.copy_for(token);
+            let copy = self.adapter.copy_for(token);
             let identity = copy.get::<Identity>("/v1/me").await;
             let role = identity.map_err(|error| refusal(status_of_error(&error)))?.role;
             let user = Arc::new(User { role, copy, calls: Semaphore::new(CALLS_AT_ONCE) });

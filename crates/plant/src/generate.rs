@@ -86,7 +86,7 @@ fn render(options: &Options, extra: u32) -> String {
     let ports = if options.opcua { 0..5 } else { 0..4 };
     let copies = nodes("copy", ('a'..='z').map(String::from), &options.copies, ports);
     let gateways = nodes("gateway", gateway_names(), &options.gateways, 1..4);
-    [heading(options), timing(&options.timing), doors(options), copies, gateways, units].concat()
+    [heading(options), timing(&options.timing), adapters(options), copies, gateways, units].concat()
 }
 
 fn gateway_names() -> impl Iterator<Item = String> {
@@ -124,7 +124,7 @@ fn heading(options: &Options) -> String {
     )
 }
 
-fn doors(options: &Options) -> String {
+fn adapters(options: &Options) -> String {
     let opcua = options.opcua.then(|| "[opcua]\n\n".to_owned());
     let mqtt = options.mqtt.as_ref().map(|broker| format!("[mqtt]\nbroker = {broker:?}\n\n"));
     opcua.into_iter().chain(mqtt).collect()

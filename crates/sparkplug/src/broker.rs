@@ -10,8 +10,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use baton_adapter::Adapter;
 use baton_api::tls;
-use baton_door::Door;
 use baton_model::Broker;
 use bytes::{Bytes, BytesMut};
 use rumqttc::{
@@ -32,7 +32,7 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// For the broker to confirm our death.
 const PARTING: Duration = Duration::from_secs(1);
 
-/// In the door's directory. They are read at each connection, so they may be put there later.
+/// In the adapter's directory. They are read at each connection, so they may be put there later.
 const AUTHORITY_FILE: &str = "mqtt-authority.pem";
 const LOGIN_FILE: &str = "mqtt-login";
 
@@ -50,9 +50,9 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub async fn dial(door: &Door, broker: &Broker) -> Result<Self> {
-        let login = read_if_there(&door.dir.join(LOGIN_FILE))?;
-        let stream = timeout(PATIENCE, open(door, broker)).await;
+    pub async fn dial(adapter: &Adapter, broker: &Broker) -> Result<Self> {
+        let login = read_if_there(&adapter.dir.join(LOGIN_FILE))?;
+        let stream = timeout(PATIENCE, open(adapter, broker)).await;
         let stream = stream.context("it does not answer").flatten();
         Ok(Self {
             stream: stream
@@ -158,13 +158,13 @@ impl Connection {
     }
 }
 
-async fn open(door: &Door, broker: &Broker) -> Result<Box<dyn Stream>> {
-    let stream = connect(door.address(), broker).await?;
+async fn open(adapter: &Adapter, broker: &Broker) -> Result<Box<dyn Stream>> {
+    let stream = connect(adapter.address(), broker).await?;
     stream.set_nodelay(true)?;
     if !broker.tls {
         return Ok(Box::new(stream));
     }
-    let path = door.dir.join(AUTHORITY_FILE);
+    let path = adapter.dir.join(AUTHORITY_FILE);
     let authority = read_if_there(&path)?
         .with_context(|| format!("put its authority's certificate in {}", path.display()))?;
     let tls = TlsConnector::from(Arc::new(tls::client(&authority)));

@@ -2,8 +2,8 @@
 
 use std::time::SystemTime;
 
-use baton_api::{DoorSettings, Quality, Reading, Readings};
-use baton_door::Catalog;
+use baton_adapter::Catalog;
+use baton_api::{AdapterSettings, Quality, Reading, Readings};
 use baton_model::PointId;
 use srad_types::payload::{
     DataType, Message as _, Metric, Payload, PropertySet, PropertyValue, metric, property_value,
@@ -29,7 +29,7 @@ pub(crate) struct Message {
 }
 
 pub(crate) struct EdgeNode<'a> {
-    settings: &'a DoorSettings,
+    settings: &'a AdapterSettings,
     group: &'a str,
     catalog: &'a Catalog,
     connections: u64,
@@ -47,7 +47,7 @@ struct Told {
 }
 
 impl<'a> EdgeNode<'a> {
-    pub fn new(settings: &'a DoorSettings, group: &'a str, catalog: &'a Catalog) -> Self {
+    pub fn new(settings: &'a AdapterSettings, group: &'a str, catalog: &'a Catalog) -> Self {
         Self {
             settings,
             group,

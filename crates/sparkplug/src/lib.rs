@@ -14,17 +14,17 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use baton_api::{Footing, State, WatchRequest};
-use baton_door::{Door, ticks};
+use baton_adapter::{Adapter, ticks};
+use baton_api::{CopyState, State, WatchRequest};
 use baton_model::Mqtt;
 use tokio::time::sleep;
 
 use self::broker::Connection;
 use self::edge_node::EdgeNode;
 
-/// How often the door looks whether its copy holds the lease.
+/// How often the adapter looks whether its copy holds the lease.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// Signing in ends the last holder's session, so its door is given this long to end it itself.
+/// Signing in ends the last holder's session, so its adapter is given this long to end it itself.
 const COURTESY: Duration = Duration::from_millis(500);
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 /// A birth is megabytes, so the requests for one that come within this time share the next.
@@ -32,19 +32,19 @@ const BIRTHS_APART: Duration = Duration::from_secs(2);
 /// The longest that a copy's watch may wait between two looks.
 const SLOWEST_WATCH: Duration = Duration::from_secs(10);
 
-/// Publishes whenever the copy holds the lease, until the door is stopped.
-pub async fn serve(door: Arc<Door>) -> Result<()> {
-    let config = door.settings.mqtt.as_ref().context("the line's file has no [mqtt]")?;
-    let mut node = EdgeNode::new(&door.settings, &config.group, &door.catalog);
-    let mut stopping = pin!(door.stopping());
+/// Publishes whenever the copy holds the lease, until the adapter is stopped.
+pub async fn serve(adapter: Arc<Adapter>) -> Result<()> {
+    let config = adapter.settings.mqtt.as_ref().context("the line's file has no [mqtt]")?;
+    let mut node = EdgeNode::new(&adapter.settings, &config.group, &adapter.catalog);
+    let mut stopping = pin!(adapter.stopping());
     loop {
         let dialled = tokio::select! {
             biased;
             () = &mut stopping => return Ok(()),
-            dialled = dial_as_holder(&door, config) => dialled,
+            dialled = dial_as_holder(&adapter, config) => dialled,
         };
-        if let Err(error) = async { publish(&door, config, &mut node, dialled?).await }.await {
-            door.report(Some(format!("nothing is published to the MQTT broker: {error:#}")));
+        if let Err(error) = async { publish(&adapter, config, &mut node, dialled?).await }.await {
+            adapter.report(Some(format!("nothing is published to the MQTT broker: {error:#}")));
             tokio::select! {
                 () = &mut stopping => return Ok(()),
                 () = sleep(RETRY_AFTER) => {}
@@ -53,16 +53,16 @@ pub async fn serve(door: Arc<Door>) -> Result<()> {
     }
 }
 
-async fn dial_as_holder(door: &Door, config: &Mqtt) -> Result<Connection> {
+async fn dial_as_holder(adapter: &Adapter, config: &Mqtt) -> Result<Connection> {
     loop {
-        while held_epoch(door.footing()).is_none() {
-            door.report(None);
+        while held_epoch(adapter.copy_state()).is_none() {
+            adapter.report(None);
             sleep(LOOK_EVERY).await;
         }
         sleep(COURTESY).await;
-        let broker = Connection::dial(door, &config.broker).await?;
+        let broker = Connection::dial(adapter, &config.broker).await?;
         // Signing in displaces the line's last publisher, and dialling may have taken long.
-        if held_epoch(door.fresh_footing().await).is_some() {
+        if held_epoch(adapter.fresh_copy_state().await).is_some() {
             return Ok(broker);
         }
     }
@@ -70,31 +70,32 @@ async fn dial_as_holder(door: &Door, config: &Mqtt) -> Result<Connection> {
 
 /// One session. If its farewell cannot be said, the broker publishes the will.
 async fn publish(
-    door: &Door,
+    adapter: &Adapter,
     config: &Mqtt,
     node: &mut EdgeNode<'_>,
     mut broker: Connection,
 ) -> Result<()> {
     broker.sign_in(node.client_id(), node.next_will(), node.commands_topic()).await?;
     tracing::info!("publishes to the MQTT broker");
-    let result = keep_publishing(door, config, node, &mut broker).await;
+    let result = keep_publishing(adapter, config, node, &mut broker).await;
     result.and(broker.sign_out(node.death()).await)
 }
 
-/// Returns when the lease is gone, or the door is stopped.
+/// Returns when the lease is gone, or the adapter is stopped.
 async fn keep_publishing(
-    door: &Door,
+    adapter: &Adapter,
     config: &Mqtt,
     node: &mut EdgeNode<'_>,
     broker: &mut Connection,
 ) -> Result<()> {
-    let points = door.catalog.ids().map(|id| door.catalog.point(id).name.clone()).collect();
+    let points = adapter.catalog.ids().map(|id| adapter.catalog.point(id).name.clone()).collect();
     let every_ms = Some(config.interval.min(SLOWEST_WATCH).as_millis() as u64);
     let unread = "the copy's points cannot be read";
-    let mut watch = door.copy().watch(&WatchRequest { points, every_ms }).await.context(unread)?;
+    let mut watch =
+        adapter.copy().watch(&WatchRequest { points, every_ms }).await.context(unread)?;
     node.note(&watch.next().await.context(unread)?);
-    door.report(None);
-    let (mut ticks, mut stopping) = (ticks(LOOK_EVERY), pin!(door.stopping()));
+    adapter.report(None);
+    let (mut ticks, mut stopping) = (ticks(LOOK_EVERY), pin!(adapter.stopping()));
     let (mut born, mut owes_birth, mut data_due) = (None, false, Instant::now());
     loop {
         tokio::select! {
@@ -107,7 +108,7 @@ async fn keep_publishing(
                 continue;
             }
         }
-        let (now, Some(epoch)) = (Instant::now(), held_epoch(door.footing())) else {
+        let (now, Some(epoch)) = (Instant::now(), held_epoch(adapter.copy_state())) else {
             return Ok(());
         };
         if born.is_none_or(|(at, under)| (owes_birth || under != epoch) && now >= at + BIRTHS_APART)
@@ -124,6 +125,6 @@ async fn keep_publishing(
     }
 }
 
-fn held_epoch(footing: Option<Footing>) -> Option<u64> {
-    footing.filter(|footing| footing.state != State::CatchingUp)?.holds
+fn held_epoch(copy_state: Option<CopyState>) -> Option<u64> {
+    copy_state.filter(|copy_state| copy_state.state != State::CatchingUp)?.holds
 }

@@ -2,10 +2,10 @@
 
 use std::process::ExitCode;
 
-use baton_api::DoorKind;
-use baton_door::Program;
+use baton_adapter::Program;
+use baton_api::AdapterKind;
 
 fn main() -> ExitCode {
     let about = "Publishes a line's points to an MQTT broker while one copy of Baton drives it";
-    Program { kind: DoorKind::Sparkplug, about, memory_mib: 200 }.run(baton_sparkplug::serve)
+    Program { kind: AdapterKind::Sparkplug, about, memory_mib: 200 }.run(baton_sparkplug::serve)
 }

@@ -19,7 +19,7 @@ impl Credentials {
         ensure!(key.exists(), "there is no {}, so no certificate is ours to renew", key.display());
         certify_authority(&self.dir, &self.manifest.processes)?;
         self.certify_copies_of(lines)?;
-        self.renew_papers()?;
+        self.renew_credentials()?;
         self.manifest.save(&self.dir)?;
         self.distribute()
     }

@@ -3,8 +3,8 @@
 //! All of it is done to files, which nodes take up within a second. No credential can be changed
 //! over the network, so a stolen token cannot be used to make another.
 
+mod adapters;
 mod certificates;
-mod doors;
 mod rotation;
 mod tokens;
 

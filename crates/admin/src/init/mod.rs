@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use baton_api::DoorKind;
+use baton_api::AdapterKind;
 use baton_files::layout::PlantDir;
 use baton_files::provision;
 use baton_model::{ConfigError, Line};
@@ -169,10 +169,10 @@ fn write_plant(dir: &Path, lines: &[LineFile], binary: &Path, all_tls: bool) -> 
     manifest.renew_console_link(dir)?;
     files::write_public(&plant.directory(), &serde_json::to_vec_pretty(&manifest.directory())?)?;
     manifest.save(dir)?;
-    if lines.iter().all(|file| DoorKind::all_of(&file.line).next().is_none()) {
+    if lines.iter().all(|file| AdapterKind::all_of(&file.line).next().is_none()) {
         return Ok(manifest);
     }
     let mut credentials = Credentials::open(dir, None)?;
-    credentials.provide_doors(&binary)?;
+    credentials.provide_adapters(&binary)?;
     Ok(credentials.manifest().clone())
 }

@@ -43,8 +43,8 @@ pub fn split_by_host(dir: &Path, mut manifest: Manifest, binary: &Path) -> Resul
         if process.is_node() {
             move_node(&dir, &share, process)?;
         } else {
-            let door = |plant: &PlantDir| plant.door(&process.line, &process.id);
-            rename(&door(&PlantDir::new(&dir)), &door(&share))?;
+            let adapter = |plant: &PlantDir| plant.adapter(&process.line, &process.id);
+            rename(&adapter(&PlantDir::new(&dir)), &adapter(&share))?;
         }
         process.locate(&share, binary);
         shares.entry(process.address).or_default().push(process.clone());

@@ -115,10 +115,10 @@ impl CopyClient {
         Self { timeout, ..self }
     }
 
-    /// The same client, through which the door with `door_token` relays for someone at `from`.
+    /// The same client, through which the adapter with `adapter_token` relays for someone at `from`.
     #[must_use]
-    pub fn relaying(self, door_token: &str, from: IpAddr) -> Self {
-        Self { relayed: Some(format!("{door_token} {from}")), ..self }
+    pub fn relaying(self, adapter_token: &str, from: IpAddr) -> Self {
+        Self { relayed: Some(format!("{adapter_token} {from}")), ..self }
     }
 
     /// The copy's name on its line.

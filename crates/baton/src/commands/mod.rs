@@ -1,6 +1,7 @@
 //! One module for each command, with its `Args` and its `run`.
 
 mod act;
+mod adapters;
 mod arbiter;
 mod audit;
 mod backup;
@@ -10,7 +11,6 @@ mod clock;
 mod completions;
 mod console;
 mod copy;
-mod doors;
 mod drill;
 mod gateway;
 mod get;
@@ -67,7 +67,7 @@ pub enum Command {
     /// Renew the certificates of the plant's authority and of its copies, while it runs
     Renew(renew::Args),
     /// Give a plant the OPC UA and Sparkplug programs that its lines' files ask for
-    Doors(doors::Args),
+    Adapters(adapters::Args),
     /// Write a Prometheus configuration, alerts and a Grafana dashboard for a plant
     Monitor(monitor::Args),
     /// Measure a plant under load and faults, and audit the same run
@@ -107,7 +107,7 @@ impl Command {
             Self::Token(args) => token::run(args),
             Self::Rotate(args) => rotate::run(args),
             Self::Renew(args) => renew::run(args),
-            Self::Doors(args) => doors::run(args),
+            Self::Adapters(args) => adapters::run(args),
             Self::Monitor(args) => monitor::run(args),
             Self::Bench(args) => bench::run(args),
             Self::Load(args) => load::run(args),

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use baton_admin::client::{DoorKind, DoorStatus, State};
+use baton_admin::client::{AdapterKind, AdapterStatus, State};
 use baton_admin::manifest::Manifest;
 use baton_admin::survey::{CopySurvey, GatewaySurvey, Health, LineSurvey, survey};
 use serde_json::json;
@@ -94,20 +94,21 @@ fn one_line(manifest: &Manifest, line: &LineSurvey) -> String {
             let note = if gateway.simulated { " (simulated)" } else { "" };
             format!("{}\tgateway\t{state}\t{pid}\t{address}{note}", gateway.id)
         });
-    let doors = line.copies.iter().zip(manifest.copies(&line.line)).flat_map(|(copy, process)| {
-        copy.status.iter().flat_map(|status| &status.doors).map(|door| {
-            let url = process.opcua.as_deref().filter(|_| door.kind == DoorKind::Opcua);
-            let (name, state) = (door.kind.name_at(&copy.id), door_state(door));
-            format!("{name}\tdoor\t{state}\t-\t{}", url.unwrap_or_default())
-        })
-    });
+    let adapters =
+        line.copies.iter().zip(manifest.copies(&line.line)).flat_map(|(copy, process)| {
+            copy.status.iter().flat_map(|status| &status.adapters).map(|adapter| {
+                let url = process.opcua.as_deref().filter(|_| adapter.kind == AdapterKind::Opcua);
+                let (name, state) = (adapter.kind.name_at(&copy.id), adapter_state(adapter));
+                format!("{name}\tadapter\t{state}\t-\t{}", url.unwrap_or_default())
+            })
+        });
     let driven = line.holder.as_ref().map(|id| format!(", driven by {id} in epoch {}", line.epoch));
     format!(
         "{}: {}{}\n\n{}",
         styled(BOLD, &line.line),
         health(line.health),
         driven.unwrap_or_default(),
-        print::table("NODE\tROLE\tSTATE\tPID\tADDRESS", copies.chain(gateways).chain(doors))
+        print::table("NODE\tROLE\tSTATE\tPID\tADDRESS", copies.chain(gateways).chain(adapters))
     )
 }
 
@@ -199,8 +200,8 @@ fn state(copy: &CopySurvey) -> String {
     }
 }
 
-fn door_state(door: &DoorStatus) -> String {
-    match (door.up, &door.trouble) {
+fn adapter_state(adapter: &AdapterStatus) -> String {
+    match (adapter.up, &adapter.trouble) {
         (true, None) => styled(GOOD, "open"),
         (true, Some(_)) => styled(DOUBTFUL, "troubled"),
         (false, _) => styled(BAD, "down"),

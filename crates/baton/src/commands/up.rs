@@ -38,7 +38,7 @@ pub struct Args {
     /// The plant's directory, which is made if need be, or one host's share
     #[arg(default_value = DEFAULT_PLANT, env = "BATON_PLANT")]
     dir: PathBuf,
-    /// Start a node again a second after it ends, as a door always is [default: leave it down, and say so]
+    /// Start a node again a second after it ends, as an adapter always is [default: leave it down, and say so]
     #[arg(long)]
     respawn: bool,
     /// For a share's very first start: the new disks that `init` made for it, which this uses up
@@ -68,8 +68,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
         dir.join("hosts").display()
     );
     let _lock = lock(dir)?;
-    // What is wrong with a line's file is for its nodes to say, and a share's doors come with it.
-    drop(Credentials::open(dir, None).and_then(|mut plant| plant.provide_doors(&binary)));
+    // What is wrong with a line's file is for its nodes to say, and a share's adapters come with it.
+    drop(Credentials::open(dir, None).and_then(|mut plant| plant.provide_adapters(&binary)));
     let mut manifest = Manifest::load_to_run(dir, &binary)?;
     // The last link may have been used. A copy whose key cannot be read will say so itself.
     if !manifest.is_share() && manifest.renew_console_link(dir).is_ok() {
@@ -112,7 +112,8 @@ async fn run_until_stopped(supervisor: &Supervisor, args: &Args) -> Result<()> {
     let mut starting = true;
     let mut announcement = pin!(announce(manifest, &args.dir).fuse());
     let mut respawns = BTreeMap::<ProcessId, Instant>::new();
-    let is_door = |id: &ProcessId| manifest.process(id).is_some_and(|process| !process.is_node());
+    let is_adapter =
+        |id: &ProcessId| manifest.process(id).is_some_and(|process| !process.is_node());
     loop {
         let next = respawns.iter().min_by_key(|&(_, at)| at).map(|(id, &at)| (id.clone(), at));
         tokio::select! {
@@ -120,11 +121,11 @@ async fn run_until_stopped(supervisor: &Supervisor, args: &Args) -> Result<()> {
             _ = terminate.recv() => return Ok(()),
             () = &mut announcement => starting = manifest.is_share(),
             _ = child_ended.recv() => for exit in supervisor.reap() {
-                let never_started = !is_door(&exit.id) && starting && started.elapsed() < FAILED_START;
+                let never_started = !is_adapter(&exit.id) && starting && started.elapsed() < FAILED_START;
                 if never_started && exit.status.code().is_some_and(|code| code != 0) {
                     bail!("{} could not start: {}", exit.id, exit_message(supervisor, &exit.id));
                 }
-                let respawn = args.respawn || is_door(&exit.id);
+                let respawn = args.respawn || is_adapter(&exit.id);
                 print::warning(describe_exit(supervisor, &exit, respawn));
                 respawns.extend(respawn.then(|| (exit.id, Instant::now() + RESPAWN_DELAY)));
             },
@@ -134,7 +135,7 @@ async fn run_until_stopped(supervisor: &Supervisor, args: &Args) -> Result<()> {
                     Ok(()) => say(format!("Started {id} again.")),
                     Err(error) => {
                         print::warning(format!("{error:#}"));
-                        respawns.extend(is_door(&id).then(|| (id, Instant::now() + RESPAWN_DELAY)));
+                        respawns.extend(is_adapter(&id).then(|| (id, Instant::now() + RESPAWN_DELAY)));
                     }
                 }
             }
@@ -160,8 +161,8 @@ async fn announce(manifest: &Manifest, dir: &Path) {
     {
         print::warning(slow);
     }
-    if !ready::wait_for_doors(manifest, SLOW_START).await {
-        print::warning("a door is still down: `baton status` says which");
+    if !ready::wait_for_adapters(manifest, SLOW_START).await {
+        print::warning("an adapter is still down: `baton status` says which");
     }
     let plant = match dir.to_str() {
         Some(DEFAULT_PLANT) => String::new(),

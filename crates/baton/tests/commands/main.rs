@@ -1,13 +1,13 @@
 //! The commands, run as a user runs them, against real processes.
 
 mod access;
+mod adapters;
 mod arbiter;
 mod bad_input;
 mod certificates;
 mod console;
 mod control;
 mod deployment;
-mod doors;
 mod doses;
 mod first_line;
 mod floods;

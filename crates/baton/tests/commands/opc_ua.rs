@@ -1,4 +1,4 @@
-//! The OPC UA door, against asyncua, open62541 and node-opcua.
+//! The OPC UA adapter, against asyncua, open62541 and node-opcua.
 
 use crate::harness::Plant;
 
@@ -61,8 +61,8 @@ fn a_flood_at_the_holder_loses_no_cycle_and_no_client() {
 }
 
 #[test]
-fn a_write_left_at_a_frozen_door_does_not_overwrite_a_later_one() {
-    play("left_at_a_frozen_door");
+fn a_write_left_at_a_frozen_adapter_does_not_overwrite_a_later_one() {
+    play("left_at_a_frozen_adapter");
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! The Sparkplug B door, against Mosquitto.
+//! The Sparkplug B adapter, against Mosquitto.
 
 use crate::harness::{Plant, SMALL, Site};
 

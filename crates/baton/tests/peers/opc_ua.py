@@ -239,7 +239,7 @@ async def left_at_a_frozen_copy():
     assert plant.value(other) == 2.0
 
 
-async def left_at_a_frozen_door():
+async def left_at_a_frozen_adapter():
     session = await connected("a")
     order("pause", "a.opcua")
     left = asyncio.create_task(point(session).write_value(1.0))
@@ -286,7 +286,7 @@ async def secure_client(policy, token=TOKEN):
     session, key, certificate = client("a", token), Path("key.pem"), Path("certificate.der")
     use = [ExtendedKeyUsageOID.CLIENT_AUTH]
     await cert_gen.setup_self_signed_certificate(key, certificate, session.application_uri, "scada", use, {})
-    theirs = plant.door_dir("a", "opcua") / "certificate.pem"
+    theirs = plant.adapter_dir("a", "opcua") / "certificate.pem"
     await session.set_security(policy, str(certificate), str(key), server_certificate=str(theirs))
     return session
 
@@ -306,7 +306,7 @@ async def encrypted():
     assert (await outcome(secure(usual, token=None))).startswith("BadIdentityToken")
     offered = await client("a").connect_and_get_server_endpoints()
     assert ua.MessageSecurityMode.Sign not in {endpoint.SecurityMode for endpoint in offered}
-    files = plant.door_dir("a", "opcua")
+    files = plant.adapter_dir("a", "opcua")
     assert (files / "key.pem").stat().st_mode & 0o077 == 0
 
     plant.reconfigure("[opcua]", '[opcua]\nclient_certificates = "trusted"')

@@ -1,4 +1,4 @@
-"""Stories of people who want the OPC UA door to fail, told beside a client that must not notice."""
+"""Stories of people who want the OPC UA adapter to fail, told beside a client that must not notice."""
 
 import asyncio
 import contextlib
@@ -66,11 +66,11 @@ def nested(way, size):
 
 
 def server_certificate():
-    return x509.load_pem_x509_certificate((plant.door_dir("a", "opcua") / "certificate.pem").read_bytes())
+    return x509.load_pem_x509_certificate((plant.adapter_dir("a", "opcua") / "certificate.pem").read_bytes())
 
 
 async def refusal_of(data):
-    """The name of the error with which the door answers this, after a Hello."""
+    """The name of the error with which the adapter answers this, after a Hello."""
     reader, writer = await dial("a")
     with contextlib.closing(writer):
         writer.write(HELLO + data)
@@ -100,7 +100,7 @@ async def beside_a_client(attack):
     await attacking
     await screen.shows(RECIPE, value)
     assert await point(await connected("a")).read_value() == value
-    assert plant.http("a", "/v1/status")["doors"][0]["starts"] == 1
+    assert plant.http("a", "/v1/status")["adapters"][0]["starts"] == 1
 
 
 async def nesting():
@@ -143,7 +143,7 @@ async def short_blocks():
 
 
 async def rsa_work():
-    """A hundred connections at a time, each with sound blocks: as many as fit, or as the door will try."""
+    """A hundred connections at a time, each with sound blocks: as many as fit, or as the adapter will try."""
     certificate = server_certificate()
     block = certificate.public_key().encrypt(bytes(200), padding.OAEP(padding.MGF1(hashes.SHA1()), hashes.SHA1(), None))
     der = certificate.public_bytes(serialization.Encoding.DER)
@@ -194,7 +194,7 @@ async def chained_filter():
 
 
 async def borrowed_certificate():
-    """A certificate is public, so naming one that the door trusts must be of no use without its key."""
+    """A certificate is public, so naming one that the adapter trusts must be of no use without its key."""
     session = await secure_client(SecurityPolicyBasic256Sha256)
     await session.connect()
     thief = await secure_client(SecurityPolicyBasic256Sha256)
@@ -215,9 +215,9 @@ async def borrowed_certificate():
 async def back_way():
     """The library listens on loopback, where the host's other users could try it unguarded."""
     await connected("a")
-    directory = str(plant.door_dir("a", "opcua").resolve()).encode()
-    door = next(path.parent for path in Path("/proc").glob("[0-9]*/cmdline") if directory in read_or_nothing(path))
-    sockets = {str(link.readlink()) for link in (door / "fd").iterdir() if link.exists()}
+    directory = str(plant.adapter_dir("a", "opcua").resolve()).encode()
+    adapter = next(path.parent for path in Path("/proc").glob("[0-9]*/cmdline") if directory in read_or_nothing(path))
+    sockets = {str(link.readlink()) for link in (adapter / "fd").iterdir() if link.exists()}
     rows = [row.split() for row in Path("/proc/net/tcp").read_text().splitlines()[1:]]
     listening = [row[1] for row in rows if row[3] == "0A" and f"socket:[{row[9]}]" in sockets]
     [port] = [int(address[9:], 16) for address in listening if address.startswith("0100007F")]

@@ -29,7 +29,7 @@ async def open62541():
             writer.close()
 
     async def relay(from_client, to_client):
-        from_door, to_door = await dial("a")
+        from_adapter, to_adapter = await dial("a")
         openings.append(0)
         ours = len(openings) - 1
 
@@ -37,7 +37,7 @@ async def open62541():
             openings[ours] += kind == b"OPN"
 
         with contextlib.suppress(asyncio.CancelledError):
-            await asyncio.gather(copy_chunks(from_client, to_door), copy_chunks(from_door, to_client, note))
+            await asyncio.gather(copy_chunks(from_client, to_adapter), copy_chunks(from_adapter, to_client, note))
 
     address = NODES["a"]["address"]
     await asyncio.start_server(relay, address, 4841)

@@ -60,8 +60,8 @@ def node_dir(node):
     return Path("plant/lines/line-01") / node
 
 
-def door_dir(copy, kind):
-    return Path(f"plant/doors/line-01.{copy}.{kind}")
+def adapter_dir(copy, kind):
+    return Path(f"plant/adapters/line-01.{copy}.{kind}")
 
 
 def reconfigure(old, new):

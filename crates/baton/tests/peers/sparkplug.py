@@ -209,9 +209,9 @@ async def tls_and_password():
     subprocess.run(["mosquitto_passwd", "-c", "-b", "passwords", "baton", "open sesame"], check=True)
     await start_broker(f"certfile {pem}\nkeyfile {pem}\npassword_file passwords")
     for copy in COPIES:
-        door = plant.door_dir(copy, "sparkplug")
-        (door / "mqtt-authority.pem").write_text(Path("plant/authority.pem").read_text())
-        login = door / "mqtt-login"
+        adapter = plant.adapter_dir(copy, "sparkplug")
+        (adapter / "mqtt-authority.pem").write_text(Path("plant/authority.pem").read_text())
+        login = adapter / "mqtt-login"
         login.touch(0o600)
         login.write_text("baton\nopen sesame\n")
     plant.reconfigure("mqtt://", "mqtts://")

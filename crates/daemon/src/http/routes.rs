@@ -7,9 +7,9 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use baton_api::{
-    ActionAnswer, ActionRequest, Briefing, Catalog, DoorKind, DoorReport, HandoverRequest,
-    Identity, PassDelivery, Problem, ReadRequest, Readings, Status, TokenDelivery, TokenRequest,
-    WriteRequest, Written,
+    ActionAnswer, ActionRequest, AdapterKind, AdapterReply, AdapterReport, Catalog,
+    HandoverRequest, Identity, PassDelivery, Problem, ReadRequest, Readings, Status, TokenDelivery,
+    TokenRequest, WriteRequest, Written,
 };
 use baton_node::access::Caller;
 use baton_node::copy::Service;
@@ -46,7 +46,7 @@ pub fn documented() -> OpenApiRouter<Service> {
         .routes(routes!(token_request))
         .routes(routes!(deliver_token))
         .routes(routes!(deliver_pass))
-        .routes(routes!(door))
+        .routes(routes!(adapter))
         .merge(super::operator::documented())
         .routes(routes!(metrics))
         .routes(routes!(document))
@@ -180,20 +180,20 @@ async fn deliver_pass(
     Ok(Json(service.deliver_pass(&caller, delivery.pass).await?))
 }
 
-/// Hears one of this copy's doors, and tells it its settings. Only that door's own token may ask.
+/// Hears one of this copy's adapters, and tells it its settings. Only that adapter's own token may ask.
 #[utoipa::path(
-    put, path = "/v1/doors/{kind}", request_body = DoorReport,
-    params(("kind" = DoorKind, Path, description = "Which door.")),
-    responses((status = OK, body = Briefing, description = "What the door needs to know.")),
+    put, path = "/v1/adapters/{kind}", request_body = AdapterReport,
+    params(("kind" = AdapterKind, Path, description = "Which adapter.")),
+    responses((status = OK, body = AdapterReply, description = "What the adapter needs to know.")),
 )]
-async fn door(
+async fn adapter(
     State(service): State<Service>,
     Extension(caller): Extension<Caller>,
-    kind: Result<Path<DoorKind>, PathRejection>,
-    JsonBody(report): JsonBody<DoorReport>,
-) -> Answer<Briefing> {
+    kind: Result<Path<AdapterKind>, PathRejection>,
+    JsonBody(report): JsonBody<AdapterReport>,
+) -> Answer<AdapterReply> {
     let Path(kind) = kind.map_err(|error| Problem::new(error.status(), error.body_text()))?;
-    Ok(Json(service.brief(&caller, kind, report)?))
+    Ok(Json(service.report_adapter(&caller, kind, report)?))
 }
 
 /// This copy's metrics, for Prometheus.

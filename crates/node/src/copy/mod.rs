@@ -26,7 +26,7 @@ use self::plant_directory::DirectoryFile;
 use self::point_log::PointLog;
 use self::point_thread::PointThread;
 pub use self::report::TurnedAway;
-use self::report::{Doors, Metrics};
+use self::report::{Adapters, Metrics};
 pub use self::service::{Refusal, Service};
 use crate::access::Access;
 use crate::node::{Node, NodeOptions};
@@ -94,7 +94,7 @@ fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
         start: start::Start::Lease,
         last_look: last_look::LastLook::NotDue(baton_api::State::CatchingUp),
         history: Default::default(),
-        doors: Doors::new(&node.line),
+        adapters: Adapters::new(&node.line),
         writes: Default::default(),
         actions: Default::default(),
         metrics: Metrics::new(node, &traffic),

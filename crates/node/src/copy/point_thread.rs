@@ -13,7 +13,7 @@ use tokio::sync::oneshot;
 use super::drive_thread::{FromDrive, ToDrive, View};
 use super::last_look::LastLook;
 use super::point_log::PointLog;
-use super::report::{Doors, History, Metrics, events};
+use super::report::{Adapters, History, Metrics, events};
 use super::start::Start;
 use crate::queue;
 use crate::transport::{Payload, Transport};
@@ -36,7 +36,7 @@ pub struct PointThread {
     pub start: Start,
     pub last_look: LastLook,
     pub history: History,
-    pub doors: Doors,
+    pub adapters: Adapters,
     pub writes: Waiters<Written>,
     pub actions: Waiters<Acted>,
     pub metrics: Metrics,

@@ -42,9 +42,9 @@ fn the_package_has_a_program_that_runs_its_user_and_its_completions() {
     let field = |name| succeed(peer("dpkg-deb").arg("--field").arg(&*PACKAGE).arg(name));
     let version = succeed(Command::new(path("usr/bin/baton")).arg("--version"));
     assert_eq!(version, format!("baton {}", field("Version")));
-    for door in ["baton-opcua", "baton-sparkplug"] {
-        let version = succeed(Command::new(path("usr/bin").join(door)).arg("--version"));
-        assert_eq!(version, format!("{door} {}", field("Version")));
+    for adapter in ["baton-opcua", "baton-sparkplug"] {
+        let version = succeed(Command::new(path("usr/bin").join(adapter)).arg("--version"));
+        assert_eq!(version, format!("{adapter} {}", field("Version")));
     }
     assert!(field("Depends").contains("libc6 (>= "));
 
@@ -72,10 +72,11 @@ fn systemd_finds_no_fault_in_the_units_and_little_exposure() {
     let drop_ins = root.path().join("etc/systemd/system/baton-.service.d");
     fs::create_dir_all(&drop_ins).unwrap();
     let verify = |unit| analyze(&format!("verify --recursive-errors=no {unit}"));
-    let doors = ["baton-door-opcua@line-01.a.service", "baton-door-sparkplug@line-01.a.service"];
+    let adapters =
+        ["baton-adapter-opcua@line-01.a.service", "baton-adapter-sparkplug@line-01.a.service"];
     for unit in ["baton-copy@line-01.a.service", "baton-gateway@line-01.g1.service"]
         .into_iter()
-        .chain(doors)
+        .chain(adapters)
     {
         assert_eq!(succeed(&mut verify(unit)), "");
         succeed(&mut analyze(&format!("security --offline=yes --threshold=15 {unit}")));

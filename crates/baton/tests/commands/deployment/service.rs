@@ -47,7 +47,7 @@ impl Service {
 /// The values of one key of a unit, such as `baton-copy@line-01.a`, as installed under `root`.
 pub fn setting(root: &Path, unit: &str, key: &str) -> Vec<String> {
     let (template, instance) = unit.split_once('@').unwrap();
-    let shared = if unit.starts_with("baton-door-") { "baton-door-" } else { "baton-" };
+    let shared = if unit.starts_with("baton-adapter-") { "baton-adapter-" } else { "baton-" };
     let files = [
         format!("{template}@.service"),
         format!("{shared}.service.d/node.conf"),

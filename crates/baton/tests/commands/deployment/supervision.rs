@@ -119,29 +119,29 @@ fn a_node_at_work_does_nothing_that_its_unit_forbids() {
 }
 
 #[test]
-fn a_door_at_work_does_nothing_that_its_unit_forbids_and_opens_no_file_of_a_node() {
+fn an_adapter_at_work_does_nothing_that_its_unit_forbids_and_opens_no_file_of_a_node() {
     let mut hosts = Hosts::deployed();
     let (root, trace) = (hosts.root(1), hosts.site.path("trace"));
-    let doors = format!("[opcua]\n[mqtt]\nbroker = 'mqtt://{}'\n", hosts.site.address(9));
+    let adapters = format!("[opcua]\n[mqtt]\nbroker = 'mqtt://{}'\n", hosts.site.address(9));
     let share = format!("plant/hosts/{}/", hosts.site.address(1));
     for plant in ["plant/", &share] {
         let file = hosts.site.path(plant).join("lines/line-01/line.toml");
-        fs::write(&file, fs::read_to_string(&file).unwrap() + &doors).unwrap();
+        fs::write(&file, fs::read_to_string(&file).unwrap() + &adapters).unwrap();
     }
-    hosts.site.ok("doors");
+    hosts.site.ok("adapters");
     succeed(peer("rsync").arg("-r").arg(hosts.site.path(&share)).arg(root.join("etc/baton")));
     hosts.cut_power(1);
     hosts.boot(1);
     for (at, kind) in ["opcua", "sparkplug"].into_iter().enumerate() {
-        let unit = format!("baton-door-{kind}@line-01.a");
+        let unit = format!("baton-adapter-{kind}@line-01.a");
         let mut command = peer("strace");
         command.args(["-Df", "-o"]).arg(&trace).args(command_line(&root, &unit));
-        let mut door = hosts.site.background(&mut command);
+        let mut adapter = hosts.site.background(&mut command);
         eventually(|| {
             let status = &hosts.site.status()["copies"][0]["status"];
-            if status["doors"][at]["up"] == true { Ok(()) } else { Err(status.to_string()) }
+            if status["adapters"][at]["up"] == true { Ok(()) } else { Err(status.to_string()) }
         });
-        assert!(door.stop(Signal::SIGTERM).success());
+        assert!(adapter.stop(Signal::SIGTERM).success());
         assert_allowed(&root, &unit, &trace);
         let shown = format!("{}{}", root.display(), setting(&root, &unit, "BindReadOnlyPaths")[0]);
         let trace = fs::read_to_string(&trace).unwrap().replace(&shown, "");

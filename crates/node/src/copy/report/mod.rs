@@ -3,13 +3,13 @@
 pub mod events;
 pub mod system_alarms;
 
+mod adapters;
 mod devices;
-mod doors;
 mod history;
 mod metrics;
 mod status;
 mod waits;
 
-pub use self::doors::Doors;
+pub use self::adapters::Adapters;
 pub use self::history::History;
 pub use self::metrics::{Metrics, TurnedAway};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_api::{Footing, Link, Neighbour, State, Status};
+use baton_api::{CopyState, Link, Neighbour, State, Status};
 use baton_lease::{GatewayView, Readiness};
 use baton_model::{GatewayId, NodeId, Now};
 use baton_points::{self as points, Standing};
@@ -13,10 +13,10 @@ use crate::copy::point_thread::PointThread;
 use crate::copy::start::Start;
 
 impl PointThread {
-    pub fn footing(&self, now: Now) -> Footing {
+    pub fn copy_state(&self, now: Now) -> CopyState {
         let points = self.replica.status(now);
         let holds = (!self.lease_left(now).is_zero()).then_some(self.view.lease.epoch.0);
-        Footing { state: self.state_given(&points), is_cut_off: points.cut_off, holds }
+        CopyState { state: self.state_given(&points), is_cut_off: points.cut_off, holds }
     }
 
     pub fn state(&self, now: Now) -> State {
@@ -54,7 +54,7 @@ impl PointThread {
             holder: holder.map(|holder| line.name_of(holder).to_owned()),
             keys: self.transport.editions(),
             waiting: Vec::new(),
-            doors: self.doors.statuses(now.local),
+            adapters: self.adapters.statuses(now.local),
             peers: Vec::new(),
             gateways: Vec::new(),
             driven: driven.map(|gateway| line.name_of(gateway).to_owned()).collect(),

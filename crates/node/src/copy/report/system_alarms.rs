@@ -8,8 +8,8 @@ use std::time::Duration;
 use baton_api::{Link, Overview, State, SystemAlarm};
 use baton_model::{Line, LocalTime, Loop, Priority};
 
+use super::adapters::troubles;
 use super::devices;
-use super::doors::troubles;
 use super::history::{History, Lateness};
 
 /// A takeover is promised within this, and is no alarm.
@@ -34,7 +34,7 @@ pub fn all(line: &Line, seen: &Overview, history: &History, now: LocalTime) -> V
         let text = format!("The {}", trouble.reason);
         alarm(&format!("DEVICE-{device}"), Priority::High, text, &trouble.remedy)
     }));
-    alarms.extend(doors(seen));
+    alarms.extend(adapters(seen));
     alarms.extend(history.faulted_loops(line).map(faulted));
     alarms.sort_by_key(|alarm| std::cmp::Reverse(alarm.priority));
     alarms
@@ -101,10 +101,10 @@ fn gateways(Overview { status, .. }: &Overview) -> impl Iterator<Item = SystemAl
     })
 }
 
-fn doors(Overview { status, .. }: &Overview) -> impl Iterator<Item = SystemAlarm> {
-    troubles(&status.doors).map(|(kind, trouble, remedy)| {
+fn adapters(Overview { status, .. }: &Overview) -> impl Iterator<Item = SystemAlarm> {
+    troubles(&status.adapters).map(|(kind, trouble, remedy)| {
         let (name, text) = (kind.name_at(&status.copy), format!("Copy {}: {trouble}", status.copy));
-        alarm(&format!("DOOR-{name}"), Priority::Low, text, remedy)
+        alarm(&format!("ADAPTER-{name}"), Priority::Low, text, remedy)
     })
 }
 

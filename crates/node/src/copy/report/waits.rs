@@ -5,8 +5,8 @@ use baton_lease::{self as lease, Awaited, GatewayView, Readiness};
 use baton_model::{Line, NodeId};
 use baton_points::{self as points, Waiting};
 
+use super::adapters;
 use super::devices;
-use super::doors;
 
 const NOTHING: &str = "nothing; this passes by itself";
 const CHECK_DISK: &str = "if this lasts, check that its disk works and has room";
@@ -42,12 +42,13 @@ pub fn all(
         )
     });
     let own = [stuck, disk, catching_up, starting, levelling, for_majority(status, points, lease)];
-    let doors = doors::troubles(&status.doors).map(|(_, reason, remedy)| wait(reason, remedy));
+    let adapters =
+        adapters::troubles(&status.adapters).map(|(_, reason, remedy)| wait(reason, remedy));
     own.into_iter()
         .flatten()
         .chain(for_neighbours(line, status, lease))
         .chain(devices::troubles(status).map(|(_, wait)| wait))
-        .chain(doors)
+        .chain(adapters)
         .collect()
 }
 
@@ -249,7 +250,7 @@ mod tests {
             peers: Vec::new(),
             gateways: Vec::new(),
             driven: Vec::new(),
-            doors: Vec::new(),
+            adapters: Vec::new(),
         };
         let points = points::Status {
             standing: Standing::Serving,

@@ -1,7 +1,7 @@
 //! All that clients can ask of a copy, by name.
 
+mod adapters;
 mod backlog;
-mod doors;
 mod operator;
 mod orders;
 mod points;

@@ -6,7 +6,7 @@ use std::fs;
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, UNIX_EPOCH};
 
-use baton_api::{DoorKind, Link, State, Status};
+use baton_api::{AdapterKind, Link, State, Status};
 use baton_files::tls;
 use baton_lease::Cause;
 use baton_model::{Now, PointId};
@@ -78,9 +78,9 @@ pub struct Metrics {
     waits: Gauge,
     heard: By<Gauge>,
     driven: By<Gauge>,
-    door_down: By<Gauge>,
-    door_troubled: By<Gauge>,
-    door_starts: By<Counter>,
+    adapter_down: By<Gauge>,
+    adapter_troubled: By<Gauge>,
+    adapter_starts: By<Counter>,
     key_edition: Gauge,
     sensor_lag: By<Seconds>,
     pending: Gauge,
@@ -124,13 +124,17 @@ impl Metrics {
             waits: add(r, "waits", "How many things this copy's status says it waits for"),
             heard: add(r, "node_heard", "1 while this copy hears the node"),
             driven: add(r, "gateway_driven", "1 while the gateway takes the holder's commands"),
-            door_down: add(r, "door_down", "1 while a door that the line has is not open"),
-            door_troubled: add(
+            adapter_down: add(
                 r,
-                "door_troubled",
-                "1 while a door says that it cannot do its work",
+                "adapter_down",
+                "1 while an adapter that the line has is not open",
             ),
-            door_starts: add(r, "door_starts", "Times that a door has started"),
+            adapter_troubled: add(
+                r,
+                "adapter_troubled",
+                "1 while an adapter says that it cannot do its work",
+            ),
+            adapter_starts: add(r, "adapter_starts", "Times that an adapter has started"),
             key_edition: add(r, "key_edition", "The edition of keys with which this copy signs"),
             sensor_lag: add(r, "sensor_lag_seconds", "The age of a gateway's readings here"),
             pending: add(r, "pending_writes", "Writes held here and not known to be saved"),
@@ -188,18 +192,18 @@ impl Metrics {
         for gateway in &status.gateways {
             set(&self.driven, "gateway", &gateway.name, status.driven.contains(&gateway.name));
         }
-        for kind in DoorKind::VARIANTS {
-            let (door, name) =
-                (status.doors.iter().find(|door| door.kind == *kind), kind.to_string());
-            set(&self.door_down, "door", &name, door.is_some_and(|door| !door.up));
+        for kind in AdapterKind::VARIANTS {
+            let (adapter, name) =
+                (status.adapters.iter().find(|adapter| adapter.kind == *kind), kind.to_string());
+            set(&self.adapter_down, "adapter", &name, adapter.is_some_and(|adapter| !adapter.up));
             set(
-                &self.door_troubled,
-                "door",
+                &self.adapter_troubled,
+                "adapter",
                 &name,
-                door.is_some_and(|door| door.trouble.is_some()),
+                adapter.is_some_and(|adapter| adapter.trouble.is_some()),
             );
-            let starts = self.door_starts.get_or_create(&[("door", name)]);
-            starts.inc_by(door.map_or(0, |door| door.starts) - starts.get());
+            let starts = self.adapter_starts.get_or_create(&[("adapter", name)]);
+            starts.inc_by(adapter.map_or(0, |adapter| adapter.starts) - starts.get());
         }
         self.epoch.set(status.epoch as i64);
         self.holder.set((status.holder.as_ref() == Some(&status.copy)).into());

@@ -1,4 +1,4 @@
-//! Ends a door that is hung or has grown too large, so that any supervisor can mend it.
+//! Ends an adapter that is hung or has grown too large, so that any supervisor can mend it.
 
 use std::fs;
 use std::time::Duration;
@@ -25,7 +25,7 @@ impl Watchdog {
 
     pub fn feed(&mut self) -> Result<()> {
         let (held, most) = (resident_mib().unwrap_or_default(), self.most_mib);
-        ensure!(held <= most, "this door has grown to {held} MiB, and may have {most}");
+        ensure!(held <= most, "this adapter has grown to {held} MiB, and may have {most}");
         Ok(self.timer.set(Expiration::OneShot(HUNG_AFTER.into()), TimerSetTimeFlags::empty())?)
     }
 }

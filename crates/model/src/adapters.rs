@@ -1,4 +1,4 @@
-//! The optional doors of a line: how SCADA and historians reach it.
+//! The optional adapters of a line: how SCADA and historians reach it.
 
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;

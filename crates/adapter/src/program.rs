@@ -1,4 +1,4 @@
-//! A door's process, from its start to its exit.
+//! An adapter's process, from its start to its exit.
 
 use std::convert::Infallible;
 use std::io::{self, Write};
@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use baton_api::DoorKind;
+use baton_api::AdapterKind;
 use clap::{CommandFactory, FromArgMatches};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
@@ -18,22 +18,22 @@ use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::layer::SubscriberExt;
 
 use crate::watchdog::Watchdog;
-use crate::{Catalog, Door, Link, read_papers, ticks};
+use crate::{Adapter, Catalog, Link, read_credentials, ticks};
 
-/// How often a door reports to its copy, and so how old the footing that it shows may be.
+/// How often an adapter reports to its copy, and so how old the state that it shows may be.
 const REPORT_EVERY: Duration = Duration::from_millis(200);
 const FEED_EVERY: Duration = Duration::from_millis(500);
-/// For a door's last words.
+/// For an adapter's last words.
 const PARTING: Duration = Duration::from_secs(2);
 /// Behind the copy's threads, on a host that they share.
 const NICENESS: i32 = 5;
 /// Diagnostics wait here while standard error is stalled, and beyond this many lines are lost.
 const DIAGNOSTICS_BUFFER: usize = 256;
 
-/// One kind of door.
+/// One kind of adapter.
 pub struct Program {
     /// Which.
-    pub kind: DoorKind,
+    pub kind: AdapterKind,
     /// What its `--help` says.
     pub about: &'static str,
     /// The memory, in MiB, past which it ends itself unless it is told otherwise.
@@ -43,20 +43,20 @@ pub struct Program {
 #[derive(clap::Parser)]
 #[command(version)]
 struct Options {
-    /// The door's directory, such as PLANT/doors/line-01.a.opcua
+    /// The adapter's directory, such as PLANT/adapters/line-01.a.opcua
     dir: PathBuf,
     /// Where it may write, if DIR is read-only [default: DIR]
     #[arg(long, value_name = "PATH")]
     state: Option<PathBuf>,
     /// End, to be started again, on growing past this much memory
-    #[arg(long, value_name = "MIB", env = "BATON_DOOR_MEMORY")]
+    #[arg(long, value_name = "MIB", env = "BATON_ADAPTER_MEMORY")]
     memory: u64,
     /// How to write diagnostics to standard error
     #[arg(long, value_parser = ["text", "json"], default_value = "text", env = "BATON_DIAGNOSTICS")]
     diagnostics: String,
 }
 
-/// Why a door has closed.
+/// Why an adapter has closed.
 enum End {
     Stopped,
     /// What it was opened with is no longer so.
@@ -64,9 +64,9 @@ enum End {
 }
 
 impl Program {
-    /// Runs `serve` until SIGTERM or SIGINT, and afresh whenever the door's settings change.
-    /// It should return only for an error, or after [`Door::stopping`].
-    pub fn run(self, serve: impl AsyncFn(Arc<Door>) -> Result<()>) -> ExitCode {
+    /// Runs `serve` until SIGTERM or SIGINT, and afresh whenever the adapter's settings change.
+    /// It should return only for an error, or after [`Adapter::stopping`].
+    pub fn run(self, serve: impl AsyncFn(Arc<Adapter>) -> Result<()>) -> ExitCode {
         let command = Options::command().name(self.kind.program()).about(self.about);
         let usual = |arg: clap::Arg| arg.required(false).default_value(self.memory_mib.to_string());
         let options = Options::from_arg_matches(&command.mut_arg("memory", usual).get_matches());
@@ -83,7 +83,7 @@ impl Program {
     fn keep_open(
         &self,
         options: &Options,
-        serve: impl AsyncFn(Arc<Door>) -> Result<()>,
+        serve: impl AsyncFn(Arc<Adapter>) -> Result<()>,
     ) -> Result<()> {
         // It fails only if we are further behind already.
         let _ = rustix::process::setpriority_process(None, NICENESS);
@@ -91,9 +91,9 @@ impl Program {
         let _flush_at_exit = start_diagnostics(options.diagnostics == "json")?;
         let (mut watchdog, life) = (Watchdog::new(options.memory)?, fastrand::u32(..));
         loop {
-            // All that a door has spawned ends with its runtime.
+            // All that an adapter has spawned ends with its runtime.
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-            let link = Link::new(self.kind, life, read_papers(&options.dir)?);
+            let link = Link::new(self.kind, life, read_credentials(&options.dir)?);
             let end = runtime.block_on(async {
                 tokio::select! {
                     biased;
@@ -105,7 +105,7 @@ impl Program {
             match end? {
                 End::Stopped => return Ok(()),
                 End::Outdated => {
-                    tracing::info!("starts afresh, with new papers, settings or points")
+                    tracing::info!("starts afresh, with new credentials, settings or points")
                 }
             }
         }
@@ -115,75 +115,80 @@ impl Program {
 async fn open(
     options: &Options,
     link: Link,
-    serve: impl AsyncFn(Arc<Door>) -> Result<()>,
+    serve: impl AsyncFn(Arc<Adapter>) -> Result<()>,
 ) -> Result<End> {
     let mut stop = pin!(stop_signal()?);
     let met = tokio::select! {
         () = &mut stop => return Ok(End::Stopped),
         met = meet(options, link) => met,
     };
-    let Some((door, edition)) = met else { return Ok(End::Outdated) };
-    tracing::info!("is a door of copy {} of {}", door.settings.copy, door.settings.line);
-    let mut serving = pin!(serve(door.clone()));
+    let Some((adapter, edition)) = met else { return Ok(End::Outdated) };
+    tracing::info!("is an adapter of copy {} of {}", adapter.settings.copy, adapter.settings.line);
+    let mut serving = pin!(serve(adapter.clone()));
     let end = tokio::select! {
         result = &mut serving => return result.map(|()| End::Stopped),
         () = stop => End::Stopped,
-        () = keep_reporting(&door, edition) => End::Outdated,
+        () = keep_reporting(&adapter, edition) => End::Outdated,
     };
-    door.stopping.send_replace(true);
+    adapter.stopping.send_replace(true);
     drop(timeout(PARTING, serving).await);
     Ok(end)
 }
 
-/// Waits for the copy, unless the door gets other papers meanwhile.
-async fn meet(options: &Options, link: Link) -> Option<(Arc<Door>, u32)> {
+/// Waits for the copy, unless the adapter gets other credentials meanwhile.
+async fn meet(options: &Options, link: Link) -> Option<(Arc<Adapter>, u32)> {
     let mut complaint = String::new();
     loop {
         let ask = async { anyhow::Ok((link.report().await?, link.copy.catalog().await?)) };
         match ask.await {
-            Ok((briefing, catalog)) => {
-                let door = Door {
+            Ok((reply, catalog)) => {
+                let adapter = Adapter {
                     dir: options.dir.clone(),
                     state: options.state.clone().unwrap_or_else(|| options.dir.clone()),
-                    settings: briefing.settings,
+                    settings: reply.settings,
                     catalog: Catalog::new(catalog.points),
                     link,
                     stopping: watch::Sender::new(false),
                 };
-                return Some((Arc::new(door), briefing.catalog));
+                return Some((Arc::new(adapter), reply.catalog));
             }
             Err(error) if complaint != error.to_string() => {
                 complaint = error.to_string();
-                tracing::info!("waits for its copy at {}: {complaint}", link.papers.http);
+                tracing::info!("waits for its copy at {}: {complaint}", link.credentials.http);
             }
             Err(_) => {}
         }
-        if read_papers(&options.dir).is_ok_and(|papers| papers != link.papers) {
+        if read_credentials(&options.dir).is_ok_and(|credentials| credentials != link.credentials) {
             return None;
         }
         sleep(REPORT_EVERY).await;
     }
 }
 
-/// Returns when the door is out of date. A copy that is only away is waited for.
-async fn keep_reporting(door: &Door, mut edition: u32) {
+/// Returns when the adapter is out of date. A copy that is only away is waited for.
+async fn keep_reporting(adapter: &Adapter, mut edition: u32) {
     let mut ticks = ticks(REPORT_EVERY);
     loop {
         ticks.tick().await;
-        match door.link.report().await {
-            Ok(briefing) if briefing.settings != door.settings => return,
-            Ok(briefing) if briefing.catalog != edition => match door.copy().catalog().await {
-                Ok(catalog) if catalog.points != door.catalog.points => return,
-                Ok(_) => edition = briefing.catalog,
+        match adapter.link.report().await {
+            Ok(reply) if reply.settings != adapter.settings => return,
+            Ok(reply) if reply.catalog != edition => match adapter.copy().catalog().await {
+                Ok(catalog) if catalog.points != adapter.catalog.points => return,
+                Ok(_) => edition = reply.catalog,
                 Err(_) => {}
             },
-            Err(_) if read_papers(&door.dir).is_ok_and(|now| now != door.link.papers) => return,
+            Err(_)
+                if read_credentials(&adapter.dir)
+                    .is_ok_and(|now| now != adapter.link.credentials) =>
+            {
+                return;
+            }
             _ => {}
         }
     }
 }
 
-/// It runs on the one thread that does the door's work, and so falls silent if that is stuck.
+/// It runs on the one thread that does the adapter's work, and so falls silent if that is stuck.
 async fn keep_feeding(watchdog: &mut Watchdog) -> Result<Infallible> {
     loop {
         watchdog.feed()?;
@@ -191,7 +196,7 @@ async fn keep_feeding(watchdog: &mut Watchdog) -> Result<Infallible> {
     }
 }
 
-/// A door that has lost one of its tasks must not live on, however it was compiled.
+/// An adapter that has lost one of its tasks must not live on, however it was compiled.
 fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {

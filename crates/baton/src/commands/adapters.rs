@@ -1,4 +1,4 @@
-//! `baton doors`.
+//! `baton adapters`.
 
 use std::env;
 use std::path::PathBuf;
@@ -26,16 +26,16 @@ pub struct Args {
 
 pub fn run(Args { dir, distribute, format }: Args) -> Result<ExitCode> {
     let mut credentials = Credentials::open(&dir, distribute)?;
-    credentials.provide_doors(&env::current_exe()?)?;
-    let doors: Vec<_> = credentials.manifest().doors().collect();
-    let row = |door: &&Process| format!("{}\t{}", door.process_id(), door.argv.join(" "));
-    let text = match doors.is_empty() {
-        true => "No line's file has [opcua] or [mqtt], so the plant has no doors.".into(),
-        false => print::table("DOOR\tCOMMAND", doors.iter().map(row)),
+    credentials.provide_adapters(&env::current_exe()?)?;
+    let adapters: Vec<_> = credentials.manifest().adapters().collect();
+    let row = |adapter: &&Process| format!("{}\t{}", adapter.process_id(), adapter.argv.join(" "));
+    let text = match adapters.is_empty() {
+        true => "No line's file has [opcua] or [mqtt], so the plant has no adapters.".into(),
+        false => print::table("ADAPTER\tCOMMAND", adapters.iter().map(row)),
     };
     if credentials.needs_distributing() {
         print::warning("copy the shares to their hosts, or give --distribute");
     }
-    format.report(&json!({ "doors": doors }), text)?;
+    format.report(&json!({ "adapters": adapters }), text)?;
     Ok(ExitCode::SUCCESS)
 }

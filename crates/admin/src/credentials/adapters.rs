@@ -1,11 +1,11 @@
-//! Gives each copy the doors that its line's file asks for: a process, a directory and a token each.
+//! Gives each copy the adapters that its line's file asks for: a process, a directory and a token each.
 
 use std::fs;
 use std::num::NonZeroU32;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use baton_api::{DoorKind, PAPERS_FILE, Papers};
+use baton_api::{AdapterCredentials, AdapterKind, CREDENTIALS_FILE};
 use baton_files::layout::LineDir;
 use baton_files::provision;
 use baton_files::tokens::ApiTokens;
@@ -18,12 +18,12 @@ use crate::init::{is_split, share_dir};
 use crate::manifest::{Kind, Manifest, Process};
 
 /// Enough to read the catalog and begin a watch of every point, and still report.
-const DOOR_RATE: Option<NonZeroU32> = NonZeroU32::new(4000);
+const ADAPTER_RATE: Option<NonZeroU32> = NonZeroU32::new(4000);
 
 impl Credentials {
-    /// Adds the doors that are missing, and drops those that are no longer asked for. A door whose
+    /// Adds the adapters that are missing, and drops those that are no longer asked for. An adapter whose
     /// token has been revoked gets a new one. Their programs lie beside `binary`.
-    pub fn provide_doors(&mut self, binary: &Path) -> Result<()> {
+    pub fn provide_adapters(&mut self, binary: &Path) -> Result<()> {
         self.dir = self.dir.canonicalize()?;
         let lines =
             self.manifest.lines().into_par_iter().map(|name| self.provide_for(name, binary));
@@ -36,15 +36,19 @@ impl Credentials {
         self.distribute()
     }
 
-    /// Gives each door the authority that now vouches for its copy.
-    pub(super) fn renew_papers(&self) -> Result<()> {
-        self.manifest.doors().try_for_each(|door| {
-            let path = door.plant_dir(&self.dir).door(&door.line, &door.id).join(PAPERS_FILE);
-            let papers: Papers = files::read_json(&path, "a door's papers")?;
-            let mut copies = self.manifest.copies(&door.line);
-            let copy = copies.find(|copy| copy.http.as_ref() == Some(&papers.http));
+    /// Gives each adapter the authority that now vouches for its copy.
+    pub(super) fn renew_credentials(&self) -> Result<()> {
+        self.manifest.adapters().try_for_each(|adapter| {
+            let path = adapter
+                .plant_dir(&self.dir)
+                .adapter(&adapter.line, &adapter.id)
+                .join(CREDENTIALS_FILE);
+            let credentials: AdapterCredentials =
+                files::read_json(&path, "an adapter's credentials")?;
+            let mut copies = self.manifest.copies(&adapter.line);
+            let copy = copies.find(|copy| copy.http.as_ref() == Some(&credentials.http));
             let authority = copy.and_then(|copy| copy.authority.clone());
-            files::write_json(&path, &Papers { authority, ..papers })
+            files::write_json(&path, &AdapterCredentials { authority, ..credentials })
         })
     }
 
@@ -57,14 +61,14 @@ impl Credentials {
             copy.opcua = config.opcua.map(|opcua| opcua.url());
         }
         for copy in self.manifest.copies(name) {
-            let [opcua, sparkplug] = [DoorKind::Opcua, DoorKind::Sparkplug].map(|kind| {
+            let [opcua, sparkplug] = [AdapterKind::Opcua, AdapterKind::Sparkplug].map(|kind| {
                 let grant = tokens.remove(&kind.token_name_at(&copy.id));
-                DoorKind::all_of(&line).any(|wanted| wanted == kind).then_some((kind, grant))
+                AdapterKind::all_of(&line).any(|wanted| wanted == kind).then_some((kind, grant))
             });
             for (kind, grant) in opcua.into_iter().chain(sparkplug) {
-                let door = self.door_of(copy, kind, binary);
-                tokens.insert(kind.token_name_at(&copy.id), self.furnish(copy, &door, grant)?);
-                processes.push(door);
+                let adapter = self.adapter_of(copy, kind, binary);
+                tokens.insert(kind.token_name_at(&copy.id), self.furnish(copy, &adapter, grant)?);
+                processes.push(adapter);
             }
         }
         if tokens != before {
@@ -73,45 +77,46 @@ impl Credentials {
         Ok(processes)
     }
 
-    fn door_of(&self, copy: &Process, kind: DoorKind, binary: &Path) -> Process {
-        let (id, kind) = (kind.name_at(&copy.id), Kind::Door(kind));
-        let mut door =
+    fn adapter_of(&self, copy: &Process, kind: AdapterKind, binary: &Path) -> Process {
+        let (id, kind) = (kind.name_at(&copy.id), Kind::Adapter(kind));
+        let mut adapter =
             Process { kind, id, http: None, opcua: None, authority: None, ..copy.clone() };
-        door.locate(&copy.plant_dir(&self.dir), binary);
-        self.manifest.process(&door.process_id()).cloned().unwrap_or(door)
+        adapter.locate(&copy.plant_dir(&self.dir), binary);
+        self.manifest.process(&adapter.process_id()).cloned().unwrap_or(adapter)
     }
 
-    /// Writes a door's papers, with the token of `grant` if it has that still.
-    fn furnish(&self, copy: &Process, door: &Process, grant: Option<Grant>) -> Result<Grant> {
-        let dir = door.plant_dir(&self.dir).door(&door.line, &door.id);
+    /// Writes an adapter's credentials, with the token of `grant` if it has that still.
+    fn furnish(&self, copy: &Process, adapter: &Process, grant: Option<Grant>) -> Result<Grant> {
+        let dir = adapter.plant_dir(&self.dir).adapter(&adapter.line, &adapter.id);
         if !dir.exists() {
-            files::create_dir(dir.parent().context("a door lies in a plant")?)?;
-            self.move_in(copy, door, &dir)?;
+            files::create_dir(dir.parent().context("an adapter lies in a plant")?)?;
+            self.move_in(copy, adapter, &dir)?;
         }
         files::create_dir(&dir.join("data"))?;
-        let old: Option<Papers> = files::read_json(&dir.join(PAPERS_FILE), "a door's papers").ok();
-        let kept = old.as_ref().map(|papers| papers.token.clone()).zip(grant);
+        let old: Option<AdapterCredentials> =
+            files::read_json(&dir.join(CREDENTIALS_FILE), "an adapter's credentials").ok();
+        let kept = old.as_ref().map(|credentials| credentials.token.clone()).zip(grant);
         let (token, grant) =
             kept.filter(|(token, grant)| grant.is_for(token)).unwrap_or_else(|| {
                 let token = provision::new_api_token();
-                (token.clone(), Grant::new(&token, Role::Viewer, DOOR_RATE))
+                (token.clone(), Grant::new(&token, Role::Viewer, ADAPTER_RATE))
             });
         let (http, authority) = (copy.http.clone().unwrap_or_default(), copy.authority.clone());
-        let papers = Papers { http, authority, address: door.address, token };
-        if old.as_ref() != Some(&papers) {
-            files::write_json(&dir.join(PAPERS_FILE), &papers)?;
+        let credentials = AdapterCredentials { http, authority, address: adapter.address, token };
+        if old.as_ref() != Some(&credentials) {
+            files::write_json(&dir.join(CREDENTIALS_FILE), &credentials)?;
         }
         Ok(grant)
     }
 
     /// Brings along the files that an older release kept beside the copy's key.
-    fn move_in(&self, copy: &Process, door: &Process, dir: &Path) -> Result<()> {
+    fn move_in(&self, copy: &Process, adapter: &Process, dir: &Path) -> Result<()> {
         let (line, node) = (copy.line_dir(&self.dir), copy.node_dir(&self.dir));
         let certificates = node.path().join("opcua");
-        if door.kind == Kind::Door(DoorKind::Opcua) && certificates.exists() {
+        if adapter.kind == Kind::Adapter(AdapterKind::Opcua) && certificates.exists() {
             fs::rename(certificates, dir)?;
         }
-        if door.kind == Kind::Door(DoorKind::Sparkplug) {
+        if adapter.kind == Kind::Adapter(AdapterKind::Sparkplug) {
             for (from, name) in [(node.path(), "mqtt-login"), (line.path(), "mqtt-authority.pem")] {
                 if let Ok(bytes) = fs::read(from.join(name)) {
                     files::write_private(&dir.join(name), &bytes)?;

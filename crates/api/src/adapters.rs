@@ -1,4 +1,4 @@
-//! What a copy and its doors tell each other. A door is a program that speaks another protocol for it.
+//! What a copy and its adapters tell each other. An adapter is a program that speaks another protocol for it.
 
 use std::net::IpAddr;
 
@@ -8,12 +8,12 @@ use utoipa::ToSchema;
 
 use crate::State;
 
-/// The header in which a door says whose request it relays: its own token, a space, and an address.
+/// The header in which an adapter says whose request it relays: its own token, a space, and an address.
 pub const RELAYED_HEADER: &str = "baton-relayed";
-/// The file in a door's directory that holds its [`Papers`].
-pub const PAPERS_FILE: &str = "door.json";
+/// The file in an adapter's directory that holds its [`AdapterCredentials`].
+pub const CREDENTIALS_FILE: &str = "adapter.json";
 
-/// Which protocol a door speaks.
+/// Which protocol an adapter speaks.
 #[derive(
     Clone,
     Copy,
@@ -28,14 +28,14 @@ pub const PAPERS_FILE: &str = "door.json";
 )]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
-pub enum DoorKind {
+pub enum AdapterKind {
     /// It serves SCADA clients.
     Opcua,
     /// It publishes to an MQTT broker.
     Sparkplug,
 }
 
-impl DoorKind {
+impl AdapterKind {
     /// Those that each copy of `line` has.
     pub fn all_of(line: &Line) -> impl Iterator<Item = Self> + use<> {
         let opcua = line.copies.iter().any(|copy| copy.opcua.is_some()).then_some(Self::Opcua);
@@ -47,34 +47,34 @@ impl DoorKind {
         format!("baton-{self}")
     }
 
-    /// The name of this door of `copy`. No node has a dot in its name.
+    /// The name of this adapter of `copy`. No node has a dot in its name.
     pub fn name_at(self, copy: &str) -> String {
         format!("{copy}.{self}")
     }
 
-    /// The name of the token by which `copy` knows this door.
+    /// The name of the token by which `copy` knows this adapter.
     pub fn token_name_at(self, copy: &str) -> String {
-        format!("door.{copy}.{self}")
+        format!("adapter.{copy}.{self}")
     }
 }
 
-/// All that a door needs to reach its copy.
+/// All that an adapter needs to reach its copy.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Papers {
+pub struct AdapterCredentials {
     /// The root of the copy's API.
     pub http: String,
     /// The certificate, in PEM, of the authority that vouches for a copy that speaks TLS.
     pub authority: Option<String>,
     /// The address to send from.
     pub address: IpAddr,
-    /// A viewer's token, which is the door's own.
+    /// A viewer's token, which is the adapter's own.
     pub token: String,
 }
 
-/// What a door tells its copy, several times a second.
+/// What an adapter tells its copy, several times a second.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-pub struct DoorReport {
+pub struct AdapterReport {
     /// A number that is new whenever its process is.
     pub life: u32,
     /// Whether it has finished starting.
@@ -85,18 +85,18 @@ pub struct DoorReport {
 
 /// The copy's answer.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct Briefing {
+pub struct AdapterReply {
     /// Where it stands at this moment.
-    pub footing: Footing,
-    /// What its line's file asks of doors.
-    pub settings: DoorSettings,
+    pub copy_state: CopyState,
+    /// What its line's file asks of adapters.
+    pub settings: AdapterSettings,
     /// A number that is new whenever its catalog may be.
     pub catalog: u32,
 }
 
 /// Where a copy stands in its line.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
-pub struct Footing {
+pub struct CopyState {
     /// How far its answers can be trusted.
     pub state: State,
     /// Whether it hears no majority.
@@ -105,9 +105,9 @@ pub struct Footing {
     pub holds: Option<u64>,
 }
 
-/// What a line's file asks of a copy's doors.
+/// What a line's file asks of a copy's adapters.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct DoorSettings {
+pub struct AdapterSettings {
     /// The line.
     pub line: String,
     /// The copy.
@@ -122,11 +122,11 @@ pub struct DoorSettings {
     pub mqtt: Option<Mqtt>,
 }
 
-/// One of a copy's doors, as the copy sees it.
+/// One of a copy's adapters, as the copy sees it.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct DoorStatus {
+pub struct AdapterStatus {
     /// Which it is.
-    pub kind: DoorKind,
+    pub kind: AdapterKind,
     /// Whether it has lately said that it is ready.
     pub up: bool,
     /// What it says keeps it from its work.

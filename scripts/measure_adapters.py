@@ -1,4 +1,4 @@
-"""The runs of `scripts/measure-doors`. They go side by side, so that all meet the same machine."""
+"""The runs of `scripts/measure-adapters`. They go side by side, so that all meet the same machine."""
 
 import asyncio
 import json
@@ -74,7 +74,7 @@ def run(name, flags, clients):
 
 QUIET = {"stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL}
 RUNS = [
-    ("No door", "", lambda _: []),
+    ("No adapter", "", lambda _: []),
     ("OPC UA, no client", "--opcua", lambda _: []),
     ("OPC UA, 5,000 items", "--opcua", subscribers(5_000)),
     ("OPC UA, 50,000 items", "--opcua", subscribers(50_000)),
@@ -84,6 +84,6 @@ RUNS = [
 if len(sys.argv) == 4:
     asyncio.run(subscribe(sys.argv[1], sys.argv[2], int(sys.argv[3])))
 else:
-    print("| For each line | Copies and doors, % of a core | MiB | Write p50 / p99, ms | Lost cycles | Changes or bytes received |")
+    print("| For each line | Copies and adapters, % of a core | MiB | Write p50 / p99, ms | Lost cycles | Changes or bytes received |")
     print("|---|---|---|---|---|---|")
     print(*ThreadPoolExecutor(len(RUNS)).map(lambda row: run(*row), RUNS), sep="\n")

@@ -1,0 +1,47 @@
+//! What a copy does for its adapters, which is to hear their reports and to believe whom they relay for.
+
+use std::net::IpAddr;
+
+use baton_api::{AdapterKind, AdapterReply, AdapterReport, AdapterSettings};
+
+use super::{Refusal, Service};
+use crate::access::Caller;
+
+impl Service {
+    /// Takes an adapter's report, and answers with what it needs to know.
+    pub fn report_adapter(
+        &self,
+        caller: &Caller,
+        kind: AdapterKind,
+        report: AdapterReport,
+    ) -> Result<AdapterReply, Refusal> {
+        if !self.is_adapter(caller, kind) {
+            let words = format!("only this copy's {kind} adapter may report, with its own token");
+            return Err(Refusal::Forbidden(words));
+        }
+        let (line, mut thread) = (self.line(), self.lock());
+        let now = thread.hear_drive_thread();
+        self.0.has_input.notify_one();
+        thread.adapters.hear(now.local, kind, report);
+        let copy = &line.copies[thread.me.index()];
+        let settings = AdapterSettings {
+            line: line.name.clone(),
+            copy: copy.name.clone(),
+            copies: line.copies.iter().map(|copy| copy.name.clone()).collect(),
+            opcua: copy.opcua,
+            mqtt: line.mqtt.clone(),
+        };
+        Ok(AdapterReply { copy_state: thread.copy_state(now), settings, catalog: self.0.life })
+    }
+
+    /// The address in a [`RELAYED_HEADER`](baton_api::RELAYED_HEADER), if our own adapter vouches for it.
+    pub fn relayed_for(&self, header: &str, from: IpAddr) -> Option<IpAddr> {
+        let (token, address) = header.split_once(' ')?;
+        let adapter = self.access().authenticate(token, from)?;
+        address.parse().ok().filter(|_| self.is_adapter(&adapter, AdapterKind::Opcua))
+    }
+
+    fn is_adapter(&self, caller: &Caller, kind: AdapterKind) -> bool {
+        caller.name() == kind.token_name_at(self.line().name_of(self.lock().me))
+    }
+}
