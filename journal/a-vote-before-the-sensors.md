@@ -34,3 +34,6 @@ By waiting out the lease the worst is 1,634 ms. The drill `restarting-standby` d
 We first told a stopped line from a blackout by whether the gateways had ever obeyed an epoch. A starting copy cannot see that once their windows have closed.
 
 The audit and the outside checker now owe output to a majority with a restarting copy in it.
+
+## Review
+A second reader went through `opening.rs` and the shorter waits, by reading alone, and found no fault.

@@ -35,3 +35,7 @@ But nobody can tell when a copy became `serving`, except by asking. So it takes 
 asked before the look began, and all that was saved by then is shown. The check that came before was weaker than it seemed, too: it accepted any heartbeat that *arrived* late enough, however early it had been sent.
 
 Readers wait for 250 ms at first. If that is not enough they are told `catching_up`, and a new look begins, with twice as long. This covers `/v1/status`, reads and watches. The metrics do not wait, and nor does a write.
+
+## Review
+
+A second reader went through the reads and the last look, by reading alone, and found no way for a value to go backward. One doubt was not tested: a look gets 2 s at most, so it may never end while writes keep coming that each stay pending for longer.
