@@ -4,9 +4,10 @@ use baton_model::{Action, ActionId, Epoch, GatewayId, Outcome, PointId, Reply, S
 use serde::{Deserialize, Serialize};
 
 /// How far a copy's points can be trusted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Standing {
     /// It may lack saved writes, so it does not vote, answer, drive or acknowledge.
+    #[default]
     CatchingUp,
     /// It has merged a bare majority of disks, none of them known to be old.
     Provisional,

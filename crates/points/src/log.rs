@@ -2,6 +2,8 @@
 
 use std::mem;
 
+use baton_model::CopyId;
+
 use crate::record::{Label, Record, Save};
 
 /// The log is replaced by an image once it is this many times heavier.
@@ -155,6 +157,12 @@ impl Log {
             self.records.clear();
         }
         self.error = error;
+    }
+
+    /// Remembers of ourselves the position that we have synced.
+    pub fn remember_ours(&mut self, me: CopyId) {
+        let ours = &mut self.label.remembered[me.index()];
+        *ours = self.synced_position.max(*ours);
     }
 
     /// Lets a failed disk be tried again, and deferred records grow due.

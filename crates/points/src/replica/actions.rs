@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
-use baton_model::{Action, ActionId, ActuatorId, Copies, CopyId, LocalTime, Now, Outcome, Stamp};
+use baton_model::{Action, ActionId, ActuatorId, Copies, CopyId, LocalTime, Outcome, Stamp};
 
-use super::Replica;
+use super::context::Context;
 use super::tickets::Asker;
-use crate::ledger::{ACTION_RETENTION, Entry};
+use crate::ledger::{ACTION_RETENTION, Entry, Ledger};
 use crate::log::SaveNumber;
 use crate::message::Part;
 use crate::record::Record;
@@ -18,19 +18,27 @@ use crate::{Acted, Error, MAX_ACTION_ID, Notice, Ticket, Version};
 /// How long a client waits for a saved action's outcome before it is told "pending".
 const WAIT_FOR_OUTCOME: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub(super) struct Actions {
+    ledger: Ledger,
     clients: BTreeMap<ActionId, Vec<Client>>,
     attempts: BTreeMap<ActionId, Attempt>,
+    rng: fastrand::Rng,
+}
+
+/// What an action asks of an actuator.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Command {
+    pub actuator: ActuatorId,
+    pub value: f32,
+    pub duration: Duration,
 }
 
 #[derive(Clone, Debug)]
 struct Client {
     ticket: Ticket,
     since: LocalTime,
-    actuator: ActuatorId,
-    value: f32,
-    duration: Duration,
+    command: Command,
     stamp: Option<Stamp>,
     /// Whether we knew of a record of its id when it came.
     is_known: bool,
@@ -45,12 +53,6 @@ struct Attempt {
     agreed: Copies,
     save: SaveNumber,
     retry: Retry,
-}
-
-impl Actions {
-    pub fn is_idle(&self) -> bool {
-        self.attempts.is_empty()
-    }
 }
 
 impl Client {
@@ -77,22 +79,31 @@ impl Attempt {
     }
 }
 
-impl Replica {
-    /// Saves an action under its id, or finds the one that is saved. `stamp` is the newest from
-    /// the actuator's gateway. The answer is an [`Effect::Acted`](crate::Effect::Acted).
-    pub fn handle_action(
+impl Actions {
+    pub fn new(seed: u64) -> Self {
+        let (ledger, clients, attempts) = Default::default();
+        Self { ledger, clients, attempts, rng: fastrand::Rng::with_seed(seed) }
+    }
+
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.attempts.is_empty()
+    }
+
+    /// Takes a client's action, and saves it under its id or finds the one that is saved.
+    pub fn begin(
         &mut self,
-        now: Now,
+        cx: &mut Context,
         id: ActionId,
-        actuator: ActuatorId,
-        value: f32,
-        duration: Duration,
+        command: Command,
         stamp: Option<Stamp>,
     ) -> Result<Ticket, Error> {
-        self.now = now;
-        self.check_answering()?;
+        let Command { actuator, value, duration } = command;
         let is_allowed = (1..=MAX_ACTION_ID).contains(&id.0.len())
-            && self.line.actuators.get(actuator.index()).is_some_and(|actuator| actuator.actions)
+            && cx.line.actuators.get(actuator.index()).is_some_and(|actuator| actuator.actions)
             && Action::is_in_range(value, duration);
         if !is_allowed {
             return Err(Error::BadAction);
@@ -101,177 +112,196 @@ impl Replica {
             return Err(Error::Busy);
         }
         if !self.ledger.get(&id).is_some_and(Entry::is_saved) {
-            self.check_for_queue()?;
+            cx.link.check_for_queue()?;
         }
-        let ticket = self.tickets.issue(now.local, Asker::Actor)?;
+        let ticket = cx.tickets.issue(cx.now.local, Asker::Actor)?;
         let is_known = self.ledger.get(&id).and_then(Entry::action).is_some();
-        let client =
-            Client { ticket, since: now.local, actuator, value, duration, stamp, is_known };
-        self.actions.clients.entry(id.clone()).or_default().push(client);
+        let client = Client { ticket, since: cx.now.local, command, stamp, is_known };
+        self.clients.entry(id.clone()).or_default().push(client);
         if self.ledger.get(&id).is_some_and(Entry::is_saved) {
-            self.answer_actors(&id);
-        } else if !self.actions.attempts.contains_key(&id) {
-            self.begin_ballot(&id);
+            self.answer_actors(cx, &id);
+        } else if !self.attempts.contains_key(&id) {
+            self.begin_ballot(cx, &id);
         }
         Ok(ticket)
     }
 
-    fn begin_ballot(&mut self, id: &ActionId) {
+    fn begin_ballot(&mut self, cx: &mut Context, id: &ActionId) {
         let highest = match self.ledger.get(id) {
             Some(Entry::Open { promised, .. }) => promised.major,
             _ => 0,
         };
-        self.begin_phase(id, Version::written(highest.saturating_add(1), self.me, self.boot), None);
+        self.begin_phase(cx, id, Version::written(highest.saturating_add(1), cx.me, cx.boot), None);
     }
 
-    fn begin_phase(&mut self, id: &ActionId, ballot: Version, action: Option<Action>) {
+    fn begin_phase(
+        &mut self,
+        cx: &mut Context,
+        id: &ActionId,
+        ballot: Version,
+        action: Option<Action>,
+    ) {
         let is_proposing = action.is_some();
         let proposal = action.map(|action| (ballot, action));
-        self.learn_entry(id, &Entry::Open { promised: ballot, proposal }, Duration::ZERO);
-        let (save, retry) = (self.log.barrier(), self.begin_retry(self.round_trip.patience()));
+        self.learn_entry(cx, id, &Entry::Open { promised: ballot, proposal }, Duration::ZERO);
+        let (save, retry) = (cx.log.barrier(), cx.begin_retry(cx.link.round_trip().patience()));
         let attempt = Attempt { ballot, is_proposing, agreed: Copies::default(), save, retry };
-        self.actions.attempts.insert(id.clone(), attempt);
-        self.ask_to_consider(id);
+        self.attempts.insert(id.clone(), attempt);
+        self.ask_to_consider(cx, id);
     }
 
-    fn ask_to_consider(&mut self, id: &ActionId) {
+    fn ask_to_consider(&mut self, cx: &mut Context, id: &ActionId) {
         if let Some(entry) = self.ledger.get(id).cloned().map(Box::new) {
-            self.broadcast(&Part::Consider { round: self.round, id: id.clone(), entry });
+            cx.broadcast(&Part::Consider { round: cx.peers.round(), id: id.clone(), entry });
         }
     }
 
-    pub(super) fn consider(&mut self, from: CopyId, round: u64, id: ActionId, entry: &Entry) {
-        self.learn_entry(&id, entry, Duration::ZERO);
-        if let Some(entry) = self.ledger.get(&id).filter(|_| self.is_caught_up()) {
+    pub fn consider(
+        &mut self,
+        cx: &mut Context,
+        from: CopyId,
+        round: u64,
+        id: ActionId,
+        entry: &Entry,
+    ) {
+        self.learn_entry(cx, &id, entry, Duration::ZERO);
+        if let Some(entry) = self.ledger.get(&id).filter(|_| cx.is_caught_up()) {
             let entry = Box::new(entry.clone());
-            self.send_once_synced(from, Part::Considered { round, id, entry });
+            cx.link.send_once_synced(&cx.log, from, Part::Considered { round, id, entry });
         }
     }
 
-    pub(super) fn take_vote(&mut self, from: CopyId, round: u64, id: &ActionId, entry: &Entry) {
-        self.learn_entry(id, entry, Duration::ZERO);
-        if let Some(attempt) = self.actions.attempts.get_mut(id)
-            && round == self.round
+    pub fn take_vote(
+        &mut self,
+        cx: &mut Context,
+        from: CopyId,
+        round: u64,
+        id: &ActionId,
+        entry: &Entry,
+    ) {
+        self.learn_entry(cx, id, entry, Duration::ZERO);
+        if let Some(attempt) = self.attempts.get_mut(id)
+            && round == cx.peers.round()
             && attempt.is_granted_by(entry)
         {
             attempt.agreed.insert(from);
-            self.advance_attempt(id);
+            self.advance_attempt(cx, id);
         }
     }
 
-    pub(super) fn advance_attempts(&mut self) {
-        let ids: Vec<_> = self.actions.attempts.keys().cloned().collect();
-        ids.iter().for_each(|id| self.advance_attempt(id));
+    pub fn advance_attempts(&mut self, cx: &mut Context) {
+        let ids: Vec<_> = self.attempts.keys().cloned().collect();
+        ids.iter().for_each(|id| self.advance_attempt(cx, id));
     }
 
-    fn advance_attempt(&mut self, id: &ActionId) {
-        let attempt = &self.actions.attempts[id];
+    fn advance_attempt(&mut self, cx: &mut Context, id: &ActionId) {
+        let attempt = &self.attempts[id];
         let Some(entry) = self.ledger.get(id).filter(|&entry| attempt.is_granted_by(entry)) else {
             return;
         };
-        let we_count = self.is_caught_up() && self.log.has_synced(attempt.save);
-        if !self.is_majority(attempt.agreed.len(), we_count) {
+        let we_count = cx.is_caught_up() && cx.log.has_synced(attempt.save);
+        if !cx.is_majority(attempt.agreed.len(), we_count) {
             return;
         }
         // An earlier proposal may be saved already, so it goes before any of our own.
         match entry.action().cloned().or_else(|| self.new_action(id)) {
-            Some(action) if attempt.is_proposing => self.decide(action, None),
-            Some(action) => self.begin_phase(id, attempt.ballot, Some(action)),
+            Some(action) if attempt.is_proposing => self.decide(cx, action, None),
+            Some(action) => self.begin_phase(cx, id, attempt.ballot, Some(action)),
             None => {
-                self.actions.attempts.remove(id);
-                for client in self.actions.clients.remove(id).unwrap_or_default() {
-                    self.answer_action(client.ticket, Err(Error::GatewayUnheard));
+                self.attempts.remove(id);
+                for client in self.clients.remove(id).unwrap_or_default() {
+                    cx.answer_action(client.ticket, Err(Error::GatewayUnheard));
                 }
             }
         }
     }
 
     fn new_action(&self, id: &ActionId) -> Option<Action> {
-        self.actions.clients.get(id)?.iter().find_map(|client| {
-            let Client { actuator, value, duration, stamp, .. } = *client;
+        self.clients.get(id)?.iter().find_map(|client| {
+            let Client { command: Command { actuator, value, duration }, stamp, .. } = *client;
             Some(Action { id: id.clone(), actuator, value, duration, stamp: stamp? })
         })
     }
 
-    pub(super) fn take_outcome(&mut self, id: ActionId, outcome: Outcome) {
+    pub fn take_outcome(&mut self, cx: &mut Context, id: ActionId, outcome: Outcome) {
         if let Some(Entry::Saved { action, .. }) = self.ledger.get(&id) {
-            self.decide(action.clone(), Some(outcome));
+            self.decide(cx, action.clone(), Some(outcome));
         }
     }
 
-    fn decide(&mut self, action: Action, outcome: Option<Outcome>) {
+    fn decide(&mut self, cx: &mut Context, action: Action, outcome: Option<Outcome>) {
         let id = action.id.clone();
         let entry = Box::new(Entry::Saved { action, outcome });
-        self.learn_entry(&id, &entry, Duration::ZERO);
-        self.broadcast(&Part::Decided { id, entry });
+        self.learn_entry(cx, &id, &entry, Duration::ZERO);
+        cx.broadcast(&Part::Decided { id, entry });
     }
 
-    pub(super) fn learn_entry(&mut self, id: &ActionId, theirs: &Entry, age: Duration) {
+    pub fn learn_entry(&mut self, cx: &mut Context, id: &ActionId, theirs: &Entry, age: Duration) {
         let was_pursued = self.ledger.get(id).and_then(Entry::to_pursue).is_some();
-        let Some(entry) = self.ledger.join(self.now.patient, id, theirs, age) else { return };
+        let Some(entry) = self.ledger.join(cx.now.patient, id, theirs, age) else { return };
         match entry.to_pursue() {
-            Some(action) => self.notify(Notice::Action(action.clone())),
-            None if was_pursued => self.notify(Notice::Settled(id.clone())),
+            Some(action) => cx.effects.notify(Notice::Action(action.clone())),
+            None if was_pursued => cx.effects.notify(Notice::Settled(id.clone())),
             None => {}
         }
         if entry.is_saved() {
-            self.actions.attempts.remove(id);
-            self.answer_actors(id);
+            self.attempts.remove(id);
+            self.answer_actors(cx, id);
         }
         let age = if entry == *theirs { age } else { Duration::ZERO };
-        self.log.record(Record::Action(id.clone(), Box::new(entry), age));
+        cx.log.record(Record::Action(id.clone(), Box::new(entry), age));
     }
 
     /// Answers those of an id's clients that have nothing more to wait for.
-    fn answer_actors(&mut self, id: &ActionId) {
+    fn answer_actors(&mut self, cx: &mut Context, id: &ActionId) {
         let Some(Entry::Saved { action, outcome }) = self.ledger.get(id).cloned() else { return };
-        let body = (action.actuator, action.value, action.duration);
-        for client in self.actions.clients.remove(id).unwrap_or_default() {
+        let Action { actuator, value, duration, .. } = action;
+        for client in self.clients.remove(id).unwrap_or_default() {
             let acted = client.answer(&action, outcome);
-            if (client.actuator, client.value, client.duration) != body {
-                self.answer_action(client.ticket, Err(Error::Conflict));
-            } else if acted.outcome.is_some() || self.now.local - client.since >= WAIT_FOR_OUTCOME {
-                self.answer_action(client.ticket, Ok(acted));
+            if client.command != (Command { actuator, value, duration }) {
+                cx.answer_action(client.ticket, Err(Error::Conflict));
+            } else if acted.outcome.is_some() || cx.now.local - client.since >= WAIT_FOR_OUTCOME {
+                cx.answer_action(client.ticket, Ok(acted));
             } else {
-                self.actions.clients.entry(id.clone()).or_default().push(client);
+                self.clients.entry(id.clone()).or_default().push(client);
             }
         }
     }
 
-    pub(super) fn answer_waiting_actors(&mut self) {
-        let ids: Vec<_> = self.actions.clients.keys().cloned().collect();
-        ids.iter().for_each(|id| self.answer_actors(id));
+    pub fn answer_waiting_actors(&mut self, cx: &mut Context) {
+        let ids: Vec<_> = self.clients.keys().cloned().collect();
+        ids.iter().for_each(|id| self.answer_actors(cx, id));
     }
 
     /// A new round has begun, so every promise and vote must be given again.
-    pub(super) fn restart_attempts(&mut self) {
-        self.actions.attempts.values_mut().for_each(|attempt| attempt.agreed = Copies::default());
+    pub fn restart_attempts(&mut self) {
+        self.attempts.values_mut().for_each(|attempt| attempt.agreed = Copies::default());
     }
 
-    pub(super) fn retry_actions(&mut self) {
-        let Actions { clients, attempts } = &mut self.actions;
+    pub fn retry(&mut self, cx: &mut Context) {
+        let Actions { clients, attempts, .. } = self;
         clients.retain(|_, clients| {
-            clients.retain(|client| self.tickets.is_open(client.ticket));
+            clients.retain(|client| cx.tickets.is_open(client.ticket));
             !clients.is_empty()
         });
         attempts.retain(|id, _| clients.contains_key(id));
         for (id, mut attempt) in mem::take(attempts) {
-            let is_due = attempt.retry.fire(self.now.local, self.congestion.grace());
+            let is_due = attempt.retry.fire(cx.now.local, cx.link.congestion().grace());
             let is_outbid = !self.ledger.get(&id).is_some_and(|entry| attempt.is_granted_by(entry));
-            self.wake_at(attempt.retry.at());
-            self.actions.attempts.insert(id.clone(), attempt);
+            cx.link.wake_at(attempt.retry.at());
+            self.attempts.insert(id.clone(), attempt);
             if is_due && !is_outbid {
-                self.ask_to_consider(&id);
+                self.ask_to_consider(cx, &id);
             } else if is_due && self.rng.u8(..4) == 0 {
                 // Rivals that always bid again at once would outbid each other for ever.
-                self.begin_ballot(&id);
+                self.begin_ballot(cx, &id);
             }
         }
     }
 
-    pub(super) fn sweep_ledger(&mut self) {
-        for id in self.ledger.sweep(self.now.patient) {
-            self.notify(Notice::Settled(id));
+    pub fn sweep_ledger(&mut self, cx: &mut Context) {
+        for id in self.ledger.sweep(cx.now.patient) {
+            cx.effects.notify(Notice::Settled(id));
         }
     }
 }

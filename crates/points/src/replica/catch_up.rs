@@ -4,12 +4,12 @@
 //! and all within one round, so they are recent, and come from lives that overlapped. Whatever was
 //! pending in them is written back, and all of it is synced here, before the standing changes.
 
-use std::time::Duration;
+use baton_model::{CopyId, Restart};
 
-use baton_model::{CopyId, LocalTime, Restart, Roster};
-
-use super::pulls::Survey;
-use super::{Peer, Replica, TICK};
+use super::context::Context;
+use super::pending::Pending;
+use super::pulls::{Pulls, Survey};
+use super::reports::Reports;
 use crate::log::SaveNumber;
 use crate::message::{Source, remember};
 use crate::record::STEP;
@@ -19,36 +19,25 @@ use crate::{Basis, Event, Loss, Notice, Standing, Waiting};
 /// remembered only by a node out of reach.
 const POSITION_LEAP: u64 = STEP << 28;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct CatchUp {
-    pub started: LocalTime,
     stage: Stage,
-    /// When we first heard another copy, from which the catch-up rate counts.
-    pacing_from: Option<LocalTime>,
-    pub has_merged: bool,
-    /// Which gateways have told this life what positions they remember.
-    pub vouching: Vec<bool>,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 enum Stage {
+    #[default]
     Fetching,
     Merging(Survey),
-    WritingBack { basis: Basis, arrivals: u64 },
-    Syncing { basis: Basis, save: SaveNumber },
+    WritingBack {
+        basis: Basis,
+        arrivals: u64,
+    },
+    Syncing {
+        basis: Basis,
+        save: SaveNumber,
+    },
     Done,
-}
-
-impl CatchUp {
-    pub fn new(roster: Roster, now: LocalTime) -> Self {
-        Self {
-            started: now,
-            stage: Stage::Fetching,
-            pacing_from: None,
-            has_merged: false,
-            vouching: vec![false; roster.gateways.into()],
-        }
-    }
 }
 
 impl Basis {
@@ -57,204 +46,214 @@ impl Basis {
     }
 }
 
-impl Replica {
-    pub(super) fn time_fetching(&self) -> Duration {
-        self.catch_up.pacing_from.map_or(Duration::ZERO, |from| self.now.local - from)
-    }
-
+impl CatchUp {
     /// A new round has begun, or another copy has appeared.
-    pub(super) fn restart_merging(&mut self) {
-        self.catch_up.pacing_from.get_or_insert(self.now.local);
-        if let Stage::Merging(_) = self.catch_up.stage {
-            self.begin_merging();
+    pub fn restart_merging(&mut self, pulls: &Pulls) {
+        if let Stage::Merging(_) = self.stage {
+            self.begin_merging(pulls);
         }
     }
 
-    fn begin_merging(&mut self) {
-        self.catch_up.stage = Stage::Merging(self.survey_from_now());
+    fn begin_merging(&mut self, pulls: &Pulls) {
+        self.stage = Stage::Merging(pulls.survey_from_now());
     }
 
-    pub(super) fn catch_up_wants(&self, peer: CopyId, again: bool) -> bool {
-        match self.catch_up.stage {
-            Stage::Fetching => {
-                // The first snapshot is large. After it, digests spare us most of the others.
-                let flows =
-                    |p: &Peer| p.transfer.is_some() && self.now.local - p.answered < TICK * 2;
-                self.admitted_points() >= self.registers.points() && !self.peers.iter().any(flows)
-            }
-            Stage::Merging(survey) => again || self.merged_from(peer, survey).is_none(),
+    /// Whether to pull from an idle peer. Until we `may_fetch`, the catch-up rate forbids it.
+    pub fn wants(
+        &self,
+        cx: &Context,
+        pulls: &Pulls,
+        peer: CopyId,
+        may_fetch: bool,
+        again: bool,
+    ) -> bool {
+        match self.stage {
+            // The first snapshot is large. After it, digests spare us most of the others.
+            Stage::Fetching => may_fetch && !pulls.is_flowing(cx.now.local),
+            Stage::Merging(survey) => again || pulls.merged_from(peer, survey).is_none(),
             Stage::WritingBack { .. } | Stage::Syncing { .. } => again,
             Stage::Done => false,
         }
     }
 
-    pub(super) fn advance_catch_up(&mut self) {
-        if self.public_standing() == Standing::Serving {
-            return;
+    /// Grounds for a better standing, if the snapshots give any. The caller then begins a write-back.
+    pub fn poll_basis(&mut self, cx: &Context, pulls: &Pulls, reports: &Reports) -> Option<Basis> {
+        if matches!(self.stage, Stage::Fetching) && pulls.has_merged() {
+            self.begin_merging(pulls);
         }
-        if matches!(self.catch_up.stage, Stage::Fetching) && self.catch_up.has_merged {
-            self.begin_merging();
-        }
-        if let Stage::Merging(survey) = self.catch_up.stage
-            && let Some(basis) = self.basis(survey).filter(|basis| basis.standing() > self.standing)
-        {
-            if basis != Basis::Witnesses {
-                self.take_up_set_aside();
-            }
-            self.catch_up.stage = Stage::WritingBack { basis, arrivals: self.pending.arrivals };
-            self.write_back_all();
-        }
-        if let Stage::WritingBack { basis, arrivals } = self.catch_up.stage
-            && !self.pending.has_any_among(arrivals)
-        {
-            self.vouch_for_disk();
-            self.catch_up.stage = Stage::Syncing { basis, save: self.log.barrier() };
-        }
-        if let Stage::Syncing { basis, save } = self.catch_up.stage
-            && self.log.has_synced(save)
-        {
-            self.report(Event::CaughtUp(basis));
-            self.change_standing(basis.standing());
-        }
-        self.advance_opening(false);
-        self.pull_for_surveys(false);
+        let Stage::Merging(survey) = self.stage else { return None };
+        Answers { cx, pulls, survey }.basis(reports).filter(|basis| basis.standing() > cx.standing)
     }
 
+    pub fn begin_write_back(&mut self, cx: &mut Context, pending: &mut Pending, basis: Basis) {
+        self.stage = Stage::WritingBack { basis, arrivals: pending.arrivals() };
+        pending.write_back_all(cx);
+    }
+
+    /// Waits for the write-back and then for our disk, and says whether our standing has risen.
+    pub fn poll_caught_up(&mut self, cx: &mut Context, pending: &Pending, pulls: &Pulls) -> bool {
+        if let Stage::WritingBack { basis, arrivals } = self.stage
+            && !pending.has_any_among(arrivals)
+        {
+            vouch_for_disk(cx);
+            self.stage = Stage::Syncing { basis, save: cx.log.barrier() };
+        }
+        match self.stage {
+            Stage::Syncing { basis, save } if cx.log.has_synced(save) => {
+                cx.effects.report(Event::CaughtUp(basis));
+                self.change_standing(cx, pulls, basis.standing());
+                true
+            }
+            _ => false,
+        }
+    }
+
+    /// Takes the log positions that another node remembers, ours among them, and says whether our
+    /// standing has fallen.
+    pub fn remember(&mut self, cx: &mut Context, pulls: &Pulls, remembered: &[u64]) -> bool {
+        remember(&mut cx.log.label.remembered, remembered);
+        let label = &cx.log.label;
+        if label.remembered[cx.me.index()] <= label.position || label.loss().is_some() {
+            return false;
+        }
+        match self.stage {
+            // Serving does not rest on our own disk, so it no longer matters what that was.
+            Stage::Done => {
+                cx.effects.notify(Notice::OldDisk);
+                vouch_for_disk(cx);
+                return false;
+            }
+            Stage::Fetching => {}
+            _ => self.begin_merging(pulls),
+        }
+        cx.log.label.mark = Some(Loss::Old);
+        cx.log.touch();
+        announce_loss(cx);
+        let falls = cx.standing == Standing::Provisional;
+        if falls {
+            self.change_standing(cx, pulls, Standing::CatchingUp);
+        }
+        falls
+    }
+
+    fn change_standing(&mut self, cx: &mut Context, pulls: &Pulls, standing: Standing) {
+        cx.standing = standing;
+        match standing {
+            Standing::Serving => self.stage = Stage::Done,
+            Standing::Provisional | Standing::CatchingUp => self.begin_merging(pulls),
+        }
+    }
+
+    pub fn waiting(&self, cx: &Context, pulls: &Pulls, reports: &Reports) -> Option<Waiting> {
+        Some(match self.stage {
+            Stage::Done => return None,
+            Stage::Fetching if cx.peers_in_reach().next().is_some() => Waiting::Fetching,
+            Stage::Fetching => Waiting::Copies(cx.others().collect()),
+            Stage::Merging(survey) => Answers { cx, pulls, survey }.waiting(reports),
+            Stage::WritingBack { .. } if cx.log.error().is_none() => Waiting::WriteBack,
+            Stage::WritingBack { .. } | Stage::Syncing { .. } => Waiting::Disk,
+        })
+    }
+}
+
+/// The snapshots of one survey, as evidence.
+#[derive(Clone, Copy)]
+struct Answers<'a> {
+    cx: &'a Context,
+    pulls: &'a Pulls,
+    survey: Survey,
+}
+
+impl Answers<'_> {
     /// The best grounds that the survey gives so far.
-    fn basis(&self, survey: Survey) -> Option<Basis> {
-        let sources = || self.others().filter_map(|peer| self.merged_from(peer, survey));
+    fn basis(self, reports: &Reports) -> Option<Basis> {
+        let Self { cx, pulls, survey } = self;
+        let sources = || cx.others().filter_map(|peer| pulls.merged_from(peer, survey));
         let serving = sources().filter(|source| source.standing == Standing::Serving).count();
-        let is_sound = self.log.label.loss().is_none();
-        let sound = self.others().filter(|&peer| self.is_sound(peer, survey) == Some(true)).count();
-        let most_are_sound = self.is_majority(sound, is_sound);
-        let lease = self.line.timing.lease;
+        let is_sound = cx.log.label.loss().is_none();
+        let sound = cx.others().filter(|&peer| self.is_sound(peer) == Some(true)).count();
+        let most_are_sound = cx.is_majority(sound, is_sound);
+        let lease = cx.line.timing.lease;
         let rest_are_silent_for = |span| {
-            let silence = |peer: CopyId| self.now.local - self.peers[peer.index()].answered;
-            self.unmerged(survey).all(|peer| silence(peer) >= span)
+            let silence = |peer: CopyId| pulls.silence(cx.now.local, peer);
+            self.unmerged().all(|peer| silence(peer) >= span)
         };
         // One that has spoken in this life has told us if our disk is old, and may be a holder that
         // has since died. The line cannot wait a whole lease more for that one.
-        let rest_are_silent = self.uptime() >= lease && rest_are_silent_for(lease / 3);
-        let is_seeded = self.survivor.is_seed() || sources().any(|source| source.is_seed);
-        if serving >= self.roster.witnesses() {
+        let rest_are_silent = cx.uptime() >= lease && rest_are_silent_for(lease / 3);
+        let is_seeded = cx.is_seed() || sources().any(|source| source.is_seed);
+        if serving >= cx.roster().witnesses() {
             Some(Basis::Witnesses)
-        } else if most_are_sound && self.unmerged(survey).next().is_none() {
+        } else if most_are_sound && self.unmerged().next().is_none() {
             Some(Basis::ColdStart)
-        } else if is_seeded
-            && rest_are_silent_for(lease)
-            && self.is_majority(sources().count(), true)
+        } else if is_seeded && rest_are_silent_for(lease) && cx.is_majority(sources().count(), true)
         {
             Some(Basis::Reseed)
         } else {
-            let is_allowed = self.line.restart == Restart::Provisional && self.gateways_vouch();
+            let is_allowed = cx.line.restart == Restart::Provisional && reports.gateways_vouch();
             (is_allowed && is_sound && most_are_sound && rest_are_silent)
                 .then_some(Basis::BareMajority)
         }
     }
 
-    fn unmerged(&self, survey: Survey) -> impl Iterator<Item = CopyId> {
-        self.others().filter(move |&peer| self.merged_from(peer, survey).is_none())
+    fn waiting(self, reports: &Reports) -> Waiting {
+        let Self { cx, .. } = self;
+        let with = |sound| cx.others().filter(move |&p| self.is_sound(p) == Some(sound));
+        let is_sound = cx.log.label.loss().is_none();
+        let unmerged: Vec<_> = self.unmerged().collect();
+        let could_be_provisional = cx.line.restart == Restart::Provisional
+            && (is_sound && cx.is_majority(with(true).count(), true));
+        if unmerged.is_empty() {
+            let mut lost: Vec<_> = with(false).chain((!is_sound).then_some(cx.me)).collect();
+            lost.sort();
+            Waiting::Reseed(lost)
+        } else if could_be_provisional && !reports.gateways_vouch() {
+            Waiting::Gateways(reports.silent_gateways())
+        } else {
+            Waiting::Copies(unmerged)
+        }
+    }
+
+    fn unmerged(self) -> impl Iterator<Item = CopyId> {
+        let Self { cx, pulls, survey } = self;
+        cx.others().filter(move |&peer| pulls.merged_from(peer, survey).is_none())
     }
 
     /// Whether a merged peer's disk is not known to have lost data. We may know that it is old
     /// before it does.
-    fn is_sound(&self, peer: CopyId, survey: Survey) -> Option<bool> {
-        let Source { standing, label, .. } = self.merged_from(peer, survey)?;
-        let is_current = label.position >= self.log.label.remembered[peer.index()];
+    fn is_sound(self, peer: CopyId) -> Option<bool> {
+        let Self { cx, pulls, survey } = self;
+        let Source { standing, label, .. } = pulls.merged_from(peer, survey)?;
+        let is_current = label.position >= cx.log.label.remembered[peer.index()];
         Some(label.loss().is_none() && (*standing > Standing::CatchingUp || is_current))
     }
+}
 
-    pub(super) fn gateways_vouch(&self) -> bool {
-        let vouching = &self.catch_up.vouching;
-        2 * vouching.iter().filter(|&&vouches| vouches).count() >= vouching.len()
+pub(super) fn announce_loss(cx: &mut Context) {
+    let Some(loss) = cx.log.label.loss() else { return };
+    cx.effects.report(Event::DiskLost(loss));
+    if loss == Loss::Old {
+        cx.effects.notify(Notice::OldDisk);
     }
+}
 
-    /// Our disk is about to hold everything: say so in its mark, and move past all that is remembered.
-    fn vouch_for_disk(&mut self) {
-        let label = &mut self.log.label;
-        let remembered = label.remembered[self.me.index()];
-        let leaps = label.loss().is_some() || remembered > label.position;
-        label.mark = None;
-        label.position = label.position.max(remembered) + if leaps { POSITION_LEAP } else { 0 };
-        label.step();
-        self.log.touch();
-    }
+/// Our disk is about to hold everything: say so in its mark, and move past all that is remembered.
+fn vouch_for_disk(cx: &mut Context) {
+    let label = &mut cx.log.label;
+    let remembered = label.remembered[cx.me.index()];
+    let leaps = label.loss().is_some() || remembered > label.position;
+    label.mark = None;
+    label.position = label.position.max(remembered) + if leaps { POSITION_LEAP } else { 0 };
+    label.step();
+    cx.log.touch();
+}
 
-    /// Takes the log positions that another node remembers, ours among them.
-    pub(super) fn remember(&mut self, remembered: &[u64]) {
-        remember(&mut self.log.label.remembered, remembered);
-        let label = &self.log.label;
-        if label.remembered[self.me.index()] <= label.position || label.loss().is_some() {
-            return;
-        }
-        match self.catch_up.stage {
-            // Serving does not rest on our own disk, so it no longer matters what that was.
-            Stage::Done => {
-                self.notify(Notice::OldDisk);
-                return self.vouch_for_disk();
-            }
-            Stage::Fetching => {}
-            _ => self.begin_merging(),
-        }
-        self.log.label.mark = Some(Loss::Old);
-        self.log.touch();
-        self.announce_loss();
-        if self.standing == Standing::Provisional {
-            self.change_standing(Standing::CatchingUp);
-        }
-    }
-
-    pub(super) fn announce_loss(&mut self) {
-        let Some(loss) = self.log.label.loss() else { return };
-        self.report(Event::DiskLost(loss));
-        if loss == Loss::Old {
-            self.notify(Notice::OldDisk);
-        }
-    }
-
-    fn change_standing(&mut self, standing: Standing) {
-        self.standing = standing;
-        match standing {
-            Standing::Serving => {
-                self.catch_up.stage = Stage::Done;
-                self.discard_set_aside();
-            }
-            Standing::Provisional | Standing::CatchingUp => self.begin_merging(),
-        }
-        self.streams.open();
-        self.advance_opening(true);
-        self.notify(Notice::Standing(standing));
-        self.others().for_each(|peer| self.send_heartbeat(peer));
-        self.finish_refresh();
-    }
-
-    pub(super) fn waiting(&self) -> Option<Waiting> {
-        Some(match self.catch_up.stage {
-            _ if self.public_standing() < self.standing => Waiting::Fetching,
-            Stage::Done => return None,
-            Stage::Fetching if self.peers_in_reach().next().is_some() => Waiting::Fetching,
-            Stage::Fetching => Waiting::Copies(self.others().collect()),
-            Stage::Merging(survey) => self.waiting_to_merge(survey),
-            Stage::WritingBack { .. } if self.log.error().is_none() => Waiting::WriteBack,
-            Stage::WritingBack { .. } | Stage::Syncing { .. } => Waiting::Disk,
-        })
-    }
-
-    fn waiting_to_merge(&self, survey: Survey) -> Waiting {
-        let with = |sound| self.others().filter(move |&p| self.is_sound(p, survey) == Some(sound));
-        let is_sound = self.log.label.loss().is_none();
-        let unmerged: Vec<_> = self.unmerged(survey).collect();
-        let could_be_provisional = self.line.restart == Restart::Provisional
-            && (is_sound && self.is_majority(with(true).count(), true));
-        if unmerged.is_empty() {
-            let mut lost: Vec<_> = with(false).chain((!is_sound).then_some(self.me)).collect();
-            lost.sort();
-            Waiting::Reseed(lost)
-        } else if could_be_provisional && !self.gateways_vouch() {
-            let silent = self.roster.gateway_ids().filter(|g| !self.catch_up.vouching[g.index()]);
-            Waiting::Gateways(silent.collect())
-        } else {
-            Waiting::Copies(unmerged)
-        }
+/// A save is about to begin. While we catch up the position stands still, or an old disk could outrun
+/// the evidence.
+pub(super) fn advance_position(cx: &mut Context, reports: &Reports) {
+    if cx.is_caught_up() {
+        cx.log.label.step();
+    } else if cx.is_surviving() && reports.gateways_vouch() {
+        cx.log.label.creep();
     }
 }

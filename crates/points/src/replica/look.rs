@@ -1,9 +1,8 @@
 //! A look at a majority, after which we show every write that was saved before it began.
 
-use baton_model::Now;
-
-use super::Replica;
-use super::pulls::Survey;
+use super::context::Context;
+use super::pending::Pending;
+use super::pulls::{Pulls, Survey};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) enum Look {
@@ -18,25 +17,20 @@ impl Look {
     pub fn survey(self) -> Option<Survey> {
         if let Self::Asking(survey) = self { Some(survey) } else { None }
     }
-}
 
-impl Replica {
-    /// Begins a look, in place of any that is under way.
-    pub fn begin_look(&mut self, now: Now) {
-        self.now = now;
-        self.look = Look::Asking(self.survey_from_now());
-        self.pull_from_all();
+    pub fn begin(&mut self, pulls: &Pulls) {
+        *self = Self::Asking(pulls.survey_from_now());
     }
 
-    /// Whether every write that was saved before the last [look](Self::begin_look) began is shown.
-    pub fn has_looked(&self) -> bool {
-        matches!(self.look, Look::Settling(arrivals) if !self.pending.has_any_among(arrivals))
-    }
-
-    pub(super) fn advance_look(&mut self) {
-        if self.look.survey().is_some_and(|survey| self.has_surveyed_majority(survey)) {
-            self.look = Look::Settling(self.pending.arrivals);
+    /// A snapshot has been merged.
+    pub fn advance(&mut self, cx: &Context, pending: &Pending, pulls: &Pulls) {
+        if self.survey().is_some_and(|survey| pulls.has_surveyed_majority(cx, survey)) {
+            *self = Self::Settling(pending.arrivals());
         }
+    }
+
+    pub fn is_done(self, pending: &Pending) -> bool {
+        matches!(self, Self::Settling(arrivals) if !pending.has_any_among(arrivals))
     }
 }
 

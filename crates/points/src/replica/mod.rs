@@ -1,61 +1,79 @@
-//! The point plane in a copy. This file routes inputs and effects; each other file is one duty.
+//! The point plane in a copy. [`Replica`] only routes: this file takes its inputs, and [`routes`] carries
+//! what one part returns to the next.
+//!
+//! Every other file is a part, with private fields. A part is lent a [`Context`] and what it needs
+//! from parts that are higher in this table, and never calls back.
+//!
+//! | Part | Owns |
+//! |---|---|
+//! | [`Context`] | the peers and rounds, the link to them, the log, tickets and effects |
+//! | [`values`] | the registers, a survivor's unsaved values, and what control was told |
+//! | [`queries`] | writes that wait for a version |
+//! | [`pending`] | batches that wait for a majority |
+//! | [`withdrawal`] | writes that failed |
+//! | [`actions`] | the ledger, and ballots for ids |
+//! | [`state`] | values, pending batches, withdrawals and actions, as one snapshot |
+//! | [`pulls`] | snapshots on their way, and what each peer's last one said |
+//! | [`streams`] | measured and computed values |
+//! | [`reports`] | what the gateways were told, and which have answered |
+//! | [`survivor`], [`catch_up`], [`opening`], [`look`] | how far each has come |
+//! | [`validator`] | how high a number is believed |
 
 mod actions;
 mod catch_up;
-mod control;
-mod horizon;
+mod context;
+mod effects;
 mod large;
+mod link;
 mod look;
 mod opening;
 mod peers;
 mod pending;
 mod pulls;
+mod queries;
+mod quorum;
 mod reads;
 mod reports;
-mod saving;
-mod snapshots;
+mod routes;
+mod state;
 mod streams;
 mod survivor;
 mod tickets;
 #[cfg(test)]
 mod trio;
+mod unsaved;
+mod validator;
 mod values;
 mod withdrawal;
-mod writes;
 
-use std::collections::VecDeque;
-use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{io, iter};
 
 use baton_model::{
-    BootId, CopyId, Epoch, GatewayId, Horizon, Line, LocalTime, NodeId, Now, Roster,
+    ActionId, ActuatorId, BootId, Copies, CopyId, Line, LocalTime, NodeId, Now, PointId, Stamp,
 };
 
-use self::actions::Actions;
+use self::actions::Command;
 use self::catch_up::CatchUp;
-use self::large::Large;
+use self::context::Context;
 use self::look::Look;
 use self::opening::Opening;
-use self::peers::Peer;
-use self::pending::Pending;
 use self::pulls::Pulls;
-use self::reports::Reported;
-use self::saving::Withheld;
+use self::queries::Queries;
+use self::reads::Reader;
+use self::reports::Reports;
+use self::state::State;
 use self::streams::Streams;
 use self::survivor::Survivor;
-use self::tickets::Tickets;
-use self::values::Settings;
-use self::withdrawal::Withdrawals;
-use self::writes::Writes;
-use crate::congestion::Congestion;
-use crate::ledger::Ledger;
+use self::validator::Validator;
+use self::values::Values;
 use crate::log::Log;
-use crate::message::{Message, Part};
-use crate::outbox::Outbox;
-use crate::registers::Registers;
-use crate::retry::{Retry, RoundTrip};
-use crate::{Effect, Event, Notice, Recovered, Request, Standing};
+use crate::message::Message;
+use crate::record::{Record, STEP};
+use crate::{
+    Effect, Error, Event, Reading, Recovered, Request, Save, Standing, Status, Ticket, Waiting,
+};
 
 /// How often a replica sends heartbeats and looks over its work.
 const TICK: Duration = Duration::from_millis(100);
@@ -63,50 +81,18 @@ const TICK: Duration = Duration::from_millis(100);
 /// One copy's points.
 #[derive(Clone, Debug)]
 pub struct Replica {
-    line: Arc<Line>,
-    roster: Roster,
-    me: CopyId,
-    boot: BootId,
-    rng: fastrand::Rng,
-    /// The time of the input being handled.
-    now: Now,
-    next_tick: LocalTime,
-    /// From a tick until its messages have been taken.
-    has_just_ticked: bool,
-    /// No retry is due before this.
-    next_retry: Option<LocalTime>,
-    standing: Standing,
-
-    /// By [`CopyId`]. Our own place stays unmet.
-    peers: Vec<Peer>,
-    restarts_seen: u64,
-    round: u64,
-    round_trip: RoundTrip,
-    congestion: Congestion,
-    horizon: Horizon,
-
-    registers: Registers,
-    ledger: Ledger,
-    streams: Streams,
-    log: Log,
-
-    tickets: Tickets,
-    writes: Writes,
-    pending: Pending,
-    withdrawals: Withdrawals,
-    actions: Actions,
+    cx: Context,
+    state: State,
+    queries: Queries,
     pulls: Pulls,
-    large: Large,
-    look: Look,
+    streams: Streams,
+    reports: Reports,
+    survivor: Survivor,
     catch_up: CatchUp,
     opening: Opening,
-    survivor: Survivor,
-    settings: Settings,
-    reported: Reported,
-
-    withheld: VecDeque<Withheld>,
-    outbox: Outbox,
-    effects: VecDeque<Effect>,
+    look: Look,
+    validator: Validator,
+    next_tick: LocalTime,
 }
 
 impl Replica {
@@ -121,271 +107,234 @@ impl Replica {
     ) -> Self {
         let roster = line.roster();
         let streams = Streams::new(&line, now.local);
-        let registers = Registers::new(&line, streams.len());
+        let values = Values::new(&line, streams.len());
+        let mut validator = Validator::new(roster, now.local);
+        let records = records.into_iter().map(|r| validator.with_room_above(&values, r));
+        let records: Vec<_> = records.collect();
         label.remembered.resize(roster.copies.into(), 0);
         let mut replica = Self {
-            roster,
-            me,
-            boot,
-            rng: fastrand::Rng::with_seed(seed),
-            now,
-            next_tick: now.local,
-            has_just_ticked: false,
-            next_retry: None,
-            standing: Standing::CatchingUp,
-            peers: vec![Peer::new(now.local); roster.copies.into()],
-            restarts_seen: 0,
-            round: 0,
-            round_trip: RoundTrip::default(),
-            congestion: Congestion::default(),
-            horizon: Horizon::new(Epoch::NONE, now.local),
-            ledger: Ledger::default(),
+            cx: Context::new(line, me, boot, Log::new(label, values.registers().len()), now),
+            state: State::new(values, seed),
+            queries: Queries::new(roster),
+            pulls: Pulls::new(roster, now.local),
             streams,
-            log: Log::new(label, registers.len()),
-            registers,
-            tickets: Tickets::default(),
-            writes: Writes::default(),
-            pending: Pending::default(),
-            withdrawals: Withdrawals::default(),
-            actions: Actions::default(),
-            pulls: Pulls::default(),
-            large: Large::default(),
-            look: Look::default(),
-            catch_up: CatchUp::new(roster, now.local),
-            opening: Opening::Filling(now.local),
+            reports: Reports::new(roster),
             survivor: Survivor::default(),
-            settings: Settings::default(),
-            reported: Reported::default(),
-            withheld: VecDeque::new(),
-            outbox: Outbox::new(roster, boot),
-            effects: VecDeque::new(),
-            line,
+            catch_up: CatchUp::default(),
+            opening: Opening::new(now.local),
+            look: Look::default(),
+            validator,
+            next_tick: now.local,
         };
-        replica.announce_loss();
-        let records: Vec<_> = records.into_iter().map(|r| replica.with_room_above(r)).collect();
+        catch_up::announce_loss(&mut replica.cx);
         replica.absorb(records);
-        replica.set_aside_recovered();
+        replica.state.withdrawals.set_aside_recovered(&replica.cx, &mut replica.state.pending);
         replica
+    }
+
+    /// Begins to save a batch. The answer is an [`Effect::Written`].
+    /// If a point is named twice, its last value counts. `heard` is each gateway's newest stamp, from
+    /// which the deadline of an order counts.
+    pub fn handle_write(
+        &mut self,
+        now: Now,
+        values: Vec<(PointId, f64)>,
+        heard: &[Option<Stamp>],
+    ) -> Result<Ticket, Error> {
+        self.cx.now = now;
+        self.opening.check_answering(&self.cx)?;
+        let Self { cx, state, .. } = self;
+        let mut values = state.values.check(&cx.line, values)?;
+        state.values.stamp_orders(&mut values, heard);
+        if cx.is_surviving() {
+            return self.survivor.write(cx, &mut state.values, values);
+        }
+        let quorum = state.pending.quorum(cx, Copies::default());
+        self.queries.begin(cx, values, state.pending.weight(), quorum)
+    }
+
+    /// Saves an action under its id, or finds the one that is saved. `stamp` is the newest from
+    /// the actuator's gateway. The answer is an [`Effect::Acted`].
+    pub fn handle_action(
+        &mut self,
+        now: Now,
+        id: ActionId,
+        actuator: ActuatorId,
+        value: f32,
+        duration: Duration,
+        stamp: Option<Stamp>,
+    ) -> Result<Ticket, Error> {
+        self.cx.now = now;
+        self.opening.check_answering(&self.cx)?;
+        self.state.actions.begin(&mut self.cx, id, Command { actuator, value, duration }, stamp)
     }
 
     /// Takes a message from another node of the line.
     pub fn handle_message(&mut self, now: Now, from: NodeId, message: Message) {
-        self.now = now;
-        let is_known = from != self.me.into() && self.roster.node_ids().any(|node| node == from);
+        self.cx.now = now;
+        let is_known = from != self.cx.me.into() && self.cx.roster().node_ids().any(|n| n == from);
         if !is_known || !message.parts.iter().all(|part| self.fits(part)) {
-            return self.report(Event::Misfit(from));
+            return self.cx.effects.report(Event::Misfit(from));
         }
-        let is_for_us = message.to == Some(self.boot);
         match from {
-            NodeId::Copy(copy)
-                if self.peers[copy.index()].has_outlived(now.local, message.from) =>
-            {
+            NodeId::Copy(copy) if self.cx.peers.has_outlived(now.local, copy, message.from) => {
                 return;
             }
-            NodeId::Copy(copy) => self.hear_copy(copy, &message, is_for_us),
-            NodeId::Gateway(gateway) => self.hear_gateway(gateway, message.from, is_for_us),
-        }
-        for part in message.parts.into_iter().filter(|_| is_for_us) {
-            match from {
-                NodeId::Copy(copy) => self.take_from_copy(copy, part),
-                NodeId::Gateway(gateway) => self.take_from_gateway(gateway, part),
-            }
+            NodeId::Copy(copy) => self.hear_copy(copy, message),
+            NodeId::Gateway(gateway) => self.hear_gateway(gateway, message),
         }
         self.advance_catch_up();
     }
 
     /// Takes a request from the side of the copy that drives.
     pub fn handle_request(&mut self, now: Now, request: Request) {
-        self.now = now;
+        self.cx.now = now;
+        let Self { cx, state, survivor, .. } = self;
         match request {
             Request::Refresh(epoch) => self.refresh(epoch),
             Request::Computed { epoch, gateway, cycle, values } => {
-                self.take_computed(epoch, gateway, cycle, &values);
+                self.streams.take_computed(cx, epoch, gateway, cycle, &values);
             }
             Request::Save(replies) => replies.into_iter().for_each(|reply| self.save_reply(reply)),
-            Request::InUse(settings) => self.survivor.in_use.extend(settings),
-            Request::Outcome(id, outcome) => self.take_outcome(id, outcome),
-            Request::Survive { epoch, reseed } => self.survive(epoch, reseed),
-            Request::StopSurviving => self.survivor.stop(),
+            Request::InUse(settings) => survivor.note_in_use(settings),
+            Request::Outcome(id, outcome) => state.actions.take_outcome(cx, id, outcome),
+            Request::Survive { epoch, reseed } => survivor.begin(cx, state, epoch, reseed),
+            Request::StopSurviving => survivor.stop(cx),
         }
         self.advance_catch_up();
     }
 
+    /// Takes the result of the last [`Effect::Save`].
+    pub fn handle_saved(&mut self, now: Now, result: io::Result<()>) {
+        let cx = &mut self.cx;
+        cx.now = now;
+        let error = result.err().map(|error| error.to_string());
+        if error.is_some() != cx.log.error().is_some() {
+            cx.effects.report(error.clone().map_or(Event::DiskRecovered, Event::DiskFailing));
+        }
+        cx.log.finish(error);
+        cx.log.remember_ours(cx.me);
+        cx.link.release_synced(&cx.log);
+        // Our own disk may complete some majorities.
+        self.state.pending.proposed().into_iter().for_each(|version| self.finish_if_saved(version));
+        self.state.actions.advance_attempts(&mut self.cx);
+        self.survivor.finish_synced_writes(&mut self.cx, &mut self.state);
+        self.advance_catch_up();
+    }
+
+    /// Whether anything waits for the result of the save in flight. If not, a success may be handed
+    /// in with the next input.
+    pub fn awaits_save(&self) -> bool {
+        self.cx.log.is_dirty()
+            || self.cx.standing < Standing::Serving
+            || self.survivor.is_syncing()
+            || self.cx.link.is_withholding()
+            || !self.state.actions.is_idle()
+            || self.state.pending.has_any_synced_by(self.cx.roster().majority() - 1)
+    }
+
     /// Call this at the [deadline](Self::deadline). An early call does no harm.
     pub fn handle_timeout(&mut self, now: Now) {
-        self.now = now;
-        self.large.courier.handle_timeout(now.local);
+        self.cx.now = now;
+        let is_retry_due = self.cx.link.handle_timeout(now.local);
         let ticks = now.local >= self.next_tick;
         if ticks {
             self.next_tick = now.local + TICK;
             self.tick();
         }
-        if ticks || self.next_retry.is_some_and(|at| now.local >= at) {
-            self.next_retry = None;
-            self.retry_query();
-            self.retry_proposals();
-            self.retry_actions();
-            self.retry_pulls();
+        if ticks || is_retry_due {
+            let Self { cx, state, .. } = self;
+            cx.link.cancel_wake_up();
+            self.queries.retry(cx);
+            state.pending.retry(cx, &mut state.values);
+            state.actions.retry(cx);
+            self.pulls.retry(cx);
         }
         self.advance_catch_up();
     }
 
     /// When to call [`Self::handle_timeout`] next.
     pub fn deadline(&self) -> LocalTime {
-        let timers = [self.next_retry, self.large.courier.deadline()];
-        timers.into_iter().flatten().fold(self.next_tick, LocalTime::min)
+        self.cx.link.deadline().map_or(self.next_tick, |at| at.min(self.next_tick))
     }
 
     /// The next thing to do.
     pub fn poll_effect(&mut self) -> Option<Effect> {
-        self.flush_settings();
-        self.flush_query();
-        if self.writes.is_idle()
-            && self.pending.is_empty()
-            && self.actions.is_idle()
-            && !self.is_pulling()
+        self.queries.flush(&mut self.cx);
+        if self.queries.is_idle()
+            && self.state.pending.is_empty()
+            && self.state.actions.is_idle()
+            && self.pulls.is_idle()
         {
             // A wake-up costs more than a whole write, so work that is done leaves no timer.
-            self.next_retry = None;
+            self.cx.link.cancel_wake_up();
         }
-        let effect = self.effects.pop_front().or_else(|| self.poll_save().map(Effect::Save));
-        effect.or_else(|| self.poll_send())
+        self.cx.effects.poll().or_else(|| self.poll_save().map(Effect::Save)).or_else(|| {
+            let next = self.cx.link.poll(self.cx.now.local, self.cx.peers.restarts_seen());
+            next.map(|(to, message)| Effect::Send { to, message })
+        })
     }
 
-    /// Behind a queue, messages leave only at a tick and so share their headers, which outweigh them.
-    fn poll_send(&mut self) -> Option<Effect> {
-        if self.congestion.has_queue() && !self.has_just_ticked {
+    fn poll_save(&mut self) -> Option<Save> {
+        let Self { cx, state, reports, .. } = self;
+        if !cx.log.wants_save() {
             return None;
         }
-        self.flush_packets();
-        let next = self.outbox.poll(self.restarts_seen);
-        self.has_just_ticked &= next.is_some();
-        next.map(|(to, message)| Effect::Send { to, message })
-    }
-
-    fn tick(&mut self) {
-        self.has_just_ticked = true;
-        self.log.tick();
-        self.congestion.note_round_trip(self.shortest_round_trip());
-        self.congestion.note_answer_time(self.round_trip.smoothed());
-        self.expire_tickets();
-        self.tick_withdrawals();
-        self.sweep_ledger();
-        self.tick_survivor();
-        self.tick_heartbeats();
-        self.tick_streams();
-        self.tick_reports();
-        self.pull_for_surveys(true);
-        if self.is_in_touch(self.now.local) {
-            self.effects.push_back(Effect::Notice(Notice::InTouch));
-        }
-    }
-
-    fn take_from_copy(&mut self, from: CopyId, part: Part) {
-        match part {
-            Part::Heartbeat(heartbeat) => self.take_heartbeat(from, heartbeat),
-            Part::Query(query) => self.answer_query(from, query),
-            Part::Counter { query, counter } => self.take_counter(from, query, counter),
-            Part::Propose { round, batch, write_back } => {
-                self.take_proposal(from, round, batch, write_back);
+        catch_up::advance_position(cx, reports);
+        let image = cx.log.wants_image().then(|| {
+            let unsaved = self.survivor.batches(&state.values).cloned().map(Record::Unsaved);
+            state.image(cx).chain(unsaved).collect()
+        });
+        let then_send = cx.link.take_withheld().map_or(Vec::new(), |mut later| {
+            if !state.pending.is_empty() {
+                reports.report_once_synced(cx, &state.values, &mut later);
             }
-            Part::Offer { round, version, write_back } => {
-                self.take_offer(from, round, version, write_back);
-            }
-            Part::Want(version) => self.take_want(from, version),
-            Part::Synced { round, version } => self.take_synced(from, round, version),
-            Part::Saved(version) => self.show_pending(version),
-            Part::Learn(batch) => self.learn(batch),
-            Part::Withdraw(versions) => self.take_withdrawal(from, versions),
-            Part::Withdrawn(versions) => self.take_withdrawn(from, &versions),
-            Part::Pull(pull) => self.answer_pull(from, &pull),
-            Part::Snapshot(snapshot) => self.merge(from, *snapshot),
-            Part::Packet(packet) => self.take_packet(from, packet),
-            Part::Consider { round, id, entry } => self.consider(from, round, id, &entry),
-            Part::Considered { round, id, entry } => self.take_vote(from, round, &id, &entry),
-            Part::Decided { id, entry } => self.learn_entry(&id, &entry, Duration::ZERO),
-            Part::Receipt { stream, receipt } => self.take_receipt(from, stream, receipt),
-            Part::Page { stream, delivery } => self.take_page(stream, &delivery),
-            Part::Newest { stream, mark } => self.take_newest(stream, mark),
-            Part::Report { .. } | Part::Remembered(_) => self.report(Event::Misfit(from.into())),
-        }
+            iter::from_fn(|| later.poll(cx.peers.restarts_seen())).collect()
+        });
+        Some(Save { then_send, ..cx.log.begin(image) })
     }
 
-    fn take_from_gateway(&mut self, from: GatewayId, part: Part) {
-        match part {
-            Part::Page { stream, delivery } => self.take_page(stream, &delivery),
-            Part::Newest { stream, mark } => self.take_newest(stream, mark),
-            Part::Remembered(remembered) => self.take_remembered(from, &remembered),
-            _ => self.report(Event::Misfit(from.into())),
-        }
+    /// Begins a look at a majority, in place of any that is under way.
+    pub fn begin_look(&mut self, now: Now) {
+        self.cx.now = now;
+        self.look.begin(&self.pulls);
+        self.pulls.pull_from_all(&mut self.cx, &self.state);
     }
 
-    /// Whether every id in a part exists here, and every version can have been reached.
-    fn fits(&mut self, part: &Part) -> bool {
-        match part {
-            Part::Heartbeat(heartbeat) => self.believes_counter(heartbeat.counter),
-            Part::Counter { counter, .. } => self.believes_counter(*counter),
-            Part::Propose { batch, .. } | Part::Learn(batch) => self.batch_fits(batch),
-            Part::Snapshot(snapshot) => {
-                snapshot.shown.iter().chain(&snapshot.set_aside).all(|batch| self.batch_fits(batch))
-                    && snapshot.records.iter().all(|record| self.record_fits(record))
-            }
-            Part::Consider { entry, .. }
-            | Part::Considered { entry, .. }
-            | Part::Decided { entry, .. } => self.entry_fits(entry),
-            Part::Receipt { stream, .. } | Part::Newest { stream, .. } => {
-                *stream < self.streams.len()
-            }
-            Part::Page { stream, delivery } => self.streams.fits(*stream, &delivery.page),
-            _ => true,
-        }
+    /// Whether every write that was saved before the last [look](Self::begin_look) began is shown.
+    pub fn has_looked(&self) -> bool {
+        self.look.is_done(&self.state.pending)
     }
 
-    fn others(&self) -> impl Iterator<Item = CopyId> + Clone + use<> {
-        let me = self.me;
-        self.roster.copy_ids().filter(move |&copy| copy != me)
+    /// Reads points, all at one moment. An id that the catalog lacks has no value.
+    pub fn read(&self, now: Now, points: &[PointId]) -> Result<Vec<Reading>, Error> {
+        let Self { cx, state, survivor, streams, .. } = self;
+        self.opening.check_answering(cx)?;
+        Ok(Reader { cx, values: &state.values, survivor, streams }.read(now, points))
     }
 
-    fn broadcast(&mut self, part: &Part) {
-        self.others().for_each(|peer| self.outbox.send(peer, part.clone()));
-    }
-
-    fn is_caught_up(&self) -> bool {
-        self.standing > Standing::CatchingUp
-    }
-
-    /// Whether this many other copies make a majority, with ourselves if `and_us`.
-    fn is_majority(&self, others: usize, and_us: bool) -> bool {
-        others + usize::from(and_us) >= self.roster.majority()
-    }
-
-    /// A timer for a question that we are about to ask.
-    fn begin_retry(&mut self, delay: Duration) -> Retry {
-        let retry = Retry::after(self.now.local, delay);
-        self.wake_at(retry.at());
-        retry
-    }
-
-    fn wake_at(&mut self, at: LocalTime) {
-        // Retries that are held back can wait for a tick.
-        if !self.congestion.has_queue() {
-            self.next_retry = Some(self.next_retry.map_or(at, |earlier| earlier.min(at)));
-        }
-    }
-
-    fn report(&mut self, event: Event) {
-        self.effects.push_back(Effect::Event(event));
-    }
-
-    fn notify(&mut self, notice: Notice) {
-        self.flush_settings();
-        self.effects.push_back(Effect::Notice(notice));
-    }
-
-    fn flush_settings(&mut self) {
-        if !self.settings.unsent.is_empty() {
-            let values = mem::take(&mut self.settings.unsent);
-            self.effects.push_back(Effect::Notice(Notice::Settings(values)));
+    /// How far the points can be trusted, and what this copy waits for.
+    pub fn status(&self, now: Now) -> Status {
+        let Self { cx, state, opening, pulls, .. } = self;
+        let standing = opening.public_standing(cx);
+        Status {
+            standing,
+            surviving: cx.is_surviving(),
+            waiting: match standing < cx.standing {
+                true => Some(Waiting::Fetching),
+                false => self.catch_up.waiting(cx, pulls, &self.reports),
+            },
+            fetched: opening.fetched_points(cx, &state.values, pulls, &self.streams),
+            points: cx.line.catalog.len(),
+            cut_off: cx.peers.is_cut_off(now.local),
+            age: cx.peers.written_age(now.local),
+            peers: cx.peers.public_standings(cx.now.local).collect(),
+            loss: cx.log.label.loss(),
+            disk_error: cx.log.error().map(str::to_owned),
+            position: cx.log.synced_position() / STEP,
+            pending: state.pending.batches().len(),
+            unsaved: state.values.unsaved().points(),
+            actions: state.actions.ledger().len(),
         }
     }
 }

@@ -7,9 +7,11 @@ use std::time::Duration;
 
 use baton_model::LocalTime;
 
-use super::Replica;
-use super::pulls::Survey;
-use crate::{Event, Standing};
+use super::context::Context;
+use super::pulls::{Pulls, Survey};
+use super::streams::Streams;
+use super::values::Values;
+use crate::{Error, Event, Standing};
 
 /// How long no sensor may arrive before we go on without the rest. They then have no value until
 /// their source returns.
@@ -23,7 +25,14 @@ const LIMIT: Duration = Duration::from_secs(5);
 const LIMIT_WHEN_NEEDED: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
-pub(super) enum Opening {
+pub(super) struct Opening {
+    stage: Stage,
+    /// When we first heard another copy, from which the catch-up rate counts.
+    pacing_from: Option<LocalTime>,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Stage {
     /// Sensors are arriving, and last did at this time.
     Filling(LocalTime),
     /// They have come, and we fetch what was saved meanwhile.
@@ -32,73 +41,110 @@ pub(super) enum Opening {
 }
 
 impl Opening {
+    pub fn new(now: LocalTime) -> Self {
+        Self { stage: Stage::Filling(now), pacing_from: None }
+    }
+
+    /// Another copy has appeared.
+    pub fn begin_pacing(&mut self, now: LocalTime) {
+        self.pacing_from.get_or_insert(now);
+    }
+
+    fn time_fetching(&self, cx: &Context) -> Duration {
+        self.pacing_from.map_or(Duration::ZERO, |from| cx.now.local - from)
+    }
+
     pub fn note_progress(&mut self, now: LocalTime) {
-        if let Self::Filling(progressed) = self {
+        if let Stage::Filling(progressed) = &mut self.stage {
             *progressed = now;
         }
     }
 
     pub fn survey(self) -> Option<Survey> {
-        if let Self::Levelling(survey) = self { Some(survey) } else { None }
+        if let Stage::Levelling(survey) = self.stage { Some(survey) } else { None }
     }
-}
 
-impl Replica {
     /// The standing that clients are told of.
-    pub(super) fn public_standing(&self) -> Standing {
-        if matches!(self.opening, Opening::Open) { self.standing } else { Standing::CatchingUp }
+    pub fn public_standing(&self, cx: &Context) -> Standing {
+        if matches!(self.stage, Stage::Open) { cx.standing } else { Standing::CatchingUp }
+    }
+
+    pub fn check_answering(&self, cx: &Context) -> Result<(), Error> {
+        let answers = self.public_standing(cx) > Standing::CatchingUp || cx.is_surviving();
+        answers.then_some(()).ok_or(Error::CatchingUp)
     }
 
     /// If we have `just_caught_up`, our snapshots are recent enough.
-    pub(super) fn advance_opening(&mut self, just_caught_up: bool) {
-        let is_level = match self.opening {
-            Opening::Filling(progressed) if self.is_caught_up() && self.has_sensors(progressed) => {
-                self.opening = Opening::Levelling(self.survey_from_now());
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        values: &Values,
+        pulls: &Pulls,
+        streams: &Streams,
+        just_caught_up: bool,
+    ) {
+        let is_level = match self.stage {
+            Stage::Filling(progressed)
+                if cx.is_caught_up() && self.has_sensors(cx, values, streams, progressed) =>
+            {
+                self.stage = Stage::Levelling(pulls.survey_from_now());
                 just_caught_up
             }
-            Opening::Levelling(survey) => self.has_surveyed_majority(survey),
-            Opening::Filling(_) | Opening::Open => return,
+            Stage::Levelling(survey) => pulls.has_surveyed_majority(cx, survey),
+            Stage::Filling(_) | Stage::Open => return,
         };
         // A provisional copy marks its answers as unconfirmed, and may have nobody to ask.
-        if is_level || self.standing == Standing::Provisional {
-            self.opening = Opening::Open;
-            self.report(Event::Opened);
+        if is_level || cx.standing == Standing::Provisional {
+            self.stage = Stage::Open;
+            cx.effects.report(Event::Opened);
         }
     }
 
-    fn has_sensors(&self, progressed: LocalTime) -> bool {
-        let is_stuck = self.now.local - progressed >= PATIENCE
-            || (self.time_fetching() >= self.limit() && self.streams.are_lossy());
-        self.admitted_points() as usize >= self.line.catalog.len()
-            && (is_stuck || self.streams.are_complete())
+    fn has_sensors(
+        &self,
+        cx: &Context,
+        values: &Values,
+        streams: &Streams,
+        progressed: LocalTime,
+    ) -> bool {
+        let is_stuck = cx.now.local - progressed >= PATIENCE
+            || (self.time_fetching(cx) >= self.limit(cx) && streams.are_lossy());
+        self.admitted_points(cx) as usize >= cx.line.catalog.len()
+            && (is_stuck || streams.are_complete(values))
     }
 
-    fn limit(&self) -> Duration {
-        let peers = self.peers_in_reach().map(|(peer, _)| self.public_standing_of(peer));
+    fn limit(&self, cx: &Context) -> Duration {
+        let peers = cx.peers.public_standings(cx.now.local);
         let open = peers.filter(|&(_, standing)| standing > Standing::CatchingUp);
-        if self.is_majority(open.count(), false) { LIMIT } else { LIMIT_WHEN_NEEDED }
+        if cx.is_majority(open.count(), false) { LIMIT } else { LIMIT_WHEN_NEEDED }
     }
 
     /// The share of each stream that may be fetched by now. Written points come first, and then all
     /// streams together, so that a slow one has the whole time.
-    pub(super) fn admitted_share(&self) -> f64 {
-        let written = self.registers.points();
-        let streamed = self.line.catalog.len() as u32 - written;
-        f64::from(self.admitted_points().saturating_sub(written)) / f64::from(streamed.max(1))
+    pub fn admitted_share(&self, cx: &Context, values: &Values) -> f64 {
+        let written = values.registers().points();
+        let streamed = cx.line.catalog.len() as u32 - written;
+        f64::from(self.admitted_points(cx).saturating_sub(written)) / f64::from(streamed.max(1))
     }
 
     /// How many points may have been fetched by now.
-    pub(super) fn admitted_points(&self) -> u32 {
-        let rate = self.line.catch_up_rate.filter(|_| !self.survivor.is_surviving());
-        let (Opening::Filling(_), Some(rate)) = (self.opening, rate) else { return u32::MAX };
-        (self.time_fetching().as_secs_f64() * f64::from(rate)) as u32
+    pub fn admitted_points(&self, cx: &Context) -> u32 {
+        let rate = cx.line.catch_up_rate.filter(|_| !cx.is_surviving());
+        let (Stage::Filling(_), Some(rate)) = (self.stage, rate) else { return u32::MAX };
+        (self.time_fetching(cx).as_secs_f64() * f64::from(rate)) as u32
     }
 
-    pub(super) fn fetched_points(&self) -> usize {
-        match self.opening {
-            Opening::Filling(_) if !self.catch_up.has_merged => 0,
-            Opening::Filling(_) => self.line.catalog.len() - self.streams.missing_sensors(),
-            Opening::Levelling(_) | Opening::Open => self.line.catalog.len(),
+    pub fn fetched_points(
+        &self,
+        cx: &Context,
+        values: &Values,
+        pulls: &Pulls,
+        streams: &Streams,
+    ) -> usize {
+        match self.stage {
+            Stage::Filling(_) if !pulls.has_merged() => 0,
+            Stage::Filling(_) => cx.line.catalog.len() - streams.missing_sensors(values),
+            Stage::Levelling(_) | Stage::Open => cx.line.catalog.len(),
         }
     }
 }

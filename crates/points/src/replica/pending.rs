@@ -11,9 +11,12 @@ use std::time::Duration;
 
 use baton_model::{Copies, CopyId, LocalTime};
 
-use super::Replica;
-use super::large::Subject;
-use super::withdrawal::LEFT_TO_WRITER;
+use super::context::Context;
+use super::large::{REMEMBERED, ShownLarge};
+use super::link::Subject;
+use super::quorum::Quorums;
+use super::values::Values;
+use super::withdrawal::{LEFT_TO_WRITER, is_left_to_writer};
 use crate::log::SaveNumber;
 use crate::message::Part;
 use crate::record::Record;
@@ -33,10 +36,12 @@ const BRISK_BATCHES: usize = 8;
 pub(super) struct Pending {
     held: BTreeMap<Version, Held>,
     /// How many batches have become pending in this life.
-    pub arrivals: u64,
+    arrivals: u64,
     weight: usize,
     /// From a proposal to a helper's acknowledgement, so its sync included.
     round_trip: RoundTrip,
+    quorums: Quorums,
+    shown_large: ShownLarge,
 }
 
 #[derive(Clone, Debug)]
@@ -72,17 +77,48 @@ impl Pending {
         self.weight
     }
 
-    /// Whether writes come so fast that every copy is awake and syncing anyway, and the disks keep up.
-    /// Then to spare a copy saves little, and forgoes the chance that its sync is the next to end.
-    pub fn is_brisk(&self) -> bool {
-        self.held.len() >= BRISK_BATCHES && self.round_trip.is_quick()
+    /// Who a client's write goes to first. It is everybody if writes come so fast that every copy is awake
+    /// and syncing anyway, and the disks keep up. Then to spare a copy saves little, and forgoes the
+    /// chance that its sync is the next to end.
+    pub fn quorum(&self, cx: &Context, silent: Copies) -> Copies {
+        let is_brisk = self.held.len() >= BRISK_BATCHES && self.round_trip.is_quick();
+        if is_brisk { cx.others().collect() } else { self.quorums.choose(cx, silent) }
+    }
+
+    /// A peer has restarted.
+    pub fn forget(&mut self, peer: CopyId) {
+        self.quorums.forget(peer);
+    }
+
+    pub fn arrivals(&self) -> u64 {
+        self.arrivals
+    }
+
+    /// The batches for which we are counting acknowledgements.
+    pub fn proposed(&self) -> Vec<Version> {
+        self.held.values().filter(|h| h.synced.is_some()).map(|held| held.batch.version).collect()
+    }
+
+    pub fn note_shown(&mut self, batch: &Batch) {
+        self.shown_large.note(batch);
+    }
+
+    pub fn has_large(&self, version: Version) -> bool {
+        self.holds(version) || self.shown_large.contains(version)
+    }
+
+    /// Some of the large batches that we hold or show, which a snapshot need not bring.
+    pub fn large_batches(&self) -> Vec<Version> {
+        let pending = self.batches().filter(|batch| batch.is_large());
+        let pending = pending.map(|batch| batch.version).take(REMEMBERED);
+        pending.chain(self.shown_large.versions()).collect()
     }
 
     pub fn batches(&self) -> impl ExactSizeIterator<Item = &Batch> {
         self.held.values().map(|held| &held.batch)
     }
 
-    pub fn holds(&self, version: Version) -> bool {
+    fn holds(&self, version: Version) -> bool {
         self.held.contains_key(&version)
     }
 
@@ -117,120 +153,134 @@ impl Pending {
     fn versions_where(&mut self, mut test: impl FnMut(&mut Held) -> bool) -> Vec<Version> {
         self.held.iter_mut().filter_map(|(&version, held)| test(held).then_some(version)).collect()
     }
-}
 
-impl Replica {
     /// Keeps a batch that may be saved, unless it adds nothing.
-    pub(super) fn hold(&mut self, batch: Batch) {
-        if self.registers.cover(&batch) || self.pending.holds(batch.version) {
+    pub fn hold(&mut self, cx: &mut Context, values: &mut Values, batch: Batch) {
+        if values.registers().cover(&batch) || self.holds(batch.version) {
             return;
         }
-        batch.values.iter().for_each(|&(register, _)| self.note_version(register, batch.version));
-        self.log.record(Record::Pending(batch.clone()));
-        self.pending.arrivals += 1;
-        self.pending.weight += batch.weight();
+        values.note_held(&batch);
+        cx.log.record(Record::Pending(batch.clone()));
+        self.arrivals += 1;
+        self.weight += batch.weight();
         // Before we are Serving, it may be one that an earlier life of ours acknowledged.
-        let is_new_to_us = self.standing == Standing::Serving || self.has_stamped(batch.version);
+        let is_ours = batch.version == Version::written(batch.version.major, cx.me, cx.boot);
+        let is_new_to_us = cx.standing == Standing::Serving || is_ours;
         let held = Held {
-            arrival: self.pending.arrivals,
-            save: self.log.barrier(),
+            arrival: self.arrivals,
+            save: cx.log.barrier(),
             synced: None,
             ticket: None,
             first_try: None,
-            retry: self.write_back_timer(),
-            revocable: is_new_to_us.then(|| self.now.local + LEFT_TO_WRITER),
+            retry: self.write_back_timer(cx),
+            revocable: is_new_to_us.then(|| cx.now.local + LEFT_TO_WRITER),
             batch,
         };
-        self.pending.held.insert(held.batch.version, held);
+        self.held.insert(held.batch.version, held);
     }
 
-    fn has_stamped(&self, version: Version) -> bool {
-        version == Version::written(version.major, self.me, self.boot)
+    fn write_back_timer(&self, cx: &Context) -> Retry {
+        Retry::after(cx.now.local, WRITE_BACK_AFTER + cx.link.round_trip().patience())
     }
 
-    fn write_back_timer(&self) -> Retry {
-        Retry::after(self.now.local, WRITE_BACK_AFTER + self.round_trip.patience())
+    pub fn drop_pending(&mut self, version: Version) {
+        self.weight -= self.held.remove(&version).map_or(0, |h| h.batch.weight());
     }
 
-    pub(super) fn drop_pending(&mut self, version: Version) {
-        self.pending.weight -= self.pending.held.remove(&version).map_or(0, |h| h.batch.weight());
-    }
-
-    /// Begins to save a write that has just been stamped.
-    pub(super) fn propose_write(&mut self, batch: Batch, ticket: Ticket, helpers: Copies) {
+    /// Begins to save a write that has just been given its version.
+    pub fn propose_write(
+        &mut self,
+        cx: &mut Context,
+        values: &mut Values,
+        batch: Batch,
+        ticket: Ticket,
+        helpers: Copies,
+    ) {
         if batch.is_large() {
-            return self.propose_large_write(batch, ticket, helpers);
+            return self.propose_large_write(cx, values, batch, ticket, helpers);
         }
         let version = batch.version;
-        self.hold(batch);
-        let retry = self.begin_retry(self.pending.round_trip.hedge());
-        let first_try = FirstTry { helpers, began: self.now.local, has_asked_the_rest: false };
-        let held = self.pending.get_mut(version);
+        self.hold(cx, values, batch);
+        let retry = cx.begin_retry(self.round_trip.hedge());
+        let first_try = FirstTry { helpers, began: cx.now.local, has_asked_the_rest: false };
+        let held = self.get_mut(version);
         (held.ticket, held.first_try, held.retry) = (Some(ticket), Some(first_try), retry);
-        self.propose(version, |peer| helpers.contains(peer));
+        self.propose(cx, version, |peer| helpers.contains(peer));
     }
 
     /// Every copy needs it in the end, and the courier serves the helpers first.
-    fn propose_large_write(&mut self, batch: Batch, ticket: Ticket, helpers: Copies) {
+    fn propose_large_write(
+        &mut self,
+        cx: &mut Context,
+        values: &mut Values,
+        batch: Batch,
+        ticket: Ticket,
+        helpers: Copies,
+    ) {
         let version = batch.version;
-        self.hold(batch);
-        let retry = self.begin_retry(self.round_trip.patience());
-        let held = self.pending.get_mut(version);
+        self.hold(cx, values, batch);
+        let retry = cx.begin_retry(cx.link.round_trip().patience());
+        let held = self.get_mut(version);
         (held.ticket, held.synced, held.retry) = (Some(ticket), Some(Copies::default()), retry);
-        let (first, rest): (Vec<_>, _) = self.others().partition(|&peer| helpers.contains(peer));
-        first.into_iter().chain(rest).for_each(|peer| self.take_want(peer, version));
+        let (first, rest): (Vec<_>, _) = cx.others().partition(|&peer| helpers.contains(peer));
+        first.into_iter().chain(rest).for_each(|peer| self.take_want(cx, peer, version));
     }
 
     /// Holds a batch, and has a majority sync it without delay.
-    pub(super) fn write_back(&mut self, batch: Batch) {
+    pub fn write_back(&mut self, cx: &mut Context, values: &mut Values, batch: Batch) {
         let version = batch.version;
-        self.hold(batch);
-        self.pending.make_irrevocable(version);
-        if self.pending.holds(version) {
-            self.propose_anew(version, |_| true);
+        self.hold(cx, values, batch);
+        self.make_irrevocable(version);
+        if self.holds(version) {
+            self.propose_anew(cx, version, |_| true);
         }
     }
 
-    pub(super) fn write_back_all(&mut self) {
-        for version in self.pending.versions_where(|held| held.synced.is_none()) {
-            self.propose_anew(version, |_| true);
+    pub fn write_back_all(&mut self, cx: &mut Context) {
+        for version in self.versions_where(|held| held.synced.is_none()) {
+            self.propose_anew(cx, version, |_| true);
         }
     }
 
-    fn propose_anew(&mut self, version: Version, is_asked: impl Fn(CopyId) -> bool) {
-        let delay = self.round_trip.patience().max(self.pending.round_trip.patience());
-        self.pending.get_mut(version).retry = self.begin_retry(delay);
-        self.propose(version, is_asked);
+    fn propose_anew(
+        &mut self,
+        cx: &mut Context,
+        version: Version,
+        is_asked: impl Fn(CopyId) -> bool,
+    ) {
+        let delay = cx.link.round_trip().patience().max(self.round_trip.patience());
+        self.get_mut(version).retry = cx.begin_retry(delay);
+        self.propose(cx, version, is_asked);
     }
 
-    fn propose(&mut self, version: Version, is_asked: impl Fn(CopyId) -> bool) {
-        let synced = *self.pending.get_mut(version).synced.get_or_insert_default();
-        let (round, write_back) = (self.round, self.is_write_back(version));
-        let batch = &self.pending.held[&version].batch;
-        for peer in self.others().filter(|&peer| is_asked(peer) && !synced.contains(peer)) {
+    fn propose(&mut self, cx: &mut Context, version: Version, is_asked: impl Fn(CopyId) -> bool) {
+        let synced = *self.get_mut(version).synced.get_or_insert_default();
+        let (round, write_back) = (cx.peers.round(), self.is_write_back(cx, version));
+        let batch = &self.held[&version].batch;
+        for peer in cx.others().filter(|&peer| is_asked(peer) && !synced.contains(peer)) {
             if !batch.is_large() {
-                self.outbox.send(peer, Part::Propose { round, batch: batch.clone(), write_back });
-            } else if !self.large.courier.is_sending(peer.into(), &Subject::Batch(version)) {
-                self.outbox.send(peer, Part::Offer { round, version, write_back });
+                cx.link.send(peer, Part::Propose { round, batch: batch.clone(), write_back });
+            } else if !cx.link.is_sending(peer, Subject::Batch(version)) {
+                cx.link.send(peer, Part::Offer { round, version, write_back });
             }
         }
     }
 
-    fn is_write_back(&self, version: Version) -> bool {
-        !self.pending.held[&version].ticket.is_some_and(|ticket| self.tickets.is_open(ticket))
+    fn is_write_back(&self, cx: &Context, version: Version) -> bool {
+        !self.held[&version].ticket.is_some_and(|ticket| cx.tickets.is_open(ticket))
     }
 
-    pub(super) fn take_want(&mut self, from: CopyId, version: Version) {
-        let Some(Held { batch, .. }) = self.pending.held.get(&version) else { return };
-        let (batch, write_back) = (batch.clone(), self.is_write_back(version));
-        let proposal = Part::Propose { round: self.round, batch, write_back };
-        self.send_large(from, Subject::Batch(version), &proposal);
+    pub fn take_want(&mut self, cx: &mut Context, from: CopyId, version: Version) {
+        let Some(Held { batch, .. }) = self.held.get(&version) else { return };
+        let (batch, write_back) = (batch.clone(), self.is_write_back(cx, version));
+        let proposal = Part::Propose { round: cx.peers.round(), batch, write_back };
+        cx.link.send_large(cx.now.local, from, Subject::Batch(version), &proposal);
     }
 
     /// A new round has begun, so every acknowledgement must be given again.
-    pub(super) fn restart_proposals(&mut self) {
+    pub fn restart_proposals(&mut self, cx: &mut Context) {
         let mut discarded = false;
-        for held in self.pending.held.values_mut() {
+        for held in self.held.values_mut() {
             if let Some(synced) = &mut held.synced {
                 discarded |= !mem::take(synced).is_empty();
                 held.first_try = None;
@@ -238,178 +288,196 @@ impl Replica {
                 held.retry.hasten();
             }
         }
-        self.wake_at(self.now.local);
+        cx.link.wake_at(cx.now.local);
         if discarded {
-            self.report(Event::AcknowledgementsDiscarded);
+            cx.effects.report(Event::AcknowledgementsDiscarded);
         }
     }
 
-    pub(super) fn take_proposal(
+    pub fn take_proposal(
         &mut self,
+        cx: &mut Context,
+        values: &mut Values,
         from: CopyId,
         round: u64,
         batch: Batch,
         write_back: bool,
     ) {
         let version = batch.version;
-        if self.registers.cover(&batch) {
-            self.large.note_shown(&batch);
+        if values.registers().cover(&batch) {
+            self.note_shown(&batch);
         }
-        self.hold(batch);
-        self.acknowledge(from, round, version, write_back);
+        self.hold(cx, values, batch);
+        self.acknowledge(cx, from, round, version, write_back);
     }
 
-    pub(super) fn take_offer(
+    pub fn take_offer(
         &mut self,
+        cx: &mut Context,
         from: CopyId,
         round: u64,
         version: Version,
         write_back: bool,
     ) {
         if self.has_large(version) {
-            self.acknowledge(from, round, version, write_back);
-        } else if !self.is_receiving() {
-            self.outbox.send(from, Part::Want(version));
+            self.acknowledge(cx, from, round, version, write_back);
+        } else if !cx.is_receiving() {
+            cx.link.send(from, Part::Want(version));
         }
     }
 
-    fn acknowledge(&mut self, from: CopyId, round: u64, version: Version, write_back: bool) {
+    fn acknowledge(
+        &mut self,
+        cx: &mut Context,
+        from: CopyId,
+        round: u64,
+        version: Version,
+        write_back: bool,
+    ) {
         if write_back {
-            self.pending.make_irrevocable(version);
+            self.make_irrevocable(version);
         }
-        if write_back || self.is_caught_up() {
+        if write_back || cx.is_caught_up() {
             // If we show it or a later value already, that may not be on our disk yet.
-            self.log.hasten_deferred();
-            self.send_once_synced(from, Part::Synced { round, version });
+            cx.log.hasten_deferred();
+            cx.link.send_once_synced(&cx.log, from, Part::Synced { round, version });
         }
     }
 
-    pub(super) fn take_synced(&mut self, from: CopyId, round: u64, version: Version) {
-        if self.large.has_shown(version) {
+    /// Says whether the acknowledgement counts, so that the batch may now be saved.
+    pub fn take_synced(
+        &mut self,
+        cx: &mut Context,
+        from: CopyId,
+        round: u64,
+        version: Version,
+    ) -> bool {
+        if self.shown_large.contains(version) {
             // The news that it is saved overtook the batch.
-            return self.outbox.send(from, Part::Saved(version));
+            cx.link.send(from, Part::Saved(version));
+            return false;
         }
-        let held = self.pending.held.get_mut(&version).filter(|_| round == self.round);
-        let Some(Held { synced: Some(synced), first_try, ticket, .. }) = held else { return };
+        let held = self.held.get_mut(&version).filter(|_| round == cx.peers.round());
+        let Some(Held { synced: Some(synced), first_try, ticket, .. }) = held else { return false };
         synced.insert(from);
         if let Some(first_try) = first_try.filter(|first_try| first_try.helpers.contains(from)) {
-            self.pending.round_trip.sample(self.now.local - first_try.began);
+            self.round_trip.sample(cx.now.local - first_try.began);
         }
         if ticket.is_some() {
-            self.peers[from.index()].helped = Some(self.now.local);
+            self.quorums.note_help(cx.now.local, from);
         }
-        self.finish_if_saved(version);
+        true
     }
 
-    /// Our own disk has synced, which may complete some majorities.
-    pub(super) fn finish_saved_writes(&mut self) {
-        for version in self.pending.versions_where(|held| held.synced.is_some()) {
-            self.finish_if_saved(version);
-        }
-    }
-
-    fn finish_if_saved(&mut self, version: Version) {
-        let Held { synced, save, ticket, ref batch, .. } = self.pending.held[&version];
+    /// If a majority has synced a batch, tells the others, shows it, and answers its client.
+    pub fn finish_if_saved(&mut self, cx: &mut Context, values: &mut Values, version: Version) {
+        let Held { synced, save, ticket, ref batch, .. } = self.held[&version];
         let synced = synced.unwrap_or_default();
-        if !self.is_majority(synced.len(), self.log.has_synced(save)) {
+        if !cx.is_majority(synced.len(), cx.log.has_synced(save)) {
             return;
         }
-        let holder = self.streams.holder();
-        for peer in self.others() {
+        let holder = values.holder(&cx.line);
+        for peer in cx.others() {
             let news = if synced.contains(peer) || batch.is_large() {
                 Part::Saved(version)
             } else {
                 Part::Learn(batch.clone())
             };
             // Only the holder must know before somebody asks it.
-            if Some(peer) == holder {
-                self.outbox.send(peer, news)
-            } else {
-                self.outbox.post(peer, news)
-            }
+            if Some(peer) == holder { cx.link.send(peer, news) } else { cx.link.post(peer, news) }
         }
         if ticket.is_none() {
-            self.report(Event::WroteBack);
+            cx.effects.report(Event::WroteBack);
         }
-        self.show_pending(version);
+        self.show_pending(cx, values, version);
     }
 
     /// Takes a batch that was saved without us.
-    pub(super) fn learn(&mut self, batch: Batch) {
+    pub fn learn(&mut self, cx: &mut Context, values: &mut Values, batch: Batch) {
         let version = batch.version;
-        if self.pending.holds(version) {
-            self.show_pending(version);
-        } else if !self.registers.cover(&batch) {
-            self.show_batch(&batch);
-            self.log.defer(Record::Pending(batch));
-            self.log.note(Record::Saved(version));
+        if self.holds(version) {
+            self.show_pending(cx, values, version);
+        } else if !values.registers().cover(&batch) {
+            self.show_batch(cx, values, &batch);
+            cx.log.defer(Record::Pending(batch));
+            cx.log.note(Record::Saved(version));
         }
     }
 
     /// A batch that we hold is saved.
-    pub(super) fn show_pending(&mut self, version: Version) {
-        let Some(Held { batch, ticket, .. }) = self.pending.held.remove(&version) else { return };
-        self.pending.weight -= batch.weight();
-        self.log.note(Record::Saved(version));
-        self.show_batch(&batch);
+    pub fn show_pending(&mut self, cx: &mut Context, values: &mut Values, version: Version) {
+        let Some(Held { batch, ticket, .. }) = self.held.remove(&version) else { return };
+        self.weight -= batch.weight();
+        cx.log.note(Record::Saved(version));
+        self.show_batch(cx, values, &batch);
         if let Some(ticket) = ticket {
-            self.answer_write(ticket, Ok(Written { version, saved: true }));
+            cx.answer_write(ticket, Ok(Written { version, saved: true }));
         }
     }
 
-    fn show_batch(&mut self, batch: &Batch) {
-        self.large.note_shown(batch);
+    fn show_batch(&mut self, cx: &mut Context, values: &mut Values, batch: &Batch) {
+        self.note_shown(batch);
         for &(register, value) in &batch.values {
-            self.show(register, batch.version, value);
+            values.show(cx, register, batch.version, value);
+        }
+    }
+
+    /// Lets control use every batch, which their writers can then no longer withdraw.
+    pub fn tell_control(&mut self, cx: &mut Context, values: &mut Values) {
+        for Held { batch, revocable, .. } in self.held.values_mut() {
+            *revocable = None;
+            for &(register, value) in &batch.values {
+                values.tell_control(cx, register, batch.version, value);
+            }
         }
     }
 
     /// A batch with a saved successor for every point needs no majority of its own.
-    pub(super) fn drop_covered(&mut self) {
-        for version in self.pending.versions_where(|held| self.registers.cover(&held.batch)) {
-            self.show_pending(version);
+    pub fn drop_covered(&mut self, cx: &mut Context, values: &mut Values) {
+        for version in self.versions_where(|held| values.registers().cover(&held.batch)) {
+            self.show_pending(cx, values, version);
         }
     }
 
     /// While we are out of touch we put off every write-back that we may, so that when we return the
     /// writer has a moment in which to withdraw it.
-    pub(super) fn put_off_write_backs(&mut self) {
-        let (timer, until) = (self.write_back_timer(), self.now.local + LEFT_TO_WRITER);
-        let others = self.pending.held.values_mut().filter(|held| held.ticket.is_none());
+    pub fn put_off_write_backs(&mut self, cx: &Context) {
+        let (timer, until) = (self.write_back_timer(cx), cx.now.local + LEFT_TO_WRITER);
+        let others = self.held.values_mut().filter(|held| held.ticket.is_none());
         for held in others.filter(|held| held.revocable.is_some()) {
             (held.retry, held.revocable, held.synced) = (timer, Some(until), None);
         }
     }
 
     /// A write-back makes a batch irrevocable at whoever takes it, so its writer comes first.
-    fn is_write_back_early(&self, version: Version) -> bool {
-        let Held { revocable: Some(until), ticket: None, .. } = self.pending.held[&version] else {
+    fn is_write_back_early(&self, cx: &Context, version: Version) -> bool {
+        let Held { revocable: Some(until), ticket: None, .. } = self.held[&version] else {
             return false;
         };
-        self.is_left_to_writer(version, until)
+        is_left_to_writer(cx, version, until)
     }
 
-    pub(super) fn retry_proposals(&mut self) {
-        self.drop_covered();
-        let grace = self.congestion.grace();
-        for version in self.pending.versions_where(|held| held.retry.fire(self.now.local, grace)) {
-            if self.is_write_back_early(version) {
+    pub fn retry(&mut self, cx: &mut Context, values: &mut Values) {
+        self.drop_covered(cx, values);
+        let grace = cx.link.congestion().grace();
+        for version in self.versions_where(|held| held.retry.fire(cx.now.local, grace)) {
+            if self.is_write_back_early(cx, version) {
                 continue;
             }
-            match &mut self.pending.get_mut(version).first_try {
+            match &mut self.get_mut(version).first_try {
                 Some(FirstTry { helpers, has_asked_the_rest: asked @ false, .. }) => {
                     *asked = true;
                     let helpers = *helpers;
-                    self.propose_anew(version, |peer| !helpers.contains(peer));
+                    self.propose_anew(cx, version, |peer| !helpers.contains(peer));
                 }
                 first_try => {
                     *first_try = None;
-                    self.propose(version, |_| true);
+                    self.propose(cx, version, |_| true);
                 }
             }
         }
-        if let Some(at) = self.pending.held.values().map(|held| held.retry.at()).min() {
-            self.wake_at(at);
+        if let Some(at) = self.held.values().map(|held| held.retry.at()).min() {
+            cx.link.wake_at(at);
         }
     }
 }

@@ -3,12 +3,16 @@
 
 use std::time::Duration;
 
-use baton_model::{CopyId, Epoch};
+use baton_model::{CopyId, Epoch, LocalTime, Roster};
 
-use super::{Peer, Replica};
-use crate::message::{Part, Pull, Scope, Snapshot, Source};
+use super::TICK;
+use super::context::Context;
+use super::link::Subject;
+use super::state::State;
+use crate::Standing;
+use crate::message::{Cursor, Heartbeat, Part, Pull, Scope, Source};
+use crate::outbox::{ROUTINE_BYTES, size_of_encoded};
 use crate::retry::Retry;
-use crate::{Notice, Standing};
 
 /// How long a snapshot may take before we ask again.
 const PATIENCE: Duration = Duration::from_millis(200);
@@ -16,10 +20,20 @@ const PATIENCE: Duration = Duration::from_millis(200);
 /// A new holder goes on with the old settings until its refresh is done, so that is asked again soon.
 const REFRESH_RETRY: Duration = Duration::from_millis(15);
 
-#[derive(Clone, Debug, Default)]
+/// How long we lag a peer before we pull. A heartbeat that is ahead of us usually shows a write
+/// in flight, which needs no help.
+const LAG_BEFORE_PULL: Duration = Duration::from_millis(250);
+
+/// How much longer, while something large is arriving. A pull would fetch it a second time.
+const LAG_WHILE_RECEIVING: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug)]
 pub(super) struct Pulls {
+    /// By [`CopyId`].
+    peers: Vec<Progress>,
     begun: u64,
     refresh: Option<(Epoch, Survey)>,
+    has_merged: bool,
 }
 
 /// A wish for snapshots that were asked for after some moment.
@@ -28,159 +42,223 @@ pub(super) struct Survey {
     pulls_before: u64,
 }
 
+/// What has passed between us and the present life of another copy.
+#[derive(Clone, Debug, Default)]
+struct Progress {
+    /// We hold all that it knew to be saved up to here.
+    cursor: Cursor,
+    /// And the open entries of its ledger up to this count of changes.
+    open_cursor: u64,
+    /// What we are pulling from it.
+    transfer: Option<Transfer>,
+    /// When it last answered a pull, or when we began to wait for that.
+    answered: LocalTime,
+    /// Its last snapshot that we merged, pending batches included.
+    merged: Option<Source>,
+    /// The number of its newest pull from us.
+    pulled: u64,
+}
+
 /// A snapshot on its way to us.
 #[derive(Clone, Debug)]
-pub(super) struct Transfer {
+struct Transfer {
     pull: Pull,
     retry: Retry,
 }
 
-impl Replica {
-    pub(super) fn survey_from_now(&self) -> Survey {
-        Survey { pulls_before: self.pulls.begun }
+impl Pulls {
+    pub fn new(roster: Roster, now: LocalTime) -> Self {
+        let peers = vec![Progress { answered: now, ..Progress::default() }; roster.copies.into()];
+        Self { peers, begun: 0, refresh: None, has_merged: false }
+    }
+
+    /// A peer has restarted.
+    pub fn forget(&mut self, now: LocalTime, peer: CopyId) {
+        self.peers[peer.index()] = Progress { answered: now, ..Progress::default() };
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.peers.iter().all(|peer| peer.transfer.is_none())
+    }
+
+    pub fn is_pulling_from(&self, peer: CopyId) -> bool {
+        self.peers[peer.index()].transfer.is_some()
+    }
+
+    /// Whether some snapshot is arriving, and has not stalled.
+    pub fn is_flowing(&self, now: LocalTime) -> bool {
+        self.peers.iter().any(|peer| peer.transfer.is_some() && now - peer.answered < TICK * 2)
+    }
+
+    /// For how long a peer has answered no pull.
+    pub fn silence(&self, now: LocalTime, peer: CopyId) -> Duration {
+        now - self.peers[peer.index()].answered
+    }
+
+    /// Whether this life has merged any snapshot.
+    pub fn has_merged(&self) -> bool {
+        self.has_merged
+    }
+
+    pub fn survey_from_now(&self) -> Survey {
+        Survey { pulls_before: self.begun }
     }
 
     /// A peer's part of a survey, if we have merged it.
-    pub(super) fn merged_from(&self, peer: CopyId, survey: Survey) -> Option<&Source> {
+    pub fn merged_from(&self, peer: CopyId, survey: Survey) -> Option<&Source> {
         let source = self.peers[peer.index()].merged.as_ref()?;
         (source.pull > survey.pulls_before).then_some(source)
     }
 
-    fn has_caught_up_answer(&self, peer: CopyId, survey: Survey) -> bool {
+    pub fn has_caught_up_answer(&self, peer: CopyId, survey: Survey) -> bool {
         self.merged_from(peer, survey).is_some_and(|source| source.standing > Standing::CatchingUp)
     }
 
     /// Whether we hold every write that was saved before the survey began.
-    pub(super) fn has_surveyed_majority(&self, survey: Survey) -> bool {
-        let answers = self.others().filter(|&peer| self.has_caught_up_answer(peer, survey));
-        self.is_majority(answers.count(), self.is_caught_up())
+    pub fn has_surveyed_majority(&self, cx: &Context, survey: Survey) -> bool {
+        let answers = cx.others().filter(|&peer| self.has_caught_up_answer(peer, survey));
+        cx.is_majority(answers.count(), cx.is_caught_up())
     }
 
-    pub(super) fn is_pulling(&self) -> bool {
-        self.peers.iter().any(|peer| peer.transfer.is_some())
-    }
-
-    pub(super) fn refresh(&mut self, epoch: Epoch) {
-        self.order_after_token_of(epoch);
-        // A token may begin just after a majority has elected us. The later epoch's answer serves both.
-        if self.pulls.refresh.is_some_and(|(later, _)| later > epoch) {
-            return;
+    /// Says whether a refresh has begun. A token may begin just after a majority has elected us, and
+    /// then the later epoch's answer serves both.
+    pub fn begin_refresh(&mut self, cx: &mut Context, state: &State, epoch: Epoch) -> bool {
+        if self.refresh.is_some_and(|(later, _)| later > epoch) {
+            return false;
         }
-        self.pulls.refresh = Some((epoch, self.survey_from_now()));
+        self.refresh = Some((epoch, self.survey_from_now()));
         if !epoch.is_token() {
-            self.pull_from_all();
+            self.pull_from_all(cx, state);
         }
-        self.finish_refresh();
+        true
     }
 
-    pub(super) fn finish_refresh(&mut self) {
-        let Some((epoch, survey)) = self.pulls.refresh else { return };
-        if !epoch.is_token() && !self.has_surveyed_majority(survey) {
-            return;
+    pub fn refresh_survey(&self) -> Option<Survey> {
+        self.refresh.map(|(_, survey)| survey)
+    }
+
+    /// The epoch whose refresh has just ended.
+    pub fn poll_refreshed(&mut self, cx: &Context) -> Option<Epoch> {
+        let (epoch, survey) = self.refresh?;
+        (epoch.is_token() || self.has_surveyed_majority(cx, survey)).then(|| {
+            self.refresh = None;
+            epoch
+        })
+    }
+
+    /// Anti-entropy. While digests agree it costs nothing more than the heartbeat.
+    pub fn converge(&mut self, cx: &mut Context, state: &State, from: CopyId, theirs: &Heartbeat) {
+        let lag = LAG_BEFORE_PULL + cx.link.congestion().grace();
+        let lag = if cx.is_receiving() { lag + LAG_WHILE_RECEIVING } else { lag };
+        let peer = &mut self.peers[from.index()];
+        if theirs.digest == state.digest() {
+            peer.cursor = peer.cursor.max(theirs.cursor);
         }
-        self.pulls.refresh = None;
-        // Any of these may have been answered as saved, and there is no time to make sure.
-        let pending: Vec<_> = self.pending.batches().cloned().collect();
-        for batch in pending {
-            for (register, value) in batch.values {
-                self.set_early(register, batch.version, value);
-            }
+        if theirs.cursor <= peer.cursor {
+            cx.peers.note_level(cx.now.local, from);
+        } else if cx.peers.has_lagged(cx.now.local, from, lag)
+            && cx.standing == Standing::Serving
+            && peer.transfer.is_none()
+        {
+            self.pull(cx, state, from, Scope::Saved);
         }
-        self.notify(Notice::Refreshed(epoch));
     }
 
     /// A large snapshot is left to arrive. If it were begun afresh each time, it never might.
-    pub(super) fn pull_from_all(&mut self) {
-        for peer in self.others() {
-            if self.peers[peer.index()].transfer.is_none() || !self.is_receiving_from(peer) {
-                self.pull(peer, Scope::Pending);
-            }
-        }
-    }
-
-    pub(super) fn pull_to_converge(&mut self, peer: CopyId) {
-        if self.standing == Standing::Serving && self.peers[peer.index()].transfer.is_none() {
-            self.pull(peer, Scope::Saved);
-        }
-    }
-
-    /// Pulls from the idle peers that some survey lacks. A peer's standing may improve, so on a
-    /// tick, those whose answers have not been good enough are asked `again`.
-    pub(super) fn pull_for_surveys(&mut self, again: bool) {
-        let refresh = self.pulls.refresh.map(|(_, survey)| survey);
-        let surveys = [refresh, self.survivor.survey, self.opening.survey(), self.look.survey()];
-        for peer in self.others() {
-            let lacks = |&survey: &Survey| again && !self.has_caught_up_answer(peer, survey);
-            let is_unasked = |survey| self.merged_from(peer, survey).is_none();
-            if self.peers[peer.index()].transfer.is_none()
-                && (surveys.iter().flatten().any(lacks)
-                    || self.opening.survey().is_some_and(is_unasked)
-                    || self.catch_up_wants(peer, again))
-            {
-                self.pull(peer, Scope::Pending);
+    pub fn pull_from_all(&mut self, cx: &mut Context, state: &State) {
+        for peer in cx.others() {
+            if !self.is_pulling_from(peer) || !cx.link.is_receiving(cx.now.local, peer) {
+                self.pull(cx, state, peer, Scope::Pending);
             }
         }
     }
 
     /// Asks for a new snapshot, in place of any that is on its way.
-    fn pull(&mut self, peer: CopyId, scope: Scope) {
-        if !self.outbox.has_met(peer) {
+    pub fn pull(&mut self, cx: &mut Context, state: &State, peer: CopyId, scope: Scope) {
+        if !cx.link.has_met(peer) {
             return;
         }
-        self.pulls.begun += 1;
-        let Peer { cursor, open_cursor, .. } = self.peers[peer.index()];
+        self.begun += 1;
+        let Progress { cursor, open_cursor, .. } = self.peers[peer.index()];
         let all = Scope::All { open_since: open_cursor };
         let pull = Pull {
-            number: self.pulls.begun,
-            scope: if self.standing == Standing::Serving { scope } else { all },
+            number: self.begun,
+            scope: if cx.standing == Standing::Serving { scope } else { all },
             since: cursor,
-            digest: self.digest(),
-            has: self.large_batches(),
+            digest: state.digest(),
+            has: state.pending.large_batches(),
         };
-        let delay = if self.pulls.refresh.is_some() { REFRESH_RETRY } else { PATIENCE };
-        let retry = Retry::after(self.now.local, delay);
-        self.wake_at(retry.at());
-        self.outbox.send(peer, Part::Pull(pull.clone()));
+        let retry = cx.begin_retry(if self.refresh.is_some() { REFRESH_RETRY } else { PATIENCE });
+        cx.link.send(peer, Part::Pull(pull.clone()));
         self.peers[peer.index()].transfer = Some(Transfer { pull, retry });
     }
 
-    pub(super) fn retry_pulls(&mut self) {
+    pub fn retry(&mut self, cx: &mut Context) {
         // A refresh must not outwait a queue that has just emptied.
-        let is_refreshing = self.pulls.refresh.is_some();
-        let grace = if is_refreshing { Duration::ZERO } else { self.congestion.grace() };
-        for peer in self.others() {
+        let is_refreshing = self.refresh.is_some();
+        let grace = if is_refreshing { Duration::ZERO } else { cx.link.congestion().grace() };
+        for peer in cx.others() {
             let Some(transfer) = &mut self.peers[peer.index()].transfer else { continue };
-            if transfer.retry.fire(self.now.local, grace) {
-                self.outbox.send(peer, Part::Pull(transfer.pull.clone()));
+            if transfer.retry.fire(cx.now.local, grace) {
+                cx.link.send(peer, Part::Pull(transfer.pull.clone()));
             }
-            let at = transfer.retry.at();
-            self.wake_at(at);
+            cx.link.wake_at(transfer.retry.at());
         }
     }
 
-    pub(super) fn merge(&mut self, from: CopyId, snapshot: Snapshot) {
-        let is_answered = |transfer: &mut Transfer| transfer.pull.number == snapshot.source.pull;
-        let Some(transfer) = self.peers[from.index()].transfer.take_if(is_answered) else { return };
-        if !transfer.pull.has.iter().all(|&version| self.has_large(version)) {
-            // The snapshot leaves out a batch that we have let go since we asked.
-            return self.pull(from, transfer.pull.scope.min(Scope::Pending));
+    /// Answers a peer's pull, unless it has made a later one or the answer is on its way.
+    pub fn answer(&mut self, cx: &mut Context, state: &State, from: CopyId, pull: &Pull) {
+        let subject = Subject::Snapshot(pull.number);
+        let newest = &mut self.peers[from.index()].pulled;
+        *newest = pull.number.max(*newest);
+        if pull.number < *newest || cx.link.has_in_hand(from, subject) {
+            return;
         }
-        let source = self.absorb_snapshot(snapshot);
-        self.remember(&source.label.remembered);
+        cx.link.cancel(from, |older| matches!(older, Subject::Snapshot(_)));
+        let part = Part::Snapshot(Box::new(state.snapshot(cx, pull)));
+        if size_of_encoded(&part) <= ROUTINE_BYTES {
+            cx.link.send(from, part);
+        } else {
+            cx.link.send_large(cx.now.local, from, subject, &part);
+        }
+    }
+
+    /// A piece of something large counts as an answer.
+    pub fn note_packet(&mut self, cx: &Context, from: CopyId) {
+        if cx.link.is_receiving(cx.now.local, from) {
+            self.peers[from.index()].answered = cx.now.local;
+        }
+    }
+
+    /// If a snapshot is the one that we await and may be merged, ends its pull and returns its scope.
+    pub fn accept(
+        &mut self,
+        cx: &mut Context,
+        state: &State,
+        from: CopyId,
+        source: &Source,
+    ) -> Option<Scope> {
+        let is_answered = |transfer: &mut Transfer| transfer.pull.number == source.pull;
+        let Transfer { pull, .. } = self.peers[from.index()].transfer.take_if(is_answered)?;
+        if !pull.has.iter().all(|&version| state.pending.has_large(version)) {
+            // The snapshot leaves out a batch that we have let go since we asked.
+            self.pull(cx, state, from, pull.scope.min(Scope::Pending));
+            return None;
+        }
+        Some(pull.scope)
+    }
+
+    /// We now hold all that an [accepted](Self::accept) snapshot had.
+    pub fn note_merged(&mut self, cx: &mut Context, from: CopyId, scope: Scope, source: Source) {
+        cx.peers.note_level(cx.now.local, from);
         let peer = &mut self.peers[from.index()];
-        peer.cursor = peer.cursor.max(source.cursor);
-        (peer.level, peer.answered) = (Some(self.now.local), self.now.local);
-        if let Scope::All { .. } = transfer.pull.scope {
+        (peer.cursor, peer.answered) = (peer.cursor.max(source.cursor), cx.now.local);
+        if let Scope::All { .. } = scope {
             peer.open_cursor = source.cursor.actions;
         }
-        if transfer.pull.scope >= Scope::Pending {
+        if scope >= Scope::Pending {
             peer.merged = Some(source);
         }
-        if !std::mem::replace(&mut self.catch_up.has_merged, true) {
-            self.opening.note_progress(self.now.local);
-        }
-        self.finish_refresh();
-        self.finish_return();
-        self.advance_look();
+        self.has_merged = true;
     }
 }

@@ -1,4 +1,4 @@
-//! What readers and operators see.
+//! What readers see.
 //!
 //! A `value` is given only if it is saved, and only by a life that has caught up. So every later life
 //! finds it at a majority before it gives any, and no read goes backward whatever befalls our own disk.
@@ -8,30 +8,38 @@ use std::time::Duration;
 
 use baton_model::{Now, PointId};
 
-use super::Replica;
+use super::context::Context;
 use super::peers::OUT_OF_REACH;
-use crate::record::STEP;
+use super::streams::Streams;
+use super::survivor::Survivor;
+use super::values::Values;
 use crate::registers::Register;
 use crate::stream::Sample;
-use crate::{Error, Quality, Reading, Standing, Status, Version};
+use crate::{Quality, Reading, Standing};
 
 /// A measured or computed value is stale once its source has missed this many cycles.
 const STALE_CYCLES: u32 = 10;
 
-impl Replica {
-    /// Reads points, all at one moment. An id that the catalog lacks has no value.
-    pub fn read(&self, now: Now, points: &[PointId]) -> Result<Vec<Reading>, Error> {
-        self.check_answering()?;
+/// The parts that a read looks at.
+pub(super) struct Reader<'a> {
+    pub cx: &'a Context,
+    pub values: &'a Values,
+    pub survivor: &'a Survivor,
+    pub streams: &'a Streams,
+}
+
+impl Reader<'_> {
+    pub fn read(&self, now: Now, points: &[PointId]) -> Vec<Reading> {
         let (written_age, is_surviving) =
-            (self.written_age(now.local), self.survivor.is_surviving());
+            (self.cx.peers.written_age(now.local), self.cx.is_surviving());
         // A survivor is cut off by definition, and hears its gateways as well as ever.
-        let (best_written, best_streamed) = match self.standing {
+        let (best_written, best_streamed) = match self.cx.standing {
             _ if is_surviving => (Quality::Unconfirmed, Quality::Good),
             _ if written_age >= OUT_OF_REACH => (Quality::Stale, Quality::Stale),
             Standing::Serving => (Quality::Good, Quality::Good),
             _ => (Quality::Unconfirmed, Quality::Unconfirmed),
         };
-        let read = |&point: &PointId| match self.registers.of_point(point) {
+        let read = |&point: &PointId| match self.values.registers().of_point(point) {
             Some(register) => self.with_in_use(
                 point,
                 register,
@@ -39,25 +47,25 @@ impl Replica {
             ),
             None => self.read_streamed(now, point, best_streamed),
         };
-        Ok(points.iter().map(read).collect())
+        points.iter().map(read).collect()
     }
 
     fn read_written(&self, register: Register, age: Duration, best: Quality) -> Reading {
-        let (version, value) = self.registers.get(register);
-        let saved = if self.is_caught_up() {
+        let (version, value) = self.values.registers().get(register);
+        let saved = if self.cx.is_caught_up() {
             Reading { value: Some(value), version: Some(version), quality: best, ..Reading::NONE }
         } else {
             Reading { last_known: Some(value), quality: Quality::Stale, ..Reading::NONE }
         };
-        let unsaved = self.survivor.value_of(register).map(|(_, unsaved)| unsaved);
+        let unsaved = self.values.unsaved().value_of(register).map(|(_, unsaved)| unsaved);
         let quality = unsaved.map_or(saved.quality, |_| Quality::Unsaved);
         Reading { unsaved, quality, age: Some(age), ..saved }
     }
 
     /// A survivor may have missed a write that control has, and goes on using.
     fn with_in_use(&self, point: PointId, register: Register, reading: Reading) -> Reading {
-        let (version, value) = self.written_value(register);
-        let used = self.survivor.in_use.get(&point);
+        let (version, value) = self.values.latest(register);
+        let used = self.survivor.in_use(point);
         match used.filter(|used| used.place() > version.setting(value).place()) {
             None => reading,
             Some(used) if reading.value.is_none() && reading.unsaved.is_none() => {
@@ -75,9 +83,9 @@ impl Replica {
             return Reading::NONE;
         };
         let value = value.is_finite().then_some(value.into());
-        let is_live = age < self.line.timing.cycle * STALE_CYCLES;
+        let is_live = age < self.cx.line.timing.cycle * STALE_CYCLES;
         let mut reading = Reading { age: Some(age), ..Reading::NONE };
-        let is_saved = self.is_caught_up() && self.is_era_saved(stream, version.major);
+        let is_saved = self.cx.is_caught_up() && self.values.is_era_saved(stream, version.major);
         let quality = if is_saved && !is_hearsay {
             (reading.value, reading.version) = (value, Some(version));
             if is_live { best } else { Quality::Stale }
@@ -89,34 +97,5 @@ impl Replica {
             Quality::Stale
         };
         Reading { quality: value.map_or(Quality::Bad, |_| quality), ..reading }
-    }
-
-    pub(super) fn written_value(&self, register: Register) -> (Version, f64) {
-        self.survivor.value_of(register).unwrap_or_else(|| self.registers.get(register))
-    }
-
-    pub(super) fn check_answering(&self) -> Result<(), Error> {
-        let answers = self.public_standing() > Standing::CatchingUp || self.survivor.is_surviving();
-        answers.then_some(()).ok_or(Error::CatchingUp)
-    }
-
-    /// How far the points can be trusted, and what this copy waits for.
-    pub fn status(&self, now: Now) -> Status {
-        Status {
-            standing: self.public_standing(),
-            surviving: self.survivor.is_surviving(),
-            waiting: self.waiting(),
-            fetched: self.fetched_points(),
-            points: self.line.catalog.len(),
-            cut_off: self.is_cut_off(now.local),
-            age: self.written_age(now.local),
-            peers: self.peers_in_reach().map(|(peer, _)| self.public_standing_of(peer)).collect(),
-            loss: self.log.label.loss(),
-            disk_error: self.log.error().map(str::to_owned),
-            position: self.log.synced_position() / STEP,
-            pending: self.pending.batches().len(),
-            unsaved: self.survivor.unsaved_points(),
-            actions: self.ledger.len(),
-        }
     }
 }

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
-use baton_model::{BootId, GatewayId, LocalTime};
+use baton_model::{GatewayId, LocalTime, Roster};
 
-use super::{Replica, TICK};
+use super::TICK;
+use super::context::Context;
+use super::values::Values;
 use crate::Standing;
 use crate::message::Part;
 use crate::outbox::Outbox;
@@ -12,38 +14,50 @@ use crate::outbox::Outbox;
 /// How often gateways are told a position that has not changed, in case they missed it.
 const REPORT_AGAIN: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Reported {
+#[derive(Clone, Debug, Default)]
+pub(super) struct Reports {
+    /// Which gateways have told this life what positions they remember.
+    vouching: Vec<bool>,
     at: LocalTime,
     position: u64,
     /// When the last save of a write began.
     saved_at: LocalTime,
 }
 
-impl Replica {
-    pub(super) fn hear_gateway(&mut self, from: GatewayId, boot: BootId, is_for_us: bool) {
-        if self.outbox.meet(from.into(), boot) || !is_for_us {
-            self.report_to(from);
-        }
+impl Reports {
+    pub fn new(roster: Roster) -> Self {
+        Self { vouching: vec![false; roster.gateways.into()], ..Self::default() }
     }
 
-    pub(super) fn take_remembered(&mut self, from: GatewayId, remembered: &[u64]) {
-        self.remember(remembered);
-        self.catch_up.vouching[from.index()] = true;
+    /// A gateway has said what positions it remembers.
+    pub fn note_answer(&mut self, from: GatewayId) {
+        self.vouching[from.index()] = true;
     }
 
-    pub(super) fn tick_reports(&mut self) {
-        let position = self.log.synced_position();
-        if self.standing < Standing::Serving
-            || position != self.reported.position
-            || self.now.local - self.reported.at >= REPORT_AGAIN
+    pub fn gateways_vouch(&self) -> bool {
+        2 * self.vouching.iter().filter(|&&vouches| vouches).count() >= self.vouching.len()
+    }
+
+    pub fn silent_gateways(&self) -> Vec<GatewayId> {
+        (0..)
+            .zip(&self.vouching)
+            .filter(|&(_, &vouches)| !vouches)
+            .map(|(id, _)| GatewayId(id))
+            .collect()
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, values: &Values) {
+        let position = cx.log.synced_position();
+        if cx.standing < Standing::Serving
+            || position != self.position
+            || cx.now.local - self.at >= REPORT_AGAIN
         {
-            (self.reported.at, self.reported.position) = (self.now.local, position);
-            for gateway in self.roster.gateway_ids() {
-                if self.catch_up.vouching[gateway.index()] {
-                    self.outbox.post(gateway, self.report_for(gateway));
+            (self.at, self.position) = (cx.now.local, position);
+            for gateway in cx.roster().gateway_ids() {
+                if self.vouching[gateway.index()] {
+                    cx.link.post(gateway, self.report_for(cx, values, gateway));
                 } else {
-                    self.report_to(gateway);
+                    self.report_to(cx, values, gateway);
                 }
             }
         }
@@ -51,33 +65,30 @@ impl Replica {
 
     /// While writes follow each other, the ticks show that an image of our disk is old. After a pause,
     /// an image of any age would pass until the next tick, so the gateways hear when the writer does.
-    pub(super) fn report_once_synced(&mut self, once_synced: &mut Outbox) {
-        if self.pending.is_empty() {
-            return;
-        }
-        let pause = self.now.local - std::mem::replace(&mut self.reported.saved_at, self.now.local);
-        if pause >= TICK * 2 && self.is_caught_up() {
-            let mut remembered = self.log.label.remembered.clone();
-            remembered[self.me.index()] = self.log.label.position;
-            for gateway in self.roster.gateway_ids() {
-                once_synced.send(gateway, self.report_with(gateway, remembered.clone()));
+    pub fn report_once_synced(&mut self, cx: &Context, values: &Values, once_synced: &mut Outbox) {
+        let pause = cx.now.local - std::mem::replace(&mut self.saved_at, cx.now.local);
+        if pause >= TICK * 2 && cx.is_caught_up() {
+            let mut remembered = cx.log.label.remembered.clone();
+            remembered[cx.me.index()] = cx.log.label.position;
+            for gateway in cx.roster().gateway_ids() {
+                once_synced.send(gateway, self.report_with(values, gateway, remembered.clone()));
             }
         }
     }
 
-    pub(super) fn report_to(&mut self, gateway: GatewayId) {
-        self.outbox.greet(gateway, self.report_for(gateway));
+    pub fn report_to(&self, cx: &mut Context, values: &Values, gateway: GatewayId) {
+        cx.link.greet(gateway, self.report_for(cx, values, gateway));
     }
 
-    fn report_for(&self, gateway: GatewayId) -> Part {
-        self.report_with(gateway, self.log.label.remembered.clone())
+    fn report_for(&self, cx: &Context, values: &Values, gateway: GatewayId) -> Part {
+        self.report_with(values, gateway, cx.log.label.remembered.clone())
     }
 
-    fn report_with(&self, gateway: GatewayId, remembered: Vec<u64>) -> Part {
+    fn report_with(&self, values: &Values, gateway: GatewayId, remembered: Vec<u64>) -> Part {
         Part::Report {
             remembered,
-            era: self.streams.era_of(gateway.index()),
-            wants_answer: !self.catch_up.vouching[gateway.index()],
+            era: values.era_of(gateway.index()),
+            wants_answer: !self.vouching[gateway.index()],
         }
     }
 }

@@ -9,10 +9,10 @@ use std::mem;
 
 use baton_model::{CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, PointId, PointKind};
 
-use super::{Replica, TICK};
-use crate::Version;
+use super::TICK;
+use super::context::Context;
+use super::values::Values;
 use crate::message::Part;
-use crate::registers::Batch;
 use crate::stream::{
     Carousel, Delivery, Mark, Mirror, Page, RECEIPT_PERIOD, Receipt, Sample, Table,
 };
@@ -36,8 +36,6 @@ pub(super) struct Streams {
 #[derive(Clone, Debug)]
 struct Stream {
     shown: Mirror,
-    /// The highest era that we hold, saved or pending.
-    era: u64,
     /// What we last computed ourselves, and how far that has come.
     ours: Option<(Table, Mark)>,
     /// Whether we have computed since the last tick.
@@ -66,7 +64,6 @@ impl Streams {
         let streams = sensors.chain(line.gateways.iter().map(|_| computed.clone())).enumerate();
         let streams = streams.map(|(index, (ids, rate))| Stream {
             shown: Mirror::new(ids, now),
-            era: 0,
             ours: None,
             has_news: false,
             carousels: vec![Carousel::new(index, rate, TICK); line.copies.len()],
@@ -83,27 +80,20 @@ impl Streams {
         self.streams.get(stream).is_some_and(|stream| stream.shown.table.fits(page))
     }
 
-    pub fn era_of(&self, stream: usize) -> u64 {
-        self.streams[stream].era
-    }
-
-    pub fn note_era(&mut self, stream: usize, era: u64) {
-        self.streams[stream].era = self.era_of(stream).max(era);
-    }
-
-    pub fn missing_sensors(&self) -> usize {
+    pub fn missing_sensors(&self, values: &Values) -> usize {
         let missing =
-            self.streams[..self.gateways].iter().flat_map(|Stream { shown, era, .. }| {
-                shown.table.lacking(*era, false).map(|block| shown.table.points_in(block).len())
+            self.streams[..self.gateways].iter().enumerate().flat_map(|(index, stream)| {
+                let table = &stream.shown.table;
+                table.lacking(values.era_of(index), false).map(|block| table.points_in(block).len())
             });
         missing.sum()
     }
 
     /// Whether we have every sensor, and the computed points of any holder that we have heard.
-    pub fn are_complete(&self) -> bool {
-        self.streams.iter().enumerate().all(|(index, Stream { shown, era, .. })| {
+    pub fn are_complete(&self, values: &Values) -> bool {
+        self.streams.iter().enumerate().all(|(index, Stream { shown, .. })| {
             (index >= self.gateways && shown.era == 0)
-                || shown.table.lacking(*era, false).next().is_none()
+                || shown.table.lacking(values.era_of(index), false).next().is_none()
         })
     }
 
@@ -112,9 +102,11 @@ impl Streams {
     }
 
     /// On first catching up, doubts what we took from an era that has proved to be old.
-    pub fn open(&mut self) {
+    pub fn open(&mut self, values: &Values) {
         if !mem::replace(&mut self.is_open, true) {
-            self.streams.iter_mut().for_each(|stream| stream.shown.table.doubt_before(stream.era));
+            for (index, stream) in self.streams.iter_mut().enumerate() {
+                stream.shown.table.doubt_before(values.era_of(index));
+            }
         }
     }
 
@@ -125,89 +117,65 @@ impl Streams {
         held.max_by_key(|(_, sample)| sample.version)
     }
 
-    /// The copy whose computed values are the latest that we know of.
-    pub fn holder(&self) -> Option<CopyId> {
-        let eras = self.streams[self.gateways..].iter().map(|stream| Epoch(stream.era));
-        eras.max().filter(|&epoch| epoch > Epoch::NONE).map(Epoch::owner)
-    }
-
-    fn origin_of(&self, stream: usize) -> NodeId {
+    fn origin_of(&self, values: &Values, stream: usize) -> NodeId {
         match stream < self.gateways {
             true => GatewayId(stream as u8).into(),
-            false => Epoch(self.era_of(stream)).owner().into(),
-        }
-    }
-}
-
-impl Replica {
-    pub(super) fn take_newest(&mut self, index: usize, mark: Mark) {
-        self.hear_origin(index, mark);
-        self.hurry(index);
-    }
-
-    fn hear_origin(&mut self, index: usize, mark: Mark) {
-        self.save_era(index, mark.era);
-        if mark.era == self.streams.era_of(index) {
-            self.streams.streams[index].shown.hear_era(self.now.local, mark.era);
-        } else if let NodeId::Gateway(gateway) = self.streams.origin_of(index)
-            && mark.tick > 0
-        {
-            self.report_to(gateway);
+            false => Epoch(values.era_of(stream)).owner().into(),
         }
     }
 
-    fn save_era(&mut self, stream: usize, era: u64) {
-        if era > self.streams.era_of(stream) && self.believes_era(stream, era) {
-            let values = vec![(self.registers.of_stream(stream), 0.0)];
-            self.write_back(Batch { version: Version::of_era(era, stream), values });
+    /// Hears how far an origin has come. Returns a gateway that must be told of a later era than its own.
+    pub fn hear_origin(
+        &mut self,
+        cx: &Context,
+        values: &Values,
+        index: usize,
+        mark: Mark,
+    ) -> Option<GatewayId> {
+        if mark.era == values.era_of(index) {
+            self.streams[index].shown.hear_era(cx.now.local, mark.era);
+        } else if let NodeId::Gateway(gateway) = self.origin_of(values, index) {
+            return (mark.tick > 0).then_some(gateway);
         }
+        None
     }
 
-    /// A survivor can save nothing, and its operator needs to see the plant all the same.
-    fn may_show(&self, stream: usize, era: u64) -> bool {
-        self.is_era_saved(stream, era) || self.survivor.is_surviving()
+    /// Takes a page if its era may be shown, and says whether it filled a block.
+    pub fn take_page(
+        &mut self,
+        cx: &Context,
+        values: &Values,
+        index: usize,
+        delivery: &Delivery,
+    ) -> bool {
+        let era = delivery.page.mark.era;
+        let is_wanted = if delivery.relayed { self.is_open } else { era == values.era_of(index) };
+        is_wanted
+            && may_show(cx, values, index, era)
+            && self.streams[index].shown.take(cx.now.local, delivery)
     }
 
-    pub(super) fn is_era_saved(&self, stream: usize, era: u64) -> bool {
-        era <= self.registers.get(self.registers.of_stream(stream)).0.major
-    }
-
-    /// Hears an origin, and says whether we may take its values.
-    fn follows(&mut self, index: usize, mark: Mark) -> bool {
-        self.hear_origin(index, mark);
-        mark.era == self.streams.era_of(index) && self.may_show(index, mark.era)
-    }
-
-    pub(super) fn take_page(&mut self, index: usize, delivery: &Delivery) {
-        let mark = delivery.page.mark;
-        let is_welcome = if delivery.relayed {
-            self.save_era(index, mark.era);
-            self.streams.is_open && self.may_show(index, mark.era)
-        } else {
-            self.follows(index, mark)
-        };
-        if is_welcome && self.streams.streams[index].shown.take(self.now.local, delivery) {
-            self.opening.note_progress(self.now.local);
+    /// Pays for more of a stream, of which we may have this `share`. Before a receipt `is_due`, it only
+    /// asks for blocks that we lack, and only if the network has shown that it has room.
+    pub fn send_receipt(
+        &mut self,
+        cx: &mut Context,
+        values: &Values,
+        index: usize,
+        share: f64,
+        is_due: bool,
+    ) {
+        if !is_due && !self.streams[index].shown.may_hurry() {
+            return;
         }
-        self.hurry(index);
-    }
-
-    /// Asks at once for blocks that we lack, if the network has shown that it has room.
-    pub(super) fn hurry(&mut self, index: usize) {
-        if self.streams.streams[index].shown.may_hurry() {
-            self.send_receipt(index, false);
-        }
-    }
-
-    fn send_receipt(&mut self, index: usize, is_due: bool) {
-        let (now, era, share) = (self.now.local, self.streams.era_of(index), self.admitted_share());
-        let (origin, may_show) = (self.streams.origin_of(index), self.may_show(index, era));
-        let peers = self.peers_in_reach().map(|(peer, _)| peer).filter(|_| self.streams.is_open);
+        let (now, era) = (cx.now.local, values.era_of(index));
+        let (origin, may_show) = (self.origin_of(values, index), may_show(cx, values, index, era));
+        let peers = cx.peers_in_reach().map(|(peer, _)| peer).filter(|_| self.is_open);
         let peers: Vec<_> = peers.collect();
-        let silence = self.line.timing.cycle.max(TICK) * SILENT_CYCLES;
-        let is_other = origin != self.me.into() && self.roster.node_ids().any(|n| n == origin);
-        let shown = &mut self.streams.streams[index].shown;
-        if self.congestion.is_near() {
+        let silence = cx.line.timing.cycle.max(TICK) * SILENT_CYCLES;
+        let is_other = origin != cx.me.into() && cx.roster().node_ids().any(|n| n == origin);
+        let shown = &mut self.streams[index].shown;
+        if cx.link.congestion().is_near() {
             // A queue ends for every line at once, and they must not all hurry.
             shown.resumed = Mark::default();
         }
@@ -218,74 +186,77 @@ impl Replica {
         }
         let receipt = shown.receipt(now, era, admitted, relay.is_some(), is_due);
         let Some(mut receipt) = receipt else { return };
-        receipt.pays_half |= self.congestion.is_near();
+        receipt.pays_half |= cx.link.congestion().is_near();
         let (to, is_urgent) = (relay.map_or(origin, NodeId::from), receipt.question.is_some());
         let part = Part::Receipt { stream: index, receipt };
-        if is_urgent { self.outbox.send(to, part) } else { self.outbox.post(to, part) }
+        if is_urgent { cx.link.send(to, part) } else { cx.link.post(to, part) }
     }
 
-    pub(super) fn take_receipt(&mut self, from: CopyId, index: usize, receipt: Receipt) {
-        let source = self.streams.streams[index].source(from, Some(receipt.relayed));
+    pub fn take_receipt(&mut self, cx: &mut Context, from: CopyId, index: usize, receipt: Receipt) {
+        let source = self.streams[index].source(from, Some(receipt.relayed));
         let Some((carousel, table)) = source else { return };
-        let answer = carousel.take_receipt(self.now.local, table, receipt);
-        answer.into_iter().for_each(|part| self.outbox.send(from, part));
+        let answer = carousel.take_receipt(cx.now.local, table, receipt);
+        answer.into_iter().for_each(|part| cx.link.send(from, part));
     }
 
     /// Keeps a cycle's results for the next tick, so that all gateways' share one wake-up.
-    pub(super) fn take_computed(
+    pub fn take_computed(
         &mut self,
+        cx: &Context,
         epoch: Epoch,
         gateway: GatewayId,
         cycle: u64,
         values: &[(PointId, f32)],
     ) {
-        let stream = &mut self.streams.streams[self.streams.gateways + gateway.index()];
+        let stream = &mut self.streams[self.gateways + gateway.index()];
         stream.ours.take_if(|(_, newest)| newest.era < epoch.0);
-        let empty =
-            || (Table::new(self.line.catalog.range_of(PointKind::Computed)), Mark::default());
+        let empty = || (Table::new(cx.line.catalog.range_of(PointKind::Computed)), Mark::default());
         let (table, newest) = stream.ours.get_or_insert_with(empty);
         let mark = Mark { era: epoch.0, tick: cycle + 1 };
         if mark > *newest {
-            table.record(self.now.local, mark, values);
+            table.record(cx.now.local, mark, values);
             (*newest, stream.has_news) = (mark, true);
         }
     }
 
-    pub(super) fn tick_streams(&mut self) {
-        let share = if self.congestion.had_queue() { SWAMPED_SHARE } else { 1 };
-        let ticks = &mut self.streams.ticks_since_receipts;
-        *ticks += 1;
-        let is_due = TICK * *ticks >= RECEIPT_PERIOD * share;
-        *ticks = if is_due { 0 } else { *ticks };
-        for index in 0..self.streams.len() {
-            self.publish(index);
-            if is_due { self.send_receipt(index, true) } else { self.hurry(index) }
-        }
+    /// Says whether receipts are due.
+    pub fn tick(&mut self, cx: &Context) -> bool {
+        let share = if cx.link.congestion().had_queue() { SWAMPED_SHARE } else { 1 };
+        let ticks = self.ticks_since_receipts + 1;
+        let is_due = TICK * ticks >= RECEIPT_PERIOD * share;
+        self.ticks_since_receipts = if is_due { 0 } else { ticks };
+        is_due
     }
 
-    fn publish(&mut self, index: usize) {
-        let newest = self.show_ours(index);
-        let news = newest.filter(|_| mem::take(&mut self.streams.streams[index].has_news));
-        for peer in self.others() {
-            let Some((carousel, table)) = self.streams.streams[index].source(peer, None) else {
+    /// How far we have come, if we compute this stream.
+    pub fn computed_up_to(&self, index: usize) -> Option<Mark> {
+        self.streams[index].ours.as_ref().map(|&(_, newest)| newest)
+    }
+
+    /// Shows what we have computed, and sends each peer what it has paid for.
+    pub fn publish(&mut self, cx: &mut Context, values: &Values, index: usize) {
+        if let Stream { shown, ours: Some((ours, Mark { era, .. })), .. } = &mut self.streams[index]
+            && *era == values.era_of(index)
+            && may_show(cx, values, index, *era)
+        {
+            shown.take_own(cx.now.local, ours);
+        }
+        let newest = self.computed_up_to(index);
+        let news = newest.filter(|_| mem::take(&mut self.streams[index].has_news));
+        for peer in cx.others() {
+            let Some((carousel, table)) = self.streams[index].source(peer, None) else {
                 continue;
             };
-            let mut parts = carousel.turn(self.now.local, table);
+            let mut parts = carousel.turn(cx.now.local, table);
             if parts.is_empty() || carousel.is_relaying() {
                 parts.extend(news.map(|mark| Part::Newest { stream: index, mark }));
             }
-            parts.into_iter().for_each(|part| self.outbox.post(peer, part));
+            parts.into_iter().for_each(|part| cx.link.post(peer, part));
         }
     }
+}
 
-    /// Shows what we have computed, and says how far that has come.
-    fn show_ours(&mut self, index: usize) -> Option<Mark> {
-        let &(_, newest) = self.streams.streams[index].ours.as_ref()?;
-        if self.follows(index, newest)
-            && let Stream { shown, ours: Some((ours, _)), .. } = &mut self.streams.streams[index]
-        {
-            shown.take_own(self.now.local, ours);
-        }
-        Some(newest)
-    }
+/// A survivor can save nothing, and its operator needs to see the plant all the same.
+fn may_show(cx: &Context, values: &Values, stream: usize, era: u64) -> bool {
+    values.is_era_saved(stream, era) || cx.is_surviving()
 }

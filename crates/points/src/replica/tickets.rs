@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use baton_model::LocalTime;
 
-use super::Replica;
-use crate::{Acted, Effect, Error, Ticket, Written};
+use crate::{Effect, Error, Ticket};
 
 /// With a tick's lateness and a clock 10% slow, this is still under 2 s.
 const PATIENCE: Duration = Duration::from_millis(1_600);
@@ -40,36 +39,18 @@ impl Tickets {
     pub fn is_open(&self, ticket: Ticket) -> bool {
         self.open.contains_key(&ticket)
     }
-}
 
-impl Replica {
-    /// Refuses a change until a queue has drained and the line has had time to find a holder. It would
-    /// probably not be saved in time, and its client would send it again at the next copy.
-    pub(super) fn check_for_queue(&self) -> Result<(), Error> {
-        if self.congestion.had_queue() { Err(Error::Swamped) } else { Ok(()) }
+    /// Says whether it was open, and so whether the caller may answer it.
+    pub fn close(&mut self, ticket: Ticket) -> bool {
+        self.open.remove(&ticket).is_some()
     }
 
-    pub(super) fn answer_write(&mut self, ticket: Ticket, answer: Result<Written, Error>) {
-        if self.tickets.open.remove(&ticket).is_some() {
-            self.effects.push_back(Effect::Written(ticket, answer));
-        }
-    }
-
-    pub(super) fn answer_action(&mut self, ticket: Ticket, answer: Result<Acted, Error>) {
-        if self.tickets.open.remove(&ticket).is_some() {
-            self.effects.push_back(Effect::Acted(ticket, answer));
-        }
-    }
-
-    pub(super) fn expire_tickets(&mut self) {
-        self.answer_waiting_actors();
-        while let Some((&ticket, &(asker, deadline))) = self.tickets.open.first_key_value()
-            && deadline <= self.now.local
-        {
-            match asker {
-                Asker::Actor => self.answer_action(ticket, Err(Error::NoMajority)),
-                Asker::Writer => self.answer_write(ticket, Err(Error::NoMajority)),
-            }
-        }
+    /// The answer to a request whose time is up.
+    pub fn poll_expired(&mut self, now: LocalTime) -> Option<Effect> {
+        let first = self.open.first_entry().filter(|first| first.get().1 <= now)?;
+        Some(match first.remove_entry() {
+            (ticket, (Asker::Actor, _)) => Effect::Acted(ticket, Err(Error::NoMajority)),
+            (ticket, (Asker::Writer, _)) => Effect::Written(ticket, Err(Error::NoMajority)),
+        })
     }
 }

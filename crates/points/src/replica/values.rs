@@ -1,96 +1,186 @@
-//! Where written values come in, and how they reach readers and the side that drives.
+//! The values that this copy shows, and what control has been told of them.
 
 use std::collections::BTreeMap;
 
-use baton_model::Update;
+use baton_model::{CopyId, Epoch, Issued, Line, PointId, Stamp, Update};
 
-use super::Replica;
-use crate::Version;
-use crate::ledger::Entry;
-use crate::record::Record;
-use crate::registers::{Batch, Register};
+use super::context::Context;
+use super::unsaved::Unsaved;
+use crate::registers::{Batch, Register, Registers};
+use crate::{Error, MAX_BATCH, Version};
 
-/// What the side that drives has been told.
-#[derive(Clone, Debug, Default)]
-pub(super) struct Settings {
-    pub unsent: Vec<Update>,
-    /// Versions that it was told of before they were shown. It must never hear an older one.
+#[derive(Clone, Debug)]
+pub(super) struct Values {
+    registers: Registers,
+    unsaved: Unsaved,
+    /// At or above the counter of every write that we hold.
+    counter: u64,
+    /// Each stream's highest era that we hold, saved or pending.
+    eras: Vec<u64>,
+    /// Streams whose era has been saved since we were last asked.
+    saved_eras: Vec<usize>,
+    /// Versions that control was told of before they were shown. It must never hear an older one.
     ahead: BTreeMap<Register, Version>,
 }
 
-impl Replica {
-    /// Takes the records of a disk or of a peer's snapshot, all at once, so that no reader sees a
-    /// part of a batch.
-    pub(super) fn absorb(&mut self, records: impl IntoIterator<Item = Record>) {
-        for record in records {
-            match record {
-                Record::Shown(register, version, value) => {
-                    if self.show(register, version, value) {
-                        self.log.record(record);
-                    }
-                }
-                Record::Pending(batch) => self.hold(batch),
-                Record::Saved(version) => self.show_pending(version),
-                Record::Unsaved(batch) => self.show_unsaved(batch, false),
-                Record::Action(id, entry, age) => self.learn_entry(&id, &entry, age),
-            }
+impl Values {
+    pub fn new(line: &Line, streams: usize) -> Self {
+        Self {
+            registers: Registers::new(line, streams),
+            unsaved: Unsaved::default(),
+            counter: 0,
+            eras: vec![0; streams],
+            saved_eras: Vec::new(),
+            ahead: BTreeMap::new(),
         }
-        self.drop_covered();
+    }
+
+    pub fn registers(&self) -> &Registers {
+        &self.registers
+    }
+
+    pub fn unsaved(&self) -> &Unsaved {
+        &self.unsaved
+    }
+
+    pub fn unsaved_mut(&mut self) -> &mut Unsaved {
+        &mut self.unsaved
+    }
+
+    /// A register's latest value, saved or not.
+    pub fn latest(&self, register: Register) -> (Version, f64) {
+        self.unsaved.value_of(register).unwrap_or_else(|| self.registers.get(register))
+    }
+
+    /// The registers that a write would set. If a point is named twice, its last value counts.
+    pub fn check(
+        &self,
+        line: &Line,
+        values: Vec<(PointId, f64)>,
+    ) -> Result<Vec<(Register, f64)>, Error> {
+        if !(1..=MAX_BATCH).contains(&values.len()) {
+            return Err(Error::BatchSize);
+        }
+        let mut checked = BTreeMap::new();
+        for (point, value) in values {
+            let register = self.registers.of_point(point).ok_or(Error::NotWritable(point))?;
+            let (min, max) = line.catalog.span(point);
+            if !(min..=max).contains(&value) {
+                return Err(Error::OutOfRange(point));
+            }
+            checked.insert(register, value);
+        }
+        Ok(checked.into_iter().collect())
+    }
+
+    /// Adds to a client's batch when each order in it was issued. That is saved, and shown to
+    /// control, together with the order. One that has no stamp is too late from the start.
+    pub fn stamp_orders(&self, values: &mut Vec<(Register, f64)>, heard: &[Option<Stamp>]) {
+        let stamps = values.iter().filter_map(|&(register, _)| {
+            let (stamp_register, gateway) = self.registers.stamp_of(register)?;
+            Some((stamp_register, Issued::after((*heard.get(gateway.index())?)?).to_value()))
+        });
+        values.extend(stamps.collect::<Vec<_>>());
     }
 
     /// Shows a saved value unless a later one is shown, and says whether it did.
-    pub(super) fn show(&mut self, register: Register, version: Version, value: f64) -> bool {
-        if version <= self.registers.get(register).0 {
+    pub fn show(&mut self, cx: &mut Context, at: Register, version: Version, value: f64) -> bool {
+        if version <= self.registers.get(at).0 {
             return false;
         }
-        self.note_version(register, version);
-        self.set_early(register, version, value);
-        if self.settings.ahead.get(&register) == Some(&version) {
-            self.settings.ahead.remove(&register);
+        self.note_version(at, version);
+        self.tell_control(cx, at, version, value);
+        if self.ahead.get(&at) == Some(&version) {
+            self.ahead.remove(&at);
         }
-        self.registers.raise(register, version, value);
-        if let Some(point) = self.registers.point_of(register) {
-            self.settle_unsaved(point, register, version, value);
+        self.registers.raise(at, version, value);
+        if let Some(point) = self.registers.point_of(at)
+            && let Some(conflict) = self.unsaved.settle(point, at, version, value)
+        {
+            cx.effects.report(conflict);
         }
-        if let Some(stream) = self.registers.stream_of(register) {
-            self.hurry(stream);
-        }
+        self.saved_eras.extend(self.registers.stream_of(at));
         true
     }
 
+    /// Shows a survivor's batch beside the saved values, and lets control use it.
+    pub fn show_unsaved(&mut self, cx: &mut Context, batch: Batch, is_pending: bool) {
+        let version = batch.version;
+        for &(register, value) in &batch.values {
+            self.tell_control(cx, register, version, value);
+            let is_point = self.registers.point_of(register).is_some();
+            if is_point && version > self.latest(register).0 {
+                self.note_version(register, version);
+                self.unsaved.raise(register, version, value);
+            }
+        }
+        self.unsaved.keep(batch, is_pending);
+    }
+
     /// Lets control use a value that may not be saved yet, unless it has had a later one.
-    pub(super) fn set_early(&mut self, register: Register, version: Version, value: f64) {
-        self.pending.make_irrevocable(version);
-        let shown = self.registers.get(register).0;
-        let told = self.settings.ahead.get(&register).copied().unwrap_or(shown);
-        if let Some(update) = self.update_of(register, version, value).filter(|_| version > told) {
-            self.settings.ahead.insert(register, version);
-            self.settings.unsent.push(update);
+    pub fn tell_control(&mut self, cx: &mut Context, at: Register, version: Version, value: f64) {
+        let told = self.ahead.get(&at).copied().unwrap_or(self.registers.get(at).0);
+        if let Some(update) = self.update_of(at, version, value).filter(|_| version > told) {
+            self.ahead.insert(at, version);
+            cx.effects.tell_control(update);
         }
     }
 
-    /// Keeps our counter, and each stream's era, at or above every version that we hold.
-    pub(super) fn note_version(&mut self, register: Register, version: Version) {
+    /// A register's value as control takes it, if control has any use for it.
+    fn update_of(&self, at: Register, version: Version, value: f64) -> Option<Update> {
+        let setting = version.setting(value);
+        let issued = |order| Update::Issued(order, setting.rank, Issued::of_value(value));
+        let point = self.registers.point_of(at).map(|point| Update::Value(point, setting));
+        point.or_else(|| self.registers.order_of(at).map(issued))
+    }
+
+    pub fn counter(&self) -> u64 {
+        self.counter
+    }
+
+    pub fn raise_counter(&mut self, counter: u64) {
+        self.counter = self.counter.max(counter);
+    }
+
+    pub fn next_version(&mut self, cx: &Context) -> Version {
+        self.counter += 1;
+        Version::written(self.counter, cx.me, cx.boot)
+    }
+
+    /// Keeps our counter, and each stream's era, at or above a batch that we now hold.
+    pub fn note_held(&mut self, batch: &Batch) {
+        batch.values.iter().for_each(|&(register, _)| self.note_version(register, batch.version));
+    }
+
+    fn note_version(&mut self, register: Register, version: Version) {
         match self.registers.stream_of(register) {
-            Some(stream) => self.streams.note_era(stream, version.major),
-            None => self.writes.raise_counter(version.major),
+            Some(stream) => self.eras[stream] = self.eras[stream].max(version.major),
+            None => self.raise_counter(version.major),
         }
     }
 
-    pub(super) fn record_fits(&mut self, record: &Record) -> bool {
-        match record {
-            Record::Shown(register, version, _) => self.believes(*register, *version),
-            Record::Pending(batch) => self.batch_fits(batch),
-            Record::Action(_, entry, _) => self.entry_fits(entry),
-            Record::Saved(_) | Record::Unsaved(_) => false,
-        }
+    pub fn era_of(&self, stream: usize) -> u64 {
+        self.eras[stream]
     }
 
-    pub(super) fn batch_fits(&mut self, batch: &Batch) -> bool {
-        batch.values.iter().all(|&(register, _)| self.believes(register, batch.version))
+    pub fn is_era_saved(&self, stream: usize, era: u64) -> bool {
+        era <= self.registers.get(self.registers.of_stream(stream)).0.major
     }
 
-    pub(super) fn entry_fits(&self, entry: &Entry) -> bool {
-        entry.action().is_none_or(|action| action.actuator.index() < self.line.actuators.len())
+    /// The batch that saves an era.
+    pub fn batch_of_era(&self, stream: usize, era: u64) -> Batch {
+        let values = vec![(self.registers.of_stream(stream), 0.0)];
+        Batch { version: Version::of_era(era, stream), values }
+    }
+
+    /// The streams whose era has been saved since the last call.
+    pub fn take_saved_eras(&mut self) -> Vec<usize> {
+        std::mem::take(&mut self.saved_eras)
+    }
+
+    /// The copy whose computed values are the latest that we know of.
+    pub fn holder(&self, line: &Line) -> Option<CopyId> {
+        let eras = self.eras[line.gateways.len()..].iter().copied().map(Epoch);
+        eras.max().filter(|&epoch| epoch > Epoch::NONE).map(Epoch::owner)
     }
 }

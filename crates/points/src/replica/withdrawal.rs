@@ -13,8 +13,11 @@ use std::time::Duration;
 
 use baton_model::{Copies, CopyId, LocalTime};
 
-use super::large::Subject;
-use super::{Replica, TICK};
+use super::TICK;
+use super::context::Context;
+use super::link::Subject;
+use super::pending::Pending;
+use super::values::Values;
 use crate::message::Part;
 use crate::registers::Batch;
 use crate::{Event, Standing, Version};
@@ -40,53 +43,42 @@ pub(super) struct Withdrawals {
 }
 
 impl Withdrawals {
-    pub fn set_aside(&self) -> impl Iterator<Item = &Batch> {
+    /// Those that are set aside.
+    pub fn batches(&self) -> impl Iterator<Item = &Batch> {
         self.set_aside.values()
     }
-}
 
-impl Replica {
-    pub(super) fn tick_withdrawals(&mut self) {
-        let failed = self.pending.failed(|ticket| !self.tickets.is_open(ticket));
+    pub fn take_set_aside(&mut self) -> impl Iterator<Item = Batch> + use<> {
+        std::mem::take(&mut self.set_aside).into_values()
+    }
+
+    /// Lets go of our writes whose clients have been told that they failed, and says whether there were any.
+    pub fn withdraw_failed(&mut self, cx: &mut Context, pending: &mut Pending) -> bool {
+        let failed = pending.failed(|ticket| !cx.tickets.is_open(ticket));
         for &version in &failed {
-            self.let_go(version);
-            self.withdrawals.untold.insert(version, self.others().collect());
+            let_go(cx, pending, version);
+            self.untold.insert(version, cx.others().collect());
         }
-        if !failed.is_empty() {
-            // One may come back in a write-back, where its old acknowledgements must not count.
-            self.round += 1;
-            self.restart_proposals();
-            self.restart_attempts();
+        while self.untold.len() > MAX_UNTOLD {
+            self.untold.pop_first();
         }
-        if !self.is_in_touch(self.now.local) {
-            self.put_off_write_backs();
-        }
-        while self.withdrawals.untold.len() > MAX_UNTOLD {
-            self.withdrawals.untold.pop_first();
-        }
-        let in_reach: Vec<_> = self.peers_in_reach().collect();
-        in_reach.into_iter().for_each(|(peer, _)| self.tell_withdrawals(peer));
+        !failed.is_empty()
     }
 
-    fn tell_withdrawals(&mut self, peer: CopyId) {
-        let untold = self.withdrawals.untold.iter().filter(|(_, untold)| untold.contains(peer));
-        let versions: Vec<_> = untold.map(|(&version, _)| version).collect();
-        for versions in versions.chunks(MOST_IN_A_MESSAGE) {
-            self.outbox.send(peer, Part::Withdraw(versions.to_vec()));
-        }
-    }
-
-    pub(super) fn take_withdrawal(&mut self, from: CopyId, versions: Vec<Version>) {
-        for &version in versions.iter().filter(|version| version.writer() == from) {
-            if self.pending.is_revocable(version) {
-                self.let_go(version);
+    /// Tells each peer in reach of the withdrawals that it has not confirmed.
+    pub fn tell(&self, cx: &mut Context) {
+        let in_reach: Vec<_> = cx.peers_in_reach().collect();
+        for (peer, _) in in_reach {
+            let untold = self.untold.iter().filter(|(_, untold)| untold.contains(peer));
+            let versions: Vec<_> = untold.map(|(&version, _)| version).collect();
+            for versions in versions.chunks(MOST_IN_A_MESSAGE) {
+                cx.link.send(peer, Part::Withdraw(versions.to_vec()));
             }
         }
-        self.outbox.send(from, Part::Withdrawn(versions));
     }
 
-    pub(super) fn take_withdrawn(&mut self, from: CopyId, versions: &[Version]) {
-        self.withdrawals.untold.retain(|version, untold| {
+    pub fn take_withdrawn(&mut self, from: CopyId, versions: &[Version]) {
+        self.untold.retain(|version, untold| {
             if versions.contains(version) {
                 *untold = untold.iter().filter(|&peer| peer != from).collect();
             }
@@ -94,51 +86,53 @@ impl Replica {
         });
     }
 
-    fn let_go(&mut self, version: Version) {
-        self.drop_pending(version);
-        // Its last piece could arrive after the withdrawal, and would then be held like any other.
-        for peer in self.others() {
-            self.large.courier.cancel(peer.into(), |&subject| subject == Subject::Batch(version));
-        }
-        self.log.rewrite();
-        self.report(Event::Withdrew);
-    }
-
-    /// Whether a batch that its writer can still withdraw should not be written back just now.
-    pub(super) fn is_left_to_writer(&self, version: Version, until: LocalTime) -> bool {
-        let peer = self.peers.get(version.writer().index());
-        let heard = peer.and_then(|writer| writer.heard);
-        self.now.local < until && heard.is_some_and(|heard| self.now.local - heard < WRITER_SILENCE)
-    }
-
     /// Sets aside the clients' writes that our own disk had as pending.
-    pub(super) fn set_aside_recovered(&mut self) {
+    pub fn set_aside_recovered(&mut self, cx: &Context, pending: &mut Pending) {
         let is_written =
-            |batch: &&Batch| self.roster.copy_ids().any(|id| id == batch.version.writer());
-        let recovered: Vec<_> = self.pending.batches().filter(is_written).cloned().collect();
+            |batch: &&Batch| cx.roster().copy_ids().any(|id| id == batch.version.writer());
+        let recovered: Vec<_> = pending.batches().filter(is_written).cloned().collect();
         for batch in recovered {
-            self.drop_pending(batch.version);
-            self.set_aside(batch);
+            pending.drop_pending(batch.version);
+            self.set_aside(cx, batch);
         }
     }
 
-    pub(super) fn set_aside(&mut self, batch: Batch) {
-        if self.standing < Standing::Serving {
-            self.withdrawals.set_aside.insert(batch.version, batch);
+    pub fn set_aside(&mut self, cx: &Context, batch: Batch) {
+        if cx.standing < Standing::Serving {
+            self.set_aside.insert(batch.version, batch);
         }
-    }
-
-    /// No witnesses vouch that these were not saved, so they may have been.
-    pub(super) fn take_up_set_aside(&mut self) {
-        let batches = std::mem::take(&mut self.withdrawals.set_aside);
-        batches.into_values().for_each(|batch| self.hold(batch));
     }
 
     /// We are Serving, and so have all that was saved.
-    pub(super) fn discard_set_aside(&mut self) {
-        let batches = std::mem::take(&mut self.withdrawals.set_aside);
-        if batches.values().any(|batch| !self.registers.cover(batch)) {
-            self.log.rewrite();
+    pub fn discard_set_aside(&mut self, cx: &mut Context, values: &Values) {
+        if self.take_set_aside().any(|batch| !values.registers().cover(&batch)) {
+            cx.log.rewrite();
         }
     }
+}
+
+/// Takes a writer's withdrawal.
+pub(super) fn take(cx: &mut Context, pending: &mut Pending, from: CopyId, versions: Vec<Version>) {
+    for &version in versions.iter().filter(|version| version.writer() == from) {
+        if pending.is_revocable(version) {
+            let_go(cx, pending, version);
+        }
+    }
+    cx.link.send(from, Part::Withdrawn(versions));
+}
+
+fn let_go(cx: &mut Context, pending: &mut Pending, version: Version) {
+    pending.drop_pending(version);
+    // Its last piece could arrive after the withdrawal, and would then be held like any other.
+    for peer in cx.others() {
+        cx.link.cancel(peer, |&subject| subject == Subject::Batch(version));
+    }
+    cx.log.rewrite();
+    cx.effects.report(Event::Withdrew);
+}
+
+/// Whether a batch that its writer can still withdraw should not be written back just now.
+pub(super) fn is_left_to_writer(cx: &Context, version: Version, until: LocalTime) -> bool {
+    let heard = cx.peers.heard(version.writer());
+    cx.now.local < until && heard.is_some_and(|heard| cx.now.local - heard < WRITER_SILENCE)
 }

@@ -1,0 +1,363 @@
+//! Where each message goes, and what follows in other parts from what one part returns.
+
+use std::time::Duration;
+
+use baton_model::{CopyId, Epoch, GatewayId, Reply};
+use baton_wire::Packet;
+
+use super::state::State;
+use super::{Replica, queries, survivor, withdrawal};
+use crate::message::{Heartbeat, Message, Part, Scope, Snapshot};
+use crate::record::Record;
+use crate::registers::Batch;
+use crate::stream::{Delivery, Mark};
+use crate::{Basis, Effect, Event, Notice, Standing, Version};
+
+/// Messages and ticks.
+impl Replica {
+    pub(super) fn fits(&mut self, part: &Part) -> bool {
+        self.validator.fits(&self.cx, &self.state.values, &self.streams, part)
+    }
+
+    pub(super) fn hear_copy(&mut self, from: CopyId, message: Message) {
+        let (now, is_for_us) = (self.cx.now.local, message.to == Some(self.cx.boot));
+        let is_new_life = self.cx.link.meet(from.into(), message.from);
+        let ends_round = self.cx.peers.hear(now, from, &message, is_new_life, is_for_us);
+        if is_new_life {
+            self.queries.forget(from);
+            self.state.pending.forget(from);
+            self.pulls.forget(now, from);
+            self.send_heartbeat(from, true);
+        }
+        if ends_round {
+            self.begin_round();
+            self.opening.begin_pacing(now);
+            self.catch_up.restart_merging(&self.pulls);
+        }
+        for part in message.parts.into_iter().filter(|_| is_for_us) {
+            self.take_from_copy(from, part);
+        }
+    }
+
+    /// Every acknowledgement, promise and vote must be given again.
+    fn begin_round(&mut self) {
+        self.cx.peers.begin_round();
+        self.state.pending.restart_proposals(&mut self.cx);
+        self.state.actions.restart_attempts();
+    }
+
+    fn take_from_copy(&mut self, from: CopyId, part: Part) {
+        let (cx, State { values, pending, withdrawals, actions }) = (&mut self.cx, &mut self.state);
+        match part {
+            // A write, in the order of its steps.
+            Part::Query(query) => queries::answer(cx, values, from, query),
+            Part::Counter { query, counter } => {
+                let versioned = self.queries.take_counter(cx, values, from, query, counter);
+                let quorum = pending.quorum(cx, self.queries.silent(cx));
+                for (batch, ticket) in versioned {
+                    pending.propose_write(cx, values, batch, ticket, quorum);
+                }
+            }
+            Part::Propose { round, batch, write_back } => {
+                pending.take_proposal(cx, values, from, round, batch, write_back);
+            }
+            Part::Offer { round, version, write_back } => {
+                pending.take_offer(cx, from, round, version, write_back);
+            }
+            Part::Want(version) => pending.take_want(cx, from, version),
+            Part::Synced { round, version } => {
+                if pending.take_synced(cx, from, round, version) {
+                    self.finish_if_saved(version);
+                }
+            }
+            Part::Saved(version) => pending.show_pending(cx, values, version),
+            Part::Learn(batch) => pending.learn(cx, values, batch),
+            Part::Withdraw(versions) => withdrawal::take(cx, pending, from, versions),
+            Part::Withdrawn(versions) => withdrawals.take_withdrawn(from, &versions),
+
+            Part::Heartbeat(heartbeat) => self.take_heartbeat(from, &heartbeat),
+            Part::Pull(pull) => self.pulls.answer(cx, &self.state, from, &pull),
+            Part::Snapshot(snapshot) => self.merge(from, *snapshot),
+            Part::Packet(packet) => self.take_packet(from, packet),
+
+            Part::Consider { round, id, entry } => actions.consider(cx, from, round, id, &entry),
+            Part::Considered { round, id, entry } => {
+                actions.take_vote(cx, from, round, &id, &entry);
+            }
+            Part::Decided { id, entry } => actions.learn_entry(cx, &id, &entry, Duration::ZERO),
+
+            Part::Receipt { stream, receipt } => {
+                self.streams.take_receipt(cx, from, stream, receipt);
+            }
+            Part::Page { stream, delivery } => self.take_page(stream, &delivery),
+            Part::Newest { stream, mark } => self.take_newest(stream, mark),
+            Part::Report { .. } | Part::Remembered(_) => {
+                cx.effects.report(Event::Misfit(from.into()));
+            }
+        }
+        self.hurry_saved_eras();
+    }
+
+    fn take_packet(&mut self, from: CopyId, packet: Packet) {
+        let whole = self.cx.link.take_packet(self.cx.now.local, from, packet);
+        self.pulls.note_packet(&self.cx, from);
+        match whole {
+            None => {}
+            Some(Ok(part @ (Part::Propose { .. } | Part::Snapshot(_)))) if self.fits(&part) => {
+                self.take_from_copy(from, part);
+            }
+            Some(_) => self.cx.effects.report(Event::Misfit(from.into())),
+        }
+    }
+
+    pub(super) fn hear_gateway(&mut self, from: GatewayId, message: Message) {
+        let is_for_us = message.to == Some(self.cx.boot);
+        if self.cx.link.meet(from.into(), message.from) || !is_for_us {
+            self.reports.report_to(&mut self.cx, &self.state.values, from);
+        }
+        for part in message.parts.into_iter().filter(|_| is_for_us) {
+            match part {
+                Part::Page { stream, delivery } => self.take_page(stream, &delivery),
+                Part::Newest { stream, mark } => self.take_newest(stream, mark),
+                Part::Remembered(remembered) => {
+                    self.remember(&remembered);
+                    self.reports.note_answer(from);
+                }
+                _ => self.cx.effects.report(Event::Misfit(from.into())),
+            }
+        }
+    }
+
+    pub(super) fn tick(&mut self) {
+        let (now, cx) = (self.cx.now.local, &mut self.cx);
+        cx.log.tick();
+        cx.link.tick(cx.peers.shortest_round_trip(now));
+        self.state.actions.answer_waiting_actors(cx);
+        while let Some(failure) = cx.tickets.poll_expired(now) {
+            cx.effects.push(failure);
+        }
+        if self.state.withdrawals.withdraw_failed(cx, &mut self.state.pending) {
+            // One may come back in a write-back, where its old acknowledgements must not count.
+            self.begin_round();
+        }
+        let Self { cx, state, .. } = self;
+        if !cx.peers.is_in_touch(now) {
+            state.pending.put_off_write_backs(cx);
+        }
+        state.withdrawals.tell(cx);
+        state.actions.sweep_ledger(cx);
+        self.survivor.tick(cx, state, &self.pulls);
+        for peer in cx.others() {
+            let link = &self.cx.link;
+            self.send_heartbeat(
+                peer,
+                !link.has_met(peer) || link.congestion().needs_exact_timing(),
+            );
+        }
+        self.tick_streams();
+        self.reports.tick(&mut self.cx, &self.state.values);
+        self.pull_for_surveys(true);
+        if self.cx.peers.is_in_touch(now) {
+            self.cx.effects.push(Effect::Notice(Notice::InTouch));
+        }
+    }
+
+    pub(super) fn finish_if_saved(&mut self, version: Version) {
+        self.state.pending.finish_if_saved(&mut self.cx, &mut self.state.values, version);
+        self.hurry_saved_eras();
+    }
+
+    /// A reply brings its own version, so it needs no counter, and to save it twice changes nothing.
+    pub(super) fn save_reply(&mut self, Reply { rank, serial, values: reply }: Reply) {
+        let (cx, State { values, pending, .. }) = (&mut self.cx, &mut self.state);
+        let batch = match values.check(&cx.line, reply) {
+            Ok(values) => Batch { version: Version::of_reply(rank, serial), values },
+            Err(error) => return cx.effects.report(Event::SaveRefused(error)),
+        };
+        let is_answering = self.opening.check_answering(cx).is_ok();
+        if !is_answering || !self.validator.batch_fits(cx, values, &batch) {
+            return;
+        }
+        if cx.is_surviving() {
+            self.survivor.keep_unsaved(cx, values, batch, None);
+        } else if self.queries.has_room_for(&batch, pending.weight()) {
+            pending.write_back(cx, values, batch);
+        }
+    }
+}
+
+/// Heartbeats, snapshots and catching up.
+impl Replica {
+    fn send_heartbeat(&mut self, to: CopyId, wakes: bool) {
+        let public_standing = self.opening.public_standing(&self.cx);
+        let part = Part::Heartbeat(self.state.heartbeat(&self.cx, to, public_standing));
+        if wakes { self.cx.link.greet(to, part) } else { self.cx.link.post(to, part) }
+    }
+
+    fn take_heartbeat(&mut self, from: CopyId, heartbeat: &Heartbeat) {
+        self.state.values.raise_counter(heartbeat.counter);
+        self.remember(&heartbeat.remembered);
+        self.cx.peers.take_heartbeat(self.cx.now.local, from, heartbeat);
+        self.pulls.converge(&mut self.cx, &self.state, from, heartbeat);
+    }
+
+    /// Pulls from the idle peers that some survey lacks. A peer's standing may improve, so on a
+    /// tick, those whose answers have not been good enough are asked `again`.
+    fn pull_for_surveys(&mut self, again: bool) {
+        let Self { cx, state, pulls, opening, .. } = self;
+        let surveys =
+            [pulls.refresh_survey(), self.survivor.survey(), opening.survey(), self.look.survey()];
+        let may_fetch = opening.admitted_points(cx) >= state.values.registers().points();
+        for peer in cx.others() {
+            let lacks = |&survey| again && !pulls.has_caught_up_answer(peer, survey);
+            let is_unasked = |survey| pulls.merged_from(peer, survey).is_none();
+            if !pulls.is_pulling_from(peer)
+                && (surveys.iter().flatten().any(lacks)
+                    || opening.survey().is_some_and(is_unasked)
+                    || self.catch_up.wants(cx, pulls, peer, may_fetch, again))
+            {
+                pulls.pull(cx, state, peer, Scope::Pending);
+            }
+        }
+    }
+
+    fn merge(&mut self, from: CopyId, snapshot: Snapshot) {
+        let scope = self.pulls.accept(&mut self.cx, &self.state, from, &snapshot.source);
+        let Some(scope) = scope else { return };
+        let (source, records) = self.state.unpack(&self.cx, snapshot);
+        self.absorb(records);
+        self.remember(&source.label.remembered);
+        if !self.pulls.has_merged() {
+            self.opening.note_progress(self.cx.now.local);
+        }
+        self.pulls.note_merged(&mut self.cx, from, scope, source);
+        self.finish_refresh();
+        self.survivor.finish_return(&mut self.cx, &mut self.state, &self.pulls);
+        self.look.advance(&self.cx, &self.state.pending, &self.pulls);
+    }
+
+    /// Takes the records of a disk or of a peer's snapshot, all at once, so that no reader sees a
+    /// part of a batch.
+    pub(super) fn absorb(&mut self, records: impl IntoIterator<Item = Record>) {
+        for record in records {
+            self.state.apply(&mut self.cx, record);
+            self.hurry_saved_eras();
+        }
+        self.state.pending.drop_covered(&mut self.cx, &mut self.state.values);
+    }
+
+    pub(super) fn refresh(&mut self, epoch: Epoch) {
+        self.state.values.raise_counter(survivor::counter_after(epoch));
+        if self.pulls.begin_refresh(&mut self.cx, &self.state, epoch) {
+            self.finish_refresh();
+        }
+    }
+
+    fn finish_refresh(&mut self) {
+        if let Some(epoch) = self.pulls.poll_refreshed(&self.cx) {
+            // Any of these may have been answered as saved, and there is no time to make sure.
+            self.state.pending.tell_control(&mut self.cx, &mut self.state.values);
+            self.cx.effects.notify(Notice::Refreshed(epoch));
+        }
+    }
+
+    pub(super) fn advance_catch_up(&mut self) {
+        let Self { cx, state, catch_up, pulls, .. } = self;
+        if self.opening.public_standing(cx) == Standing::Serving {
+            return;
+        }
+        if let Some(basis) = catch_up.poll_basis(cx, pulls, &self.reports) {
+            if basis != Basis::Witnesses {
+                state.take_up_set_aside(cx);
+            }
+            catch_up.begin_write_back(cx, &mut state.pending, basis);
+        }
+        if catch_up.poll_caught_up(cx, &state.pending, pulls) {
+            self.follow_standing();
+        }
+        self.advance_opening(false);
+        self.pull_for_surveys(false);
+    }
+
+    fn remember(&mut self, positions: &[u64]) {
+        if self.catch_up.remember(&mut self.cx, &self.pulls, positions) {
+            self.follow_standing();
+        }
+    }
+
+    /// Our standing has changed.
+    fn follow_standing(&mut self) {
+        let standing = self.cx.standing;
+        if standing == Standing::Serving {
+            self.state.withdrawals.discard_set_aside(&mut self.cx, &self.state.values);
+        }
+        self.streams.open(&self.state.values);
+        self.advance_opening(true);
+        self.cx.effects.notify(Notice::Standing(standing));
+        self.cx.others().for_each(|peer| self.send_heartbeat(peer, true));
+        self.finish_refresh();
+    }
+
+    fn advance_opening(&mut self, just_caught_up: bool) {
+        let Self { cx, state, pulls, streams, .. } = self;
+        self.opening.advance(cx, &state.values, pulls, streams, just_caught_up);
+    }
+}
+
+/// Measured and computed points.
+impl Replica {
+    fn take_newest(&mut self, stream: usize, mark: Mark) {
+        self.hear_origin(stream, mark);
+        self.send_receipt(stream, false);
+    }
+
+    fn take_page(&mut self, stream: usize, delivery: &Delivery) {
+        match delivery.relayed {
+            true => self.save_era(stream, delivery.page.mark.era),
+            false => self.hear_origin(stream, delivery.page.mark),
+        }
+        if self.streams.take_page(&self.cx, &self.state.values, stream, delivery) {
+            self.opening.note_progress(self.cx.now.local);
+        }
+        self.send_receipt(stream, false);
+    }
+
+    fn hear_origin(&mut self, stream: usize, mark: Mark) {
+        self.save_era(stream, mark.era);
+        let Self { cx, state, .. } = self;
+        if let Some(behind) = self.streams.hear_origin(cx, &state.values, stream, mark) {
+            self.reports.report_to(cx, &state.values, behind);
+        }
+    }
+
+    fn save_era(&mut self, stream: usize, era: u64) {
+        let (cx, State { values, pending, .. }) = (&mut self.cx, &mut self.state);
+        if era > values.era_of(stream) && self.validator.believes_era(cx, values, stream, era) {
+            let batch = values.batch_of_era(stream, era);
+            pending.write_back(cx, values, batch);
+        }
+    }
+
+    /// A stream's values may be shown from the moment that its era is saved.
+    fn hurry_saved_eras(&mut self) {
+        for stream in self.state.values.take_saved_eras() {
+            self.send_receipt(stream, false);
+        }
+    }
+
+    fn send_receipt(&mut self, stream: usize, is_due: bool) {
+        let share = self.opening.admitted_share(&self.cx, &self.state.values);
+        self.streams.send_receipt(&mut self.cx, &self.state.values, stream, share, is_due);
+    }
+
+    fn tick_streams(&mut self) {
+        let are_receipts_due = self.streams.tick(&self.cx);
+        for stream in 0..self.streams.len() {
+            if let Some(newest) = self.streams.computed_up_to(stream) {
+                self.hear_origin(stream, newest);
+            }
+            self.streams.publish(&mut self.cx, &self.state.values, stream);
+            self.send_receipt(stream, are_receipts_due);
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! The parts whose data is replicated, taken together: as records, as a snapshot, and as a digest.
+
+use std::collections::BTreeMap;
+
+use baton_model::CopyId;
+
+use super::actions::Actions;
+use super::context::Context;
+use super::pending::Pending;
+use super::values::Values;
+use super::withdrawal::Withdrawals;
+use crate::Standing;
+use crate::message::{Cursor, Heartbeat, Pull, Scope, Snapshot, Source};
+use crate::record::Record;
+use crate::registers::Batch;
+
+#[derive(Clone, Debug)]
+pub(super) struct State {
+    pub values: Values,
+    pub pending: Pending,
+    pub withdrawals: Withdrawals,
+    pub actions: Actions,
+}
+
+impl State {
+    pub fn new(values: Values, seed: u64) -> Self {
+        let (pending, withdrawals) = Default::default();
+        Self { values, pending, withdrawals, actions: Actions::new(seed) }
+    }
+
+    /// Takes one record of a disk or of a peer's snapshot.
+    pub fn apply(&mut self, cx: &mut Context, record: Record) {
+        match record {
+            Record::Shown(register, version, value) => {
+                if self.values.show(cx, register, version, value) {
+                    self.pending.make_irrevocable(version);
+                    cx.log.record(record);
+                }
+            }
+            Record::Pending(batch) => self.pending.hold(cx, &mut self.values, batch),
+            Record::Saved(version) => self.pending.show_pending(cx, &mut self.values, version),
+            Record::Unsaved(batch) => self.show_unsaved(cx, batch, false),
+            Record::Action(id, entry, age) => self.actions.learn_entry(cx, &id, &entry, age),
+        }
+    }
+
+    /// Control uses the batch, so its writer can no longer withdraw it.
+    pub fn show_unsaved(&mut self, cx: &mut Context, batch: Batch, is_pending: bool) {
+        self.pending.make_irrevocable(batch.version);
+        self.values.show_unsaved(cx, batch, is_pending);
+    }
+
+    /// No witnesses vouch that what we set aside was not saved, so it may have been.
+    pub fn take_up_set_aside(&mut self, cx: &mut Context) {
+        for batch in self.withdrawals.take_set_aside() {
+            self.pending.hold(cx, &mut self.values, batch);
+        }
+    }
+
+    pub fn cursor(&self) -> Cursor {
+        let (registers, ledger) = (self.values.registers(), self.actions.ledger());
+        Cursor { values: registers.changes(), actions: ledger.changes() }
+    }
+
+    pub fn digest(&self) -> u64 {
+        self.values.registers().digest() ^ self.actions.ledger().digest()
+    }
+
+    pub fn heartbeat(&self, cx: &Context, to: CopyId, public_standing: Standing) -> Heartbeat {
+        Heartbeat {
+            standing: cx.standing,
+            public_standing,
+            hears_you: cx.peers_in_reach().any(|(peer, _)| peer == to),
+            sent_ms: cx.uptime().as_millis() as u64,
+            echo: cx.peers.echo(cx.now.local, to),
+            counter: self.values.counter(),
+            cursor: self.cursor(),
+            digest: self.digest(),
+            remembered: cx.log.label.remembered.clone(),
+        }
+    }
+
+    /// Our state at one moment, less what the peer says that it has.
+    pub fn snapshot(&self, cx: &Context, pull: &Pull) -> Snapshot {
+        let source = Source {
+            pull: pull.number,
+            cursor: self.cursor(),
+            standing: cx.standing,
+            label: cx.log.label.clone(),
+            is_seed: cx.is_seed(),
+        };
+        let since = if pull.digest == self.digest() { self.cursor() } else { pull.since };
+        let mut shown = BTreeMap::<_, Vec<_>>::new();
+        let mut records = Vec::new();
+        for record in self.records(cx, since, pull.scope) {
+            match record {
+                Record::Shown(at, version, value) => {
+                    shown.entry(version).or_default().push((at, value));
+                }
+                Record::Pending(batch) if pull.has.contains(&batch.version) => {}
+                other => records.push(other),
+            }
+        }
+        let saved = pull.has.iter().copied().filter(|has| shown.remove(has).is_some()).collect();
+        let shown = shown.into_iter().map(|(version, values)| Batch { version, values }).collect();
+        let is_starting = matches!(pull.scope, Scope::All { .. });
+        let set_aside = self.withdrawals.batches().filter(|_| is_starting).cloned().collect();
+        Snapshot { source, shown, saved, records, set_aside }
+    }
+
+    /// Returns the records of a peer's snapshot, which the caller must [apply](Self::apply) at once.
+    pub fn unpack(
+        &mut self,
+        cx: &Context,
+        Snapshot { source, shown, saved, records, set_aside }: Snapshot,
+    ) -> (Source, impl Iterator<Item = Record> + use<>) {
+        set_aside.into_iter().for_each(|batch| self.withdrawals.set_aside(cx, batch));
+        // Its source showed each batch whole, or later values, so now we do too.
+        shown.iter().for_each(|batch| self.pending.note_shown(batch));
+        let shown = shown.into_iter().flat_map(|Batch { version, values }| {
+            values.into_iter().map(move |(at, value)| Record::Shown(at, version, value))
+        });
+        (source, shown.chain(saved.into_iter().map(Record::Saved)).chain(records))
+    }
+
+    /// All that our disk must hold, but for a survivor's batches.
+    pub fn image(&self, cx: &Context) -> impl Iterator<Item = Record> {
+        let all = self.records(cx, Cursor::default(), Scope::All { open_since: 0 });
+        all.chain(self.withdrawals.batches().cloned().map(Record::Pending))
+    }
+
+    /// What we know to be saved after a cursor, and all that may be saved within a scope.
+    fn records(&self, cx: &Context, since: Cursor, scope: Scope) -> impl Iterator<Item = Record> {
+        let changed = self.values.registers().changed_since(since.values);
+        let shown = changed.map(|(at, version, value)| Record::Shown(at, version, value));
+        let pending = self.pending.batches().filter(move |_| scope >= Scope::Pending);
+        let open_since = if let Scope::All { open_since } = scope { open_since } else { u64::MAX };
+        let actions = self.actions.ledger().records(cx.now.patient, since.actions, open_since);
+        shown.chain(pending.cloned().map(Record::Pending)).chain(actions)
+    }
+}

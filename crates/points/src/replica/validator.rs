@@ -1,0 +1,181 @@
+//! Refuses a message that names what this line lacks, or a counter or an era that it cannot have
+//! reached. [`Horizon`] says why there is a limit.
+
+use baton_model::{Epoch, Horizon, LocalTime, Roster};
+
+use super::context::Context;
+use super::streams::Streams;
+use super::survivor::GENERATION_SHIFT as COUNTER_SHIFT;
+use super::values::Values;
+use crate::Version;
+use crate::ledger::Entry;
+use crate::message::Part;
+use crate::publisher::GENERATION_SHIFT as INCARNATION_SHIFT;
+use crate::record::Record;
+use crate::registers::{Batch, Register};
+
+/// Each kind of number has a token's generation in its high bits, as an epoch has.
+const EPOCH_SHIFT: u32 = Epoch::of_generation(1).0.trailing_zeros();
+
+#[derive(Clone, Debug)]
+pub(super) struct Validator {
+    horizon: Horizon,
+    gateways: usize,
+}
+
+impl Validator {
+    pub fn new(roster: Roster, now: LocalTime) -> Self {
+        Self { horizon: Horizon::new(Epoch::NONE, now), gateways: roster.gateways.into() }
+    }
+
+    /// Whether every id in a part exists here, and every version can have been reached.
+    pub fn fits(&mut self, cx: &Context, values: &Values, streams: &Streams, part: &Part) -> bool {
+        match part {
+            Part::Heartbeat(heartbeat) => self.believes_counter(cx, heartbeat.counter),
+            Part::Counter { counter, .. } => self.believes_counter(cx, *counter),
+            Part::Propose { batch, .. } | Part::Learn(batch) => self.batch_fits(cx, values, batch),
+            Part::Snapshot(snapshot) => {
+                let mut batches = snapshot.shown.iter().chain(&snapshot.set_aside);
+                batches.all(|batch| self.batch_fits(cx, values, batch))
+                    && snapshot.records.iter().all(|record| self.record_fits(cx, values, record))
+            }
+            Part::Consider { entry, .. }
+            | Part::Considered { entry, .. }
+            | Part::Decided { entry, .. } => entry_fits(cx, entry),
+            Part::Receipt { stream, .. } | Part::Newest { stream, .. } => *stream < streams.len(),
+            Part::Page { stream, delivery } => streams.fits(*stream, &delivery.page),
+            _ => true,
+        }
+    }
+
+    fn record_fits(&mut self, cx: &Context, values: &Values, record: &Record) -> bool {
+        match record {
+            Record::Shown(register, version, _) => self.believes(cx, values, *register, *version),
+            Record::Pending(batch) => self.batch_fits(cx, values, batch),
+            Record::Action(_, entry, _) => entry_fits(cx, entry),
+            Record::Saved(_) | Record::Unsaved(_) => false,
+        }
+    }
+
+    pub fn batch_fits(&mut self, cx: &Context, values: &Values, batch: &Batch) -> bool {
+        batch.values.iter().all(|&(register, _)| self.believes(cx, values, register, batch.version))
+    }
+
+    fn believes_counter(&mut self, cx: &Context, counter: u64) -> bool {
+        self.horizon.admits(cx.now.local, as_epoch(counter, COUNTER_SHIFT))
+    }
+
+    pub fn believes_era(&mut self, cx: &Context, values: &Values, stream: usize, era: u64) -> bool {
+        let shift = self.shift_of(values, values.registers().of_stream(stream));
+        self.horizon.admits(cx.now.local, as_epoch(era, shift))
+    }
+
+    /// Whether the register exists, and can have come as far as this version.
+    fn believes(
+        &mut self,
+        cx: &Context,
+        values: &Values,
+        register: Register,
+        version: Version,
+    ) -> bool {
+        (register.0 as usize) < values.registers().len()
+            && self
+                .horizon
+                .admits(cx.now.local, as_epoch(version.major, self.shift_of(values, register)))
+    }
+
+    /// Takes a record from our own disk. Earlier releases believed anything, so it may have a version
+    /// that leaves no room. That is moved to the middle of the range, to the same place at every copy.
+    pub fn with_room_above(&mut self, values: &Values, mut record: Record) -> Record {
+        let (register, version) = match &mut record {
+            Record::Shown(register, version, _) => (*register, version),
+            Record::Pending(batch) | Record::Unsaved(batch) if !batch.values.is_empty() => {
+                (batch.values[0].0, &mut batch.version)
+            }
+            _ => return record,
+        };
+        let shift = self.shift_of(values, register);
+        if as_epoch(version.major, shift) >= Epoch::of_generation(Epoch::LAST_GENERATION) {
+            let halfway = Horizon::HALFWAY.0 << (shift - EPOCH_SHIFT);
+            version.major = halfway + version.major % (1 << shift);
+        }
+        self.horizon.extend_to(as_epoch(version.major, shift));
+        record
+    }
+
+    fn shift_of(&self, values: &Values, register: Register) -> u32 {
+        match values.registers().stream_of(register) {
+            None => COUNTER_SHIFT,
+            Some(stream) if stream < self.gateways => INCARNATION_SHIFT,
+            Some(_) => EPOCH_SHIFT,
+        }
+    }
+}
+
+fn entry_fits(cx: &Context, entry: &Entry) -> bool {
+    entry.action().is_none_or(|action| action.actuator.index() < cx.line.actuators.len())
+}
+
+fn as_epoch(number: u64, generation_shift: u32) -> Epoch {
+    Epoch(number >> (generation_shift - EPOCH_SHIFT))
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_model::{BootId, CopyId, PointId};
+
+    use super::*;
+    use crate::replica::trio::Trio;
+    use crate::{Message, Recovered, Replica, Written};
+
+    impl Trio {
+        fn assert_each_copy_takes_a_write_that_all_show(&mut self) {
+            for (at, value) in [1.0, 2.0, 3.0].into_iter().enumerate() {
+                self.copies[at].handle_write(self.now, vec![(PointId(0), value)], &[]).unwrap();
+                self.run_for(2);
+                let Written { version, saved } = self.written.pop().unwrap();
+                let shows = |copy: &Replica| {
+                    copy.state.values.registers().get(Register(0)) == (version, value)
+                };
+                assert!(saved && self.copies.iter().all(shows));
+            }
+        }
+    }
+
+    /// Each edge of the range, and of what is believed.
+    fn high_versions() -> impl Iterator<Item = Version> {
+        let edges = [u64::MAX, 1 << 63, 1 << 61, (1 << 60) + (1 << 45), 1 << 60];
+        let counters = edges.into_iter().flat_map(|edge| [edge, edge - 1]);
+        counters.map(|counter| Version::written(counter, CopyId(2), BootId(2)))
+    }
+
+    #[test]
+    fn writes_go_on_after_a_copy_has_claimed_the_highest_version() {
+        for version in high_versions() {
+            let mut trio = Trio::start(Default::default());
+            for to in 0..2 {
+                let parts = vec![Part::Learn(Batch { version, values: vec![(Register(0), 9.0)] })];
+                let (from, to_life) = (BootId(2), Some(BootId(to as u64)));
+                let lie = Message { from, restarts_seen: 0, to: to_life, parts, is_quiet: false };
+                trio.copies[to].handle_message(trio.now, CopyId(2).into(), lie);
+            }
+            trio.run_for(2);
+            trio.assert_each_copy_takes_a_write_that_all_show();
+        }
+    }
+
+    #[test]
+    fn writes_go_on_from_disks_that_hold_the_highest_version() {
+        for version in high_versions() {
+            let records = vec![Record::Shown(Register(0), version, 9.0)];
+            let poisoned = Recovered { records, ..Recovered::default() };
+            let mut trio = Trio::start([poisoned.clone(), poisoned, Recovered::default()]);
+            assert!(
+                trio.copies
+                    .iter()
+                    .all(|copy| copy.state.values.registers().get(Register(0)).1 == 9.0)
+            );
+            trio.assert_each_copy_takes_a_write_that_all_show();
+        }
+    }
+}
