@@ -1,4 +1,4 @@
-//! One thread of one node: the loop that the daemon runs around a protocol machine.
+//! One thread of one node: the loop that a real node runs around a protocol machine.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;

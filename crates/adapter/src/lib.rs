@@ -17,7 +17,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use baton_api::client::{CopyClient, Endpoint, Error, Method};
 use baton_api::{
-    AdapterCredentials, AdapterKind, AdapterReply, AdapterReport, AdapterSettings,
+    AdapterAnswer, AdapterCredentials, AdapterKind, AdapterReport, AdapterSettings,
     CREDENTIALS_FILE, CopyState,
 };
 use tokio::sync::watch;
@@ -92,7 +92,7 @@ impl Adapter {
 
     /// Asks the copy where it stands now.
     pub async fn fresh_copy_state(&self) -> Option<CopyState> {
-        self.link.report().await.ok().map(|reply| reply.copy_state)
+        self.link.report().await.ok().map(|answer| answer.copy_state)
     }
 
     /// Has the copy told that the adapter is open, and what if anything keeps it from its work.
@@ -117,15 +117,15 @@ impl Link {
         Self { kind, credentials, copy, report, copy_state: Mutex::default() }
     }
 
-    async fn report(&self) -> Result<AdapterReply, Error> {
+    async fn report(&self) -> Result<AdapterAnswer, Error> {
         let (path, report) = (format!("/v1/adapters/{}", self.kind), lock(&self.report).clone());
         let copy = self.copy.clone().with_timeout(STALLED_AFTER);
-        let reply: Result<AdapterReply, _> = copy.call(Method::PUT, &path, &report).await;
+        let answer: Result<AdapterAnswer, _> = copy.call(Method::PUT, &path, &report).await;
         // Reading the catalog or beginning a watch can use up our rate for a moment.
-        if !reply.as_ref().is_err_and(Error::is_busy) {
-            *lock(&self.copy_state) = reply.as_ref().ok().map(|reply| reply.copy_state);
+        if !answer.as_ref().is_err_and(Error::is_busy) {
+            *lock(&self.copy_state) = answer.as_ref().ok().map(|answer| answer.copy_state);
         }
-        reply
+        answer
     }
 }
 

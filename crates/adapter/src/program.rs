@@ -141,16 +141,16 @@ async fn meet(options: &Options, link: Link) -> Option<(Arc<Adapter>, u32)> {
     loop {
         let ask = async { anyhow::Ok((link.report().await?, link.copy.catalog().await?)) };
         match ask.await {
-            Ok((reply, catalog)) => {
+            Ok((answer, catalog)) => {
                 let adapter = Adapter {
                     dir: options.dir.clone(),
                     state: options.state.clone().unwrap_or_else(|| options.dir.clone()),
-                    settings: reply.settings,
+                    settings: answer.settings,
                     catalog: Catalog::new(catalog.points),
                     link,
                     stopping: watch::Sender::new(false),
                 };
-                return Some((Arc::new(adapter), reply.catalog));
+                return Some((Arc::new(adapter), answer.catalog));
             }
             Err(error) if complaint != error.to_string() => {
                 complaint = error.to_string();
@@ -171,10 +171,10 @@ async fn keep_reporting(adapter: &Adapter, mut edition: u32) {
     loop {
         ticks.tick().await;
         match adapter.link.report().await {
-            Ok(reply) if reply.settings != adapter.settings => return,
-            Ok(reply) if reply.catalog != edition => match adapter.copy().catalog().await {
+            Ok(answer) if answer.settings != adapter.settings => return,
+            Ok(answer) if answer.catalog != edition => match adapter.copy().catalog().await {
                 Ok(catalog) if catalog.points != adapter.catalog.points => return,
-                Ok(_) => edition = reply.catalog,
+                Ok(_) => edition = answer.catalog,
                 Err(_) => {}
             },
             Err(_)

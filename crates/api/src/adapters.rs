@@ -85,7 +85,7 @@ pub struct AdapterReport {
 
 /// The copy's answer.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct AdapterReply {
+pub struct AdapterAnswer {
     /// Where it stands at this moment.
     pub copy_state: CopyState,
     /// What its line's file asks of adapters.

@@ -9,6 +9,8 @@
 //! | `epoch-file` | syncs the ceiling | syncs the fence |
 //! | `modbus` | | talks to the devices, if it has any |
 //! | `point-log` | syncs the point log | |
+//! | `positions` | | syncs how far each copy's log has come |
+//! | `log-tidy` | | compresses and removes old logs |
 //! | `changes` | syncs the record of who changed what | |
 //! | `housekeeping` | takes up changed keys, tokens and certificates | takes up changed keys |
 //! | `diagnostics` | writes to standard error | the same |

@@ -29,7 +29,7 @@ impl ActionLog {
         }
     }
 
-    /// As in the daemon, only those that have not ended are carried into the new life's file.
+    /// As in a real node, only those that have not ended are carried into the new life's file.
     pub fn begin_life(&mut self) -> Vec<LoggedAction> {
         let found = self.actions.values().map(|(action, _)| action.clone()).collect();
         self.actions.retain(|_, (action, _)| !action.has_ended);

@@ -1,4 +1,4 @@
-//! Doing what the machines ask for, as the daemon would.
+//! Doing what the machines ask for, as a real node would.
 
 use std::time::Duration;
 

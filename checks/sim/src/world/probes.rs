@@ -10,7 +10,7 @@ use crate::Plane;
 use crate::thread::Input;
 
 impl World {
-    /// Reads any points at a copy that runs. As in the daemon, it first takes in what has come
+    /// Reads any points at a copy that runs. As in a real node, it first takes in what has come
     /// quietly. The audit is not told.
     pub fn look(&mut self, copy: CopyId, points: &[PointId]) -> Result<Vec<Reading>, Error> {
         let at = copy.index();

@@ -54,7 +54,7 @@ impl World {
         let (sender, link) = (self.hosts[from].node, Link { plane, from, to: self.position(to) });
         assert_ne!(sender, to, "a machine sent a message to itself");
         let bytes = postcard::serialize_with_flavor(&message, Size::default());
-        // The daemon puts a byte before a message of the point plane, to tell it from its own.
+        // A real node puts a byte before a message of the point plane, to tell it from its own.
         let bytes = bytes.expect("a message can be encoded") + usize::from(plane == Plane::Points);
         let Some(message) = self.encode_and_decode(plane, message) else { return };
         let sizes = datagram_sizes(bytes);

@@ -7,7 +7,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use baton_api::{
-    ActionAnswer, ActionRequest, AdapterKind, AdapterReply, AdapterReport, Catalog,
+    ActionAnswer, ActionRequest, AdapterAnswer, AdapterKind, AdapterReport, Catalog,
     HandoverRequest, Identity, PassDelivery, Problem, ReadRequest, Readings, Status, TokenDelivery,
     TokenRequest, WriteRequest, Written,
 };
@@ -184,14 +184,14 @@ async fn deliver_pass(
 #[utoipa::path(
     put, path = "/v1/adapters/{kind}", request_body = AdapterReport,
     params(("kind" = AdapterKind, Path, description = "Which adapter.")),
-    responses((status = OK, body = AdapterReply, description = "What the adapter needs to know.")),
+    responses((status = OK, body = AdapterAnswer, description = "What the adapter needs to know.")),
 )]
 async fn adapter(
     State(service): State<Service>,
     Extension(caller): Extension<Caller>,
     kind: Result<Path<AdapterKind>, PathRejection>,
     JsonBody(report): JsonBody<AdapterReport>,
-) -> Answer<AdapterReply> {
+) -> Answer<AdapterAnswer> {
     let Path(kind) = kind.map_err(|error| Problem::new(error.status(), error.body_text()))?;
     Ok(Json(service.report_adapter(&caller, kind, report)?))
 }

@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use baton_api::{AdapterKind, AdapterReply, AdapterReport, AdapterSettings};
+use baton_api::{AdapterAnswer, AdapterKind, AdapterReport, AdapterSettings};
 
 use super::{Refusal, Service};
 use crate::access::Caller;
@@ -14,7 +14,7 @@ impl Service {
         caller: &Caller,
         kind: AdapterKind,
         report: AdapterReport,
-    ) -> Result<AdapterReply, Refusal> {
+    ) -> Result<AdapterAnswer, Refusal> {
         if !self.is_adapter(caller, kind) {
             let words = format!("only this copy's {kind} adapter may report, with its own token");
             return Err(Refusal::Forbidden(words));
@@ -31,7 +31,7 @@ impl Service {
             opcua: copy.opcua,
             mqtt: line.mqtt.clone(),
         };
-        Ok(AdapterReply { copy_state: thread.copy_state(now), settings, catalog: self.0.life })
+        Ok(AdapterAnswer { copy_state: thread.copy_state(now), settings, catalog: self.0.life })
     }
 
     /// The address in a [`RELAYED_HEADER`](baton_api::RELAYED_HEADER), if our own adapter vouches for it.

@@ -1,0 +1,104 @@
+//! Holds the documents to the tree: what they point at exists.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+const FRONT_PAGES: &[&str] = &["README.md", "ARCHITECTURE.md", "CONTRIBUTING.md"];
+const FOLDERS: &[&str] = &[
+    ".ci",
+    "checks",
+    "console",
+    "crates",
+    "docs",
+    "journal",
+    "monitoring",
+    "packaging",
+    "results",
+    "scripts",
+];
+/// A name with one of these is a file of ours wherever it is said to lie. Others may be a plant's.
+const SOURCES: &[&str] = &[".rs", ".py", ".js", ".go"];
+
+fn root() -> &'static Path {
+    Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).unwrap()
+}
+
+/// These, and all that lies below them.
+fn paths_in(names: &[&str]) -> Vec<PathBuf> {
+    let mut left: Vec<_> = names.iter().map(|name| root().join(name)).collect();
+    let mut paths = Vec::new();
+    while let Some(path) = left.pop() {
+        let below = fs::read_dir(&path).into_iter().flatten().map(|entry| entry.unwrap().path());
+        left.extend(below.filter(|path| !path.ends_with("target")));
+        paths.push(path);
+    }
+    paths
+}
+
+fn pages_in(names: &[&str]) -> impl Iterator<Item = PathBuf> {
+    paths_in(names).into_iter().filter(|path| path.extension().is_some_and(|it| it == "md"))
+}
+
+/// A page without its blocks of code.
+fn prose_of(page: &Path) -> String {
+    fs::read_to_string(page).unwrap().split("```").step_by(2).collect()
+}
+
+/// What follows `#` in a link to a heading.
+fn anchor_of(heading: &str) -> String {
+    let words = heading.trim_start_matches('#').trim().to_lowercase().replace(' ', "-");
+    words.chars().filter(|&c| c.is_alphanumeric() || c == '-' || c == '_').collect()
+}
+
+fn leads_somewhere(page: &Path, link: &str) -> bool {
+    let (file, anchor) = link.split_once('#').unwrap_or((link, ""));
+    let target = if file.is_empty() { page.into() } else { page.with_file_name(file) };
+    let is_the_heading = |line: &str| line.starts_with('#') && anchor_of(line) == anchor;
+    target.exists() && (anchor.is_empty() || prose_of(&target).lines().any(is_the_heading))
+}
+
+/// Whether a word in backticks names one file or folder of this tree. A word in capitals is a blank to fill in.
+fn is_a_path(word: &str) -> bool {
+    let is_ours = word.split_once('/').is_some_and(|(first, rest)| {
+        FOLDERS.contains(&first) || rest.split('/').next() == Some("src")
+    });
+    let has_blank = word.contains(['*', '{', '<']) || word.split(['/', '.']).any(is_in_capitals);
+    (is_ours || SOURCES.iter().any(|ending| word.ends_with(ending))) && !has_blank
+}
+
+fn is_in_capitals(name: &str) -> bool {
+    !name.is_empty() && name.chars().all(|c| c.is_ascii_uppercase())
+}
+
+#[test]
+fn every_relative_link_leads_to_a_file_and_its_heading() {
+    let (mut count, mut broken) = (0, Vec::new());
+    for page in pages_in(FRONT_PAGES).chain(pages_in(FOLDERS)) {
+        let prose = prose_of(&page);
+        let links = prose.split("](").skip(1).map(|rest| rest.split(')').next().unwrap());
+        for link in links.filter(|link| !link.contains("://")) {
+            count += 1;
+            if !leads_somewhere(&page, link) {
+                broken.push(format!("{}: {link}", page.display()));
+            }
+        }
+    }
+    assert!(count > 0 && broken.is_empty(), "of {count}: {broken:#?}");
+}
+
+/// The journal is history, so it may name what is gone. A guide may leave out the start of a path.
+#[test]
+fn every_path_that_a_guide_names_exists() {
+    let (tree, mut count, mut missing) = (paths_in(FOLDERS), 0, Vec::new());
+    for page in pages_in(FRONT_PAGES).chain(pages_in(&["docs"])) {
+        let prose = prose_of(&page);
+        let words = prose.split('`').skip(1).step_by(2).flat_map(str::split_whitespace);
+        for word in words.filter(|word| is_a_path(word)) {
+            count += 1;
+            if !tree.iter().any(|path| path.ends_with(word)) {
+                missing.push(format!("{}: {word}", page.display()));
+            }
+        }
+    }
+    assert!(count > 0 && missing.is_empty(), "of {count}: {missing:#?}");
+}
