@@ -59,6 +59,7 @@ Gaps in entries from before it are [too short](commands-that-computed-nothing.md
 - [Taking over a loop without a bump](taking-over-a-loop-without-a-bump.md): solve for the integrator, and do not lose or repeat a setpoint step.
 - [Holding an unstable reactor](holding-an-unstable-reactor.md): a cascade exposes a bump in the derivative; 0.04 K through 100 takeovers.
 - [State travels with the command](state-travels-with-the-command.md): control as a pure step whose memory the gateway commits, and why the planned commit rule lost cycles.
+- [Standbys that run every step](standbys-that-run-every-step.md): the rival design, its shorter gap on bad networks, and why sending the state twice does harm.
 - [Replies and orders](replies-and-orders.md): how a deposed holder never has the last word, and a late order starts nothing.
 - [Latches and alarms are just points](latches-and-alarms-are-just-points.md): trips, acknowledgements, shelves and the journal as saved values, and which way each race falls.
 
