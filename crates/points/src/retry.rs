@@ -9,7 +9,7 @@ const LONGEST_BACKOFF: Duration = Duration::from_millis(200);
 
 /// What we wait for an answer: never less than a disk may need, nor so long that a write runs out
 /// of tries.
-const PATIENCE: (Duration, Duration) = (Duration::from_millis(40), Duration::from_millis(350));
+const TIMEOUT: (Duration, Duration) = (Duration::from_millis(40), Duration::from_millis(350));
 
 /// The least that we wait for the first copies asked. Less would mostly catch the scheduler.
 const LEAST_HEDGE: Duration = Duration::from_millis(5);
@@ -52,7 +52,7 @@ pub(crate) struct RoundTrip(Duration);
 
 impl RoundTrip {
     pub fn sample(&mut self, round_trip: Duration) {
-        self.0 = (self.0 * 7 + round_trip.min(PATIENCE.1)) / 8;
+        self.0 = (self.0 * 7 + round_trip.min(TIMEOUT.1)) / 8;
     }
 
     pub fn smoothed(self) -> Duration {
@@ -66,11 +66,11 @@ impl RoundTrip {
 
     /// When to ask the other copies too.
     pub fn hedge(self) -> Duration {
-        (self.0 * 2).clamp(LEAST_HEDGE, PATIENCE.1)
+        (self.0 * 2).clamp(LEAST_HEDGE, TIMEOUT.1)
     }
 
     /// When to ask the same copy again.
-    pub fn patience(self) -> Duration {
-        (self.0 * 2).clamp(PATIENCE.0, PATIENCE.1)
+    pub fn timeout(self) -> Duration {
+        (self.0 * 2).clamp(TIMEOUT.0, TIMEOUT.1)
     }
 }

@@ -101,9 +101,9 @@ impl PointThread {
     fn advance_start(&mut self, now: Now) {
         let points = self.replica.status(now);
         self.start.note_points(now.local, points.standing, points.age);
-        let (fit, has_looked) = (self.fitness(&points), self.replica.has_looked());
+        let (fit, has_looked) = (self.fitness(&points), self.replica.has_read_quorum());
         if self.last_look.advance(now.local, fit, points.cut_off, has_looked) {
-            self.replica.begin_look(now);
+            self.replica.begin_quorum_read(now);
         }
     }
 

@@ -144,7 +144,7 @@ impl Actions {
         let is_proposing = action.is_some();
         let proposal = action.map(|action| (ballot, action));
         self.learn_entry(cx, id, &Entry::Open { promised: ballot, proposal }, Duration::ZERO);
-        let (save, retry) = (cx.log.barrier(), cx.begin_retry(cx.link.round_trip().patience()));
+        let (save, retry) = (cx.log.barrier(), cx.begin_retry(cx.link.round_trip().timeout()));
         let attempt = Attempt { ballot, is_proposing, agreed: Copies::default(), save, retry };
         self.attempts.insert(id.clone(), attempt);
         self.ask_to_consider(cx, id);

@@ -16,7 +16,7 @@
 //! | [`pulls`] | snapshots on their way, and what each peer's last one said |
 //! | [`streams`] | measured and computed values |
 //! | [`reports`] | what the gateways were told, and which have answered |
-//! | [`survivor`], [`catch_up`], [`opening`], [`look`] | how far each has come |
+//! | [`survivor`], [`catch_up`], [`opening`], [`quorum_read`] | how far each has come |
 //! | [`validator`] | how high a number is believed |
 
 mod actions;
@@ -25,13 +25,13 @@ mod context;
 mod effects;
 mod large;
 mod link;
-mod look;
 mod opening;
 mod peers;
 mod pending;
 mod pulls;
 mod queries;
 mod quorum;
+mod quorum_read;
 mod reads;
 mod reports;
 mod routes;
@@ -57,10 +57,10 @@ use baton_model::{
 use self::actions::Command;
 use self::catch_up::CatchUp;
 use self::context::Context;
-use self::look::Look;
 use self::opening::Opening;
 use self::pulls::Pulls;
 use self::queries::Queries;
+use self::quorum_read::QuorumRead;
 use self::reads::Reader;
 use self::reports::Reports;
 use self::state::State;
@@ -90,7 +90,7 @@ pub struct Replica {
     survivor: Survivor,
     catch_up: CatchUp,
     opening: Opening,
-    look: Look,
+    quorum_read: QuorumRead,
     validator: Validator,
     next_tick: LocalTime,
 }
@@ -122,7 +122,7 @@ impl Replica {
             survivor: Survivor::default(),
             catch_up: CatchUp::default(),
             opening: Opening::new(now.local),
-            look: Look::default(),
+            quorum_read: QuorumRead::default(),
             validator,
             next_tick: now.local,
         };
@@ -294,16 +294,16 @@ impl Replica {
         Some(Save { then_send, ..cx.log.begin(image) })
     }
 
-    /// Begins a look at a majority, in place of any that is under way.
-    pub fn begin_look(&mut self, now: Now) {
+    /// Begins a quorum read, in place of any that is under way.
+    pub fn begin_quorum_read(&mut self, now: Now) {
         self.cx.now = now;
-        self.look.begin(&self.pulls);
+        self.quorum_read.begin(&self.pulls);
         self.pulls.pull_from_all(&mut self.cx, &self.state);
     }
 
-    /// Whether every write that was saved before the last [look](Self::begin_look) began is shown.
-    pub fn has_looked(&self) -> bool {
-        self.look.is_done(&self.state.pending)
+    /// Whether every write that was saved before the last [quorum read](Self::begin_quorum_read) began is shown.
+    pub fn has_read_quorum(&self) -> bool {
+        self.quorum_read.is_done(&self.state.pending)
     }
 
     /// Reads points, all at one moment. An id that the catalog lacks has no value.

@@ -15,7 +15,7 @@ use crate::{Error, Event, Standing};
 
 /// How long no sensor may arrive before we go on without the rest. They then have no value until
 /// their source returns.
-const PATIENCE: Duration = Duration::from_millis(750);
+const STALL_TIMEOUT: Duration = Duration::from_millis(750);
 
 /// How long we wait for them on a lossy network, where the last take several laps to come. An operator
 /// needs to write more than to see every one.
@@ -107,7 +107,7 @@ impl Opening {
         streams: &Streams,
         progressed: LocalTime,
     ) -> bool {
-        let is_stuck = cx.now.local - progressed >= PATIENCE
+        let is_stuck = cx.now.local - progressed >= STALL_TIMEOUT
             || (self.time_fetching(cx) >= self.limit(cx) && streams.are_lossy());
         self.admitted_points(cx) as usize >= cx.line.catalog.len()
             && (is_stuck || streams.are_complete(values))

@@ -1,6 +1,6 @@
 //! The second step of a write: have a majority sync it, and then show it.
 //!
-//! A client's write goes first to just enough *helpers*, and to the rest only if those are slow.
+//! A client's write goes first to a [quorum](super::quorum), and to the rest only if that is slow.
 //! The rest otherwise learn of it once it is saved, which costs them no wake-up and no sync. Any
 //! copy that holds a batch can finish saving it, and does so if the batch stays pending, unless
 //! its writer [withdraws](super::withdrawal) it.
@@ -38,7 +38,7 @@ pub(super) struct Pending {
     /// How many batches have become pending in this life.
     arrivals: u64,
     weight: usize,
-    /// From a proposal to a helper's acknowledgement, so its sync included.
+    /// From a proposal to its quorum's acknowledgement, so its sync included.
     round_trip: RoundTrip,
     quorums: Quorums,
     shown_large: ShownLarge,
@@ -63,7 +63,7 @@ struct Held {
 /// A client's write, until any copy has been asked twice.
 #[derive(Clone, Copy, Debug)]
 struct FirstTry {
-    helpers: Copies,
+    quorum: Copies,
     began: LocalTime,
     has_asked_the_rest: bool,
 }
@@ -180,7 +180,7 @@ impl Pending {
     }
 
     fn write_back_timer(&self, cx: &Context) -> Retry {
-        Retry::after(cx.now.local, WRITE_BACK_AFTER + cx.link.round_trip().patience())
+        Retry::after(cx.now.local, WRITE_BACK_AFTER + cx.link.round_trip().timeout())
     }
 
     pub fn drop_pending(&mut self, version: Version) {
@@ -194,35 +194,35 @@ impl Pending {
         values: &mut Values,
         batch: Batch,
         ticket: Ticket,
-        helpers: Copies,
+        quorum: Copies,
     ) {
         if batch.is_large() {
-            return self.propose_large_write(cx, values, batch, ticket, helpers);
+            return self.propose_large_write(cx, values, batch, ticket, quorum);
         }
         let version = batch.version;
         self.hold(cx, values, batch);
         let retry = cx.begin_retry(self.round_trip.hedge());
-        let first_try = FirstTry { helpers, began: cx.now.local, has_asked_the_rest: false };
+        let first_try = FirstTry { quorum, began: cx.now.local, has_asked_the_rest: false };
         let held = self.get_mut(version);
         (held.ticket, held.first_try, held.retry) = (Some(ticket), Some(first_try), retry);
-        self.propose(cx, version, |peer| helpers.contains(peer));
+        self.propose(cx, version, |peer| quorum.contains(peer));
     }
 
-    /// Every copy needs it in the end, and the courier serves the helpers first.
+    /// Every copy needs it in the end, and the courier serves the quorum first.
     fn propose_large_write(
         &mut self,
         cx: &mut Context,
         values: &mut Values,
         batch: Batch,
         ticket: Ticket,
-        helpers: Copies,
+        quorum: Copies,
     ) {
         let version = batch.version;
         self.hold(cx, values, batch);
-        let retry = cx.begin_retry(cx.link.round_trip().patience());
+        let retry = cx.begin_retry(cx.link.round_trip().timeout());
         let held = self.get_mut(version);
         (held.ticket, held.synced, held.retry) = (Some(ticket), Some(Copies::default()), retry);
-        let (first, rest): (Vec<_>, _) = cx.others().partition(|&peer| helpers.contains(peer));
+        let (first, rest): (Vec<_>, _) = cx.others().partition(|&peer| quorum.contains(peer));
         first.into_iter().chain(rest).for_each(|peer| self.take_want(cx, peer, version));
     }
 
@@ -248,7 +248,7 @@ impl Pending {
         version: Version,
         is_asked: impl Fn(CopyId) -> bool,
     ) {
-        let delay = cx.link.round_trip().patience().max(self.round_trip.patience());
+        let delay = cx.link.round_trip().timeout().max(self.round_trip.timeout());
         self.get_mut(version).retry = cx.begin_retry(delay);
         self.propose(cx, version, is_asked);
     }
@@ -360,7 +360,7 @@ impl Pending {
         let held = self.held.get_mut(&version).filter(|_| round == cx.peers.round());
         let Some(Held { synced: Some(synced), first_try, ticket, .. }) = held else { return false };
         synced.insert(from);
-        if let Some(first_try) = first_try.filter(|first_try| first_try.helpers.contains(from)) {
+        if let Some(first_try) = first_try.filter(|first_try| first_try.quorum.contains(from)) {
             self.round_trip.sample(cx.now.local - first_try.began);
         }
         if ticket.is_some() {
@@ -465,10 +465,10 @@ impl Pending {
                 continue;
             }
             match &mut self.get_mut(version).first_try {
-                Some(FirstTry { helpers, has_asked_the_rest: asked @ false, .. }) => {
+                Some(FirstTry { quorum, has_asked_the_rest: asked @ false, .. }) => {
                     *asked = true;
-                    let helpers = *helpers;
-                    self.propose_anew(cx, version, |peer| !helpers.contains(peer));
+                    let quorum = *quorum;
+                    self.propose_anew(cx, version, |peer| !quorum.contains(peer));
                 }
                 first_try => {
                     *first_try = None;

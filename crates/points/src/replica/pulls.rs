@@ -15,7 +15,7 @@ use crate::outbox::{ROUTINE_BYTES, size_of_encoded};
 use crate::retry::Retry;
 
 /// How long a snapshot may take before we ask again.
-const PATIENCE: Duration = Duration::from_millis(200);
+const PULL_RETRY: Duration = Duration::from_millis(200);
 
 /// A new holder goes on with the old settings until its refresh is done, so that is asked again soon.
 const REFRESH_RETRY: Duration = Duration::from_millis(15);
@@ -188,7 +188,7 @@ impl Pulls {
             digest: state.digest(),
             has: state.pending.large_batches(),
         };
-        let retry = cx.begin_retry(if self.refresh.is_some() { REFRESH_RETRY } else { PATIENCE });
+        let retry = cx.begin_retry(if self.refresh.is_some() { REFRESH_RETRY } else { PULL_RETRY });
         cx.link.send(peer, Part::Pull(pull.clone()));
         self.peers[peer.index()].transfer = Some(Transfer { pull, retry });
     }

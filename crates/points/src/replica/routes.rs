@@ -205,8 +205,12 @@ impl Replica {
     /// tick, those whose answers have not been good enough are asked `again`.
     fn pull_for_surveys(&mut self, again: bool) {
         let Self { cx, state, pulls, opening, .. } = self;
-        let surveys =
-            [pulls.refresh_survey(), self.survivor.survey(), opening.survey(), self.look.survey()];
+        let surveys = [
+            pulls.refresh_survey(),
+            self.survivor.survey(),
+            opening.survey(),
+            self.quorum_read.survey(),
+        ];
         let may_fetch = opening.admitted_points(cx) >= state.values.registers().points();
         for peer in cx.others() {
             let lacks = |&survey| again && !pulls.has_caught_up_answer(peer, survey);
@@ -233,7 +237,7 @@ impl Replica {
         self.pulls.note_merged(&mut self.cx, from, scope, source);
         self.finish_refresh();
         self.survivor.finish_return(&mut self.cx, &mut self.state, &self.pulls);
-        self.look.advance(&self.cx, &self.state.pending, &self.pulls);
+        self.quorum_read.advance(&self.cx, &self.state.pending, &self.pulls);
     }
 
     /// Takes the records of a disk or of a peer's snapshot, all at once, so that no reader sees a

@@ -21,7 +21,7 @@ use crate::stream::{
 const SILENT_CYCLES: u32 = 4;
 
 /// Behind a queue we send only one receipt in so many, and so get that share of the budget.
-const SWAMPED_SHARE: u32 = 10;
+const CONGESTED_SHARE: u32 = 10;
 
 /// First each gateway's sensors, then what each gateway's cycles compute.
 #[derive(Clone, Debug)]
@@ -221,7 +221,7 @@ impl Streams {
 
     /// Says whether receipts are due.
     pub fn tick(&mut self, cx: &Context) -> bool {
-        let share = if cx.link.congestion().had_queue() { SWAMPED_SHARE } else { 1 };
+        let share = if cx.link.congestion().had_queue() { CONGESTED_SHARE } else { 1 };
         let ticks = self.ticks_since_receipts + 1;
         let is_due = TICK * ticks >= RECEIPT_PERIOD * share;
         self.ticks_since_receipts = if is_due { 0 } else { ticks };

@@ -8,7 +8,7 @@ use baton_model::LocalTime;
 use crate::{Effect, Error, Ticket};
 
 /// With a tick's lateness and a clock 10% slow, this is still under 2 s.
-const PATIENCE: Duration = Duration::from_millis(1_600);
+const REQUEST_TIMEOUT: Duration = Duration::from_millis(1_600);
 
 /// Requests beyond this many in flight are refused at once.
 const MAX_OPEN: usize = 1_024;
@@ -32,7 +32,7 @@ impl Tickets {
             return Err(Error::Busy);
         }
         self.issued += 1;
-        self.open.insert(Ticket(self.issued), (asker, now + PATIENCE));
+        self.open.insert(Ticket(self.issued), (asker, now + REQUEST_TIMEOUT));
         Ok(Ticket(self.issued))
     }
 

@@ -1,11 +1,11 @@
-//! A look at a majority, after which we show every write that was saved before it began.
+//! A quorum read, after which we show every write that was saved before it began.
 
 use super::context::Context;
 use super::pending::Pending;
 use super::pulls::{Pulls, Survey};
 
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) enum Look {
+pub(super) enum QuorumRead {
     #[default]
     NotBegun,
     Asking(Survey),
@@ -13,7 +13,7 @@ pub(super) enum Look {
     Settling(u64),
 }
 
-impl Look {
+impl QuorumRead {
     pub fn survey(self) -> Option<Survey> {
         if let Self::Asking(survey) = self { Some(survey) } else { None }
     }
@@ -57,11 +57,11 @@ mod tests {
     }
 
     fn shown_after_look(trio: &mut Trio) -> Option<f64> {
-        let has_looked = |at| {
+        let has_read_quorum = |at| {
             trio.step(at);
-            trio.copies[2].has_looked()
+            trio.copies[2].has_read_quorum()
         };
-        assert!([2, 1].into_iter().cycle().take(1_000).any(has_looked));
+        assert!([2, 1].into_iter().cycle().take(1_000).any(has_read_quorum));
         trio.copies[2].read(trio.now, &[POINT]).unwrap()[0].value
     }
 
@@ -70,7 +70,7 @@ mod tests {
         for tells_b in [true, false] {
             let mut trio = Trio::start(Default::default());
             save_without_c(&mut trio, tells_b);
-            trio.copies[2].begin_look(trio.now);
+            trio.copies[2].begin_quorum_read(trio.now);
             assert_eq!(shown_after_look(&mut trio), Some(7.0));
         }
     }
@@ -79,12 +79,12 @@ mod tests {
     fn the_late_answer_to_an_earlier_look_does_not_end_a_later_one() {
         let mut trio = Trio::start(Default::default());
         trio.deaf[0] = true;
-        trio.copies[2].begin_look(trio.now);
+        trio.copies[2].begin_quorum_read(trio.now);
         trio.step(2);
         let late: Vec<Effect> = std::iter::from_fn(|| trio.copies[1].poll_effect()).collect();
         trio.deaf[0] = false;
         save_without_c(&mut trio, true);
-        trio.copies[2].begin_look(trio.now);
+        trio.copies[2].begin_quorum_read(trio.now);
         late.into_iter().for_each(|effect| trio.perform(1, effect));
         assert_eq!(shown_after_look(&mut trio), Some(7.0));
     }
