@@ -9,7 +9,7 @@
 //! | [`Context`] | the peers and rounds, the link to them, the log, tickets and effects |
 //! | [`values`] | the registers, a survivor's unsaved values, and what control was told |
 //! | [`queries`] | writes that wait for a version |
-//! | [`pending`] | batches that wait for a majority |
+//! | [`pending`], [`held`] | batches that wait for a majority |
 //! | [`withdrawal`] | writes that failed |
 //! | [`actions`] | the ledger, and ballots for ids |
 //! | [`state`] | values, pending batches, withdrawals and actions, as one snapshot |
@@ -23,6 +23,7 @@ mod actions;
 mod catch_up;
 mod context;
 mod effects;
+mod held;
 mod large;
 mod link;
 mod opening;

@@ -9,11 +9,9 @@
 //!   disk, so it sets aside what is pending there, and takes that up only if it finds too few.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use baton_model::{Copies, CopyId, LocalTime};
+use baton_model::{Copies, CopyId};
 
-use super::TICK;
 use super::context::Context;
 use super::link::Subject;
 use super::pending::Pending;
@@ -21,12 +19,6 @@ use super::values::Values;
 use crate::message::Part;
 use crate::registers::Batch;
 use crate::{Event, Standing, Version};
-
-/// For how long a batch is left to a writer that we hear: until it must have been saved or withdrawn.
-pub(super) const LEFT_TO_WRITER: Duration = Duration::from_millis(2_500);
-
-/// A writer that has been unheard for three heartbeats may be dead.
-const WRITER_SILENCE: Duration = TICK.saturating_mul(3);
 
 /// How many withdrawals are remembered for copies that are away: as many as can fail at once.
 const MAX_UNTOLD: usize = 1_024;
@@ -92,7 +84,7 @@ impl Withdrawals {
             |batch: &&Batch| cx.roster().copy_ids().any(|id| id == batch.version.writer());
         let recovered: Vec<_> = pending.batches().filter(is_written).cloned().collect();
         for batch in recovered {
-            pending.drop_pending(batch.version);
+            pending.remove(batch.version);
             self.set_aside(cx, batch);
         }
     }
@@ -122,17 +114,11 @@ pub(super) fn take(cx: &mut Context, pending: &mut Pending, from: CopyId, versio
 }
 
 fn let_go(cx: &mut Context, pending: &mut Pending, version: Version) {
-    pending.drop_pending(version);
+    pending.remove(version);
     // Its last piece could arrive after the withdrawal, and would then be held like any other.
     for peer in cx.others() {
         cx.link.cancel(peer, |&subject| subject == Subject::Batch(version));
     }
     cx.log.rewrite();
     cx.effects.report(Event::Withdrew);
-}
-
-/// Whether a batch that its writer can still withdraw should not be written back just now.
-pub(super) fn is_left_to_writer(cx: &Context, version: Version, until: LocalTime) -> bool {
-    let heard = cx.peers.heard(version.writer());
-    cx.now.local < until && heard.is_some_and(|heard| cx.now.local - heard < WRITER_SILENCE)
 }

@@ -1,0 +1,229 @@
+//! One [pending](super::pending) batch, and our attempt to have a majority sync it.
+
+use std::mem;
+use std::time::Duration;
+
+use baton_model::{Copies, CopyId, LocalTime};
+
+use super::TICK;
+use super::context::Context;
+use super::link::Subject;
+use crate::log::SaveNumber;
+use crate::message::Part;
+use crate::registers::Batch;
+use crate::retry::{Retry, RoundTrip};
+use crate::{Event, Standing, Ticket, Version};
+
+/// How long another copy's batch stays pending before we write it back, on top of the time for
+/// which its own copy waits for answers.
+const WRITE_BACK_AFTER: Duration = Duration::from_millis(300);
+
+/// For how long a batch is left to a writer that we hear: until it must have been saved or withdrawn.
+const LEFT_TO_WRITER: Duration = Duration::from_millis(2_500);
+
+/// A writer that has been unheard for three heartbeats may be dead.
+const WRITER_SILENCE: Duration = TICK.saturating_mul(3);
+
+#[derive(Clone, Debug)]
+pub(super) struct Held {
+    batch: Batch,
+    arrival: u64,
+    /// The save that puts it on our own disk.
+    save: SaveNumber,
+    /// The others that have synced it, as of this round. `None` until we propose it.
+    synced: Option<Copies>,
+    ticket: Option<Ticket>,
+    first_try: Option<FirstTry>,
+    retry: Retry,
+    /// Until when it is left to its writer. `None` once anybody else may rely on our having it: another
+    /// proposer, one of our own earlier lives, or control.
+    revocable: Option<LocalTime>,
+}
+
+/// A client's write, until any copy has been asked twice.
+#[derive(Clone, Copy, Debug)]
+struct FirstTry {
+    quorum: Copies,
+    began: LocalTime,
+    has_asked_the_rest: bool,
+}
+
+impl Held {
+    /// A batch that has just been recorded in the log.
+    pub fn new(cx: &Context, batch: Batch, arrival: u64) -> Self {
+        // Before we are Serving, it may be one that an earlier life of ours acknowledged.
+        let is_ours = batch.version == Version::written(batch.version.major, cx.me, cx.boot);
+        let is_new_to_us = cx.standing == Standing::Serving || is_ours;
+        Self {
+            batch,
+            arrival,
+            save: cx.log.barrier(),
+            synced: None,
+            ticket: None,
+            first_try: None,
+            retry: write_back_timer(cx),
+            revocable: is_new_to_us.then(|| cx.now.local + LEFT_TO_WRITER),
+        }
+    }
+
+    /// Begins to save a client's write. `syncs` is how long acknowledgements have been taking.
+    pub fn propose_write(
+        &mut self,
+        cx: &mut Context,
+        ticket: Ticket,
+        quorum: Copies,
+        syncs: RoundTrip,
+    ) {
+        self.ticket = Some(ticket);
+        if self.batch.is_large() {
+            self.synced = Some(Copies::default());
+            self.retry = cx.begin_retry(cx.link.round_trip().timeout());
+            // Every copy needs it in the end, and the courier serves the quorum first.
+            let (first, rest): (Vec<_>, _) = cx.others().partition(|&peer| quorum.contains(peer));
+            first.into_iter().chain(rest).for_each(|peer| self.send_large(cx, peer));
+        } else {
+            let began = cx.now.local;
+            self.first_try = Some(FirstTry { quorum, began, has_asked_the_rest: false });
+            self.retry = cx.begin_retry(syncs.hedge());
+            self.propose(cx, |peer| quorum.contains(peer));
+        }
+    }
+
+    pub fn propose_anew(
+        &mut self,
+        cx: &mut Context,
+        syncs: RoundTrip,
+        is_asked: impl Fn(CopyId) -> bool,
+    ) {
+        self.retry = cx.begin_retry(cx.link.round_trip().timeout().max(syncs.timeout()));
+        self.propose(cx, is_asked);
+    }
+
+    fn propose(&mut self, cx: &mut Context, is_asked: impl Fn(CopyId) -> bool) {
+        let synced = *self.synced.get_or_insert_default();
+        let (round, version) = (cx.peers.round(), self.batch.version);
+        for peer in cx.others().filter(|&peer| is_asked(peer) && !synced.contains(peer)) {
+            if !self.batch.is_large() {
+                cx.link.send(peer, self.proposal(cx));
+            } else if !cx.link.is_sending(peer, Subject::Batch(version)) {
+                let write_back = self.is_write_back(cx);
+                cx.link.send(peer, Part::Offer { round, version, write_back });
+            }
+        }
+    }
+
+    pub fn send_large(&self, cx: &mut Context, to: CopyId) {
+        let subject = Subject::Batch(self.batch.version);
+        cx.link.send_large(cx.now.local, to, subject, &self.proposal(cx));
+    }
+
+    fn proposal(&self, cx: &Context) -> Part {
+        let (batch, write_back) = (self.batch.clone(), self.is_write_back(cx));
+        Part::Propose { round: cx.peers.round(), batch, write_back }
+    }
+
+    fn is_write_back(&self, cx: &Context) -> bool {
+        !self.ticket.is_some_and(|ticket| cx.tickets.is_open(ticket))
+    }
+
+    /// Takes an acknowledgement of a proposed batch. If it can answer only our first try, returns
+    /// when that began.
+    pub fn take_synced(&mut self, from: CopyId) -> Option<LocalTime> {
+        self.synced.as_mut()?.insert(from);
+        self.first_try.filter(|first| first.quorum.contains(from)).map(|first| first.began)
+    }
+
+    /// Says whether a majority has synced it, and if so tells the others.
+    pub fn announce_if_saved(&self, cx: &mut Context, holder: Option<CopyId>) -> bool {
+        let Self { synced, save, ticket, ref batch, .. } = *self;
+        let synced = synced.unwrap_or_default();
+        if !cx.is_majority(synced.len(), cx.log.has_synced(save)) {
+            return false;
+        }
+        for peer in cx.others() {
+            let news = if synced.contains(peer) || batch.is_large() {
+                Part::Saved(batch.version)
+            } else {
+                Part::Learn(batch.clone())
+            };
+            // Only the holder must know before somebody asks it.
+            if Some(peer) == holder { cx.link.send(peer, news) } else { cx.link.post(peer, news) }
+        }
+        if ticket.is_none() {
+            cx.effects.report(Event::WroteBack);
+        }
+        true
+    }
+
+    /// Asks again if it is time to, and returns the next such time.
+    pub fn retry(&mut self, cx: &mut Context, syncs: RoundTrip) -> LocalTime {
+        let is_due = self.retry.fire(cx.now.local, cx.link.congestion().grace());
+        if is_due && !self.is_left_to_writer(cx) {
+            match &mut self.first_try {
+                Some(FirstTry { quorum, has_asked_the_rest: asked @ false, .. }) => {
+                    *asked = true;
+                    let quorum = *quorum;
+                    self.propose_anew(cx, syncs, |peer| !quorum.contains(peer));
+                }
+                first_try => {
+                    *first_try = None;
+                    self.propose(cx, |_| true);
+                }
+            }
+        }
+        self.retry.at()
+    }
+
+    /// A write-back makes a batch irrevocable at whoever takes it, so its writer comes first.
+    fn is_left_to_writer(&self, cx: &Context) -> bool {
+        let Self { revocable: Some(until), ticket: None, .. } = *self else { return false };
+        let (now, heard) = (cx.now.local, cx.peers.heard(self.batch.version.writer()));
+        now < until && heard.is_some_and(|heard| now - heard < WRITER_SILENCE)
+    }
+
+    pub fn put_off_write_back(&mut self, cx: &Context) {
+        if self.ticket.is_none() && self.is_revocable() {
+            self.revocable = Some(cx.now.local + LEFT_TO_WRITER);
+            (self.retry, self.synced) = (write_back_timer(cx), None);
+        }
+    }
+
+    /// Discards the acknowledgements, and says whether there were any.
+    pub fn restart(&mut self) -> bool {
+        let Some(synced) = &mut self.synced else { return false };
+        self.first_try = None;
+        // Rounds can end in quick succession, and one retry serves them all.
+        self.retry.hasten();
+        !mem::take(synced).is_empty()
+    }
+
+    pub fn batch(&self) -> &Batch {
+        &self.batch
+    }
+
+    pub fn arrival(&self) -> u64 {
+        self.arrival
+    }
+
+    /// Its client's, if we are its writer.
+    pub fn ticket(&self) -> Option<Ticket> {
+        self.ticket
+    }
+
+    /// How many others have synced it, if we have proposed it.
+    pub fn acknowledgements(&self) -> Option<usize> {
+        self.synced.map(|synced| synced.len())
+    }
+
+    pub fn is_revocable(&self) -> bool {
+        self.revocable.is_some()
+    }
+
+    pub fn make_irrevocable(&mut self) {
+        self.revocable = None;
+    }
+}
+
+fn write_back_timer(cx: &Context) -> Retry {
+    Retry::after(cx.now.local, WRITE_BACK_AFTER + cx.link.round_trip().timeout())
+}
