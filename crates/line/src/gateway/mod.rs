@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_control::{Sample, Section};
-use baton_lease::{self as lease, Admission, Audience, Gate, Notary, Quote, Report};
+use baton_lease::{self as lease, Admission, Audience, Gate, Notary, Quote, Rejection, Report};
 use baton_model::{
     Action, ActionId, BootId, CopyId, Cut, Epoch, Finding, GatewayId, Line, LocalTime, NodeId, Now,
     Outcome, Stamp,
@@ -251,6 +251,10 @@ impl Gateway {
             Err(why) => {
                 let record = self.rejections.count(now.local, epoch, from, why);
                 self.effects.extend(record.map(GatewayEffect::Log));
+                // Its holder sends the same steps until a scan proves that they came too late.
+                if let Some(scan) = self.scan(now.local).filter(|_| why == Rejection::StaleInputs) {
+                    self.send(from, Message::Scan(scan));
+                }
             }
         }
     }
