@@ -74,8 +74,9 @@ pub fn patience_when_waiting(timing: &Timing) -> Duration {
 pub const MISSED_CYCLES: u32 = 2;
 /// The same for a sign that the gateway hears us, which is a cycle old when it comes.
 pub const DOUBTED_CYCLES: f64 = 2.5;
-/// With no such sign for this long, probes included, it is deaf, and is not quoted afresh.
-pub const DEAF_CYCLES: u32 = 4;
+/// A gateway in doubt is probed, and is not quoted afresh. Once it hears again, and the stamp in the
+/// last lease was older than this when that was asked for, the next is asked for at once.
+pub const STALE_QUOTE_CYCLES: f64 = 1.5;
 /// With no report for this long the link is down. It outlasts a ring's 200 ms and a burst of loss.
 pub const DOWN_CYCLES: u32 = 5;
 /// What a node said stays current this long, if it would have repeated itself several times since:

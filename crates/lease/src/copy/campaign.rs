@@ -132,7 +132,7 @@ impl Campaign {
         out: &mut Outbox,
     ) -> Progress {
         self.ask_afresh_if_we_offer_less(now, detector, out);
-        if let Some(next) = self.next_phase(now, detector, out) {
+        if let Some(next) = self.next_phase(now, needed_for, detector, out) {
             (self.phase, self.phase_began, self.next_retry) = (next, now, now);
         }
         match self.phase {
@@ -202,15 +202,20 @@ impl Campaign {
         }
     }
 
-    fn next_phase(&self, now: LocalTime, detector: &Detector, out: &mut Outbox) -> Option<Phase> {
+    fn next_phase(
+        &self,
+        now: LocalTime,
+        needed_for: Duration,
+        detector: &Detector,
+        out: &mut Outbox,
+    ) -> Option<Phase> {
         match &self.phase {
             Phase::PreVoting { backers, newest } => {
                 let reach = detector.reach(now);
                 let unanswered = reach.without(detector.listening(self.began));
                 // Gateways that we hear but that do not hear us are no use. We give a copy that
                 // reaches them all the time to come forward, and then ask only to do better.
-                let is_enough = now - self.phase_began
-                    >= out.timing.cycle * figures::BETTER_COPY_CYCLES
+                let is_enough = needed_for >= out.timing.cycle * figures::BETTER_COPY_CYCLES
                     && reach.len() - unanswered.len()
                         > reach.without(self.suspicion.unserved).len();
                 let is_heard = !reach.is_empty() && (unanswered.is_empty() || is_enough);

@@ -35,11 +35,10 @@ impl Quoting {
         out: &mut Outbox,
     ) -> Option<Vec<Quote>> {
         let (reach, cycle) = (detector.reach(now), out.timing.cycle);
-        let listening = |span| {
-            detector.listening(if now - self.elected < span { self.pre_voted } else { now - span })
-        };
-        let doubted = reach.without(listening(cycle.mul_f64(figures::DOUBTED_CYCLES)));
-        let likely = listening(cycle * figures::DEAF_CYCLES);
+        let span = cycle.mul_f64(figures::DOUBTED_CYCLES);
+        let listening =
+            detector.listening(if now - self.elected < span { self.pre_voted } else { now - span });
+        let doubted = reach.without(listening);
         self.probe(now, if is_starting { reach } else { doubted }, out);
         if is_starting && doubted == reach {
             return None;
@@ -49,7 +48,7 @@ impl Quoting {
             // With the stamp that we last quoted we can still try it, and prolong no grant.
             let standing = asked.and_then(|lease| lease.quote_of_life(&fresh)).copied();
             let may_live = standing.is_some() || now - heard.at < cycle * figures::MISSED_CYCLES;
-            if may_live && likely.contains(fresh.gateway) { Some(fresh) } else { standing }
+            if may_live && listening.contains(fresh.gateway) { Some(fresh) } else { standing }
         };
         Some(detector.quotes(now).into_iter().filter_map(quote).collect())
     }

@@ -208,12 +208,18 @@ impl Term {
     ) -> bool {
         let Some(newest) = self.newest_request() else { return true };
         let (lease, age) = (&newest.certificate.body, now - newest.at);
-        let meets_newcomer = age >= out.timing.retry
-            && quotes.iter().any(|quote| lease.quote_of_life(quote).is_none());
+        let meets =
+            |news: &dyn Fn(&Quote) -> bool| age >= out.timing.retry && quotes.iter().any(news);
+        let meets_newcomer = meets(&|quote| lease.quote_of_life(quote).is_none());
+        let stale = age + out.timing.cycle.mul_f64(figures::STALE_QUOTE_CYCLES);
+        let is_back = |fresh: &Quote| {
+            lease.quote_of_life(fresh).is_some_and(|old| fresh.stamp.since(old.stamp) > Some(stale))
+        };
         if is_starting {
             meets_newcomer || age >= out.timing.cycle || has_just_fenced(lease, quotes)
         } else {
-            meets_newcomer && !detector.served(now, |epoch| epoch == self.epoch).is_empty()
+            (meets_newcomer || meets(&is_back))
+                && !detector.served(now, |epoch| epoch == self.epoch).is_empty()
         }
     }
 
