@@ -2,9 +2,10 @@
 //!
 //! `cargo test -p baton-sim survey -- --ignored --nocapture` prints where the gap's milliseconds go.
 
-use baton_lease::{Closure, Event};
+use baton_lease::{Cause, Closure, Event};
 use baton_line::Record;
 use baton_model::Takeover::{Fence, Wait};
+use baton_model::Timing;
 
 use super::*;
 
@@ -141,13 +142,17 @@ fn cut_beside_a_deaf_gateway(network: Network, seed: u64) -> Duration {
     story.darkest(&[G1, G2, G3])
 }
 
-/// Cuts the holder from the other copies. Returns how many elections follow.
-fn cut_from_peers(network: Network, seed: u64) -> usize {
+/// Cuts the holder from the other copies. Returns how many elections follow, and how many new leases.
+fn cut_from_peers(network: Network, seed: u64) -> (usize, usize) {
     let mut story = line(network, Fence, seed);
     story.wait(1_000);
     story.forget();
     story.part(&[story.owner()], &story.copies());
-    story.upsets(4_000).0
+    story.wait(4_000);
+    let counts =
+        (story.elections(), story.reports(|event| matches!(event, Event::Leased(_))).len());
+    story.end();
+    counts
 }
 
 /// A minute without a fault.
@@ -196,18 +201,35 @@ fn a_deaf_gateway_does_not_make_a_takeover_on_a_saturated_network_late() {
     }
 }
 
+/// About once in 16,000 runs two claims cross on the wire, which no candidate can prevent. Both are
+/// then elected, and only the later has a lease.
 #[test]
 fn a_successor_keeps_the_line_while_gateways_that_the_old_holder_answered_wait_for_their_scans() {
+    let mut elections = 0;
     for seed in 0..300 {
-        assert_eq!(cut_from_peers(Busy, seed), 1, "seed {seed}");
+        let (elected, leased) = cut_from_peers(Busy, seed);
+        assert_eq!(leased, 1, "seed {seed}");
+        elections += elected;
     }
+    assert!(elections <= 301, "{elections} elections");
 }
 
 #[test]
 fn a_line_set_to_wait_does_not_take_a_dead_holder_for_one_that_has_lost_some_gateways() {
     for seed in 0..30 {
-        let [gap, ..] = kill(Busy, Wait, seed);
-        assert!((ms(1_000)..ms(2_000)).contains(&gap), "seed {seed}: {gap:?}");
+        let mut story = line(Busy, Wait, seed);
+        story.wait(1_000);
+        story.kill(&[story.owner()]);
+        story.wait(3_000);
+        let as_failed =
+            story.reports(|e| matches!(e, Event::Elected(_, Cause::HolderFailed))).len();
+        assert_eq!(as_failed, story.elections(), "seed {seed}");
+        // A lease counts from a stamp that may be a cycle old, and is renewed at the first report
+        // after its interval, or the second if one is lost.
+        let Timing { lease, renew, cycle, .. } = story.world.line().timing;
+        let gap = story.gap();
+        assert!((lease - renew - cycle * 3..ms(2_000)).contains(&gap), "seed {seed}: {gap:?}");
+        story.end();
     }
 }
 
