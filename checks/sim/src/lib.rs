@@ -24,7 +24,7 @@ pub use disk::Damage;
 pub use fault::{Fault, FaultId, Links, Plane};
 pub use field::Device;
 pub use history::History;
-pub use judge::{Accepted, Answer, CallId, Verdict};
+pub use judge::{Accepted, Answer, CallId, Compared, Verdict};
 pub use network::{Conditions, Queue, Traffic, datagram_sizes};
 pub use path::{Path, Tally};
 pub use search::{Summary, search};

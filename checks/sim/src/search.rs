@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use baton_audit::{Promise, Time};
 
-use crate::{Detail, Hazard, Path, Tally, Verdict, run};
+use crate::{Compared, Detail, Hazard, Path, Tally, Verdict, run};
 
 /// How many failures a summary spells out.
 const MOST_SHOWN: usize = 40;
@@ -27,6 +27,8 @@ pub struct Summary {
     pub reached: Tally,
     /// How often each promise was put to the test, and how often it failed outside its conditions.
     pub promises: BTreeMap<Promise, (u64, u64)>,
+    /// What was compared with the reference controller.
+    pub compared: Compared,
     /// The simulated time in all.
     pub simulated: Duration,
 }
@@ -74,6 +76,7 @@ pub fn search(
 impl Summary {
     fn add(&mut self, seed: u64, verdict: Verdict) {
         self.runs += 1;
+        self.compared += verdict.compared;
         self.simulated += verdict.lasted - Time(0);
         for &path in Path::ALL {
             self.reached.add(path, verdict.tally[path]);
@@ -98,7 +101,12 @@ impl fmt::Display for Summary {
         for (promise, (checked, excused)) in &self.promises {
             writeln!(f, "{checked:>11} {excused:>8}  {promise:?}: {}", promise.summary())?;
         }
-        writeln!(f)?;
+        let Compared { outputs, takeovers, approximate_starts } = self.compared;
+        writeln!(
+            f,
+            "\nCompared {outputs} outputs with the reference controller's, bit for bit, across \
+             {takeovers} takeovers of a gateway and {approximate_starts} approximate starts\n"
+        )?;
         for (seed, violation) in self.failures.iter().take(MOST_SHOWN) {
             writeln!(f, "seed {seed}: {violation}")?;
         }

@@ -1,6 +1,7 @@
 //! Checks of what holders compute and send, which no record shows.
 
 use std::collections::BTreeMap;
+use std::ops::AddAssign;
 
 use baton_audit::{FaultKind, Time};
 use baton_control::Sample;
@@ -27,7 +28,27 @@ pub struct Accepted {
     pub station: f64,
 }
 
+/// How much was compared with the reference controller. A run that compared nothing proves nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Compared {
+    /// Outputs, each bit for bit.
+    pub outputs: u64,
+    /// How often a gateway went on exactly from one epoch's state to another's.
+    pub takeovers: u64,
+    /// How often one that had been driven began again from the blank state.
+    pub approximate_starts: u64,
+}
+
+impl AddAssign for Compared {
+    fn add_assign(&mut self, other: Self) {
+        self.outputs += other.outputs;
+        self.takeovers += other.takeovers;
+        self.approximate_starts += other.approximate_starts;
+    }
+}
+
 pub(super) struct Control {
+    compared: Compared,
     references: Vec<Reference>,
     stations: Vec<PointId>,
     accepted: Vec<Option<Accepted>>,
@@ -42,6 +63,7 @@ pub(super) struct Control {
 impl Control {
     pub fn new(line: &Line, tanks: &[Tank]) -> Self {
         Self {
+            compared: Compared::default(),
             references: line.roster().gateway_ids().map(|id| Reference::new(line, id)).collect(),
             stations: tanks.iter().map(|tank| tank.station).collect(),
             accepted: vec![None; tanks.len()],
@@ -55,6 +77,10 @@ impl Control {
 impl Judge {
     pub fn elected(&mut self, t: Time, epoch: Epoch) {
         self.control.elected_at.entry(epoch).or_insert(t);
+    }
+
+    pub fn compared(&self) -> Compared {
+        self.control.compared
     }
 
     pub fn last_accepted(&self, gateway: GatewayId) -> Option<Accepted> {
@@ -112,8 +138,13 @@ impl Judge {
             Err(what) => return self.accuse(t, format!("{what} at {name}")),
         };
         // The gateway puts a running dose in place of the pump's output.
-        let differs = |&at: &usize| at != PUMP && values[at].to_bits() != expected[at].to_bits();
-        if let Some(at) = (0..values.len()).find(differs) {
+        let mut positions = (0..values.len()).filter(|&at| at != PUMP);
+        self.control.compared += Compared {
+            outputs: positions.clone().count() as u64,
+            takeovers: (!is_approximate && last.is_some_and(|last| last.epoch != epoch)).into(),
+            approximate_starts: (is_approximate && last.is_some()).into(),
+        };
+        if let Some(at) = positions.find(|&at| values[at].to_bits() != expected[at].to_bits()) {
             let (got, expected) = (values[at], expected[at]);
             self.accuse(t, format!("G9: {name}'s output {at} is {got}, and not {expected}"));
         }

@@ -18,8 +18,8 @@ use baton_model::{BootId, CopyId, Epoch, GatewayId, Line, NodeId, PointId, Point
 use self::calls::Exchange;
 pub use self::calls::{Answer, CallId};
 pub(crate) use self::calls::{Asked, Dose};
-pub use self::control::Accepted;
 use self::control::Control;
+pub use self::control::{Accepted, Compared};
 use self::scrutiny::Scrutiny;
 use crate::setup::Tank;
 use crate::{Damage, FaultId, Tally};
@@ -36,6 +36,8 @@ pub struct Verdict {
     pub report: Report,
     /// How often each path was reached.
     pub tally: Tally,
+    /// What was compared with the reference controller.
+    pub compared: Compared,
     /// The run in words, in the detail that was asked for.
     pub trace: String,
     /// When it ended.

@@ -169,9 +169,10 @@ impl World {
 
     /// Judges all that has happened.
     pub fn verdict(mut self) -> Verdict {
+        let compared = self.judge.compared();
         let (violations, report) = self.judge.conclude(self.now);
         let trace = std::mem::take(&mut self.trace.text);
-        Verdict { violations, report, tally: self.tally, trace, lasted: self.now }
+        Verdict { violations, report, tally: self.tally, compared, trace, lasted: self.now }
     }
 
     pub(crate) fn reach(&mut self, path: Path, node: NodeId) {

@@ -1,4 +1,4 @@
-use baton_sim::{Detail, Hazard, Summary, run, search};
+use baton_sim::{Compared, Detail, Hazard, Summary, run, search};
 
 fn run_all(seeds: impl Iterator<Item = u64> + Send + 'static, hazards: &[Hazard]) -> Summary {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
@@ -12,6 +12,9 @@ fn a_fixed_set_of_seeds_breaks_no_promise_and_reaches_every_path() {
     let summary = run_all(0..2_000, Hazard::ALL);
     assert_eq!(summary.reached.missed(), [], "{summary}");
     assert!(summary.promises.values().all(|&(checked, _)| checked > 0), "{summary}");
+    let Compared { outputs, takeovers, approximate_starts } = summary.compared;
+    assert!(outputs > 100 * summary.runs && takeovers > summary.runs, "{summary}");
+    assert!(approximate_starts > summary.runs / 20, "{summary}");
 }
 
 #[test]
