@@ -102,7 +102,11 @@ impl Grants {
     ) {
         let epoch = lease.epoch;
         assert!(self.open.iter().all(|open| open.epoch <= epoch), "granted an older epoch");
-        self.open.retain(|grant| grant.stands(now, &lease.quotes, release));
+        // One that has run out is remembered while its life is quoted, lest it be made again.
+        let is_quoted = |grant: &Grant| {
+            grant.epoch == epoch && lease.quotes.iter().any(|quote| grant.is_about(quote))
+        };
+        self.open.retain(|grant| grant.stands(now, &lease.quotes, release) || is_quoted(grant));
         for quote in &lease.quotes {
             let grant =
                 Grant { epoch, gateway: quote.gateway, stamp: quote.stamp, until: until(quote) };
