@@ -196,12 +196,12 @@ impl<'a> Chance<'a> {
         losses.map(|fault| fault.from).max().is_some_and(|lost| !self.is_made_good(node, lost))
     }
 
-    /// Whether a copy has restarted, and may not have heard the gateways at work since.
+    /// Whether a copy may not have heard the gateways at work since it last started.
     fn may_be_unreminded(&self, copy: &Name) -> bool {
         let outages = self.conditions.faults.iter().filter(|fault| {
             matches!(&fault.what, FaultKind::Down(down) if down == copy) && fault.from < self.until
         });
-        outages.map(|fault| fault.from).max().is_some_and(|down| !self.is_made_good(copy, down))
+        !self.is_made_good(copy, outages.map(|fault| fault.from).max().unwrap_or(self.run.from))
     }
 
     fn is_made_good(&self, node: &Name, lost: Time) -> bool {
