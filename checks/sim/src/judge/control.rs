@@ -156,8 +156,10 @@ impl Judge {
             self.check_station(t, gateway, last.station, accepted.station);
         }
         let was = std::mem::replace(&mut self.control.outputs[gateway.index()], values.clone());
+        // One whose device was out of reach may have been running all along.
         if self.line.motors.len() > gateway.index()
             && was.get(MOTOR) == Some(&0.0)
+            && before[MOTOR] == 0.0
             && values[MOTOR] > 0.0
         {
             self.check_start(t, gateway);
