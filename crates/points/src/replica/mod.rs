@@ -39,9 +39,9 @@ mod routes;
 mod state;
 mod streams;
 mod survivor;
-mod tickets;
 #[cfg(test)]
-mod trio;
+mod tests;
+mod tickets;
 mod unsaved;
 mod validator;
 mod values;

@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use baton_model::{BootId, CopyId, NodeId, Now};
 
-use super::Replica;
-use crate::{Effect, Recovered, Written};
+use crate::{Effect, Recovered, Replica, Written};
 
 /// Three copies on a perfect network, with disks that take no time.
 pub(super) struct Trio {

@@ -1,0 +1,71 @@
+use baton_model::Epoch;
+
+use super::*;
+use crate::message::Pull;
+use crate::record::Record;
+use crate::replica::quorum_read::QuorumRead;
+
+fn start() -> (Context, State, Pulls) {
+    let (cx, state) = serving();
+    let pulls = Pulls::new(cx.roster(), cx.now.local);
+    (cx, state, pulls)
+}
+
+#[test]
+fn only_the_answer_to_the_latest_pull_is_merged_and_only_once() {
+    let (mut cx, state, mut pulls) = start();
+    let [old, new] = [(); 2].map(|()| ask(&mut cx, &state, &mut pulls, B, Standing::Serving));
+    let answers = [&old, &new, &new].map(|source| pulls.accept(&mut cx, &state, B, source));
+    assert_eq!(answers, [None, Some(Scope::Pending), None]);
+}
+
+#[test]
+fn a_refresh_needs_a_snapshot_asked_for_after_it_began_from_a_peer_that_has_caught_up() {
+    let (mut cx, state, mut pulls) = start();
+    merge(&mut cx, &state, &mut pulls, B, Standing::Serving);
+    assert!(pulls.begin_refresh(&mut cx, &state, Epoch(8)));
+    assert_eq!(recipients(&mut cx), [B.into(), C.into()]);
+    merge(&mut cx, &state, &mut pulls, C, Standing::CatchingUp);
+    assert_eq!(pulls.poll_refreshed(&cx), None);
+    merge(&mut cx, &state, &mut pulls, C, Standing::Serving);
+    assert_eq!(pulls.poll_refreshed(&cx), Some(Epoch(8)));
+}
+
+#[test]
+fn a_peer_that_is_ahead_is_pulled_from_only_when_the_lag_lasts() {
+    let (mut cx, state, mut pulls) = start();
+    pulls.converge(&mut cx, &state, B, &heartbeat());
+    let ahead = Heartbeat { cursor: Cursor { values: 1, actions: 0 }, digest: 1, ..heartbeat() };
+    for is_pulled in [false, true] {
+        wait(&mut cx, 200);
+        pulls.converge(&mut cx, &state, B, &ahead);
+        assert_eq!(pulls.is_pulling_from(B), is_pulled);
+    }
+}
+
+#[test]
+fn a_quorum_read_waits_for_the_batches_that_it_found_pending_and_for_no_later_one() {
+    let (mut cx, mut state, mut pulls) = start();
+    let (mut read, found) = (QuorumRead::default(), write(1, B, 7.0));
+    read.begin(&pulls);
+    merge(&mut cx, &state, &mut pulls, B, Standing::Serving);
+    state.apply(&mut cx, Record::Pending(found.clone()));
+    read.advance(&cx, &state.pending, &pulls);
+    state.apply(&mut cx, Record::Pending(write(2, B, 8.0)));
+    assert!(!read.is_done(&state.pending));
+    state.apply(&mut cx, Record::Saved(found.version));
+    assert!(read.is_done(&state.pending));
+}
+
+#[test]
+fn a_snapshot_brings_another_copy_to_the_same_state() {
+    let ((mut cx, mut theirs), (_, mut ours)) = (serving(), serving());
+    theirs.pending.learn(&mut cx, &mut theirs.values, write(1, B, 7.0));
+    theirs.apply(&mut cx, Record::Pending(write(2, B, 8.0)));
+    let (since, digest) = (Cursor::default(), ours.digest());
+    let pull = Pull { number: 1, scope: Scope::Pending, since, digest, has: vec![] };
+    let (_, records) = ours.unpack(&cx, theirs.snapshot(&cx, &pull));
+    records.for_each(|record| ours.apply(&mut cx, record));
+    assert_eq!((shown(&ours), ours.digest()), (7.0, theirs.digest()));
+    assert!(ours.pending.batches().eq([&write(2, B, 8.0)]));
+}

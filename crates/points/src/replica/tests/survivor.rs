@@ -1,0 +1,58 @@
+use baton_model::{Epoch, PointId};
+
+use super::*;
+use crate::replica::reads::Reader;
+use crate::replica::streams::Streams;
+use crate::replica::survivor::Survivor;
+use crate::{Quality, Reading, Written};
+
+/// A survivor that hears nobody, and has taken a write of 7.
+fn survive(standing: Standing) -> (Context, State, Survivor) {
+    let ((mut cx, mut state), mut survivor) = (starting_as(standing), Survivor::default());
+    wait(&mut cx, 5_000);
+    survivor.begin(&mut cx, &mut state, Epoch::of_token(1, A), false);
+    survivor.write(&mut cx, &mut state.values, vec![(POINT, 7.0)]).unwrap();
+    (cx, state, survivor)
+}
+
+fn read(cx: &Context, state: &State, survivor: &Survivor) -> Reading {
+    let streams = &Streams::new(&cx.line, cx.now.local);
+    Reader { cx, values: &state.values, survivor, streams }.read(cx.now, &[PointId(0)])[0]
+}
+
+#[test]
+fn a_survivors_write_is_shown_once_synced_as_unsaved_and_outranks_those_before_the_token() {
+    let (mut cx, mut state, mut survivor) = survive(Standing::Serving);
+    survivor.finish_synced_writes(&mut cx, &mut state);
+    assert_eq!(read(&cx, &state, &survivor).unsaved, None);
+    sync(&mut cx);
+    survivor.finish_synced_writes(&mut cx, &mut state);
+    let Reading { value, unsaved, quality, .. } = read(&cx, &state, &survivor);
+    assert_eq!((value, unsaved, quality), (Some(0.0), Some(7.0), Quality::Unsaved));
+    let Effect::Written(_, Ok(Written { version, saved })) = effects(&mut cx)[0] else { panic!() };
+    assert!(!saved && version > write(1 << 40, C, 0.0).version);
+}
+
+#[test]
+fn a_survivor_that_has_not_caught_up_gives_no_value() {
+    let (cx, state, survivor) = survive(Standing::CatchingUp);
+    let Reading { value, version, last_known, .. } = read(&cx, &state, &survivor);
+    assert_eq!((value, version, last_known), (None, None, Some(0.0)));
+}
+
+#[test]
+fn unsaved_writes_are_proposed_only_after_a_majority_is_back_and_has_been_merged() {
+    let (mut cx, mut state, mut survivor) = survive(Standing::Serving);
+    let mut pulls = Pulls::new(cx.roster(), cx.now.local);
+    sync(&mut cx);
+    survivor.finish_synced_writes(&mut cx, &mut state);
+    survivor.tick(&mut cx, &mut state, &pulls);
+    assert!(survivor.survey().is_none());
+    hear(&mut cx, B);
+    survivor.tick(&mut cx, &mut state, &pulls);
+    assert!(state.pending.is_empty());
+    merge(&mut cx, &state, &mut pulls, B, Standing::Serving);
+    survivor.finish_return(&mut cx, &mut state, &pulls);
+    assert_eq!(recipients(&mut cx), [B.into(), C.into()]);
+    assert_eq!(state.pending.batches().len(), 1);
+}

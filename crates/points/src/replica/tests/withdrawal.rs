@@ -1,0 +1,39 @@
+use super::pending::propose;
+use super::*;
+use crate::replica::withdrawal;
+
+#[test]
+fn a_write_is_withdrawn_when_its_client_is_told_that_it_failed_and_until_each_peer_confirms() {
+    let (mut cx, mut state) = serving();
+    let version = propose(&mut cx, &mut state);
+    let State { pending, withdrawals, .. } = &mut state;
+    assert!(!withdrawals.withdraw_failed(&mut cx, pending));
+    assert!(cx.tickets.poll_expired(cx.now.local + ms(1_000)).is_none());
+    assert!(cx.tickets.poll_expired(cx.now.local + ms(2_000)).is_some());
+    assert!(withdrawals.withdraw_failed(&mut cx, pending) && pending.is_empty());
+    withdrawals.take_withdrawn(B, &[version]);
+    withdrawals.tell(&mut cx);
+    assert_eq!(sent(&mut cx), [(C.into(), Part::Withdraw(vec![version]))]);
+}
+
+#[test]
+fn only_its_writer_can_withdraw_a_batch_and_not_after_a_write_back() {
+    for (from, write_back, is_let_go) in [(B, false, true), (C, false, false), (B, true, false)] {
+        let (mut cx, State { mut values, mut pending, .. }) = serving();
+        let batch = write(1, B, 7.0);
+        pending.take_proposal(&mut cx, &mut values, B, 0, batch.clone(), write_back);
+        withdrawal::take(&mut cx, &mut pending, from, vec![batch.version]);
+        assert_eq!(pending.is_empty(), is_let_go);
+    }
+}
+
+#[test]
+fn what_was_pending_on_our_disk_is_set_aside_and_can_be_taken_up() {
+    let (mut cx, mut state) = starting_as(Standing::CatchingUp);
+    state.pending.hold(&mut cx, &mut state.values, write(1, B, 7.0));
+    state.withdrawals.set_aside_recovered(&cx, &mut state.pending);
+    assert!(state.pending.is_empty());
+    assert_eq!(state.image(&cx).count(), 1);
+    state.take_up_set_aside(&mut cx);
+    assert!(state.pending.batches().eq([&write(1, B, 7.0)]));
+}
