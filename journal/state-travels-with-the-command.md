@@ -39,7 +39,9 @@ would have patched that. Instead the gateway now refuses any step whose scan is 
 
 **No checkpoints.** The plan had a checkpoint spread to the standbys, so that the gateway's answer to a fence would be small. But a blank state is all zeros, and a
 setting is stored as its difference from the file's value, so a whole state is a patch to the blank one. It is a few datagrams, and what changes in every cycle
-is most of the first. A checkpoint would save one or two datagrams in each takeover, and cost traffic and wake-ups all the time. Programs with large memories may change that sum.
+is most of the first. I guessed that a checkpoint would save next to nothing. [Measured](standbys-that-run-every-step.md), it saves nothing on a healthy network, about 10 to 20 ms of the
+mean gap on a bad one, and 126 ms when every line fails at once into a full queue. It costs a sixth more of the lease plane's bytes at all times, and by my arithmetic about 100 MB for 60 lines. It is not built, and
+is the next step if the gap on bad networks must shrink.
 
 **A point may be both control's and the operators'.** The plan split them, which would have renamed `.TRIP`, `.CMD`, `.MODE` and `.ACKED` for every display and script.
 [Replies and orders](replies-and-orders.md) keeps one name, and gets the same ordering.

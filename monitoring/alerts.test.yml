@@ -31,6 +31,21 @@ tests:
 
   - interval: 30s
     input_series:
+      - {series: 'baton_gateway_approximate_starts_total{line="l",copy="a",gateway="g1"}', values: 0x9 1x40}
+      - {series: 'baton_gateway_gap_seconds_count{line="l",copy="a",gateway="g1"}', values: 0+300x9 0+300x40}
+    alert_rule_test:
+      - {alertname: BatonApproximateStart, eval_time: 4m}
+      - alertname: BatonApproximateStart
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning, line: l, gateway: g1}
+            exp_annotations:
+              summary: "Control lost its memory at g1 of l"
+              remedy: "Check the loops without integral action, the ramps and the delays there."
+      - {alertname: BatonApproximateStart, eval_time: 16m}
+
+  - interval: 30s
+    input_series:
       - {series: 'baton_gateway_safe_states_total{line="l",copy="a",gateway="g1"}', values: 0x20 0+1x30}
     alert_rule_test:
       - {alertname: BatonSafeState, eval_time: 5m}

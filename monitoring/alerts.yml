@@ -79,6 +79,14 @@ groups:
           summary: "The lease of {{ $labels.line }} keeps coming within 0.4 s of its end"
           remedy: "Renewals are being lost. Look at the links between the copies."
 
+      # A gateway counts from its own start, so its count of commands says how long ago that was.
+      - alert: BatonApproximateStart
+        expr: max by (line, gateway) (baton_gateway_approximate_starts_total > 0 and baton_gateway_gap_seconds_count < 6000)
+        labels: {severity: warning}
+        annotations:
+          summary: "Control lost its memory at {{ $labels.gateway }} of {{ $labels.line }}"
+          remedy: "Check the loops without integral action, the ramps and the delays there."
+
       - alert: BatonTakeover
         expr: sum by (line) (increase(baton_elections_total{cause=~"holder_failed|gateways_lost"}[10m])) > 0
         labels: {severity: warning}

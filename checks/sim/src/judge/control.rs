@@ -128,7 +128,10 @@ impl Judge {
         record: &Record,
         before: &[f32],
     ) {
-        let Record::Cycle { epoch, cycle, ref values, .. } = *record else { return };
+        let Record::Cycle { epoch, cycle, ref values, is_approximate: is_announced, .. } = *record
+        else {
+            return;
+        };
         let accepted = Accepted { t, epoch, station: station_value(values) };
         let last = self.control.accepted[gateway.index()].replace(accepted);
         let name = self.name(gateway);
@@ -137,6 +140,12 @@ impl Judge {
             Ok(obeyed) => obeyed,
             Err(what) => return self.accuse(t, format!("{what} at {name}")),
         };
+        if is_approximate != is_announced && last.is_some() && !self.is_beyond_assumptions() {
+            self.accuse(
+                t,
+                format!("G9: {name} logs {is_announced} for whether its start was approximate"),
+            );
+        }
         // The gateway puts a running dose in place of the pump's output.
         let mut positions = (0..values.len()).filter(|&at| at != PUMP);
         self.control.compared += Compared {

@@ -19,7 +19,7 @@ impl Judge {
             _ => {}
         }
         let event = match record {
-            Record::Cycle { epoch, cycle, input_age, values } => LogEvent::Cycle {
+            Record::Cycle { epoch, cycle, input_age, values, .. } => LogEvent::Cycle {
                 epoch: epoch.0,
                 holder: self.name(epoch.owner()),
                 cycle,

@@ -2,13 +2,14 @@
 
 use std::time::SystemTime;
 
+use baton_api::Overview;
 use baton_audit::LogEvent;
 use baton_control::AlarmState;
 use baton_control::panel::Panel;
 use baton_model::Line;
 use serde_json::Value;
 
-use crate::harness::{Plant, eventually};
+use crate::harness::{Plant, block_on, eventually};
 
 const COPIES: [&str; 3] = ["a", "b", "c"];
 
@@ -113,4 +114,22 @@ fn modes_latches_ramps_acknowledgements_and_shelves_survive_a_takeover_and_a_res
     wait_for(&plant, &[("R03-XV405.TRIP", 2.0), ("R03-XV405.CMD", 0.0), ("R03-XA405.ACKED", 0.0)]);
     assert_eq!(positions(&plant, "R03-XV405").last(), Some(&0.0));
     plant.assert_audit_is_clean();
+}
+
+#[test]
+fn only_the_loss_of_a_gateway_together_with_the_holder_raises_the_alarm_for_lost_memory() {
+    let plant = Plant::start("");
+    let alarm = || {
+        let seen: Overview = block_on(plant.client("c").get("/v1/overview")).ok()?;
+        let raised = seen.system_alarms.into_iter().find(|alarm| alarm.name == "SYS-APPROXIMATE");
+        raised.map(|alarm| alarm.text)
+    };
+    kill_the_holder(&plant);
+    let holder = plant.site.wait_for_health("healthy")["holder"].as_str().unwrap().to_owned();
+    assert_eq!(alarm(), None);
+
+    plant.kill(&[&holder, "g2"]);
+    plant.restart(&[&holder, "g2"]);
+    let text = eventually(|| alarm().ok_or("the alarm".to_owned()));
+    assert!(text.contains("at g2,") && !text.contains("g1") && !text.contains("g3"), "{text}");
 }

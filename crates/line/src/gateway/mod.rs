@@ -274,13 +274,14 @@ impl Gateway {
             let values = self.actuators.outputs();
             return self.log_and_move(Record::Hold { epoch, cycle, input_age, values });
         };
-        let is_guess = computed.is_approximate && self.states.current().is_none() && !self.is_new;
+        let is_approximate =
+            computed.is_approximate && self.states.current().is_none() && !self.is_new;
         self.states.commit(id, state, computed.base);
         self.history_keeper.obeyed(now, epoch, cause);
-        self.history_keeper.note_control(now, is_guess, computed.faulted);
+        self.history_keeper.note_control(now, is_approximate, computed.faulted);
         let moves = self.actuators.command(now, outputs, computed.interlocked);
         let values = self.actuators.outputs();
-        self.log_and_move(Record::Cycle { epoch, cycle, input_age, values });
+        self.log_and_move(Record::Cycle { epoch, cycle, input_age, values, is_approximate });
         self.retreat(moves);
     }
 

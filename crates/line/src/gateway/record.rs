@@ -11,7 +11,8 @@ use baton_model::{Action, ActionId, BootId, CopyId, Cut, Epoch, LocalTime};
 #[allow(missing_docs, reason = "the fields are those of the log's format")]
 pub enum Record {
     /// An accepted command that was computed from a scan, with the outputs that it led to.
-    Cycle { epoch: Epoch, cycle: u64, input_age: Duration, values: Vec<f32> },
+    /// It `is_approximate` if control began again with it, having lost its memory.
+    Cycle { epoch: Epoch, cycle: u64, input_age: Duration, values: Vec<f32>, is_approximate: bool },
     /// An accepted command that only kept the outputs where they were. It ends no gap.
     Hold { epoch: Epoch, cycle: u64, input_age: Duration, values: Vec<f32> },
     /// An accepted one-shot action.

@@ -137,6 +137,8 @@ enum Entry<'a> {
         holder: &'a str,
         cycle: u64,
         revision: u64,
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        approximate: bool,
         input_age_ms: f64,
         values: &'a [f32],
     },
@@ -194,9 +196,17 @@ impl<'a> Entry<'a> {
         let owner = |epoch: Epoch| line.name_of(epoch.owner());
         let ms = |age: Duration| age.as_micros() as f64 / 1e3;
         match *record {
-            Record::Cycle { epoch, cycle, input_age, ref values } => {
+            Record::Cycle { epoch, cycle, input_age, ref values, is_approximate: approximate } => {
                 let (holder, input_age_ms) = (owner(epoch), ms(input_age));
-                Self::Cycle { epoch, holder, cycle, revision: REVISION, input_age_ms, values }
+                Self::Cycle {
+                    epoch,
+                    holder,
+                    cycle,
+                    revision: REVISION,
+                    approximate,
+                    input_age_ms,
+                    values,
+                }
             }
             Record::Hold { epoch, cycle, input_age, ref values } => Self::Hold {
                 epoch,
@@ -254,8 +264,13 @@ mod tests {
         assert_eq!(last_epoch_obeyed(dir.path(), &line), None);
 
         for epoch in [Epoch(8), Epoch(17)] {
-            let cycle =
-                Record::Cycle { epoch, cycle: 1, input_age: Duration::ZERO, values: vec![] };
+            let cycle = Record::Cycle {
+                epoch,
+                cycle: 1,
+                input_age: Duration::ZERO,
+                values: vec![],
+                is_approximate: false,
+            };
             log.write(host_time(), &cycle).unwrap();
         }
         let (epoch, why) = (Epoch(24), baton_lease::Rejection::BadCertificate);
@@ -286,7 +301,8 @@ mod tests {
         let start =
             |boot| Log::start(dir.path().into(), line.clone(), GatewayId(0), BootId(boot), &[]);
         let (input_age, values) = (Duration::from_micros(1500), vec![0.1, 100.0]);
-        let cycle = Record::Cycle { epoch: Epoch(9), cycle: 4, input_age, values };
+        let cycle =
+            Record::Cycle { epoch: Epoch(9), cycle: 4, input_age, values, is_approximate: false };
         let mut log = start(1).unwrap();
         let later = host_time() + ROTATE_AFTER;
         log.write(later, &cycle).unwrap();

@@ -31,7 +31,8 @@ impl Meter {
 
     pub fn count(&mut self, now: LocalTime, record: &Record) {
         match *record {
-            Record::Cycle { input_age, .. } => {
+            Record::Cycle { input_age, is_approximate, .. } => {
+                self.telemetry.approximate_starts += u64::from(is_approximate);
                 self.telemetry.lateness.observe(input_age);
                 if let Some(last) = self.last_command.replace(now) {
                     self.telemetry.gaps.observe(now - last);

@@ -26,6 +26,8 @@ pub struct Telemetry {
     pub lateness: Buckets,
     pub rejections: [u64; Rejection::COUNT],
     pub safe_states: u64,
+    /// How often control has begun again here without its memory.
+    pub approximate_starts: u64,
     pub dropped: [u64; Dropped::COUNT],
     /// Its own file decides these two, and a copy's may say otherwise.
     pub is_simulated: bool,

@@ -67,6 +67,10 @@ impl Collector for Gateways {
         self.family(encoder, about, |family, gateway, telemetry| {
             spread(family, gateway, &telemetry.lateness)
         })?;
+        let about = ("gateway_approximate_starts", Counter, "Times that control lost its memory.");
+        self.family(encoder, about, |family, gateway, telemetry| {
+            count(family, &[("gateway", gateway)], telemetry.approximate_starts)
+        })?;
         let about = ("gateway_safe_states", Counter, "Times that outputs fell to the safe state.");
         self.family(encoder, about, |family, gateway, telemetry| {
             count(family, &[("gateway", gateway)], telemetry.safe_states)
