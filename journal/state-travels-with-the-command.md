@@ -85,3 +85,15 @@ Each is fixed. The simulator then found a deposed holder that began its old epoc
 - A value from another gateway is judged by its age when the step is computed. The command may be obeyed up to `max_input_age_ms` after that.
 - That age is a bound, about a round trip and two cycles. Above a round trip of about 250 ms such values count as bad although they are not, unless the limit is raised.
 - An order that is given at a copy which has not heard the gateway for 5 s is answered "saved", and then taken back.
+
+## A thousand takeovers on real processes
+
+`scripts/measure-takeovers` puts 256 loops of each kind, with 1% noise, through 250 each of kills, stalls, cuts and handovers, beside an undisturbed twin line. One run each, on a machine that was
+heavily shared. The figure is the integrated error above the twin's. Two steady lines differ by up to 1%.
+
+| | P-only | PI | PID | Cascade | A timer of 600 s |
+|---|---|---|---|---|---|
+| Before | +3,215% | +141% | +225% | +218% | never ended |
+| After | +0.04% | −0.06% | +0.06% | −0.82% | 600.7 s, through 954 takeovers (the twin's: 600.8) |
+
+The gap's median was 170 ms, and its worst 212. [The plot](../docs/takeovers.svg) shows both runs.

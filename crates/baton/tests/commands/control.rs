@@ -2,7 +2,7 @@
 
 use std::time::SystemTime;
 
-use baton_api::Overview;
+use baton_admin::client::Overview;
 use baton_audit::LogEvent;
 use baton_control::AlarmState;
 use baton_control::panel::Panel;
