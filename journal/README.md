@@ -94,6 +94,7 @@ Gaps in entries from before it are [too short](commands-that-computed-nothing.md
 - [What the drills found](what-the-drills-found.md): a congestion collapse, a reseed that never ended, and three missing rules that the first drills did not notice.
 - [Late reviews](late-reviews.md): a second reader for the last protocol changes, the four bugs found, and verdicts on tests that were changed after failing.
 - [Reading the product as a newcomer](reading-the-product.md): a dose that outlived a crash, found where one thing was worked out twice; and what was left alone.
+- [Folders, crates and words](the-house.md): where the daemon was cut and where not, and what the words of older entries are called now.
 - [Trying it as a newcomer](trying-it-as-a-newcomer.md): a crate with two jobs, a guide that was wrong, prose that only its authors could read, and every test on two cores.
 - [A quicker first build](a-quicker-first-build.md): eleven profiles, what each costs to build and to run, and why the package has its own.
 - [Checks that were changed](checks-that-were-changed.md): a second reading of each fault test that was edited after it failed, and the two that lost more than they had to.
