@@ -42,6 +42,8 @@ Older entries of this journal use the words on the left.
 | pursuit | pending action |
 | hearsay (of a stamp) | clock bound |
 | metronome | scan timer in a gateway, jitter probe in the lab |
+| courier | `ReliableTransport` |
+| horizon | sanity limit |
 | warrant | proof |
 | vitals, parcel | telemetry, payload |
 | desk, gallery | mailbox, watchers |

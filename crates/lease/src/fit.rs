@@ -40,7 +40,7 @@ impl Message {
         }
     }
 
-    /// The highest epoch in it, which must be within its recipient's horizon.
+    /// The highest epoch in it, which must be within its recipient's sanity limit.
     pub(crate) fn highest_epoch(&self) -> Epoch {
         match self {
             Self::Recall { .. } | Self::Probe => Epoch::NONE,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use baton_control::Patch;
 use baton_model::{BootId, Epoch, LocalTime, NodeId};
-use baton_wire::{Courier, Packet};
+use baton_wire::{Packet, ReliableTransport};
 use serde::{Deserialize, Serialize};
 
 use crate::{Message, StateId};
@@ -26,13 +26,13 @@ pub(crate) struct Snapshot {
 pub(crate) struct Transfers {
     boot: BootId,
     /// A state that is wanted again under another fence is sent again.
-    courier: Courier<(Epoch, StateId)>,
+    reliable: ReliableTransport<(Epoch, StateId)>,
     lives: BTreeMap<NodeId, BootId>,
 }
 
 impl Transfers {
     pub fn new(boot: BootId) -> Self {
-        Self { boot, courier: Courier::default(), lives: BTreeMap::new() }
+        Self { boot, reliable: ReliableTransport::default(), lives: BTreeMap::new() }
     }
 
     /// Begins to send a snapshot, in place of any other to that peer, unless it is on its way.
@@ -45,16 +45,16 @@ impl Transfers {
         patience: Duration,
         snapshot: impl FnOnce() -> Snapshot,
     ) {
-        self.courier.limit_patience(patience.max(LEAST_PATIENCE));
-        self.courier.cancel(to, |&other| other != (fence, id));
+        self.reliable.limit_patience(patience.max(LEAST_PATIENCE));
+        self.reliable.cancel(to, |&other| other != (fence, id));
         let encode = || postcard::to_stdvec(&snapshot()).expect("our types encode");
-        self.courier.send(now, to, (fence, id), encode);
+        self.reliable.send(now, to, (fence, id), encode);
     }
 
     /// Whether a snapshot has arrived, once it is no longer on its way.
     pub fn has_arrived(&self, (to, fence): (NodeId, Epoch), id: StateId) -> Option<bool> {
         let subject = &(fence, id);
-        (!self.courier.is_sending(to, subject)).then(|| self.courier.has_in_hand(to, subject))
+        (!self.reliable.is_sending(to, subject)).then(|| self.reliable.has_in_hand(to, subject))
     }
 
     /// Takes a packet, and returns the snapshot that it completes.
@@ -66,23 +66,23 @@ impl Transfers {
     ) -> Option<Snapshot> {
         // What we send is never for an earlier life of its peer: it has another fence or another name.
         if self.lives.insert(from, life).is_some_and(|last| last != life) {
-            self.courier.forget_received(from);
+            self.reliable.forget_received(from);
         }
-        postcard::from_bytes(&self.courier.handle_packet(now, from, packet)?).ok()
+        postcard::from_bytes(&self.reliable.handle_packet(now, from, packet)?).ok()
     }
 
     /// The messages that are due.
     pub fn poll(&mut self, now: LocalTime) -> impl Iterator<Item = (NodeId, Message)> {
-        self.courier.handle_timeout(now);
+        self.reliable.handle_timeout(now);
         let packets = std::iter::from_fn({
-            let courier = &mut self.courier;
-            move || courier.poll_packet(now)
+            let reliable = &mut self.reliable;
+            move || reliable.poll_packet(now)
         });
         let boot = self.boot;
         packets.map(move |(to, packet)| (to, Message::Packet(boot, packet)))
     }
 
     pub fn deadline(&self) -> Option<LocalTime> {
-        self.courier.deadline()
+        self.reliable.deadline()
     }
 }

@@ -1,6 +1,6 @@
 //! Decoders for numbers that their recipient will add to. Use them with `#[serde(deserialize_with)]`.
 //!
-//! They are for numbers that are forgotten at a restart. Those that are kept need a [`Horizon`](crate::Horizon).
+//! They are for numbers that are forgotten at a restart. Those that are kept need a [`SanityLimit`](crate::SanityLimit).
 
 use std::time::Duration;
 

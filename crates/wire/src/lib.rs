@@ -4,9 +4,8 @@
 //! [`MAX_DATAGRAM`] bytes and back. It may lose a message, but it delivers none twice, none that
 //! was altered, and none from outside the line. It does no I/O and reads no clock.
 //!
-//! A [`Courier`] carries what is too large to be lost and sent again whole.
+//! A [`ReliableTransport`] carries what is too large to be lost and sent again whole.
 
-mod courier;
 mod dropped;
 mod endpoint;
 mod fragments;
@@ -14,10 +13,10 @@ mod greeting;
 mod keyring;
 mod keys;
 mod link;
+mod reliable;
 mod replay;
 mod session;
 
-pub use courier::{Courier, MAX_CARRIED, Packet};
 pub use dropped::Dropped;
 pub use endpoint::{Datagram, Endpoint, Plane, TooLarge};
 pub use keyring::Keyring;
@@ -25,6 +24,7 @@ pub use keys::{
     ArbiterKey, Editions, KeyError, NodeKey, NodePublic, PublicKey, PublicKeys, Signature,
 };
 pub use link::LinkState;
+pub use reliable::{MAX_CARRIED, Packet, ReliableTransport};
 
 /// The first byte of every datagram. It changes whenever the encoding of any message does.
 pub const PROTOCOL_VERSION: u8 = 6;

@@ -16,7 +16,7 @@ mod term;
 mod voter;
 
 use baton_model::{
-    BootId, CopyId, Epoch, GatewayId, Horizon, Line, LocalTime, NodeId, Now, Restart,
+    BootId, CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, Restart, SanityLimit,
 };
 
 use self::campaign::Campaign;
@@ -49,7 +49,7 @@ pub struct Elector {
     me: CopyId,
     restart: Restart,
     out: Outbox,
-    horizon: Horizon,
+    sanity_limit: SanityLimit,
     rng: fastrand::Rng,
     role: Role,
     /// The bound on what we have forgotten promising, unless the disk was empty or old.
@@ -92,7 +92,7 @@ impl Elector {
         Self {
             me,
             restart: line.restart,
-            horizon: Horizon::new(ceiling.saved().unwrap_or_default(), now.local),
+            sanity_limit: SanityLimit::new(ceiling.saved().unwrap_or_default(), now.local),
             out: Outbox::new(line, me.into(), boot, notary),
             rng: fastrand::Rng::with_seed(boot.0),
             role: Role::Starting(Recall::new(now, line.timing.lease)),
@@ -119,7 +119,7 @@ impl Elector {
     /// Takes a message from a node of this line.
     pub fn handle_message(&mut self, now: Now, from: NodeId, message: Message) {
         if !message.fits(self.out.roster)
-            || !self.horizon.admits(now.local, message.highest_epoch())
+            || !self.sanity_limit.admits(now.local, message.highest_epoch())
         {
             return;
         }
@@ -162,7 +162,7 @@ impl Elector {
     pub fn handle_report(&mut self, now: Now, from: GatewayId, report: Report) {
         self.out.wake_at(now.local);
         if report.fits(self.out.roster, from)
-            && self.horizon.admits(now.local, report.quote.fence)
+            && self.sanity_limit.admits(now.local, report.quote.fence)
             && self.detector.hear(now, report)
         {
             if report.ready {

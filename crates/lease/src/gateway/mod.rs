@@ -6,7 +6,7 @@ mod pulse;
 mod start;
 
 use baton_model::{
-    BootId, Epoch, GatewayId, Horizon, Line, LocalTime, NodeId, Now, Stamp, Takeover,
+    BootId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, SanityLimit, Stamp, Takeover,
 };
 
 pub use self::admit::{Admission, Proof, Rejection};
@@ -23,7 +23,7 @@ use crate::{Certificate, Closure, Effect, Event, Lease, Message, Notary, Quote, 
 pub struct Gate {
     me: GatewayId,
     out: Outbox,
-    horizon: Horizon,
+    sanity_limit: SanityLimit,
     /// Present until the newest epoch is known. Nothing is obeyed meanwhile.
     recall: Option<Recall>,
     /// The newest epoch seen. Nothing older is obeyed.
@@ -80,7 +80,7 @@ impl Gate {
     ) -> Self {
         Self {
             me,
-            horizon: Horizon::new(saved_fence.unwrap_or_default(), now.local),
+            sanity_limit: SanityLimit::new(saved_fence.unwrap_or_default(), now.local),
             out: Outbox::new(line, me.into(), boot, notary),
             recall: Some(Recall::new(now, line.timing.lease)),
             fence: saved_fence.unwrap_or_default(),
@@ -101,7 +101,7 @@ impl Gate {
     /// Takes a message from a node of this line.
     pub fn handle_message(&mut self, now: Now, from: NodeId, message: Message) {
         if !message.fits(self.out.roster)
-            || !self.horizon.admits(now.local, message.highest_epoch())
+            || !self.sanity_limit.admits(now.local, message.highest_epoch())
         {
             return;
         }

@@ -78,7 +78,7 @@ impl Held {
         if self.batch.is_large() {
             self.synced = Some(Copies::default());
             self.retry = cx.begin_retry(cx.link.round_trip().timeout());
-            // Every copy needs it in the end, and the courier serves the quorum first.
+            // Every copy needs it in the end, and the transport serves the quorum first.
             let (first, rest): (Vec<_>, _) = cx.others().partition(|&peer| quorum.contains(peer));
             first.into_iter().chain(rest).for_each(|peer| self.send_large(cx, peer));
         } else {

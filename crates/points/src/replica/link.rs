@@ -1,13 +1,13 @@
 //! The way to the other nodes: what waits to be sent, how slow the network is, and when to ask again.
 //!
-//! Whatever does not fit in a datagram goes by [`Courier`]. Whatever vouches for our disk is withheld
+//! Whatever does not fit in a datagram goes by [`ReliableTransport`]. Whatever vouches for our disk is withheld
 //! until the disk has synced: save, then speak.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use baton_model::{BootId, CopyId, LocalTime, NodeId, Roster};
-use baton_wire::{Courier, Packet};
+use baton_wire::{Packet, ReliableTransport};
 
 use crate::congestion::Congestion;
 use crate::log::{Log, SaveNumber};
@@ -30,7 +30,7 @@ pub(super) enum Subject {
 #[derive(Clone, Debug)]
 pub(super) struct Link {
     outbox: Outbox,
-    courier: Courier<Subject>,
+    reliable: ReliableTransport<Subject>,
     withheld: VecDeque<Withheld>,
     round_trip: RoundTrip,
     congestion: Congestion,
@@ -51,7 +51,7 @@ impl Link {
     pub fn new(roster: Roster, boot: BootId) -> Self {
         Self {
             outbox: Outbox::new(roster, boot),
-            courier: Courier::default(),
+            reliable: ReliableTransport::default(),
             withheld: VecDeque::new(),
             round_trip: RoundTrip::default(),
             congestion: Congestion::default(),
@@ -64,7 +64,7 @@ impl Link {
     pub fn meet(&mut self, node: NodeId, life: BootId) -> bool {
         let is_new = self.outbox.meet(node, life);
         if is_new && let NodeId::Copy(copy) = node {
-            self.courier.forget(node);
+            self.reliable.forget(node);
             self.withheld.retain(|withheld| withheld.to != copy);
         }
         is_new
@@ -94,7 +94,7 @@ impl Link {
         if self.congestion.has_queue() && !self.has_just_ticked {
             return None;
         }
-        while let Some((to, packet)) = self.courier.poll_packet(now) {
+        while let Some((to, packet)) = self.reliable.poll_packet(now) {
             self.outbox.send(to, Part::Packet(packet));
         }
         let next = self.outbox.poll(restarts_seen);
@@ -134,21 +134,21 @@ impl Link {
     pub fn send_large(&mut self, now: LocalTime, to: CopyId, subject: Subject, part: &Part) {
         if self.outbox.has_met(to) {
             let encode = || postcard::to_stdvec(part).expect("our types encode");
-            self.courier.send(now, to.into(), subject, encode);
+            self.reliable.send(now, to.into(), subject, encode);
         }
     }
 
     pub fn is_sending(&self, to: CopyId, subject: Subject) -> bool {
-        self.courier.is_sending(to.into(), &subject)
+        self.reliable.is_sending(to.into(), &subject)
     }
 
     /// Whether it is being sent, or has just been.
     pub fn has_in_hand(&self, to: CopyId, subject: Subject) -> bool {
-        self.courier.has_in_hand(to.into(), &subject)
+        self.reliable.has_in_hand(to.into(), &subject)
     }
 
     pub fn cancel(&mut self, to: CopyId, is_unwanted: impl Fn(&Subject) -> bool) {
-        self.courier.cancel(to.into(), is_unwanted);
+        self.reliable.cancel(to.into(), is_unwanted);
     }
 
     /// Returns the part that a packet completes.
@@ -158,11 +158,11 @@ impl Link {
         from: CopyId,
         packet: Packet,
     ) -> Option<postcard::Result<Part>> {
-        self.courier.handle_packet(now, from.into(), packet).map(|all| postcard::from_bytes(&all))
+        self.reliable.handle_packet(now, from.into(), packet).map(|all| postcard::from_bytes(&all))
     }
 
     pub fn is_receiving(&self, now: LocalTime, from: CopyId) -> bool {
-        self.courier.is_receiving(now, from.into())
+        self.reliable.is_receiving(now, from.into())
     }
 
     pub fn round_trip(&self) -> RoundTrip {
@@ -203,11 +203,11 @@ impl Link {
 
     /// Resends lost packets, and says whether any other retry may be due.
     pub fn handle_timeout(&mut self, now: LocalTime) -> bool {
-        self.courier.handle_timeout(now);
+        self.reliable.handle_timeout(now);
         self.next_retry.is_some_and(|at| now >= at)
     }
 
     pub fn deadline(&self) -> Option<LocalTime> {
-        [self.next_retry, self.courier.deadline()].into_iter().flatten().min()
+        [self.next_retry, self.reliable.deadline()].into_iter().flatten().min()
     }
 }

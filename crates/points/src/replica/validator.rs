@@ -1,7 +1,7 @@
 //! Refuses a message that names what this line lacks, or a counter or an era that it cannot have
-//! reached. [`Horizon`] says why there is a limit.
+//! reached. [`SanityLimit`] says why there is a limit.
 
-use baton_model::{Epoch, Horizon, LocalTime, Roster};
+use baton_model::{Epoch, LocalTime, Roster, SanityLimit};
 
 use super::context::Context;
 use super::streams::Streams;
@@ -19,13 +19,13 @@ const EPOCH_SHIFT: u32 = Epoch::of_generation(1).0.trailing_zeros();
 
 #[derive(Clone, Debug)]
 pub(super) struct Validator {
-    horizon: Horizon,
+    sanity_limit: SanityLimit,
     gateways: usize,
 }
 
 impl Validator {
     pub fn new(roster: Roster, now: LocalTime) -> Self {
-        Self { horizon: Horizon::new(Epoch::NONE, now), gateways: roster.gateways.into() }
+        Self { sanity_limit: SanityLimit::new(Epoch::NONE, now), gateways: roster.gateways.into() }
     }
 
     /// Whether every id in a part exists here, and every version can have been reached.
@@ -62,12 +62,12 @@ impl Validator {
     }
 
     fn believes_counter(&mut self, cx: &Context, counter: u64) -> bool {
-        self.horizon.admits(cx.now.local, as_epoch(counter, COUNTER_SHIFT))
+        self.sanity_limit.admits(cx.now.local, as_epoch(counter, COUNTER_SHIFT))
     }
 
     pub fn believes_era(&mut self, cx: &Context, values: &Values, stream: usize, era: u64) -> bool {
         let shift = self.shift_of(values, values.registers().of_stream(stream));
-        self.horizon.admits(cx.now.local, as_epoch(era, shift))
+        self.sanity_limit.admits(cx.now.local, as_epoch(era, shift))
     }
 
     /// Whether the register exists, and can have come as far as this version.
@@ -80,7 +80,7 @@ impl Validator {
     ) -> bool {
         (register.0 as usize) < values.registers().len()
             && self
-                .horizon
+                .sanity_limit
                 .admits(cx.now.local, as_epoch(version.major, self.shift_of(values, register)))
     }
 
@@ -96,10 +96,10 @@ impl Validator {
         };
         let shift = self.shift_of(values, register);
         if as_epoch(version.major, shift) >= Epoch::of_generation(Epoch::LAST_GENERATION) {
-            let halfway = Horizon::HALFWAY.0 << (shift - EPOCH_SHIFT);
+            let halfway = SanityLimit::HALFWAY.0 << (shift - EPOCH_SHIFT);
             version.major = halfway + version.major % (1 << shift);
         }
-        self.horizon.extend_to(as_epoch(version.major, shift));
+        self.sanity_limit.extend_to(as_epoch(version.major, shift));
         record
     }
 

@@ -2,7 +2,7 @@
 
 use baton_lease::Report;
 use baton_line::Message;
-use baton_model::Horizon;
+use baton_model::SanityLimit;
 
 use super::*;
 
@@ -28,7 +28,7 @@ fn a_report_of_an_idleness_that_leaves_no_room_to_add_to_is_not_decoded() {
 #[test]
 fn the_line_can_still_move_after_a_node_has_claimed_the_highest_epoch() {
     let near_the_end = [1, 100].map(|rounds| Epoch((1 << 53) - 8 * rounds));
-    let believed = [0, 1 << 33].map(|rounds| Horizon::HALFWAY.rounds_later(rounds));
+    let believed = [0, 1 << 33].map(|rounds| SanityLimit::HALFWAY.rounds_later(rounds));
     for epoch in [near_the_end, believed].concat() {
         let mut story = Story::driven(Setup::default());
         let mut lies = 0..20;

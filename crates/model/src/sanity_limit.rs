@@ -23,14 +23,14 @@ const MOST_SAVED_UP: u64 = 2 * GENERATION;
 
 /// One node's limit on what it believes, on the scale of epochs.
 #[derive(Clone, Debug)]
-pub struct Horizon {
+pub struct SanityLimit {
     believed: u64,
     /// How much further it may move at once.
     saved_up: u64,
     counted_at: LocalTime,
 }
 
-impl Horizon {
+impl SanityLimit {
     /// The first number that is not believed outright.
     pub const HALFWAY: Epoch = Epoch(END / 2);
 
@@ -68,23 +68,23 @@ mod tests {
 
     #[test]
     fn a_node_with_an_empty_disk_believes_any_honest_line_at_once() {
-        assert!(Horizon::new(Epoch::NONE, minute(0)).admits(minute(0), Horizon::HALFWAY));
+        assert!(SanityLimit::new(Epoch::NONE, minute(0)).admits(minute(0), SanityLimit::HALFWAY));
     }
 
     #[test]
     fn after_a_month_of_lies_there_is_room_to_go_on() {
-        let mut horizon = Horizon::new(Epoch::NONE, minute(0));
+        let mut sanity_limit = SanityLimit::new(Epoch::NONE, minute(0));
         let month = 31 * 24 * 60;
-        assert!((0..month).all(|at| !horizon.admits(minute(at), Epoch(END - 1))));
-        let worst = Epoch(horizon.believed);
-        assert!(horizon.admits(minute(month), worst.rounds_later(1 << 20)));
+        assert!((0..month).all(|at| !sanity_limit.admits(minute(at), Epoch(END - 1))));
+        let worst = Epoch(sanity_limit.believed);
+        assert!(sanity_limit.admits(minute(month), worst.rounds_later(1 << 20)));
         assert!(worst.generation() < Epoch::LAST_GENERATION - 20_000);
     }
 
     #[test]
     fn a_node_that_missed_the_lies_follows_in_the_time_that_they_took() {
-        let mut horizon = Horizon::new(Epoch::NONE, minute(0));
-        let theirs = Epoch(Horizon::HALFWAY.0 + MOST_SAVED_UP + 10 * GENERATION);
-        assert_eq!((0..).find(|&at| horizon.admits(minute(at), theirs)), Some(10));
+        let mut sanity_limit = SanityLimit::new(Epoch::NONE, minute(0));
+        let theirs = Epoch(SanityLimit::HALFWAY.0 + MOST_SAVED_UP + 10 * GENERATION);
+        assert_eq!((0..).find(|&at| sanity_limit.admits(minute(at), theirs)), Some(10));
     }
 }

@@ -1,7 +1,7 @@
 //! Carries messages of any size in pieces that are acknowledged separately.
 //!
 //! A message that travels as [fragments](crate::Endpoint::send) is lost with any one of them: at
-//! 10% loss, one of 24 kB gets through once in nine tries. A courier sends again only what was lost.
+//! 10% loss, one of 24 kB gets through once in nine tries. This sends again only what was lost.
 //!
 //! Its share of the network is fixed and not estimated. A node has [`WINDOW`] pieces on their way at
 //! most, and one more for each peer, however many messages wait. So it is as quick as a healthy network
@@ -34,7 +34,7 @@ const MAX_MESSAGES: usize = 512;
 /// After this long without a receipt, a peer is taken for gone and its messages are lost.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
 
-/// What couriers say to each other. Each fits in one datagram, and may be lost, late or repeated.
+/// What the two ends say to each other. Each fits in one datagram, and may be lost, late or repeated.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Packet(Content);
 
@@ -71,14 +71,14 @@ struct Receipt {
 /// A message arrives whole or not at all, in no particular order. The sender names each by a
 /// *subject*, so that a protocol which repeats itself until it is answered does not start it afresh.
 #[derive(Clone, Debug)]
-pub struct Courier<Subject> {
+pub struct ReliableTransport<Subject> {
     outgoing: BTreeMap<NodeId, Outgoing<Subject>>,
     incoming: BTreeMap<NodeId, Incoming>,
     messages: u64,
     most_patience: Duration,
 }
 
-impl<Subject> Default for Courier<Subject> {
+impl<Subject> Default for ReliableTransport<Subject> {
     fn default() -> Self {
         Self {
             outgoing: BTreeMap::new(),
@@ -89,7 +89,7 @@ impl<Subject> Default for Courier<Subject> {
     }
 }
 
-impl<Subject: PartialEq> Courier<Subject> {
+impl<Subject: PartialEq> ReliableTransport<Subject> {
     /// Begins to send a message, unless one on this subject is on its way to that peer or has only
     /// just arrived. `bytes` is called only if it is needed.
     pub fn send(

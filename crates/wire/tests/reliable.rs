@@ -1,10 +1,10 @@
-//! Large messages between couriers, on virtual time.
+//! Large messages between nodes, on virtual time.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_model::{CopyId, LocalTime, NodeId};
-use baton_wire::{Courier, Packet};
+use baton_wire::{Packet, ReliableTransport};
 
 const A: NodeId = NodeId::Copy(CopyId(0));
 const B: NodeId = NodeId::Copy(CopyId(1));
@@ -13,7 +13,7 @@ const STEP: Duration = Duration::from_millis(1);
 
 struct Network {
     now: LocalTime,
-    couriers: BTreeMap<NodeId, Courier<&'static str>>,
+    transports: BTreeMap<NodeId, ReliableTransport<&'static str>>,
     rng: fastrand::Rng,
     loss: f64,
     duplication: f64,
@@ -27,7 +27,7 @@ impl Network {
     fn new(seed: u64) -> Self {
         Self {
             now: LocalTime::default(),
-            couriers: [A, B, C].map(|node| (node, Courier::default())).into(),
+            transports: [A, B, C].map(|node| (node, ReliableTransport::default())).into(),
             rng: fastrand::Rng::with_seed(seed),
             loss: 0.0,
             duplication: 0.0,
@@ -40,7 +40,7 @@ impl Network {
 
     fn send(&mut self, to: NodeId, subject: &'static str, length: usize) -> Vec<u8> {
         let bytes: Vec<_> = (0..length).map(|_| self.rng.u8(..)).collect();
-        self.couriers.get_mut(&A).unwrap().send(self.now, to, subject, || bytes.clone());
+        self.transports.get_mut(&A).unwrap().send(self.now, to, subject, || bytes.clone());
         bytes
     }
 
@@ -51,12 +51,12 @@ impl Network {
     fn step(&mut self) {
         self.now = self.now + STEP;
         for (_, from, to, packet) in self.in_flight.extract_if(.., |packet| packet.0 <= self.now) {
-            let Some(courier) = self.couriers.get_mut(&to) else { continue };
-            self.arrived.extend(courier.handle_packet(self.now, from, packet).map(|m| (to, m)));
+            let Some(transport) = self.transports.get_mut(&to) else { continue };
+            self.arrived.extend(transport.handle_packet(self.now, from, packet).map(|m| (to, m)));
         }
-        for (&from, courier) in &mut self.couriers {
-            courier.handle_timeout(self.now);
-            while let Some((to, packet)) = courier.poll_packet(self.now) {
+        for (&from, transport) in &mut self.transports {
+            transport.handle_timeout(self.now);
+            while let Some((to, packet)) = transport.poll_packet(self.now) {
                 self.bytes_sent += postcard::to_stdvec(&packet).unwrap().len();
                 for _ in 0..1 + usize::from(self.rng.f64() < self.duplication) {
                     let arrival = self.now + STEP * self.rng.u64(self.delay_ms.clone()) as u32;
@@ -144,13 +144,13 @@ fn a_long_message_is_not_starved_by_short_ones_that_never_stop() {
 #[test]
 fn a_dead_peer_does_not_keep_a_message_from_a_live_one_and_is_given_up() {
     let mut network = Network::new(1);
-    network.couriers.remove(&B);
+    network.transports.remove(&B);
     network.send(B, "recipe", 20_000);
     let sent = network.send(C, "snapshot", 500_000);
     network.run_ms(500);
     assert!(network.arrived == [(C, sent)]);
     network.run_ms(3_000);
-    assert_eq!(network.couriers[&A].deadline(), None);
+    assert_eq!(network.transports[&A].deadline(), None);
 }
 
 #[test]
@@ -159,8 +159,8 @@ fn the_pieces_of_a_senders_two_lives_are_not_mixed() {
     network.send(B, "recipe", 50_000);
     network.run_ms(4);
     network.in_flight.clear();
-    network.couriers.insert(A, Courier::default());
-    network.couriers.get_mut(&B).unwrap().forget(A);
+    network.transports.insert(A, ReliableTransport::default());
+    network.transports.get_mut(&B).unwrap().forget(A);
     let second = network.send(B, "recipe", 50_000);
     network.run_ms(1_000);
     assert!(network.arrived == [(B, second)]);
