@@ -16,14 +16,8 @@ const TICKS_TO_BE_SURE: u32 = 3;
 
 /// For how many ticks we still make room afterwards. The lines that were stopped are electing
 /// holders, which takes four times the leases' usual traffic. Then writes return, and for as long
-/// again the displays have half their budget.
+/// again the displays keep strictly to their budget.
 const AFTER_QUEUE: u32 = 20;
-
-/// A queue is growing when writes' answers take this much longer than usual.
-const GROWTH: Duration = Duration::from_millis(40);
-
-/// By how much the usual may rise in a tick. A delay that outlasts our making room is only distance.
-const CREEP: Duration = Duration::from_millis(3);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Congestion {
@@ -34,9 +28,6 @@ pub(crate) struct Congestion {
     /// The ticks that are left for the queue to drain in, and of its aftermath.
     to_drain: u32,
     after_queue: u32,
-    /// How long writes' answers usually take, and whether they now take much longer.
-    usual: Duration,
-    is_growing: bool,
 }
 
 impl Congestion {
@@ -55,15 +46,9 @@ impl Congestion {
             self.queue.map_or(self.after_queue.saturating_sub(1), |_| 2 * AFTER_QUEUE);
     }
 
-    /// Notes, at each tick, how long writes' answers take. Unlike heartbeats, they never lie unread.
-    pub fn note_answer_time(&mut self, time: Duration) {
-        self.usual = time.min(self.usual + CREEP);
-        self.is_growing = time > self.usual + GROWTH;
-    }
-
-    /// Whether a queue is growing, or could come back.
+    /// Whether a queue stands, or could come back.
     pub fn is_near(self) -> bool {
-        self.is_growing || self.after_queue > 0
+        self.after_queue > 0
     }
 
     pub fn has_queue(self) -> bool {

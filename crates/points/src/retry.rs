@@ -55,10 +55,6 @@ impl RoundTrip {
         self.0 = (self.0 * 7 + round_trip.min(TIMEOUT.1)) / 8;
     }
 
-    pub fn smoothed(self) -> Duration {
-        self.0
-    }
-
     /// Whether answers show no sign of a queue, at a disk or in the network.
     pub fn is_quick(self) -> bool {
         self.0 < LEAST_HEDGE

@@ -187,7 +187,6 @@ impl Link {
     pub fn tick(&mut self, heartbeats: Option<Duration>) {
         self.has_just_ticked = true;
         self.congestion.note_round_trip(heartbeats);
-        self.congestion.note_answer_time(self.round_trip.smoothed());
     }
 
     pub fn wake_at(&mut self, at: LocalTime) {

@@ -17,7 +17,7 @@ use crate::stream::{
     Carousel, Delivery, Mark, Mirror, Page, RECEIPT_PERIOD, Receipt, Sample, Table,
 };
 
-/// After this many cycles or ticks without a page from an origin, we ask peers for its stream too.
+/// When the receipts of this many cycles or ticks have brought no page, we ask peers for the stream too.
 const SILENT_CYCLES: u32 = 4;
 
 /// Behind a queue we send only one receipt in so many, and so get that share of the budget.
@@ -180,13 +180,12 @@ impl Streams {
             shown.resumed = Mark::default();
         }
         let admitted = shown.admit(now, share);
-        let relay = shown.relay(now, silence, &peers, is_due);
+        let relay = shown.relay(silence, &peers, is_due);
         if era == 0 || !(relay.is_some() || (is_other && shown.era == era && may_show)) {
             return;
         }
         let receipt = shown.receipt(now, era, admitted, relay.is_some(), is_due);
-        let Some(mut receipt) = receipt else { return };
-        receipt.pays_half |= cx.link.congestion().is_near();
+        let Some(receipt) = receipt else { return };
         let (to, is_urgent) = (relay.map_or(origin, NodeId::from), receipt.question.is_some());
         let part = Part::Receipt { stream: index, receipt };
         if is_urgent { cx.link.send(to, part) } else { cx.link.post(to, part) }

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use baton_model::LocalTime;
 
-use super::{Delivery, Mark, Receipt, Run, Table};
+use super::{Delivery, Mark, RECEIPT_PERIOD, Receipt, Run, Table};
 
 /// The most runs that a receipt names. A turn adds about one, so they outlast any round trip.
 const MOST_RUNS: usize = 16;
 
 /// An answer that comes this soon has met no queue worth the name, so a copy with blocks to fill may
-/// ask again at once. That alone goes beyond the budget, and cannot fill a queue of 50 ms.
+/// ask again at once. That alone goes beyond the budget, and fetches each block once.
 const PROMPT: Duration = Duration::from_millis(30);
 
 /// After so long without a page from the origin, every block has to be filled again.
@@ -28,8 +28,9 @@ pub(crate) struct Mirror {
     pub era: u64,
     /// When we learned of that era, or last had a page from its origin.
     heard: LocalTime,
-    /// How many receipts have gone since the origin fell silent.
-    silent_turns: usize,
+    /// How many receipts have been due since then, and how often we have been round the peers.
+    unanswered: usize,
+    rounds: usize,
     /// The number of our last question, and when we asked it.
     asked: (u32, LocalTime),
     was_prompt: bool,
@@ -47,7 +48,8 @@ impl Mirror {
             table,
             era: 0,
             heard: now,
-            silent_turns: 0,
+            unanswered: 0,
+            rounds: 0,
             asked: (0, now),
             was_prompt: false,
             resumed: Mark::default(),
@@ -58,7 +60,7 @@ impl Mirror {
 
     pub fn hear_era(&mut self, now: LocalTime, era: u64) {
         if era > self.era {
-            (self.era, self.heard, self.silent_turns, self.was_prompt) = (era, now, 0, true);
+            (self.era, self.heard, self.unanswered, self.was_prompt) = (era, now, 0, true);
             self.turn = None;
         }
     }
@@ -69,7 +71,7 @@ impl Mirror {
             if now - self.heard >= OUTAGE {
                 self.resumed = delivery.page.mark;
             }
-            (self.heard, self.silent_turns) = (now, 0);
+            (self.heard, self.unanswered) = (now, 0);
             let step = self.turn.map_or(1, |last| delivery.turn.wrapping_sub(last).cast_signed());
             self.turn = if step > 0 { Some(delivery.turn) } else { self.turn };
             self.loss_memory = match step {
@@ -89,7 +91,7 @@ impl Mirror {
             while let Some(first) = origin.first_after(mark, blocks.clone()) {
                 let page = origin.page(now, first..blocks.end, mark, usize::MAX);
                 self.table.apply(now, &page, false);
-                (self.heard, self.silent_turns) = (now, 0);
+                (self.heard, self.unanswered) = (now, 0);
                 blocks.start = page.blocks.end;
             }
         }
@@ -97,15 +99,13 @@ impl Mirror {
 
     /// The peer to ask, if the origin has been silent for too long. Each has its turn, because any
     /// may be ahead in any block, and then the origin has one. A turn lasts until a receipt `is_due`.
-    pub fn relay<T: Copy>(
-        &mut self,
-        now: LocalTime,
-        silence: Duration,
-        peers: &[T],
-        is_due: bool,
-    ) -> Option<T> {
-        self.silent_turns += usize::from(is_due && now - self.heard >= silence);
-        peers.get(self.silent_turns.checked_sub(1)? % (peers.len() + 1)).copied()
+    /// Silence is counted in receipts, because an origin that is seldom paid seldom sends.
+    pub fn relay<T: Copy>(&mut self, silence: Duration, peers: &[T], is_due: bool) -> Option<T> {
+        self.unanswered += usize::from(is_due);
+        let patience = silence.div_duration_f64(RECEIPT_PERIOD).ceil() as usize;
+        let turns = self.unanswered.checked_sub(patience + 1)?;
+        self.rounds = turns / (peers.len() + 1);
+        peers.get(turns % (peers.len() + 1)).copied()
     }
 
     pub fn is_lossy(&self) -> bool {
@@ -120,7 +120,9 @@ impl Mirror {
     /// nothing to send, and so is not silent.
     pub fn admit(&mut self, now: LocalTime, share: f64) -> usize {
         let admitted = (self.table.blocks() as f64 * share.min(1.0)) as usize;
-        self.heard = if admitted == 0 { now } else { self.heard };
+        if admitted == 0 {
+            (self.heard, self.unanswered) = (now, 0);
+        }
         admitted
     }
 
@@ -144,7 +146,13 @@ impl Mirror {
         if !(is_due || is_filling) {
             return None;
         }
-        runs.sort_by_key(|run| run.mark);
+        if relayed {
+            // Peers may be stuck in our stalest runs too, and ahead in others.
+            let first = self.rounds * MOST_RUNS % runs.len().max(1);
+            runs.rotate_left(first);
+        } else {
+            runs.sort_by_key(|run| run.mark);
+        }
         runs.truncate(MOST_RUNS);
         runs.sort_by_key(|run| run.blocks.start);
         let pays_half = self.is_lossy();

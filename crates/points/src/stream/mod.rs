@@ -7,11 +7,13 @@
 //!
 //! Nothing is sent again on a timer. What was lost is still owed on the next lap, and more changes
 //! only make the lap longer. Leases share the wire and need more of it under loss, so while pages
-//! are being lost, or a queue is growing, receipts pay only half.
+//! are being lost, receipts pay only half.
 
 mod carousel;
 mod mirror;
 mod table;
+#[cfg(test)]
+mod tests;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -41,7 +43,7 @@ pub(crate) struct Receipt {
     pub relayed: bool,
     /// If the copy has blocks to fill, it wants its bytes at once, and this number back.
     pub question: Option<u32>,
-    pub pays_half: bool,
+    pays_half: bool,
     /// In the order of the stream.
     runs: Vec<Run>,
 }

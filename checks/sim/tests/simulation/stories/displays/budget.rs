@@ -18,15 +18,11 @@ fn a_copy_that_was_cut_off_becomes_current_on_any_round_trip_that_the_line_survi
     for round_trip in [0, 100, 200, 220, 240, 260, 300, 340] {
         let mut story = Story::full_line(3, 0);
         story.deafen_c(10);
-        // A delay that comes suddenly is taken for a queue at first.
         story.inject(Fault::Network(with_round_trip(round_trip)));
         let sudden = story.watch(30).last_poor;
         story.deafen_c(10);
         let steady = story.watch(20).last_poor;
-        assert!(
-            sudden < ms(20_000) && steady < ms(10_000),
-            "{sudden:?}, {steady:?} at {round_trip} ms"
-        );
+        assert!(sudden.max(steady) < ms(10_000), "{sudden:?}, {steady:?} at {round_trip} ms");
         story.end();
     }
 }
@@ -37,6 +33,23 @@ fn on_an_idle_network_a_copy_that_was_cut_off_is_current_again_at_once() {
     story.deafen_c(10);
     let poor = story.watch(5).last_poor;
     assert!(poor < ms(1_500), "{poor:?}");
+    story.end();
+}
+
+#[test]
+fn hosts_that_are_short_of_cpu_are_not_taken_for_a_network_that_is_short_of_room() {
+    let mut story = Story::full_line(3, 0);
+    let (sensors, everyone) = (story.sensors(), story.nodes());
+    for starved in [&[A, B], &everyone[..]].repeat(15) {
+        let stalls = story.inject_at(starved, |node| Fault::Stall(node, None));
+        for nth in 0..20 {
+            story.world.write(copy(C), &[story.recipe(nth)]);
+            story.wait(20);
+        }
+        story.heal(stalls);
+        story.wait(300);
+        assert!(story.look(C, &sensors).unwrap().iter().all(|r| r.quality == Quality::Good));
+    }
     story.end();
 }
 
@@ -121,7 +134,10 @@ fn the_queue_that_a_stoppage_leaves_drains_and_stays_short_while_copies_fetch_wh
         story.within(5_000, |story| story.world.queueing() >= ms(stoppage));
         story.inject(Fault::Network(capped(rate, 5_000, FAST)));
         story.heal(stopped);
-        story.watch(8);
+        story.watch(4);
+        // Nor does it come back as the displays resume.
+        let longest = story.watch(4).longest_queue;
+        assert!(longest < ms(150), "{longest:?} after a stoppage of {stoppage} ms");
         for _ in 0..15 {
             story.watch(1);
             let queue = story.world.queueing();
