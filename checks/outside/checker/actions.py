@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 
+from .record import MS
 from .tally import promise
 
 
@@ -71,6 +72,21 @@ def ends_are_true(record, tally):
             continue
         tally.exercised += 1
         tally.require(holds, ask.ended, lambda: f"{ask}, but the log shows {ends[ask.id]}")
+
+
+@promise("A6 An action that was interrupted is not called done", "doses that a safe state or a restart interrupted")
+def interrupted_actions_are_cut(record, tally):
+    """A5 takes the log's word for how a dose ended. This looks at what befell the gateway meanwhile."""
+    stops = {gateway: [entry.t for entry in log if entry.kind == "safe_state"] + [c.ended for c in record.world.changes if gateway in c.down]
+             for gateway, log in record.logs.items()}
+    for asks, runs in by_id(record).values():
+        for run in runs:
+            # The gateway's clock may be 10% fast.
+            stop = min((t for t in stops[run.gateway] if run.t < t < run.t + run.duration_ms * MS * 0.9), default=None)
+            told = [ask for ask in asks if ask.state == "cut" or ask.state == "done" and not ask.running] if stop else []
+            tally.exercised += bool(told)
+            for ask in told:
+                tally.require(ask.state == "cut" and ask.ran_ms * MS <= (stop - run.t) * 1.1 + MS, ask.ended, lambda: f"{ask}, but {run} was stopped at {stop}")
 
 
 def by_id(record):

@@ -4,16 +4,18 @@ import math
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 
-from . import actions, output, points, progress, reads, states, tokens, watches  # noqa: F401. Importing registers their checks.
+# Importing these registers their checks.
+from . import actions, control, orders, output, points, progress, reads, states, tokens, watches  # noqa: F401
 from .record import MS, load
+from .rig import cycles
 from .tally import CHECKS, Tally
 
 EXAMPLES = 5
 
 
-def check_all(record):
+def check_all(record, checks=CHECKS):
     tallies = {}
-    for check in CHECKS:
+    for check in checks:
         tallies[check.promise] = Tally()
         check(record, tallies[check.promise])
     return tallies
@@ -22,7 +24,8 @@ def check_all(record):
 def judge_line(directory):
     record = load(directory)
     work = {"saved writes": len(record.answered("write")), "reads": len(record.answered("read")),
-            "doses run": sum(c.kind == "action" for commands in record.commands.values() for c in commands)}
+            "doses run": sum(c.kind == "action" for commands in record.commands.values() for c in commands),
+            "cycles of the rig": sum(len(cycles(record, gateway)) for gateway in record.gateways)}
     harm = Counter(change.deed for change in record.world.changes)
     harm.update(f"{disk.how} disk" for disk in record.all("disk"))
     return check_all(record), Counter(work), harm, all(work.values())
@@ -38,7 +41,7 @@ def judge(directory):
     is_clean = all([report(check, {line.name: t[check.promise] for line, t in zip(lines, tallies)})
                     for check in sorted(CHECKS, key=place)])
     if not all(has_worked):
-        print("A line saved, read or dosed nothing, so its record proves nothing.")
+        print("A line saved, read, dosed or computed nothing, so its record proves nothing.")
     narrowed = sorted({promise.split()[0] for line in tallies for promise, tally in line.items() if tally.conceded})
     passed = f"PASSED, but only by the documents' exceptions to {', '.join(narrowed)}" if narrowed else "PASSED"
     print(passed if is_clean and all(has_worked) else "FAILED")
@@ -47,7 +50,7 @@ def judge(directory):
 
 def place(check):
     label = check.promise.split()[0]
-    return "OTPSWA".index(label[0]), int(label[1:])
+    return "OTPSWAC".index(label[0]), int(label[1:])
 
 
 def report(check, tallies):

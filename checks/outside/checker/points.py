@@ -6,6 +6,7 @@ from itertools import accumulate
 
 from .record import MS
 from .tally import promise
+from .world import FAILURES
 
 INITIAL = 50
 SPREADING = 2000 * MS
@@ -191,6 +192,18 @@ def returning_copy_has_sensors(record, tally):
                 tally.exercised += 1
                 missing = [point for point in record.targets.sensors if point in read.points and read.points[point][1] is None]
                 tally.require(not missing, read.ended, lambda: f"{read.copy} serves without {missing}")
+
+
+@promise("P13 A recipe that a failure strikes is whole or absent", "recipes in flight at a failure")
+def recipes_survive_failures(record, tally):
+    """A case of P4, counted apart to show that the faults reach it. T1 holds the takeover to its 2 s all the same."""
+    recipe = record.targets.recipe
+    struck = {write.value for write in record.all("write") if write.points == recipe
+              and any(c.deed in FAILURES and write.begun < c.ended and c.begun < write.ended for c in record.world.changes)}
+    tally.exercised = len(struck)
+    for read in record.answered("read"):
+        shown = {all_values(read.points[point]) for point in recipe if point in read.points}
+        tally.require(len(shown) <= 1 or not struck & set().union(*shown), read.ended, lambda: f"{read.copy} shows {shown}")
 
 
 def all_values(reading):

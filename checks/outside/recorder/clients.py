@@ -11,13 +11,16 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from .journal import Journal
+from .operating import Operator
 from .plant import Connection, Plant, readings
+from .rig import sample_of, write_recipe
 from .watcher import watch
 
 WRITES_PER_SECOND = 50
 WRITERS_PER_COPY = 2
 DOSERS = 2
 SETTLE_S = 3
+RECIPE_EVERY_S = 5
 
 
 class Targets:
@@ -32,9 +35,12 @@ class Targets:
         self.hot, self.cold = recipes[:8], recipes[8:808]
         # A group is only ever written whole, and with one value. The last needs many datagrams.
         self.groups = [recipes[808:814], recipes[814:820], recipes[820:1020]]
-        self.written = recipes[:1020]
-        self.sensors = chance.sample([loop["pv"] for loop in catalog["loops"]], 6)
-        self.live = self.sensors + chance.sample(names("computed"), 4)
+        # A recipe is too large to read ten times a second, so a few of its points, from end to end, stand for it.
+        self.recipe = [name for name in names("written") if "-LOT" in name]
+        self.recipe_sample = sample_of(self.recipe)
+        self.written = recipes[:1020] + self.recipe_sample
+        self.sensors = chance.sample([loop["pv"] for loop in catalog["loops"] if not loop["pv"].startswith("RIG-")], 6)
+        self.live = self.sensors + chance.sample([name for name in names("computed") if not name.startswith("RIG-")], 4)
         self.watched = self.hot[:2] + self.groups[0] + self.groups[2][::199] + self.live[5:7]
         self.actuators = [actuator["name"] for actuator in catalog["actuators"] if actuator["actions"]]
 
@@ -42,7 +48,7 @@ class Targets:
         return chance.choices([[chance.choice(self.hot)], [chance.choice(self.cold)], *self.groups], [40, 40, 9, 9, 2])[0]
 
     def for_read(self, chance):
-        return self.hot + self.groups[0] + self.groups[1] + self.groups[2][::66] + chance.sample(self.cold, 8) + self.live
+        return self.hot + self.groups[0] + self.groups[1] + self.groups[2][::66] + self.recipe_sample + chance.sample(self.cold, 8) + self.live
 
 
 class Clients:
@@ -52,7 +58,9 @@ class Clients:
         self.stopping, self.settled = threading.Event(), threading.Event()
         self.serial = itertools.count(1)
         self.targets = Targets(self._catalog(), random.Random(self.seed))
-        journal.write("targets", written=self.targets.written, groups=self.targets.groups, sensors=self.targets.sensors)
+        self.operator = Operator(plant, line, journal, self.seed)
+        journal.write("targets", written=self.targets.written, groups=[*self.targets.groups, self.targets.recipe_sample],
+                      sensors=self.targets.sensors, recipe=self.targets.recipe_sample)
 
     def run(self, until):
         with ThreadPoolExecutor(64) as pool:
@@ -60,7 +68,9 @@ class Clients:
             readers += [pool.submit(watch, self._connect(copy), self.targets.watched, self.journal, self.settled)
                         for copy in self.copies]
             changers = [pool.submit(self._write, copy, n) for copy in self.copies for n in range(WRITERS_PER_COPY)]
-            changers += [pool.submit(self._dose, n) for n in range(DOSERS)] + [pool.submit(self._chase)]
+            changers += [pool.submit(self._dose, n) for n in range(DOSERS)] + [pool.submit(self._chase), pool.submit(self._load_recipes)]
+            changers += [pool.submit(task, self.stopping) for task in self.operator.tasks()]
+            readers += [pool.submit(self.operator.watch_alarms, copy, self.settled) for copy in self.copies]
             try:
                 until()
                 self.stopping.set()
@@ -101,6 +111,11 @@ class Clients:
             for connection in chance.sample(connections, len(connections)):
                 self._write_once(connection, [point], {})
 
+    def _load_recipes(self):
+        chance, connections = random.Random(f"{self.seed}/recipes"), [self._connect(copy) for copy in self.copies]
+        while not self.stopping.wait(chance.expovariate(1 / RECIPE_EVERY_S)):
+            write_recipe(chance.choice(connections), self.targets.recipe, next(self.serial) / 1e6, self.journal)
+
     def _write_once(self, connection, points, spoiler):
         # No two attempts send the same value, so a value that is read names its write.
         value = next(self.serial) / 1e6
@@ -136,9 +151,9 @@ class Clients:
         with ThreadPoolExecutor(2) as pair:
             while not self.stopping.wait(chance.expovariate(1)):
                 identity = f"dose-{next(self.serial)}"
-                # A short dose is over before it is repeated, so "busy" cannot hide a second run.
+                # A short dose is over before it is repeated, so "busy" cannot hide a second run. A long one can be cut.
                 dose = {"actuator": chance.choice(self.targets.actuators), "value": chance.randrange(1, 100),
-                        "duration_ms": chance.choice([10, 20, 300])}
+                        "duration_ms": chance.choice([10, 10, 20, 20, 300, 300, 6000])}
                 # One time in five, two clients fight over the id, perhaps at two gateways.
                 rival = dose | {"actuator": chance.choice(self.targets.actuators)} if chance.random() < 0.2 else dose
                 first = pair.map(self._ask, chance.sample(connections, 2), [identity] * 2, [dose, rival])
@@ -148,7 +163,7 @@ class Clients:
                         break
                     is_over = self._ask(chance.choice(connections), identity, dose)
                 past.append((identity, dose))
-                for earlier in (past[-1], chance.choice(past)):
+                for earlier in (past[-1], chance.choice(past[-12:]), chance.choice(past)):
                     self._ask(chance.choice(connections), *earlier)
 
     def _ask(self, connection, identity, dose):

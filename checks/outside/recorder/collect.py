@@ -20,8 +20,14 @@ def collect(plant, record, line):
 
 
 def log_entries(directory):
+    """Of the outputs, only the test rig's are kept."""
+    rig = {}
     for file in sorted(directory.glob("*.jsonl*")):
         for entry in entries(file):
+            if "actuators" in entry:
+                rig = {name.split("-")[-1]: place for place, name in enumerate(entry["actuators"]) if name.startswith("RIG-")}
+            if "values" in entry and rig:
+                entry["rig"] = {name: entry["values"][place] for name, place in rig.items()}
             yield {key: value for key, value in entry.items() if key not in ("values", "actuators", "wall")}
 
 

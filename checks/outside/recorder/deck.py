@@ -3,13 +3,15 @@
 A seed repeats the draws, but not the machine's timing or who wins an election.
 """
 
-from . import episodes, token_episodes, waiting_episodes
+from . import control_episodes, episodes, token_episodes, waiting_episodes
 
 DECK = {
     episodes.holder_fails: 5, episodes.storm: 2, episodes.bad_disks: 2, episodes.blackout: 1,
     episodes.second_holder_fails: 1, episodes.lone_witness: 1, episodes.flapping: 1, episodes.maintenance: 1,
     episodes.one_plane: 1, episodes.full_disks: 1, episodes.gateways_fail: 1, episodes.old_image_after_blackout: 1,
     waiting_episodes.holder_keeps_gateways: 3, waiting_episodes.gateway_fails_near_holder: 3,
+    control_episodes.recipe_in_flight: 3, control_episodes.gateway_cut_off: 2, control_episodes.old_readings_wait: 1,
+    control_episodes.trip_left_behind: 1, control_episodes.state_is_lost: 1, control_episodes.handovers: 1,
     token_episodes.no_majority: 2, token_episodes.harm_under_token: 1, token_episodes.blackout_under_token: 1,
     token_episodes.forgotten_token: 1, token_episodes.unheard_gateway: 1, token_episodes.late_token: 1,
     token_episodes.most_disks_lost: 1, token_episodes.survivor_restarts: 1, token_episodes.survivor_catches_up: 1,

@@ -16,6 +16,7 @@ from .journal import Journal, now
 from .links import Links
 from .plant import Plant
 from .processes import Processes
+from .rig import furnish
 from .supervisor import Stuck, Supervisor
 
 
@@ -23,6 +24,7 @@ def record_run(baton, directory, init_flags, duration_s, seed, episodes, drift_p
     """Leaves the plant in `directory/plant`, and the record in `directory/record`."""
     subprocess.run([baton, "init", directory / "plant", *init_flags], check=True, stdout=subprocess.DEVNULL)
     plant, record = Plant(directory / "plant"), directory / "record"
+    furnish(plant)
     machine = SimpleNamespace(baton=baton, processes=Processes(directory / "output"),
                               disks=Disks(directory / "backup"), links=Links(), clocks=Clocks(directory, drift_percent, seed))
     with ThreadPoolExecutor(len(plant.lines)) as pool:

@@ -1,6 +1,8 @@
 """Runs one line's nodes, harms them on request, and records the whole state after each change."""
 
+import itertools
 import random
+import threading
 import time
 from contextlib import contextmanager
 
@@ -9,6 +11,7 @@ from .disks import LOG_FATES
 from .journal import now
 from .links import DROPS
 from .plant import Connection
+from .rig import recipe_points, write_recipe
 
 RECOVERY_LIMIT_S = 60
 
@@ -35,6 +38,7 @@ class Supervisor:
         self.links = {fault: set() for fault in DROPS}
         self.holder, self.arbiter = None, Arbiter(machine.baton, plant, line, journal)
         self._connections = {copy: Connection(plant, self.nodes[copy]) for copy in self.copies}
+        self._recipes = itertools.count(1)
         self.rates = machine.clocks.rates(line, self.copies, self.gateways)
         journal.write("line", **plant.describe(line), rates=self.rates)
 
@@ -99,6 +103,13 @@ class Supervisor:
     def hand_over(self, to):
         call, status = Connection(self.plant, self.nodes[to]).call("POST", "/v1/handover", {"to": to})
         self.journal.write("handover", **call, driven=status.get("driven", []))
+
+    def begin_recipe(self, copy):
+        """Gives the thread that waits for the answer. Its value is above any that the clients write."""
+        arguments = Connection(self.plant, self.nodes[copy]), recipe_points(self.gateways), 90 + next(self._recipes) / 1000, self.journal
+        writer = threading.Thread(target=write_recipe, args=arguments)
+        writer.start()
+        return writer
 
     def admit_as_advised(self, reason=""):
         """Admits each gateway for which some copy's status advises it, with these words in its reason."""

@@ -117,4 +117,8 @@ DOCTORED = [
     ("A5", "a dose that was cut is called done", edit("gateway-g1", "action_done", 3570, kind="action_cut", ran_ms=9)),
     ("A5", "a dose is called done before it is", edit("gateway-g1", "action_done", 3570, t=4000 * MS)),
     ("A5", "a whole dose is called cut", edit("clients", "action", 3600, state="cut", ran_ms=9)),
+    ("A6", "the log and the answer both call a dose done that the safe state ended", both(
+        edit("clients", "action", 14_000, state="done", running=False), edit("gateway-g2", "action_cut", 13_950, kind="action_done", ran_ms=9000))),
+    ("A6", "a cut dose is said to have run for longer than it could", edit("clients", "action", 14_000, ran_ms=8000)),
+    ("P13", "half of a dead holder's recipe shows", edit("clients", "read", 9100, points={"P": [1.5, "v15", "good"], "Q": [1, "v1", "good"]})),
 ]

@@ -6,6 +6,7 @@ EVERY_LINK = [(one, other) for one in "abc" for other in "abc" if one != other]
 DEAF_GATEWAY = [("b", "g2"), ("c", "g2")]
 TOKEN = 1000
 DOSE = {"actuator": "pump", "value": 80, "duration_ms": 20}
+LONG_DOSE = DOSE | {"duration_ms": 9000}
 
 
 def change(ms, deed, nodes, down=(), cut=(), **faults):
@@ -82,14 +83,16 @@ def sound_files():
         {"kind": "recovery", "begun": 20_000 * MS, "ended": 21_000 * MS, "whole": True, "statuses": None},
     ]
     clients = [status(ms, copy, "serving") for copy in "abc" for ms in (3000, 9000, 24_900)] + [
-        {"kind": "targets", "written": ["P", "Q", "R"], "groups": [["P", "Q"]], "sensors": ["sensor"]},
+        {"kind": "targets", "written": ["P", "Q", "R"], "groups": [["P", "Q"]], "sensors": ["sensor"], "recipe": ["P", "Q"]},
         write(3100, "a", ["P", "Q"], 1, "v1"), read(3200, "a", 1, "v1"), write(3300, "a", ["P"], 9, code=422, spoiled=True),
         call("action", 3400, "a", id="x", dose=DOSE, state="pending"), call("action", 3600, "b", id="x", dose=DOSE, state="done", running=False),
-        write(6000, "b", ["P", "Q"], 2, "v2"), call("read", 8100, "a", 503), status(8200, "a", "catching_up", reasons=1),
+        call("action", 8500, "b", id="z", dose=LONG_DOSE, state="pending"), call("action", 14_000, "b", id="z", dose=LONG_DOSE, state="cut", ran_ms=5400),
+        write(6000, "b", ["P", "Q"], 2, "v2"), write(4995, "a", ["P", "Q"], 1.5, code=None), call("read", 8100, "a", 503), status(8200, "a", "catching_up", reasons=1),
         read(9100, "a", 2, "v2"), write(12_000, "b", ["P", "Q"], 3, code=503), read(12_500, "b", 2, "v2", quality="stale"),
         write(16_000, "b", ["R"], 30, "v3", code=202), call("action", 16_100, "b", 503, id="y", dose=DOSE, state=None),
         watch(5500, P=(1, "v1"), Q=(1, "v1")), watch(6100, P=(2, "v2"), Q=(2, "v2")), read(21_500, "b", 2, "v2"),
         *(read(24_000, copy, 2, "v2", settled=True) for copy in "abc"),
     ]
     return {"faults": faults, "clients": clients, "gateway-g1": gateway_log() + [dose(3550), {"kind": "action_done", "t": 3570 * MS, "id": "x", "ran_ms": 20}],
-            "gateway-g2": gateway_log() + [rejected(11_400, 2, "b")]}
+            "gateway-g2": gateway_log() + [rejected(11_400, 2, "b"), dose(8550) | {"epoch": 2, "holder": "b", "id": "z", **LONG_DOSE},
+                                           {"kind": "action_cut", "t": 13_950 * MS, "id": "z", "ran_ms": 5400}]}

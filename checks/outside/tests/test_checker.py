@@ -10,17 +10,21 @@ from checker.record import MS, Record, load
 from checker.tally import CHECKS
 
 from .doctored import DOCTORED, add, drop, edit
+from .doctored_rig import DOCTORED_RIG
 from .sound import EVERY_LINK, TOKEN, change, cycle, emptied, read, rejected, sound_files, status
+from .sound_rig import rig_files
 
 
-def tallies(*doctors):
-    files = sound_files()
+def tallies(*doctors, of_rig=False):
+    """The promises about control, whose labels begin with C, have a sound record of their own."""
+    files = rig_files() if of_rig else sound_files()
     for doctor in doctors:
         doctor(files)
     files["faults"].sort(key=lambda entry: entry.get("begun", entry.get("t", 0)))
     for log in ("gateway-g1", "gateway-g2"):
         files[log].sort(key=lambda entry: entry["t"])
-    return {promise.split()[0]: tally for promise, tally in check_all(Record(files)).items()}
+    checks = [check for check in CHECKS if check.promise.startswith("C") == of_rig]
+    return {promise.split()[0]: tally for promise, tally in check_all(Record(files), checks).items()}
 
 
 def outcome(tally):
@@ -29,18 +33,18 @@ def outcome(tally):
 
 class Checker(unittest.TestCase):
     def test_the_sound_record_exercises_every_promise_and_breaks_none(self):
-        for promise, tally in tallies().items():
+        for promise, tally in (tallies() | tallies(of_rig=True)).items():
             with self.subTest(promise):
                 self.assertEqual(tally.breaches + tally.conceded, [])
                 self.assertGreater(tally.exercised, 0)
 
     def test_each_doctored_record_breaks_its_promise(self):
-        for promise, story, doctor in DOCTORED:
+        for promise, story, doctor in DOCTORED + DOCTORED_RIG:
             with self.subTest(story):
-                self.assertTrue(tallies(doctor)[promise].breaches)
+                self.assertTrue(tallies(doctor, of_rig=promise.startswith("C"))[promise].breaches)
 
     def test_every_check_has_a_doctored_record(self):
-        self.assertEqual({check.promise.split()[0] for check in CHECKS}, {promise for promise, _, _ in DOCTORED})
+        self.assertEqual({check.promise.split()[0] for check in CHECKS}, {promise for promise, _, _ in DOCTORED + DOCTORED_RIG})
 
     def test_an_old_disk_excuses_no_stale_read_even_after_a_provisional_start(self):
         old_disk = add("faults", {"kind": "disk", "t": 7000 * MS, "node": "a", "how": "old"})

@@ -13,7 +13,7 @@ LINE = {"copies": ["a"], "gateways": ["g"], "hosts": {"a": "one", "g": "two"}, "
 WHOLE = {"copy": "a", "state": "serving", "holder": "a", "driven": ["g"], "begun": 19_000 * MS, "ended": 19_001 * MS}
 
 
-def life(host, first=0, last=END_MS + 1000, asleep=range(0), deaf=range(0), exits=()):
+def life(host, first=0, last=END_MS + 1000, asleep=range(0), deaf=range(0), late=range(0), exits=()):
     """Its clock is an hour ahead of the reference."""
     def entry(kind, ms, **fields):
         return {"kind": kind, "t": (ms + 3_600_000) * MS, **fields}
@@ -24,7 +24,7 @@ def life(host, first=0, last=END_MS + 1000, asleep=range(0), deaf=range(0), exit
     for ms in range(first, last + 1, 20):
         if ms not in asleep:
             beat = entry("beat", ms, heard=[] if ms in deaf else [peer])
-            entries.append(beat | {"exchanges": [[beat["t"] - MS, ms * MS, beat["t"] + MS]]})
+            entries.append(beat | {"exchanges": [[beat["t"] - (700 if ms in late else 1) * MS, ms * MS, beat["t"] + MS]]})
     return Life(entries)
 
 
@@ -66,11 +66,15 @@ class Machines(unittest.TestCase):
         entries = record([life("one"), life("two", deaf=range(5001, 8000))], outage("cut", "one", others=["two"], one_way=True))
         self.assertEqual(deeds(entries), [("cut", 5000, [("a", "g")]), ("mend", 8000, [("a", "g")])])
 
+    def test_a_delay_is_a_cut_for_as_long_as_what_was_sent_came_too_late(self):
+        entries = record([life("one"), life("two", late=range(5700, 8701))], outage("late", "two"))
+        self.assertEqual(deeds(entries), [("cut", 5000, [("g", "a")]), ("mend", 8000, [("g", "a")])])
+
     def test_a_silence_that_nobody_listed_excuses_nothing(self):
         self.assertEqual(deeds(record([life("one", asleep=range(5001, 8000)), life("two", deaf=range(5001, 8000))])), [])
 
     def test_an_outage_that_left_no_trace_is_refused(self):
-        for listed in (outage("stop", "one"), outage("pause", "one"), outage("cut", "one", others=["two"])):
+        for listed in (outage("stop", "one"), outage("pause", "one"), outage("late", "two"), outage("cut", "one", others=["two"])):
             with self.subTest(listed["what"]):
                 self.assertRaisesRegex(ValueError, "nothing happened", record, [life("one"), life("two")], listed)
 
