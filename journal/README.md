@@ -48,6 +48,7 @@ Gaps in entries from before it are [too short](commands-that-computed-nothing.md
 - [Asking for pages](asking-for-pages.md): copies that never converged without their gateway, answers that did not say what they answered, and two tests that had passed by luck.
 - [A carousel for displays](a-carousel-for-displays.md): a fixed budget replaced the streams of the four entries above, and had to learn to yield all the same.
 - [When everybody returns at once](when-everybody-returns-at-once.md): gaps that we blamed on the processors, a full queue, a slow curve, and five seconds of our own.
+- [A replica in parts](a-replica-in-parts.md): four cycles that had made it one object, a change proved by equal traces, and a quarter more lines.
 - [What a write costs](what-a-write-costs.md): from 9.3 cores to 5.8 by waking fewer threads and running less cold code, an overload that nobody could see, and half a core that we turned down.
 - [The slowest writes](the-slowest-writes.md): a save that nothing waited for held up every write, and a burst in which the client gave out first.
 - [Failures in a burst, and the peak that fell](failures-in-a-burst.md): writes that the client never sent, drive threads that queued for cores, and what sparing a copy costs.
