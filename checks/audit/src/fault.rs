@@ -95,9 +95,9 @@ pub enum FaultKind {
         /// Whether copies with lost disks may start from the survivor's points.
         reseed: bool,
     },
-    /// The point plane alone was cut or stalled somewhere. Only a restarting copy needs it, to vote, and a
-    /// gateway that has just started, for its settings.
-    Points,
+    /// A cut or a stall of the point plane alone. A restarting copy needs that plane to vote, and a holder
+    /// for its settings.
+    Points(Box<FaultKind>),
     /// Something that excuses nothing, such as a step of the wall clock or a burst of load.
     Other(Name),
 }
@@ -128,6 +128,14 @@ impl FaultKind {
                 sender != receiver && from.contains(sender) && to.contains(receiver)
             }
             _ => self.halts(sender) || self.halts(receiver),
+        }
+    }
+
+    /// The same, on either plane.
+    pub(crate) fn blocks_points(&self, sender: &Name, receiver: &Name) -> bool {
+        match self {
+            Self::Points(what) => what.blocks(sender, receiver),
+            _ => self.blocks(sender, receiver),
         }
     }
 

@@ -103,6 +103,7 @@ impl Fault {
     /// What the audit is told. A node's time down is recorded when it really stops and starts.
     pub(crate) fn for_audit(&self, line: &Line) -> FaultKind {
         let name = |node: &NodeId| Name::new(line.name_of(*node));
+        let stalled_points = |node| FaultKind::Points(FaultKind::Stalled(name(node)).into());
         match self {
             Self::Terminate(copy) => FaultKind::Handover(name(&(*copy).into())),
             Self::Stall(node, None | Some(Plane::Lease))
@@ -111,9 +112,10 @@ impl Fault {
             Self::Lag(_, None | Some(Plane::Lease), lag) => {
                 FaultKind::Network { severe: *lag > TOLERABLE_LAG }
             }
-            Self::Cut(links) | Self::Clog(links) if Plane::Lease.is_within(links.only) => {
+            Self::Cut(links) | Self::Clog(links) => {
                 let [from, to] = [&links.from, &links.to].map(|n| n.iter().map(name).collect());
-                FaultKind::Cut { from, to }
+                let cut = FaultKind::Cut { from, to };
+                if Plane::Lease.is_within(links.only) { cut } else { FaultKind::Points(cut.into()) }
             }
             Self::Network(conditions) => FaultKind::Network { severe: conditions.is_severe() },
             Self::DiskStall(node) => FaultKind::DiskStalled(name(node)),
@@ -121,10 +123,10 @@ impl Fault {
             Self::ClockRate(node, percent) => {
                 FaultKind::ClockRate { node: name(node), percent: (*percent).into() }
             }
-            Self::Cut(_) | Self::Clog(_) | Self::Stall(..) | Self::Lag(..) => FaultKind::Points,
+            Self::Stall(node, _) | Self::Lag(node, ..) => stalled_points(node),
             // They are the only way from a copy's point plane to its driver.
-            Self::SlowQueues(NodeId::Copy(_), lag) if *lag > TOLERABLE_QUEUE_LAG => {
-                FaultKind::Points
+            Self::SlowQueues(node @ NodeId::Copy(_), lag) if *lag > TOLERABLE_QUEUE_LAG => {
+                stalled_points(node)
             }
             _ => FaultKind::Other(Name::default()),
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use super::Verdicts;
 use crate::conditions::{Conditions, on_slowest_clock};
 use crate::output::Output;
-use crate::{Fault, FaultKind, GatewayLog, Name, Promise, Records, Run, Time};
+use crate::{Fault, FaultKind, GatewayLog, LogRecord, Name, Promise, Records, Run, Time};
 
 const LIMIT: Duration = Duration::from_secs(2);
 /// The default of 30 s, on a clock that is 10% fast.
@@ -102,7 +102,7 @@ fn first_fair_chance(
     starts.sort_unstable();
     (starts.into_iter().map(|start| Chance::new(records, conditions, run, start)))
         .skip_while(|chance| is_first && !chance.can_learn_the_epoch(gateway))
-        .find(|chance| chance.is_fair(gateway) && (!is_first || chance.can_fetch_settings()))
+        .find(|chance| chance.is_fair(gateway) && (!is_first || chance.can_begin(gateway)))
         .map(|chance| chance.from)
 }
 
@@ -145,8 +145,9 @@ impl<'a> Chance<'a> {
     fn settings_may_have_lapsed(&self) -> bool {
         let is_troubled = |ago: u64| {
             let until = self.until - Duration::from_secs(ago);
-            let strikes = |fault: &Fault| fault.overlaps(until - Duration::from_secs(1), until);
-            self.conditions.faults.iter().any(|f| matches!(f.what, FaultKind::Points) && strikes(f))
+            let strikes = |fault: &&Fault| fault.overlaps(until - Duration::from_secs(1), until);
+            let faults: Vec<_> = self.conditions.faults.iter().filter(strikes).collect();
+            self.parts_points_of_copies(&faults) && !self.spares_points_of_a_majority(&faults)
         };
         (LIMIT.as_secs()..SETTINGS_LAPSE_AFTER_S).all(is_troubled)
     }
@@ -179,9 +180,49 @@ impl<'a> Chance<'a> {
         self.is_calm_for(gateway) && is_enough
     }
 
-    /// A gateway that has just started has no state, and control must not begin without the saved settings.
-    fn can_fetch_settings(&self) -> bool {
-        !self.faults.iter().any(|fault| matches!(fault.what, FaultKind::Points))
+    /// A gateway that has just started has no state. Unless its holder has kept it, control must not
+    /// begin without the saved settings.
+    fn can_begin(&self, gateway: &Name) -> bool {
+        self.has_kept_its_holder(gateway) || !self.parts_points_of_copies(&self.faults)
+    }
+
+    /// Whether the epoch that computed for it last is still obeyed elsewhere.
+    fn has_kept_its_holder(&self, gateway: &Name) -> bool {
+        let logs = &self.records.logs;
+        let mut earlier = logs.get(gateway).into_iter().flat_map(|log| &log.records).rev();
+        let last = earlier.find(|record| record.t < self.from && record.is_cycle());
+        last.and_then(LogRecord::command).is_some_and(|last| {
+            let mut commands = logs.values().flat_map(GatewayLog::commands);
+            commands.any(|command| command.epoch == last.epoch && command.t > self.until)
+        })
+    }
+
+    /// Whether a fault of the point plane alone comes between two copies.
+    fn parts_points_of_copies(&self, faults: &[&Fault]) -> bool {
+        let copies = &self.run.copies;
+        let parts =
+            |what: &FaultKind| copies.iter().any(|a| copies.iter().any(|b| what.blocks(a, b)));
+        faults.iter().any(|fault| matches!(&fault.what, FaultKind::Points(what) if parts(what)))
+    }
+
+    /// Whether a majority hear each other on that plane, and could drive every gateway.
+    fn spares_points_of_a_majority(&self, faults: &[&Fault]) -> bool {
+        let Run { copies, gateways, .. } = self.run;
+        let is_parted = |a: &Name, b: &Name, blocks: fn(&FaultKind, &Name, &Name) -> bool| {
+            faults.iter().any(|fault| blocks(&fault.what, a, b) || blocks(&fault.what, b, a))
+        };
+        let mut spared: Vec<&Name> = Vec::new();
+        for copy in copies {
+            if !gateways.iter().any(|gateway| is_parted(copy, gateway, FaultKind::blocks))
+                && !spared
+                    .iter()
+                    .chain([&copy])
+                    .any(|peer| is_parted(copy, peer, FaultKind::blocks_points))
+            {
+                spared.push(copy);
+            }
+        }
+        spared.len() >= self.run.majority()
     }
 
     /// Whether the node's disk was lost, and may not have been made good. A gateway's is once it has
@@ -263,7 +304,7 @@ impl<'a> Chance<'a> {
     /// so, and nothing keeps it from fetching the saved writes, or the others from syncing its ceiling.
     fn restarts_soundly(&self, copy: &Name) -> bool {
         let hinders =
-            |fault: &&Fault| matches!(fault.what, FaultKind::DiskStalled(_) | FaultKind::Points);
+            |fault: &&Fault| matches!(fault.what, FaultKind::DiskStalled(_) | FaultKind::Points(_));
         // A simulated disk can be lost in the very instant of an answer.
         let last_served = self.conditions.last_served(copy, self.from) - Duration::from_nanos(1);
         // Its silence leaves half a second. On a bad network, or among the stragglers from one, a

@@ -197,6 +197,39 @@ fn a_restarting_copy_counts_unless_its_disk_is_bad_or_the_line_is_strict() {
     strict.has(G4, Status::NotExercised);
 }
 
+fn stalled_points(node: &str) -> FaultKind {
+    FaultKind::Points(FaultKind::Stalled(node.into()).into())
+}
+
+#[test]
+fn only_a_long_loss_of_most_copies_points_excuses_a_late_takeover() {
+    let late = |stalled: &[&str], since| {
+        let mut story = Story::watched(39_000);
+        story.drive("a", 1, 0..30_000).fault(30_000..39_000, FaultKind::Down("a".into()));
+        for node in stalled {
+            story.fault(since..39_000, stalled_points(node));
+        }
+        story
+    };
+    late(&["b", "c"], 0).keeps(G1);
+    late(&["b", "c"], 15_000).breaks(&[G4]);
+    late(&["a"], 0).breaks(&[G4]);
+    late(&["g1", "g2"], 0).breaks(&[G4]);
+}
+
+#[test]
+fn a_restarted_gateway_waits_for_the_copies_points_only_if_its_holder_has_gone() {
+    let never_driven_again = |stalled, holder, epoch| {
+        let mut story = Story::watched(9000);
+        story.drive("a", 1, 0..1000).start("g2", "second", 1000);
+        story.drive_at("g1", holder, epoch, 1100..9000).fault(0..9000, stalled_points(stalled));
+        story
+    };
+    never_driven_again("b", "b", 2).keeps(G1);
+    never_driven_again("b", "a", 1).breaks(&[G4]);
+    never_driven_again("g2", "b", 2).breaks(&[G4]);
+}
+
 #[test]
 fn output_is_owed_again_once_a_majority_is_back() {
     resumes_at(7100).cut(0..5000, &["b"], &["c"]).breaks(&[G4]);
