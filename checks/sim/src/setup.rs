@@ -104,6 +104,7 @@ pub(crate) struct Tank {
     pub recipe: Vec<PointId>,
     /// The loop's measurement. By default the valve creeps open at 1% a second.
     pub flow: PointId,
+    pub setpoint: PointId,
     /// The other loops' measurements.
     pub more_flows: Vec<PointId>,
     /// Measured, and different in most scans.
@@ -187,6 +188,7 @@ impl Setup {
             more_flows: (1..=meters).map(|n| point(&format!("XT{n}"))).collect(),
             temperature: point("TE"),
             displayed: (1..=self.displayed_sensors).map(|n| point(&format!("TI{n:05}"))).collect(),
+            setpoint: point("FIC.SP"),
             valve_output: point("FIC.OUT"),
             pump: ActuatorId(line.gateways[gateway.index()].actuators.start + PUMP as u16),
         }

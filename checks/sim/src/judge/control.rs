@@ -14,8 +14,10 @@ use super::reference::Reference;
 use super::{Asked, CallId, Judge};
 use crate::setup::{MOTOR, PUMP, SPAN, STATION, Tank, VALVE};
 
-/// How far an approximate start may move a loop's output, in percent of span.
+/// How far a takeover or an approximate start may move a loop's output, in percent of span.
 const MOST_BUMP: f32 = 1.0;
+/// How fast the integral moves that output, with the flow ten percent below its setpoint.
+const CREEP_PER_S: f32 = 1.0;
 
 /// A computed command that a gateway accepted.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -51,6 +53,7 @@ pub(super) struct Control {
     compared: Compared,
     references: Vec<Reference>,
     stations: Vec<PointId>,
+    setpoints: Vec<PointId>,
     accepted: Vec<Option<Accepted>>,
     /// Each gateway's last computed outputs.
     outputs: Vec<Vec<f32>>,
@@ -66,6 +69,7 @@ impl Control {
             compared: Compared::default(),
             references: line.roster().gateway_ids().map(|id| Reference::new(line, id)).collect(),
             stations: tanks.iter().map(|tank| tank.station).collect(),
+            setpoints: tanks.iter().map(|tank| tank.setpoint).collect(),
             accepted: vec![None; tanks.len()],
             outputs: vec![Vec::new(); tanks.len()],
             elected_at: BTreeMap::new(),
@@ -158,7 +162,7 @@ impl Judge {
             self.accuse(t, format!("G9: {name}'s output {at} is {got}, and not {expected}"));
         }
         let bump = (values[VALVE] - before[VALVE]).abs();
-        if (is_approximate || last.is_none()) && bump > MOST_BUMP {
+        if bump > self.most_bump(gateway, last.filter(|_| !is_approximate), accepted) {
             self.accuse(t, format!("bump: epoch {epoch} moved {name}'s valve by {bump:.1}%"));
         }
         if let Some(last) = last.filter(|_| !is_approximate) {
@@ -173,6 +177,18 @@ impl Judge {
         {
             self.check_start(t, gateway);
         }
+    }
+
+    /// The reference runs control's own code, and would share a bump that lay in it.
+    fn most_bump(&self, gateway: GatewayId, last: Option<Accepted>, next: Accepted) -> f32 {
+        let Some(last) = last else { return MOST_BUMP };
+        let setpoint = self.control.setpoints[gateway.index()];
+        let retunes =
+            |it: &Exchange| matches!(&it.asked, Asked::Write(points) if points.contains(&setpoint));
+        if last.epoch == next.epoch || self.exchanges.iter().any(retunes) {
+            return f32::INFINITY;
+        }
+        MOST_BUMP + CREEP_PER_S * (next.t - last.t).as_secs_f32()
     }
 
     /// G10. The other gateway did read that value, no longer ago than an input may be.
