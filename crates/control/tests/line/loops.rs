@@ -158,3 +158,25 @@ fn a_latched_loop_rides_out_a_blip_but_not_a_failed_sensor_or_the_safe_state() {
     rig.run(10.0);
     assert_eq!((rig.modes("R02-FIC103").0, rig.output("R02-SC103")), (Mode::Manual, 0.0));
 }
+
+#[test]
+fn a_sensor_behind_another_gateway_counts_only_while_that_gateway_is_heard() {
+    let mut line = Rig::new().line;
+    let far = line.catalog.find("R20-FT101").unwrap();
+    assert!(!line.gateways[0].inputs.contains(&far));
+    line.loops.iter_mut().find(|it| it.name == "R01-FIC101").unwrap().pv = far;
+    let mut rig = Rig::of(line);
+    rig.force("R20-FT101", 30.0);
+    rig.run(1.0);
+    let first = rig.output(VALVE);
+    rig.run(0.1);
+    let second = rig.output(VALVE);
+    assert!(second > first);
+
+    rig.remote_age = rig.line.timing.max_input_age + rig.line.timing.cycle;
+    rig.run(rig.line.timing.max_input_age.as_secs_f64());
+    let last = rig.output(VALVE);
+    rig.run(1.0);
+    assert_eq!(rig.output(VALVE), last);
+    assert_eq!(rig.modes("R01-FIC101"), (Mode::Auto, Mode::Manual));
+}

@@ -23,6 +23,8 @@ pub struct Rig {
     pub patch_bytes: Vec<usize>,
     /// Actuators whose devices are out of reach, by id.
     pub lost: BTreeSet<u16>,
+    /// How old the readings from behind another gateway are.
+    pub remote_age: Duration,
     pub sections: Vec<Section>,
     cycles: u64,
     counter: u64,
@@ -61,7 +63,10 @@ impl Rig {
             assert!(text.contains(from), "the line has no `{from}`");
             text.replace(from, to)
         });
-        let line = Line::parse("line.toml", &text).unwrap();
+        Self::of(Line::parse("line.toml", &text).unwrap())
+    }
+
+    pub fn of(line: Line) -> Self {
         let ids = line.roster().gateway_ids();
         let gateway = |id: GatewayId| {
             let process = Simulator::new(&line, id, id.0.into());
@@ -73,6 +78,7 @@ impl Rig {
             last: Vec::new(),
             patch_bytes: vec![0; line.gateways.len()],
             lost: BTreeSet::new(),
+            remote_age: Duration::ZERO,
             sections: ids.clone().map(|id| Section::new(&line, id)).collect(),
             cycles: 0,
             counter: 0,
@@ -270,7 +276,7 @@ impl Rig {
             safe: positions().filter(|_| gateway.is_safe).map(|(_, at)| at).collect(),
         };
         let remote =
-            |(point, _)| Some(Aged { value: Some(self.value(point) as f32), age: Duration::ZERO });
+            |(point, _)| Some(Aged { value: Some(self.value(point) as f32), age: self.remote_age });
         Step {
             sample: Sample {
                 taken: self.stamp(id, self.cycles),

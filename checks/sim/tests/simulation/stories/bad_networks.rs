@@ -245,6 +245,7 @@ fn with_a_deaf_gateway(network: Network, seed: u64) -> Story {
 /// for seven cycles. That is a lost gateway, and a reason to move.
 #[test]
 fn a_deaf_gateway_on_a_bad_network_does_not_move_the_line() {
+    let mut moves = 0;
     for seed in 0..100 {
         let mut story = with_a_deaf_gateway(Saturated, seed);
         let began = story.world.now();
@@ -257,9 +258,11 @@ fn a_deaf_gateway_on_a_bad_network_does_not_move_the_line() {
                 times.windows(2).any(|pair| starves(pair) && pair[1] > elected - ms(500))
             };
             assert!([G2, G3, G4].into_iter().any(was_starved), "seed {seed}");
+            moves += 1;
         }
         story.end();
     }
+    assert!(moves <= 2, "the line moved {moves} times");
 }
 
 #[test]

@@ -243,7 +243,7 @@ fn a_holder_with_no_state_holds_the_outputs_until_it_has_every_saved_setpoint() 
 fn holders_that_never_learn_the_setpoints_do_not_keep_the_safe_state_away() {
     let mut story = with_a_successor_that_cannot_fetch_the_setpoints();
     story.wait(3_100);
-    assert_eq!(story.outputs(G1), [0.0; 3]);
+    assert_eq!((story.holder(), story.outputs(G1)), (Some(B), vec![0.0; 3]), "B should still hold");
 }
 
 #[test]

@@ -68,6 +68,7 @@ fn a_successor_whose_points_stand_still_computes_its_first_command_and_loses_no_
 fn a_chain_of_holders_that_hear_no_majority_stops_when_the_settings_are_too_old() {
     let mut story = with_logic(&[], 0);
     story.inject_at(&[A, B, C], |node| Fault::Stall(node, Some(Plane::Points)));
+    let stalled_at = story.world.now();
     for _ in 0..10 {
         let holder = story.holder().expect("the line is driven");
         let stalled = story.inject(Fault::Stall(holder, Some(Plane::Lease)));
@@ -76,9 +77,13 @@ fn a_chain_of_holders_that_hear_no_majority_stops_when_the_settings_are_too_old(
         story.wait(1_500);
     }
     story.wait(5_000);
+    let driven_for = story.commands(G1).next_back().unwrap().0 - stalled_at;
+    // A holder takes up to a second to notice that it hears no majority.
+    assert!(driven_for < ms(31_100), "{driven_for:?}");
     assert_eq!(story.outputs(G1)[VALVE], 0.0);
     story.reconnect();
-    story.within(5_000, |story| story.holder_at(G1).is_some());
+    story.within(2_000, |story| story.holder_at(G1).is_some());
+    story.end();
 }
 
 #[test]

@@ -105,6 +105,22 @@ fn a_copy_with_a_lost_or_old_disk_does_not_serve_without_the_only_copy_that_has_
 }
 
 #[test]
+fn a_setpoint_that_neither_holder_had_is_in_use_a_cycle_after_the_takeover() {
+    let mut story = driven_with(5);
+    let behind = story.part(&[A, B], &[C, D, E]);
+    let write = story.write_at(C);
+    story.wait(300);
+    assert!(story.is_saved(write));
+    story.kill(&[A]);
+    story.within(1_000, |story| story.holder_at(G1) == Some(B));
+    story.heal(behind);
+    story.within(200, |story| {
+        story.world.last_accepted(gateway(G1)).unwrap().station == write.value()
+    });
+    story.end();
+}
+
+#[test]
 fn a_successor_that_missed_a_setpoint_computes_from_it_all_the_same() {
     let mut story = driven_with(3);
     let behind = story.part(&[A, C], &[B]);

@@ -20,20 +20,32 @@ impl Story {
     }
 }
 
-#[test]
-fn a_survivor_does_not_go_below_a_write_that_it_showed_just_before_a_blackout() {
+/// C shows a write that it did not help to save, and is the only copy to return from a blackout so much later.
+fn survivor_of_a_blackout(after_ms: u64) -> (Reading, f64) {
     let mut story = Story::driven(Setup::default());
     let write = story.write_at(A);
     while story.shown_at(C) != Some(write.value()) {
         story.wait(1);
     }
-    story.wait(5);
+    story.wait(after_ms);
     story.inject_at(&[A, B], Fault::PowerCut);
     story.restart(&[C, G1, G2]);
     story.make_survivor(C);
     let [station, ..] = story.readings_at(C);
-    assert!(station.value.is_none() && station.last_known.is_some(), "{station:?}");
+    assert_eq!(station.last_known, Some(story.world.last_accepted(GatewayId(0)).unwrap().station));
     story.end();
+    (station, write.value())
+}
+
+#[test]
+fn a_survivor_does_not_go_below_a_write_that_it_showed_just_before_a_blackout() {
+    assert_eq!(survivor_of_a_blackout(5).0.value, None);
+}
+
+#[test]
+fn a_survivor_drives_on_a_write_that_it_showed_300_ms_before_a_blackout() {
+    let (station, written) = survivor_of_a_blackout(300);
+    assert_eq!((station.value, station.last_known), (None, Some(written)));
 }
 
 #[test]

@@ -162,6 +162,7 @@ fn changes_are_saved_behind_a_short_queue_and_refused_untried_behind_a_long_one(
     story.wait(2_500);
     assert_eq!(story.shown(B).0, value);
     story.save(A);
+    story.end();
 }
 
 #[test]
@@ -176,8 +177,9 @@ fn copies_converge_within_four_seconds_once_the_queue_has_gone() {
     let mut story = Story::serving(Setup { display_rate: TEN_BUDGETS, ..Setup::full_line() });
     story.watch_on(with_round_trip(1_000), 10);
     story.freeze_sensors();
+    story.stop_computing();
     story.wait(4_000);
-    assert!(story.sensors_agree());
+    assert!(story.has_converged());
 }
 
 #[test]
@@ -212,8 +214,9 @@ fn after_congestion_copies_converge_the_sooner_the_quicker_the_network() {
         story.watch_on(STRAINED, 15);
         story.inject(Fault::Network(Conditions { delay: ms(jitter), ..FAST }));
         story.freeze_sensors();
+        story.stop_computing();
         story.wait(within);
-        assert!(story.sensors_agree(), "with {jitter} ms of jitter");
+        assert!(story.has_converged(), "with {jitter} ms of jitter");
     }
 }
 
@@ -228,6 +231,7 @@ fn ten_seconds_after_congestion_sensors_that_keep_changing_are_current_on_a_netw
         story.world.set_changes_per_scan(changes_per_scan);
         let poor = story.watch_on(SLOW, 22).last_poor;
         assert!(poor < ms(10_000), "{poor:?} with {changes_per_scan} changes in a scan");
+        assert_eq!(story.poor_sensors(), 0, "with {changes_per_scan} changes in a scan");
     }
 }
 
@@ -238,7 +242,8 @@ fn receipts_that_go_unanswered_do_not_hold_back_a_quiet_stream() {
         let mut story = Story::seeded(setup, seed);
         story.watch_on(STRAINED, 15);
         story.watch_on(Conditions { loss: 0.03, ..STRAINED }, 30);
-        assert!(story.watch(6).last_poor < ms(5_000), "with seed {seed}");
+        story.watch(5);
+        assert_eq!(story.poor_sensors(), 0, "with seed {seed}");
     }
 }
 

@@ -87,11 +87,34 @@ impl Story {
 
     /// Whether all running copies show the same of every sensor.
     fn sensors_agree(&mut self) -> bool {
-        let (sensors, copies) = (self.sensors(), self.copies());
+        self.agree_on(&self.sensors())
+    }
+
+    fn agree_on(&mut self, points: &[PointId]) -> bool {
+        let mut running = self.copies();
+        running.retain(|&node| self.world.status(copy(node)).is_some());
         let shown = |r: &Reading| (r.value, r.version, r.last_known);
-        let views = copies.into_iter().filter_map(|node| self.look(node, &sensors));
+        let views = running.into_iter().map(|node| self.look(node, points).expect("it answers"));
         let views: Vec<Vec<_>> = views.map(|view| view.iter().map(shown).collect()).collect();
         views.len() > 1 && views.iter().all(|view| *view == views[0])
+    }
+
+    /// How many sensors are not good, over all copies.
+    fn poor_sensors(&mut self) -> usize {
+        let (sensors, copies) = (self.sensors(), self.copies());
+        let readings = copies.into_iter().flat_map(|node| self.look(node, &sensors).unwrap());
+        readings.filter(|reading| reading.quality != Quality::Good).count()
+    }
+
+    /// Keeps every scan from the holder, so that its computed points come to rest.
+    fn stop_computing(&mut self) {
+        let links = Links { from: self.gateways(), to: self.copies(), only: Some(Plane::Lease) };
+        self.inject(Fault::Cut(links));
+    }
+
+    /// Whether all running copies show the same of every point.
+    fn has_converged(&mut self) -> bool {
+        self.agree_on(&self.world.line().catalog.ids().collect::<Vec<_>>())
     }
 
     /// Stops every sensor of a line with two gateways or more.

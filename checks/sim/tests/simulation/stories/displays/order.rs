@@ -69,7 +69,7 @@ fn a_copy_that_missed_a_dead_gateways_last_scans_gets_them_from_a_peer() {
     story.kill(&[G1, G2]);
     assert!(!story.sensors_agree());
     story.wait(1_000);
-    assert!(story.sensors_agree());
+    assert!(story.has_converged());
     story.end();
 }
 
@@ -83,8 +83,9 @@ fn copies_that_congestion_left_ahead_in_different_blocks_converge_without_their_
         story.kill(&[G1]);
         story.heal(slow);
         story.freeze_sensors();
+        story.stop_computing();
         story.wait(10_000);
-        assert!(story.sensors_agree(), "when it died {after} ms after the congestion");
+        assert!(story.has_converged(), "when it died {after} ms after the congestion");
         story.end();
     }
 }
@@ -151,6 +152,7 @@ fn a_restarted_gateways_readings_come_later_in_the_order_even_after_a_blackout()
         story.start_all();
         story.expect_all(Standing::Serving);
     }
+    story.end();
 }
 
 #[test]
