@@ -16,6 +16,7 @@ use baton_model::{ClientCertificates, OpcUa};
 use baton_opcua::transport::chunk::{self, MAX_CHUNK};
 use baton_opcua::transport::messages;
 use bytes::{Bytes, BytesMut};
+use nix::time::ClockId;
 use opcua::core::{RequestMessage, ResponseMessage};
 use opcua::types::{
     ActivateSessionRequest, BinaryEncodable, ContextOwned, CreateSessionRequest,
@@ -81,14 +82,21 @@ pub fn run(bytes: &[u8]) {
                 (runtime.block_on(open_adapter()), runtime, 0)
             });
             *cases += 1;
+            let began = processor_time();
             if runtime.block_on(client.try_case(bytes)).is_none() {
-                let waited = client.answered.elapsed();
+                let (waited, worked) = (client.answered.elapsed(), processor_time() - began);
+                assert!(worked < FROZEN / 2, "the case itself held the adapter up for {worked:?}");
                 assert!(waited >= FROZEN, "the adapter has gone, {waited:?} after its last answer");
                 eprintln!("the adapter has hung up, after this process stood still for {waited:?}");
                 *adapter = None;
             }
         }),
     }
+}
+
+/// The adapter runs on this thread.
+fn processor_time() -> Duration {
+    ClockId::CLOCK_THREAD_CPUTIME_ID.now().unwrap().into()
 }
 
 async fn open_adapter() -> Client {

@@ -87,7 +87,7 @@ fn a_loop_closes_through_a_real_device_and_survives_its_holder() {
     let steps = written[before..].windows(2).map(|pair| (pair[1] - pair[0]).abs());
     assert!(steps.fold(0.0, f64::max) < 10.0, "a bump at the takeover: {written:?}");
     assert!(writes(&device, "pump").iter().all(|is_on| is_on == true));
-    assert_ne!(plant.commands("g1").last().unwrap().1, holder);
+    assert_ne!(plant.cycles("g1").last().unwrap().1, holder);
     let mut accepted = plant.log("g1").into_iter().filter_map(|event| match event {
         LogEvent::Cycle { values, .. } | LogEvent::Hold { values, .. } => {
             Some(f64::from(values[0]))
@@ -181,11 +181,9 @@ fn a_silent_device_degrades_its_line_even_if_its_gateway_has_never_heard_it() {
     let (plant, device) = tank();
     device.signal(Signal::SIGSTOP);
     assert_faulty(&plant, "is silent");
-    let commands = plant.commands("g1").len();
+    let commands = plant.cycles("g1").len();
     plant.restart(&["g1"]);
-    eventually(|| {
-        (plant.commands("g1").len() > commands + 30).then_some(()).ok_or("cycles".into())
-    });
+    eventually(|| (plant.cycles("g1").len() > commands + 30).then_some(()).ok_or("cycles".into()));
     assert_faulty(&plant, "is silent");
     device.signal(Signal::SIGCONT);
     assert_mended(&plant);

@@ -101,10 +101,19 @@ impl Plant {
         self.log(gateway).into_iter().filter_map(command).collect()
     }
 
-    /// Waits until a gateway accepts a new command from `holder`, and returns its epoch.
+    /// The same, without the commands that computed nothing.
+    pub fn cycles(&self, gateway: &str) -> Vec<(u64, String)> {
+        let cycle = |event| match event {
+            LogEvent::Cycle { epoch, holder, .. } => Some((epoch, holder.to_string())),
+            _ => None,
+        };
+        self.log(gateway).into_iter().filter_map(cycle).collect()
+    }
+
+    /// Waits until a gateway accepts a new computed command from `holder`, and returns its epoch.
     pub fn wait_for_command(&self, gateway: &str, holder: &str) -> u64 {
-        let before = self.commands(gateway).len();
-        eventually(|| match self.commands(gateway)[before..].last() {
+        let before = self.cycles(gateway).len();
+        eventually(|| match self.cycles(gateway)[before..].last() {
             Some((epoch, sender)) if sender == holder => Ok(*epoch),
             other => Err(format!("a command from {holder} at {gateway}; the last is {other:?}")),
         })
