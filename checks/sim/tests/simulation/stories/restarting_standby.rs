@@ -40,3 +40,22 @@ fn a_copy_that_already_votes_answers_no_client_until_it_has_the_sensors() {
     story.within(500, |story| story.world.read(copy(C)).is_some());
     story.end();
 }
+
+/// The audit excuses this on any impaired network. Only a congested one needs that, in about 1 run of 75.
+#[test]
+fn output_is_back_in_time_beside_a_restarting_standby_on_a_busy_or_lossy_network_too() {
+    for network in [Conditions::BUSY, Conditions::LOSSY] {
+        over_seeds(300, |seed| {
+            let mut story = Story::steady(Setup { encodes: false, ..Setup::default() }, seed);
+            story.inject(Fault::Network(network));
+            story.wait(3_500);
+            let holder = story.owner();
+            story.restart(&[story.next_after(holder)]);
+            story.wait(seed * 5);
+            story.kill(&[holder]);
+            let dark = story.darkest_of(&[G1, G2]);
+            assert!(dark < ms(2_000), "{network:?}, seed {seed}: {dark:?}");
+            story.end();
+        });
+    }
+}
