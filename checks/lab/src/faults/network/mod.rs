@@ -27,6 +27,10 @@ use crate::machine::{Priority, with_priority};
 const VOID: Device = Device { name: "void", table: 100, queue: 1 };
 const RELAY: Device = Device { name: "relay", table: 101, queue: 16_384 };
 
+/// Sixty lines send up to 100,000 datagrams a second, which is two cores' work on a quiet virtual
+/// machine and four on a crowded one. A relay that falls behind is a queue that nobody asked for.
+const MOST_WORKERS: usize = 16;
+
 // The kernel deletes the first rule that has all the fields given, so each shape of rule gets a
 // priority of its own.
 const UNPLUGGED: u32 = 10;
@@ -59,7 +63,7 @@ impl Network {
     pub fn lay_out() -> io::Result<Self> {
         let mut netlink = Netlink::open()?;
         let void = VOID.attach()?;
-        let workers = (available_parallelism()?.get() / 4).clamp(1, 4);
+        let workers = (available_parallelism()?.get() / 2).clamp(1, MOST_WORKERS);
         let queues = (0..workers).map(|_| RELAY.attach()).collect::<io::Result<_>>()?;
         for device in [VOID, RELAY] {
             device.route_through(&mut netlink)?;
