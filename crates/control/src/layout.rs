@@ -24,17 +24,16 @@ pub enum Source {
     Setting(Slot),
 }
 
-/// A written point's version in the state.
+/// A written point's version in the state. A line has thousands, and each is kept three times.
 #[derive(Clone, Copy, Debug)]
 pub struct Slot {
     /// Its position among the section's settings.
     pub index: u32,
+    /// Its other words follow this one.
     rank: Cell<Rank>,
-    /// Holds the difference from the initial value's bits, so that a blank state has the file's values.
-    value: Cell<u64>,
-    initial: u64,
-    /// Only a point that control can reply to has one.
-    serial: Option<Cell<Serial>>,
+    /// As bytes, which need no padding.
+    initial: [u8; 8],
+    takes_replies: bool,
 }
 
 /// A point of another section, as last learned, and when that was read on the clock of this section's gateway.
@@ -46,18 +45,28 @@ pub struct Mirror {
 
 impl Slot {
     pub fn value(self, state: &State) -> f64 {
-        f64::from_bits(state.get(self.value) ^ self.initial)
+        f64::from_bits(state.get(self.moved()) ^ u64::from_ne_bytes(self.initial))
     }
 
     pub fn get(self, state: &State) -> Setting {
-        let serial = self.serial.map(|cell| state.get(cell)).unwrap_or_default();
+        let serial = self.serial().map(|cell| state.get(cell)).unwrap_or_default();
         Setting { rank: state.get(self.rank), serial, value: self.value(state) }
     }
 
     pub fn set(self, state: &mut State, setting: Setting) {
         state.set(self.rank, setting.rank);
-        state.set(self.value, setting.value.to_bits() ^ self.initial);
-        self.serial.into_iter().for_each(|cell| state.set(cell, setting.serial));
+        state.set(self.moved(), setting.value.to_bits() ^ u64::from_ne_bytes(self.initial));
+        self.serial().into_iter().for_each(|cell| state.set(cell, setting.serial));
+    }
+
+    /// Holds the difference from the initial value's bits, so that a blank state has the file's values.
+    fn moved(self) -> Cell<u64> {
+        Cell(self.rank.0 + 1, PhantomData)
+    }
+
+    /// Only a point that control can reply to has one.
+    fn serial(self) -> Option<Cell<Serial>> {
+        self.takes_replies.then_some(Cell(self.rank.0 + 2, PhantomData))
     }
 }
 
@@ -165,10 +174,10 @@ impl<'a> Layout<'a> {
         let slot = Slot {
             index: self.settings.len() as u32,
             rank: self.cell(),
-            value: self.cell(),
-            initial: self.line.catalog.initial(point).to_bits(),
-            serial: takes_replies.then(|| self.cell()),
+            initial: self.line.catalog.initial(point).to_ne_bytes(),
+            takes_replies,
         };
+        self.words = slot.serial().map_or(slot.moved().0, |serial| serial.0) + 1;
         self.settings.push((point, slot));
         slot
     }

@@ -46,14 +46,14 @@ pub struct Section {
     rests: Vec<f32>,
     header: Header,
     /// By point.
-    sources: Vec<(PointId, Source)>,
-    pub(crate) settings: Vec<(PointId, Slot)>,
+    sources: Box<[(PointId, Source)]>,
+    pub(crate) settings: Box<[(PointId, Slot)]>,
     mirrors: Vec<(PointId, GatewayId, Mirror)>,
     /// These run in the order in which they stand here.
-    motors: Vec<MotorBlock>,
-    loops: Vec<LoopBlock>,
-    stations: Vec<Station>,
-    alarms: Vec<AlarmBlock>,
+    motors: Box<[MotorBlock]>,
+    loops: Box<[LoopBlock]>,
+    stations: Box<[Station]>,
+    alarms: Box<[AlarmBlock]>,
 }
 
 /// What a state holds that belongs to no block.
@@ -100,7 +100,7 @@ impl Section {
             alarms: alarms.map(|(config, at)| AlarmBlock::new(layout, at, config)).collect(),
             words: layout.words as usize,
             sources: layout.sources.iter().map(|(&point, &source)| (point, source)).collect(),
-            settings: std::mem::take(&mut layout.settings),
+            settings: std::mem::take(&mut layout.settings).into(),
             mirrors: std::mem::take(&mut layout.mirrors),
         }
     }

@@ -37,7 +37,8 @@ pub struct TooLarge(pub usize);
 ///
 /// After any call that takes the time, send all that [`poll_datagram`](Self::poll_datagram) gives.
 pub struct Endpoint {
-    links: BTreeMap<NodeId, Link>,
+    /// A link is 3 kB, and a map keeps room for eleven.
+    links: BTreeMap<NodeId, Box<Link>>,
     outbox: VecDeque<Datagram>,
 }
 
@@ -48,7 +49,10 @@ impl Endpoint {
     pub fn new(keys: &Keyring, plane: Plane, fingerprint: u64, boot: BootId) -> Self {
         let us = Local { node: keys.owner(), boot, plane, fingerprint };
         let links = keys.peers().map(|peer| (peer, Link::new(us, peer, keys.shared_with(peer))));
-        Self { links: links.collect(), outbox: VecDeque::new() }
+        Self {
+            links: links.map(|(peer, link)| (peer, link.into())).collect(),
+            outbox: VecDeque::new(),
+        }
     }
 
     /// Takes new keys for the same line. Sessions move to the newest edition that both ends have,
@@ -96,7 +100,7 @@ impl Endpoint {
 
     /// When to call [`handle_timeout`](Self::handle_timeout). Never, once every link is open.
     pub fn deadline(&self) -> Option<LocalTime> {
-        self.links.values().filter_map(Link::deadline).min()
+        self.links.values().filter_map(|link| link.deadline()).min()
     }
 
     /// The next datagram to send.

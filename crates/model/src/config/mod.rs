@@ -68,6 +68,12 @@ fn resolve(file: &file::File) -> Checked<Line> {
     simulation::resolve(&units, &mut line)?;
     devices::resolve(file, &mut line)?;
     simulation::check_intended(file, &line)?;
+    // Hundreds of processes on one machine may each hold a line.
+    line.actuators.shrink_to_fit();
+    line.loops.shrink_to_fit();
+    line.motors.shrink_to_fit();
+    line.alarms.shrink_to_fit();
+    line.simulation.responses.shrink_to_fit();
     Ok(line)
 }
 

@@ -32,7 +32,7 @@ pub struct DriveThread {
     pub log_dir: PathBuf,
     pub scans: queue::Sender<Changed>,
     pub meter: Meter,
-    pub telemetry: queue::Sender<Telemetry>,
+    pub telemetry: queue::Sender<Box<Telemetry>>,
 }
 
 /// What is lost when the gateway restarts.
@@ -148,11 +148,11 @@ impl DriveThread {
             self.meter.report(self.clock.now().local, self.transport.editions())
         {
             let is_simulated = self.node.line.gateways[self.me.index()].devices.is_empty();
-            self.telemetry.post(Telemetry {
+            self.telemetry.post(Box::new(Telemetry {
                 is_simulated,
                 faulty_devices: self.io.faults(),
                 ..telemetry
-            });
+            }));
             self.telemetry.flush();
         }
         self.scans.send(changed);

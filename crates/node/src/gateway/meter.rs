@@ -58,7 +58,8 @@ impl Meter {
     }
 }
 
-impl Merge for Telemetry {
+/// Boxed, since a queue keeps room for hundreds.
+impl Merge for Box<Telemetry> {
     fn merge(&mut self, next: Self) -> Option<Self> {
         *self = next;
         None

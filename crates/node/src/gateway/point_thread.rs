@@ -22,7 +22,7 @@ pub struct PointThread {
     pub transport: Transport,
     pub scans: queue::Receiver<Changed>,
     pub roster: Roster,
-    pub telemetry: queue::Receiver<Telemetry>,
+    pub telemetry: queue::Receiver<Box<Telemetry>>,
     pub waker: Waker,
 }
 
@@ -47,7 +47,7 @@ impl PointThread {
                 self.positions.save(positions);
             }
             if let Some(telemetry) = self.telemetry.drain().last() {
-                let payload = Payload::Telemetry(telemetry.into());
+                let payload = Payload::Telemetry(telemetry);
                 self.roster.copy_ids().for_each(|to| self.transport.post(now, to.into(), &payload));
             }
             waiter.wait(self.transport.patience(now, now + Duration::MAX)).await;

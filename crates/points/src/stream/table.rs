@@ -77,12 +77,33 @@ impl Block {
     }
 }
 
+/// A value, and the tick of its block's era in which it last changed. Tick zero means no value.
+///
+/// Every copy has one for each sensor, so it is nine bytes with no padding.
+#[derive(Clone, Copy, Debug, Default)]
+#[repr(C, packed)]
+struct Entry {
+    value: f32,
+    low_tick: u32,
+    high_tick: u8,
+}
+
+const _: () = assert!(MOST_TICKS <= 1 << (u32::BITS + u8::BITS));
+
+impl Entry {
+    fn new(tick: u64, value: f32) -> Self {
+        Self { value, low_tick: tick as u32, high_tick: (tick >> u32::BITS) as u8 }
+    }
+
+    fn tick(self) -> u64 {
+        u64::from(self.high_tick) << u32::BITS | u64::from(self.low_tick)
+    }
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct Table {
     ids: Range<u32>,
-    values: Vec<f32>,
-    /// When each value last changed, in its block's era. Zero means no value.
-    ticks: Vec<u64>,
+    entries: Vec<Entry>,
     blocks: Vec<Block>,
 }
 
@@ -90,17 +111,17 @@ impl Table {
     pub fn new(ids: Range<u32>) -> Self {
         let len = ids.len();
         let blocks = vec![Block::default(); len.div_ceil(BLOCK)];
-        Self { ids, values: vec![0.0; len], ticks: vec![0; len], blocks }
+        Self { ids, entries: vec![Entry::default(); len], blocks }
     }
 
     pub fn get(&self, now: LocalTime, point: PointId) -> Option<Sample> {
         let at = self.ids.contains(&point.0).then(|| (point.0 - self.ids.start) as usize)?;
-        let (block, tick) = (&self.blocks[at / BLOCK], self.ticks[at]);
+        let (block, tick) = (&self.blocks[at / BLOCK], self.entries[at].tick());
         let (version, is_hearsay) =
             (Version::streamed(block.mark.era, tick), !block.is_from_origin);
         (tick > 0).then(|| Sample {
             version,
-            value: self.values[at],
+            value: self.entries[at].value,
             age: block.age(now),
             is_hearsay,
         })
@@ -111,7 +132,7 @@ impl Table {
         for &(point, value) in changed {
             assert!(self.ids.contains(&point.0), "{point:?} is not of this stream");
             let at = (point.0 - self.ids.start) as usize;
-            (self.values[at], self.ticks[at]) = (value, mark.tick);
+            self.entries[at] = Entry::new(mark.tick, value);
             self.blocks[at / BLOCK].changed = mark.tick;
         }
         self.blocks.iter_mut().for_each(|block| (block.mark, block.received) = (mark, now));
@@ -128,7 +149,7 @@ impl Table {
     }
 
     pub fn points_in(&self, block: usize) -> Range<usize> {
-        block * BLOCK..self.values.len().min((block + 1) * BLOCK)
+        block * BLOCK..self.entries.len().min((block + 1) * BLOCK)
     }
 
     /// Makes hearsay of every block of an era before this one.
@@ -167,9 +188,9 @@ impl Table {
         while end < blocks.end && self.blocks.get(end).is_some_and(|block| block.mark == mark) {
             let kept = changes.len();
             let points = if self.blocks[end].changed > since { self.points_in(end) } else { 0..0 };
-            for at in points.filter(|&at| self.ticks[at] > since) {
-                let place = (at - next) as u64 * span + (mark.tick - self.ticks[at]);
-                changes.push(Change { place, value: self.values[at] });
+            for at in points.filter(|&at| self.entries[at].tick() > since) {
+                let place = (at - next) as u64 * span + (mark.tick - self.entries[at].tick());
+                changes.push(Change { place, value: self.entries[at].value });
                 next = at + 1;
             }
             bytes += changes[kept..].iter().map(size_of_encoded).sum::<usize>();
@@ -203,10 +224,10 @@ impl Table {
             }
             let mut changed = if is_new_era { 0 } else { ours.changed };
             if is_new_era {
-                self.ticks[points.clone()].fill(0);
+                self.entries[points.clone()].fill(Entry::default());
             }
             for (at, tick, value) in changes {
-                (self.ticks[at], self.values[at], changed) = (tick, value, changed.max(tick));
+                (self.entries[at], changed) = (Entry::new(tick, value), changed.max(tick));
             }
             let is_from_origin = ours.is_from_origin || !relayed;
             has_filled |= is_new_era || is_from_origin != ours.is_from_origin;
