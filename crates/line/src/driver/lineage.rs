@@ -41,10 +41,12 @@ impl Lineage {
         Self { epoch, life, anchor, is_held: true, in_flight: Vec::new(), is_approximate: false }
     }
 
-    /// For a gateway that holds no state. An unbroken holder goes on from the last that it sent.
+    /// For a gateway that holds no state. An unbroken holder goes on from the last that it sent,
+    /// unless that too began from the blank one and may never have reached the devices.
     pub fn after_restart(last: Option<Self>, epoch: Epoch, life: BootId, blank: Named) -> Self {
-        let (anchor, is_approximate) = match last.filter(|last| last.epoch == epoch) {
-            Some(last) => (last.tip().clone(), last.is_approximate),
+        let last = last.filter(|last| last.epoch == epoch).filter(|last| !last.is_approximate);
+        let (anchor, is_approximate) = match last {
+            Some(last) => (last.tip().clone(), false),
             None => (blank, true),
         };
         Self { epoch, life, anchor, is_held: false, in_flight: Vec::new(), is_approximate }
