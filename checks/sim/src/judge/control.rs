@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::AddAssign;
+use std::time::Duration;
 
 use baton_audit::{FaultKind, Time};
 use baton_control::Sample;
@@ -18,6 +19,9 @@ use crate::setup::{MOTOR, PUMP, SPAN, STATION, Tank, VALVE};
 const MOST_BUMP: f32 = 1.0;
 /// How fast the integral moves that output, with the flow ten percent below its setpoint.
 const CREEP_PER_S: f32 = 1.0;
+
+/// A stamp counts whole microseconds, and an input's age does not.
+const STAMP_RESOLUTION: Duration = Duration::from_micros(1);
 
 /// A computed command that a gateway accepted.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -132,10 +136,13 @@ impl Judge {
         record: &Record,
         before: &[f32],
     ) {
-        let Record::Cycle { epoch, cycle, ref values, is_approximate: is_announced, .. } = *record
+        let Record::Cycle {
+            epoch, cycle, input_age, ref values, is_approximate: is_announced, ..
+        } = *record
         else {
             return;
         };
+        self.check_step_ages(t, gateway, StateId { epoch, cycle }, input_age);
         let accepted = Accepted { t, epoch, station: station_value(values) };
         let last = self.control.accepted[gateway.index()].replace(accepted);
         let name = self.name(gateway);
@@ -189,6 +196,14 @@ impl Judge {
             return f32::INFINITY;
         }
         MOST_BUMP + CREEP_PER_S * (next.t - last.t).as_secs_f32()
+    }
+
+    /// G10. A step whose own command was lost is committed by a later one only while its scan is young.
+    fn check_step_ages(&mut self, t: Time, gateway: GatewayId, id: StateId, input_age: Duration) {
+        let age = input_age + self.control.references[gateway.index()].reach_back(id);
+        if age > self.line.timing.max_input_age + STAMP_RESOLUTION {
+            self.accuse(t, format!("G10: {id:?} committed a step whose scan was {age:?} old"));
+        }
     }
 
     /// G10. The other gateway did read that value, no longer ago than an input may be.

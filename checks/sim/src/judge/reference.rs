@@ -64,6 +64,17 @@ impl Reference {
         }
     }
 
+    /// How much older than a command's own scan is the oldest behind a step that it would commit.
+    pub fn reach_back(&self, id: StateId) -> Duration {
+        let step = |id: Option<StateId>| {
+            id.filter(|&id| Some(id) > self.last_obeyed)
+                .and_then(|id| Some(&self.steps.get(&id)?.0))
+        };
+        let steps = std::iter::successors(step(Some(id)), |trace| step(trace.parent));
+        let scans: Vec<_> = steps.map(|trace| trace.step.sample.taken).collect();
+        scans.iter().filter_map(|&scan| scans[0].since(scan)).max().unwrap_or_default()
+    }
+
     /// The gateway has obeyed a command. Returns the outputs that it must have had, and whether it was
     /// an approximate start.
     pub fn obeyed(&mut self, id: StateId) -> Finding<(Vec<f32>, bool)> {
