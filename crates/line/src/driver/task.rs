@@ -99,8 +99,12 @@ impl Task {
     }
 
     pub fn handle_scan(&mut self, now: LocalTime, scan: Scan) {
-        let sent = scan.report.quote.stamp;
-        if self.scan.as_ref().is_none_or(|(newest, _)| !sent.precedes(newest.report.quote.stamp)) {
+        // Two scans can be sent in one instant, as a gateway wakes.
+        let is_overtaken = |(newest, _): &(Scan, _)| {
+            scan.report.quote.stamp.precedes(newest.report.quote.stamp)
+                || scan.sample.taken.precedes(newest.sample.taken)
+        };
+        if !self.scan.as_ref().is_some_and(is_overtaken) {
             (self.scan, self.is_followed, self.is_answered) = (Some((scan, now)), false, false);
         }
     }
