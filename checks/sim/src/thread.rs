@@ -157,6 +157,11 @@ impl Machine {
                 outbox.extend(leaving_since.is_some_and(may_stop).then_some(Output::Exit));
             }
             Self::Gateway { gateway, inputs } => {
+                // As in a real gateway, a move leaves before the devices are next read back.
+                outbox.extend(std::iter::from_fn(|| gateway.poll_effect()).map(Output::Gateway));
+                if outbox.iter().any(|it| matches!(it, Output::Gateway(GatewayEffect::Move(_)))) {
+                    return;
+                }
                 let field = field.filter(|_| gateway.scan_is_due(now));
                 let changed = field.map(|field| {
                     let (changed, findings) = field.scan();
