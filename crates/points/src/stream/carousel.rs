@@ -59,10 +59,11 @@ impl Carousel {
         answers: Option<u32>,
     ) -> Vec<Part> {
         let pages = self.go_round(now, table, most.min(self.credit));
-        self.turns = self.turns.wrapping_add(u8::from(!pages.is_empty()));
-        let (relayed, turn, count) = (self.receipt.relayed, self.turns, pages.len());
+        let (relayed, count) = (self.receipt.relayed, pages.len());
         let part = |(number, page)| {
-            let answers = answers.filter(|_| number == count);
+            // An answer takes several datagrams, and any of them may be lost.
+            self.turns = self.turns.wrapping_add(u8::from(number == 1 || answers.is_some()));
+            let (turn, answers) = (self.turns, answers.filter(|_| number == count));
             Part::Page { stream: self.stream, delivery: Delivery { page, relayed, turn, answers } }
         };
         let parts: Vec<_> = (1..).zip(pages).map(part).collect();

@@ -17,8 +17,8 @@ const PROMPT: Duration = Duration::from_millis(30);
 /// After so long without a page from the origin, every block has to be filled again.
 const OUTAGE: Duration = Duration::from_secs(1);
 
-/// For how many receipts a loss is remembered. They pay half while more than one loss is, which at
-/// 10% loss leaves about what the usual changes take, and at 1% is hardly felt.
+/// For how many receipts a loss is remembered. They pay half while more than two losses are, which
+/// pages that only overtake one another seldom seem to be, and for a second at most after the last.
 const LOSS_MEMORY: u8 = 5;
 
 #[derive(Clone, Debug)]
@@ -109,7 +109,7 @@ impl Mirror {
     }
 
     pub fn is_lossy(&self) -> bool {
-        self.loss_memory > LOSS_MEMORY
+        self.loss_memory > 2 * LOSS_MEMORY
     }
 
     pub fn may_hurry(&self) -> bool {
@@ -156,7 +156,7 @@ impl Mirror {
         runs.truncate(MOST_RUNS);
         runs.sort_by_key(|run| run.blocks.start);
         let pays_half = self.is_lossy();
-        self.loss_memory = self.loss_memory.saturating_sub(1);
+        self.loss_memory = self.loss_memory.saturating_sub(u8::from(is_due));
         Some(Receipt { relayed, question: is_filling.then_some(self.asked.0), pays_half, runs })
     }
 }

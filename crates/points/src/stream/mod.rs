@@ -54,7 +54,7 @@ pub(crate) struct Delivery {
     pub page: Page,
     /// Whether it comes from a peer, and not from the origin.
     pub relayed: bool,
-    /// Counts the carousel's turns that sent anything, so that a lost one shows.
+    /// Counts the carousel's turns that sent anything, and each page of an answer, so that a lost one shows.
     turn: u8,
     /// The last page of an answer names its question.
     answers: Option<u32>,
