@@ -15,8 +15,8 @@ const TICKS_TO_DRAIN: u32 = 50;
 const TICKS_TO_BE_SURE: u32 = 3;
 
 /// For how many ticks we still make room afterwards. The lines that were stopped are electing
-/// holders, which takes four times the leases' usual traffic. Then writes return, and for as long
-/// again the displays keep strictly to their budget.
+/// holders, which takes four times the leases' usual traffic. Then writes return. For twice as long
+/// the displays keep strictly to their budget.
 const AFTER_QUEUE: u32 = 20;
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -67,6 +67,12 @@ fn print_them() {
             story.watch_on(with_round_trip(round_trip), 60)
         });
     }
+    for round_trip in [0, 200, 260, 340] {
+        report(&format!("{round_trip} ms round trip, after a queue"), |story| {
+            story.watch_on(with_round_trip(1_000), 10);
+            story.watch_on(with_round_trip(round_trip), 25)
+        });
+    }
     report("deep queue, after a stall", |story| {
         story.inject(Fault::Network(capped(healthy * 1.25, 1_500, Conditions::HEALTHY)));
         story.stall_copies(3_000);
@@ -102,4 +108,27 @@ fn print_what_congestion_does_to_takeovers() {
         "gaps {:?}, and {needless} takeovers during the restarts",
         [49, 89, 99].map(|at| gaps[at])
     );
+}
+
+#[test]
+#[ignore = "it measures, and asserts nothing"]
+fn print_what_follows_a_stoppage_in_a_deep_queue() {
+    for (copies, stoppage) in [(3, 500), (3, 2_000), (5, 500), (5, 2_000)] {
+        let run = |seed| {
+            let mut story = Story::full_line(copies, seed);
+            let rate = mean(&story.watch(3).both) * 1.25;
+            let queue = Some(Queue { rate, others: rate, depth: ms(5_000) });
+            let stopped = story.inject(Fault::Network(Conditions { queue, ..FAST }));
+            story.within(5_000, |story| story.world.queueing() >= ms(stoppage));
+            story.heal(stopped);
+            let seen = story.watch_on(capped(rate, 5_000, FAST), 12);
+            (seen.longest_gap, seen.takeovers)
+        };
+        let (gaps, takeovers): (Vec<_>, Vec<_>) = (0..20).map(run).unzip();
+        let (mean, worst) = (gaps.iter().sum::<Duration>() / 20, gaps.iter().max().unwrap());
+        let takeovers: usize = takeovers.iter().sum();
+        println!(
+            "{copies} copies, {stoppage} ms: gap {mean:?}, worst {worst:?}, {takeovers} takeovers"
+        );
+    }
 }

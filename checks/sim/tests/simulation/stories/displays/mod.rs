@@ -3,6 +3,7 @@
 mod budget;
 mod figures;
 mod order;
+mod usual_rate;
 
 use baton_line::Record;
 use baton_model::{PointId, PointKind};
