@@ -8,7 +8,8 @@ const QUEUE: Duration = Duration::from_millis(400);
 const SLOW: Duration = Duration::from_millis(250);
 
 /// A round trip that stays between the two for so many ticks, though we keep quiet, is only distance.
-const TICKS_TO_DRAIN: u32 = 50;
+/// A queue drains from one to the other in a fifth of that.
+const TICKS_TO_DRAIN: u32 = 10;
 
 /// Two heartbeats that lie unread for a tick each add 200 ms to a round trip. So when one seems
 /// slow they begin to wake their readers, and so many ticks later we know.

@@ -17,7 +17,7 @@ use crate::{Error, Event, Standing};
 /// their source returns.
 const STALL_TIMEOUT: Duration = Duration::from_millis(750);
 
-/// How long we wait for them on a lossy network, where the last take several laps to come. An operator
+/// How long we wait for them on a lossy or congested network, where the last take several laps to come. An operator
 /// needs to write more than to see every one.
 const LIMIT: Duration = Duration::from_secs(5);
 
@@ -107,8 +107,9 @@ impl Opening {
         streams: &Streams,
         progressed: LocalTime,
     ) -> bool {
+        let is_hindered = streams.are_lossy() || cx.link.congestion().is_near();
         let is_stuck = cx.now.local - progressed >= STALL_TIMEOUT
-            || (self.time_fetching(cx) >= self.limit(cx) && streams.are_lossy());
+            || (self.time_fetching(cx) >= self.limit(cx) && is_hindered);
         self.admitted_points(cx) as usize >= cx.line.catalog.len()
             && (is_stuck || streams.are_complete(values))
     }

@@ -95,7 +95,7 @@ fn a_tenfold_flood_fills_no_queue_and_costs_no_cycle() {
 
 #[test]
 fn copies_converge_within_a_second_of_a_lossy_burst_of_every_sensor_if_the_budget_allows() {
-    for (display_rate, within) in [(TEN_BUDGETS, 1_000), (TEN_BUDGETS / 10, 10_000)] {
+    for (display_rate, within) in [(TEN_BUDGETS, 1_000), (TEN_BUDGETS / 10, 7_000)] {
         let mut story = Story::serving(Setup { display_rate, ..Setup::full_line() });
         story.world.set_changes_per_scan(11_500);
         story.watch_on(STRAINED, 1);
@@ -169,12 +169,12 @@ fn changes_are_saved_behind_a_short_queue_and_refused_untried_behind_a_long_one(
 fn a_round_trip_that_stays_slow_after_a_queue_has_gone_is_taken_for_distance() {
     let mut story = Story::full_line(3, 0);
     story.watch_on(with_round_trip(1_000), 3);
-    assert!(story.watch_on(with_round_trip(300), 30).last_poor < ms(20_000));
+    assert!(story.watch_on(with_round_trip(300), 30).last_poor < ms(10_000));
 }
 
 #[test]
 fn copies_converge_within_four_seconds_once_the_queue_has_gone() {
-    let mut story = Story::serving(Setup { display_rate: TEN_BUDGETS, ..Setup::full_line() });
+    let mut story = Story::serving(Setup::full_line());
     story.watch_on(with_round_trip(1_000), 10);
     story.freeze_sensors();
     story.stop_computing();

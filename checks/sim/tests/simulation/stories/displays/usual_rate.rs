@@ -39,8 +39,9 @@ fn every_copy_has_what_changed_behind_a_queue_within_four_seconds_of_its_end() {
 }
 
 #[test]
-fn sensors_are_current_ten_seconds_after_a_queue_has_gone_on_a_round_trip_of_up_to_200_ms() {
-    for round_trip in [0, 100, 200] {
+fn sensors_are_current_ten_seconds_after_a_queue_has_gone_on_any_round_trip_that_the_line_survives()
+{
+    for round_trip in [0, 100, 200, 260, 340] {
         let mut story = Story::full_line(3, 0);
         story.watch_on(with_round_trip(1_000), 10);
         let poor = story.watch_on(with_round_trip(round_trip), 15).last_poor;
