@@ -190,11 +190,12 @@ pub fn behind(line: &Line, actuator: ActuatorId) -> GatewayId {
 fn keepers(line: &Line) -> impl Iterator<Item = (PointId, GatewayId)> {
     let loops = line.loops.iter().flat_map(|block| {
         let points = block.points;
-        [points.mode, points.output, points.working_setpoint, points.actual_mode]
-            .map(|point| (point, behind(line, block.actuator)))
+        let own = [points.mode, points.output, points.working_setpoint, points.actual_mode];
+        own.into_iter().chain(points.held).map(|point| (point, behind(line, block.actuator)))
     });
     let motors = line.motors.iter().flat_map(|block| {
-        [block.command, block.trip, block.state].map(|point| (point, behind(line, block.actuator)))
+        let own = [block.command, block.trip, block.state];
+        own.into_iter().chain(block.held).map(|point| (point, behind(line, block.actuator)))
     });
     let alarms = line.alarms.iter().flat_map(|block| {
         [block.active, block.acknowledged, block.shelve, block.shelved]

@@ -5,6 +5,7 @@ use serde::Serialize;
 use strum::VariantArray;
 use utoipa::ToSchema;
 
+use crate::hold::Hold;
 use crate::layout::{Layout, Slot, Source};
 use crate::scan::{Millis, Order, Scan};
 use crate::state::Cell;
@@ -93,6 +94,7 @@ pub struct MotorBlock {
     feedback: Option<(Watch, f64)>,
     command: Slot,
     trip: Slot,
+    hold: Hold,
 
     /// It has none until the motor's device has been read once.
     state: Cell<Option<f32>>,
@@ -116,6 +118,7 @@ impl MotorBlock {
             feedback: confirmation.map(|it| (Watch::new(layout, &it.when), it.within_s)),
             command: layout.slot(config.command),
             trip: layout.slot(config.trip),
+            hold: Hold::new(layout, config.held),
             state: layout.kept(config.state),
             unconfirmed: Timer::new(layout),
             lost: Timer::new(layout),
@@ -126,6 +129,11 @@ impl MotorBlock {
 
     /// To start and to reset are orders. To stop and to lock out hold whenever they arrive.
     pub fn take_orders(&self, scan: &mut Scan<'_>) {
+        // An old order to run needs no such care: the motor is found off, and trips.
+        let is_old = self.hold.is_inherited(scan) && scan.order(self.command, 0) != Order::Timely;
+        if is_old && self.command(scan) == Command::Auto {
+            scan.reply(self.command, Command::Stop.value());
+        }
         let tripped_at = scan.get(self.tripped_at);
         if self.command(scan) != Command::Stop {
             scan.refuse_if_late(self.command, tripped_at);
@@ -155,6 +163,7 @@ impl MotorBlock {
         if tripped || (refused && self.command(scan) == Command::Run) {
             scan.reply(self.command, Command::Stop.value());
         }
+        self.hold.note(scan, self.command(scan) == Command::Stop);
         let free = (interlocks, permissives) == (Verdict::Clear, Verdict::Clear) && !upset.is_lost;
         let on = self.is_wanted(scan, was_on) && (was_on || free);
         scan.drive(self.actuator, if on { 100.0 } else { 0.0 });

@@ -10,6 +10,7 @@ use baton_model::{LoopPoints, Mode, Target};
 
 use self::controller::{Controller, Fault};
 use self::setpoint::Setpoint;
+use crate::hold::Hold;
 use crate::layout::{Layout, Slot, Source};
 use crate::pid::Stuck;
 use crate::scan::{self, Millis, Order, Scan, Upset};
@@ -20,6 +21,8 @@ use crate::{Shown, State};
 
 /// In percent of span.
 const DEADBAND: f32 = 0.05;
+/// The earliest time that there is.
+const LONG_AGO: Millis = 1;
 
 #[derive(Debug)]
 pub struct LoopBlock {
@@ -34,6 +37,7 @@ pub struct LoopBlock {
     measurement: Source,
     target_mode: Slot,
     manual: Slot,
+    hold: Hold,
     tracking: Guards,
     tracked_output: f64,
     setpoint: Setpoint,
@@ -74,6 +78,7 @@ impl LoopBlock {
             measurement: layout.source(config.pv),
             target_mode: layout.slot(config.points.mode),
             manual: layout.slot(config.points.manual),
+            hold: Hold::new(layout, config.points.held),
             tracking: Guards::interlocks(layout, tracking.map_or(&[], |tracking| &tracking.when)),
             tracked_output: tracking.map_or(0.0, |tracking| tracking.output),
             setpoint: Setpoint::new(layout, config),
@@ -95,6 +100,10 @@ impl LoopBlock {
 
     /// A mode is a setting like any other, until the loop has latched. To leave manual is then an order.
     pub fn take_orders(&self, scan: &mut Scan<'_>) {
+        if self.hold.is_inherited(scan) && scan.order(self.target_mode, 0) != Order::Timely {
+            scan.reply(self.target_mode, Mode::Manual.value());
+            scan.set(self.latched_at, LONG_AGO);
+        }
         let latched_at = scan.get(self.latched_at);
         if latched_at != 0 && scan.refuse_if_late(self.target_mode, latched_at) == Order::Timely {
             scan.set(self.latched_at, 0);
@@ -214,6 +223,7 @@ impl LoopBlock {
         if scan.get(self.is_faulted) {
             scan.next.faulted.push(self.number);
         }
+        self.hold.note(scan, scan.get(self.latched_at) != 0);
         self.inner().into_iter().for_each(|inner| inner.compute(scan, scan.read(self.output)));
     }
 

@@ -141,6 +141,37 @@ fn a_valve_that_an_interlock_shut_is_not_opened_by_an_old_manual_move() {
 }
 
 #[test]
+fn an_order_that_was_given_while_control_was_down_sets_nothing_going() {
+    for succeed in [Rig::restart_gateways, Rig::restart] {
+        let mut rig = Rig::new();
+        rig.set("R01-P404.CMD", 0.0);
+        rig.force("R01-LT404", 90.0);
+        rig.force("R01-TT201", 120.0);
+        rig.run(1.0);
+        rig.release("R01-TT201");
+        let give_orders = |rig: &mut Rig| {
+            rig.set("R01-FIC103.MODE", 1.0);
+            rig.set("R01-P404.CMD", 2.0);
+        };
+        let seen = |rig: &Rig| {
+            let moves = ["R01-SC103", "R01-P404"].map(|name| rig.output(name) > 0.0);
+            (rig.get("R01-FIC103.MODE"), rig.get("R01-P404.CMD"), moves)
+        };
+        give_orders(&mut rig);
+        succeed(&mut rig);
+        rig.run(3.0);
+        assert_eq!(seen(&rig), (0.0, 0.0, [false; 2]));
+
+        // Orders that were carried out are settings, and outlast control.
+        give_orders(&mut rig);
+        rig.run(3.0);
+        succeed(&mut rig);
+        rig.run(3.0);
+        assert_eq!(seen(&rig), (1.0, 2.0, [true; 2]));
+    }
+}
+
+#[test]
 fn a_loop_that_a_failed_sensor_has_latched_can_be_moved_by_hand() {
     let mut rig = Rig::new();
     rig.force("R01-FT103", f32::NAN);

@@ -23,6 +23,8 @@ pub struct Motor {
     pub command: PointId,
     /// `.TRIP`, written: the first cause of its trip, until an operator writes 0.
     pub trip: PointId,
+    /// `.HELD`, written by control, if the motor has an automatic mode: 1 while its command is to stop.
+    pub held: Option<PointId>,
     /// `.STATE`, computed: what it is doing.
     pub state: PointId,
 }

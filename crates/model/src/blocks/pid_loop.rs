@@ -50,6 +50,8 @@ pub struct LoopPoints {
     pub derivative: Option<PointId>,
     /// `.RAMP`, written: how far the working setpoint may move in a minute, if that is limited.
     pub ramp: Option<PointId>,
+    /// `.HELD`, written by control, if the loop latches: 1 from when it does until it is released.
+    pub held: Option<PointId>,
     /// `.OUT`, computed: the output in percent.
     pub output: PointId,
     /// `.WSP`, computed: the setpoint that it is working to.

@@ -67,6 +67,7 @@ impl Resolver<'_> {
                 .transpose()?,
             command: self.own(&name, "CMD"),
             trip: self.own(&name, "TRIP"),
+            held: table.auto.as_ref().map(|_| self.own(&name, "HELD")),
             state: self.own(&name, "STATE"),
             name,
         };

@@ -148,6 +148,9 @@ impl<'a, 'b> Block<'a, 'b> {
         if let Some(ratio) = &table.ratio {
             self.written("RATIO", Scale::new(at, "", ratio.limits)?, ratio.initial.0);
         }
+        if table.latch {
+            self.written("HELD", Scale::up_to(1), 0.0);
+        }
         self.computed("OUT", Scale::PERCENT);
         self.computed("WSP", measured);
         self.computed("ACTUAL", Scale::up_to(Mode::Tracking.value()));
@@ -163,6 +166,9 @@ impl<'a, 'b> Block<'a, 'b> {
             Scale::up_to(Motor::FIRST_INTERLOCK + Motor::MAX_INTERLOCKS as u8),
             0.0,
         );
+        if table.auto.is_some() {
+            self.written("HELD", Scale::up_to(1), u8::from(command == Command::Stop).into());
+        }
         self.computed("STATE", Scale::up_to(Motor::LAST_STATE));
     }
 

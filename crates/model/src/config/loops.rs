@@ -39,6 +39,7 @@ impl Resolver<'_> {
             integral: table.integral_s.map(|_| self.own(name, "TI")),
             derivative: table.derivative_s.map(|_| self.own(name, "TD")),
             ramp: table.ramp_per_min.map(|_| self.own(name, "RAMP")),
+            held: table.latch.then(|| self.own(name, "HELD")),
             output: self.own(name, "OUT"),
             working_setpoint: self.own(name, "WSP"),
             actual_mode: self.own(name, "ACTUAL"),
