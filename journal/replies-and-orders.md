@@ -27,3 +27,17 @@ gateway, and a batch can span several. One hidden register for each gateway lose
 
 **The price.** A trip, its alarm and its journal entry are no longer one batch, though they are sent and synced together. A client's write that is concurrent with the one that control answers, and
 has the same counter, is ordered before the reply. The point then shows the reply, so the client can see that. The hidden registers are 1,120 on the generated line.
+
+## An order that outlived control
+
+The check from outside shut a latching loop's valve, killed the gateway and the holder, and wrote `.MODE` = auto while they were down. Five seconds later the valve opened. An approximate
+start has only the saved values, and a late order looks just like a week-old setting.
+
+| Option | Why not |
+|---|---|
+| Latch every latching loop at an approximate start | A line with one gateway would drop them all to manual at each restart of it |
+| Latch those that are found at their tracked output | It misses a latch for a bad sensor, and catches a loop that merely wants its valve shut |
+| Control signs each order that it carries out, by writing the same value again | A reply outranks every write with the same counter, so it could overrule a "stop" from that instant. It would also save a write that had been withdrawn |
+| **Control saves one more point, `.HELD`** | Chosen. Only control writes it, so it races with nothing |
+
+A latch that was set while no majority could save it, as under a token, is still lost in a blackout that follows.

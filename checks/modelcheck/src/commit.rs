@@ -147,7 +147,7 @@ impl Commit {
             }
             None if holder.scan.is_none_or(is_new) => {
                 let is_ours = holder.epoch == epoch || !self.keeps(Rule::SameEpochIsExact);
-                if !is_ours {
+                if !is_ours || holder.is_approximate {
                     (holder.tip, holder.is_approximate) = (0, true);
                 }
                 (holder.anchor, holder.is_held) = (holder.tip, false);

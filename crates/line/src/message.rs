@@ -86,7 +86,7 @@ pub struct Computed {
     pub patch: Patch,
     /// The [`Sample::upsets`] that it has seen.
     pub upsets: u32,
-    /// Whether no exact state survived, so that it began from the settings and the outputs.
+    /// Whether a state may have been lost, so that it began again from the settings and the outputs.
     pub is_approximate: bool,
     /// The positions that an interlock is forcing. They take no action.
     pub interlocked: Vec<u16>,

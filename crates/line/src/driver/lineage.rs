@@ -33,23 +33,42 @@ pub(super) struct Lineage {
     in_flight: Vec<(Named, Stamp)>,
     /// Whether it began from the blank state, and the gateway has yet to commit any of it.
     pub is_approximate: bool,
+    /// Whether we have had no other before it, in any life of the gateway.
+    pub is_first: bool,
 }
 
 impl Lineage {
     /// Goes on from the state that a gateway holds.
     pub fn from_held(epoch: Epoch, life: BootId, anchor: Named) -> Self {
-        Self { epoch, life, anchor, is_held: true, in_flight: Vec::new(), is_approximate: false }
+        Self {
+            epoch,
+            life,
+            anchor,
+            is_held: true,
+            in_flight: Vec::new(),
+            is_approximate: false,
+            is_first: false,
+        }
     }
 
     /// For a gateway that holds no state. An unbroken holder goes on from the last that it sent,
     /// unless that too began from the blank one and may never have reached the devices.
     pub fn after_restart(last: Option<Self>, epoch: Epoch, life: BootId, blank: Named) -> Self {
+        let is_first = last.is_none();
         let last = last.filter(|last| last.epoch == epoch).filter(|last| !last.is_approximate);
         let (anchor, is_approximate) = match last {
             Some(last) => (last.tip().clone(), false),
             None => (blank, true),
         };
-        Self { epoch, life, anchor, is_held: false, in_flight: Vec::new(), is_approximate }
+        Self {
+            epoch,
+            life,
+            anchor,
+            is_held: false,
+            in_flight: Vec::new(),
+            is_approximate,
+            is_first,
+        }
     }
 
     /// The last state that we computed or learned.

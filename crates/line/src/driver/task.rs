@@ -209,7 +209,7 @@ impl Task {
             base,
             patch: stepped.state.since(&state.unwrap_or_else(|| self.section.blank().into())),
             upsets: step.sample.upsets,
-            is_approximate: lineage.is_approximate,
+            is_approximate: lineage.is_approximate && !(lineage.is_first && step.sample.is_new),
             interlocked: stepped.interlocked,
             faulted: stepped.faulted.first().copied(),
         };

@@ -59,8 +59,8 @@ pub struct Gateway {
     /// When the latest scan was taken, and what it read. It is sent until its command comes.
     scanned: Option<Stamp>,
     inputs: Vec<f32>,
-    /// Whether no life of this gateway has been driven, as far as it can tell.
-    is_new: bool,
+    /// Whether its disk and its log show no life in which it was driven.
+    is_blank: bool,
     states: States,
     transfers: Transfers,
     actuators: Actuators,
@@ -90,7 +90,7 @@ impl Gateway {
             scan_timer: ScanTimer::new(&line, now.local),
             scanned: None,
             inputs: Vec::new(),
-            is_new: fence == Some(Epoch::NONE),
+            is_blank: fence == Some(Epoch::NONE),
             states: States::new(Section::new(&line, me).blank(), in_flight),
             transfers: Transfers::new(boot),
             actuators,
@@ -107,7 +107,7 @@ impl Gateway {
     /// An earlier life's log shows that it obeyed this epoch. Call this before any other input.
     pub fn handle_logged(&mut self, epoch: Epoch) {
         self.gate.handle_logged(epoch);
-        self.is_new = false;
+        self.is_blank = false;
     }
 
     /// An earlier life's log shows this action. If it shows no end, the restart has ended it.
@@ -274,8 +274,7 @@ impl Gateway {
             let values = self.actuators.outputs();
             return self.log_and_move(Record::Hold { epoch, cycle, input_age, values });
         };
-        let is_approximate =
-            computed.is_approximate && self.states.current().is_none() && !self.is_new;
+        let is_approximate = computed.is_approximate && self.states.current().is_none();
         self.states.commit(id, state, computed.base);
         self.history_keeper.obeyed(now, epoch, cause);
         self.history_keeper.note_control(now, is_approximate, computed.faulted);
@@ -380,6 +379,11 @@ impl Gateway {
         }
     }
 
+    /// A blank gateway may be new, or have lost all trace of a life. Only the line's first holder is sure to know.
+    fn is_new(&self, now: LocalTime) -> bool {
+        self.is_blank && self.fence(now) < Epoch::NONE.rounds_later(2)
+    }
+
     fn scan(&self, now: LocalTime) -> Option<Scan> {
         Some(Scan {
             report: self.gate.report(now),
@@ -390,7 +394,7 @@ impl Gateway {
                 lost: self.actuators.lost(),
                 upsets: self.actuators.upsets(),
                 readback: self.actuators.readback(),
-                is_new: self.is_new,
+                is_new: self.is_new(now),
             },
             awaits_command: self.gate.awaits_command(),
             state: self.states.current(),
@@ -410,11 +414,7 @@ impl Gateway {
                     self.history_keeper.window_closed();
                     GatewayEffect::Log(Record::WindowClosed { epoch, why })
                 }
-                lease::Effect::Event(lease::Event::Recalled(fence)) => {
-                    // A new gateway may start just after the line's first election.
-                    self.is_new &= fence < Epoch::NONE.rounds_later(2);
-                    GatewayEffect::Ready(fence)
-                }
+                lease::Effect::Event(lease::Event::Recalled(fence)) => GatewayEffect::Ready(fence),
                 lease::Effect::Event(event) => unreachable!("{event:?} happens only to a copy"),
             };
             self.effects.push_back(effect);
