@@ -17,9 +17,12 @@ const PROMPT: Duration = Duration::from_millis(30);
 /// After so long without a page from the origin, every block has to be filled again.
 const OUTAGE: Duration = Duration::from_secs(1);
 
-/// For how many receipts a loss is remembered. They pay half while more than two losses are, which
-/// pages that only overtake one another seldom seem to be, and for a second at most after the last.
+/// For how many receipts a loss is remembered. They pay half while more than one loss is, which at
+/// 10% loss leaves about what the usual changes take, and at 1% is hardly felt.
 const LOSS_MEMORY: u8 = 5;
+
+/// Only a third loss reaches this. Pages that merely overtake one another seldom seem to be so many.
+const HEAVY_LOSS: u8 = 2 * LOSS_MEMORY + 1;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Mirror {
@@ -78,7 +81,7 @@ impl Mirror {
                 // It was only overtaken.
                 ..0 => self.loss_memory.saturating_sub(LOSS_MEMORY),
                 0..=1 => self.loss_memory,
-                2.. => (self.loss_memory + LOSS_MEMORY).min(3 * LOSS_MEMORY),
+                2.. => (self.loss_memory + LOSS_MEMORY).min(HEAVY_LOSS),
             };
         }
         self.was_prompt |= delivery.answers == Some(self.asked.0) && now - self.asked.1 < PROMPT;
@@ -109,7 +112,7 @@ impl Mirror {
     }
 
     pub fn is_lossy(&self) -> bool {
-        self.loss_memory > 2 * LOSS_MEMORY
+        self.loss_memory == HEAVY_LOSS
     }
 
     pub fn may_hurry(&self) -> bool {
@@ -155,7 +158,7 @@ impl Mirror {
         }
         runs.truncate(MOST_RUNS);
         runs.sort_by_key(|run| run.blocks.start);
-        let pays_half = self.is_lossy();
+        let pays_half = self.loss_memory > LOSS_MEMORY;
         self.loss_memory = self.loss_memory.saturating_sub(u8::from(is_due));
         Some(Receipt { relayed, question: is_filling.then_some(self.asked.0), pays_half, runs })
     }
