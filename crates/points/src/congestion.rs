@@ -7,8 +7,10 @@ use std::time::Duration;
 const QUEUE: Duration = Duration::from_millis(400);
 const SLOW: Duration = Duration::from_millis(250);
 
+/// Only a round trip as short as this shows that a queue has quite emptied.
+const QUICK: Duration = Duration::from_millis(50);
+
 /// A round trip that stays between the two for so many ticks, though we keep quiet, is only distance.
-/// A queue drains from one to the other in a fifth of that.
 const TICKS_TO_DRAIN: u32 = 10;
 
 /// Two heartbeats that lie unread for a tick each add 200 ms to a round trip. So when one seems
@@ -29,11 +31,13 @@ pub(crate) struct Congestion {
     /// The ticks that are left for the queue to drain in, and of its aftermath.
     to_drain: u32,
     after_queue: u32,
+    is_quick: bool,
 }
 
 impl Congestion {
     /// Notes, at each tick, the round trip to the other copies, if any of them answers.
     pub fn note_round_trip(&mut self, round_trip: Option<Duration>) {
+        self.is_quick = round_trip.is_some_and(|round_trip| round_trip < QUICK);
         let seems_slow = round_trip.filter(|&round_trip| round_trip >= SLOW);
         self.suspect_ticks = seems_slow.map_or(0, |_| self.suspect_ticks.saturating_add(1));
         let slow = seems_slow.filter(|_| self.suspect_ticks > TICKS_TO_BE_SURE || self.had_queue());
@@ -59,6 +63,11 @@ impl Congestion {
     /// Whether a queue stands, or has only just gone.
     pub fn had_queue(self) -> bool {
         self.after_queue > AFTER_QUEUE
+    }
+
+    /// Whether something may be left of it. Leases repeat themselves in that, and need all the room.
+    pub fn is_draining(self) -> bool {
+        self.had_queue() && !self.is_quick
     }
 
     pub fn needs_exact_timing(self) -> bool {

@@ -81,7 +81,7 @@ fn on_a_congested_network_a_copy_has_its_vote_within_two_seconds_and_the_sensors
     story.within(2_000, |story| story.readiness(C) == baton_lease::Readiness::Voting);
     story.expect(C, Standing::Serving);
     // 230 kB take 6.7 s when a tenth of both receipts and pages is lost, and twice that at half pay.
-    story.wait(12_000 - (story.world.now() - began).as_millis() as u64);
+    story.wait(15_000 - (story.world.now() - began).as_millis() as u64);
     let sensors = story.sensors();
     assert!(story.world.look(copy(C), &sensors).unwrap().iter().all(|r| r.value.is_some()));
     story.end();

@@ -147,6 +147,17 @@ fn the_queue_that_a_stoppage_leaves_drains_and_stays_short_while_copies_fetch_wh
 }
 
 #[test]
+fn displays_do_not_fill_again_a_queue_that_has_only_half_drained() {
+    let mut story = Story::full_line(3, 0);
+    let healthy = mean(&story.watch(3).both);
+    story.inject(Fault::Network(capped(healthy * 1.25, 1_500, Conditions::HEALTHY)));
+    story.stall_copies(3_000);
+    story.watch(4);
+    let seen = story.watch(10);
+    assert!(seen.longest_queue < ms(200) && seen.longest_gap < ms(300), "{:?}", seen.longest_queue);
+}
+
+#[test]
 fn changes_are_saved_behind_a_short_queue_and_refused_untried_behind_a_long_one() {
     let mut story = Story::serving(small(3));
     let short = story.inject(Fault::Network(with_round_trip(200)));
@@ -169,7 +180,7 @@ fn changes_are_saved_behind_a_short_queue_and_refused_untried_behind_a_long_one(
 fn a_round_trip_that_stays_slow_after_a_queue_has_gone_is_taken_for_distance() {
     let mut story = Story::full_line(3, 0);
     story.watch_on(with_round_trip(1_000), 3);
-    assert!(story.watch_on(with_round_trip(300), 30).last_poor < ms(10_000));
+    assert!(story.watch_on(with_round_trip(300), 30).last_poor < ms(13_000));
 }
 
 #[test]
