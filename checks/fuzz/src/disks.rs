@@ -117,9 +117,9 @@ fn load_ceiling(dir: &TempDir, edits: &[Edit]) {
 }
 
 fn load_positions(dir: &TempDir, edits: &[Edit]) {
-    for contents in with_and_without_checksum("a=00000000000002097152 b=0 c=1", edits) {
+    for contents in with_and_without_checksum("a=00000000000002097152 b~0 c=1", edits) {
         fs::write(dir.path().join("positions"), contents).unwrap();
-        assert_eq!(POSITIONS.with(PositionsFile::load).len(), LINE.copies.len());
+        assert_eq!(POSITIONS.with(PositionsFile::load).each.len(), LINE.copies.len());
     }
 }
 

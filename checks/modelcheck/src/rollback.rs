@@ -19,8 +19,8 @@ pub struct Rollback {
     pub lost_disks: usize,
     /// How far the copy's log may get.
     pub positions: u8,
-    /// Whether the write is owed at once. If not, it is owed once it is *witnessed*: all gateways, or
-    /// more than half and one for each disk that may be lost, have synced a position past the image.
+    /// Whether the write is owed at once. If not, it is owed once it is *witnessed*: more than
+    /// half the gateways have synced a position past the image.
     pub is_owed_at_once: bool,
     /// The rule to leave out.
     pub without: Option<Rule>,
@@ -33,7 +33,9 @@ pub enum Rule {
     GatewaysKeepPositions,
     /// A copy becomes provisional only once half the gateways have told it theirs.
     HalfTheGatewaysAnswer,
-    /// Its position stands still until then.
+    /// One that has lost its disk does not count until it has heard the copy caught up.
+    BlankGatewaysDoNotCount,
+    /// The copy's position stands still until then.
     StandStill,
     /// It reports a position only once that is synced.
     ReportOnlySynced,
@@ -88,6 +90,9 @@ struct Gateway {
     heard: u8,
     synced: u8,
     has_lost_disk: bool,
+    /// Whether it has yet to hear the copy caught up since then, and to sync that.
+    is_blank: bool,
+    is_blank_on_disk: bool,
 }
 
 const FOUND_OUT: &str = "an image that lacks a write that is owed is found out";
@@ -104,8 +109,7 @@ impl Rollback {
 
     fn is_witnessed(&self, state: &State) -> bool {
         let is_past = |g: &&Gateway| state.image.is_some_and(|image| g.synced > image.position);
-        let needed = self.gateways.min(self.gateways / 2 + 1 + self.lost_disks);
-        state.gateways.iter().filter(is_past).count() >= needed
+        state.gateways.iter().filter(is_past).count() > self.gateways / 2
     }
 
     fn begin(&self, state: &mut State, with_write: bool) -> Option<()> {
@@ -120,8 +124,10 @@ impl Rollback {
     fn restart_gateway(&self, state: &mut State, index: usize, is_lost: bool) -> Option<()> {
         let gateway = &mut state.gateways[index];
         if is_lost {
-            *gateway = Gateway { has_lost_disk: true, ..Gateway::default() };
+            *gateway =
+                Gateway { has_lost_disk: true, is_blank_on_disk: true, ..Gateway::default() };
         }
+        gateway.is_blank = gateway.is_blank_on_disk;
         gateway.heard = if self.keeps(Rule::GatewaysKeepPositions) { gateway.synced } else { 0 };
         require(state.gateways.iter().filter(|g| g.has_lost_disk).count() <= self.lost_disks)
     }
@@ -138,7 +144,9 @@ impl Rollback {
 
     fn ask(&self, state: &mut State, gateway: usize, seen: &mut Observer) -> Option<()> {
         let (answered, is_accused) = state.start.as_mut()?;
-        answered.insert(gateway);
+        if !state.gateways[gateway].is_blank || !self.keeps(Rule::BlankGatewaysDoNotCount) {
+            answered.insert(gateway);
+        }
         *is_accused |= state.gateways[gateway].heard > state.memory.position;
         seen.check(Guarantee::SoundDiskIsTrusted, state.is_rolled_back || !*is_accused);
         seen.reach(FOUND_OUT, *is_accused && state.is_owed && !state.disk.has_write);
@@ -192,9 +200,11 @@ impl Specification for Rollback {
                 let log =
                     if self.keeps(Rule::ReportOnlySynced) { state.disk } else { state.memory };
                 state.gateways[gateway].heard = state.gateways[gateway].heard.max(log.position);
+                state.gateways[gateway].is_blank &= state.start.is_some();
             }
             Step::Sync { gateway } => {
-                state.gateways[gateway].synced = state.gateways[gateway].heard
+                let gateway = &mut state.gateways[gateway];
+                (gateway.synced, gateway.is_blank_on_disk) = (gateway.heard, gateway.is_blank);
             }
             Step::RestartGateway { gateway, is_lost } => {
                 self.restart_gateway(state, gateway, is_lost)?;

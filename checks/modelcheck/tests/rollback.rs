@@ -7,6 +7,7 @@ use baton_modelcheck::rollback::{Rollback, Rule};
 
 const LINE: Rollback = Rollback::BASE;
 const SMALL: Rollback = Rollback { gateways: 2, lost_disks: 0, positions: 3, ..LINE };
+const BLANK: Rollback = Rollback { lost_disks: 2, ..SMALL };
 
 #[test]
 fn an_old_image_is_found_out_though_one_of_three_or_four_gateways_loses_its_disk() {
@@ -26,13 +27,14 @@ fn limit_a_write_is_saved_before_any_gateway_knows() {
 }
 
 #[test]
-fn limit_half_of_two_gateways_may_be_the_one_that_lost_its_disk() {
-    common::breaks(Guarantee::SavedIsNeverLost, Rollback { lost_disks: 1, ..SMALL });
+fn gateways_that_all_lose_their_disks_let_no_old_image_pass() {
+    common::holds(BLANK);
 }
 
 common::each_rule_is_needed! {
     without_positions_on_disk: GatewaysKeepPositions keeps SavedIsNeverLost in SMALL;
     without_half_the_gateways: HalfTheGatewaysAnswer keeps SavedIsNeverLost in SMALL;
+    without_blank_gateways_abstaining: BlankGatewaysDoNotCount keeps SavedIsNeverLost in BLANK;
     without_standing_still: StandStill keeps SavedIsNeverLost in SMALL;
     without_a_sync_before_reporting: ReportOnlySynced keeps SoundDiskIsTrusted in SMALL;
 }

@@ -5,7 +5,7 @@ use std::io;
 use std::rc::Rc;
 
 use baton_model::{CopyId, Epoch, Line, NodeId};
-use baton_points::{Disk, MemoryDisk, Recovered, Save, Store};
+use baton_points::{Disk, KnownPositions, MemoryDisk, Recovered, Save, Store};
 use fastrand::Rng;
 
 /// What can happen to a disk while its node is down.
@@ -26,9 +26,10 @@ pub(crate) struct DataDir {
     pub epoch: Option<Epoch>,
     points: Rc<RefCell<MemoryDisk>>,
     /// What a gateway knows of the copies' logs.
-    pub positions: Vec<u64>,
-    pub positions_in_flight: Option<Vec<u64>>,
-    backups: Vec<(Option<Epoch>, MemoryDisk, Vec<u64>)>,
+    pub positions: KnownPositions,
+    pub positions_in_flight: Option<KnownPositions>,
+    pub was_damaged: bool,
+    backups: Vec<(Option<Epoch>, MemoryDisk, KnownPositions)>,
     store: Option<Store<Handle>>,
     /// Whether the point log waits for the epoch's file to be removed.
     pub epoch_is_condemned: bool,
@@ -48,8 +49,9 @@ impl DataDir {
         let mut dir = Self {
             epoch: Some(Epoch::NONE),
             points: Rc::default(),
-            positions: Vec::new(),
+            positions: KnownPositions::default(),
             positions_in_flight: None,
+            was_damaged: false,
             backups: Vec::new(),
             store: None,
             epoch_is_condemned: false,
@@ -128,6 +130,7 @@ impl DataDir {
     }
 
     pub fn damage(&mut self, damage: Damage, rng: &mut Rng) {
+        self.was_damaged = true;
         let mut points = self.points.borrow_mut();
         match damage {
             Damage::Empty => (self.epoch, *points, self.positions) = Default::default(),
@@ -143,7 +146,7 @@ impl DataDir {
                 }
                 if files & 2 != 0 {
                     points.flip_byte(rng.u64(..));
-                    self.positions.clear();
+                    self.positions = KnownPositions::default();
                 }
             }
         }

@@ -8,7 +8,7 @@ use baton_audit::Time;
 use baton_lease::{Pass, Token, TokenError};
 use baton_line::{Driver, DriverEffect, Gateway, GatewayEffect, Inputs};
 use baton_model::{Clock, CopyId, Epoch, LocalTime, NodeId, Now, PointId, Stamp};
-use baton_points::{Effect, Notice, Publisher, Replica, Request, Ticket};
+use baton_points::{Effect, KnownPositions, Notice, Publisher, Replica, Request, Ticket};
 
 use crate::field::Field;
 use crate::judge::Dose;
@@ -44,7 +44,7 @@ pub(crate) enum Output {
     Answer(CallId, Answer),
     TakenBySurvivor(CallId),
     TokenRefused(TokenError),
-    Positions(Vec<u64>),
+    Positions(KnownPositions),
     Exit,
 }
 
@@ -182,8 +182,7 @@ impl Machine {
                 outbox.extend(effects.map(|effect| answer_or_pass(effect, tickets)));
             }
             Self::Publisher(publisher) => {
-                outbox
-                    .extend(publisher.poll_positions(now).map(|all| Output::Positions(all.into())));
+                outbox.extend(publisher.poll_positions(now).cloned().map(Output::Positions));
                 let sends = std::iter::from_fn(|| publisher.poll_effect());
                 outbox.extend(
                     sends.map(|(to, message)| Output::Points(Effect::Send { to, message })),

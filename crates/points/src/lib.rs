@@ -39,6 +39,7 @@ pub use effect::{Basis, Effect, Event};
 pub use exchange::{Notice, Request, Standing};
 pub use ledger::ACTION_RETENTION;
 pub use message::Message;
+pub use positions::KnownPositions;
 pub use publisher::Publisher;
 pub use record::{Loss, Recovered, Save};
 pub use replica::Replica;

@@ -84,9 +84,9 @@ pub(crate) enum Part {
     Newest { stream: usize, mark: Mark },
 
     /// From a copy to a gateway: log positions, and the gateway's highest known incarnation.
-    Report { remembered: Vec<u64>, era: u64, wants_answer: bool },
-    /// From a gateway: log positions.
-    Remembered(Vec<u64>),
+    Report { remembered: Vec<u64>, era: u64, wants_answer: bool, is_caught_up: bool },
+    /// From a gateway: log positions, and whether it would know if this copy's disk were old.
+    Remembered { positions: Vec<u64>, vouches: bool },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_model::LocalTime;
+use baton_model::{Copies, CopyId, LocalTime};
 
 use crate::message::remember;
 
@@ -10,31 +10,49 @@ use crate::message::remember;
 /// taken this soon before a blackout can pass for the disk itself.
 const SAVE_EVERY: Duration = Duration::from_millis(250);
 
+/// What a gateway knows of the copies' logs.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct KnownPositions {
+    /// How far each has come, by whoever's word.
+    pub each: Vec<u64>,
+    /// Those for which it may vouch: it has forgotten nothing that they told it. After the loss of
+    /// its disk, a copy is among them again once it has reported while it was caught up.
+    pub witnessed: Copies,
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct Positions {
-    known: Vec<u64>,
+    known: KnownPositions,
     /// What we last gave out to be saved, and when a change of each is next worth a save.
     saved: Vec<(u64, LocalTime)>,
+    has_new_witnessed: bool,
 }
 
 impl Positions {
     pub fn new(copies: usize) -> Self {
-        Self { known: vec![0; copies], saved: vec![Default::default(); copies] }
+        let known = KnownPositions { each: vec![0; copies], witnessed: Copies::default() };
+        Self { known, saved: vec![Default::default(); copies], has_new_witnessed: false }
     }
 
-    pub fn known(&self) -> &[u64] {
+    pub fn known(&self) -> &KnownPositions {
         &self.known
     }
 
     pub fn hear(&mut self, positions: &[u64]) {
-        remember(&mut self.known, positions);
+        remember(&mut self.known.each, positions);
+    }
+
+    pub fn witness(&mut self, copy: CopyId) {
+        self.has_new_witnessed |= !self.known.witnessed.contains(copy);
+        self.known.witnessed.insert(copy);
     }
 
     /// All of them, if a save is due. One write moves several, and the first must not hold up the next.
-    pub fn poll_save(&mut self, now: LocalTime) -> Option<&[u64]> {
-        let pairs = self.known.iter().zip(&mut self.saved);
+    pub fn poll_save(&mut self, now: LocalTime) -> Option<&KnownPositions> {
+        let pairs = self.known.each.iter().zip(&mut self.saved);
         let moved: Vec<_> = pairs.filter(|(known, (saved, _))| *known != saved).collect();
-        if !moved.iter().any(|(_, (_, due))| now >= *due) {
+        let is_due = moved.iter().any(|(_, (_, due))| now >= *due);
+        if !std::mem::take(&mut self.has_new_witnessed) && !is_due {
             return None;
         }
         moved.into_iter().for_each(|(&known, saved)| *saved = (known, now + SAVE_EVERY));
@@ -52,10 +70,10 @@ mod tests {
         assert_eq!(positions.poll_save(start), None);
         for moved in [[1, 0], [1, 1]] {
             positions.hear(&moved);
-            assert_eq!(positions.poll_save(start), Some(&moved[..]));
+            assert_eq!(positions.poll_save(start).unwrap().each, moved);
         }
         positions.hear(&[2, 0]);
         assert_eq!(positions.poll_save(start + SAVE_EVERY / 2), None);
-        assert_eq!(positions.poll_save(start + SAVE_EVERY), Some(&[2, 1][..]));
+        assert_eq!(positions.poll_save(start + SAVE_EVERY).unwrap().each, [2, 1]);
     }
 }

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use baton_model::{BootId, Epoch, GatewayId, Line, NodeId, Now, PointId, Roster};
+use baton_model::{BootId, CopyId, Epoch, GatewayId, Line, NodeId, Now, PointId, Roster};
 
 use crate::message::{Message, Part};
 use crate::outbox::Outbox;
-use crate::positions::Positions;
+use crate::positions::{KnownPositions, Positions};
 use crate::stream::{Carousel, Mark, Table};
 use crate::version::mix;
 
@@ -55,12 +55,18 @@ impl Publisher {
     }
 
     /// Takes the copies' log positions that an earlier life saved. Call this before any other input.
-    pub fn handle_recovered(&mut self, positions: &[u64]) {
-        self.positions.hear(positions);
+    /// A gateway that `is_new`, and has never been fenced, has had nothing to forget.
+    pub fn handle_recovered(&mut self, positions: &KnownPositions, is_new: bool) {
+        self.positions.hear(&positions.each);
+        for copy in self.roster.copy_ids() {
+            if is_new || positions.witnessed.contains(copy) {
+                self.positions.witness(copy);
+            }
+        }
     }
 
     /// The copies' log positions, if they should be saved now. Nothing waits for that.
-    pub fn poll_positions(&mut self, now: Now) -> Option<&[u64]> {
+    pub fn poll_positions(&mut self, now: Now) -> Option<&KnownPositions> {
         self.positions.poll_save(now.local)
     }
 
@@ -72,7 +78,7 @@ impl Publisher {
         for copy in self.roster.copy_ids() {
             let mut parts = self.carousels[copy.index()].turn(now.local, &self.table);
             if !self.outbox.has_met(copy) {
-                self.introduce(copy.into());
+                self.introduce(copy);
             } else if parts.is_empty() {
                 parts.push(Part::Newest { stream: self.stream, mark: self.newest });
             }
@@ -86,8 +92,12 @@ impl Publisher {
         let mut introduce = self.outbox.meet(from, message.from);
         for part in message.parts {
             match part {
-                Part::Report { remembered, era, wants_answer } => {
+                Part::Report { remembered, era, wants_answer, is_caught_up } => {
                     self.positions.hear(&remembered);
+                    // A report to an earlier life of ours may be older than what that life knew.
+                    if is_caught_up && message.to == Some(self.boot) {
+                        self.positions.witness(copy);
+                    }
                     // Above an era that no gateway can have reached, the next would wrap round.
                     if era > self.era {
                         self.era = incarnation_above(era, self.boot).max(self.era);
@@ -103,7 +113,7 @@ impl Publisher {
             }
         }
         if introduce {
-            self.introduce(from);
+            self.introduce(copy);
         }
     }
 
@@ -112,8 +122,10 @@ impl Publisher {
         self.outbox.poll(0)
     }
 
-    fn introduce(&mut self, to: NodeId) {
-        self.outbox.greet(to, Part::Remembered(self.positions.known().to_vec()));
+    fn introduce(&mut self, to: CopyId) {
+        let KnownPositions { each, witnessed } = self.positions.known();
+        let (positions, vouches) = (each.clone(), witnessed.contains(to));
+        self.outbox.greet(to, Part::Remembered { positions, vouches });
         self.outbox.greet(to, Part::Newest { stream: self.stream, mark: self.newest });
     }
 }

@@ -316,7 +316,11 @@ impl<'a> Chance<'a> {
         let silence = if is_impaired { self.run.lease() } else { Duration::ZERO };
         // Its silence does not run while its host sleeps.
         let slept = |f: &Fault| f.what.halts(copy) && f.overlaps(self.from - silence, self.until);
-        let vouches = |gateway: &&Name| self.are_linked(copy, gateway);
+        // A gateway with a new disk must have heard the copy serve, and copies report once a second.
+        let vouches = |gateway: &&Name| {
+            self.are_linked(copy, gateway)
+                && !self.conditions.was_damaged(gateway, last_served - self.run.lease(), self.until)
+        };
         self.run.restarts_count
             && 2 * self.run.gateways.iter().filter(vouches).count() >= self.run.gateways.len()
             && self.conditions.was_running(copy, self.from - silence, self.until)

@@ -27,7 +27,7 @@ pub(super) fn require(world: &mut World, dead: Option<GatewayId>, dice: &mut Dic
 
     let storm_ended = world.now();
     heal(world, &majority, &living);
-    if is_owed(world, &majority) {
+    if is_owed(world, &majority, &living) {
         works(world, &majority, &living)
             .map_err(|what| format!("stuck with {majority:?}: {what}"))?;
         world.reach(Path::ProgressWithFaults, majority[0].into());
@@ -72,9 +72,14 @@ fn heal(world: &mut World, copies: &[CopyId], gateways: &[GatewayId]) {
 }
 
 /// A copy that is catching up counts only where it may become Provisional.
-fn is_owed(world: &World, copies: &[CopyId]) -> bool {
+fn is_owed(world: &World, copies: &[CopyId], gateways: &[GatewayId]) -> bool {
     let is_sound = |node: NodeId| world.judge.damage_of(node).is_none();
-    let may_settle = world.line.restart == Restart::Provisional;
+    let is_vouched_for = |&copy: &CopyId| {
+        let forgetful = gateways.iter().filter(|&&gateway| world.has_forgotten(gateway, copy));
+        2 * (gateways.len() - forgetful.count()) >= world.line.gateways.len()
+    };
+    let mut starting = copies.iter().filter(|&&copy| world.state_of(copy) == State::CatchingUp);
+    let may_settle = world.line.restart == Restart::Provisional && starting.all(is_vouched_for);
     let all_caught_up = copies.iter().all(|&copy| world.state_of(copy) != State::CatchingUp);
     !world.judge.is_beyond_assumptions()
         && copies.iter().all(|&copy| is_sound(copy.into()))

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_audit::Time;
-use baton_model::{Epoch, GatewayId, NodeId};
+use baton_model::{CopyId, Epoch, GatewayId, NodeId};
 
 use super::host::HostFaults;
 use super::{World, trace};
@@ -156,12 +156,18 @@ impl World {
         }
     }
 
+    /// Whether a gateway has lost its disk, and has yet to save that it has heard a copy caught up.
+    pub(crate) fn has_forgotten(&self, gateway: GatewayId, copy: CopyId) -> bool {
+        let disk = &self.hosts[self.position(gateway)].disk;
+        disk.was_damaged && !disk.positions.witnessed.contains(copy)
+    }
+
     /// Whether this is a copy whose disk is behind what every gateway has on its own.
     fn gateways_know_better(&self, node: NodeId) -> bool {
         let NodeId::Copy(copy) = node else { return false };
         let position = self.hosts[self.position(node)].disk.position(&self.line, copy);
         self.line.roster().gateway_ids().all(|gateway| {
-            let known = &self.hosts[self.position(gateway)].disk.positions;
+            let known = &self.hosts[self.position(gateway)].disk.positions.each;
             known.get(copy.index()).is_some_and(|&known| known > position)
         })
     }

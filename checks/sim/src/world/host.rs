@@ -104,7 +104,7 @@ impl Host {
                     .into_iter()
                     .for_each(|a| gateway.handle_logged_action(a));
                 let mut publisher = Publisher::new(line.clone(), me, boot);
-                publisher.handle_recovered(&self.disk.positions);
+                publisher.handle_recovered(&self.disk.positions, epoch == Some(Epoch::NONE));
                 [
                     Machine::Gateway { gateway: gateway.into(), inputs: Inputs::new(line, me) },
                     Machine::Publisher(publisher.into()),

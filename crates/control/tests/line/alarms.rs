@@ -161,6 +161,25 @@ fn the_journal_keeps_the_latest_entries_in_order_across_restarts() {
 }
 
 #[test]
+fn a_full_journal_neither_loses_nor_doubles_an_alarm_that_it_does_not_name() {
+    for change_holder in [Rig::take_over, Rig::restart] {
+        let mut rig = Rig::new();
+        rig.force("R02-PT204", 510.0);
+        for _ in 0..260 {
+            after(&mut rig, 1.5, 501.0);
+            after(&mut rig, 5.5, 300.0);
+        }
+        // One alarm has stood for longer than the journal goes back. Another rises with the first step.
+        rig.force("R03-PT204", 510.0);
+        rig.run(1.0);
+        change_holder(&mut rig);
+        rig.run(1.0);
+        let entries = |name| rig.panel().journal().iter().filter(|row| row.name == name).count();
+        assert_eq!(["R02-PAH204", "R03-PAH204"].map(entries), [0, 1]);
+    }
+}
+
+#[test]
 fn no_value_that_a_client_may_write_upsets_control_or_the_panel() {
     let mut rig = Rig::new();
     let written = rig.line.catalog.range_of(baton_model::PointKind::Written);

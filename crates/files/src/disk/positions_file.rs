@@ -6,12 +6,17 @@ use std::sync::{Arc, Mutex};
 use std::thread::{self, Thread};
 use std::time::Duration;
 
-use baton_model::Line;
+use baton_model::{CopyId, Line};
 use baton_os::threads;
+use baton_points::KnownPositions;
 
 use super::checked;
 
 const RETRY: Duration = Duration::from_millis(250);
+
+/// What stands between a copy's name and its position.
+const WITNESSED: char = '=';
+const HEARSAY: char = '~';
 
 /// A thread of its own does the saving, so that a disk that hangs holds up no reading.
 pub struct PositionsFile {
@@ -34,22 +39,32 @@ impl PositionsFile {
     }
 
     /// Each copy's position, which is zero if the file is missing or damaged, or does not name it.
-    pub fn load(&self) -> Vec<u64> {
+    pub fn load(&self) -> KnownPositions {
         let text = checked::read(&self.path).unwrap_or_default();
-        let position = |copy: &String| {
-            let mut entries = text.split(' ').filter_map(|entry| entry.split_once('='));
+        let position = |copy: &String, sign| {
+            let mut entries = text.split(' ').filter_map(|entry| entry.split_once(sign));
             entries.find(|(name, _)| name == copy)?.1.parse().ok()
         };
-        self.copies.iter().map(|copy| position(copy).unwrap_or(0)).collect()
+        let either = |copy| position(copy, WITNESSED).or(position(copy, HEARSAY)).unwrap_or(0);
+        let witnessed = self.copies().filter(|(_, name)| position(name, WITNESSED).is_some());
+        KnownPositions {
+            each: self.copies.iter().map(either).collect(),
+            witnessed: witnessed.map(|(copy, _)| copy).collect(),
+        }
     }
 
     /// Has these positions saved, or later ones, however many tries that takes.
-    pub fn save(&self, positions: &[u64]) {
+    pub fn save(&self, KnownPositions { each, witnessed }: &KnownPositions) {
         // Every position takes the same room, so that the file can be written in place.
-        let entries =
-            self.copies.iter().zip(positions).map(|(name, at)| format!("{name}={at:020}"));
+        let entries = self.copies().zip(each).map(|((copy, name), at)| {
+            format!("{name}{}{at:020}", if witnessed.contains(copy) { WITNESSED } else { HEARSAY })
+        });
         *self.unsaved.lock().expect("nobody panics") = Some(entries.collect::<Vec<_>>().join(" "));
         self.saver.unpark();
+    }
+
+    fn copies(&self) -> impl Iterator<Item = (CopyId, &String)> {
+        (0..).map(CopyId).zip(&self.copies)
     }
 }
 
@@ -82,16 +97,20 @@ mod tests {
         let (root, mut line) = (tempfile::tempdir().unwrap(), baton_model::example(4));
         let data = root.path().join("not there yet");
         let file = PositionsFile::start(&data, &line).unwrap();
-        file.save(&[1, 2, 3, u64::MAX]);
+        let known = |each: &[u64], witnessed: &[u8]| KnownPositions {
+            each: each.into(),
+            witnessed: witnessed.iter().copied().map(CopyId).collect(),
+        };
+        file.save(&known(&[1, 2, 3, u64::MAX], &[0, 2]));
         thread::sleep(RETRY);
-        assert_eq!(file.load(), [0; 4]);
+        assert_eq!(file.load(), known(&[0; 4], &[]));
 
         std::fs::create_dir(&data).unwrap();
         line.copies.remove(0);
         let shorter = PositionsFile::start(&data, &line).unwrap();
         let is_saved = |_| {
             thread::sleep(RETRY);
-            shorter.load() == [2, 3, u64::MAX]
+            shorter.load() == known(&[2, 3, u64::MAX], &[1])
         };
         assert!((0..100).any(is_saved));
     }

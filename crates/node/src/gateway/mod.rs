@@ -10,7 +10,7 @@ mod point_thread;
 use anyhow::{Context, Result, bail};
 use baton_devices::Modbus;
 use baton_files::disk::{EpochSaver, PositionsFile};
-use baton_model::{BootId, GatewayId, Io, NodeId};
+use baton_model::{BootId, Epoch, GatewayId, Io, NodeId};
 use baton_os::clock::SystemClock;
 use baton_os::random;
 use baton_os::threads::{self, Waker};
@@ -43,7 +43,7 @@ pub fn start(node: Node, options: &NodeOptions) -> Result<PointThread> {
     let (telemetry_in, telemetry) = queue::to(&waker);
     let positions = PositionsFile::start(&data.path, &node.line)?;
     let mut publisher = Publisher::new(node.line.clone(), me, BootId(random::number()));
-    publisher.handle_recovered(&positions.load());
+    publisher.handle_recovered(&positions.load(), data.epoch_file.load() == Some(Epoch::NONE));
     let point_thread = PointThread {
         roster: node.line.roster(),
         telemetry,

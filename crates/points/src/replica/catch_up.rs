@@ -253,7 +253,7 @@ fn vouch_for_disk(cx: &mut Context) {
 pub(super) fn advance_position(cx: &mut Context, reports: &Reports) {
     if cx.is_caught_up() {
         cx.log.label.step();
-    } else if cx.is_surviving() && reports.gateways_vouch() {
+    } else if cx.is_surviving() && reports.gateways_have_answered() {
         cx.log.label.creep();
     }
 }

@@ -16,8 +16,8 @@ const REPORT_AGAIN: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Reports {
-    /// Which gateways have told this life what positions they remember.
-    vouching: Vec<bool>,
+    /// For each gateway that has told this life what positions it remembers, whether it vouches for us.
+    answers: Vec<Option<bool>>,
     at: LocalTime,
     position: u64,
     /// When the last save of a write began.
@@ -26,22 +26,27 @@ pub(super) struct Reports {
 
 impl Reports {
     pub fn new(roster: Roster) -> Self {
-        Self { vouching: vec![false; roster.gateways.into()], ..Self::default() }
+        Self { answers: vec![None; roster.gateways.into()], ..Self::default() }
     }
 
     /// A gateway has said what positions it remembers.
-    pub fn note_answer(&mut self, from: GatewayId) {
-        self.vouching[from.index()] = true;
+    pub fn note_answer(&mut self, from: GatewayId, vouches: bool) {
+        self.answers[from.index()] = Some(vouches);
+    }
+
+    pub fn gateways_have_answered(&self) -> bool {
+        2 * self.answers.iter().flatten().count() >= self.answers.len()
     }
 
     pub fn gateways_vouch(&self) -> bool {
-        2 * self.vouching.iter().filter(|&&vouches| vouches).count() >= self.vouching.len()
+        2 * self.silent_gateways().len() <= self.answers.len()
     }
 
+    /// Those that have not answered, or cannot tell whether our disk is old.
     pub fn silent_gateways(&self) -> Vec<GatewayId> {
         (0..)
-            .zip(&self.vouching)
-            .filter(|&(_, &vouches)| !vouches)
+            .zip(&self.answers)
+            .filter(|&(_, &answer)| answer != Some(true))
             .map(|(id, _)| GatewayId(id))
             .collect()
     }
@@ -54,7 +59,7 @@ impl Reports {
         {
             (self.at, self.position) = (cx.now.local, position);
             for gateway in cx.roster().gateway_ids() {
-                if self.vouching[gateway.index()] {
+                if self.answers[gateway.index()].is_some() {
                     cx.link.post(gateway, self.report_for(cx, values, gateway));
                 } else {
                     self.report_to(cx, values, gateway);
@@ -71,7 +76,8 @@ impl Reports {
             let mut remembered = cx.log.label.remembered.clone();
             remembered[cx.me.index()] = cx.log.label.position;
             for gateway in cx.roster().gateway_ids() {
-                once_synced.send(gateway, self.report_with(values, gateway, remembered.clone()));
+                once_synced
+                    .send(gateway, self.report_with(cx, values, gateway, remembered.clone()));
             }
         }
     }
@@ -81,14 +87,21 @@ impl Reports {
     }
 
     fn report_for(&self, cx: &Context, values: &Values, gateway: GatewayId) -> Part {
-        self.report_with(values, gateway, cx.log.label.remembered.clone())
+        self.report_with(cx, values, gateway, cx.log.label.remembered.clone())
     }
 
-    fn report_with(&self, values: &Values, gateway: GatewayId, remembered: Vec<u64>) -> Part {
+    fn report_with(
+        &self,
+        cx: &Context,
+        values: &Values,
+        gateway: GatewayId,
+        remembered: Vec<u64>,
+    ) -> Part {
         Part::Report {
             remembered,
             era: values.era_of(gateway.index()),
-            wants_answer: !self.vouching[gateway.index()],
+            wants_answer: self.answers[gateway.index()].is_none(),
+            is_caught_up: cx.is_caught_up(),
         }
     }
 }

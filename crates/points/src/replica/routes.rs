@@ -91,7 +91,7 @@ impl Replica {
             }
             Part::Page { stream, delivery } => self.take_page(stream, &delivery),
             Part::Newest { stream, mark } => self.take_newest(stream, mark),
-            Part::Report { .. } | Part::Remembered(_) => {
+            Part::Report { .. } | Part::Remembered { .. } => {
                 cx.effects.report(Event::Misfit(from.into()));
             }
         }
@@ -119,9 +119,9 @@ impl Replica {
             match part {
                 Part::Page { stream, delivery } => self.take_page(stream, &delivery),
                 Part::Newest { stream, mark } => self.take_newest(stream, mark),
-                Part::Remembered(remembered) => {
-                    self.remember(&remembered);
-                    self.reports.note_answer(from);
+                Part::Remembered { positions, vouches } => {
+                    self.remember(&positions);
+                    self.reports.note_answer(from, vouches);
                 }
                 _ => self.cx.effects.report(Event::Misfit(from.into())),
             }

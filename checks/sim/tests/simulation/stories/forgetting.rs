@@ -87,6 +87,8 @@ fn the_arbiter_admits_a_blank_gateway_above_the_token_that_everyone_in_reach_has
 #[test]
 fn a_blank_gateway_is_not_let_go_by_a_sibling_that_the_token_left_out() {
     let mut line = Blackout::after_a_token(2, &[G2]).damage(G1, Damage::Empty);
+    // It vouches for their disks, and tells them no epoch.
+    line.story.plane = Some(Plane::Lease);
     line.story.part(&[G2], &[A, B]);
     line.start(&[A, B, G1, G2]);
     line.assert_g1_waits_for(&[C]);
@@ -196,7 +198,10 @@ fn a_pass_does_not_admit_a_later_life_of_its_gateway() {
 #[test]
 fn a_pass_whose_generation_was_altered_does_nothing() {
     let mut line = Blackout::after_a_token(2, &[]).damage(G1, Damage::Empty);
-    line.start(&[A, B, G1]);
+    // G2 vouches for the copies' disks, and is dead to the lease plane.
+    line.story.plane = Some(Plane::Lease);
+    line.story.part(&[G2], &[A, B, G1]);
+    line.start(&[A, B, G1, G2]);
     let mut pass = line.story.world.sign_pass(copy(A), gateway(G1)).unwrap();
     pass.terms.generation = 0;
     line.story.world.deliver_pass(copy(A), pass);

@@ -60,7 +60,7 @@ fn a_provisional_copy_steps_back_when_its_disk_is_found_old_late() {
     story.kill(&[A]);
     story.reconnect();
     story.part(&[G1], &[B, C]);
-    story.restart_with(G2, Damage::Empty);
+    story.restart_with(G2, Damage::Old);
     story.restart_with(B, Damage::Old);
     story.the_moment(10_000, |story| story.status(B).standing == Standing::Provisional);
     assert_eq!(story.shown(B), (first, Quality::Unconfirmed));

@@ -75,7 +75,7 @@ fn for_points(
                 "it needs {} to confirm that its disk is not old",
                 names(line, gateways.iter().copied())
             ),
-            "start or reconnect those gateways, or the missing copies",
+            "start or reconnect the missing copies, or those gateways unless they have lost their disks",
         ),
         Waiting::Reseed(copies) => wait(
             format!(

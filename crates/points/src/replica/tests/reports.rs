@@ -8,7 +8,7 @@ fn half_of_the_gateways_vouch_for_a_disk_and_the_rest_are_still_asked() {
     let (mut cx, state) = starting_as(Standing::CatchingUp);
     let mut reports = Reports::new(cx.roster());
     assert!(!reports.gateways_vouch());
-    reports.note_answer(GatewayId(0));
+    reports.note_answer(GatewayId(0), true);
     assert!(reports.gateways_vouch());
     reports.tick(&mut cx, &state.values);
     let asks = |(_, part)| matches!(part, Part::Report { wants_answer: true, .. });
