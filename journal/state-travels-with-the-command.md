@@ -79,6 +79,10 @@ Besides the two above, the reader found that a latched loop with a failed transm
 alarms outside the fingerprint could shift a state's words; that two epochs of one round could give two replies one version; and that a huge duration in a report aborted each holder in turn.
 Each is fixed. The simulator then found a deposed holder that began its old epoch again from the snapshot meant for its new one, and so never had a state.
 
+A third reader attacked the rewritten parts, and found no lost cycle, livelock or unasked move by reading, but two ways to lose an entry of the alarm journal. Once the ring was full, a successor took the first
+state that it saw of any alarm that the ring did not name for old news, so an alarm that rose with a takeover or a restart was never entered. It now compares with what the points showed at its election.
+And it noted nothing until the point plane had brought the ring, so an alarm that came and went meanwhile lost an entry. Changes now wait for their numbers.
+
 ## What is left
 
 - A line with one gateway loses its lease while that gateway restarts, so it always starts approximately. So does a line whose gateways all restart together.

@@ -8,6 +8,7 @@ use baton_model::{Epoch, Line, PointId, Reply, Serial, Setting, Update};
 use crate::{AlarmState, Section, State};
 
 const BLANK: f64 = baton_model::Journal::BLANK;
+const LENGTH: usize = baton_model::Journal::LENGTH as usize;
 
 /// One change of an alarm's state.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -60,8 +61,11 @@ pub struct Journal {
     unsaved: BTreeMap<PointId, Reply>,
     last_sequence: u64,
     last_serial: Serial,
-    /// Each alarm's state as last noted, if that is known.
-    states: Vec<Option<AlarmState>>,
+    /// Each alarm's state as last entered, and as last noted in this epoch.
+    entered: Vec<AlarmState>,
+    noted: Vec<Option<AlarmState>>,
+    /// What has been noted and has no number yet. Beyond a whole ring of it, changes are merged.
+    waiting: Vec<Entry>,
 }
 
 impl Journal {
@@ -73,7 +77,9 @@ impl Journal {
             unsaved: BTreeMap::new(),
             last_sequence: 0,
             last_serial: Serial::default(),
-            states: vec![None; line.alarms.len()],
+            entered: vec![AlarmState::Normal; line.alarms.len()],
+            noted: vec![None; line.alarms.len()],
+            waiting: Vec::new(),
         })
     }
 
@@ -88,35 +94,50 @@ impl Journal {
         }
     }
 
+    /// Begins an epoch, with each alarm's state as the point plane shows it before we have replied.
+    /// That stands in for the last entry of an alarm which the ring no longer names.
+    pub fn begin(&mut self, shown: impl IntoIterator<Item = AlarmState>) {
+        self.entered = shown.into_iter().collect();
+        self.noted.fill(None);
+        self.waiting.clear();
+    }
+
     /// Goes on from the entries of earlier holders. Call it in each epoch, once those are known.
     pub fn resume(&mut self) {
         let entries = entries(self.ring, |id| self.saved.get(&id).map_or(BLANK, |it| it.value));
-        let is_whole = entries.len() < baton_model::Journal::LENGTH as usize;
-        self.states.fill(is_whole.then_some(AlarmState::Normal));
+        if entries.len() < LENGTH {
+            self.entered.fill(AlarmState::Normal);
+        }
         self.unsaved.clear();
         self.last_sequence = entries.last().map_or(0, |entry| entry.sequence);
         for entry in entries {
-            if let Some(state) = self.states.get_mut(usize::from(entry.alarm)) {
-                *state = Some(entry.state);
+            if let Some(state) = self.entered.get_mut(usize::from(entry.alarm)) {
+                *state = entry.state;
             }
         }
     }
 
-    /// Makes an entry for each alarm that is known to have been in another state. `time` is since 1970.
-    pub fn note(
-        &mut self,
-        section: &Section,
-        committed: &State,
-        epoch: Epoch,
-        time: Option<Duration>,
-    ) -> Vec<Reply> {
-        let mut replies = Vec::new();
+    /// Notes what may be news in a state, even before the entries can be numbered. `time` is since 1970.
+    pub fn note(&mut self, section: &Section, committed: &State, time: Option<Duration>) {
         for (alarm, state, value) in section.alarms(committed) {
-            if self.states[usize::from(alarm)].replace(state).is_some_and(|was| was != state) {
-                self.last_sequence += 1;
+            if self.waiting.len() < self.noted.len() + LENGTH
+                && self.noted[usize::from(alarm)].replace(state) != Some(state)
+            {
                 let unix_ms = time.map(|time| (time.as_millis() as u64).clamp(1, 1 << 52));
-                let (sequence, value) = (self.last_sequence, value.unwrap_or(f32::NAN));
-                replies.push(self.write(Entry { sequence, unix_ms, alarm, state, value }, epoch));
+                let value = value.unwrap_or(f32::NAN);
+                self.waiting.push(Entry { sequence: 0, unix_ms, alarm, state, value });
+            }
+        }
+    }
+
+    /// Makes an entry of each change that has been noted. The journal must have been resumed.
+    pub fn enter(&mut self, epoch: Epoch) -> Vec<Reply> {
+        let mut replies = Vec::new();
+        for entry in std::mem::take(&mut self.waiting) {
+            let last = std::mem::replace(&mut self.entered[usize::from(entry.alarm)], entry.state);
+            if last != entry.state {
+                self.last_sequence += 1;
+                replies.push(self.write(Entry { sequence: self.last_sequence, ..entry }, epoch));
             }
         }
         replies

@@ -5,10 +5,10 @@
 
 use std::collections::BTreeMap;
 
-use baton_model::{Catalog, Issued, PointId, Rank, Reply, Serial, Setting, Update};
+use baton_model::{Alarm, Catalog, Issued, PointId, Rank, Reply, Serial, Setting, Update};
 
 use crate::layout::Slot;
-use crate::{Section, State};
+use crate::{AlarmState, Section, State};
 
 /// A setting for a section to take.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -51,6 +51,12 @@ impl Settings {
             }
             Update::Issued(_, rank, issued) => _ = self.issued.insert(index, (rank, issued)),
         }
+    }
+
+    /// The state that the point plane shows for one of the section's alarms.
+    pub fn alarm_state(&self, section: &Section, alarm: &Alarm) -> AlarmState {
+        let index = |point| section.index_of(point).expect("the alarm is this section's");
+        AlarmState::of(alarm, |point| self.each[index(point) as usize].value)
     }
 
     /// The settings that are later than those in `state`.

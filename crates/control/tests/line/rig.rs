@@ -193,6 +193,10 @@ impl Rig {
         self.settings = self.sections.iter().map(Settings::new).collect();
         self.journal = Journal::of(&self.line).unwrap();
         self.saved.clone().into_iter().for_each(|(id, (it, issued))| self.tell(id, it, issued));
+        self.journal.begin(self.line.alarms.iter().map(|alarm| {
+            let at = alarm.gateway.index();
+            self.settings[at].alarm_state(&self.sections[at], alarm)
+        }));
         self.journal.resume();
         self.computed.clear();
     }
@@ -256,7 +260,8 @@ impl Rig {
 
         let time = Duration::from_secs(1_800_000_000) + self.line.timing.cycle * self.cycles as u32;
         let mut replies = self.settings[at].unsaved(section, &next.state, Serial::default());
-        replies.extend(self.journal.note(section, &next.state, self.epoch, Some(time)));
+        self.journal.note(section, &next.state, Some(time));
+        replies.extend(self.journal.enter(self.epoch));
         self.last[at] = next;
         self.batches += usize::from(!replies.is_empty());
         replies.retain(|_| !self.loses_saves);

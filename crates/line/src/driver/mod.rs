@@ -319,11 +319,12 @@ impl Driver {
 
     /// The journal's next entry is not known until the point plane has brought the last.
     fn note_alarms(&mut self, now: LocalTime, epoch: Epoch, gateway: GatewayId, committed: &Named) {
-        let Some(journal) = self.journal.as_mut().filter(|_| self.refreshed.0 >= epoch) else {
+        let Some(journal) = &mut self.journal else { return };
+        journal.note(&self.tasks[gateway.index()].section, &committed.state, self.time_of_day);
+        if self.refreshed.0 < epoch {
             return;
-        };
-        let section = &self.tasks[gateway.index()].section;
-        let mut entries = journal.note(section, &committed.state, epoch, self.time_of_day);
+        }
+        let mut entries = journal.enter(epoch);
         if now >= self.journal_repeats_at {
             self.journal_repeats_at = now + reporter::REPEAT_AFTER;
             entries = journal.unsaved().collect();
@@ -362,15 +363,25 @@ impl Driver {
         match event {
             Event::Elected(epoch, cause) => {
                 self.cause = Some(cause);
-                self.request(Request::Refresh(epoch));
+                self.refresh(epoch);
             }
             Event::Surviving { epoch, reseed } => {
                 self.request(Request::Survive { epoch, reseed });
-                self.request(Request::Refresh(epoch));
+                self.refresh(epoch);
             }
             Event::Lost(epoch, _) if epoch.is_token() => self.request(Request::StopSurviving),
             _ => {}
         }
+    }
+
+    fn refresh(&mut self, epoch: Epoch) {
+        if let Some(journal) = self.journal.as_mut().filter(|_| epoch > self.refreshed.0) {
+            journal.begin(self.line.alarms.iter().map(|alarm| {
+                let Task { section, settings, .. } = &self.tasks[alarm.gateway.index()];
+                settings.alarm_state(section, alarm)
+            }));
+        }
+        self.request(Request::Refresh(epoch));
     }
 
     fn request(&mut self, request: Request) {

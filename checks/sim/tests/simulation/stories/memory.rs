@@ -1,6 +1,9 @@
 //! Control's memory outlasts its holder. Every story is also judged against the reference controller.
 
+use baton_control::AlarmState;
+use baton_control::panel::Panel;
 use baton_line::Record;
+use baton_model::PointId;
 use baton_sim::{Device, MOTOR, PUMP, VALVE};
 
 use super::*;
@@ -264,5 +267,26 @@ fn a_setpoint_that_was_lost_with_its_survivor_gives_way_to_the_saved_one() {
     let station = |story: &Story| story.world.last_accepted(gateway(G1)).unwrap().station;
     assert_eq!(station(&story), unsaved.value());
     story.within(15_000, |story| station(story) == saved.value());
+    story.end();
+}
+
+#[test]
+fn an_alarm_that_comes_and_goes_before_a_successor_has_the_journal_is_entered_in_full() {
+    let mut story = with_logic(&[], 0);
+    story.inject_at(&[B, C], |node| Fault::Stall(node, Some(Plane::Points)));
+    story.kill(&[A]);
+    for (degrees, millis) in [(70.0, 3_000), (50.0, 2_000)] {
+        story.world.set_sensor("T1-TE", degrees);
+        story.wait(millis);
+    }
+    story.reconnect();
+    story.wait(3_000);
+    let line = story.world.line().clone();
+    let points: Vec<_> = (0..line.catalog.len() as u32).map(PointId).collect();
+    let readings = story.world.look(copy(B), &points).unwrap();
+    let read = |id: PointId| readings[id.index()].value;
+    let rows = Panel::new(&line, read).journal().into_iter().rev();
+    let states: Vec<_> = rows.filter(|row| row.name == "T1-TAH").map(|row| row.state).collect();
+    assert_eq!(states, [AlarmState::Unacknowledged, AlarmState::Returned]);
     story.end();
 }
