@@ -20,6 +20,8 @@ The page gets the token itself, which every copy already accepts. So there are n
 
 The price: the token is in the tab's session storage, as a typed one always was. And an old link together with that copy's key gives the token, until a rotation. Whoever has that host sees the token in every request anyway.
 
+A reviewer found one way to use a code twice: a torn line that was not UTF-8 made the whole list unreadable, and so empty. Now it spoils only itself. A host that is replaced, and given the same key, still forgets the list.
+
 ## The authority
 Its name constraints list the plant's addresses as the fewest exact subnets, because the certificate is repeated for each copy in `processes.json`. A constraint on addresses says nothing about
 domains, so it also permits the one domain `invalid`. The test signs certificates with the real key, as a thief would, and has OpenSSL refuse each.

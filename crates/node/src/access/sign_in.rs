@@ -33,8 +33,7 @@ impl SignIn {
     pub(super) fn new(node: &Node, changes_dir: &Path) -> Result<Self> {
         let (key, path) = (node.dir.key(), changes_dir.join(USED));
         let keys = node.housekeeping.watch(vec![key.clone()], move || read_keys(&key))?;
-        let used = fs::read_to_string(&path).unwrap_or_default();
-        Ok(Self { keys, used: Mutex::new(used.lines().map(String::from).collect()), path })
+        Ok(Self { keys, used: Mutex::new(noted(&path)), path })
     }
 
     /// The token of a code that is ours, in time and unused.
@@ -52,6 +51,10 @@ impl SignIn {
     }
 }
 
+fn noted(path: &Path) -> BTreeSet<String> {
+    String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).lines().map(String::from).collect()
+}
+
 /// The line begins with its newline, so that a torn one before it spoils only itself.
 fn note(path: &Path, nonce: &str) -> io::Result<()> {
     path.parent().map(fs::create_dir_all).transpose()?;
@@ -59,4 +62,18 @@ fn note(path: &Path, nonce: &str) -> io::Result<()> {
     file.write_all(format!("\n{nonce}").as_bytes())?;
     file.sync_data()?;
     sync_entry(path)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_torn_line_does_not_make_the_other_codes_good_again() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join(USED);
+        fs::write(&path, b"\nbefore\n\xff\xff").unwrap();
+        note(&path, "after").unwrap();
+        assert!(noted(&path).contains("before") && noted(&path).contains("after"));
+    }
 }
