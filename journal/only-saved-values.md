@@ -38,4 +38,5 @@ Readers wait for 250 ms at first. If that is not enough they are told `catching_
 
 ## Review
 
-A second reader went through the reads and the last look, by reading alone, and found no way for a value to go backward. One doubt was not tested: a look gets 2 s at most, so it may never end while writes keep coming that each stay pending for longer.
+A second reader went through the reads and the last look, by reading alone, and found no way for a value to go backward. One doubt proved true: a look got 2 s at most, so it never ended while writes kept coming that each stayed pending for longer, as on very slow disks.
+To double without end would hang `status` for ever longer when no write can end at all. So a look gets more than 2 s only if some write ended during the one before. That is tested on the look's own state machine, and not with slow disks.

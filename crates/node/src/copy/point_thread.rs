@@ -102,7 +102,8 @@ impl PointThread {
         let points = self.replica.status(now);
         self.start.note_points(now.local, points.standing, points.age);
         let (fit, has_looked) = (self.fitness(&points), self.replica.has_read_quorum());
-        if self.last_look.advance(now.local, fit, points.cut_off, has_looked) {
+        let settled = self.replica.settled_writes();
+        if self.last_look.advance(now.local, fit, points.cut_off, has_looked, settled) {
             self.replica.begin_quorum_read(now);
         }
     }

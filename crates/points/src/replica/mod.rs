@@ -307,6 +307,11 @@ impl Replica {
         self.quorum_read.is_done(&self.state.pending)
     }
 
+    /// How many batches have ceased to be pending in this life.
+    pub fn settled_writes(&self) -> u64 {
+        self.state.pending.arrivals() - self.state.pending.batches().len() as u64
+    }
+
     /// Reads points, all at one moment. An id that the catalog lacks has no value.
     pub fn read(&self, now: Now, points: &[PointId]) -> Result<Vec<Reading>, Error> {
         let Self { cx, state, survivor, streams, .. } = self;
