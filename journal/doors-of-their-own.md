@@ -79,3 +79,7 @@ The fuzzer also found a cost that we had always paid. It managed 120 cases a sec
 One run of that target ended after 21 minutes and 9.6 million cases, when the door hung up without a word. Its last case does nothing by itself. The likely cause is the machine, at a load average near 80:
 a door that stands still for 2 s hangs up on purpose. That is not proved. The target now measures the wait, and fails only on a hang-up that no such pause explains.
 In the next run that happened once, after a pause of 113 s. libFuzzer saw no slow case, so the time was lost between cases and not in the door.
+
+## A hostile reading of the channel
+A second reader went through signatures, padding, sequence numbers, tokens, renewal, the policy `None` and the trust of certificates, and then altered, cut, repeated and downgraded a real client's chunks (`tampering`). Each ended its channel with the right error.
+One attack worked: a user left a request of 15 MiB unfinished on each of 60 connections, and the adapter restarted at its limit of memory. One token's unfinished requests now share 32 MiB. Answers that a client does not read have no such share.

@@ -79,10 +79,13 @@ impl Connection<'_> {
         match &chunk[..3] {
             b"OPN" => self.open(chunk, is_known).await,
             b"CLO" => Err(StatusCode::BadConnectionClosed),
-            _ => match self.channel.handle_chunk(&chunk)? {
-                Some(request) => self.handle_request(request).await,
-                None => Ok(()),
-            },
+            _ => {
+                let request = self.channel.handle_chunk(&chunk)?;
+                let has_room = self.place.keep_unfinished(self.channel.unfinished());
+                require(has_room, StatusCode::BadTcpNotEnoughResources)?;
+                let Some(request) = request else { return Ok(()) };
+                self.handle_request(request).await
+            }
         }
     }
 

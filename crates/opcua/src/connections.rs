@@ -16,10 +16,13 @@ use tokio::time::sleep;
 
 use crate::connection;
 use crate::handshake::Handshake;
+use crate::transport::chunk::MAX_MESSAGE;
 use crate::users::User;
 
 const MOST_KNOWN: usize = 128;
 const MOST_STRANGERS: usize = 128;
+/// What one user's connections may hold together, in bytes, of requests that have yet to end.
+const MOST_UNFINISHED: usize = 2 * MAX_MESSAGE;
 /// While strangers are at their limit, one goes this often, so each has had over a second.
 const CROWDED_PAUSE: Duration = Duration::from_millis(10);
 /// Between any two chunks of strangers, during which the thread is free for known users.
@@ -52,6 +55,8 @@ struct Entry {
     channel: Option<u32>,
     /// Its user, and the id of that user's latest session.
     known: Option<(Arc<User>, u32)>,
+    /// The bytes of the request that it is in the middle of.
+    unfinished: usize,
 }
 
 pub async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
@@ -119,8 +124,13 @@ impl Connections {
             connection::serve(client, &place, &handshake).await;
             place.connections.awake().entries.remove(&id);
         });
-        let entry =
-            Entry { from: from.ip(), task: task.abort_handle(), channel: None, known: None };
+        let entry = Entry {
+            from: from.ip(),
+            task: task.abort_handle(),
+            channel: None,
+            known: None,
+            unfinished: 0,
+        };
         state.entries.insert(id, entry);
     }
 
@@ -149,6 +159,17 @@ impl Place {
     pub async fn wait_as_a_stranger(&self) {
         let _turn = self.connections.strangers_turn.acquire().await;
         sleep(STRANGER_PAUSE).await;
+    }
+
+    /// Notes the size of its unfinished request, and says whether its user has room for that.
+    pub fn keep_unfinished(&self, bytes: usize) -> bool {
+        let entries = &mut self.connections.awake().entries;
+        let Some(entry) = entries.get_mut(&self.id) else { return false };
+        entry.unfinished = bytes;
+        let user_of = |entry: &Entry| entry.known.as_ref().map(|(user, _)| Arc::as_ptr(user));
+        let user = user_of(entry);
+        let theirs = entries.values().filter(|entry| user_of(entry) == user);
+        bytes == 0 || theirs.map(|entry| entry.unfinished).sum::<usize>() <= MOST_UNFINISHED
     }
 
     pub fn note_library_channel(&self, channel: u32) {

@@ -101,6 +101,16 @@ fn a_channel_and_a_session_are_only_for_the_application_that_has_their_key() {
 }
 
 #[test]
+fn a_chunk_that_is_altered_repeated_or_downgraded_ends_its_channel() {
+    Plant::start("--opcua").play(ATTACKS, "tampering");
+}
+
+#[test]
+fn a_user_who_leaves_large_requests_unfinished_does_not_exhaust_the_adapter() {
+    Plant::start("--opcua").play(ATTACKS, "hoarding");
+}
+
+#[test]
 fn nobody_else_on_the_host_reaches_the_library_unguarded() {
     Plant::start("--opcua").play(ATTACKS, "back_way");
 }

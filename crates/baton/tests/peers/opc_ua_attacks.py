@@ -212,6 +212,62 @@ async def borrowed_certificate():
     assert await outcome(session.activate_session("anyone", plant.TOKEN)) == "BadApplicationSignatureInvalid"
 
 
+async def tampering():
+    """Whoever is on the path changes a bit of a sound request, repeats it, or asks to go on in the clear."""
+    renewal = ua.OpenSecureChannelRequest()
+    renewal.Parameters.RequestType = ua.SecurityTokenRequestType.Renew
+    renewal.Parameters.SecurityMode = ua.MessageSecurityMode.None_
+
+    def flip(at):
+        return lambda sound: sound[:at] + bytes([sound[at] ^ 1]) + sound[at:][1:]
+
+    def downgrade(sound):
+        plain = opening(b"None", numbers(sequence, 99) + struct_to_binary(renewal))
+        return plain[:8] + sound[8:12] + plain[12:]
+
+    for refusal, tamper in [
+        ("BadTcpSecureChannelUnknown", flip(9)),
+        ("BadSecureChannelTokenUnknown", flip(13)),
+        *(("BadSecurityChecksFailed", flip(at)) for at in (16, 40, -49, -33, -1)),
+        ("BadSecurityChecksFailed", lambda sound: chunk(b"MSGF", sound[8:-16])),
+        ("BadSecurityChecksFailed", lambda sound: b"MSGC" + sound[4:]),
+        ("BadSecurityChecksFailed", downgrade),
+        ("BadSequenceNumberInvalid", lambda sound: sound * 2),
+    ]:
+        session = await secure_client(SecurityPolicyBasic256Sha256)
+        await session.connect()
+        protocol = session.uaclient.protocol
+        sound = protocol._connection.message_to_binary(struct_to_binary(ua.GetEndpointsRequest()), request_id=99)
+        sequence = protocol._connection._sequence_number
+        assert await last_words(protocol, tamper(sound)) == refusal, refusal
+
+
+async def hoarding():
+    """A user leaves requests unfinished on many connections: together, more than the adapter's memory."""
+    bystander = await connected("a")
+    for _ in range(60):
+        session = await connected("a")
+        protocol = session.uaclient.protocol
+        chunks = protocol._connection.message_to_binary(bytes(15 << 20), request_id=99)
+        protocol.transport.write(chunks[:-1])
+        while protocol.transport and protocol.transport.get_write_buffer_size():
+            await asyncio.sleep(0.01)
+    await asyncio.sleep(2)
+    await point(bystander).write_value(1.0)
+    assert plant.http("a", "/v1/status")["adapters"][0]["starts"] == 1
+
+
+async def last_words(protocol, data):
+    """Sends bytes on a client's connection, and gives the name of the error with which it is closed."""
+    heard = bytearray()
+    protocol.data_received = heard.extend
+    protocol.transport.write(data)
+    async with asyncio.timeout(CLIENTS_PATIENCE):
+        while b"ERRF" not in heard:
+            await asyncio.sleep(0.01)
+    return ua.StatusCode(struct.unpack_from("<I", heard, heard.index(b"ERRF") + 8)[0]).name
+
+
 async def back_way():
     """The library listens on loopback, where the host's other users could try it unguarded."""
     await connected("a")

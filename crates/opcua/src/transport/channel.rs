@@ -69,6 +69,11 @@ impl Channel {
         self.deadline
     }
 
+    /// The bytes of the request that has yet to end.
+    pub fn unfinished(&self) -> usize {
+        self.assembly.unfinished()
+    }
+
     /// Issues a token, and gives the answer for [`Identity::seal`](super::Identity::seal).
     pub fn handle_opening(&mut self, now: Instant, opening: Opening) -> Result<Vec<u8>> {
         self.check(&opening)?;

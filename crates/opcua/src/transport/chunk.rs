@@ -126,6 +126,11 @@ impl<'a> Fields<'a> {
 }
 
 impl Assembly {
+    /// The bytes of the message that has yet to end.
+    pub fn unfinished(&self) -> usize {
+        self.0.as_ref().map_or(0, |message| message.body.len())
+    }
+
     /// Adds what follows a chunk's sequence number, and gives the message if that was its last.
     pub fn add(&mut self, kind: &[u8], mut fields: Fields) -> Result<Option<Message>> {
         let request_id = fields.number()?;
