@@ -88,7 +88,7 @@ And it noted nothing until the point plane had brought the ring, so an alarm tha
 - A line with one gateway loses its lease while that gateway restarts, so it always starts approximately. So does a line whose gateways all restart together.
 - A value from another gateway is judged by its age when the step is computed. The command may be obeyed up to `max_input_age_ms` after that.
 - That age is a bound, about a round trip and two cycles. Above a round trip of about 250 ms such values count as bad although they are not, unless the limit is raised.
-- An order that is given at a copy which has not heard the gateway for 5 s is answered "saved", and then taken back.
+- An order that is given at a copy which has not heard the gateway for 5 s is refused. It is still answered "saved", and then taken back, in those first seconds, or if its batch also holds a stop or a setting.
 
 ## A thousand takeovers on real processes
 

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use crate::{Epoch, GatewayId, Line, PointId, Stamp};
+use crate::{Command, Epoch, GatewayId, Line, PointId, Stamp};
 
 const AUTHOR_BITS: u32 = 3;
 
@@ -148,6 +148,21 @@ impl Line {
             blocks.flat_map(|(points, gateway)| points.map(|point| (point, gateway))).collect();
         orders.sort_unstable();
         orders
+    }
+
+    /// The gateway that is to carry out this write, if it is an order whatever state its block is in.
+    pub fn gateway_ordered_by(&self, point: PointId, value: f64) -> Option<GatewayId> {
+        let behind = |actuator: crate::ActuatorId| self.actuators[actuator.index()].gateway;
+        let moved = self.loops.iter().find(|b| point == b.points.manual).map(|b| b.actuator);
+        let started = self.motors.iter().find(|b| {
+            point == b.command && Command::of(value) != Command::Stop
+                || point == b.trip && value == 0.0
+        });
+        let silenced = self
+            .alarms
+            .iter()
+            .find(|b| point == b.acknowledged && value >= 0.5 || point == b.shelve && value > 0.0);
+        moved.or(started.map(|b| b.actuator)).map(behind).or(silenced.map(|b| b.gateway))
     }
 }
 

@@ -100,6 +100,11 @@ pub enum Error {
     /// The action is new, and cannot be given a deadline without its gateway's stamp.
     #[error("the actuator's gateway is not heard; the action was not started")]
     GatewayUnheard,
+    /// The batch holds only orders, and none could be given a deadline that has not passed.
+    #[error(
+        "the block's gateway is not heard; nothing was changed, give the order when it is back"
+    )]
+    OrderTooLate,
     /// Only written points take writes.
     #[error("the point is measured or computed, and cannot be written")]
     NotWritable(PointId),

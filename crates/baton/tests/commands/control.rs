@@ -133,3 +133,21 @@ fn only_the_loss_of_a_gateway_together_with_the_holder_raises_the_alarm_for_lost
     let text = eventually(|| alarm().ok_or("the alarm".to_owned()));
     assert!(text.contains("at g2,") && !text.contains("g1") && !text.contains("g3"), "{text}");
 }
+
+#[test]
+fn an_order_for_a_gateway_that_is_not_heard_is_refused_and_a_stop_is_saved() {
+    let plant = Plant::start("");
+    let line = line_of(&plant);
+    let motor = &line.motors[0];
+    let gateway = &line.gateways[line.actuators[motor.actuator.index()].gateway.index()].name;
+    let [command, trip] = [motor.command, motor.trip].map(|id| line.catalog.point(id).name);
+    plant.kill(&[gateway]);
+    eventually(|| {
+        let refusal = plant.site.output(&format!("set {command}=1")).stderr;
+        let refusal = String::from_utf8_lossy(&refusal);
+        refusal.contains("nothing was changed").then_some(()).ok_or(format!("a refusal: {refusal}"))
+    });
+    for write in [format!("{command}=0"), format!("{trip}=1"), format!("{trip}=0 {command}=0")] {
+        assert!(plant.site.output(&format!("set {write}")).status.success(), "{write}");
+    }
+}

@@ -61,11 +61,22 @@ impl Service {
     }
 
     async fn save(&self, batch: Vec<(PointId, f64)>) -> Result<points::Written, Refusal> {
-        let began = Instant::now();
+        let (began, line) = (Instant::now(), self.line());
+        let deadline = line.timing.on_another_clock(line.timing.action_deadline);
         let answer = self.change(|thread, now| {
             open_state(thread, now)?;
-            let heard = |gateway| Some(thread.gateway(gateway, now)?.report.quote.stamp);
-            let heard: Vec<_> = self.line().roster().gateway_ids().map(heard).collect();
+            let heard = |gateway| {
+                let view = thread.gateway(gateway, now).filter(|view| view.age < deadline)?;
+                Some(view.report.quote.stamp)
+            };
+            let heard: Vec<_> = line.roster().gateway_ids().map(heard).collect();
+            // Control would take these back. Anything else in the batch may be a stop, and must be saved.
+            let is_late = |&(point, value): &_| {
+                line.gateway_ordered_by(point, value).is_some_and(|at| heard[at.index()].is_none())
+            };
+            if !batch.is_empty() && heard.contains(&None) && batch.iter().all(is_late) {
+                return Err(Error::OrderTooLate);
+            }
             Ok(enlist(thread.replica.handle_write(now, batch, &heard)?, &mut thread.writes))
         });
         let result = wait_for(answer).await;
@@ -125,9 +136,11 @@ impl Service {
             Error::BatchSize | Error::BadAction => Refusal::Invalid(words),
             Error::Conflict => Refusal::Conflict(words),
             Error::Busy => Refusal::Busy(words),
-            Error::CatchingUp | Error::Swamped | Error::NoMajority | Error::GatewayUnheard => {
-                Refusal::Unavailable(words)
-            }
+            Error::CatchingUp
+            | Error::Swamped
+            | Error::NoMajority
+            | Error::GatewayUnheard
+            | Error::OrderTooLate => Refusal::Unavailable(words),
         }
     }
 }
