@@ -9,7 +9,7 @@ impl Message {
     pub(crate) fn fits(&self, roster: Roster) -> bool {
         let has_all = |gateways: &Gateways| gateways.iter().all(|id| has(roster, id));
         match self {
-            Self::Recall { .. } | Self::Probe => true,
+            Self::Recall { .. } | Self::Probe(_) => true,
             Self::Memory { memory, .. } => memory.epoch().is_none_or(|e| roster.could_draw(e)),
             Self::Admit(pass) => pass.terms.generation <= Epoch::LAST_GENERATION,
             Self::PreVote(pre_vote) => {
@@ -20,7 +20,7 @@ impl Message {
             Self::PreVoteReply { promised, bound, .. } => {
                 roster.could_draw(*promised) && has_all(bound)
             }
-            Self::Echo(report) => report.fits(roster, report.quote.gateway),
+            Self::Echo(_, report) => report.fits(roster, report.quote.gateway),
             Self::Fence(certificate) => roster.could_draw(certificate.body),
             Self::Renew { lease, serving, present, .. } => {
                 lease.fits(roster)
@@ -43,11 +43,11 @@ impl Message {
     /// The highest epoch in it, which must be within its recipient's sanity limit.
     pub(crate) fn highest_epoch(&self) -> Epoch {
         match self {
-            Self::Recall { .. } | Self::Probe => Epoch::NONE,
+            Self::Recall { .. } | Self::Probe(_) => Epoch::NONE,
             Self::Memory { memory, .. } => memory.epoch().unwrap_or_default(),
             Self::Admit(pass) => pass.terms.fence(),
             Self::PreVote(pre_vote) => pre_vote.suspect,
-            Self::Echo(report) => report.quote.fence,
+            Self::Echo(_, report) => report.quote.fence,
             Self::Fence(certificate) => certificate.body,
             Self::Renew { lease, .. } | Self::Cosign { lease, .. } => {
                 lease.quotes.iter().map(|quote| quote.fence).fold(lease.epoch, Epoch::max)

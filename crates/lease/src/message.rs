@@ -23,10 +23,10 @@ pub enum Message {
     PreVote(PreVote),
     /// Yes. The voter has `promised` an epoch, and its grants for the `bound` gateways stand.
     PreVoteReply { attempt: Stamp, promised: Epoch, bound: Gateways },
-    /// A copy asks a gateway whether it hears.
-    Probe,
+    /// A copy asks a gateway whether it hears, at this time on the copy's clock.
+    Probe(Stamp),
     /// It does.
-    Echo(Report),
+    Echo(Stamp, Report),
 
     /// A candidate asks for a promise to sign no older epoch.
     Claim(Epoch),

@@ -141,9 +141,13 @@ impl Elector {
                     term.handle_vote(now, from, asked, signature, &remainders, &self.detector);
                 }
             }
-            (NodeId::Gateway(gateway), Message::Echo(report)) => {
+            (NodeId::Gateway(gateway), Message::Echo(asked, report)) => {
                 self.handle_report(now, gateway, report);
-                self.detector.hear_echo(now.local, gateway);
+                // One that has lain in a queue says nothing of whether a command would get there.
+                let age = asked.age(self.out.boot, now.local);
+                if age.is_some_and(|age| age <= self.out.timing.max_input_age) {
+                    self.detector.hear_echo(now.local, gateway);
+                }
             }
             (NodeId::Gateway(gateway), Message::Memory { asker, memory: Memory::Live(fence) })
                 if asker == self.out.boot =>

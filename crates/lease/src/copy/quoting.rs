@@ -56,7 +56,7 @@ impl Quoting {
     /// A gateway that does not obey us gives no other sign of whether it hears.
     fn probe(&mut self, now: LocalTime, gateways: Gateways, out: &mut Outbox) {
         if !gateways.is_empty() && out.fires(now, &mut self.next_probe, out.timing.retry) {
-            gateways.iter().for_each(|gateway| out.send(gateway, Message::Probe));
+            gateways.iter().for_each(|gateway| out.send(gateway, Message::Probe(out.stamp(now))));
         }
     }
 }

@@ -124,8 +124,8 @@ impl Gate {
             {
                 self.pulse.doubt(now.local)
             }
-            (NodeId::Copy(_), Message::Probe) => {
-                self.out.send(from, Message::Echo(self.report(now.local)));
+            (NodeId::Copy(_), Message::Probe(asked)) => {
+                self.out.send(from, Message::Echo(asked, self.report(now.local)));
             }
             (NodeId::Copy(_), Message::Fence(claim)) => self.handle_fence(&claim),
             (NodeId::Copy(copy), Message::Cosign { lease, token }) => {
