@@ -91,6 +91,7 @@ Gaps in entries from before it are [too short](commands-that-computed-nothing.md
 - [Model checking, and a hostile reading](model-check.md): where the guarantees end, three rules wrongly thought needed, and the bugs that only reading found.
 - [Fuzzing at speed](fuzzing-at-speed.md): a warm line from a copy of its memory, a fuzzer that spent half its time on itself, and three values that killed a copy.
 - [Bugs found by simulation](bugs-found-by-simulation.md): seventeen, most in the time a takeover takes, and two places where the promises end.
+- [A hundred thousand seeds](a-hundred-thousand-seeds.md): stragglers from earlier lives, slack for the slowest takeover, and the stories that pass by luck.
 - [One simulator](one-simulator.md): two harnesses that faked a plane, what they had hidden, and where each of their tests went.
 - [What the drills found](what-the-drills-found.md): a congestion collapse, a reseed that never ended, and three missing rules that the first drills did not notice.
 - [Late reviews](late-reviews.md): a second reader for the last protocol changes, the four bugs found, and verdicts on tests that were changed after failing.

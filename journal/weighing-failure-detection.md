@@ -45,7 +45,7 @@ It did ask afresh, but only if it had lost *every* gateway that the holder still
 | **Only a random seed notices** | | |
 | No pre-vote against an epoch that is already replaced; no first quote of a silent gateway | one more seed of 12,000 fails for each | kept |
 | **Nothing here notices** | | |
-| Renew at once on hearing a gateway again | needless 43, 40 beside a deaf gateway (4,000); congested 4, 0, and no lapse either way (2,500) | **deleted** |
+| Renew at once on hearing a gateway again | needless 43, 40 beside a deaf gateway (4,000); congested 4, 0, and no lapse either way (2,500) | **deleted**, and [later needed](a-hundred-thousand-seeds.md) |
 | Give up a term that no gateway has obeyed for two leases | no row, story or seed | **deleted** |
 | A holder that is outranked waits two timeouts | the same | **deleted** |
 | Two lost gateways need half the time | tail 1,268, 1,300; but the mean 921, 1,032 (1,000) | kept, for the mean |
