@@ -7,7 +7,7 @@ Each fix shifts the draws and uncovers others, so the search was run after every
 
 | Cause | Fix |
 |---|---|
-| One straggler from a gateway's last life took its place at a copy, and later ones kept the true life out for seconds. It looked like a chain of needless takeovers | A life is kept while it is heard, unless another shows a higher fence |
+| One straggler from a gateway's last life took its place at a copy, and later ones kept the true life out for seconds. It looked like a chain of needless takeovers | A life is kept while it is heard, unless another shows a higher fence, or is ready while it is not |
 | Each straggler from a copy's last life counted as a restart, and ended its peers' rounds: 40 and more in two seconds | A life that has been replaced is ignored while the present one echoes our heartbeats |
 | An overdue pre-vote is repeated every 400 ms, so a restarted voter was asked late | Its first question brings the next pre-vote forward |
 | A dead gateway's last stamp bound a voter again, once the first grant had been forgotten | The grant is remembered while that life is quoted |
@@ -54,6 +54,8 @@ With 32 other draws (`STORY_DRAWS`), these stories failed. Their limits were lef
 | Five hours of congestion end no lease. Each of the eight lapses that I read followed 380 ms or more without a command | 3 |
 | A recipe goes to each copy about once | 3 |
 | Sensors are current ten seconds after heavy loss, at a round trip of 340 ms | 2 |
-| Two takeovers on the saturated network, and one on the congested | 1 each |
+| Two takeovers on the saturated network; and one on the congested, where the line had begun to move before the kill | 1 each |
+
+Seed 59178 is late by 0.1 s: a gateway stalls just as a queue seconds deep stops filling, and the successor waits out its lease while the queue still drains.
 
 Seeds 135211 and 168659 showed that thousands of pending recipe points cross a congested network too slowly after a blackout: one copy had not caught up in 15 s, and an approximate start took 2.4 s.

@@ -76,10 +76,11 @@ impl Detector {
             return false;
         }
         // Lives have no order, but each begins with a long silence, and fences rise. So while we
-        // hear one life, another with no higher fence is a straggler.
+        // hear one life, another that has come no further is a straggler.
+        let progress = |report: Report| (report.quote.fence, report.ready);
         let is_current = |other: Heard| {
             now - other.at < self.timing.cycle * figures::CURRENT_CYCLES
-                && other.report.quote.fence >= report.quote.fence
+                && progress(other.report) >= progress(report)
         };
         if last.is_none() && slot.is_some_and(is_current) {
             return false;
