@@ -24,7 +24,7 @@ static LINE: LazyLock<Arc<Line>> = LazyLock::new(|| Arc::new(baton_model::exampl
 static GENUINE: LazyLock<Vec<Vec<u8>>> = LazyLock::new(|| {
     let mut disk = MemoryDisk::default();
     Store::init(&mut disk, &LINE, ME).unwrap();
-    start_from(&mut disk);
+    start_from(&mut disk, BootId(1));
     payloads(&disk.read().unwrap())
 });
 
@@ -52,7 +52,7 @@ pub fn run(bytes: &[u8]) {
             damage.iter().for_each(|edit| edit.apply(&mut file));
             let mut disk = MemoryDisk::default();
             disk.replace(&file, file.len() + ZEROS).unwrap();
-            start_from(&mut disk);
+            start_from(&mut disk, BootId(0x9e37_79b9_7f4a_7c15));
         }
         Some(Case::Ceiling(edits)) => DIR.with(|dir| load_ceiling(dir, &edits)),
         Some(Case::Positions(edits)) => DIR.with(|dir| load_positions(dir, &edits)),
@@ -83,11 +83,11 @@ fn framed<'a>(payloads: impl Iterator<Item = &'a Vec<u8>>) -> Vec<u8> {
     file
 }
 
-/// As a survivor, which needs nobody else to take a write.
-fn start_from(disk: &mut MemoryDisk) {
+/// As a survivor, which needs nobody else to take a write. No two lives share an id.
+fn start_from(disk: &mut MemoryDisk, life: BootId) {
     let Ok((mut store, recovered)) = Store::open(disk, &LINE, ME) else { return };
     let mut now = Now::default();
-    let mut replica = Replica::new(LINE.clone(), ME, BootId(1), 0, recovered, now);
+    let mut replica = Replica::new(LINE.clone(), ME, life, 0, recovered, now);
     replica.handle_request(now, Request::Survive { epoch: Epoch::of_token(1, ME), reseed: true });
     replica.handle_write(now, vec![(PointId(0), 1.0)], &[]).expect("a survivor takes writes");
     let mut is_written = false;

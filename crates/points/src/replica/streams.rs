@@ -211,7 +211,7 @@ impl Streams {
         stream.ours.take_if(|(_, newest)| newest.era < epoch.0);
         let empty = || (Table::new(cx.line.catalog.range_of(PointKind::Computed)), Mark::default());
         let (table, newest) = stream.ours.get_or_insert_with(empty);
-        let mark = Mark { era: epoch.0, tick: cycle + 1 };
+        let mark = Mark { era: epoch.0, tick: cycle.saturating_add(1) };
         if mark > *newest {
             table.record(cx.now.local, mark, values);
             (*newest, stream.has_news) = (mark, true);
