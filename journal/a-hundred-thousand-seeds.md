@@ -11,7 +11,7 @@ Each fix shifts the draws and uncovers others, so the search was run after every
 | Each straggler from a copy's last life counted as a restart, and ended its peers' rounds: 40 and more in two seconds | A life that has been replaced is ignored while the present one echoes our heartbeats |
 | An overdue pre-vote is repeated every 400 ms, so a restarted voter was asked late | Its first question brings the next pre-vote forward |
 | A dead gateway's last stamp bound a voter again, once the first grant had been forgotten | The grant is remembered while that life is quoted |
-| Echoes out of a deep queue let a copy that no gateway heard be elected | An echo names its probe, and an old one does not count |
+| Echoes out of a deep queue let a copy that no gateway heard be elected | An echo names its probe, and one older than a lease does not count. With a limit of 500 ms, a queue that had half drained filled again |
 | A gateway that woke from a stall took two scans under one stamp, or sent two in one instant, and the holder stepped backwards | Scans are a millisecond apart at least, and the holder orders them by when they were taken |
 | A holder went on from first steps that no gateway had obeyed | It begins from the blank state again |
 
@@ -56,6 +56,6 @@ With 32 other draws (`STORY_DRAWS`), these stories failed. Their limits were lef
 | Sensors are current ten seconds after heavy loss, at a round trip of 340 ms | 2 |
 | Two takeovers on the saturated network; and one on the congested, where the line had begun to move before the kill | 1 each |
 
-Seed 59178 is late by 0.1 s: a gateway stalls just as a queue seconds deep stops filling, and the successor waits out its lease while the queue still drains.
+Seed 59178 was late by 0.1 s, and passes now only because its draws have moved: a gateway stalls just as a queue seconds deep stops filling, and the successor waits out its lease while the queue still drains.
 
 Seeds 135211 and 168659 showed that thousands of pending recipe points cross a congested network too slowly after a blackout: one copy had not caught up in 15 s, and an approximate start took 2.4 s.

@@ -143,9 +143,9 @@ impl Elector {
             }
             (NodeId::Gateway(gateway), Message::Echo(asked, report)) => {
                 self.handle_report(now, gateway, report);
-                // One that has lain in a queue says nothing of whether a command would get there.
+                // One that has lain in a queue for a whole lease says nothing of the present.
                 let age = asked.age(self.out.boot, now.local);
-                if age.is_some_and(|age| age <= self.out.timing.max_input_age) {
+                if age.is_some_and(|age| age <= self.out.timing.lease) {
                     self.detector.hear_echo(now.local, gateway);
                 }
             }
