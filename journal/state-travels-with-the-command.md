@@ -79,9 +79,13 @@ Besides the two above, the reader found that a latched loop with a failed transm
 alarms outside the fingerprint could shift a state's words; that two epochs of one round could give two replies one version; and that a huge duration in a report aborted each holder in turn.
 Each is fixed. The simulator then found a deposed holder that began its old epoch again from the snapshot meant for its new one, and so never had a state.
 
-A third reader attacked the rewritten parts, and found no lost cycle, livelock or unasked move by reading, but two ways to lose an entry of the alarm journal. Once the ring was full, a successor took the first
+A third reader attacked the rewritten parts, and found one unasked move: after an approximate start, a pump in automatic whose device had yet to answer missed the safe state, which is told only once, and so
+started by itself later. There were also two ways to lose an entry of the alarm journal. Once the ring was full, a successor took the first
 state that it saw of any alarm that the ring did not name for old news, so an alarm that rose with a takeover or a restart was never entered. It now compares with what the points showed at its election.
 And it noted nothing until the point plane had brought the ring, so an alarm that came and went meanwhile lost an entry. Changes now wait for their numbers.
+
+What that reader could not break: 270 simulated restarts of a gateway in the middle of a recipe, some with a handover or a second restart, on healthy, busy and lossy networks, all resumed within 1.91 s with the new setpoints. And no acknowledgement that was
+written the instant its alarm showed was taken back, in 480 simulated runs on four networks and 24 with real processes.
 
 ## What is left
 

@@ -148,6 +148,11 @@ impl MotorBlock {
         let is_long_lost = self.lost.has_lasted(scan, upset.is_lost, GRACE_S);
         let (interlocks, permissives) = (self.interlocks.check(scan), self.permissives.check(scan));
         if !is_known && upset.is_lost {
+            // The gateway tells of the safe state only once.
+            let cause = self.is_stopped_by_safe_state(scan).then_some(Trip::SafeState);
+            if self.latch(scan, cause) {
+                scan.reply(self.command, Command::Stop.value());
+            }
             return scan.drive(self.actuator, 0.0);
         }
         let is_ordered = scan.order(self.command, 0) == Order::Timely;
@@ -198,9 +203,8 @@ impl MotorBlock {
         // A reading in doubt neither starts the time nor starts it again.
         let disagrees = feedback.map_or(is_timing, |is_running| is_running != was_on);
         let disobeys = self.unconfirmed.has_lasted(scan, disagrees, within_s) && feedback.is_some();
-        let was_safe = scan.upset(self.actuator).was_safe && self.stops_when_safe;
         match (self.command(scan), interlocks) {
-            (Command::Run | Command::Auto, _) if was_safe => Some(Trip::SafeState),
+            _ if self.is_stopped_by_safe_state(scan) => Some(Trip::SafeState),
             (Command::Run | Command::Auto, Verdict::Obstacle(first)) => {
                 Some(Trip::Interlock(first))
             }
@@ -208,6 +212,11 @@ impl MotorBlock {
             _ if disobeys => Some(if was_on { Trip::NotRunning } else { Trip::NotStopped }),
             _ => None,
         }
+    }
+
+    fn is_stopped_by_safe_state(&self, scan: &Scan<'_>) -> bool {
+        let was_safe = scan.upset(self.actuator).was_safe && self.stops_when_safe;
+        was_safe && self.command(scan) != Command::Stop
     }
 
     /// Records the cause unless an earlier one stands. Returns whether the motor is tripped.

@@ -135,6 +135,19 @@ fn nothing_that_the_safe_state_stopped_starts_again() {
 }
 
 #[test]
+fn the_safe_state_trips_a_pump_whose_device_has_yet_to_answer_a_restarted_gateway() {
+    let mut rig = Rig::new();
+    rig.restart();
+    rig.lost.insert(rig.line.actuator_named("R01-P404").unwrap().0);
+    rig.coast(4.0);
+    rig.force("R01-LT404", 80.0);
+    rig.run(1.0);
+    rig.lost.clear();
+    rig.run(1.0);
+    assert_eq!(shown(&rig, "R01-P404"), (0.0, Tripped, Some("stopped by the safe state")));
+}
+
+#[test]
 fn a_trip_that_died_unsaved_with_its_holder_and_its_gateway_still_stands() {
     let mut rig = Rig::new();
     rig.loses_saves = true;
