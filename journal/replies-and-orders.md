@@ -36,8 +36,9 @@ start has only the saved values, and a late order looks just like a week-old set
 | Option | Why not |
 |---|---|
 | Latch every latching loop at an approximate start | A line with one gateway would drop them all to manual at each restart of it |
-| Latch those that are found at their tracked output | It misses a latch for a bad sensor, and catches a loop that merely wants its valve shut |
+| Latch those that are found at their safe or tracked output | Not enough alone: it misses a latch for a bad sensor |
 | Control signs each order that it carries out, by writing the same value again | A reply outranks every write with the same counter, so it could overrule a "stop" from that instant. It would also save a write that had been withdrawn |
 | **Control saves one more point, `.HELD`** | Chosen. Only control writes it, so it races with nothing |
 
-A latch that was set while no majority could save it, as under a token, is still lost in a blackout that follows.
+The same check then saw six valves reopen with no order at all. Their latches had been set while no majority could save anything, and a blackout followed. So the second option is built too, as it
+always was for motors that are found off. Its price is that a latching loop which merely wanted its valve shut comes back in manual. An unsaved latch for a bad sensor is still lost.

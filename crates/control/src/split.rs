@@ -2,6 +2,7 @@
 
 use baton_model::Leg;
 
+use crate::ROUNDING;
 use crate::layout::Layout;
 use crate::scan::{Scan, Upset};
 use crate::state::Cell;
@@ -11,20 +12,41 @@ const SAME_POSITION: f64 = 1e-3;
 
 /// The actuators of one loop.
 #[derive(Debug)]
-pub struct Legs(Vec<(Leg, Cell<f32>)>);
+pub struct Legs {
+    each: Vec<(Leg, Cell<f32>)>,
+    /// The safe positions of those that have one.
+    safe: Vec<(Cell<f32>, f32)>,
+}
 
 impl Legs {
     pub fn new(layout: &Layout<'_>, legs: &[Leg]) -> Self {
-        Self(legs.iter().map(|&leg| (leg, layout.output(leg.actuator))).collect())
+        let each: Vec<_> = legs.iter().map(|&leg| (leg, layout.output(leg.actuator))).collect();
+        let safe = |&(leg, cell): &(Leg, _)| {
+            Some((cell, layout.line.actuators[leg.actuator.index()].safe?))
+        };
+        Self { safe: each.iter().filter_map(safe).collect(), each }
     }
 
     pub fn drive(&self, scan: &mut Scan<'_>, output: f64) {
-        self.0.iter().for_each(|(leg, actuator)| scan.drive(*actuator, position(leg, output)));
+        self.each.iter().for_each(|(leg, actuator)| scan.drive(*actuator, position(leg, output)));
+    }
+
+    /// Whether they stand where this output would put them.
+    pub fn stand_at(&self, scan: &Scan<'_>, output: f64) -> bool {
+        self.each
+            .iter()
+            .all(|(leg, at)| (scan.get(*at) - position(leg, output) as f32).abs() <= ROUNDING)
+    }
+
+    /// Whether they stand where the safe state would move them.
+    pub fn stand_safe(&self, scan: &Scan<'_>) -> bool {
+        let is_there = |&(at, safe): &(_, f32)| (scan.get::<f32>(at) - safe).abs() <= ROUNDING;
+        !self.safe.is_empty() && self.safe.iter().all(is_there)
     }
 
     /// What has happened to any of them.
     pub fn upset(&self, scan: &Scan<'_>) -> Upset {
-        let upsets = self.0.iter().map(|&(_, actuator)| scan.upset(actuator));
+        let upsets = self.each.iter().map(|&(_, actuator)| scan.upset(actuator));
         upsets.fold(Upset::default(), |any, leg| Upset {
             is_moved: any.is_moved || leg.is_moved,
             was_safe: any.was_safe || leg.was_safe,
@@ -35,7 +57,7 @@ impl Legs {
     /// The output that best explains where they stand. In a gap between them many outputs do, and then
     /// `last` is kept if it is one.
     pub fn read_back(&self, scan: &Scan<'_>, last: Option<f64>) -> f64 {
-        let stands = || self.0.iter().map(|(leg, actuator)| (leg, scan.output(*actuator)));
+        let stands = || self.each.iter().map(|(leg, actuator)| (leg, scan.output(*actuator)));
         let misfit = |output| stands().map(|(leg, at)| (position(leg, output) - at).abs()).sum();
         let implied = stands().map(|(leg, at)| leg.closed_at + stroke(leg) * at / 100.0);
         let best = implied.min_by(|&a, &b| f64::total_cmp(&misfit(a), &misfit(b)));

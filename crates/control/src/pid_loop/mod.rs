@@ -39,7 +39,7 @@ pub struct LoopBlock {
     manual: Slot,
     hold: Hold,
     tracking: Guards,
-    tracked_output: f64,
+    tracked_output: Option<f64>,
     setpoint: Setpoint,
     controller: Controller,
     downstream: Downstream,
@@ -80,7 +80,7 @@ impl LoopBlock {
             manual: layout.slot(config.points.manual),
             hold: Hold::new(layout, config.points.held),
             tracking: Guards::interlocks(layout, tracking.map_or(&[], |tracking| &tracking.when)),
-            tracked_output: tracking.map_or(0.0, |tracking| tracking.output),
+            tracked_output: tracking.map(|tracking| tracking.output),
             setpoint: Setpoint::new(layout, config),
             controller: Controller::new(layout, config),
             mode: layout.kept(config.points.actual_mode),
@@ -100,7 +100,10 @@ impl LoopBlock {
 
     /// A mode is a setting like any other, until the loop has latched. To leave manual is then an order.
     pub fn take_orders(&self, scan: &mut Scan<'_>) {
-        if self.hold.is_inherited(scan) && scan.order(self.target_mode, 0) != Order::Timely {
+        // The latch may have been set while nothing could be saved, as when the power was failing.
+        let is_in_doubt = self.latches && scan.is_start && !scan.step.sample.is_new;
+        let was_latched = self.hold.is_inherited(scan) || is_in_doubt && self.looks_latched(scan);
+        if was_latched && scan.order(self.target_mode, 0) != Order::Timely {
             scan.reply(self.target_mode, Mode::Manual.value());
             scan.set(self.latched_at, LONG_AGO);
         }
@@ -169,7 +172,7 @@ impl LoopBlock {
         }
         match &self.downstream {
             Downstream::Legs(_) if upset.is_moved && scan.get(self.is_parked) => {
-                self.place(scan, self.tracked_output);
+                self.tracked_output.into_iter().for_each(|output| self.place(scan, output));
             }
             Downstream::Legs(legs) if upset.is_moved => {
                 self.note_output(scan, legs.read_back(scan, scan.read(self.output)));
@@ -202,6 +205,17 @@ impl LoopBlock {
         }
     }
 
+    /// Whether its actuators stand where tracking or the safe state would have left them.
+    fn looks_latched(&self, scan: &Scan<'_>) -> bool {
+        match &self.downstream {
+            Downstream::Inner(inner) => inner.looks_latched(scan),
+            Downstream::Legs(legs) => {
+                legs.stand_safe(scan)
+                    || self.tracked_output.is_some_and(|it| legs.stand_at(scan, it))
+            }
+        }
+    }
+
     fn latch(&self, scan: &mut Scan<'_>) {
         scan.reply(self.target_mode, Mode::Manual.value());
         scan.set(self.latched_at, scan.now);
@@ -214,7 +228,7 @@ impl LoopBlock {
             Mode::Manual => self.manual_move(scan),
             Mode::Auto | Mode::Cascade => self.control(scan, mode, outer).ok(),
             Mode::Initializing => None,
-            Mode::Tracking => Some(self.tracked_output),
+            Mode::Tracking => self.tracked_output,
         };
         if let Some(output) = moved {
             self.place(scan, output);

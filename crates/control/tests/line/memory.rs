@@ -172,6 +172,15 @@ fn an_order_that_was_given_while_control_was_down_sets_nothing_going() {
 }
 
 #[test]
+fn a_latching_loop_stays_shut_if_control_was_lost_before_it_saw_the_safe_state() {
+    let mut rig = Rig::new();
+    rig.coast(4.0);
+    rig.restart();
+    rig.run(3.0);
+    assert_eq!((rig.get("R01-FIC103.MODE"), rig.output("R01-SC103")), (0.0, 0.0));
+}
+
+#[test]
 fn a_loop_that_a_failed_sensor_has_latched_can_be_moved_by_hand() {
     let mut rig = Rig::new();
     rig.force("R01-FT103", f32::NAN);

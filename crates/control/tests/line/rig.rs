@@ -217,6 +217,7 @@ impl Rig {
     pub fn restart_gateways(&mut self) {
         for gateway in &mut self.gateways {
             (gateway.life, gateway.born, gateway.is_upset) = (gateway.life + 1, self.cycles, true);
+            gateway.is_safe = false;
         }
     }
 
