@@ -21,8 +21,8 @@ const OUTAGE: Duration = Duration::from_secs(1);
 /// 10% loss leaves about what the usual changes take, and at 1% is hardly felt.
 const LOSS_MEMORY: u8 = 5;
 
-/// Only a third loss reaches this. Pages that merely overtake one another seldom seem to be so many.
-const HEAVY_LOSS: u8 = 2 * LOSS_MEMORY + 1;
+/// So many losses make a network lossy. Pages that only overtake one another seldom seem to be so many.
+const LOSSY: u8 = 3;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Mirror {
@@ -39,8 +39,10 @@ pub(crate) struct Mirror {
     was_prompt: bool,
     /// Where the stream was when the last outage ended.
     pub resumed: Mark,
-    /// The latest of the origin's turns that has come, and for how many more receipts we remember losses.
+    /// The latest of the origin's turns that has come.
     turn: Option<u8>,
+    /// How many losses this life has seen, and for how many more receipts we remember the last.
+    losses: u8,
     loss_memory: u8,
 }
 
@@ -57,6 +59,7 @@ impl Mirror {
             was_prompt: false,
             resumed: Mark::default(),
             turn: None,
+            losses: 0,
             loss_memory: 0,
         }
     }
@@ -77,12 +80,11 @@ impl Mirror {
             (self.heard, self.unanswered) = (now, 0);
             let step = self.turn.map_or(1, |last| delivery.turn.wrapping_sub(last).cast_signed());
             self.turn = if step > 0 { Some(delivery.turn) } else { self.turn };
-            self.loss_memory = match step {
-                // It was only overtaken.
-                ..0 => self.loss_memory.saturating_sub(LOSS_MEMORY),
-                0..=1 => self.loss_memory,
-                2.. => (self.loss_memory + LOSS_MEMORY).min(HEAVY_LOSS),
-            };
+            // A page that was only overtaken takes its loss back.
+            let lost = i8::from(step > 1) - i8::from(step < 0);
+            self.losses = self.losses.saturating_add_signed(lost);
+            let memory = self.loss_memory.saturating_add_signed(lost * LOSS_MEMORY.cast_signed());
+            self.loss_memory = memory.min(2 * LOSS_MEMORY);
         }
         self.was_prompt |= delivery.answers == Some(self.asked.0) && now - self.asked.1 < PROMPT;
         self.table.apply(now, &delivery.page, delivery.relayed)
@@ -112,7 +114,7 @@ impl Mirror {
     }
 
     pub fn is_lossy(&self) -> bool {
-        self.loss_memory == HEAVY_LOSS
+        self.losses >= LOSSY
     }
 
     pub fn may_hurry(&self) -> bool {
