@@ -47,6 +47,7 @@ Gaps in entries from before it are [too short](commands-that-computed-nothing.md
 - [The end of congestion](the-end-of-congestion.md): an outage that was the drill's own, a surge that was ours, a smoothing that made it worse, and live pages that nobody could use.
 - [Asking for pages](asking-for-pages.md): copies that never converged without their gateway, answers that did not say what they answered, and two tests that had passed by luck.
 - [A carousel for displays](a-carousel-for-displays.md): a fixed budget replaced the streams of the four entries above, and had to learn to yield all the same.
+- [The carousel reviewed](the-carousel-reviewed.md): a rule that hid a bug and caused two, copies that could differ for good, and three old limits that no fixed budget can meet.
 - [When everybody returns at once](when-everybody-returns-at-once.md): gaps that we blamed on the processors, a full queue, a slow curve, and five seconds of our own.
 - [A replica in parts](a-replica-in-parts.md): four cycles that had made it one object, a change proved by equal traces, and a quarter more lines.
 - [What a write costs](what-a-write-costs.md): from 9.3 cores to 5.8 by waking fewer threads and running less cold code, an overload that nobody could see, and half a core that we turned down.

@@ -9,9 +9,11 @@ Five times a second a copy sends each origin a *receipt*. It names the copy's st
 and sends each one's changes since then, until the bytes are spent. There is no timer, no window and no list of pages in flight. A peer that relays for a silent origin runs the same carousel.
 
 Two things bend the fixed rate, and one goes beyond it:
-- A receipt pays **half** while pages are being lost, or while writes' answers show a growing queue.
-- Behind a queue of 400 ms, only **one receipt in ten** is sent.
-- A copy with **empty blocks** may ask again at once, if the last answer took under 30 ms. So a start on an idle network still takes milliseconds, and cannot fill a queue.
+- A receipt pays **half** while pages are being lost.
+- Behind a queue of 400 ms, only **one receipt in ten** is sent, until it has emptied or two seconds have passed since it went.
+- A copy with **empty blocks** may ask again at once, if the last answer took under 30 ms. So a start on an idle network still takes milliseconds.
+
+[A review](the-carousel-reviewed.md) later deleted a rule and mended four faults. It has the present figures, and those below are from before it.
 
 ## What we meant to build, and why not
 The plan was a blind carousel: changes first, a quarter of the bytes for whatever had been unsent longest, and nothing coming back. It fails on paper. A copy that loses one page cannot know which of a gateway's
@@ -70,14 +72,10 @@ The same went for a cut when the table was made. After a second without pages a 
   Control comes first, so we spent the display's margin. Halving after every loss then made sensors `stale` on the busy network, so it takes two within a second.
 - **That loss is the only sign needed.** On a slow link with a deep queue, a little delay makes leases and writes repeat themselves, and the queue grew to 450 ms every five seconds.
   Half pay while answers slow down, and for 2 s after writes return, ended it. A delay that comes suddenly is taken for a queue for some seconds, which is why the slow round trips above take over 10 s.
+  The review found that this guess had been right, and the cure wrong.
 - **That a queue has gone when the round trip is under 250 ms.** On a steady 300 that never happens. After 5 s under 400 it now counts as distance.
 - **That holes in a starting copy's blocks show loss.** The carousel may begin anywhere. Its turns are numbered instead.
 - **That a gap in those numbers is a loss.** With 60 ms of jitter it is often a page that was overtaken, and a quarter of starts then served without every sensor. A late page now takes the loss back.
-
-## What is still wrong
-- One run of the outside check, on a starved machine, ended with a sensor `stale` 12 s after the line was whole. We did not find the cause. We suspect that late threads passed for a growing queue, and halved the pay.
-- With other random draws than their own (`STORY_DRAWS`), four stories miss their limits: the cut at a 340 ms round trip (20.5 s against 20, in most draws), the stoppage (106 ms against 100),
-  convergence within 10 s when a gateway dies just as congestion ends, and two copies serving 3 s after a blackout at 25% loss.
 
 ## A dead gateway's sensors
 A restarted copy used to lack them, because a peer's reading may be older than one that it showed in its last life. It now takes them as *hearsay*, and gives them as `last_known`, with no version.
@@ -89,10 +87,10 @@ Before they moved, all but the three marked † passed unchanged against the car
 
 | Old | New | What differs |
 |---|---|---|
-| † `copies_converge_within_a_second_of_a_lossy_burst_in_which_every_sensor_changed` | `…_of_every_sensor_if_the_budget_allows` | 1 s needs ten times the default budget. At the default the limit is 10 s |
+| † `copies_converge_within_a_second_of_a_lossy_burst_in_which_every_sensor_changed` | `…_of_every_sensor_if_the_budget_allows` | 1 s needs ten times the default budget. At the default the limit is 7 s |
 | † `after_congestion_sensors_that_keep_changing_become_current_…` | `ten_seconds_after_congestion_…` | 10 s, not 22, and at every look. Ten times the changes get ten times the budget |
 | † `the_queue_that_a_stoppage_leaves_drains_…` | the same | It failed by 1.5 ms, and the system was mended. The leases now share the queue, and the old streams fail it |
-| `copies_converge_within_four_seconds_once_the_queue_has_gone` | the same | Ten times the budget. Only sensors are compared, since the holder goes on computing |
+| `copies_converge_within_four_seconds_once_the_queue_has_gone` | the same | Nothing. For a time it had ten times the budget |
 | `after_congestion_copies_converge_the_sooner_…` and `the_trickle_reaches_every_block_…` | the first | 10 s, not 20, 40 and 120. The second's steady 300 ms round trip is in `a_copy_that_was_cut_off_becomes_current_…`. Only sensors are compared |
 | `the_end_of_congestion_does_not_fill_a_queue`, `…_brings_no_surge_…` | `the_end_of_congestion_brings_no_surge_whether_or_not_…` | One test, with both limits |
 | `questions_that_go_unanswered_…` | `receipts_that_go_unanswered_…` | It reads a sample of the sensors at one copy, not all at each |
@@ -100,7 +98,7 @@ Before they moved, all but the three marked † passed unchanged against the car
 | `a_copy_that_missed_a_dead_gateways_last_scans_…` | the same | It misses 250 ms, not 150, to be sure of missing a change |
 | `copies_that_congestion_left_ahead_…` | the same | Only sensors are compared |
 | `a_successor_is_handed_what_the_last_holder_computed` | none | Computed points are now only for display |
-| `catching_up.rs`: `catching_up_finishes_on_a_congested_network` | `…_if_the_budget_allows` | Every sensor within 5 s needs ten times the budget. **At the default it does not hold:** a new test asks for a vote within 2 s, and every sensor 40 s after serving |
+| `catching_up.rs`: `catching_up_finishes_on_a_congested_network` | `…_if_the_budget_allows` | Every sensor within 5 s needs ten times the budget. **At the default it does not hold:** a new test asks for a vote within 2 s, and every sensor within 15 s of the start |
 | `catching_up.rs`: `catching_up_finishes_without_a_dead_gateways_points` | the same | It also requires the last known reading, whose quality is `stale` and not `bad` |
 
 The audit's `output_is_not_owed_while_its_conditions_fail` lost its case of a copy that is catching up, [which is now owed](a-vote-before-the-sensors.md).

@@ -16,7 +16,7 @@ Drills' scenarios are unchanged but for two new ones. So are the models' bounds,
 | The audit's `may_be_unreminded`, and the seeds' `admit_where_needed` | Blank gateways that ask for the arbiter needlessly, just after a copy has started | The first follows the rule, with a lease or two to spare. The second believes the gateway's own account, so only the audit would object |
 | The judge's "no setpoint older than one saved before the election" | An old setpoint in a successor's first cycles | A takeover waits for nothing in the point plane. The judge also takes the holder's word for when it is refreshed; a new story bounds that at 200 ms |
 | `holders_that_never_learn_the_setpoints…` | A holder that has a state drives on unconfirmed settings for 31 s, not 3 | The same. The limit is 30 s from when it notices, which takes a second |
-| Three display stories that have ten times the budget, and one case of a fourth | Quick recovery at the default budget | [The budget](a-carousel-for-displays.md) is the new promise |
+| Three display stories that have ten times the budget, and one case of a fourth | Quick recovery at the default budget | [The budget](the-carousel-reviewed.md#four-tests-at-the-default-rate) is the new promise. One has since passed at the default |
 | `a_successor_keeps_the_line_while…` | One needless election in 300 runs, if it gets no lease | Claims can cross on the wire. Leases are counted exactly |
 | `a_deaf_gateway_on_a_bad_network…` | Two moves in 100 runs, each after a hearing gateway was starved | The old "none in 10" was luck. It had no cap on their number, and now has |
 | `dense_faults`, and every recorded seed | Two holders or survivors at once, and the very runs that once failed | Holders are real now, and any change to the protocol moves the draws. Two stories still forge a second holder |
