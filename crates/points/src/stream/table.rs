@@ -1,5 +1,6 @@
 //! One stream's values, and the pages that move them from one table to another.
 
+use std::num::NonZeroU32;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -10,7 +11,10 @@ use super::{Mark, Run};
 use crate::Version;
 use crate::outbox::{ROUTINE_BYTES, size_of_encoded};
 
-const BLOCK: usize = 32;
+const BLOCK: usize = u32::BITS as usize;
+
+/// A page for a healthy copy spans fewer ticks than this.
+const RECENT_TICKS: usize = 4;
 
 /// What a page takes besides its changes, but for a rare large number.
 const HEADER_BYTES: usize = 24;
@@ -47,9 +51,21 @@ struct Change {
     value: f32,
 }
 
+impl Change {
+    /// Its size once encoded, where a number takes a byte for every seven bits.
+    fn bytes(&self) -> usize {
+        (self.place | 1).ilog2() as usize / 7 + 1 + size_of::<f32>()
+    }
+}
+
 impl Page {
     pub(super) fn bytes(&self) -> usize {
-        HEADER_BYTES + size_of_encoded(&self.changes)
+        let changes = self.changes.iter().map(Change::bytes).sum::<usize>();
+        HEADER_BYTES + size_of_encoded(&self.changes.len()) + changes
+    }
+
+    fn since(&self) -> u64 {
+        self.mark.tick - self.span
     }
 
     /// Each change's place in the table, its tick and its value.
@@ -105,13 +121,16 @@ pub(crate) struct Table {
     ids: Range<u32>,
     entries: Vec<Entry>,
     blocks: Vec<Block>,
+    /// Only at the origin: for each block, a bit for each point that changed in each of the last ticks,
+    /// newest first. Without it, each page for each copy would search the whole table.
+    recent: Vec<[u32; RECENT_TICKS]>,
 }
 
 impl Table {
     pub fn new(ids: Range<u32>) -> Self {
         let len = ids.len();
         let blocks = vec![Block::default(); len.div_ceil(BLOCK)];
-        Self { ids, entries: vec![Entry::default(); len], blocks }
+        Self { ids, entries: vec![Entry::default(); len], blocks, recent: Vec::new() }
     }
 
     pub fn get(&self, now: LocalTime, point: PointId) -> Option<Sample> {
@@ -129,11 +148,14 @@ impl Table {
 
     /// At the origin: takes one tick's changes.
     pub fn record(&mut self, now: LocalTime, mark: Mark, changed: &[(PointId, f32)]) {
+        self.recent.resize(self.blocks.len(), Default::default());
+        self.recent.iter_mut().for_each(|bits| *bits = [0, bits[0], bits[1], bits[2]]);
         for &(point, value) in changed {
             assert!(self.ids.contains(&point.0), "{point:?} is not of this stream");
             let at = (point.0 - self.ids.start) as usize;
             self.entries[at] = Entry::new(mark.tick, value);
             self.blocks[at / BLOCK].changed = mark.tick;
+            self.recent[at / BLOCK][0] |= 1 << (at % BLOCK);
         }
         self.blocks.iter_mut().for_each(|block| (block.mark, block.received) = (mark, now));
     }
@@ -187,13 +209,12 @@ impl Table {
         let (mut end, mut next) = (blocks.start, blocks.start * BLOCK);
         while end < blocks.end && self.blocks.get(end).is_some_and(|block| block.mark == mark) {
             let kept = changes.len();
-            let points = if self.blocks[end].changed > since { self.points_in(end) } else { 0..0 };
-            for at in points.filter(|&at| self.entries[at].tick() > since) {
+            for at in self.changed_in(end, since) {
                 let place = (at - next) as u64 * span + (mark.tick - self.entries[at].tick());
                 changes.push(Change { place, value: self.entries[at].value });
                 next = at + 1;
             }
-            bytes += changes[kept..].iter().map(size_of_encoded).sum::<usize>();
+            bytes += changes[kept..].iter().map(Change::bytes).sum::<usize>();
             if bytes > room.min(ROUTINE_BYTES) && end > blocks.start {
                 changes.truncate(kept);
                 break;
@@ -201,6 +222,23 @@ impl Table {
             end += 1;
         }
         Page { mark, span, age_ms, blocks: blocks.start..end, changes }
+    }
+
+    /// The points of a block that changed after a tick.
+    fn changed_in(&self, block: usize, since: u64) -> impl Iterator<Item = usize> {
+        let (Block { mark, changed, .. }, points) = (self.blocks[block], self.points_in(block));
+        let span = usize::try_from(mark.tick - since).unwrap_or(usize::MAX);
+        let mut bits = match self.recent.get(block).and_then(|recent| recent.get(..span)) {
+            Some(recent) => recent.iter().fold(0, |all, bits| all | bits),
+            None if changed > since => u32::MAX >> (BLOCK - points.len()),
+            None => 0,
+        };
+        let suspects = std::iter::from_fn(move || {
+            let bit = NonZeroU32::new(bits)?.trailing_zeros();
+            bits &= bits - 1;
+            Some(points.start + bit as usize)
+        });
+        suspects.filter(move |&at| self.entries[at].tick() > since)
     }
 
     /// Whether a page from the network lies within this table.
@@ -212,27 +250,28 @@ impl Table {
 
     /// Takes a page into each block that it continues without a gap, and says whether one was filled.
     pub(super) fn apply(&mut self, now: LocalTime, page: &Page, relayed: bool) -> bool {
-        let (mut changes, mut has_filled) = (page.placed_changes().peekable(), false);
+        let held = |ours: &Block| if ours.mark.era < page.mark.era { 0 } else { ours.mark.tick };
+        let continues = |ours: &Block| ours.mark < page.mark && page.since() <= held(ours);
+        let mut has_filled = false;
+        // Three flat passes, since a loop in each block would end where no processor can foresee.
         for index in page.blocks.clone() {
-            let (points, ours) = (self.points_in(index), self.blocks[index]);
-            let is_new_era = ours.mark.era < page.mark.era;
-            let held = if is_new_era { 0 } else { ours.mark.tick };
-            let changes = std::iter::from_fn(|| changes.next_if(|change| change.0 < points.end));
-            if ours.mark >= page.mark || page.mark.tick - page.span > held {
-                changes.for_each(drop);
-                continue;
+            let (points, ours) = (self.points_in(index), &mut self.blocks[index]);
+            if ours.mark.era < page.mark.era && continues(ours) {
+                self.entries[points].fill(Entry::default());
+                (ours.changed, has_filled) = (0, true);
             }
-            let mut changed = if is_new_era { 0 } else { ours.changed };
-            if is_new_era {
-                self.entries[points.clone()].fill(Entry::default());
+        }
+        for (at, tick, value) in page.placed_changes() {
+            let ours = &mut self.blocks[at / BLOCK];
+            if continues(ours) {
+                (self.entries[at], ours.changed) =
+                    (Entry::new(tick, value), ours.changed.max(tick));
             }
-            for (at, tick, value) in changes {
-                (self.entries[at], changed) = (Entry::new(tick, value), changed.max(tick));
-            }
-            let is_from_origin = ours.is_from_origin || !relayed;
-            has_filled |= is_new_era || is_from_origin != ours.is_from_origin;
-            let (mark, age_ms) = (page.mark, page.age_ms);
-            self.blocks[index] = Block { mark, changed, received: now, age_ms, is_from_origin };
+        }
+        for ours in self.blocks[page.blocks.clone()].iter_mut().filter(|ours| continues(ours)) {
+            has_filled |= !ours.is_from_origin && !relayed;
+            ours.is_from_origin |= !relayed;
+            (ours.mark, ours.received, ours.age_ms) = (page.mark, now, page.age_ms);
         }
         has_filled
     }

@@ -33,3 +33,30 @@ fn a_peer_is_asked_for_every_run_though_it_can_add_nothing_to_the_stalest() {
     }
     assert_eq!(ours.table.get(now, PointId(POINTS - 1)).unwrap().value, 100.0);
 }
+
+#[test]
+fn a_page_of_any_span_brings_a_table_level_and_knows_its_size() {
+    let (now, ids) = (LocalTime::default(), 0..POINTS - 5);
+    let (mut origin, mut ours) = (Table::new(ids.clone()), Table::new(ids.clone()));
+    let mut random = fastrand::Rng::with_seed(1);
+    let (mut newest, mut held) = (Mark { era: 1, tick: 0 }, Mark::default());
+    for _ in 0..500 {
+        for _ in 0..random.u8(1..8) {
+            newest.tick += random.choice([1, 1, 1, 2, 1 << 26]).unwrap();
+            let change = |_| (PointId(random.u32(ids.clone())), random.f32());
+            origin.record(now, newest, &Vec::from_iter((0..20).map(change)));
+        }
+        let mut next = 0;
+        while next < BLOCKS {
+            let page = origin.page(now, next..BLOCKS, held, usize::MAX);
+            assert!(page.bytes().abs_diff(crate::outbox::size_of_encoded(&page)) < 24);
+            ours.apply(now, &page, false);
+            next = page.blocks.end;
+        }
+        let shown =
+            |table: &Table, id| table.get(now, PointId(id)).map(|it| (it.version, it.value));
+        assert!(ids.clone().all(|id| shown(&ours, id) == shown(&origin, id)));
+        held = newest;
+    }
+    assert!(newest.tick > u32::MAX.into());
+}
