@@ -100,6 +100,7 @@ Gaps in entries from before it are [too short](commands-that-computed-nothing.md
 - [Folders, crates and words](the-house.md): where the daemon was cut and where not, and what the words of older entries are called now.
 - [Trying it as a newcomer](trying-it-as-a-newcomer.md): a crate with two jobs, a guide that was wrong, prose that only its authors could read, and every test on two cores.
 - [A quicker first build](a-quicker-first-build.md): eleven profiles, what each costs to build and to run, and why the package has its own.
+- [What sixty lines cost](what-sixty-lines-cost.md): a collapse that was the relay's, calls that went through a table, and a fifth of the CPU won back to under a tenth.
 - [Checks that were changed](checks-that-were-changed.md): a second reading of each fault test that was edited after it failed, and the two that lost more than they had to.
 - [A second reading of the checks that changed](a-second-reading-of-changed-checks.md) with the committed state and the one simulator: eleven restored, and those that are still weaker.
 - [Checking across machines](checking-across-machines.md): one clock from round trips, faults that somebody else injects, a gateway that costs a factor of nine, and 600 lines on seventy machines.

@@ -33,7 +33,7 @@ Four more were built from a later and larger source, with the whole workspace's 
 ## The choice
 
 `release` is the row in bold. As committed, it took **439 s** under a load of about 80, with 21.5 s for the four crates. So it was under the aim of 420 s
-once, and over it twice, on a crowded machine. **A quiet one has not been measured.** What is left is mostly the daemon (72 s) and the model (29).
+once, and over it twice, on a crowded machine. A quiet one [later took 350 s](what-sixty-lines-cost.md). What is left is mostly the daemon (72 s) and the model (29).
 
 No build with LTO came under 7 minutes. The old settings are now the profile `dist`, which the package and the release check use.
 

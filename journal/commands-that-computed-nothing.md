@@ -65,7 +65,7 @@ The runs logged 1,096 to 1,156 holds each, over 420 failures at four gateways.
 **Four runs collapsed, and we did not find out why.** In a round of kills or power cuts, most lines went without output for 5 to 25 s, with 56 to 433 needless takeovers.
 No promise but G4 was broken. The host was short of cores in those runs: ours waited 370 to 700 s for it, summed over cores and over each pair of networks, against 12 and 128 s
 where both held, and an idle thread woke up to 25 to 64 ms late. A bad network is also played by a relay on the same machine, whose lateness we did not keep.
-So it may be the machine, the relay or the product. Before the recipe and the new count, [one busy round](the-gap-measured.md#one-bad-round-on-the-busy-network) took 1,811 ms.
+So it might have been the machine, the relay or the product. [The relay was later found ten seconds behind](what-sixty-lines-cost.md#the-collapse) in such a run. Before the recipe and the new count, [one busy round](the-gap-measured.md#one-bad-round-on-the-busy-network) took 1,811 ms.
 
 ## What a takeover does to control
 

@@ -68,7 +68,9 @@ def headline(runs):
     """For each network, the current version under the standard load; or else the last that was measured there."""
     rows, is_dated = [], False
     for network, name in NETWORKS.items():
-        found = [run for run in runs if is_standard(run) and run["network"] == network and run["failures"]]
+        # A recipe in flight only makes a failure harder.
+        found = [run for run in runs if is_standard(run | {"recipe": run["recipe"].replace("in-flight", "on")})]
+        found = [run for run in found if run["network"] == network and run["failures"]]
         if not found:
             continue
         last = ([run for run in found if run["label"] == CURRENT] or found)[-1]
