@@ -55,7 +55,7 @@ def starts_need_fresh_orders(record, tally):
                 tally.exercised += 1
                 order = next((order for order in orders if is_fresh(record, order, since, cycle)), None)
                 orders = [other for other in orders if other is not order]
-                tally.require(order, cycle.t, lambda: f"{gateway}, {cycle.holder}: {name} starts {(cycle.t - since) // MS} ms after it was last stopped, with no order",
+                tally.require(order, cycle.t, lambda: f"{gateway}, {cycle.holder}: {name} starts {(cycle.t - shut) // MS} ms after it stopped, with no order",
                               unless=lambda: name == "VALVE" and since > shut and may_be_unsaved(record, shut, since, cycle))
 
 

@@ -19,7 +19,7 @@ def reads_do_not_go_backward(record, tally):
     written, shown = set(record.targets.written), {}
     for read in record.answered("read"):
         life = record.world.started(read.copy, read.ended)
-        for point, (_, version, quality, *apart) in read.points.items():
+        for point, (value, version, quality, *apart) in read.points.items():
             past = shown.setdefault((read.copy, point), Shown(life))
             if past.life != life:
                 past.life, past.has_value_in_this_life = life, False
@@ -27,13 +27,14 @@ def reads_do_not_go_backward(record, tally):
             if point in written:
                 may_lack_value = read.state == "survivor" and apart and not past.has_value_in_this_life
             else:
-                may_lack_value = apart or not past.has_value_in_this_life or (quality == "bad" and has_been_survivor(record, read))
-            if version is not None or not may_lack_value:
+                may_lack_value = not past.has_value_in_this_life or (apart or quality == "bad") and has_been_survivor(record, read)
+            if version is not None or value is not None or not may_lack_value:
                 tally.require((version or "") >= past.highest, read.ended,
                               lambda: f"{read.copy}, {read.state}, shows {point} at {version} ({quality}) after {past.highest}")
                 past.highest, past.has_value_in_this_life = max(past.highest, version or ""), True
 
 
 def has_been_survivor(record, read):
-    """A failed sensor has nothing to give apart, and a survivor may have no version for it."""
-    return any(grant.survivor == read.copy and grant.begun < read.ended for grant in record.all("grant"))
+    """In this life. Its live readings have no version, and so neither has a failed sensor."""
+    started = record.world.started(read.copy, read.ended)
+    return any(grant.survivor == read.copy and started < grant.begun < read.ended for grant in record.all("grant"))

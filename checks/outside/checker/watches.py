@@ -12,13 +12,16 @@ SILENCE_LIMIT = 2000 * MS
 
 @promise("W1 A watch never goes backward, and shows a batch whole", "events")
 def watches_are_ordered(record, tally):
-    views = defaultdict(dict)
+    """The order holds from one stream to the next, and an event with no version does not start it again."""
+    views, highest = defaultdict(dict), defaultdict(str)
     for event in record.all("watch"):
         view = views[event.copy, event.stream]
         tally.exercised += 1
-        for point, (_, version, _, *apart) in event.points.items():
-            tally.require(point not in view or (version is None and apart) or (version or "") >= (view[point][1] or ""), event.t,
-                          lambda: f"{event.copy} sent {point} at {version} after {view[point][1]}")
+        for point, (value, version, _, *apart) in event.points.items():
+            may_lack_value = value is None and (apart or point not in view or view[point][1] is None)
+            tally.require(version is None and may_lack_value or (version or "") >= highest[event.copy, point], event.t,
+                          lambda: f"{event.copy} sent {point} at {version} after {highest[event.copy, point]}")
+            highest[event.copy, point] = max(highest[event.copy, point], version or "")
         view |= event.points
         for group in record.targets.groups:
             values = {all_values(view[point]) for point in group if point in view}

@@ -4,6 +4,8 @@ from checker.record import MS
 
 from .sound import EVERY_LINK, TOKEN, cycle, dose, emptied, hold, read, rejected, status, watch, write
 
+LAST_KNOWN = [None, None, "stale", {"last_known": 1}]
+
 
 def add(file, *entries):
     return lambda files: files[file].extend(entries)
@@ -77,6 +79,8 @@ DOCTORED = [
     ("P1", "a write saved during the catch-up is missed", add("clients", write(8050, "b", ["P"], 8, "v8"))),
     ("P2", "a read goes backward", add("clients", read(9200, "a", 1, "v1"))),
     ("P2", "a sensor goes backward over a restart", edit("clients", "read", 9100, points={"sensor": [1, "000001", "good"]})),
+    ("P2", "a running copy falls back on a last known reading", add("clients", read(9200, "a", 2, "v2") | {"points": {"sensor": LAST_KNOWN}})),
+    ("P2", "an old value comes without its version", add("clients", read(8900, "a", 2, "v2") | {"points": {"sensor": [0, None, "good"]}})),
     ("P3", "a later write is ordered first", add("clients", write(7000, "c", ["P"], 4, "v15"))),
     ("P4", "half a batch shows", edit("clients", "read", 9100, points={"P": [2, "v2", "good"], "Q": [1, "v1", "good"]})),
     ("P5", "a refused write shows", add("clients", read(3500, "c", 9, "v9"))),
@@ -106,6 +110,8 @@ DOCTORED = [
     ("S3", "a strict line goes on", both(lambda files: files["faults"][0].update(restart="strict"),
                                          add("clients", status(8500, "a", "provisional", reasons=1)))),
     ("W1", "a watch goes backward", add("clients", watch(6500, P=(1, "v1"), Q=(1, "v1")))),
+    ("W1", "by way of no version", add("clients", watch(6300) | {"points": {"P": LAST_KNOWN, "Q": LAST_KNOWN}}, watch(6500, P=(1, "v1"), Q=(1, "v1")))),
+    ("W1", "or of a new stream", add("clients", watch(6500, P=(1, "v1"), Q=(1, "v1")) | {"stream": 1})),
     ("W1", "a watch shows half a batch", add("clients", watch(6500, P=(4, "v4")))),
     ("W2", "a watch falls silent", add("clients", watch(8200))),
     ("P8", "a copy takes a write while catching up", add("clients", write(8150, "a", ["P"], 7, "v7"))),

@@ -10,7 +10,7 @@ from checker.record import MS, Record, load
 from checker.tally import CHECKS
 
 from .doctored import DOCTORED, add, drop, edit
-from .doctored_rig import DOCTORED_RIG
+from .doctored_rig import DOCTORED_RIG, move
 from .sound import EVERY_LINK, TOKEN, change, cycle, emptied, read, rejected, sound_files, status
 from .sound_rig import rig_files
 
@@ -143,6 +143,14 @@ class Checker(unittest.TestCase):
         self.assertEqual(verdict("g2", 12_511), None)
         self.assertEqual(verdict("g1", 12_511), "breach")
         self.assertEqual(verdict("g2", 12_511, 13_622), "breach")
+
+    def test_an_approximate_start_may_forget_only_a_latch_that_could_not_be_saved(self):
+        def verdict(*more):
+            latched = move(2000, 8000, "g2", VALVE=30)
+            return outcome(tallies(latched, move(16_000, 21_000, "g2", VALVE=30), *more, of_rig=True)["C7"])
+
+        self.assertEqual(verdict(), "breach")
+        self.assertEqual(verdict(edit("faults", "change", 5600, cut_points=EVERY_LINK)), "exception")
 
     def test_a_record_that_was_cut_short_is_refused(self):
         with tempfile.TemporaryDirectory() as directory:
