@@ -89,6 +89,7 @@ Gaps in entries from before it are [too short](commands-that-computed-nothing.md
 - [Injecting faults from outside](injecting-faults-from-outside.md): routing rules, a relay and a preloaded library, with no root and no other program.
 - [Measuring from outside](measuring-from-outside.md): a thousand failures in three minutes, a bump with no twin run, and four wrong guesses at a collapse.
 - [The outside check on several machines](the-outside-check-on-several-machines.md): exact times from a rough list of outages, and exceptions that are counted.
+- [Judging control from outside](judging-control-from-outside.md): a rig whose right outputs follow from the log alone.
 - [Model checking, and a hostile reading](model-check.md): where the guarantees end, three rules wrongly thought needed, and the bugs that only reading found.
 - [Fuzzing at speed](fuzzing-at-speed.md): a warm line from a copy of its memory, a fuzzer that spent half its time on itself, and three values that killed a copy.
 - [Bugs found by simulation](bugs-found-by-simulation.md): seventeen, most in the time a takeover takes, and two places where the promises end.
