@@ -13,7 +13,7 @@ Two things bend the fixed rate, and one goes beyond it:
 - Behind a queue of 400 ms, only **one receipt in ten** is sent, until it has emptied or two seconds have passed since it went.
 - A copy with **empty blocks** may ask again at once, if the last answer took under 30 ms. So a start on an idle network still takes milliseconds.
 
-[A review](the-carousel-reviewed.md) later deleted a rule and mended four faults. It has the present figures, and those below are from before it.
+[A review](the-carousel-reviewed.md) later deleted a rule and mended five faults. It has the present figures, and those below are from before it.
 
 ## What we meant to build, and why not
 The plan was a blind carousel: changes first, a quarter of the bytes for whatever had been unsent longest, and nothing coming back. It fails on paper. A copy that loses one page cannot know which of a gateway's

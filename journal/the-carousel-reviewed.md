@@ -3,13 +3,15 @@
 **Problem.** [The carousel](a-carousel-for-displays.md) left a sensor `stale` on a starved machine, and four of its stories failed with other random draws. Four old fault tests
 held only at ten times the default rate. It took up to 20 s to become current, against a target of 10. All figures here are the simulator's, for a full line at the default rate.
 
-## Four faults
+## Five faults
 - **A rule that hid a bug.** Receipts paid half while writes' answers were slow, because a deep queue had been seen to swing. A count of bytes by kind of message showed why it swung.
   Behind a queue a copy pays seldom, so its origin seldom sends, so the copy took it for silent and paid its peers too. When the queue ended they all spent at once: 270 kB/s of relayed pages
   into a link of 482. Silence is now counted in unanswered receipts. After that the queue stayed under 60 ms with the rule or without it, and we deleted the rule.
 - **That rule made sensors stale.** Half pay is 5.3 kB/s for each gateway, and the usual changes take 6.25. A starved host answers slowly, and so does a distant one.
   In the record of the failed run, the machine stood still for 0.5 s two seconds before the last read, and calls took up to 1.6 s. `hosts_that_are_short_of_cpu_…` fails with the rule and passes without.
 - **Copies could differ for good.** A receipt named only the 16 stalest runs. With the gateway dead and the peers stuck in those same runs, the rest were never asked for. A relayed receipt now names each run in turn.
+- **A copy could stay stale on a long round trip.** Loss leaves many small runs. The 16 stalest were seldom neighbours, so they never grew together, and only 16 were served in each round trip.
+  In one draw of 41 at 340 ms, sensors stayed over 2 s old. Four of the 16 are now neighbours, from the stalest on. With all 16 so, a flood's oldest sensor was half a second older. The figures below are from just before this.
 - **A starting copy overlooked loss.** An answer is two or three datagrams, and only the loss of all was seen. At 25% loss a line could wait 3 s after a blackout for sensors that it should have gone without.
   Each page of an answer is now numbered, and a start judges by all the losses of its life.
 

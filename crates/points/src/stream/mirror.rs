@@ -155,8 +155,11 @@ impl Mirror {
             // Peers may be stuck in our stalest runs too, and ahead in others.
             let first = self.rounds * MOST_RUNS % runs.len().max(1);
             runs.rotate_left(first);
-        } else {
-            runs.sort_by_key(|run| run.mark);
+        } else if runs.len() > MOST_RUNS {
+            // Some are the stalest one's neighbours, because only neighbours grow together again.
+            let stalest = (0..runs.len()).min_by_key(|&at| runs[at].mark);
+            runs.rotate_left(stalest.unwrap_or(0));
+            runs[MOST_RUNS / 4..].sort_by_key(|run| run.mark);
         }
         runs.truncate(MOST_RUNS);
         runs.sort_by_key(|run| run.blocks.start);
