@@ -53,7 +53,7 @@ The last three keep their old limits at ten times the rate. The first compared o
 - **Full pay as soon as the round trip is under 250 ms.** It met the 10 s on every round trip. But after a stall it filled a half-drained queue again, and stopped the line a second time.
 
 ## What is still wrong
-- After a long queue, a round trip that stays above 200 ms takes up to 13.2 s. The backlog alone takes 8, and for 3 s distance cannot be told from what is left of the queue.
+- After a long queue, a round trip that stays above 200 ms takes up to 13.2 s. In one draw of 41 it took 14.7, which misses its story's 14, and we did not find why. The backlog alone takes 8, and for 3 s distance cannot be told from what is left of the queue.
 - The code is 1,047 lines with 20 constants, against 1,381 and 29 for the old streams. Half is out of reach: the table, the eras and the publisher, which any design needs, are over 600.
 - **Leases alone can hold a deep queue.** With a cap of 1.25 times the healthy traffic, 1.5 s of buffer and every copy stalled for 3 s, they sent 230 to 310 kB/s into a link of 280,
   while the point plane sent 20 to 60. Output was broken for up to 9 s, in about four draws of ten. No rule for displays changed that.
