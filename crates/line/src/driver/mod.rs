@@ -278,7 +278,9 @@ impl Driver {
         if !self.elector.network_is_quiet(now) {
             task.remind(now, timing);
         }
-        if let Some(command) = task.command(certificate, self.cause.filter(|_| !epoch.is_token())) {
+        if let Some(command) =
+            task.command(now, certificate, self.cause.filter(|_| !epoch.is_token()))
+        {
             self.effects.push_back(DriverEffect::Send(gateway.into(), Message::Command(command)));
         }
     }

@@ -20,6 +20,10 @@ const MOST_HOLDS: u32 = 15;
 /// A gateway that has obeyed none of an epoch's first so many commands is deaf, and not unlucky.
 const FIRST_CYCLES: u64 = 5;
 
+/// While steps pile up in flight, a command is repeated at no more than 20 kB/s. It is several times the
+/// size of the scan that asks for it, and if the cause is a queue, repeats would keep that full.
+const SPACING_PER_BYTE: Duration = Duration::from_micros(50);
+
 #[derive(Debug)]
 pub(super) struct Task {
     gateway: GatewayId,
@@ -31,6 +35,8 @@ pub(super) struct Task {
     is_followed: bool,
     is_answered: bool,
     reminded_at: LocalTime,
+    /// The last command that was sent, and when.
+    sent: Option<(StateId, LocalTime)>,
     clock_bound: ClockBound,
     /// The last snapshot that the gateway sent, until a step from it is committed. An epoch of ours that
     /// has yet to learn that it is over may begin from it too.
@@ -84,6 +90,7 @@ impl Task {
             is_followed: true,
             is_answered: true,
             reminded_at: LocalTime::default(),
+            sent: None,
             clock_bound: ClockBound::default(),
             fetched: None,
             lineage: None,
@@ -237,6 +244,7 @@ impl Task {
     /// The command to send, once for each sending of a scan. A repeat carries the newest lease.
     pub fn command(
         &mut self,
+        now: LocalTime,
         certificate: &Certificate<Lease>,
         cause: Option<Cause>,
     ) -> Option<Command> {
@@ -246,6 +254,13 @@ impl Task {
         };
         let last = self.last.as_ref().filter(is_current).filter(|last| last.holds <= MOST_HOLDS)?;
         self.is_answered = true;
+        let is_piling_up = self.lineage.as_ref().is_some_and(|it| it.in_flight().len() > 1);
+        let patch = last.computed.as_ref().map(|it| &it.patch).filter(|_| is_piling_up);
+        let spacing = SPACING_PER_BYTE * patch.map_or(0, |patch| patch.bytes() as u32);
+        if self.sent.is_some_and(|(id, at)| id == last.id && now - at < spacing) {
+            return None;
+        }
+        self.sent = Some((last.id, now));
         let certificate = certificate.clone();
         let proof = Proof { certificate, cycle: last.id.cycle, scan: last.scan };
         Some(Command { proof, cause, computed: last.computed.clone() })

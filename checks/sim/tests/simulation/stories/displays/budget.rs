@@ -147,6 +147,17 @@ fn the_queue_that_a_stoppage_leaves_drains_and_stays_short_while_copies_fetch_wh
 }
 
 #[test]
+fn neither_plane_fills_again_a_queue_that_has_only_half_drained() {
+    let mut story = Story::full_line(3, 0);
+    let healthy = mean(&story.watch(3).both);
+    story.inject(Fault::Network(capped(healthy * 1.25, 1_500, Conditions::HEALTHY)));
+    story.stall_copies(3_000);
+    story.watch(4);
+    let seen = story.watch(10);
+    assert!(seen.longest_queue < ms(200) && seen.longest_gap < ms(300), "{:?}", seen.longest_queue);
+}
+
+#[test]
 fn displays_leave_the_room_to_leases_until_a_queue_has_quite_drained() {
     let mut story = Story::full_line(3, 0);
     let healthy = story.watch(3);
