@@ -105,3 +105,19 @@ heavily shared. The figure is the integrated error above the twin's. Two steady 
 | After | +0.04% | −0.06% | +0.06% | −0.82% | 600.7 s, through 954 takeovers (the twin's: 600.8) |
 
 The gap's median was 170 ms, and its worst 212. [The plot](../docs/takeovers.svg) shows both runs.
+
+## Repeats that kept a queue full
+
+A story put a 1.5 s queue on a link with a quarter to spare, and stalled every copy for 3 s. With other random draws it failed in 20 of 48 runs, and output was broken for up to 9 s. The
+displays were blamed first, and the story was replaced with one about them alone. A count by kind of message showed the cause: commands were 100 to 200 kB/s, against 31 when healthy.
+A gateway sends its 270-byte scan again until it is answered, and each copy of it drew a command that now carries up to 1,100 bytes.
+
+| Tried | Draws that fail, of 48 |
+|---|---|
+| Fewer of the holder's own reminders | 20: a wrong guess, since the gateway asks for the repeats |
+| No scan in answer to a late command | 10 |
+| No repeats with 6, or with 4, steps in flight | 20, 6 |
+| Half a cycle more between repeats for each step in flight | not counted: a deaf gateway then moved the line in 30 draws, against 12 |
+| **With 2 or more steps in flight, 50 µs between repeats for each byte** | **0** |
+
+A single lost command is still repeated at once. The first story is back, unchanged, beside the second.
