@@ -54,7 +54,7 @@ The last three keep their old limits at ten times the rate. The first compared o
 
 ## What is still wrong
 - After a long queue, a round trip that stays above 200 ms takes up to 13.2 s. In one draw of 41 it took 14.7, which misses its story's 14, and we did not find why. The backlog alone takes 8, and for 3 s distance cannot be told from what is left of the queue.
-- The code is 1,047 lines with 20 constants, against 1,381 and 29 for the old streams. Half is out of reach: the table, the eras and the publisher, which any design needs, are over 600.
-- **Leases alone can hold a deep queue.** With a cap of 1.25 times the healthy traffic, 1.5 s of buffer and every copy stalled for 3 s, they sent 230 to 310 kB/s into a link of 280,
+- The code is 1,089 lines with 20 constants, against 1,381 and 29 for the old streams. Half is out of reach: the table, the eras and the publisher, which any design needs, are over 600.
+- Leases alone could hold a deep queue, [which is now mended](state-travels-with-the-command.md#repeats-that-kept-a-queue-full). With a cap of 1.25 times the healthy traffic, 1.5 s of buffer and every copy stalled for 3 s, they sent 230 to 310 kB/s into a link of 280,
   while the point plane sent 20 to 60. Output was broken for up to 9 s, in about four draws of ten. No rule for displays changed that.
 - If every line's copy returns from a cut at once behind that cap, their hurry leaves a queue of 140 ms that stands for 13 s. No gap came of it.
