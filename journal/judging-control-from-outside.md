@@ -22,6 +22,7 @@ go on happening while no write can be saved. With a written point as the cause, 
 - That a loop is on its line at once after the safe state. It goes on from the safe position and glides back, as the guide says. C1 now demands that very glide.
 - That the integral is control's clock. Across a gap of seven scans it took five steps, while the alarm's delay counted all seven. C3 now counts the gateway's time.
 - That whoever gave the last commands is still the holder. It had restarted 0.4 s before, and C4 asked its new life for an alarm.
-- The first exception to C7, for a latch that had no time to be saved, allowed 2 s. That hid the first real finding, in which the latch was 1 s old. It allows 0.5 s now.
+- The first exception to C7, for a latch that had no time to be saved, allowed 2 s. That hid the first real finding, in which the latch was 1 s old. Narrowed to 0.5 s, it hid the third.
+  Baton no longer needs it, and it is gone.
 
-**What it found** is in [the report](../checks/outside/REPORT.md#findings), from finding 21 on. Both faults in control lay at a gateway's restart, where G9 promises least.
+**What it found** is in [the report](../checks/outside/REPORT.md#findings), from finding 21 on. All three faults lay at a gateway's restart, where G9 promises least.

@@ -12,8 +12,6 @@ INITIAL_SETTING = 10
 # The pump fills its tank in 20 cycles. These allow for a clock that is 10% fast, and for a cycle at each end.
 SHORTEST_RUN, MOST_CYCLES = 1600 * MS, 22
 DRAINING = 1000 * MS
-# A latch is saved "a cycle or two" after it is set.
-SAVING = 500 * MS
 
 
 @promise("C6 Saved settings reach the actuators, whole and in order", "settings that were owed")
@@ -55,8 +53,7 @@ def starts_need_fresh_orders(record, tally):
                 tally.exercised += 1
                 order = next((order for order in orders if is_fresh(record, order, since, cycle)), None)
                 orders = [other for other in orders if other is not order]
-                tally.require(order, cycle.t, lambda: f"{gateway}, {cycle.holder}: {name} starts {(cycle.t - shut) // MS} ms after it stopped, with no order",
-                              unless=lambda: name == "VALVE" and since > shut and may_be_unsaved(record, shut, since, cycle))
+                tally.require(order, cycle.t, lambda: f"{gateway}, {cycle.holder}: {name} starts {(cycle.t - shut) // MS} ms after it stopped, with no order")
 
 
 @promise("C8 A motor stops when its interlock says so, and no sooner", "runs with a failure or a mend in them")
@@ -136,11 +133,3 @@ def starts(record, gateway, name):
         elif is_on:
             is_on, needs_order = False, True
             since = shut = scanned(entry) if entry.kind == "cycle" else entry.t
-
-
-def may_be_unsaved(record, latched, restarted, cycle):
-    """An approximate start goes on from the modes as last saved, and a survivor from those on its own disk."""
-    driven = cycles(record, cycle.gateway)
-    was_saved = any(is_steady(record, driven, each.t - SAVING, each.t) and not any(s.full for s in record.world.during(each.t - SAVING, each.t))
-                    for each in between(driven, latched + SAVING, restarted))
-    return not was_saved or is_under_token(record, cycle)

@@ -144,13 +144,13 @@ class Checker(unittest.TestCase):
         self.assertEqual(verdict("g1", 12_511), "breach")
         self.assertEqual(verdict("g2", 12_511, 13_622), "breach")
 
-    def test_an_approximate_start_may_forget_only_a_latch_that_could_not_be_saved(self):
+    def test_no_restart_may_forget_a_latch_even_one_that_could_not_be_saved(self):
         def verdict(*more):
             latched = move(2000, 8000, "g2", VALVE=30)
             return outcome(tallies(latched, move(16_000, 21_000, "g2", VALVE=30), *more, of_rig=True)["C7"])
 
         self.assertEqual(verdict(), "breach")
-        self.assertEqual(verdict(edit("faults", "change", 5600, cut_points=EVERY_LINK)), "exception")
+        self.assertEqual(verdict(edit("faults", "change", 5600, cut_points=EVERY_LINK)), "breach")
 
     def test_a_record_that_was_cut_short_is_refused(self):
         with tempfile.TemporaryDirectory() as directory:
