@@ -95,14 +95,20 @@ impl Connections {
         self.awake().close_if(|entry| entry.known.as_ref().is_some_and(is_theirs));
     }
 
-    /// Notes that a channel is a known user's. Beyond [`MOST_KNOWN`] it remains a stranger's.
+    /// Notes that a channel is a known user's. If nobody makes way for it, it remains a stranger's.
     pub fn recognise(&self, channel: u32, session: u32, user: Arc<User>) {
         let entries = &mut self.awake().entries;
-        let has_room = entries.values().filter(|entry| entry.known.is_some()).count() < MOST_KNOWN;
-        let entry = entries.values_mut().find(|entry| entry.channel == Some(channel));
-        if let Some(entry) = entry.filter(|entry| has_room || entry.known.is_some()) {
-            entry.known = Some((user, session));
+        let entry = entries.iter().find(|(_, entry)| entry.channel == Some(channel));
+        let Some((&id, _)) = entry else { return };
+        let others = entries.iter().filter(|&(&other, _)| other != id);
+        let known: Vec<_> = others
+            .filter_map(|(&id, entry)| Some((id, Arc::as_ptr(&entry.known.as_ref()?.0))))
+            .collect();
+        if known.len() >= MOST_KNOWN {
+            let Some(surplus) = must_make_way(&known, Arc::as_ptr(&user)) else { return };
+            entries.remove(&surplus).inspect(|entry| entry.task.abort());
         }
+        entries.entry(id).and_modify(|entry| entry.known = Some((user, session)));
     }
 
     /// Where the client of one of the library's channels is, unless it has gone.
@@ -191,5 +197,24 @@ impl State {
     fn close_if(&mut self, must_go: impl Fn(&Entry) -> bool) {
         let gone = self.entries.extract_if(.., |_, entry| must_go(entry));
         gone.for_each(|(_, entry)| entry.task.abort());
+    }
+}
+
+/// The newest connection of the user who has the most, unless the newcomer would then have more.
+fn must_make_way<U: Copy + Eq>(connections: &[(u64, U)], newcomer: U) -> Option<u64> {
+    let count = |user| connections.iter().filter(|&&(_, other)| other == user).count();
+    let (most, id) = connections.iter().map(|&(id, user)| (count(user), id)).max()?;
+    (most > count(newcomer) + 1).then_some(id)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_server_shares_its_connections_evenly_among_users() {
+        let connections = [(1, 'a'), (2, 'b'), (3, 'a'), (4, 'a'), (5, 'b'), (6, 'c')];
+        let making_way = ['a', 'b', 'c', 'd'].map(|user| must_make_way(&connections, user));
+        assert_eq!(making_way, [None, None, Some(4), Some(4)]);
     }
 }
