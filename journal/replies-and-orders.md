@@ -42,3 +42,7 @@ start has only the saved values, and a late order looks just like a week-old set
 
 The same check then saw six valves reopen with no order at all. Their latches had been set while no majority could save anything, and a blackout followed. So the second option is built too, as it
 always was for motors that are found off. Its price is that a latching loop which merely wanted its valve shut comes back in manual. An unsaved latch for a bad sensor is still lost.
+
+That was still not all. A gateway went safe, restarted before its holder had heard of that, and got its exact state back, so the valve reopened once more. The rule now holds whenever an
+actuator is found to have moved to its safe position. The alarm for an approximate start went the same way: first the gateway remembered it, then the copies, and each forgot in turn.
+Its time is now in the state, where it should have been from the beginning.

@@ -66,6 +66,8 @@ struct Header {
     taken: Cell<u64>,
     upsets: Cell<u64>,
     last_serial: Cell<Serial>,
+    /// When it began from the blank state, unless that was the gateway's first start.
+    lost_at: Cell<Millis>,
     unconfirmed: Timer,
 }
 
@@ -80,6 +82,7 @@ impl Section {
             taken: layout.cell(),
             upsets: layout.cell(),
             last_serial: layout.cell(),
+            lost_at: layout.cell(),
             unconfirmed: Timer::new(layout),
         };
         let motors = line.motors.iter().filter(|block| behind(line, block.actuator) == gateway);
@@ -180,6 +183,12 @@ impl Section {
         Duration::from_millis(since.map_or(0, |since| now.saturating_sub(since)))
     }
 
+    /// How long before `state` control last began again without its memory, if it ever has.
+    pub fn since_lost(&self, state: &State) -> Option<Duration> {
+        let (lost_at, now) = (state.get(self.header.lost_at), state.get(self.header.clock));
+        (lost_at != 0).then(|| Duration::from_millis(now.saturating_sub(lost_at)))
+    }
+
     pub(crate) fn index_of(&self, point: PointId) -> Option<u32> {
         let Source::Setting(slot) = self.source_of(point)? else { return None };
         Some(slot.index)
@@ -203,6 +212,9 @@ impl Section {
         let now = before.get(*clock).max(CLOCK_START).saturating_add(elapsed.as_millis() as u64);
         let mut state = before.clone();
         state.set(*clock, now);
+        if is_start && !sample.is_new {
+            state.set(self.header.lost_at, now);
+        }
         state.set(*number, sample.number);
         state.set(*life, sample.taken.boot().0);
         state.set(self.header.taken, sample.taken.millis());

@@ -88,6 +88,8 @@ pub struct Computed {
     pub upsets: u32,
     /// Whether a state may have been lost, so that it began again from the settings and the outputs.
     pub is_approximate: bool,
+    /// How many seconds ago its state last began so, for a gateway that has restarted since.
+    pub since_lost_s: Option<u16>,
     /// The positions that an interlock is forcing. They take no action.
     pub interlocked: Vec<u16>,
     /// A loop that a fault has stopped, by its position among the line's.

@@ -191,9 +191,12 @@ impl LoopBlock {
         let good = scan.read(self.measurement).is_some() && self.setpoint.is_good(scan, target);
         let long_bad = self.bad_input.has_lasted(scan, !good, GRACE_S);
         let forced = matches!(tracking, Verdict::Obstacle(_));
-        let latched = self.latches && (long_bad || forced || upset.was_safe);
+        // A gateway that has restarted does not know whether its last life went safe.
+        let was_safe =
+            upset.was_safe || upset.is_moved && !scan.is_start && self.legs().stand_safe(scan);
+        let latched = self.latches && (long_bad || forced || was_safe);
         // A sensor that stays bad does not latch it again, or no operator could move the output.
-        if latched && (forced || upset.was_safe || target != Mode::Manual) {
+        if latched && (forced || was_safe || target != Mode::Manual) {
             self.latch(scan);
         }
         let is_unheard = self.inner().is_some_and(|it| it.mode(&scan.next.state) != Mode::Cascade);
@@ -306,6 +309,14 @@ impl LoopBlock {
 
     fn mode(&self, state: &State) -> Mode {
         Mode::of(state.get(self.mode).unwrap_or_default().into())
+    }
+
+    /// The actuators at the end of the cascade.
+    fn legs(&self) -> &Legs {
+        match &self.downstream {
+            Downstream::Inner(inner) => inner.legs(),
+            Downstream::Legs(legs) => legs,
+        }
     }
 
     fn inner(&self) -> Option<&Self> {

@@ -172,12 +172,14 @@ fn an_order_that_was_given_while_control_was_down_sets_nothing_going() {
 }
 
 #[test]
-fn a_latching_loop_stays_shut_if_control_was_lost_before_it_saw_the_safe_state() {
-    let mut rig = Rig::new();
-    rig.coast(4.0);
-    rig.restart();
-    rig.run(3.0);
-    assert_eq!((rig.get("R01-FIC103.MODE"), rig.output("R01-SC103")), (0.0, 0.0));
+fn a_latching_loop_stays_shut_if_its_gateway_restarts_before_control_sees_the_safe_state() {
+    for restart in [Rig::restart_gateways, Rig::restart] {
+        let mut rig = Rig::new();
+        rig.coast(4.0);
+        restart(&mut rig);
+        rig.run(3.0);
+        assert_eq!((rig.get("R01-FIC103.MODE"), rig.output("R01-SC103")), (0.0, 0.0));
+    }
 }
 
 #[test]

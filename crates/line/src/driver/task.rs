@@ -210,6 +210,7 @@ impl Task {
         let (origin, parent) = (lineage.committed(), lineage.tip().id);
         let held = origin.and_then(|origin| Some((origin.id?, origin.state.clone())));
         let (base, state) = self.staging.base_for(id).or(held).unzip();
+        let since_lost = self.section.since_lost(&stepped.state);
         let computed = Computed {
             origin: origin.and_then(|origin| origin.id),
             by_way_of: lineage.in_flight(),
@@ -217,6 +218,7 @@ impl Task {
             patch: stepped.state.since(&state.unwrap_or_else(|| self.section.blank().into())),
             upsets: step.sample.upsets,
             is_approximate: lineage.is_approximate && !(lineage.is_first && step.sample.is_new),
+            since_lost_s: since_lost.and_then(|span| span.as_secs().try_into().ok()),
             interlocked: stepped.interlocked,
             faulted: stepped.faulted.first().copied(),
         };

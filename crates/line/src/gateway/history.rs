@@ -21,7 +21,7 @@ pub struct HolderHistory {
     pub tenures: Vec<Tenure>,
     /// How long ago a holder last missed a cycle and carried on, and the gap that it left.
     pub late: Option<(Duration, Duration)>,
-    /// How long ago control began again without its memory, if it has in this life.
+    /// How long ago control began again without its memory, in this life or an earlier one.
     pub approximate: Option<Duration>,
     /// A loop that a fault has stopped, by its position among the line's.
     pub faulted: Option<u16>,
@@ -47,7 +47,8 @@ pub(super) struct HistoryKeeper {
     late_after: Duration,
     tenures: VecDeque<Tenure<LocalTime>>,
     late: Option<(LocalTime, Duration)>,
-    approximate: Option<LocalTime>,
+    /// When we learned of it, and how long ago it was then.
+    approximate: Option<(LocalTime, Duration)>,
     faulted: Option<u16>,
     /// When the copies were last told, unless there is news that should not wait.
     told_at: Option<LocalTime>,
@@ -81,8 +82,14 @@ impl HistoryKeeper {
         self.told_at = None;
     }
 
-    pub fn note_control(&mut self, now: LocalTime, is_approximate: bool, faulted: Option<u16>) {
-        self.approximate = self.approximate.or(is_approximate.then_some(now));
+    pub fn note_control(
+        &mut self,
+        now: LocalTime,
+        since_lost_s: Option<u16>,
+        faulted: Option<u16>,
+    ) {
+        let told = since_lost_s.map(|seconds| (now, Duration::from_secs(seconds.into())));
+        self.approximate = self.approximate.or(told);
         if std::mem::replace(&mut self.faulted, faulted) != faulted {
             self.told_at = None;
         }
@@ -108,7 +115,7 @@ impl HistoryKeeper {
         Some(HolderHistory {
             tenures: aged.collect(),
             late: self.late.map(|(at, gap)| (now - at, gap)),
-            approximate: self.approximate.map(|at| now - at),
+            approximate: self.approximate.map(|(at, ago)| ago + (now - at)),
             faulted: self.faulted,
         })
     }

@@ -277,7 +277,8 @@ impl Gateway {
         let is_approximate = computed.is_approximate && self.states.current().is_none();
         self.states.commit(id, state, computed.base);
         self.history_keeper.obeyed(now, epoch, cause);
-        self.history_keeper.note_control(now, is_approximate, computed.faulted);
+        let since_lost_s = if is_approximate { Some(0) } else { computed.since_lost_s };
+        self.history_keeper.note_control(now, since_lost_s, computed.faulted);
         let moves = self.actuators.command(now, outputs, computed.interlocked);
         let values = self.actuators.outputs();
         self.log_and_move(Record::Cycle { epoch, cycle, input_age, values, is_approximate });

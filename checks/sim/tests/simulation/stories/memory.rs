@@ -290,3 +290,16 @@ fn an_alarm_that_comes_and_goes_before_a_successor_has_the_journal_is_entered_in
     assert_eq!(states, [AlarmState::Unacknowledged, AlarmState::Returned]);
     story.end();
 }
+
+#[test]
+fn an_approximate_start_is_still_told_after_its_gateway_and_every_copy_have_restarted_in_turn() {
+    let mut story = large(0);
+    story.restart(&[G1, A]);
+    story.wait(5_000);
+    for node in [G1, A, B, C, G1] {
+        story.restart(&[node]);
+        story.wait(5_000);
+    }
+    assert_eq!([G1, G2].map(|at| story.is_approximate(at)), [true, false]);
+    story.end();
+}

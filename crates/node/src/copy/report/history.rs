@@ -19,10 +19,7 @@ pub struct Lateness {
 }
 
 impl History {
-    /// A gateway that restarts forgets an approximate start, but what came of it is still in the state.
-    pub fn hear(&mut self, now: LocalTime, gateway: GatewayId, mut history: HolderHistory) {
-        let known = self.approximate_starts(now).find(|&(at, _)| at == gateway);
-        history.approximate = history.approximate.or(known.map(|(_, ago)| ago));
+    pub fn hear(&mut self, now: LocalTime, gateway: GatewayId, history: HolderHistory) {
         self.0.insert(gateway, (history, now));
     }
 
@@ -72,24 +69,5 @@ impl History {
             let (ago, gap) = history.late?;
             Some(Lateness { gateway, ago: ago.saturating_add(now - *heard), gap })
         })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn an_approximate_start_is_remembered_through_a_later_restart_of_its_gateway() {
-        let seconds = Duration::from_secs;
-        let told =
-            |approximate| HolderHistory { tenures: vec![], late: None, approximate, faulted: None };
-        let (mut history, start, gateway) =
-            (History::default(), LocalTime::default(), GatewayId(1));
-        history.hear(start, gateway, told(Some(seconds(2))));
-        history.hear(start + seconds(8), gateway, told(None));
-        history.hear(start + seconds(8), GatewayId(0), told(None));
-        let known: Vec<_> = history.approximate_starts(start + seconds(9)).collect();
-        assert_eq!(known, [(gateway, seconds(11))]);
     }
 }
