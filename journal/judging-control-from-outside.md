@@ -25,4 +25,4 @@ go on happening while no write can be saved. With a written point as the cause, 
 - The first exception to C7, for a latch that had no time to be saved, allowed 2 s. That hid the first real finding, in which the latch was 1 s old. Narrowed to 0.5 s, it hid the third.
   Baton no longer needs it, and it is gone.
 
-**What it found** is in [the report](../checks/outside/REPORT.md#findings), from finding 21 on. All three faults lay at a gateway's restart, where G9 promises least.
+**What it found** is in [the report](../checks/outside/REPORT.md#findings), from finding 21 on. All the faults in control lay at a gateway's restart, where G9 promises least.
