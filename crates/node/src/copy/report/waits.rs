@@ -33,8 +33,9 @@ pub fn all(
     let catching_up =
         points.waiting.as_ref().map(|waiting| for_points(line, status, points, lease, waiting));
     let starting = for_vote(line, status, lease);
-    let has_only_to_level =
-        status.state == State::CatchingUp && catching_up.is_none() && starting.is_none();
+    let has_only_to_level = matches!(status.state, State::CatchingUp | State::Provisional)
+        && catching_up.is_none()
+        && starting.is_none();
     let levelling = has_only_to_level.then(|| {
         wait(
             "its points have yet to be level with a majority's",
@@ -287,6 +288,7 @@ mod tests {
             panic!("neither plane waits for anything, and yet the copy must say what it waits for");
         };
         assert!(wait.remedy.contains("points ports, both ways"), "{wait:?}");
+        assert_eq!(waits(State::Provisional, Readiness::Voting), std::slice::from_ref(wait));
         assert_eq!(waits(State::Serving, Readiness::Voting), []);
     }
 
