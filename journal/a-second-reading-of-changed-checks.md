@@ -66,3 +66,31 @@ With the holder killed at 300 moments of a standby's restart, the worst gap was 
 | `a_loop_closes_through_a_real_device…` | It reads holds only to find each of the device's writes in the log, as it did when they were called cycles |
 | The other stories of survivors, and `a_read_waits_for_the_disk…` | Same faults. They expect the saved value or none, which is the new promise |
 | `a_door_that_panics…`, `the_next_holder_is_told…`, `a_successor_is_handed…`, and four removed rules | Their code is gone. `adapters.rs`, `memory.rs` and the reliable transport's tests cover what replaced it |
+
+## Later: control from outside, the fuzzed disk and control's rig
+
+Another reader, who wrote none of these, read them at `4bdb3da` and changed none. **None is weaker than a committed version of itself, but four of the outside checks ask less than the promise.**
+The [first drafts](judging-control-from-outside.md) of C1 to C4 and C6 were never committed, and neither was any draft of P2 or W1. So the C checks could be set only beside the documents, and P2 and W1 beside `6caf2e4`.
+That journal gives no reason for a correction to C6.
+
+With every output of the test rig frozen in the sound record, C1, C2, C5, C6 and C10 break, so control that does nothing fails the run. C3, C7, C8 and C9 then say "not exercised", which by itself fails nothing.
+
+| Check | Verdict |
+|---|---|
+| C1, the glide after the safe state | Right. It demands the guide's 10 s, and a bias that stays 1% off breaks it |
+| C2, the ramp's allowance for that glide | Nearly exact. It is up to 0.0006% of span a step, either way, and fades in the same 10 s. At a takeover 3 s after a start, 0.0003 passed and 0.001 did not |
+| C3, on the gateway's time | Right, and no longer resting on another of control's outputs. Two cycles late or three early breaks it |
+| C4, a holder that has just restarted | Right. Its new life holds nothing, and must still show the alarm in the end. The check stood when a standby failed it |
+| C7 | Stricter: its one exception is gone |
+| P2, W1 | Stricter. Whatever broke the old ones breaks the new |
+| The fuzz target `disks` | As strict. A version contains its life's id, which is 64 random bits, so one id for both lives let them make the same version, as no real restart does. The assertion stands, and the input is kept as a seed. The old failure was not run again |
+| Control's rig: a restarted gateway forgets its safe state | Stricter. So does a real one, and control is now told less. A search found no older test that restarts between the safe state and the next step. The new test would pass if control did nothing; `an_order_that_was_given_while_control_was_down…` shows that the same valve stays open when it should |
+
+These are the gaps. The first three were shown by doctoring the sound record, which then broke no check.
+
+| Check | What passes | Why |
+|---|---|---|
+| C1, C2 | A takeover throws the integral to 100%. After that, the bias and the ramp can be lost too | Both stop judging once `INTEGRAL` reads 89, without asking whether it had time to get there |
+| C6 | A write fails with 503 and takes effect, and control stays on it for good, though a later one is saved | While a failed write's value is in use, nothing is owed |
+| W1 | A running copy's watch falls back from a saved value to `last_known` | P2 forbids that in a read. W1 only holds the next version to the order |
+| C1, C2, C4 | A gateway restarts under a holder that runs on, and the state is lost, though G9 promises it. Found by reading | C1 and C2 begin afresh at each restart and each safe state, and C4 lets the alarm name any gateway that has ever restarted. So they show G9 for takeovers alone |
