@@ -30,6 +30,8 @@ pub enum Message {
     Want(StateId),
     /// Between this life of one of them and the other: part of a state, or a receipt for one.
     Packet(BootId, Packet),
+    /// From a copy that has just started, and would show no alarms until the next history was due.
+    WantHistory,
 }
 
 /// One reading of a gateway's inputs. It is sent again until its command comes.

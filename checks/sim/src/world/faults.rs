@@ -193,6 +193,7 @@ impl World {
         trace!(self, Story, Some(node), "starts as {boot:?} with {:?}", self.hosts[at].disk.epoch);
         if let NodeId::Copy(copy) = node {
             self.history.notices.insert(copy, Vec::new());
+            self.history.histories.retain(|&(_, told), _| told != copy);
         }
         self.judge.node_started(self.now, node, boot);
         self.wake_host(at);

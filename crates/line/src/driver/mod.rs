@@ -69,6 +69,8 @@ pub struct Driver {
     line: Arc<Line>,
     elector: Elector,
     tasks: Vec<Task>,
+    /// By gateway, whether it has been asked for its history in this life.
+    is_asked: Vec<bool>,
     transfers: Transfers,
     journal: Option<Journal>,
     journal_repeats_at: LocalTime,
@@ -102,6 +104,7 @@ impl Driver {
         Self {
             elector: Elector::new(&line, me, boot, ceiling, notary, now),
             tasks: line.roster().gateway_ids().map(|gateway| Task::new(&line, gateway)).collect(),
+            is_asked: vec![false; line.gateways.len()],
             transfers: Transfers::new(boot),
             journal: Journal::of(&line),
             journal_repeats_at: now.local,
@@ -144,6 +147,10 @@ impl Driver {
         match (from, message) {
             (_, Message::Lease(message)) => self.elector.handle_message(now, from, message),
             (NodeId::Gateway(gateway), Message::Beacon(report)) => {
+                let is_driven = report.idle.is_some();
+                if !std::mem::replace(&mut self.is_asked[gateway.index()], true) && is_driven {
+                    self.effects.push_back(DriverEffect::Send(from, Message::WantHistory));
+                }
                 self.handle_report(now, gateway, report);
             }
             (NodeId::Gateway(gateway), Message::Scan(scan)) if self.fits(gateway, &scan) => {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 /// As many as fit in one datagram.
 const MOST_TENURES: usize = 24;
-/// A copy that has restarted, or lost a history, has it again after this long.
+/// A copy that has lost a history has it again after this long.
 const RETELL_EVERY: Duration = Duration::from_secs(5);
 
 /// What a gateway has seen in this life.
@@ -95,7 +95,7 @@ impl HistoryKeeper {
         }
     }
 
-    pub fn window_closed(&mut self) {
+    pub fn tell_soon(&mut self) {
         self.told_at = None;
     }
 

@@ -159,6 +159,7 @@ impl Gateway {
                     self.send(from, Message::Scan(scan));
                 }
             }
+            (NodeId::Copy(_), Message::WantHistory) => self.history_keeper.tell_soon(),
             (NodeId::Copy(copy), Message::Want(id)) if copy == self.fence(now.local).owner() => {
                 self.hand_over(now.local, id);
             }
@@ -412,7 +413,7 @@ impl Gateway {
                 lease::Effect::Event(lease::Event::WindowClosed(epoch, why)) => {
                     self.effects.push_back(GatewayEffect::Permit(None));
                     self.actuators.window_closed();
-                    self.history_keeper.window_closed();
+                    self.history_keeper.tell_soon();
                     GatewayEffect::Log(Record::WindowClosed { epoch, why })
                 }
                 lease::Effect::Event(lease::Event::Recalled(fence)) => GatewayEffect::Ready(fence),

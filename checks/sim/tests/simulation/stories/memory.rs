@@ -303,3 +303,21 @@ fn an_approximate_start_is_still_told_after_its_gateway_and_every_copy_have_rest
     assert_eq!([G1, G2].map(|at| story.is_approximate(at)), [true, false]);
     story.end();
 }
+
+#[test]
+fn a_restarted_standby_learns_each_gateways_history_as_it_starts() {
+    let mut story = large(0);
+    for _ in 0..5 {
+        story.restart(&[C]);
+        story.wait(500);
+        assert!(
+            [G1, G2].into_iter().all(|at| story
+                .world
+                .history()
+                .histories
+                .contains_key(&(gateway(at), copy(C))))
+        );
+        story.wait(1_000);
+    }
+    story.end();
+}
