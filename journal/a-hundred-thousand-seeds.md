@@ -56,6 +56,6 @@ With 32 other draws (`STORY_DRAWS`), these stories failed. Their limits were lef
 | Sensors are current ten seconds after heavy loss, at a round trip of 340 ms | 2 |
 | Two takeovers on the saturated network; and one on the congested, where the line had begun to move before the kill | 1 each |
 
-Seed 59178 was late by 0.1 s, and passes now only because its draws have moved: a gateway stalls just as a queue seconds deep stops filling, and the successor waits out its lease while the queue still drains.
+Seed 59178 is late by up to 0.1 s, or passes, as other changes move its draws. It was the one failure of the 100,000 at `578932e`: a gateway stalls just as a queue seconds deep stops filling, and the successor waits out its lease while the queue still drains.
 
 Seeds 135211 and 168659 showed that thousands of pending recipe points cross a congested network too slowly after a blackout: one copy had not caught up in 15 s, and an approximate start took 2.4 s.

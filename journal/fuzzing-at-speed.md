@@ -27,6 +27,8 @@ The HTTP target runs a real line in its own process and talks TCP to it, so hype
 | point messages | a stream's tick of `u64::MAX` overflowed | in its first two minutes; the decoder now refuses it |
 | point messages | a written value that is no number, or is far outside its span, made an output that is no number, and that aborts the holder | after 205,000 cases; each setting is now brought within its span on its way to control. Refusing such values on the wire would leave a copy whose disk has one unable to help others catch up |
 | lease messages | after the last round of a generation, a candidate drew the epoch of a token, which an assertion forbids | after 363,000 cases on the first code that had that assertion; that round is now skipped |
+| lease messages | a forged state of cycle `u64::MAX` overflowed a display's tick | after 191,000 cases on the first code with committed states; it now saturates |
+| disks | a fault of the target: two lives had one id, so a write had the version of a doctored record | after 2,600 cases |
 | Modbus, HTTP | only faults of the targets themselves: timers that Tokio had no chance to free, and a SIGPIPE | |
 
 [The guide](../docs/security.md#checks) has the totals. All figures here are from a machine that was shared, and usually had more threads running than cores.
