@@ -13,6 +13,13 @@ export function h(selector, ...children) {
   return { tag: tag || "div", attributes, children: children.flat(Infinity) };
 }
 
+/** Has the browser save a text as a file. */
+export function saveFile(name, text, type) {
+  const href = URL.createObjectURL(new Blob([text], { type }));
+  Object.assign(document.createElement("a"), { href, download: name }).click();
+  URL.revokeObjectURL(href);
+}
+
 export function draw(parent, children) {
   children.forEach((wanted, at) => {
     const present = parent.childNodes[at];

@@ -5,10 +5,16 @@ const UNITS = { degC: "°C", degF: "°F" };
 /** The name of one of a field's `states`, or else as many decimals as suit its span, so that it keeps its width. */
 export function number(value, { min, max, states }) {
   if (value == null) return "–";
-  if (states) return states[value];
+  if (states) return states[value] ? words(states[value]) : plain(value);
+  if (!hasSpan({ min, max })) return plain(value);
   const decimals = Math.ceil(Math.log10(1000 / (max - min || 1)) + 0.5);
   return value.toFixed(clamp(decimals, 0, 6));
 }
+
+/** A program's variable has the range of its type, which says nothing of its size. */
+export const hasSpan = ({ min, max }) => max - min < 1e9;
+
+export const plain = (value) => String(Number.isInteger(value) ? value : +value.toPrecision(5));
 
 export const unit = (field) => UNITS[field.unit] ?? field.unit;
 

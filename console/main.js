@@ -5,15 +5,34 @@ import { hasToken, signInWithCode } from "./model/api.js";
 import { openPlant } from "./model/plant.js";
 import { announce, news, sleep } from "./model/tasks.js";
 import { alarmsPage } from "./views/alarms.js";
+import { batchesPage } from "./views/batches.js";
+import { forcesPage } from "./views/forces.js";
 import { frame, notice, signInForm } from "./views/frame.js";
+import { graphicsPage } from "./views/graphics.js";
 import { linePage } from "./views/line.js";
 import { loopsPage } from "./views/loops.js";
 import { plantPage } from "./views/plant.js";
 import { pointsPage } from "./views/points.js";
+import { programsPage } from "./views/programs.js";
+import { recordsPage } from "./views/records.js";
+import { revisionsPage } from "./views/revisions.js";
+import { trendsPage } from "./views/trends.js";
 import { link } from "./views/widgets.js";
 
-/** A page takes its line and a signal that ends its work, and returns the function that draws it. */
-const PAGES = { redundancy: linePage, loops: loopsPage, points: pointsPage, alarms: alarmsPage };
+/** A page takes its line, a signal that ends its work and who is signed in, and returns the function that draws it. */
+const PAGES = {
+  redundancy: linePage,
+  graphics: graphicsPage,
+  loops: loopsPage,
+  programs: programsPage,
+  batches: batchesPage,
+  points: pointsPage,
+  trends: trendsPage,
+  alarms: alarmsPage,
+  forces: forcesPage,
+  records: recordsPage,
+  revisions: revisionsPage,
+};
 /** Ages and trends move on even when there is no news. */
 const REDRAW_EVERY_MS = 500;
 
@@ -39,14 +58,15 @@ function route() {
 function show(plant) {
   const { name, page } = route();
   const line = plant.lines.find((line) => line.name === name);
-  const place = line ? `${name} ${page}` : "plant";
+  // A new revision may have other points, blocks and copies, so the page begins again.
+  const place = line ? `${name} ${page} ${line.changes}` : "plant";
   if (place !== visit.place) {
     visit.end.abort();
     visit = { place, end: new AbortController() };
     const { signal } = visit.end;
     plant.lines.forEach((other) => other !== line && other.forgetCatalog());
     line?.follow(signal);
-    const body = line ? PAGES[page](line, signal) : plantPage(plant.lines, signal);
+    const body = line ? PAGES[page](line, signal, plant.me) : plantPage(plant.lines, signal);
     view = () => frame({ plant, line, page, pages: Object.keys(PAGES) }, body(route().tag));
     document.title = `${line?.name ?? "Plant"} · Baton`;
   }
@@ -90,5 +110,6 @@ setInterval(redraw, REDRAW_EVERY_MS);
 keepFiles().catch(() => {});
 const plant = await connect();
 addEventListener("hashchange", () => (codeInAddress() ? location.reload() : plant && show(plant)));
+news.addEventListener("revision", () => plant && show(plant));
 if (plant?.lines.length === 1 && !location.hash) history.replaceState(null, "", link(plant.lines[0].name));
 if (plant) show(plant);

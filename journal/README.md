@@ -13,6 +13,12 @@ The second round of work starts from commit `2895020`, the first whose gaps coun
 On 60 lines and a healthy network its gap has a median of 200 ms and a p99 of 201 to 208, at 5.6 to 7.8 cores and 1,109 to 1,118 MiB.
 Gaps in entries from before it are [too short](commands-that-computed-nothing.md).
 
+## Changing a running line
+
+- [Revisions](revisions.md): ids that never move, three phases of Paxos, and a switch between two scans.
+- [Applying a change](applying-a-change.md): a command with no state, a plan with no rules of its own, and a cycle that is 6 ms late.
+- [Changing a line's copies](changing-the-copies.md): a joint stage that the voters enforce and the gateways need not confirm, and why a move is a leaving and a joining.
+
 ## Who may drive
 
 - [Timing a lease under drift and pauses](lease-timing.md): whose clock, which margin, and when to renew.
@@ -23,11 +29,15 @@ Gaps in entries from before it are [too short](commands-that-computed-nothing.md
 - [The gap, measured](the-gap-measured.md): three designs on three networks, against the baseline and etcd, and the targets missed.
 - [A token is a change of voters](tokens-as-leases.md), not a second protocol.
 - [A gateway with an old disk](a-gateway-with-an-old-disk.md): a limit that was really a bug, and why some of it must remain.
+- [A takeover on time](a-takeover-on-time.md): from 167 ms to 112, a second path for a lost link, and why a takeover still has three round trips.
 - [Weighing failure detection](weighing-failure-detection.md): forty rules removed in turn; three went, and a late takeover was found.
+- [A newcomer beside a dead gateway](a-newcomer-beside-a-dead-gateway.md): adding a copy kept a gateway dark; why one reminder is enough for it, and none is not.
 - [Admitting a gateway](admitting-a-gateway.md): an epoch fell; whom a gateway that has forgotten must wait for, and how the arbiter ends the wait.
 - [Old images after a blackout](old-images-after-a-blackout.md): the gateways' disks as witnesses, and the half second that they miss.
+- [Gateways in pairs](gateways-in-pairs.md): short permits that the holder chooses, an idle partner with no mode of its own, and the one write that needs no permit.
 - [Why the lease is not kept in etcd](why-not-etcd.md): a gateway cannot check its lease, and it breaks the 2 s promise at its defaults.
 - [A fence and a write in flight](a-fence-and-a-write-in-flight.md): what Modbus does to the one rule, why the safe state is not a command, and the limit that remains.
+- [Racks as processes, and framing our own requests](racks-and-field-protocols.md): what 480 gateways cost, a map that changes under a running link, and two ways in which a write could still be late.
 
 ## What is true
 
@@ -35,6 +45,7 @@ Gaps in entries from before it are [too short](commands-that-computed-nothing.md
 - [A survivor that restarts](a-survivor-that-restarts.md): reads that went backward, on good disks too, and three cases that it could not close.
 - [A value is what is saved](only-saved-values.md): those cases closed by deleting their machinery, and a start with no last moments.
 - [A write that failed](a-write-that-failed.md): withdrawn by its writer or dropped at a restart, and why some must still take effect.
+- [Conditional writes](conditional-writes.md): one lock with ballots, and the least version that will do.
 - [Large messages](large-messages.md): a recipe that was lost with any of its datagrams, and a courier with a fixed window.
 - [Storing points](storing-points.md): a sealed log against redb, in cost and in 9,000 damaged files, and how it knows that it was cut short.
 - [Catching up](catching-up.md): seven holes in the first design, and 50,000 points in under 100 ms.
@@ -51,6 +62,9 @@ Gaps in entries from before it are [too short](commands-that-computed-nothing.md
 - [When everybody returns at once](when-everybody-returns-at-once.md): gaps that we blamed on the processors, a full queue, a slow curve, and five seconds of our own.
 - [A replica in parts](a-replica-in-parts.md): four cycles that had made it one object, a change proved by equal traces, and a quarter more lines.
 - [What a write costs](what-a-write-costs.md): from 9.3 cores to 5.8 by waking fewer threads and running less cold code, an overload that nobody could see, and half a core that we turned down.
+- [A queue for writes](a-queue-for-writes.md): an overloaded line was idle, because its queue stood where waiting makes work.
+- [Blocks that connect](blocks-that-connect.md): selectors and masters from one idea, and the bump that it first had.
+- [Packing old logs](packing-old-logs.md): a quarter of the bytes with nothing lost, and why not a tenth.
 - [The slowest writes](the-slowest-writes.md): a save that nothing waited for held up every write, and a burst in which the client gave out first.
 - [Failures in a burst, and the peak that fell](failures-in-a-burst.md): writes that the client never sent, drive threads that queued for cores, and what sparing a copy costs.
 
@@ -62,12 +76,16 @@ Gaps in entries from before it are [too short](commands-that-computed-nothing.md
 - [Holding an unstable reactor](holding-an-unstable-reactor.md): a cascade exposes a bump in the derivative; 0.04 K through 100 takeovers.
 - [State travels with the command](state-travels-with-the-command.md): control as a pure step whose memory the gateway commits, and why the planned commit rule lost cycles.
 - [Standbys that run every step](standbys-that-run-every-step.md): the rival design, its shorter gap on bad networks, and why sending the state twice does harm.
+- [Structured Text](structured-text.md): a machine of our own in place of WebAssembly, calls without pointers, what 300 function blocks cost, and a reset that two tests passed and that never worked.
+- [Batches](batches.md): a record that is the only thing saved, a gate before each dose, and what counts as saved.
 - [Replies and orders](replies-and-orders.md): how a deposed holder never has the last word, and a late order starts nothing.
 - [Latches and alarms are just points](latches-and-alarms-are-just-points.md): trips, acknowledgements, shelves and the journal as saved values, and which way each race falls.
 
 ## Running it
 
 - [Transport](transport.md): sealed UDP, and replay protection with no disk and no clock.
+- [Upgrades](upgrades.md): one number for wire and disk, why the higher of two wins, and a check of formats that cannot be forgotten.
+- [Two networks](two-networks.md): everything on both, an alarm that needs no probe, and what it gains when both are bad.
 - [Threads](threads.md): a drive thread that cannot block, what wakes each thread, and a gateway whose log is full.
 - [An hour under load](an-hour-under-load.md): what levels off, and late cycles that came every five minutes.
 - [Running a plant from one command](running-a-plant-from-one-command.md): no stray processes, no blind writes, shares without disks, and when to ask for a token.
@@ -78,8 +96,14 @@ Gaps in entries from before it are [too short](commands-that-computed-nothing.md
 - [Numbers that only rise](numbers-that-only-rise.md): why no fixed limit saves a line from one message with the highest version.
 - [A whole line over Modbus](a-whole-line-over-modbus.md): how the benchmark got devices, and what they, TLS, scraping and consoles cost.
 - [Doors of their own](doors-of-their-own.md): one message that stopped a copy, why we now speak OPC UA's secure channel ourselves, and two more ways in that were found afterwards.
+- [Alarms and history over OPC UA](alarms-over-opc-ua.md): an event id that holds at every copy, five things that the library does to events, and a lost cycle that was not one.
 - [Doors for SCADA and historians](doors-for-scada.md): a shut door that cost 1.7 MB in every process, a panic that stops only its door, and seven things that the OPC UA library did not do.
 - [What a watchdog should watch](what-a-watchdog-should-watch.md): never restart a node for what a restart cannot mend, and testing units where systemd does not run.
+- [One list of records](one-list-of-records.md): files that need no agreement, a flood that cannot push out a trip, and an acknowledgement without a majority.
+- [Forces that cannot outlast their time](forces.md): settings that no catalog lists, a deadline on the gateway's clock, and why an interlock ends a force.
+- [History](history.md): one merge that saves, compacts, mends, exports and answers; what a sample costs; and a mark that survives a server which loses what it acknowledged.
+- [All mistakes at once](all-mistakes-at-once.md): setting a faulty entry aside, and telling a mistake from its echo.
+- [Descriptions, a schema, spreadsheets and graphics](tags-and-graphics.md): 63 bytes a point, an import that edits the file, and an SVG that no browser sees.
 
 ## Checking it
 
@@ -101,6 +125,7 @@ Gaps in entries from before it are [too short](commands-that-computed-nothing.md
 - [Folders, crates and words](the-house.md): where the daemon was cut and where not, and what the words of older entries are called now.
 - [Trying it as a newcomer](trying-it-as-a-newcomer.md): a crate with two jobs, a guide that was wrong, prose that only its authors could read, and every test on two cores.
 - [A quicker first build](a-quicker-first-build.md): eleven profiles, what each costs to build and to run, and why the package has its own.
+- [Sixty lines, with everything](sixty-lines-with-everything.md): an apply that deposed the holder, a plant that costs two fifths more, and the aims that pairs and history miss.
 - [What sixty lines cost](what-sixty-lines-cost.md): a collapse that was the relay's, calls that went through a table, and a fifth of the CPU won back to under a tenth.
 - [Checks that were changed](checks-that-were-changed.md): a second reading of each fault test that was edited after it failed, and the two that lost more than they had to.
 - [A second reading of the checks that changed](a-second-reading-of-changed-checks.md) with the committed state and the one simulator: eleven restored, and those that are still weaker.

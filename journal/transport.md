@@ -35,7 +35,7 @@ session would prompt a new session, which makes more stragglers.
 
 Greetings carry the configuration's fingerprint. Nodes that differ agree no session, and both say so in their status.
 
-`crates/wire/tests/links.rs` replays everything ever sent after restarts of either end, flips every bit of every datagram,
+`crates/wire/tests/links/main.rs` replays everything ever sent after restarts of either end, flips every bit of every datagram,
 and runs 300 seeds of loss, replay and restarts, after each of which the link must heal.
 
 Forged datagrams were also sent for 8 s, at 330,000 to 400,000 a second each, to both ports of a holder and to a gateway's lease port.

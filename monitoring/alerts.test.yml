@@ -337,3 +337,48 @@ tests:
             exp_annotations:
               summary: "The opcua adapter of l cannot do its work"
               remedy: "`baton status` says why. Usually the broker does not answer."
+
+  - interval: 30s
+    input_series:
+      - {series: 'baton_network_silent_links{line="l",copy="a",network="1"}', values: 0x50}
+      - {series: 'baton_network_silent_links{line="l",copy="a",network="2"}', values: 0x20 3x30}
+    alert_rule_test:
+      - {alertname: BatonNetworkSilent, eval_time: 5m}
+      - alertname: BatonNetworkSilent
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: warning, line: l, network: "2"}
+            exp_annotations:
+              summary: "Network 2 of l is silent in places"
+              remedy: "`baton status` says where. Leave the other network alone until it is mended."
+
+  - interval: 30s
+    input_series:
+      - {series: 'baton_revision{line="l",copy="a",node="a"}', values: 1x20 2x30}
+      - {series: 'baton_revision{line="l",copy="a",node="g1"}', values: 1x51}
+      - {series: 'baton_revision{line="m",copy="a",node="a"}', values: 1x51}
+    alert_rule_test:
+      - {alertname: BatonRevisionBehind, eval_time: 5m}
+      - alertname: BatonRevisionBehind
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: warning, line: l, node: g1}
+            exp_annotations:
+              summary: "g1 of l has not taken up the line's revision"
+              remedy: "`baton status` says whether it is heard. If it is, see whether its disk takes writes."
+
+  - interval: 30s
+    input_series:
+      - {series: 'baton_gateway_spare{line="l",copy="a",gateway="g1b"}', values: 1x50}
+      - {series: 'baton_gateway_spare_broken{line="l",copy="a",gateway="g1b"}', values: 0x20 1x30}
+      - {series: 'baton_gateway_faulty_devices{line="l",copy="a",gateway="g1b"}', values: 0x20 1x30}
+    alert_rule_test:
+      - {alertname: BatonSpareBroken, eval_time: 5m}
+      - {alertname: BatonDeviceFault, eval_time: 16m}
+      - alertname: BatonSpareBroken
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: warning, line: l, gateway: g1b}
+            exp_annotations:
+              summary: "g1b of l could not take over from its partner"
+              remedy: "`baton status` says why, and what one more failure would stop. Leave its partner running."

@@ -27,12 +27,20 @@ groups:
           remedy: "Find why commands stopped, then reset what has tripped."
 
       - alert: BatonDeviceFault
-        expr: max by (line, gateway) (baton_gateway_faulty_devices) > 0
+        expr: max by (line, gateway) (baton_gateway_faulty_devices unless baton_gateway_spare == 1) > 0
         for: 5s
         labels: {severity: critical}
         annotations:
           summary: "A device behind {{ $labels.gateway }} of {{ $labels.line }} is silent, or refuses requests"
           remedy: "`baton status` names it. Its actuators may not be where control wants them."
+
+      - alert: BatonRevisionBehind
+        expr: max by (line, node) (baton_revision) < on (line) group_left max by (line) (baton_revision)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} of {{ $labels.line }} has not taken up the line's revision"
+          remedy: "`baton status` says whether it is heard. If it is, see whether its disk takes writes."
 
       - alert: BatonLongOutputGap
         expr: >-
@@ -81,7 +89,7 @@ groups:
 
       # A gateway counts from its own start, so its count of commands says how long ago that was.
       - alert: BatonApproximateStart
-        expr: max by (line, gateway) (baton_gateway_approximate_starts_total > 0 and baton_gateway_gap_seconds_count < 6000)
+        expr: max by (line, gateway) (baton_gateway_approximate_starts_total > 0 and baton_gateway_gap_seconds_count < 6000 unless baton_gateway_spare == 1)
         labels: {severity: warning}
         annotations:
           summary: "Control lost its memory at {{ $labels.gateway }} of {{ $labels.line }}"
@@ -109,6 +117,22 @@ groups:
         annotations:
           summary: "{{ $labels.copy }} of {{ $labels.line }} is not serving"
           remedy: "`baton status` says what it waits for."
+
+      - alert: BatonSpareBroken
+        expr: min by (line, gateway) (baton_gateway_spare_broken) == 1
+        for: 15s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.gateway }} of {{ $labels.line }} could not take over from its partner"
+          remedy: "`baton status` says why, and what one more failure would stop. Leave its partner running."
+
+      - alert: BatonNetworkSilent
+        expr: max by (line, network) (baton_network_silent_links) > 0
+        for: 15s
+        labels: {severity: warning}
+        annotations:
+          summary: "Network {{ $labels.network }} of {{ $labels.line }} is silent in places"
+          remedy: "`baton status` says where. Leave the other network alone until it is mended."
 
       - alert: BatonDiskFailing
         expr: max by (line, copy) (baton_disk_failing) == 1

@@ -1,4 +1,4 @@
-"""One run of `baton bench` as one line of results/runs.csv, whose columns results/README.md defines."""
+"""A run of `baton bench` as one line of results/runs.csv, and a line of results/cases.csv for each case. results/README.md defines the columns."""
 
 import csv
 import io
@@ -6,12 +6,17 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
 RUNS = ROOT / "results" / "runs.csv"
+CASES = ROOT / "results" / "cases.csv"
 FIGURES = ("failures", "gap_p50_ms", "gap_p99_ms", "gap_worst_ms", "needless_takeovers", "on_time_percent",
            "write_p99_ms", "cores", "mib", "mbit_s", "machine_late_ms", "relay_late_ms")
 COLUMNS = ("label", "commit", "profile", "machine", "network", "cases", "lines", "copies", "recipe", "flags",
            *FIGURES, "audit", "gaps_by_case")
+CASE_FIGURES = ("gaps", "gap_p50_ms", "gap_p99_ms", "gap_worst_ms", "lost_cycles", "needless_takeovers", "failed_writes",
+                "apply_p50_ms", "apply_worst_ms", "saved_per_s", "refusal_p99_ms", "device_cores", "history_cores", "history_mib",
+                "idle_percent", "machine_late_ms")
+CASE_COLUMNS = ("label", "commit", "profile", "network", "lines", "copies", "recipe", "flags", "audit", "case", *CASE_FIGURES)
 # These have columns of their own, or change only a run's length or its files. Any other flag sets a run apart.
-FLAGS_WITH_A_VALUE = ("--network", "--case", "--lines", "--copies", "--seconds", "--rounds", "--seed", "--dir", "--samples")
+FLAGS_WITH_A_VALUE = ("--network", "--case", "--lines", "--copies", "--seconds", "--rounds", "--seed", "--dir", "--samples", "--upgrade-to")
 FLAGS_ALONE = ("--no-recipe", "--recipe-in-flight")
 
 
@@ -74,19 +79,34 @@ def describe(report, arguments):
     return setting(report["options"], arguments) | gaps(report) | calm(report) | surroundings(report) | {"audit": verdict(report)}
 
 
-def as_line(run):
+def describe_case(case):
+    """What sets one case of a report apart from the rest of its run."""
+    gap, apply, pressure, cost, lateness = (case.get(name) or {} for name in ("gap_ms", "apply_ms", "pressure", "cost", "machine_lateness_ms"))
+    refusals = pressure.get("writes", {}).get("refused_ms") or {}
+    history = cost.get("history") or {}
+    return {"case": case["case"], "gaps": gap.get("count"), "gap_p50_ms": figure(gap.get("p50")),
+            "gap_p99_ms": figure(gap.get("p99")), "gap_worst_ms": figure(gap.get("max")), "lost_cycles": case["lost_cycles"],
+            "needless_takeovers": case["needless_takeovers"], "failed_writes": case["writes"]["failed"],
+            "apply_p50_ms": figure(apply.get("p50")), "apply_worst_ms": figure(apply.get("max")),
+            "saved_per_s": figure(pressure.get("saved_per_second")), "refusal_p99_ms": figure(refusals.get("p99")),
+            "device_cores": figure(cost.get("device_cores") or None, 2), "history_cores": figure(history.get("cores"), 2),
+            "history_mib": figure(history.get("pss_mib")), "idle_percent": figure(case["machine_idle_percent"]),
+            "machine_late_ms": figure(lateness.get("max"), 1)}
+
+
+def as_line(run, columns=COLUMNS):
     line = io.StringIO()
-    csv.DictWriter(line, COLUMNS, lineterminator="").writerow(run)
+    csv.DictWriter(line, columns, extrasaction="ignore", lineterminator="").writerow(run)
     return line.getvalue()
 
 
-def parse(text):
-    """The runs of a whole file. A figure that was not measured is None."""
+def parse(text, columns=COLUMNS, figures=FIGURES):
+    """The lines of a whole file. A figure that was not measured is None."""
     header, *lines = filter(None, csv.reader(text.splitlines()))
-    if tuple(header) != COLUMNS:
-        raise ValueError(f"the first line should be {','.join(COLUMNS)}")
+    if tuple(header) != columns:
+        raise ValueError(f"the first line should be {','.join(columns)}")
     for cells in lines:
-        if len(cells) != len(COLUMNS):
-            raise ValueError(f"{len(cells)} columns instead of {len(COLUMNS)} in {','.join(cells)}")
-        run = dict(zip(COLUMNS, cells))
-        yield run | {name: float(run[name]) if run[name] else None for name in FIGURES}
+        if len(cells) != len(columns):
+            raise ValueError(f"{len(cells)} columns instead of {len(columns)} in {','.join(cells)}")
+        run = dict(zip(columns, cells))
+        yield run | {name: float(run[name]) if run[name] else None for name in figures}

@@ -103,6 +103,26 @@ def machines(runs):
                           both(each, "relay_late_ms"), both(each, "mbit_s")] for each in groups(runs)))
 
 
+def by_case(cases):
+    for each in groups(cases):
+        for name in dict.fromkeys(case["case"] for case in each):
+            yield [load(each[0]), each[0]["label"], f"`{name}`"], [case for case in each if case["case"] == name]
+
+
+def strikes(cases):
+    heads = ["Network and load", "Version", "Case", "Gaps", "Median, ms", "p99", "Lost cycles", "Needless takeovers", "Longest apply, ms",
+             "The machine's lateness, ms", "Runs that failed their audit"]
+    figures = ("gap_p50_ms", "gap_p99_ms", "lost_cycles", "needless_takeovers", "apply_worst_ms", "machine_late_ms")
+    return table(heads, ([*names, one(each, "gaps", sum), *(both(each, name) for name in figures), failed(each)]
+                         for names, each in by_case([case for case in cases if case["gaps"]])))
+
+
+def pressure(cases):
+    heads = ["Network and load", "Version", "Case", "Writes saved a second", "A refusal, p99, ms", "Runs that failed their audit"]
+    return table(heads, ([*names, both(each, "saved_per_s", worst=min), both(each, "refusal_p99_ms"), failed(each)]
+                         for names, each in by_case([case for case in cases if case["saved_per_s"]])))
+
+
 def x(ms):
     return round(LEFT + (RIGHT - LEFT) * math.log(min(ms, LONGEST_MS) / SHORTEST_MS, LONGEST_MS / SHORTEST_MS), 1)
 

@@ -1,36 +1,15 @@
 // The system's alarms and the process's, as one list.
-//
-// A system alarm stands just when nothing may be saveable, so it is acknowledged in this browser
-// and not on the line. The acknowledgement lapses when the alarm clears or changes priority.
-
-import { announce } from "./tasks.js";
 
 export const PRIORITIES = ["high", "medium", "low"];
-const STATES = ["unacknowledged", "returned", "acknowledged", "shelved", "suppressed"];
+const STATES = ["unacknowledged", "returned", "acknowledged", "shelved", "suppressed", "normal"];
 
-/** For each line, when each standing system alarm was first seen, and whether it is acknowledged. */
-const notes = JSON.parse(localStorage.getItem("system alarms")) ?? {};
-const keepNotes = () => localStorage.setItem("system alarms", JSON.stringify(notes));
-
+/** An acknowledgement lapses when its alarm clears or changes priority. */
 export function systemAlarms(line) {
-  const standing = line.overview?.system_alarms;
-  if (!standing) return [];
-  const before = notes[line.name] ?? {};
-  const keys = standing.map(({ name, priority }) => `${name} ${priority}`);
-  if (String(keys) !== String(Object.keys(before))) {
-    notes[line.name] = Object.fromEntries(keys.map((key) => [key, before[key] ?? { since: Date.now() }]));
-    keepNotes();
-  }
-  return standing.map((alarm, at) => {
-    const note = notes[line.name][keys[at]];
-    return { ...alarm, note, since: note.since, state: note.isAcknowledged ? "acknowledged" : "unacknowledged" };
-  });
-}
-
-export function acknowledgeHere(alarm) {
-  alarm.note.isAcknowledged = true;
-  keepNotes();
-  announce();
+  return (line.overview?.system_alarms ?? []).map((alarm) => ({
+    ...alarm,
+    since: line.answeredAt(line.overview.status.copy) - alarm.raised_ms_ago,
+    state: alarm.acknowledged_by ? "acknowledged" : "unacknowledged",
+  }));
 }
 
 /** `process` is the answer of `/v1/alarms`. */

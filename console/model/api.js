@@ -1,4 +1,6 @@
-// Calls to one copy. Nothing here repeats a call.
+// Calls to one copy. Nothing here repeats a call, except a GET on the copy's other network.
+
+import { sleep } from "./tasks.js";
 
 /** A copy answers from memory, so one that takes this long is frozen or cut off. */
 export const PROMPTLY_MS = 1500;
@@ -6,6 +8,18 @@ export const PROMPTLY_MS = 1500;
 const SIGN_IN_MS = 20000;
 /** A stream speaks every second. */
 const LONGEST_SILENCE_MS = 2500;
+
+/** A network that fails may say nothing, so a GET that has no answer by now takes the other too. */
+const HEAD_START_MS = 250;
+
+/** For each copy on two networks, both its roots. The one that answered last comes first. */
+const routes = new Map();
+
+export function learnRoutes(secondRoots = {}) {
+  for (const [first, second] of Object.entries(secondRoots)) {
+    routes.set(first, location.origin === second ? [second, first] : [first, second]);
+  }
+}
 
 /** The copy answered, and said no. */
 export class Refusal extends Error {
@@ -55,7 +69,19 @@ export async function* stream(root, path, body, signal) {
 async function send(root, path, body, signal) {
   const headers = { Authorization: `Bearer ${sessionStorage.getItem("token")}` };
   const post = body && { method: "POST", body: JSON.stringify(body) };
-  const response = await fetch(root + path, { headers, signal, ...post });
+  const [usual, other] = routes.get(root) ?? [root];
+  const ask = (route) => fetch(route + path, { headers, signal, ...post });
+  const response = await (other && !post ? askEither(root, ask) : ask(usual));
   if (!response.ok) throw new Refusal(response.status, (await response.json()).detail);
+  return response;
+}
+
+async function askEither(root, ask) {
+  const [usual, other] = routes.get(root);
+  const first = ask(usual).then((response) => [response, usual, other]);
+  const early = await Promise.race([first.catch(() => null), sleep(HEAD_START_MS)]);
+  const second = () => ask(other).then((response) => [response, other, usual]);
+  const [response, ...order] = early ?? (await Promise.any([first, second()]));
+  routes.set(root, order);
   return response;
 }

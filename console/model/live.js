@@ -1,9 +1,10 @@
 // The points that a page shows, streamed from one copy after another, and their recent past.
 
 import { stream } from "./api.js";
+import { Recollection } from "./history.js";
 import { announce, repeat, sleep } from "./tasks.js";
 
-export const KEPT_MS = 15 * 60_000;
+const KEPT_MS = 15 * 60_000;
 /** The next copy may lag the last. For this long, a value that would go back is held instead. */
 const LAG_MS = 2000;
 const FRESH_MS = 500;
@@ -12,7 +13,7 @@ const UNKNOWN = { value: null, quality: "pending" };
 
 /** The operator must see what the plant runs on, even where a survivor cannot vouch for it. The quality says so. */
 const withLatest = (reading) =>
-  reading && { ...reading, value: reading.unsaved ?? reading.value ?? reading.last_known ?? null };
+  reading && { ...reading, value: reading.forced ?? reading.unsaved ?? reading.value ?? reading.last_known ?? null };
 
 export class Live {
   #line;
@@ -21,9 +22,11 @@ export class Live {
   #interruption = new AbortController();
   #isFlowing = false;
   #holdUntil = 0;
+  #earlier;
 
   constructor(line, signal) {
     this.#line = line;
+    this.#earlier = new Recollection(line, { follows: false });
     signal.addEventListener("abort", () => this.#interruption.abort());
     repeat(signal, 50, () => this.#listen());
   }
@@ -31,6 +34,7 @@ export class Live {
   /** Says which points are wanted from now on. It costs nothing if they are the same. */
   want(names) {
     const wanted = [...new Set(names)];
+    this.#earlier.want(wanted, 60_000, null);
     if (String(wanted) === String(this.#names)) return;
     this.#names = wanted;
     this.#points = new Map(wanted.map((name) => [name, this.#points.get(name) ?? { past: [] }]));
@@ -49,6 +53,11 @@ export class Live {
   /** Each change as `[time, value]`, oldest first. The value is null while it was not known. */
   past(name) {
     return this.#points.get(name)?.past ?? [];
+  }
+
+  /** The same, from before the page was opened too, if the line keeps history. */
+  lastMinute(name) {
+    return this.#earlier.before(name, this.past(name));
   }
 
   async #listen() {

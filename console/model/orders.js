@@ -18,8 +18,15 @@ export function receiptFor(line, subject) {
   return isOld ? undefined : receipt;
 }
 
-export function write(line, subject, points) {
-  return order(line, subject, "/v1/write", { points }, (answer) =>
+/** The condition that a point is still as it is now. A copy without a sure majority can keep none. */
+export async function unchanged(line, point) {
+  const reading = call(line.roots[line.source], "/v1/read", { body: { points: [point] } });
+  const { state, points } = await reading.catch(() => ({}));
+  return state === "serving" ? { [point]: points[point].version } : undefined;
+}
+
+export function write(line, subject, points, condition) {
+  return order(line, subject, "/v1/write", { points, if: condition }, (answer) =>
     answer.saved === true
       ? { state: "saved", detail: "A majority of the copies has it on disk." }
       : { state: "unsaved", detail: "It is in effect at the survivor, and is lost if that fails." },
@@ -33,21 +40,44 @@ export function handOver(line, to) {
   }));
 }
 
-async function order(line, subject, path, body, judge) {
+export function orderBatch(line, unit, number, body) {
+  return order(line, unit, `/v1/batches/${encodeURIComponent(unit)}/${number}`, body, ({ is_taken, batch }) =>
+    is_taken
+      ? { state: "done", detail: `Batch ${batch.number} has taken it.` }
+      : { state: "unknown", detail: "It is saved, but the record does not show it taken. Watch the batch's state." },
+  );
+}
+
+export function force(line, name, value, duration_ms) {
+  return order(line, "forces", "/v1/forces", { name, value, duration_ms }, ({ taken }) => ({
+    state: "saved",
+    detail: taken ? "Control has taken it." : "Control has yet to take it.",
+  }));
+}
+
+export const release = (line, name) => order(line, "forces", "/v1/forces/release", { name }, () => ({ state: "done" }));
+
+/** It goes to the copy whose alarms are shown, which takes it in any state. */
+export function acknowledgeSystemAlarms(line, alarms) {
+  const judge = () => ({ state: "done", detail: "Acknowledged for everyone." });
+  return order(line, "system alarms", "/v1/acknowledge", { alarms }, judge, line.overview?.status.copy);
+}
+
+async function order(line, subject, path, body, judge, copy = line.source) {
   const key = `${line.name}/${subject}`;
   const receipt = { state: "sending" };
   receipts.set(key, receipt);
   announce();
-  Object.assign(receipt, await deliver(line, path, body, judge), { at: Date.now() });
+  Object.assign(receipt, await deliver(line, copy, path, body, judge), { at: Date.now() });
   announce();
 }
 
-async function deliver(line, path, body, judge) {
-  const copy = line.source;
+async function deliver(line, copy, path, body, judge) {
   if (!copy) return { state: "refused", detail: "No copy can take it, so it was not sent." };
   try {
     return judge(await call(line.roots[copy], path, { body, patience: PATIENCE_MS }));
   } catch (error) {
+    if (error.status === 412) return { state: "refused", detail: "Someone else changed it while you typed. Look again." };
     if (error.status < 500) return { state: "refused", detail: error.message };
     const detail = error.status ? error.message : `copy ${copy} did not answer; it may or may not take effect`;
     return { state: "unknown", detail };

@@ -1,7 +1,7 @@
 // Which lines there are, and who is looking at them.
 
 import { byName } from "../format.js";
-import { call } from "./api.js";
+import { call, learnRoutes } from "./api.js";
 import { Line } from "./line.js";
 import { repeat, sleep } from "./tasks.js";
 
@@ -18,8 +18,10 @@ export async function openPlant() {
   for (const root of [location.origin, ...remembered]) {
     try {
       const [directory, me] = await Promise.all([call(root, "/v1/plant"), call(root, "/v1/me")]);
+      learnRoutes(directory.second_roots);
       const roots = Object.values(directory.lines).flatMap(Object.values);
-      localStorage.setItem("copies", JSON.stringify(roots.slice(0, 15)));
+      const onEither = roots.flatMap((first) => [first, directory.second_roots?.[first] ?? []].flat());
+      localStorage.setItem("copies", JSON.stringify(onEither.slice(0, 15)));
       const names = Object.keys(directory.lines).sort(byName);
       return { me, lines: names.map((name) => new Line(name, directory.lines[name])) };
     } catch (error) {

@@ -3,25 +3,28 @@
 import { h } from "../dom.js";
 import { percent } from "../format.js";
 import { write } from "../model/orders.js";
+import { announce, persist, repeat } from "../model/tasks.js";
+import { forcesOn } from "./forces.js";
 import { sparkline, trend } from "./trend.js";
-import { choice, entry, flag, guarded, meter, panel, receipt, symbol, value } from "./widgets.js";
+import { about, choice, entry, flag, guarded, meter, panel, receipt, symbol, value } from "./widgets.js";
 
 const MODES = ["MAN", "AUTO", "CAS", "INIT", "TRACK"];
 const [MANUAL, AUTOMATIC] = [0, 1];
 const COMMANDS = ["Stop", "Run", "Auto"];
 const STATES = ["Stopped", "Running", "Starting", "Stopping", "Blocked", "Tripped"];
-const TUNING = { GAIN: "Gain", TI: "Integral", TD: "Derivative", RAMP: "Ramp", RATIO: "Ratio" };
+const TUNING = { GAIN: "Gain", TI: "Integral", TD: "Derivative", RAMP: "Ramp", RATIO: "Ratio", FF: "Forward" };
 
 const pens = (loop) => [
   { label: "SP", field: loop.working_setpoint, style: "sp" },
   { label: "PV", field: loop.pv, style: "pv" },
 ];
 
-export const LOOP = {
+const LOOP = {
   points: ({ name, pv, setpoint, working_setpoint, output, mode, tuning }) =>
     [pv, setpoint, working_setpoint, output, mode, ...tuning].map(({ point }) => point).concat(`${name}.ACTUAL`),
   tile: (live, loop) => [
     h("header", h("b", loop.name), mode(live, loop)),
+    about(loop.mode),
     h(".reading", value(live, loop.pv), sparkline(live, pens(loop))),
     h(
       "footer",
@@ -35,10 +38,11 @@ export const LOOP = {
   ],
 };
 
-export const MOTOR = {
+const MOTOR = {
   points: (motor) => [`${motor.name}.STATE`, motor.command.point],
   tile: (live, motor) => [
     h("header", h("b", motor.name), h("span.mode", COMMANDS[whole(live, motor.command.point)]?.toUpperCase())),
+    about(motor.command),
     h(".reading", motorState(live, motor)),
   ],
   detail: (line, live, motor) => {
@@ -46,6 +50,27 @@ export const MOTOR = {
     return [motorPlate(line, live, motor), trend(line, live, "Trend", [[{ label: "State", field, style: "out" }]])];
   },
 };
+
+/** Gives an object with `all` of the line's loops and motors, once they have come. Set its `chosen` to the one that is open. */
+export function followBlocks(line, signal) {
+  const blocks = {};
+  persist(signal, () => line.get("/v1/faceplates", { patience: 10_000 })).then((plates) => {
+    const as = (kind) => (plate) => ({ ...plate, kind });
+    blocks.all = plates && [...plates.loops.map(as(LOOP)), ...plates.motors.map(as(MOTOR))];
+    announce();
+  });
+  // A motor's first-out and what blocks it are words, not points.
+  repeat(signal, 500, async () => {
+    const motor = blocks.chosen;
+    if (motor?.kind !== MOTOR) return;
+    const plates = await line.get(`/v1/faceplates?prefix=${encodeURIComponent(motor.name)}`);
+    Object.assign(
+      motor,
+      plates?.motors.find(({ name }) => name === motor.name),
+    );
+  });
+  return blocks;
+}
 
 function whole(live, point) {
   const { value } = live.reading(point);
@@ -58,7 +83,9 @@ function mode(live, loop) {
   const isShed = actual !== null && target !== actual;
   const kind =
     live.reading(`${loop.name}.ACTUAL`).quality === "stale" ? "stale" : isShed ? "shed" : actual === MANUAL && "manual";
-  return h("span.mode", { class: kind }, MODES[actual] ?? "–", isShed && ` ≠ ${MODES[target]}`);
+  const isBypassed = live.reading(`${loop.name}.ACTUAL`).quality === "forced";
+  const label = h("span.mode", { class: kind }, MODES[actual] ?? "–", isShed && ` ≠ ${MODES[target]}`);
+  return [isBypassed && flag("bypassed"), label];
 }
 
 function loopPlate(line, live, loop) {
@@ -70,6 +97,8 @@ function loopPlate(line, live, loop) {
   return panel(
     loop.name,
     [h("span.muted", `moves ${loop.drives.join(", ")}`), mode(live, loop)],
+    about(loop.mode),
+    forcesOn(line, [loop.name, loop.pv.point, ...loop.drives]),
     h(
       ".faceplate",
       gauge(live, loop),
@@ -127,6 +156,8 @@ function motorPlate(line, live, motor) {
   return panel(
     motor.name,
     null,
+    about(motor.command),
+    forcesOn(line, [motor.name]),
     h(
       ".rows",
       h(".row.main", h("label", "State"), motorState(live, motor)),

@@ -14,6 +14,7 @@ export function frame({ plant, line, page, pages }, body) {
     h("a.brand", { href: "#/" }, h("img", { src: "icon.svg", alt: "" }), "Baton"),
     h("nav.crumbs", h("a", { href: "#/" }, "Plant"), line && h("b", line.name)),
     h("nav.tabs", line && pages.map(tab)),
+    line?.forces.length > 0 && h("a.flag", { href: link(line.name, "forces") }, `${line.forces.length} forced`),
     summary(line ? [line] : plant.lines, line && link(line.name, "alarms")),
     line && h("span.source", source(line)),
     h("span", plant.me.name === plant.me.role ? plant.me.name : `${plant.me.name} (${plant.me.role})`),

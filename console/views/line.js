@@ -3,7 +3,7 @@
 import { h } from "../dom.js";
 import { gap, plural, sentence, span, words } from "../format.js";
 import { isStopped, systemAlarms } from "../model/alarms.js";
-import { longestGap } from "../model/line.js";
+import { longestGap, sectionCount } from "../model/line.js";
 import { handOver } from "../model/orders.js";
 import { CAUSES, holders } from "./holders.js";
 import { figure, guarded, link, meter, panel, receipt, symbol } from "./widgets.js";
@@ -16,7 +16,7 @@ export function linePage(line) {
       h(
         ".line",
         overview && panel("Copies, links and gateways", receipt(line, "handover"), topology(line, overview)),
-        h(".stack", holders(line), overview && troubles(line)),
+        h(".stack", holders(line), overview && risks(overview.status), overview && troubles(line)),
       ),
     ];
   };
@@ -24,7 +24,7 @@ export function linePage(line) {
 
 function figures(line, overview) {
   const { status, spare, latest } = overview;
-  const [driven, gateways, last] = [status.driven.length, status.gateways.length, longestGap(latest)];
+  const [driven, gateways, last] = [status.driven.length, sectionCount(status), longestGap(latest)];
   const hasGatewayAlarm = overview.system_alarms.some(({ name }) => /^SYS-(GATEWAY|STOPPED)/.test(name));
   const holds = status.holder && latest?.epoch === status.epoch;
   const redundancy = spare > 0 ? plural(spare, "spare copy", "spare copies") : spare === 0 ? "No spare" : "No majority";
@@ -44,12 +44,59 @@ function figures(line, overview) {
       spare <= 0 && "medium",
     ),
     figure("Gateways driven", `${driven} of ${gateways}`, "as the gateways report", hasGatewayAlarm && "high"),
+    status.pairs && spares(status.pairs),
+    status.networks && networks(status.networks),
     figure(
       "Last takeover's gap",
       last === null ? "–" : gap(last),
       last === null ? "no takeover seen" : CAUSES[latest.cause],
     ),
   );
+}
+
+const SPARE_STATES = {
+  ready: "Ready to take over",
+  unproven: "Waits for a connection",
+  starting: "Starting",
+  cut_from_devices: "Cut from a device",
+  silent: "Silent",
+};
+const isWell = ({ spare_state }) => ["ready", "unproven"].includes(spare_state);
+
+function spares(pairs) {
+  const well = pairs.filter(isWell).length;
+  return figure("Spare gateways", `${well} of ${pairs.length}`, "could take over now", well < pairs.length && "medium");
+}
+
+function risks({ holder, risks, machines = [] }) {
+  const stops = (gateways) => (gateways.length ? `the actuators of ${gateways.join(", ")}` : "the line");
+  const row = ({ failure, gateways }) => h("tr", h("td", sentence(failure)), h("td", `would stop ${stops(gateways)}`));
+  const chip = ({ name, nodes, heard }) => h("span.chip", { class: !heard && "silent", title: nodes.join(", ") }, name);
+  const none = holder ? "No one node, machine or network would stop an actuator." : "Nobody drives the line.";
+  return panel(
+    "One more failure",
+    machines.length > 0 && h(".chips", "Machines", machines.map(chip)),
+    risks.length ? h("table.risks", h("tbody", risks.map(row))) : h("p.empty", none),
+  );
+}
+
+/** The gateways in columns: one for each that is single, and one for each pair, whose writer is on top. */
+function columns({ gateways, pairs = [] }) {
+  const spareOf = (name) => gateways.filter((it) => pairs.some((pair) => pair.writer === name && pair.spare === it.name));
+  const writers = gateways.filter(({ name }) => !pairs.some(({ spare }) => spare === name));
+  const first = (column) => Math.min(...column.map((gateway) => gateways.indexOf(gateway)));
+  return writers.map((writer) => [writer, ...spareOf(writer.name)]).sort((a, b) => first(a) - first(b));
+}
+
+function machineOf({ machines = [] }, node) {
+  const machine = machines.find(({ nodes }) => nodes.includes(node));
+  return machine && `on ${machine.name}`;
+}
+
+function networks(all) {
+  const silent = all.filter(({ silent }) => silent.length > 0).map(({ network }) => `network ${network}`);
+  const note = silent.length ? `${silent.join(" and ")} silent in places` : "either may fail";
+  return figure("Networks", `${all.length - silent.length} of ${all.length} whole`, note, silent.length > 0 && "medium");
 }
 
 function troubles(line) {
@@ -61,10 +108,10 @@ function troubles(line) {
 }
 
 function topology(line, overview) {
-  const { gateways } = overview.status;
+  const gateways = columns(overview.status);
   const centre = (at, all) => `${(100 * (at + 0.5)) / all.length}%`;
   const wires = line.copies.flatMap((copy, from) =>
-    gateways.map(({ name }, to) => {
+    gateways.map(([{ name }], to) => {
       const ends = { x1: centre(from, line.copies), y1: 0, x2: centre(to, gateways), y2: "100%" };
       return h("line", { ...ends, class: wire(line, overview, copy, name) });
     }),
@@ -78,7 +125,9 @@ function topology(line, overview) {
     h("svg.wires", wires),
     h(
       ".nodes",
-      gateways.map((gateway) => gatewayCard(line, overview, gateway)),
+      gateways.map(([writer, spare]) =>
+        h(".column", gatewayCard(line, overview, writer), spare && spareCard(overview.status, spare.name)),
+      ),
     ),
     h(
       ".legend",
@@ -123,7 +172,7 @@ function copyCard(line, overview, copy) {
     own ? own.status.waiting.map(({ reason }) => h("p", `${sentence(reason)}.`)) : h("p", absence),
     h(
       "footer",
-      h("small", own && hears(own.status.peers), h("div", new URL(line.roots[copy]).host)),
+      h("small", own && hears(own.status.peers), h("div", new URL(line.roots[copy]).host), machineOf(overview.status, copy)),
       canTake && guarded(`hand ${copy}`, "Hand over", () => handOver(line, copy)),
     ),
   );
@@ -143,9 +192,19 @@ function gatewayCard(line, { status }, { name, link, silent_ms, simulated, fault
   return h(
     ".node.gateway",
     { class: (!isDriven || faults.length > 0) && "high" },
-    h("header", h("b", `Gateway ${name}`), simulated && h("small", "Simulated")),
+    h("header", h("b", `Gateway ${name}`), h("small", simulated ? "Simulated" : machineOf(status, name))),
     h(".state", isDriven ? `Obeys ${status.holder ?? "the holder"}` : [symbol("high"), trouble]),
     faults.map(([device, fault]) => h(".state", symbol("high"), `${device}: ${words(fault)}`)),
     h("small", last ? `Last gap ${gap(last)}` : "No gap seen"),
+  );
+}
+
+function spareCard(status, name) {
+  const pair = status.pairs.find(({ spare }) => spare === name);
+  return h(
+    ".node.gateway.spare",
+    { class: !isWell(pair) && "silent", "data-spare": name },
+    h("header", h("b", `Spare ${name}`), h("small", machineOf(status, name))),
+    h(".state", !isWell(pair) && symbol("medium"), SPARE_STATES[pair.spare_state]),
   );
 }

@@ -2,8 +2,7 @@
 
 import { h } from "../dom.js";
 import { Live } from "../model/live.js";
-import { announce, persist, repeat } from "../model/tasks.js";
-import { LOOP, MOTOR } from "./faceplates.js";
+import { followBlocks } from "./faceplates.js";
 import { notice } from "./frame.js";
 import { link } from "./widgets.js";
 
@@ -11,27 +10,13 @@ const unitOf = ({ name }) => (name.includes("-") ? name.split("-")[0] : "Line");
 
 export function loopsPage(line, signal) {
   const live = new Live(line, signal);
-  let blocks, chosen;
-  persist(signal, () => line.get("/v1/faceplates", { patience: 10_000 })).then((plates) => {
-    const as = (kind) => (plate) => ({ ...plate, kind });
-    blocks = plates && [...plates.loops.map(as(LOOP)), ...plates.motors.map(as(MOTOR))];
-    announce();
-  });
-  // A motor's first-out and what blocks it are words, not points.
-  repeat(signal, 500, async () => {
-    const motor = chosen;
-    if (motor?.kind !== MOTOR) return;
-    const plates = await line.get(`/v1/faceplates?prefix=${encodeURIComponent(motor.name)}`);
-    Object.assign(
-      motor,
-      plates?.motors.find(({ name }) => name === motor.name),
-    );
-  });
+  const followed = followBlocks(line, signal);
 
   return (tag) => {
+    const blocks = followed.all;
     if (!blocks?.length)
       return notice(blocks ? "This line has no loops or motors." : "Waiting for a copy that has caught up…");
-    chosen = blocks.find(({ name }) => name === tag) ?? blocks[0];
+    const chosen = (followed.chosen = blocks.find(({ name }) => name === tag) ?? blocks[0]);
     const units = Map.groupBy(blocks, unitOf);
     const shown = units.get(unitOf(chosen));
     live.want(shown.flatMap((block) => block.kind.points(block)));

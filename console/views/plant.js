@@ -3,7 +3,7 @@
 import { h } from "../dom.js";
 import { count, gap, plural, span, words } from "../format.js";
 import { PRIORITIES, isStopped, tally } from "../model/alarms.js";
-import { longestGap } from "../model/line.js";
+import { longestGap, sectionCount } from "../model/line.js";
 import { survey } from "../model/plant.js";
 import { alarmCounts, figure, link, panel, searchBox, symbol } from "./widgets.js";
 
@@ -100,7 +100,7 @@ function tile({ line, overview, alarms, worst, condition }, size) {
     h("small", overview ? brief(overview) : condition === "pending" ? "…" : "No answer"),
     size === "large" &&
       overview &&
-      h("small", `${overview.status.driven.length} of ${overview.status.gateways.length} gateways driven`),
+      h("small", `${overview.status.driven.length} of ${sectionCount(overview.status)} gateways driven`),
       overview.status.gateways.some(({ simulated }) => simulated) && h("small", "Simulated devices"),
     size === "large" && overview && h("small", takeover),
   );

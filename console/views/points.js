@@ -2,17 +2,19 @@
 
 import { h } from "../dom.js";
 import { count, plural, words } from "../format.js";
+import { actuatorsOf } from "../model/line.js";
 import { Live } from "../model/live.js";
+import { write } from "../model/orders.js";
 import { announce, persist } from "../model/tasks.js";
 import { notice } from "./frame.js";
 import { sparkline, trend } from "./trend.js";
-import { choice, entry, link, panel, receipt, searchBox, table, value } from "./widgets.js";
+import { about, choice, entry, guarded, link, panel, receipt, searchBox, table, value } from "./widgets.js";
 
 const MOST_ROWS = 100;
-const KINDS = [["", "All"], ...["measured", "written", "computed"].map((kind) => [kind, words(kind)])];
+const KINDS = [["", "All"], ...["measured", "written", "computed", "actuator"].map((kind) => [kind, words(kind)])];
 
 /** The points in which the alarm journal is kept mean nothing to a person, so they are listed last. */
-const isInternal = ({ name }) => name.startsWith("JOURNAL.");
+const isInternal = ({ name }) => /^JOURNAL\.|-BATCH\.(LINE|TIME|WHAT|VALUE|BY)\d+$/.test(name);
 
 export function pointsPage(line, signal) {
   const live = new Live(line, signal);
@@ -21,7 +23,7 @@ export function pointsPage(line, signal) {
   const search = (change) => (found = matches([...points.values()], Object.assign(query, change)));
   persist(signal, () => line.catalog()).then((catalog) => {
     if (!catalog) return;
-    const sorted = catalog.points.sort((a, b) => isInternal(a) - isInternal(b) || (a.name < b.name ? -1 : 1));
+    const sorted = [...catalog.points, ...actuatorsOf(catalog)].sort((a, b) => isInternal(a) - isInternal(b) || (a.name < b.name ? -1 : 1));
     points = new Map(sorted.map((point) => [point.name, { ...point, point: point.name }]));
     search({});
     announce();
@@ -39,7 +41,7 @@ export function pointsPage(line, signal) {
     );
     const tools = [
       choice(KINDS, query.kind, (kind) => search({ kind })),
-      searchBox("Search, such as r07 tt or R0?-FIC*.SP", query.text, (text) => search({ text })),
+      searchBox("Search, such as r07 jacket or R0?-FIC*.SP", query.text, (text) => search({ text })),
     ];
     const rows = shown.map((point) => row(line, live, point, point === chosen));
     const more =
@@ -51,14 +53,14 @@ export function pointsPage(line, signal) {
     );
     return h(
       ".points",
-      panel(`${count(found.length)} of ${plural(points.size, "point")}`, tools, list),
-      chosen && detail(line, live, chosen),
+      panel(`${count(found.length)} of ${plural(points.size, "tag")}`, tools, list),
+      chosen && pointDetail(line, live, chosen),
     );
   };
 }
 
-/** Every word must occur in the tag, in any case. `*` and `?` are wildcards. */
-function matches(points, { text, kind }) {
+/** Every word must occur in the tag or the description, in any case. `*` and `?` are wildcards. */
+export function matches(points, { text, kind }) {
   const pattern = (word) =>
     word
       .replace(/[^\w*?]/g, "\\$&")
@@ -68,14 +70,15 @@ function matches(points, { text, kind }) {
     .split(/\s+/)
     .filter(Boolean)
     .map((word) => new RegExp(pattern(word), "i"));
-  return points.filter((point) => (!kind || point.kind === kind) && patterns.every((word) => word.test(point.name)));
+  const has = ({ name, description }) => patterns.every((word) => word.test(name) || word.test(description ?? ""));
+  return points.filter((point) => (!kind || point.kind === kind) && has(point));
 }
 
 function row(line, live, point, isChosen) {
   return h(
     "tr",
     { key: point.name, "aria-current": isChosen && "true" },
-    h("td", h("a", { href: link(line.name, "points", point.name) }, point.name)),
+    h("td", h("a", { href: link(line.name, "points", point.name) }, point.name), about(point)),
     h("td.muted", point.kind),
     h("td.number", value(live, point)),
     h("td", sparkline(live, [{ field: point, style: "pv" }])),
@@ -83,11 +86,21 @@ function row(line, live, point, isChosen) {
   );
 }
 
-function detail(line, live, point) {
+export function pointDetail(line, live, point) {
   return h(
     ".stack",
     { key: point.name },
     trend(line, live, point.name, [[{ field: point, style: "pv" }]]),
-    point.kind === "written" && panel("Write", null, entry(line, point), receipt(line, point.name)),
+    point.kind === "written" &&
+      panel("Write", null, point.states && states(line, live, point), entry(line, point), receipt(line, point.name)),
   );
+}
+
+/** One of these may start a motor, so each asks for a second click. */
+function states(line, live, { name, states }) {
+  const button = ([value, state]) =>
+    guarded(`${name} ${value}`, words(state), () => write(line, name, { [name]: Number(value) }), {
+      "aria-pressed": String(Number(value) === live.reading(name).value),
+    });
+  return h(".choice.states", Object.entries(states).map(button));
 }

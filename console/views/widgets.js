@@ -3,7 +3,7 @@
 import { h } from "../dom.js";
 import { clamp, number, sentence, unit } from "../format.js";
 import { PRIORITIES } from "../model/alarms.js";
-import { receiptFor, write } from "../model/orders.js";
+import { receiptFor, unchanged, write } from "../model/orders.js";
 import { announce } from "../model/tasks.js";
 
 const SHAPES = { high: "M1 1h16v16H1z", medium: "M9 0.5 17.5 17H0.5z", low: "M9 0 18 9 9 18 0 9z" };
@@ -51,6 +51,8 @@ export function value(live, field, { showsUnit = true } = {}) {
   );
 }
 
+export const about = ({ description }) => description && h("small.about", { title: description }, description);
+
 export const flag = (quality) => !["good", "pending"].includes(quality) && h("span.flag", quality);
 
 export function receipt(line, subject) {
@@ -62,17 +64,27 @@ export function receipt(line, subject) {
   );
 }
 
+const conditions = new WeakMap();
+
 /** A box for a new value. It never shows the present one, so what is typed cannot pass for it. */
 export function entry(line, field, { subject = field.point, disabled = false } = {}) {
-  const onsubmit = (event) => {
+  // What the operator saw on beginning to type must still hold, or two could overwrite each other unseen.
+  const oninput = ({ target }) => {
+    if (target.value === "") conditions.delete(target);
+    else if (!conditions.has(target)) conditions.set(target, unchanged(line, field.point));
+  };
+  const onsubmit = async (event) => {
     event.preventDefault();
-    write(line, subject, { [field.point]: event.target.elements[0].valueAsNumber });
+    const [box] = event.target.elements;
+    const [value, condition] = [box.valueAsNumber, conditions.get(box)];
     event.target.reset();
+    conditions.delete(box);
+    write(line, subject, { [field.point]: value }, await condition);
   };
   const { point, min, max } = field;
   const placeholder = `${+min.toPrecision(4)} to ${+max.toPrecision(4)}`;
   const box = { type: "number", step: "any", required: true, min, max, placeholder, disabled, "aria-label": point };
-  return h("form.entry", { key: point, onsubmit }, h("input", box), h("button", { disabled }, "Set"));
+  return h("form.entry", { key: point, oninput, onsubmit }, h("input", box), h("button", { disabled }, "Set"));
 }
 
 /** A button for something that moves the plant at once, and so asks for a second click. */

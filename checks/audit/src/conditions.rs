@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::spans::Spans;
+use crate::stretch::Stretch;
 use crate::{Call, Fault, FaultKind, Name, Promise, Records, Run, State, Time};
 
 /// How far a clock's rate may be wrong before the lease's timing fails.
@@ -46,10 +47,12 @@ impl<'a> Conditions<'a> {
             disks_failed: Time::NEVER,
         };
         if let Some(run) = conditions.run {
+            let stretches = Stretch::all_of(records);
+            let is_copy = |node: &Name| stretches.iter().any(|it| it.copies.contains(node));
             conditions.unsafe_clocks =
-                conditions.clock_faults(run, |node, fast| fast == run.copies.contains(node));
+                conditions.clock_faults(run, |node, fast| fast == is_copy(node));
             conditions.wrong_clocks = conditions.clock_faults(run, |_, _| true);
-            conditions.disks_failed = conditions.first_disk_failure(run);
+            conditions.disks_failed = conditions.first_disk_failure(&stretches);
         }
         conditions
     }
@@ -60,6 +63,7 @@ impl<'a> Conditions<'a> {
             Promise::Windows | Promise::G4 => false,
             Promise::G3 => self.unsafe_clocks.contains(t),
             Promise::G2 => self.unsafe_clocks.contains(t) || self.disks_failed <= t,
+            Promise::G12 => self.wrong_clocks.contains(t) || self.disks_failed <= t,
             _ => self.disks_failed <= t,
         }
     }
@@ -169,14 +173,21 @@ impl<'a> Conditions<'a> {
 
     /// The first of: more than a minority of copies with bad disks at once, a Provisional copy
     /// while an old disk may have gone unnoticed, and a reseeding.
-    fn first_disk_failure(&self, run: &Run) -> Time {
-        let bad: Vec<_> = self.faults.iter().filter_map(|f| self.bad_disk(run, f)).collect();
-        let too_many = bad.iter().map(|disk| disk.from).filter(|t| {
-            let is_bad = |copy: &&Name| {
-                bad.iter().any(|disk| disk.copy == *copy && (disk.from..disk.until).contains(t))
-            };
-            run.copies.iter().filter(is_bad).count() > run.copies.len() - run.majority()
-        });
+    fn first_disk_failure(&self, stretches: &[Stretch]) -> Time {
+        let bad: Vec<_> = self.faults.iter().filter_map(|f| self.bad_disk(f)).collect();
+        let is_copy = |disk: &BadDisk<'_>| stretches.iter().any(|it| it.copies.contains(disk.copy));
+        let bad: Vec<_> = bad.into_iter().filter(is_copy).collect();
+        let too_many = bad
+            .iter()
+            .map(|disk| disk.from)
+            .chain(stretches.iter().map(|it| it.span.start))
+            .filter(|t| {
+                let is_bad = |copy: &&Name| {
+                    bad.iter().any(|disk| disk.copy == *copy && (disk.from..disk.until).contains(t))
+                };
+                sets_at(stretches, *t)
+                    .any(|set| 2 * set.iter().filter(is_bad).count() >= set.len().max(3))
+            });
         let unnoticed = bad.iter().filter(|disk| {
             disk.is_old
                 && self.sightings.values().flatten().any(|(call, state)| {
@@ -190,7 +201,7 @@ impl<'a> Conditions<'a> {
     }
 
     /// A copy's disk counts as bad until the copy is next seen Serving.
-    fn bad_disk(&self, run: &Run, fault: &'a Fault) -> Option<BadDisk<'a>> {
+    fn bad_disk(&self, fault: &'a Fault) -> Option<BadDisk<'a>> {
         let (copy, is_old) = match &fault.what {
             FaultKind::DiskLost(copy) => (copy, false),
             FaultKind::DiskRolledBack(copy) => (copy, true),
@@ -199,8 +210,17 @@ impl<'a> Conditions<'a> {
         let mut seen = self.seen(copy).iter();
         let mended = seen.find(|(call, state)| call.begun > fault.from && *state == State::Serving);
         let until = mended.map_or(Time::NEVER, |(call, _)| call.ended);
-        run.copies.contains(copy).then_some(BadDisk { copy, is_old, from: fault.from, until })
+        Some(BadDisk { copy, is_old, from: fault.from, until })
     }
+}
+
+/// The sets of copies whose disks matter. A past one does while it has a copy that was removed, since
+/// that may still run, and never hear of it.
+fn sets_at(stretches: &[Stretch], t: Time) -> impl Iterator<Item = &Vec<Name>> {
+    let begun = &stretches[..stretches.partition_point(|it| it.span.start <= t)];
+    let (present, past) = begun.split_last().expect("the first stretch begins with time");
+    let has_leaver = |set: &&Vec<Name>| set.iter().any(|copy| !present.copies.contains(copy));
+    past.iter().flat_map(|it| &it.sets).filter(has_leaver).chain(&present.sets)
 }
 
 struct BadDisk<'a> {
@@ -213,9 +233,5 @@ struct BadDisk<'a> {
 impl Run {
     pub(crate) fn lease(&self) -> Duration {
         Duration::from_millis(self.lease_ms)
-    }
-
-    pub(crate) fn majority(&self) -> usize {
-        self.copies.len() / 2 + 1
     }
 }

@@ -27,6 +27,22 @@ pub struct Run {
     pub restarts_count: bool,
 }
 
+/// A change of the line's nodes. While it lasts, the records do not say whose majority counts.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Members {
+    /// No later than it began.
+    pub from: Time,
+    /// No earlier than it was complete.
+    pub until: Time,
+    /// Every copy of the line afterwards.
+    pub copies: Vec<Name>,
+    /// Those of them that moved, and so were each out of the line for a while.
+    #[serde(default)]
+    pub moved: Vec<Name>,
+    /// Every gateway.
+    pub gateways: Vec<Name>,
+}
+
 /// One fault, from its start to its end. For an instant's work, `until` is when it was done.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Fault {

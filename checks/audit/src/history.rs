@@ -1,8 +1,10 @@
 //! What clients sent and what they were told. Every attempt is a record of its own, retries too.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{Fault, Name, Run, Time};
+use crate::{Fault, Members, Name, Run, Time};
 
 /// One line of a history file. A file tells of one production line, and begins with `Line`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -12,6 +14,8 @@ pub enum Record {
     Line(Name),
     /// The span in which every fault was recorded.
     Run(Run),
+    /// A change of the nodes that the run names.
+    Members(Members),
     /// Something done to the line.
     Fault(Fault),
     /// An attempt to write.
@@ -22,6 +26,8 @@ pub enum Record {
     Action(Action),
     /// A copy's state, from a status call or from a simulator that sees it change.
     Status(Call, State),
+    /// An attempt to give the line a new revision.
+    Apply(Apply),
 }
 
 /// Who was asked, and when.
@@ -163,4 +169,32 @@ pub enum ActionAnswer {
     Refused,
     /// It may have run.
     Unknown,
+}
+
+/// An attempt to give the line a new revision. If one attempt at a number is on record, all must be.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Apply {
+    /// No later than it began.
+    pub begun: Time,
+    /// No earlier than it returned, or was killed.
+    pub ended: Time,
+    /// The number that it asked for.
+    pub revision: u64,
+    /// Actuators that this revision always puts in one place, by which its commands can be told from others.
+    #[serde(default)]
+    pub marks: BTreeMap<Name, f32>,
+    /// What the client was told.
+    pub answer: ApplyAnswer,
+}
+
+/// What a client was told of a revision.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ApplyAnswer {
+    /// The line runs it.
+    Running,
+    /// It may or may not come to run.
+    InDoubt,
+    /// It never will.
+    Refused,
 }

@@ -1,6 +1,6 @@
 //! Judges records against Baton's promises. It shares no code with the protocols that it judges.
 //!
-//! There are three kinds of record: gateways' logs, what clients were told, and what was done to
+//! There are four kinds of record: gateways' logs, devices' logs, what clients were told, and what was done to
 //! the plant. [`Records`] collects those of one line, and [`audit_paths`] reads them from files.
 //!
 //! A promise is called broken only when the records prove it, whatever happened inside the nodes.
@@ -8,6 +8,7 @@
 
 mod checks;
 mod conditions;
+mod device_log;
 mod fault;
 mod files;
 mod history;
@@ -15,13 +16,17 @@ mod log;
 mod output;
 mod records;
 mod report;
+mod sections;
 mod spans;
+mod stretch;
 mod time;
 
-pub use fault::{Fault, FaultKind, Run};
+pub use device_log::{DeviceEvent, DeviceLog, DeviceRecord, Wiring};
+pub use fault::{Fault, FaultKind, Members, Run};
 pub use files::{Clock, FileError, Options, audit_paths, audit_paths_with};
 pub use history::{
-    Action, ActionAnswer, Call, Origin, Read, Reading, Record, State, Write, WriteAnswer, Written,
+    Action, ActionAnswer, Apply, ApplyAnswer, Call, Origin, Read, Reading, Record, State, Write,
+    WriteAnswer, Written,
 };
 pub use log::{Closure, LogEvent, LogRecord};
 pub use output::{AFTERMATH, FaultGap, Gap, LineReport, Tenure};

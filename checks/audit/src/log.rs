@@ -39,6 +39,9 @@ pub enum LogEvent {
         holder: Name,
         /// Its number, which rises within an epoch.
         cycle: u64,
+        /// The revision of the line that computed it. Logs from before there were revisions have none.
+        #[serde(default)]
+        revision: Option<u64>,
         /// The time since the scan from which it was computed.
         #[serde(default)]
         input_age_ms: f64,

@@ -54,7 +54,7 @@ pub struct Tenure {
 /// The time between two accepted cycles at one gateway.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Gap {
-    /// The gateway.
+    /// The gateway, or the first of a pair.
     pub gateway: Name,
     /// The cycle before it.
     pub from: Time,
@@ -146,7 +146,7 @@ impl<'a> Output<'a> {
 
     pub fn report(self, conditions: &Conditions<'_>) -> LineReport {
         let records = self.records;
-        let all_gaps = || records.logs.iter().flat_map(|(name, log)| gaps(records, name, log, 0));
+        let all_gaps = || records.sections().flat_map(|gateway| gaps(records, gateway, Time(0)));
         let mut long_gaps: Vec<_> = all_gaps().filter(|gap| gap.length() >= LOST_CYCLE).collect();
         long_gaps.sort_by_key(|gap| gap.from);
         let cost = |fault: &Fault| FaultGap {
@@ -183,30 +183,40 @@ pub(crate) fn longest_gap(
     at: Time,
     end: Time,
 ) -> Option<Gap> {
-    let is_halted = |gateway: &str| {
-        records.faults.iter().any(|fault| fault.what.halts(gateway) && fault.overlaps(at, end))
+    let is_out = |name: &Name| {
+        let halts = |fault: &Fault| fault.what.halts(name) && fault.overlaps(at, end);
+        left_out.contains(name) || records.faults.iter().any(halts)
     };
-    let running = records
-        .logs
-        .iter()
-        .filter(|(gateway, _)| !is_halted(gateway) && !left_out.contains(gateway));
-    let around = running.flat_map(|(gateway, log)| {
-        let before = log.records.partition_point(|record| record.t <= at);
-        let last_cycle = log.records[..before].iter().rposition(|record| record.is_cycle());
-        gaps(records, gateway, log, last_cycle.unwrap_or(before)).take_while(|gap| gap.from < end)
-    });
+    let is_running = |gateway: &&Name| match records.partner_of(gateway) {
+        None => !is_out(gateway),
+        Some(partner) => {
+            !(is_out(gateway) && is_out(partner)
+                || records.devices_of(gateway).any(|it| is_out(it.0)))
+        }
+    };
+    longest_gap_at(records, records.sections().filter(is_running), at, end)
+}
+
+pub(crate) fn longest_gap_at<'a>(
+    records: &Records,
+    gateways: impl Iterator<Item = &'a Name>,
+    at: Time,
+    end: Time,
+) -> Option<Gap> {
+    let around =
+        gateways.flat_map(|gateway| gaps(records, gateway, at).take_while(|gap| gap.from < end));
     around.max_by_key(|gap| (!gap.resumed && gap.length() >= LOST_CYCLE, gap.length()))
 }
 
-/// Every time between cycles, from the log's record number `first` on.
+/// Every time between cycles, from the last one before `since` on.
 fn gaps<'a>(
     records: &Records,
     gateway: &'a Name,
-    log: &'a GatewayLog,
-    first: usize,
+    since: Time,
 ) -> impl Iterator<Item = Gap> + use<'a> {
-    let end = records.run.as_ref().map(|run| run.until);
-    let mut cycles = log.records[first..].iter().filter(|r| r.is_cycle()).map(|r| r.t).peekable();
+    let (end, cycles) = (records.run.as_ref().map(|run| run.until), records.cycle_times(gateway));
+    let first = cycles.partition_point(|&t| t <= since).saturating_sub(1);
+    let mut cycles = cycles.into_iter().skip(first).peekable();
     std::iter::from_fn(move || {
         // What follows the end of a run is the plant being stopped.
         let from = cycles.next().filter(|&t| end.is_none_or(|end| t < end))?;

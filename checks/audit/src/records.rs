@@ -7,8 +7,8 @@ use crate::checks::{self, Verdicts};
 use crate::conditions::Conditions;
 use crate::output::{self, AFTERMATH, Output};
 use crate::{
-    Action, Call, Fault, Gap, LogEvent, LogRecord, Name, Read, Record, Report, Run, State, Time,
-    Write,
+    Action, Apply, Call, DeviceLog, DeviceRecord, Fault, Gap, LogEvent, LogRecord, Members, Name,
+    Read, Record, Report, Run, State, Time, Write,
 };
 
 /// The records of one line. They may be added in any order, except within one gateway's log.
@@ -18,8 +18,12 @@ pub struct Records {
     pub line: Name,
     /// Each gateway's log.
     pub logs: BTreeMap<Name, GatewayLog>,
+    /// The log of each device that keeps one.
+    pub devices: BTreeMap<Name, DeviceLog>,
     /// The span in which all faults are known.
     pub run: Option<Run>,
+    /// How its nodes changed meanwhile.
+    pub members: Vec<Members>,
     /// What was done to the line.
     pub faults: Vec<Fault>,
     /// Attempts to write.
@@ -30,6 +34,8 @@ pub struct Records {
     pub actions: Vec<Action>,
     /// What copies said of themselves, besides in reads.
     pub statuses: Vec<(Call, State)>,
+    /// Attempts to change the line.
+    pub applies: Vec<Apply>,
 }
 
 /// One gateway's log, across its restarts.
@@ -60,15 +66,22 @@ impl Records {
         self.logs.entry(gateway.into()).or_default().records.push(record);
     }
 
+    /// Appends to a device's log.
+    pub fn push_device(&mut self, device: &str, record: DeviceRecord) {
+        self.devices.entry(device.into()).or_default().records.push(record);
+    }
+
     /// Adds a record of a client or of a fault.
     pub fn push(&mut self, record: Record) {
         match record {
             Record::Line(line) => self.line = line,
             Record::Run(run) => self.run = Some(run),
+            Record::Members(members) => self.members.push(members),
             Record::Fault(fault) => self.faults.push(fault),
             Record::Write(write) => self.writes.push(write),
             Record::Read(read) => self.reads.push(read),
             Record::Action(action) => self.actions.push(action),
+            Record::Apply(apply) => self.applies.push(apply),
             Record::Status(call, state) => self.statuses.push((call, state)),
         }
     }
@@ -93,8 +106,13 @@ impl Records {
         self.longest_gap(first, last + AFTERMATH)
     }
 
+    /// The same at every gateway, for when they were restarted on purpose.
+    pub fn output_gap_anywhere(&self, first: Time, last: Time) -> Option<Gap> {
+        output::longest_gap_at(self, self.sections(), first, last + AFTERMATH)
+    }
+
     /// The longest time between accepted cycles that overlaps a span. Gateways that were
-    /// themselves down or stalled in it are left out.
+    /// themselves down or stalled in it are left out, unless they had a partner that was not.
     pub fn longest_gap(&self, from: Time, until: Time) -> Option<Gap> {
         self.longest_gap_without(&[], from, until)
     }

@@ -30,15 +30,19 @@ pub enum Promise {
     G7,
     /// A one-shot action is accepted at most once, and never after its deadline.
     G8,
+    /// A command is computed by the revision that it names, and a gateway never goes back to an earlier one.
+    G11,
+    /// Two gateways never send a device commands in overlapping windows.
+    G12,
     /// At a gateway, holders' windows never overlap.
     Windows,
 }
 
 impl Promise {
     /// Every promise, in order.
-    pub const ALL: [Self; 9] = {
+    pub const ALL: [Self; 11] = {
         use Promise::*;
-        [G1, G2, G3, G4, G5, G6, G7, G8, Windows]
+        [G1, G2, G3, G4, G5, G6, G7, G8, G11, G12, Windows]
     };
 
     /// The promise in a few words.
@@ -52,6 +56,8 @@ impl Promise {
             Self::G6 => "reads never go backward",
             Self::G7 => "copies converge, in order",
             Self::G8 => "actions run at most once",
+            Self::G11 => "revisions run as named, in order",
+            Self::G12 => "one writer at each device",
             Self::Windows => "windows never overlap",
         }
     }

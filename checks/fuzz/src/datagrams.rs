@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use arbitrary::Arbitrary;
-use baton_model::{BootId, CopyId, GatewayId, LocalTime, NodeId};
+use baton_model::{BootId, CopyId, GatewayId, LocalTime, Network, NodeId};
 use baton_wire::{ArbiterKey, Datagram, Endpoint, Keyring, NodeKey, Plane, PublicKeys};
 
 use crate::{Edit, case};
@@ -80,8 +80,9 @@ pub fn run(bytes: &[u8]) {
                     continue;
                 };
                 edits.iter().for_each(|edit| edit.apply(&mut datagram.bytes));
+                let network = Network::BOTH[usize::from(number % 2 == 0)];
                 let end = usize::from((datagram.to == NODES[1].0) != reflected);
-                if let Ok(Some(received)) = ends[end].receive(now, &mut datagram.bytes) {
+                if let Ok(Some(received)) = ends[end].receive(now, network, &mut datagram.bytes) {
                     let sent = undelivered.iter().position(|sent| *sent == received);
                     undelivered.remove(sent.expect("delivered twice, or never sent"));
                 }

@@ -1,13 +1,9 @@
 //! Any bytes as a gateway's log, read by the gateway when it starts and by the audit.
 
 use std::fs;
-use std::sync::LazyLock;
 
 use baton_audit::{LogRecord, Records};
-use baton_model::Line;
 use tempfile::TempDir;
-
-static LINE: LazyLock<Line> = LazyLock::new(|| baton_model::example(3));
 
 thread_local! {
     static DIR: TempDir = tempfile::tempdir().unwrap();
@@ -19,8 +15,8 @@ pub fn run(bytes: &[u8]) {
         let extension = if bytes.starts_with(&[0x1f]) { "jsonl.gz" } else { "jsonl" };
         let path = dir.path().join("0000000001-20270101T000000Z").with_extension(extension);
         fs::write(&path, bytes).unwrap();
-        let obeyed = baton_node::gateway::last_epoch_obeyed(dir.path(), &LINE);
-        assert!(obeyed.is_none_or(|epoch| LINE.roster().could_draw(epoch)));
+        let obeyed = baton_node::gateway::last_epoch_obeyed(dir.path());
+        assert!(obeyed.is_none_or(|epoch| baton_model::Roster::ANY.could_draw(epoch)));
         baton_node::gateway::logged_actions(dir.path());
         fs::remove_file(path).unwrap();
     });

@@ -1,34 +1,18 @@
-//! Any bytes as a device's answers, to reads of each table and format and to writes.
+//! Any bytes as a device's answers in each protocol, to reads of each table and format and to writes.
 
-use std::collections::VecDeque;
-use std::io;
-use std::pin::Pin;
 use std::sync::LazyLock;
-use std::task::{Context, Poll};
 use std::time::Duration;
 
 use baton_model::PointId;
-use baton_model::modbus::{Channel, Device, Format, Table, WordOrder};
-use tokio::io::{AsyncRead, ReadBuf};
-use tokio::runtime::{Builder, Runtime};
+use baton_model::devices::{
+    Admits, Channel, Device, Format, Parity, Route, Segment, SerialPort, Table, Tag, WordOrder,
+};
 
-/// The byte of a case that separates what arrives at one time from what arrives later.
-const PAUSE: u8 = 0xfe;
 const SPAN: [f64; 2] = [0.0, 100.0];
 
-static RUNTIME: LazyLock<Runtime> =
-    LazyLock::new(|| Builder::new_current_thread().enable_all().build().unwrap());
+type Place = (Table, u16, Format);
 
-static DEVICE: LazyLock<Device> = LazyLock::new(|| {
-    let word_order = WordOrder::HighFirst;
-    let channel = |(table, address, format)| Channel {
-        table,
-        address,
-        format,
-        word_order,
-        raw: SPAN,
-        span: SPAN,
-    };
+static DEVICES: LazyLock<[Device; 3]> = LazyLock::new(|| {
     let inputs = [
         (Table::Holding, 0, Format::U16),
         (Table::Holding, 1, Format::F32),
@@ -39,40 +23,48 @@ static DEVICE: LazyLock<Device> = LazyLock::new(|| {
         (Table::Discrete, u16::MAX, Format::U16),
     ];
     let outputs = [(Table::Holding, 9, Format::U16), (Table::Coil, 9, Format::U16)];
+    let tags = [None, Some(Format::I16), Some(Format::F32)].map(|format| {
+        let tag = Tag { path: vec![Segment::Name("A".into())], is_array: format.is_some(), format };
+        (tag.into_table(), 0, format.unwrap_or_default())
+    });
+    let address = ([127, 0, 0, 1], 502).into();
+    let port = SerialPort { path: "port".into(), baud: 9600, parity: Parity::Even, stop_bits: 1 };
+    [
+        device(Route::ModbusTcp { address, unit_id: 1 }, &inputs, &outputs),
+        device(Route::ModbusRtu { port, unit_id: 1 }, &inputs, &outputs),
+        device(Route::EtherNetIp { address, slot: Some(0) }, &tags, &tags),
+    ]
+});
+
+fn device(route: Route, inputs: &[Place], outputs: &[Place]) -> Device {
+    let word_order = WordOrder::HighFirst;
+    let channel = |&(table, address, format): &Place| Channel {
+        table,
+        address,
+        format,
+        word_order,
+        raw: SPAN,
+        span: SPAN,
+    };
     Device {
         name: "rack".into(),
-        address: ([127, 0, 0, 1], 502).into(),
-        unit_id: 1,
+        route,
         timeout: Duration::from_secs(60),
+        requests_at_once: 1,
+        admits: Admits::Many,
+        second_address: None,
         heartbeat: None,
-        inputs: (0..).map(PointId).zip(inputs.map(channel)).collect(),
-        outputs: (0..).zip(outputs.map(channel)).collect(),
+        is_simulated: false,
+        inputs: (0..).map(PointId).zip(inputs.iter().map(channel)).collect(),
+        outputs: (0..).zip(outputs.iter().map(channel)).collect(),
     }
-});
+}
 
 /// Runs one case.
 pub fn run(bytes: &[u8]) {
-    let answers = Answers(bytes.split(|&byte| byte == PAUSE).map(Vec::from).collect());
-    let stream = tokio::io::join(answers, tokio::io::sink());
-    let readings = RUNTIME.block_on(baton_devices::read_device(stream, &DEVICE));
-    // Tokio frees a timer's registration only when it next looks for events.
-    RUNTIME.block_on(tokio::task::yield_now());
-    let is_sound = |reading: &f32| reading.is_nan() || (-10.0..=110.0).contains(reading);
-    assert!(readings.iter().flatten().all(is_sound), "{readings:?}");
-}
-
-/// Gives one piece to each read, as a socket might.
-#[derive(Debug)]
-struct Answers(VecDeque<Vec<u8>>);
-
-impl AsyncRead for Answers {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        _: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        let piece = self.0.pop_front().unwrap_or_default();
-        buffer.put_slice(&piece[..piece.len().min(buffer.remaining())]);
-        Poll::Ready(Ok(()))
+    for device in &*DEVICES {
+        let readings = baton_devices::read_device(device, bytes);
+        let is_sound = |reading: &f32| reading.is_nan() || (-10.0..=110.0).contains(reading);
+        assert!(readings.iter().flatten().all(is_sound), "{readings:?}");
     }
 }

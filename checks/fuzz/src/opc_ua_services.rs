@@ -12,7 +12,7 @@ use axum::http::StatusCode;
 use axum::routing::any;
 use baton_adapter::{Adapter, Catalog};
 use baton_api::{AdapterCredentials, AdapterSettings, CatalogPoint, Kind, Role};
-use baton_model::{ClientCertificates, OpcUa};
+use baton_model::{ClientCertificates, History, OpcUa};
 use baton_opcua::transport::chunk::{self, MAX_CHUNK};
 use baton_opcua::transport::messages;
 use bytes::{Bytes, BytesMut};
@@ -38,9 +38,15 @@ const TOKEN: std::ops::Range<usize> = 4..6;
 const REQUEST_ID: std::ops::Range<usize> = 20..24;
 
 /// The little that the adapter needs of a copy.
-const ANSWERS: [(&str, &str); 3] = [
+const ANSWERS: [(&str, &str); 6] = [
     ("/v1/me", r#"{"name": "fuzz", "role": "engineer"}"#),
     ("/v1/write", r#"{"saved": true, "versions": {}}"#),
+    ("/v1/history", r#"{"points": {}}"#),
+    ("/v1/alarms", r#"{"alarms": [], "journal": []}"#),
+    (
+        "/v1/overview",
+        r#"{"system_alarms": [{"name": "SYS-A", "priority": "low", "text": "a", "remedy": "b"}]}"#,
+    ),
     (
         "/v1/read",
         r#"{"state": "serving", "points": {"U-A": {"value": 1, "version": "1", "quality": "good", "age_ms": 1}}}"#,
@@ -108,13 +114,26 @@ async fn open_adapter() -> Client {
     });
     tokio::spawn(axum::serve(copy, routes.fallback(StatusCode::SERVICE_UNAVAILABLE)).into_future());
 
-    let credentials =
-        AdapterCredentials { http, authority: None, address: socket.ip(), token: "adapter".into() };
-    let opcua = Some(OpcUa { socket, client_certificates: ClientCertificates::Any });
+    let credentials = AdapterCredentials {
+        http,
+        authority: None,
+        address: socket.ip(),
+        second: None,
+        token: "adapter".into(),
+    };
+    let opcua = Some(OpcUa { socket, second: None, client_certificates: ClientCertificates::Any });
     let (line, copy) = ("line".into(), "a".to_owned());
-    let settings = AdapterSettings { line, copies: vec![copy.clone()], copy, opcua, mqtt: None };
+    let settings = AdapterSettings {
+        line,
+        copies: vec![copy.clone()],
+        copy,
+        opcua,
+        mqtt: None,
+        history: Some(History { keep: Duration::MAX, disk_bytes: 0, export: None }),
+    };
     let (name, unit, role) = ("U-A".into(), "%".into(), Some(Role::Operator));
-    let point = CatalogPoint { name, kind: Kind::Written, unit, min: 0.0, max: 100.0, role };
+    let (kind, description, states) = (Kind::Written, String::new(), [(1, "on".into())].into());
+    let point = CatalogPoint { name, kind, unit, min: 0.0, max: 100.0, role, description, states };
     let adapter = DIR.with(|dir| {
         Adapter::detached(dir.path(), credentials, settings, Catalog::new(vec![point]))
     });

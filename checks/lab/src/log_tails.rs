@@ -9,6 +9,8 @@ use std::sync::Mutex;
 use baton_admin::manifest::Manifest;
 use baton_audit::{LogEvent, LogRecord, Name, Time};
 
+use crate::layout::Layout;
+
 /// Follows every gateway's log. Each question reads what has been written since the last.
 pub struct LogTails {
     lines: BTreeMap<String, Mutex<Vec<Tail>>>,
@@ -17,15 +19,20 @@ pub struct LogTails {
 /// The last cycle that a gateway accepted.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Latest {
+    /// The gateway.
+    pub gateway: String,
     /// Who sent it.
     pub holder: Name,
     /// Its epoch.
     pub epoch: u64,
+    /// The revision that computed it.
+    pub revision: Option<u64>,
     /// When.
     pub t: Time,
 }
 
 struct Tail {
+    gateway: String,
     directory: PathBuf,
     file: Option<(PathBuf, BufReader<File>)>,
     /// The start of a record whose end is not written yet.
@@ -38,6 +45,7 @@ impl LogTails {
     pub fn new(manifest: &Manifest) -> Self {
         let tails = |line| {
             let tails = manifest.gateways(line).map(|gateway| Tail {
+                gateway: gateway.id.clone(),
                 directory: gateway.log.clone().unwrap_or_default(),
                 file: None,
                 unfinished: Vec::new(),
@@ -52,6 +60,22 @@ impl LogTails {
     pub fn gateways(&self, line: &str) -> Vec<Option<Latest>> {
         let mut tails = self.lines[line].lock().expect("following does not panic");
         tails.iter_mut().map(Tail::catch_up).collect()
+    }
+
+    /// The last cycle of each single gateway and of each pair, if all have had one.
+    pub fn writers(&self, line: &str, layout: &Layout) -> Option<Vec<Latest>> {
+        let mut tails = self.lines[line].lock().expect("following does not panic");
+        let all: Vec<_> = tails.iter_mut().map(|tail| (tail.catch_up(), &tail.gateway)).collect();
+        let latest_of = |name: &String| all.iter().find(|(_, it)| *it == name)?.0.clone();
+        let firsts =
+            all.iter().filter(|(_, name)| layout.partner(name).is_none_or(|it| *name < it));
+        let later = |(own, name): &(Option<Latest>, &String)| {
+            own.clone()
+                .into_iter()
+                .chain(layout.partner(name).and_then(latest_of))
+                .max_by_key(|it| it.t)
+        };
+        firsts.map(later).collect()
     }
 
     /// The newest cycle of the newest epoch, at any of a line's gateways.
@@ -90,10 +114,11 @@ impl Tail {
         while reader.read_until(b'\n', &mut self.unfinished).is_ok()
             && self.unfinished.ends_with(b"\n")
         {
-            if let Ok(LogRecord { t, event: LogEvent::Cycle { epoch, holder, .. } }) =
+            if let Ok(LogRecord { t, event: LogEvent::Cycle { epoch, holder, revision, .. } }) =
                 serde_json::from_slice(&self.unfinished)
             {
-                self.latest = Some(Latest { holder, epoch, t });
+                self.latest =
+                    Some(Latest { gateway: self.gateway.clone(), holder, epoch, revision, t });
             }
             self.unfinished.clear();
         }

@@ -6,6 +6,7 @@ use std::sync::mpsc::{self, RecvTimeoutError, SyncSender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use baton_admin::client::AdapterKind;
 use baton_admin::manifest::{Kind, Process};
 use baton_admin::supervisor::Supervisor;
 use baton_audit::Time;
@@ -19,6 +20,7 @@ use crate::clock;
 pub(crate) const CROWDED_PERCENT: f64 = 10.0;
 const BEAT: Duration = Duration::from_millis(10);
 const MIB: f64 = (1 << 20) as f64;
+const HISTORY: Kind = Kind::Adapter(AdapterKind::History);
 
 /// What all copies and gateways used during one case.
 #[derive(Clone, Debug, Serialize)]
@@ -27,8 +29,10 @@ pub struct Cost {
     pub cores: f64,
     /// The copies' part of that.
     pub copy_cores: f64,
-    /// The gateways' part, which includes the simulated process.
+    /// The gateways' part, which includes the simulated process unless that is in racks.
     pub gateway_cores: f64,
+    /// The simulated racks', which stand for hardware. It is not part of `cores`.
+    pub device_cores: f64,
     /// The benchmark's own, for its clients and its bad networks. It is not part of `cores`.
     pub bench_cores: f64,
     /// Their proportional memory at the end.
@@ -39,6 +43,20 @@ pub struct Cost {
     pub data_mib: f64,
     /// The gateways' logs at the end.
     pub log_mib: f64,
+    /// The histories' part, if the plant has any. It is counted in the figures above, with the copies'.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub history: Option<HistoryCost>,
+}
+
+/// What the histories' own processes used.
+#[derive(Clone, Debug, Serialize)]
+pub struct HistoryCost {
+    /// Their CPU time for each second.
+    pub cores: f64,
+    /// Their proportional memory at the end.
+    pub pss_mib: f64,
+    /// Their files at the end. The newest take more room than they will once they are merged.
+    pub disk_mib: f64,
 }
 
 /// What had been used by one moment.
@@ -46,7 +64,11 @@ pub(crate) struct Usage {
     t: Time,
     copy_seconds: f64,
     gateway_seconds: f64,
+    device_seconds: f64,
     bench_seconds: f64,
+    history_seconds: f64,
+    history_pss_mib: f64,
+    history_disk_mib: f64,
     pss_mib: f64,
     data_mib: f64,
     log_mib: f64,
@@ -54,7 +76,7 @@ pub(crate) struct Usage {
 
 impl Usage {
     pub fn of(supervisor: &Supervisor) -> Self {
-        let processes = &supervisor.manifest().processes;
+        let processes = &supervisor.processes();
         let pid = |process: &Process| supervisor.pid(&process.process_id());
         let seconds = |counts: fn(Kind) -> bool| {
             processes
@@ -64,15 +86,21 @@ impl Usage {
                 .filter_map(cpu_seconds)
                 .sum()
         };
+        let ours = || processes.iter().filter(|process| process.kind != Kind::Device);
+        let histories = || processes.iter().filter(|process| process.kind == HISTORY);
         Self {
             t: clock::now(),
             // An adapter does what it does for its copy.
-            copy_seconds: seconds(|kind| kind != Kind::Gateway),
+            copy_seconds: seconds(|kind| !matches!(kind, Kind::Gateway | Kind::Device)),
+            device_seconds: seconds(|kind| kind == Kind::Device),
             gateway_seconds: seconds(|kind| kind == Kind::Gateway),
+            history_seconds: seconds(|kind| kind == HISTORY),
+            history_pss_mib: histories().filter_map(pid).filter_map(pss_mib).sum(),
+            history_disk_mib: histories().map(|process| size_mib(&process.data)).sum(),
             bench_seconds: cpu_seconds(std::process::id()).unwrap_or_default(),
-            pss_mib: processes.iter().filter_map(pid).filter_map(pss_mib).sum(),
+            pss_mib: ours().filter_map(pid).filter_map(pss_mib).sum(),
             data_mib: processes.iter().map(|process| size_mib(&process.data)).sum(),
-            log_mib: processes.iter().filter_map(|p| p.log.as_deref()).map(size_mib).sum(),
+            log_mib: ours().filter_map(|p| p.log.as_deref()).map(size_mib).sum(),
         }
     }
 
@@ -84,11 +112,17 @@ impl Usage {
             cores: copy_cores + gateway_cores,
             copy_cores,
             gateway_cores,
+            device_cores: (self.device_seconds - before.device_seconds) / seconds,
             bench_cores: (self.bench_seconds - before.bench_seconds) / seconds,
             pss_mib: self.pss_mib,
             pss_growth_mib: self.pss_mib - before.pss_mib,
             data_mib: self.data_mib,
             log_mib: self.log_mib,
+            history: (self.history_seconds > 0.0).then(|| HistoryCost {
+                cores: (self.history_seconds - before.history_seconds) / seconds,
+                pss_mib: self.history_pss_mib,
+                disk_mib: self.history_disk_mib,
+            }),
         }
     }
 }

@@ -8,6 +8,7 @@ use std::time::Instant;
 use baton_modelcheck::Budget::{AtMost, Unlimited};
 use baton_modelcheck::action::Actions;
 use baton_modelcheck::lease::Leases;
+use baton_modelcheck::members::{self, Heirs, Sets};
 use baton_modelcheck::points::Points;
 use baton_modelcheck::token::Tokens;
 use baton_modelcheck::{Disks, Restart, Specification, explore};
@@ -66,11 +67,23 @@ fn main() -> ExitCode {
         ),
         check("points-five-copies", Points { copies: 5, ..no_blackout }),
         check("action-three-ballots", Actions { ballots: 3, lost_disks: Unlimited, without: None }),
+        check("members-writes-grow", writes(&["abc", "abcde"], 1)),
+        check("members-writes-shrink", writes(&["abcde", "abc"], 1)),
+        check("members-leases-grow", leases(&["abc", "abcde"], 0)),
+        check("members-leases-shrink", leases(&["abcde", "abc"], 0)),
     ];
     if verdicts.contains(&Some(false)) || !verdicts.contains(&Some(true)) {
         return ExitCode::FAILURE;
     }
     ExitCode::SUCCESS
+}
+
+fn writes(sets: &'static [&str], lost_disks: u8) -> members::writes::Writes {
+    members::writes::Writes { sets: Sets(sets), heirs: Heirs::InTurn, lost_disks, without: None }
+}
+
+fn leases(sets: &'static [&str], lost_disks: u8) -> members::leases::Leases {
+    members::leases::Leases { sets: Sets(sets), heirs: Heirs::InTurn, lost_disks, without: None }
 }
 
 /// Returns whether the model passed, or `None` if it was not asked for.

@@ -11,7 +11,10 @@ pub mod commit;
 pub mod drift;
 pub mod ending;
 pub mod lease;
+pub mod members;
+pub mod pair;
 pub mod points;
+pub mod revision;
 pub mod rollback;
 pub mod token;
 

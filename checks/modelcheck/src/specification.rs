@@ -50,6 +50,8 @@ pub enum Guarantee {
     SavedIsNeverLost,
     /// A disk that was never rolled back is not taken for old, so a sound majority can restart.
     SoundDiskIsTrusted,
+    /// Once a copy has inherited in a joint stage, none catches up at an earlier one.
+    NoStartInThePast,
     /// G6: reads from one copy never go backward, across its restarts too.
     ReadsNeverGoBack,
     /// G7: a write begun after another was saved is later in the order.
@@ -69,6 +71,16 @@ pub enum Guarantee {
     UpsetIsNeverUndone,
     /// G10: no step is committed whose scan is too old.
     NoOldInput,
+    /// G11: no two revisions of one number are ever run.
+    OneRevisionPerNumber,
+    /// G11: a gateway never goes back to an earlier revision.
+    RevisionsNeverFall,
+    /// G12: a device gets no command from one turn of a pair after one from a later turn.
+    OneWriter,
+    /// G12: a dose that has been closed is never opened again.
+    DoseIsNeverReopened,
+    /// G12: a gateway that has been replaced never ends its partner's dose.
+    EndsOnlyItsOwnDose,
 }
 
 /// Watches one step for broken guarantees and for milestones.

@@ -17,6 +17,7 @@ const LEFT_OUT: Tokens = Tokens { left_out: 1, requests: 1, ..ONE_TOKEN };
 const BOTH_FORGET: Tokens =
     Tokens { gateways: 3, survivors_disk: Disks::Old, restarts: AtMost(1), ..LEFT_OUT };
 const LONE: Tokens = Tokens { gateways: 1, survivors_disk: Disks::Old, ..FORGETFUL };
+const NEWCOMER: Tokens = Tokens { survivor_is_new: true, disks: Disks::Old, ..FORGETFUL };
 const FOUR: Tokens = Tokens { gateways: 4, left_out: 1, restarts: AtMost(1), ..OLD_DISK };
 
 #[test]
@@ -80,6 +81,16 @@ fn one_of_two_gateways_may_have_an_old_disk_while_the_survivor_loses_its_own() {
 }
 
 #[test]
+fn a_newcomer_may_vouch_unreminded_and_later_survive_and_lose_its_disk() {
+    common::holds(NEWCOMER);
+}
+
+#[test]
+fn every_gateway_and_a_newcomer_may_lose_their_disks_at_once() {
+    common::holds(Tokens { disks: Disks::Lost, bad_disks: 2, ..NEWCOMER });
+}
+
+#[test]
 fn one_of_four_gateways_may_have_an_old_disk_though_the_token_left_another_out() {
     common::holds(FOUR);
 }
@@ -128,4 +139,5 @@ common::each_rule_is_needed! {
     without_a_copy_owning_to_its_restart: RestartedCopySaysSo keeps EpochsNeverFall in LONE;
     without_a_pass_naming_its_boot: PassNamesBoot keeps EpochsNeverFall in ONE_TOKEN;
     without_the_survivors_ceiling: SurvivorCeiling keeps EpochsNeverFall in LEFT_OUT;
+    without_reminding_a_newcomer: NewcomerIsReminded keeps EpochsNeverFall in NEWCOMER;
 }

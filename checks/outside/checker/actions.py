@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 
+from .racks import without_racks
 from .record import MS
 from .tally import promise
 
@@ -50,7 +51,7 @@ def deadlines_hold(record, tally):
 @promise("A4 No action is taken without a majority, even by a survivor", "ids that only a minority knew")
 def actions_need_a_majority(record, tally):
     def could_be_saved(asks, by):
-        return any(len(record.world.could_save(ask.copy, ask.begun, by)) >= record.majority for ask in asks if ask.begun < by)
+        return any(record.world.could_be_majority(record.world.could_save(ask.copy, ask.begun, by), ask.begun, by) for ask in asks if ask.begun < by)
 
     for identity, (asks, runs) in by_id(record).items():
         tally.exercised += any(ask.code and not could_be_saved(asks, ask.ended) for ask in asks)
@@ -58,7 +59,7 @@ def actions_need_a_majority(record, tally):
             tally.require(could_be_saved(asks, min(taken)), min(taken), lambda: f"{identity} was taken: {asks[0]}")
 
 
-@promise("A5 An action ended as its client was told", "answers that told of an end")
+@promise("A5 An action ended as its client was told", "answers that told of an end", view=without_racks)
 def ends_are_true(record, tally):
     ends = defaultdict(list)
     for entry in (entry for log in record.logs.values() for entry in log if entry.kind in ("action_done", "action_cut")):
@@ -74,7 +75,7 @@ def ends_are_true(record, tally):
         tally.require(holds, ask.ended, lambda: f"{ask}, but the log shows {ends[ask.id]}")
 
 
-@promise("A6 An action that was interrupted is not called done", "doses that a safe state or a restart interrupted")
+@promise("A6 An action that was interrupted is not called done", "doses that a safe state or a restart interrupted", view=without_racks)
 def interrupted_actions_are_cut(record, tally):
     """A5 takes the log's word for how a dose ended. This looks at what befell the gateway meanwhile."""
     stops = {gateway: [entry.t for entry in log if entry.kind == "safe_state"] + [c.ended for c in record.world.changes if gateway in c.down]

@@ -3,12 +3,11 @@
 import math
 from itertools import pairwise
 
+from .racks import at_devices, without_racks
 from .record import MS
-from .rig import CYCLE, ROUNDING, STEP, between, cycles, history, scanned, steps_between, stretches
+from .rig import CYCLE, ROUNDING, STEP, TOP, between, cycles, history, scanned, steps_between, stretches
 from .tally import promise
 
-# The ramp ends at 90%, after a quarter of an hour.
-TOP = 89
 # What a step leaves of the way back to a bias: the time constant is 10 s.
 GLIDE = 0.99
 # After the safe state the ramp is at most one long step, of five cycles, off its line.
@@ -21,7 +20,7 @@ ALARM_STANDS = 540_000 * MS
 DISPLAY_LAG = 2000 * MS
 
 
-@promise("C1 A loop with no integral action keeps its bias", "takeovers")
+@promise("C1 A loop with no integral action keeps its bias", "takeovers", view=without_racks)
 def bias_stands(record, tally):
     """MIRROR's sensor reads the restless SHAKER, so the two must add up to 100. After the safe state they glide back to that."""
     for stretch in stretches(record):
@@ -39,21 +38,29 @@ def bias_stands(record, tally):
             offsets = offsets and fitting or found
 
 
-@promise("C2 An integral and a ramp go on exactly", "takeovers")
+@promise("C2 An integral and a ramp go on exactly", "takeovers", view=at_devices)
 def integral_and_ramp_go_on(record, tally):
     """Both climb by a whole number of steps: at least one for each command, and no more than there was time for."""
     for stretch in stretches(record):
         for before, after in pairwise(cycle for cycle in stretch[1:] if cycle.rig["INTEGRAL"] < TOP):
-            tally.exercised += after.holder != before.holder
+            tally.exercised += (after.holder, after.gateway) != (before.holder, before.gateway)
             steps, most = steps_between(before, after), (scanned(after) - scanned(before)) * 1.1 / CYCLE + 1
+            least = 1
+            if getattr(after, "has_switched", False):
+                # Partners do not scan in step, so the step from one to the other is as long as the time between their scans.
+                most = max(most, 0.02)
+                steps, least = (after.rig["INTEGRAL"] - before.rig["INTEGRAL"]) / STEP, max(min(most - 1.5, 0.5), 0)
             integral, ramp = (after.rig[name] - before.rig[name] - steps * STEP for name in ("INTEGRAL", "RAMP"))
             gliding = steps * FASTEST_GLIDE * GLIDE**steps_between(stretch[0], before)
-            tally.require(1 <= steps <= most and abs(integral) < ROUNDING and abs(ramp) < ROUNDING + gliding, after.t,
+            is_exact = least <= steps <= most and abs(integral) < ROUNDING and abs(ramp) < ROUNDING + gliding
+            tally.require(is_exact, after.t,
                           lambda: f"{after.gateway}, {before.holder} to {after.holder}: {steps} steps in {(scanned(after) - scanned(before)) // MS} ms, "
                           f"the integral off by {integral:.5f} and the ramp by {ramp:.5f}")
+            if not is_exact:
+                break  # A ramp that is off its line stays so for hundreds of cycles.
 
 
-@promise("C3 An alarm's delay goes on exactly", "delays with a takeover in them")
+@promise("C3 An alarm's delay goes on exactly", "delays with a takeover in them", view=without_racks)
 def delays_go_on(record, tally):
     """ASKED shows the alarm's condition. RAISED shows the alarm one command later, since alarms run last."""
     for stretch in stretches(record):
@@ -73,7 +80,7 @@ def delays_go_on(record, tally):
                     began = None
 
 
-@promise("C4 A start without control's state raises its alarm, and nothing else does", "gateways that had such a start")
+@promise("C4 A start without control's state raises its alarm, and nothing else does", "gateways that had such a start", view=without_racks)
 def approximate_starts_are_announced(record, tally):
     """The holder must show it, and in the end every copy. It stands so long that only a gateway's first one is a test."""
     overviews = record.answered("overview")
@@ -91,11 +98,11 @@ def approximate_starts_are_announced(record, tally):
                 recent = between(driven, overview.begun - DISPLAY_LAG, overview.ended)
                 is_holder = (len(recent) >= 15 and all(cycle.holder == overview.copy for cycle in recent)
                              and record.world.ran_throughout(overview.copy, recent[0].t, overview.ended))
-                tally.require(not is_holder and overview is not last[overview.copy], overview.ended,
+                tally.require(not is_holder and (overview is not last[overview.copy] or overview.copy not in record.last_copies), overview.ended,
                               lambda: f"{overview.copy} does not say that {gateway} lost its state at {losses}: {overview.approximate}")
 
 
-@promise("C5 A sensor behind a silent gateway is not used, and trips its interlock", "such silences")
+@promise("C5 A sensor behind a silent gateway is not used, and trips its interlock", "such silences", view=without_racks)
 def old_inputs_are_not_used(record, tally):
     """REMOTE climbs while its sensor, behind the next gateway, is good. GUARDED has an interlock on the same sensor."""
     neighbours = dict(zip(record.gateways, record.gateways[1:] + record.gateways[:1]))
@@ -121,7 +128,7 @@ def readings(earlier, cycle):
 
 
 def is_silent(record, gateway, state):
-    return gateway in state.stopped or all((gateway, copy) in state.cut_leases for copy in record.copies)
+    return gateway in state.stopped or all((gateway, copy) in state.cut_leases for copy in state.copies)
 
 
 def is_heard(record, gateway, cycle):

@@ -5,7 +5,7 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 
 # Importing these registers their checks.
-from . import actions, control, orders, output, points, progress, reads, states, tokens, watches  # noqa: F401
+from . import actions, conditions, control, orders, output, pairs, points, progress, reads, revisions, states, tokens, watches  # noqa: F401
 from .record import MS, load
 from .rig import cycles
 from .tally import CHECKS, Tally
@@ -17,7 +17,8 @@ def check_all(record, checks=CHECKS):
     tallies = {}
     for check in checks:
         tallies[check.promise] = Tally()
-        check(record, tallies[check.promise])
+        if seen := check.view(record):
+            check(seen, tallies[check.promise])
     return tallies
 
 
@@ -28,6 +29,7 @@ def judge_line(directory):
             "cycles of the rig": sum(len(cycles(record, gateway)) for gateway in record.gateways)}
     harm = Counter(change.deed for change in record.world.changes)
     harm.update(f"{disk.how} disk" for disk in record.all("disk"))
+    harm.update(entry.kind for kind in ("apply", "switch", "network") for entry in record.all(kind))
     return check_all(record), Counter(work), harm, all(work.values())
 
 
@@ -50,7 +52,7 @@ def judge(directory):
 
 def place(check):
     label = check.promise.split()[0]
-    return "OTPSWAC".index(label[0]), int(label[1:])
+    return "OTPSWACKRND".index(label[0]), int(label[1:])
 
 
 def report(check, tallies):

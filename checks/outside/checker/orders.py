@@ -4,6 +4,7 @@ from bisect import bisect_left
 from itertools import pairwise
 
 from .points import was_refused
+from .racks import at_devices, without_racks
 from .record import MS
 from .rig import REACHING, ROUNDING, between, cycles, history, is_steady, is_under_token, scanned, steps_between, stretches
 from .tally import promise
@@ -14,7 +15,7 @@ SHORTEST_RUN, MOST_CYCLES = 1600 * MS, 22
 DRAINING = 1000 * MS
 
 
-@promise("C6 Saved settings reach the actuators, whole and in order", "settings that were owed")
+@promise("C6 Saved settings reach the actuators, whole and in order", "settings that were owed", view=at_devices)
 def settings_reach_actuators(record, tally):
     """SETTING shows which write is in use. Only a survivor may lack one that was saved."""
     settings, saved = {key(s.value): s for s in record.all("setting")}, record.answered("setting")
@@ -43,7 +44,7 @@ def settings_reach_actuators(record, tally):
                           lambda: f"{cycle.gateway}, {cycle.holder}: a loop and a point that are written together moved {now:.4f} apart")
 
 
-@promise("C7 Nothing that has tripped or latched starts without a new order", "starts")
+@promise("C7 Nothing that has tripped or latched starts without a new order", "starts", view=at_devices)
 def starts_need_fresh_orders(record, tally):
     """The order must be given after the trip and after the gateway's start, and be no older than its deadline."""
     for gateway in record.gateways:
@@ -56,7 +57,7 @@ def starts_need_fresh_orders(record, tally):
                 tally.require(order, cycle.t, lambda: f"{gateway}, {cycle.holder}: {name} starts {(cycle.t - shut) // MS} ms after it stopped, with no order")
 
 
-@promise("C8 A motor stops when its interlock says so, and no sooner", "runs with a failure or a mend in them")
+@promise("C8 A motor stops when its interlock says so, and no sooner", "runs with a failure or a mend in them", view=without_racks)
 def motors_stop_for_cause(record, tally):
     """Nobody stops the pump. So if it stops early, an old trip has landed on a later reset."""
     for stretch in stretches(record):
@@ -73,7 +74,7 @@ def motors_stop_for_cause(record, tally):
                 stopped, run = cycle.t, []
 
 
-@promise("C9 A manual move is made once, and never late", "moves")
+@promise("C9 A manual move is made once, and never late", "moves", view=at_devices)
 def manual_moves_are_made_once(record, tally):
     for gateway in record.gateways:
         orders, stands, booted = {key(order.value): order for order in orders_for(record, gateway)}, 0, 0
@@ -88,7 +89,7 @@ def manual_moves_are_made_once(record, tally):
                               lambda: f"{gateway}, {entry.holder}: HAND moves to {stands}, for {order or 'no order that is left'}")
 
 
-@promise("C10 An order that is saved is carried out", "such orders at a gateway that was being driven")
+@promise("C10 An order that is saved is carried out", "such orders at a gateway that was being driven", view=at_devices)
 def orders_are_carried_out(record, tally):
     for gateway in record.gateways:
         driven = cycles(record, gateway)

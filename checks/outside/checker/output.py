@@ -91,12 +91,13 @@ def cut_off_copy_sends_nothing(record, tally):
             covers(record, grant, entry.holder, entry.epoch, max(earliest, grant.begun)) for grant in record.all("grant"))
 
     for gateway, log in record.logs.items():
-        previous = -math.inf
+        previous = latest = -math.inf
         for entry in (entry for entry in log if entry.kind == "rejected"):
+            # The sums for several reasons are logged together, and are of the same second.
+            previous, latest = latest if entry.t - latest > MS else previous, entry.t
             earliest = (previous if entry.t - previous <= record.true_span(SUMMING, gateway) else entry.t) - TRANSIT
             if all(record.world.ran_throughout(node, earliest - record.timing.lease, entry.t) for node in (gateway, entry.holder)):
                 tally.require(was_allowed(entry, earliest), entry.t, lambda: f"{entry}")
-            previous = entry.t
     for holder, change in holders_left_alone(record):
         tally.exercised += holder not in change.stopped and any((holder, g) not in change.cut_leases for g in record.gateways)
 
@@ -119,7 +120,7 @@ def unfenced_leases_are_waited_out(record, tally):
 
 
 def had_majority(record, copy, first, last):
-    return sum(record.world.could_ask(copy, voter, first, last) for voter in record.copies) >= record.majority
+    return record.world.could_be_majority([voter for voter in record.copies if record.world.could_ask(copy, voter, first, last)], first, last)
 
 
 def holders_left_alone(record):

@@ -8,7 +8,7 @@ from .record import MS
 from .tally import promise
 from .world import FAILURES
 
-INITIAL = 50
+INITIAL, UNWRITTEN = 50, "0000000000000000-00-"
 SPREADING = 2000 * MS
 # A write that gets a 503 may still take effect, unless the answer says one of these.
 NO_EFFECT = ("catching up", "nothing has changed", "nothing was changed")
@@ -99,7 +99,7 @@ def values_are_genuine(record, tally):
 def copies_converge(record, tally):
     saved, last = Saved(record), [read for read in record.answered("read") if read.settled]
     end = record.world.changes[-1].begun
-    tally.require(len(last) == len(record.copies), end, lambda: "a copy gave no last read")
+    tally.require({read.copy for read in last} == record.last_copies, end, lambda: "a copy gave no last read")
     for point in record.targets.written:
         shown, owed = {tuple(read.points[point][:2]) for read in last}, saved.before(point, end)
         tally.exercised += bool(owed)
@@ -230,8 +230,9 @@ def was_refused(write):
 
 
 def is_initial(value, version):
-    return value == INITIAL and not (version or "?").strip("0-")
+    """Its version is below that of any write, and ends in the number of the revision that gave it."""
+    return value == INITIAL and (version or "").startswith(UNWRITTEN)
 
 
 def could_be_saved(record, write, by):
-    return len(record.world.could_save(write.copy, write.begun, by)) >= record.majority
+    return record.world.could_be_majority(record.world.could_save(write.copy, write.begun, by), write.begun, by)

@@ -3,9 +3,10 @@
 from bisect import bisect_right
 from itertools import combinations, pairwise
 
+from .racks import without_racks
 from .record import MS
 from .tally import promise
-from .world import FAILURES
+from .world import FAILURES, is_majority
 
 RESUME_LIMIT = 2000 * MS
 ANSWER_LIMIT = 2000 * MS
@@ -15,7 +16,7 @@ CYCLE_SLACK = 300 * MS
 REUNION = 1000 * MS
 
 
-@promise("T1 Output resumes within 2 s", "takeovers at a gateway")
+@promise("T1 Output resumes within 2 s", "takeovers at a gateway", view=without_racks)
 def output_resumes(record, tally):
     """Only a computed command is output. A hold keeps the actuators where they are, as silence would."""
     conditions, end = Conditions(record), record.world.changes[-1].begun
@@ -43,13 +44,14 @@ class Conditions:
         self.starting = {gateway: self._silent_starts(gateway) for gateway in record.gateways}
         spans = [span for spans in (*self.serving.values(), *self.restarting.values(), *self.starting.values()) for span in spans]
         spans += [(change.begun, change.struck) for change in record.world.changes]
+        self.majorities = {copies for state in record.world.changes for copies in least_majorities(state)}
         self.moments = sorted({t for span in spans for t in span})
 
     def longest_owed(self, gateway, first, last, if_vouched_for=False):
         """The longest stretch of that time in which output was owed, and its end."""
         moments = [first, *self.moments[bisect_right(self.moments, first):bisect_right(self.moments, last)], last]
         longest = (0, last)
-        for majority in combinations(self.record.copies, self.record.majority):
+        for majority in self.majorities:
             since = first
             for start, end in pairwise(moments):
                 t = (start + end) // 2
@@ -62,7 +64,7 @@ class Conditions:
     def _is_owed(self, gateway, majority, t):
         state = self.record.world.during(t, t)[-1]
         is_failing = state.deed in FAILURES and t < state.struck
-        if is_failing or within(self.starting[gateway], t):
+        if is_failing or within(self.starting[gateway], t) or not is_majority(majority, state):
             return False
         nodes = {*majority, gateway, *self._drivable(state)}
         is_cut = any(set(link) <= nodes and set(link) & set(majority) for link in state.cut_leases)
@@ -86,7 +88,7 @@ class Conditions:
             return not {one, other} & state.stopped and not {(one, other), (other, one)} & state.cut_leases
 
         copies = self.record.copies
-        electable = [copy for copy in copies if sum(talk(copy, voter) for voter in copies) >= self.record.majority]
+        electable = [copy for copy in copies if is_majority([voter for voter in copies if talk(copy, voter)], state)]
         return [gateway for gateway in self.record.gateways if any(talk(gateway, copy) for copy in electable)]
 
     def _is_alone(self, gateway, last_obeyed, t):
@@ -98,10 +100,10 @@ class Conditions:
         reached = {node for node in record.copies + record.gateways
                    if node not in state.stopped and not {(gateway, node), (node, gateway)} & state.cut_leases}
         gateways = [g for g in record.gateways if g == gateway or g in reached and not within(self.starting[g], t)]
-        has_copies = all(copy in reached and within(self.serving[copy], t) for copy in record.copies)
-        copies_vouch = has_copies and not any(self._has_forgotten(copy, t) for copy in record.copies)
+        has_copies = all(copy in reached and within(self.serving[copy], t) for copy in state.copies)
+        copies_vouch = has_copies and not any(self._has_forgotten(copy, t) for copy in state.copies)
         if self._has_forgotten(gateway, t):
-            copies_recall = copies_vouch and all(record.world.started(copy, t) <= last_obeyed for copy in record.copies)
+            copies_recall = copies_vouch and all(record.world.started(copy, t) <= last_obeyed for copy in state.copies)
             has_source = copies_recall or not all(self._has_forgotten(other, t) for other in gateways)
             return not (has_copies and gateways == record.gateways and has_source)
         return not copies_vouch and 2 * len(gateways) <= len(record.gateways)
@@ -142,11 +144,18 @@ class Conditions:
         return [(self.record.world.started(gateway, t), t + 2 * self.record.timing.lease) for t in boots.values()]
 
 
+def least_majorities(state):
+    for size in range(2, len(state.copies) + 1):
+        for copies in combinations(sorted(state.copies), size):
+            if is_majority(copies, state) and not any(is_majority(set(copies) - {copy}, state) for copy in copies):
+                yield copies
+
+
 def within(spans, t):
     return any(start <= t <= end for start, end in spans)
 
 
-@promise("T2 Without commands, the safe state comes", "long gaps at a running gateway")
+@promise("T2 Without commands, the safe state comes", "long gaps at a running gateway", view=without_racks)
 def safe_state_comes(record, tally):
     for gateway, log in record.logs.items():
         safe = [entry.t for entry in log if entry.kind == "safe_state"]
@@ -198,12 +207,12 @@ def writes_succeed(record, tally):
         if not write.spoiled and serves(write.copy, *span):
             states = record.world.during(*span)
             able = [c for c in record.copies if serves(c, *span) and all(can_acknowledge(c, write.copy, s) for s in states)]
-            if len(able) >= record.majority:
-                tally.exercised += len(able) < len(record.copies)
+            if all(is_majority(able, state) and all(write.copy in roster for roster in state.rosters) for state in states):
+                tally.exercised += len(able) < len(states[-1].copies)
                 tally.require(write.code in (200, 429), write.ended, lambda: f"{able} were there for {write}")
 
 
-@promise("T6 A handover, or SIGTERM, moves the line", "of them")
+@promise("T6 A handover, or SIGTERM, moves the line", "of them", view=without_racks)
 def handovers_work(record, tally):
     def driver(gateway, t):
         return next((c.holder for c in reversed(record.commands[gateway]) if c.t <= t), None)

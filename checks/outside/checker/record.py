@@ -25,17 +25,21 @@ def read(path):
 class Record:
     def __init__(self, files):
         self._kinds = defaultdict(list)
-        for entry in (entry for name in files if not name.startswith("gateway-") for entry in files[name]):
+        for entry in (entry for name in files if not name.startswith(("gateway-", "rack-")) for entry in files[name]):
             self._kinds[entry["kind"]].append(Entry(**entry))
         (line,), (self.targets,) = self.all("line"), self.all("targets")
         self.copies, self.gateways, self.restart = line.copies, line.gateways, line.restart
-        self.majority = len(self.copies) // 2 + 1
+        self.racks = getattr(line, "racks", {})
+        self.rack_logs = {name: [Entry(**entry) for entry in files[f"rack-{name}"]] for name in self.racks}
+        # How far apart two machines may put one moment.
+        self.skew = 2 * sum(clocks.error for clocks in self.all("clocks"))
         self.timing = Entry(**{key.removesuffix("_ms"): value * MS for key, value in line.timing.items()})
         self._rates = getattr(line, "rates", {})
         self.logs = {name: [Entry(**entry | {"gateway": name}) for entry in files[f"gateway-{name}"]]
                      for name in self.gateways}
         self.commands = {name: [e for e in log if e.kind in ("cycle", "hold", "action")] for name, log in self.logs.items()}
         self.world = World(self.all("change"), self.copies)
+        self.last_copies = self.world.changes[-1].copies
         for grant in self.all("grant"):
             grant.epoch = self._token_epoch(grant)
 

@@ -4,12 +4,15 @@ from bisect import bisect_left
 from itertools import pairwise
 
 from .record import MS
+from .world import is_majority
 
 CYCLE = 100 * MS
 # Outputs are 32-bit numbers below 100, so they are rounded by less than a tenth of this.
 ROUNDING = 1e-4
 # How far the integral and the ramp climb in one cycle.
 STEP = 0.01
+# The ramp ends at 90%, after a quarter of an hour.
+TOP = 89
 # The documents give no time for a saved write to reach an actuator. This is what they allow a takeover.
 REACHING = 2000 * MS
 
@@ -34,11 +37,11 @@ def stretches(record):
     for gateway in record.gateways:
         stretch = []
         for entry in history(record, gateway):
-            if entry.kind == "cycle":
-                stretch.append(entry)
-            elif stretch:
+            if stretch and (entry.kind != "cycle" or getattr(entry, "begins_anew", False)):
                 yield stretch
                 stretch = []
+            if entry.kind == "cycle":
+                stretch.append(entry)
         if stretch:
             yield stretch
 
@@ -61,7 +64,7 @@ def is_under_token(record, cycle):
 
 def is_in_touch(record, nodes, first, last):
     """Whether these nodes ran with all their links sound, beside a majority of the copies."""
-    return all(not state.lossy and not set(nodes) & state.stopped and len(set(record.copies) - state.stopped) >= record.majority
+    return all(not state.lossy and not set(nodes) & state.stopped and is_majority(state.copies - state.stopped, state)
                and not any(set(link) & set(nodes) for link in state.cut_points | state.cut_leases)
                for state in record.world.during(first, last))
 

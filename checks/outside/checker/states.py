@@ -35,7 +35,7 @@ def doubt_is_shown(record, tally):
             doubtful = read.points.keys() & set(record.targets.written)
         # A copy that wakes from a pause finds news in its socket, and cannot tell how old that is.
         elif record.world.ran_throughout(read.copy, since, read.ended):
-            if len(record.world.could_hear(read.copy, since, read.ended)) < record.majority:
+            if not record.world.could_be_majority(record.world.could_hear(read.copy, since, read.ended), since, read.ended):
                 doubtful = read.points.keys()
             elif all(set(record.gateways) <= state.stopped for state in record.world.during(since, read.ended)):
                 doubtful = read.points.keys() & set(record.targets.sensors)
@@ -53,7 +53,8 @@ def empty_disks_make_no_majority(record, tally):
         if served < math.inf and not any(g.reseed and disk.t < g.begun < served for g in record.all("grant")):
             still_lost = {other.node for other, until in lost if other.t < record.world.started(disk.node, served) and served <= until}
             sound = record.world.could_hear(disk.node, disk.t, served) - still_lost - {disk.node}
-            tally.require(len(sound) > len(record.copies) - record.majority, served, lambda: f"{disk.node} heard only {sound}")
+            minority = min((len(roster) - 1) // 2 for state in record.world.during(disk.t, served) for roster in state.rosters)
+            tally.require(len(sound) > minority, served, lambda: f"{disk.node} heard only {sound}")
 
 
 @promise("S3 A waiting copy says why, and a strict line is never Provisional", "statuses of copies that do not serve")
@@ -67,7 +68,8 @@ def status_explains(record, tally):
 
 def is_a_copy_short(record, read):
     started = record.world.started(read.copy, read.ended)
-    return len(record.world.could_hear(read.copy, started, read.ended)) < len(record.copies)
+    heard = record.world.could_hear(read.copy, started, read.ended)
+    return not any(roster <= heard for state in record.world.during(started, read.ended) for roster in state.rosters)
 
 
 def served_again(record, disk):

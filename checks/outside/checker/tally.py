@@ -6,11 +6,14 @@ from dataclasses import dataclass, field
 CHECKS = []
 
 
-def promise(name, unit):
-    """Registers a check. `unit` says what is counted as having put the promise to the test."""
+def promise(name, unit, view=lambda record: record):
+    """Registers a check. `unit` says what is counted as having put the promise to the test.
+
+    `view` gives what the check is to see of a record, or None if it is not for such a line.
+    """
 
     def register(check):
-        check.promise, check.unit = name, unit
+        check.promise, check.unit, check.view = name, unit, view
         CHECKS.append(check)
         return check
 

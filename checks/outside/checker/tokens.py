@@ -2,6 +2,7 @@
 
 import math
 
+from .racks import without_racks
 from .tally import promise
 
 
@@ -20,13 +21,13 @@ def tokens_end(record, tally):
             tally.require(not late, grant.ended, lambda: f"{late} after {successor}")
 
 
-@promise("O7 A grant works exactly when there is no majority", "grants")
+@promise("O7 A grant works exactly when there is no majority", "grants", view=without_racks)
 def grants_are_truthful(record, tally):
     for grant in record.all("grant"):
         tally.exercised += 1
         state = record.world.during(grant.begun, grant.begun)[-1]
         covered = set(record.gateways) - set(grant.isolated)
-        is_whole = not (state.stopped or state.cut_leases or grant.reseed)
+        is_whole = not (state.stopped & {*state.copies, *record.gateways} or state.cut_leases or grant.reseed)
         tally.require((grant.epoch is None) == bool(is_whole or covered & state.stopped), grant.ended, lambda: f"{grant}")
         for gateway in covered if grant.epoch is not None else ():
             commands = record.commands[gateway]

@@ -6,6 +6,11 @@ from collections import defaultdict
 FAILURES = {"kill", "terminate", "exit", "pause", "cut", "cut_leases", "cut_points", "lossy", "fill"}
 
 
+def is_majority(copies, state):
+    """While the copies are being changed, it takes most of the old set and most of the new."""
+    return all(2 * len(roster.intersection(copies)) > len(roster) for roster in state.rosters)
+
+
 class World:
     """A change takes time, during which either state is possible. Output's 2 s count from when it `struck`."""
 
@@ -16,6 +21,8 @@ class World:
             change.cut_points = {tuple(link) for link in change.cut + change.cut_points}
             change.struck = getattr(change, "struck", change.ended)
             change.stopped = {*change.down, *change.paused}
+            change.rosters = [set(roster) for roster in getattr(change, "rosters", [copies])]
+            change.copies = set().union(*change.rosters)
             for node in change.nodes if change.deed == "start" else ():
                 self._starts[node].append(change.begun)
         self._begun, self._ended = [c.begun for c in changes], [c.ended for c in changes]
@@ -23,6 +30,10 @@ class World:
     def during(self, first, last):
         """Every state that may have held at some time from `first` to `last`, in order."""
         return self.changes[max(bisect_left(self._ended, first) - 1, 0):bisect_right(self._begun, last)]
+
+    def could_be_majority(self, copies, first, last):
+        """Of any set of copies that may have been in force."""
+        return any(2 * len(roster.intersection(copies)) > len(roster) for state in self.during(first, last) for roster in state.rosters)
 
     def ran_throughout(self, node, first, last):
         return all(node not in state.stopped for state in self.during(first, last))

@@ -7,9 +7,9 @@ import signal
 import threading
 import time
 import uuid
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
-from recorder.collect import entries, log_entries
+from recorder.collect import entries, log_entries, rack_entries
 from recorder.disks import Disks
 from recorder.journal import Journal, now
 from recorder.processes import Processes
@@ -47,7 +47,10 @@ class Host:
         for disk in list(new.glob("*")):
             shutil.move(disk, self._disks / disk.name)
         for node in self._nodes:
-            if spoiling:
+            if node["kind"] == "device":
+                node["log"].mkdir(parents=True)
+                (node["argv"][-1] / "log").symlink_to(node["log"])
+            elif spoiling:
                 disks.spoil(node, spoiling, f"{node['line']}/{node['id']}")
                 self._note("disk", line=node["line"], node=node["id"], how=spoiling)
             else:
@@ -77,7 +80,8 @@ class Host:
         line, name = node["line"], node["id"]
         data, log = self._disks / f"{line}.{name}", self._life / f"{node['kind']}-logs" / line / name
         directory = self._plant.directory / "hosts" / self._address / "lines" / line / name
-        return node | {"data": data, "log": log, "argv": [baton, node["kind"], directory, "--data", data, "--log", log]}
+        places = [] if node["kind"] == "device" else ["--data", data, "--log", log]
+        return node | {"data": data, "log": log, "argv": [baton, node["kind"], directory, *places]}
 
     def _note(self, kind, **fields):
         # Nothing may wait in a buffer, since a life ends without warning.
@@ -86,11 +90,17 @@ class Host:
 
 
 def pack(notes, target):
-    """Makes one small file of each life: its diary, and its gateways' logs."""
-    for life in (notes / "lives").iterdir():
-        with Journal(target, "lives", life.name) as journal:
-            for entry in entries(life / "diary.jsonl"):
-                journal.write(**entry)
-            for log in life.glob("gateway-logs/*/*"):
-                for entry in log_entries(log):
-                    journal.write("logged", t=entry.pop("t"), line=log.parent.name, node=log.name, entry=entry)
+    """Makes one small file of each life: its diary, and its gateways' and racks' logs."""
+    with ProcessPoolExecutor() as pool:
+        for life in (notes / "lives").iterdir():
+            logs = [*life.glob("gateway-logs/*/*"), *life.glob("device-logs/*/*")]
+            with Journal(target, "lives", life.name) as journal:
+                for entry in entries(life / "diary.jsonl"):
+                    journal.write(**entry)
+                for log, logged in zip(logs, pool.map(read_log, logs)):
+                    for entry in logged:
+                        journal.write("logged", t=entry.pop("t"), line=log.parent.name, node=log.name, entry=entry)
+
+
+def read_log(log):
+    return list((rack_entries if log.parents[1].name == "device-logs" else log_entries)(log))

@@ -46,3 +46,6 @@ class Life:
 
     def all(self, kind, line=None):
         return self._kinds[kind, line]
+
+    def everywhere(self, kind):
+        return [entry for (its_kind, _), entries in self._kinds.items() if its_kind == kind for entry in entries]

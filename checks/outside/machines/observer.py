@@ -1,5 +1,6 @@
 """What runs on the one machine that is never harmed: the clients, the reference clock and the arbiter."""
 
+import random
 import signal
 import threading
 import time
@@ -7,13 +8,15 @@ from concurrent.futures import ThreadPoolExecutor
 
 from recorder import clients
 from recorder.arbiter import Arbiter
+from recorder.engineer import Engineer
 from recorder.journal import Journal, now
+from recorder.plant import Connection
 
 from .witness import serve_time
 
 
-def observe(plant, address, record, seed):
-    """Loads every line until SIGTERM. The record's clock is this machine's."""
+def observe(plant, address, record, seed, baton=None):
+    """Loads every line until SIGTERM. The record's clock is this machine's. With `baton`, it also applies revisions all the while."""
     serve_time(address)
     asked_to_stop, unix_offset = threading.Event(), now() - time.time_ns()
     signal.signal(signal.SIGTERM, lambda *_: asked_to_stop.set())
@@ -21,6 +24,10 @@ def observe(plant, address, record, seed):
     def load(line):
         with clients.at_work(plant, record, line, seed):
             print(f"{line} is under load", flush=True)
+            if baton:
+                with Journal(record, line, "engineer") as journal:
+                    revise(Engineer(baton, plant, line, journal), [Connection(plant, copy) for copy in plant.nodes(line, "copy").values()],
+                           random.Random(f"{seed}/{line}/engineer"), asked_to_stop)
             asked_to_stop.wait()
         with Journal(record, line, "line") as journal:
             hosts = {node["id"]: node["address"] for node in plant.processes if node["line"] == line}
@@ -28,6 +35,18 @@ def observe(plant, address, record, seed):
 
     with ThreadPoolExecutor(len(plant.lines)) as pool:
         list(pool.map(load, plant.lines))
+
+
+def revise(engineer, connections, chance, stopping):
+    while not stopping.wait(chance.uniform(1, 8)):
+        for work in [engineer.begin(engineer.draft(chance), is_rival=is_rival) for is_rival in [False, True][:chance.choice([1, 1, 2])]]:
+            work.finish()
+        engineer.list_revisions(connections)
+
+
+def keep_time(address):
+    serve_time(address)
+    signal.pause()
 
 
 def grant(baton, plant, record, hosts, duration_s):

@@ -19,6 +19,7 @@ from .watcher import watch
 WRITES_PER_SECOND = 50
 WRITERS_PER_COPY = 2
 DOSERS = 2
+COMPARERS = 3
 SETTLE_S = 3
 RECIPE_EVERY_S = 5
 
@@ -35,6 +36,8 @@ class Targets:
         self.hot, self.cold = recipes[:8], recipes[8:808]
         # A group is only ever written whole, and with one value. The last needs many datagrams.
         self.groups = [recipes[808:814], recipes[814:820], recipes[820:1020]]
+        # The first is only ever written on a condition.
+        self.guarded = recipes[1020:1022]
         # A recipe is too large to read ten times a second, so a few of its points, from end to end, stand for it.
         self.recipe = [name for name in names("written") if "-LOT" in name]
         self.recipe_sample = sample_of(self.recipe)
@@ -69,6 +72,7 @@ class Clients:
                         for copy in self.copies]
             changers = [pool.submit(self._write, copy, n) for copy in self.copies for n in range(WRITERS_PER_COPY)]
             changers += [pool.submit(self._dose, n) for n in range(DOSERS)] + [pool.submit(self._chase), pool.submit(self._load_recipes)]
+            changers += [pool.submit(self._compare_and_set, n) for n in range(COMPARERS)]
             changers += [pool.submit(task, self.stopping) for task in self.operator.tasks()]
             readers += [pool.submit(self.operator.watch_alarms, copy, self.settled) for copy in self.copies]
             try:
@@ -122,6 +126,22 @@ class Clients:
         call, body = connection.call("POST", "/v1/write", {"points": dict.fromkeys(points, value) | spoiler})
         self.journal.write("write", **call, points=points, value=value, spoiled=bool(spoiler), answer=body)
 
+    def _compare_and_set(self, number):
+        """Reads from a majority at one copy, and writes on that condition at another. Some conditions are old, and some writes have none."""
+        chance, connections = random.Random(f"{self.seed}/compare/{number}"), [self._connect(copy) for copy in self.copies]
+        guarded, known = self.targets.guarded, []
+        # All wake on the same tick, so that they race.
+        while not self.stopping.wait(0.4 - time.time() % 0.4):
+            call, body = chance.choice(connections).call("POST", "/v1/read", {"points": guarded + self.targets.hot[:2], "majority": True})
+            self.journal.write("majority_read", **call, points=readings(body))
+            known = [*known[-3:], readings(body)] if call["code"] == 200 else known
+            if known:
+                point, value = chance.choice(guarded), next(self.serial) / 1e6
+                is_plain = point != guarded[0] and chance.random() < 0.2
+                named = None if is_plain else (known[-1] if chance.random() < 0.8 else chance.choice(known))[point][1]
+                call, body = chance.choice(connections).call("POST", "/v1/write", {"points": {point: value}} | ({"if": {point: named}} if named else {}))
+                self.journal.write("guarded_write", **call, point=point, value=value, named=named, spoiled=False, answer=body)
+
     def _read(self, copy):
         """The copy's only reader, so its reads are in order. It pounces on a copy that comes back."""
         chance, connection = random.Random(f"{self.seed}/read/{copy}"), self._connect(copy)
@@ -132,7 +152,7 @@ class Clients:
             if turn % 2 == 0:
                 call, body = connection.call("GET", "/v1/status")
                 self.journal.write("status", **call, reasons=len(body.get("waiting", ())),
-                                   **{key: body.get(key) for key in ("state", "epoch", "holder", "driven")})
+                                   **{key: body.get(key) for key in ("state", "epoch", "holder", "driven", "pairs")})
             was_answered = self._read_once(connection, self.targets.for_read(chance) if was_answered else everything)
             if not was_answered and body.get("state") == "survivor":
                 # If it refuses some points, it must still be right about the rest.
@@ -169,7 +189,7 @@ class Clients:
     def _ask(self, connection, identity, dose):
         call, body = connection.call("PUT", f"/v1/actions/{identity}", dose)
         self.journal.write("action", **call, id=identity, dose=dose, state=body.get("state"),
-                           running=body.get("running", False), ran_ms=body.get("ran_ms"))
+                           running=body.get("running", False), ran_ms=body.get("ran_ms"), why=body.get("why"))
         return call["code"] == 409 or call["code"] == 200 and body["state"] != "pending"
 
 

@@ -1,4 +1,4 @@
-"""Reads the logs of gateways that have stopped."""
+"""Reads the logs of gateways and racks that have stopped."""
 
 import gzip
 import json
@@ -17,6 +17,25 @@ def collect(plant, record, line):
                 for entry in [entry for entry in log_entries(directory) if entry["t"] > copied_until]:
                     journal.write(**entry)
                     copied_until = max(copied_until, entry["t"])
+    for name, rack in plant.nodes(line, "device").items():
+        with Journal(record, line, f"rack-{name}") as journal:
+            for entry in rack_entries(Path(rack["log"])):
+                journal.write(**entry)
+
+
+def rack_entries(directory):
+    """Of each write: the rig's outputs, the dosing pumps (None if at rest), and whether it moved any other actuator."""
+    names, rests, stands = [], {}, {}
+    for entry in (entry for file in sorted(directory.glob("*.jsonl*")) for entry in entries(file)):
+        names, rests = entry.get("actuators", names), entry.get("rests", rests)
+        if entry["kind"] == "write":
+            values = dict(zip(names[entry["first"]:], entry["values"]))
+            doses = {name: None if value in rests[name] else value for name, value in values.items() if name in rests}
+            rig = {name.split("-")[-1]: value for name, value in values.items() if name.startswith("RIG-")}
+            entry |= {"doses": doses, "others": len(values) - len(doses), **({"rig": rig} if rig else {}),
+                      "has_moved": any(stands.get(name) != value for name, value in values.items() if name not in rests)}
+            stands |= values
+        yield {key: value for key, value in entry.items() if key not in ("values", "actuators", "wall", "rests", "from", "address", "heartbeat")}
 
 
 def log_entries(directory):

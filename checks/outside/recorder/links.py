@@ -10,13 +10,15 @@ DROPS = {
     "cut_leases": "udp dport 7401",
     "cut_points": "udp dport { 7402, 7403 }",
 }
+# The same, for all links of one of two networks.
+NETWORK_DROPS = {"dead_network": "", "lossy_network": "numgen random mod 100 < 50"}
 
 
 class Links:
     def __init__(self):
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
         nft("add table ip outside; add chain ip outside input { type filter hook input priority 0; }")
-        for fault, packets in DROPS.items():
+        for fault, packets in (DROPS | NETWORK_DROPS).items():
             nft(f"add set ip outside {fault} {{ type ipv4_addr . ipv4_addr; }}")
             nft(f"add rule ip outside input ip saddr . ip daddr @{fault} {packets} drop")
 

@@ -14,7 +14,7 @@ GO_FOR_S, STOP_FOR_S = 8, 1
 class Operator:
     def __init__(self, plant, line, journal, seed):
         self._plant, self._journal, self._seed = plant, journal, seed
-        self._copies, self._gateways = plant.nodes(line, "copy"), list(plant.nodes(line, "gateway"))
+        self._copies, self._gateways = plant.nodes(line, "copy"), plant.sections(line)
 
     def tasks(self):
         return [self._turn_dials, *(partial(self._give_orders, gateway) for gateway in self._gateways)]

@@ -5,6 +5,7 @@ import json
 import select
 import ssl
 import tomllib
+from collections import defaultdict
 from urllib.parse import urlsplit
 
 from .journal import now
@@ -14,22 +15,45 @@ IDLE_LIMIT_NS = 1_000_000_000
 
 
 class Plant:
-    def __init__(self, directory):
+    def __init__(self, directory, with_recruits=True):
         self.directory = directory
-        manifest = json.loads((directory / "processes.json").read_text())
+        manifest, recruits = json.loads((directory / "processes.json").read_text()), directory / "recruits.json"
         self.token = manifest["token"]
-        self.processes = [process for process in manifest["processes"] if process["kind"] in ("copy", "gateway")]
+        self.processes = [process for process in manifest["processes"] if process["kind"] in ("copy", "gateway", "device")]
+        # Copies that may be added later. The clients call them from the start.
+        self.processes += json.loads(recruits.read_text()) if with_recruits and recruits.exists() else []
         self.lines = sorted({process["line"] for process in self.processes})
 
     def nodes(self, line, kind):
         return {p["id"]: p for p in self.processes if p["line"] == line and p["kind"] == kind}
 
+    def file(self, line):
+        return self.directory / "lines" / line / "line.toml"
+
+    def sections(self, line):
+        """The gateways that units name: all but the partners."""
+        return sections(self.file(line).read_text())
+
+    def machines(self, line):
+        """The nodes of each host that the line's file names."""
+        file, hosts = tomllib.loads(self.file(line).read_text()), defaultdict(list)
+        for node in file["copy"] + file["gateway"]:
+            hosts[node.get("host", node["name"])].append(node["name"])
+        return list(hosts.values())
+
     def describe(self, line):
         """What the checker must know of a line. The defaults are those of docs/configuration.md."""
         timing = {"lease_ms": 1500, "hold_ms": 3000, "max_input_age_ms": 500, "action_deadline_ms": 5000}
-        file = tomllib.loads((self.directory / "lines" / line / "line.toml").read_text())
-        return {"copies": list(self.nodes(line, "copy")), "gateways": list(self.nodes(line, "gateway")),
+        file = tomllib.loads(self.file(line).read_text())
+        racks = {rack["name"]: [gateway["name"] for gateway in file["gateway"] if rack["gateway"] in (gateway["name"], gateway.get("partner_of"))]
+                 for rack in file.get("modbus", ())}
+        return {"copies": list(self.nodes(line, "copy")), "roster": [copy["name"] for copy in file["copy"]],
+                "gateways": list(self.nodes(line, "gateway")), "racks": racks,
                 "timing": timing | file.get("timing", {}), "restart": file.get("restart", "provisional")}
+
+
+def sections(text):
+    return [gateway["name"] for gateway in tomllib.loads(text)["gateway"] if "partner_of" not in gateway]
 
 
 def readings(body):

@@ -12,6 +12,7 @@ from . import clients, deck
 from .clocks import Clocks
 from .collect import collect
 from .disks import Disks
+from .engineer import name_recruits
 from .journal import Journal, now
 from .links import Links
 from .plant import Plant
@@ -20,11 +21,13 @@ from .rig import furnish
 from .supervisor import Stuck, Supervisor
 
 
-def record_run(baton, directory, init_flags, duration_s, seed, episodes, drift_percent):
+def record_run(baton, directory, init_flags, duration_s, seed, episodes, drift_percent, has_changes):
     """Leaves the plant in `directory/plant`, and the record in `directory/record`."""
     subprocess.run([baton, "init", directory / "plant", *init_flags], check=True, stdout=subprocess.DEVNULL)
+    furnish(Plant(directory / "plant"))
+    if has_changes:
+        name_recruits(Plant(directory / "plant"))
     plant, record = Plant(directory / "plant"), directory / "record"
-    furnish(plant)
     machine = SimpleNamespace(baton=baton, processes=Processes(directory / "output"),
                               disks=Disks(directory / "backup"), links=Links(), clocks=Clocks(directory, drift_percent, seed))
     with ThreadPoolExecutor(len(plant.lines)) as pool:
@@ -36,13 +39,14 @@ def record_run(baton, directory, init_flags, duration_s, seed, episodes, drift_p
 def run_line(plant, machine, record, duration_s, seed, episodes, name):
     with Journal(record, name, "faults") as journal:
         line = Supervisor(plant, name, machine, journal)
-        line.start(line.nodes)
-        with clients.at_work(plant, record, name, seed):
-            try:
-                play(line, f"{seed}/{name}", duration_s, episodes)
-            except Stuck:
-                print(f"{name} is stuck", file=sys.stderr)
-        line.kill(line.nodes)
+        with line.racks_running():
+            line.start(line.nodes)
+            with clients.at_work(plant, record, name, seed):
+                try:
+                    play(line, f"{seed}/{name}", duration_s, episodes)
+                except Stuck:
+                    print(f"{name} is stuck", file=sys.stderr)
+            line.kill(line.candidates + line.gateways)
 
 
 def play(line, seed, duration_s, episodes):
@@ -51,7 +55,7 @@ def play(line, seed, duration_s, episodes):
     line.back_up()
     line.recover()
     end = now() + duration_s * 1e9
-    for number, episode in enumerate(deck.deal(random.Random(seed), episodes)):
+    for number, episode in enumerate(deck.deal(random.Random(seed), episodes, line)):
         chance = random.Random(f"{seed}/{number}")
         time.sleep(chance.uniform(0.3, 1.3))
         if now() > end:

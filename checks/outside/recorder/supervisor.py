@@ -8,9 +8,10 @@ from contextlib import contextmanager
 
 from .arbiter import Arbiter
 from .disks import LOG_FATES
+from .engineer import Engineer
 from .journal import now
 from .links import DROPS
-from .plant import Connection
+from .plant import Connection, Plant
 from .rig import recipe_points, write_recipe
 
 RECOVERY_LIMIT_S = 60
@@ -21,32 +22,65 @@ class Stuck(Exception):
 
 
 def is_whole(statuses, gateways):
-    """Whether all copies serve, and agree on who drives every gateway."""
+    """Whether all copies serve, and agree on who drives every gateway that is not a ready spare."""
+    def fit(status):
+        return len(status["driven"]) + sum(pair["spare_state"] == "ready" for pair in status.get("pairs") or ())
+
     holder = statuses[0].get("holder")
     return bool(holder) and all(status.get("state") == "serving" and status["holder"] == holder
-                                and (status["copy"] != holder or len(status["driven"]) == len(gateways)) for status in statuses)
+                                and (status["copy"] != holder or fit(status) == len(gateways)) for status in statuses)
 
 
 class Supervisor:
     def __init__(self, plant, line, machine, journal):
         """`machine` has the `baton` program, and the `processes`, `disks`, `links` and `clocks` that all lines share."""
         self.plant, self.name, self.machine, self.journal = plant, line, machine, journal
-        self.nodes = plant.nodes(line, "copy") | plant.nodes(line, "gateway")
-        self.copies, self.gateways = list(plant.nodes(line, "copy")), list(plant.nodes(line, "gateway"))
-        self.minority = (len(self.copies) - 1) // 2
-        self.down, self.paused, self.full = set(self.nodes), set(), set()
+        described = plant.describe(line)
+        self._known = plant.nodes(line, "copy") | plant.nodes(line, "gateway") | plant.nodes(line, "device")
+        self.candidates, self.gateways, self.racks = described["copies"], described["gateways"], described["racks"]
+        self._take_roster(described["roster"])
+        self.down, self.paused, self.full = set(self.candidates + self.gateways), set(), set()
         self.links = {fault: set() for fault in DROPS}
         self.holder, self.arbiter = None, Arbiter(machine.baton, plant, line, journal)
-        self._connections = {copy: Connection(plant, self.nodes[copy]) for copy in self.copies}
-        self._recipes = itertools.count(1)
-        self.rates = machine.clocks.rates(line, self.copies, self.gateways)
-        journal.write("line", **plant.describe(line), rates=self.rates)
+        self._connections = {copy: Connection(plant, self._known[copy]) for copy in self.candidates}
+        self._recipes, self.engineer, self.pairs = itertools.count(1), Engineer(machine.baton, plant, line, journal), []
+        self.rates = machine.clocks.rates(line, self.candidates, self.gateways)
+        journal.write("line", **described, rates=self.rates)
+
+    @contextmanager
+    def racks_running(self):
+        for rack in self.racks:
+            self.machine.processes.start(self._known[rack])
+        yield
+        for rack in self.racks:
+            self.machine.processes.kill(self._known[rack])
+
+    @contextmanager
+    def changing_copies(self, roster):
+        """Meanwhile either set may be in force. Those who leave are still running afterwards, for the episode to stop."""
+        with self._change("roster", []):
+            self._rosters = [self.copies, roster]
+        yield
+        with self._change("roster", []):
+            self._take_roster(roster)
+
+    def enlist(self):
+        """Starts each new copy that `apply` has listed. Its disk is new."""
+        listed = {process["id"] for process in Plant(self.plant.directory, with_recruits=False).processes if process["line"] == self.name}
+        for name in sorted(set(self._rosters[-1]) & listed - set(self.nodes)):
+            self.nodes[name] = self._known[name]
+            self.journal.write("disk", t=now(), node=name, how="empty", log=None)
+            self.start([name])
+
+    def _take_roster(self, roster):
+        self.copies, self._rosters, self.minority = list(roster), [roster], (len(roster) - 1) // 2
+        self.nodes = {name: self._known[name] for name in self.copies + self.gateways}
 
     def start(self, names):
         def start(node):
             self.machine.processes.start(node, self.machine.clocks.environment(self.rates[node["id"]]))
 
-        self._apply("start", start, set(names) & self.down, self.down.discard)
+        self._apply("start", start, set(names) & set(self.nodes) & self.down, self.down.discard)
 
     def kill(self, names):
         self._apply("kill", self.machine.processes.kill, set(names) - self.down, self._note_down)
@@ -82,6 +116,20 @@ class Supervisor:
                     self.machine.links.set(fault, self._ends(mended), False)
                     links -= mended
 
+    @contextmanager
+    def network_failing(self, number, fault):
+        """This is no part of the state, since with two networks it excuses nothing."""
+        ends = [node["addresses"][number - 1] for node in self._known.values()]
+        links, begun = list(itertools.permutations(ends, 2)), now()
+        self.machine.links.set(fault, links, True)
+        yield
+        self.machine.links.set(fault, links, False)
+        self.journal.write("network", begun=begun, ended=now(), number=number, fault=fault)
+
+    def switch(self, copy, to):
+        call, _ = self._connections[copy].call("POST", "/v1/switch", {"to": to})
+        self.journal.write("switch", **call, to=to)
+
     def back_up(self, names=None):
         """Keeps their data, or every node's, to come back later as an old disk."""
         for name in names or self.nodes:
@@ -106,7 +154,7 @@ class Supervisor:
 
     def begin_recipe(self, copy):
         """Gives the thread that waits for the answer. Its value is above any that the clients write."""
-        arguments = Connection(self.plant, self.nodes[copy]), recipe_points(self.gateways), 90 + next(self._recipes) / 1000, self.journal
+        arguments = Connection(self.plant, self.nodes[copy]), recipe_points(self.plant.sections(self.name)), 90 + next(self._recipes) / 1000, self.journal
         writer = threading.Thread(target=write_recipe, args=arguments)
         writer.start()
         return writer
@@ -131,18 +179,20 @@ class Supervisor:
             self._note_exits()
             self.start(self.nodes)
             self.admit_as_advised("only the arbiter knows")
-            statuses = [connection.call("GET", "/v1/status")[1] for connection in self._connections.values()]
+            statuses = [self._connections[copy].call("GET", "/v1/status")[1] for copy in self.copies]
             self.holder, has_healed = statuses[0].get("holder"), is_whole(statuses, self.gateways)
         self.journal.write("recovery", begun=begun, ended=now(), whole=has_healed, statuses=None if has_healed else statuses)
         if not has_healed:
             raise Stuck
+        self.pairs = next(status.get("pairs") for status in statuses if status["copy"] == self.holder)
+        self.engineer.list_revisions(self._connections[copy] for copy in self.copies)
 
     def _apply(self, deed, do, names, note):
         self._note_exits()
         if names:
             with self._change(deed, names):
                 for name in sorted(names):
-                    do(self.nodes[name])
+                    do(self._known[name])
                     note(name)
 
     def _note_exits(self):
@@ -158,12 +208,15 @@ class Supervisor:
         self.full.discard(name)
 
     def _ends(self, links):
-        return [(self.nodes[sender]["address"], self.nodes[receiver]["address"]) for sender, receiver in links]
+        def addresses(name):
+            return self._known[name].get("addresses") or [self._known[name]["address"]]
+
+        return [ends for sender, receiver in links for ends in zip(addresses(sender), addresses(receiver))]
 
     @contextmanager
     def _change(self, deed, names):
         begun = now()
         yield
         self.journal.write("change", begun=begun, ended=now(), deed=deed, nodes=sorted(names), down=sorted(self.down),
-                           paused=sorted(self.paused), full=sorted(self.full),
+                           paused=sorted(self.paused), full=sorted(self.full), rosters=self._rosters,
                            **{fault: sorted(links) for fault, links in self.links.items()})

@@ -10,8 +10,10 @@ from checker.record import MS, Record, load
 from checker.tally import CHECKS
 
 from .doctored import DOCTORED, add, drop, edit
+from .doctored_pair import DOCTORED_PAIR
 from .doctored_rig import DOCTORED_RIG, move
 from .sound import EVERY_LINK, TOKEN, change, cycle, emptied, read, rejected, sound_files, status
+from .sound_pair import pair_files
 from .sound_rig import rig_files
 
 
@@ -23,7 +25,17 @@ def tallies(*doctors, of_rig=False):
     files["faults"].sort(key=lambda entry: entry.get("begun", entry.get("t", 0)))
     for log in ("gateway-g1", "gateway-g2"):
         files[log].sort(key=lambda entry: entry["t"])
-    checks = [check for check in CHECKS if check.promise.startswith("C") == of_rig]
+    checks = [check for check in CHECKS if check.promise[0] in ("C" if of_rig else "OTPSWA")]
+    return {promise.split()[0]: tally for promise, tally in check_all(Record(files), checks).items()}
+
+
+def tallies_of_pair(*doctors):
+    files = pair_files()
+    for doctor in doctors:
+        doctor(files)
+    for entries in files.values():
+        entries.sort(key=lambda entry: entry.get("begun", entry.get("t", 0)))
+    checks = [check for check in CHECKS if check.promise[0] in "KRND" or check.promise.startswith("C2")]
     return {promise.split()[0]: tally for promise, tally in check_all(Record(files), checks).items()}
 
 
@@ -33,7 +45,7 @@ def outcome(tally):
 
 class Checker(unittest.TestCase):
     def test_the_sound_record_exercises_every_promise_and_breaks_none(self):
-        for promise, tally in (tallies() | tallies(of_rig=True)).items():
+        for promise, tally in [*tallies().items(), *tallies(of_rig=True).items(), *tallies_of_pair().items()]:
             with self.subTest(promise):
                 self.assertEqual(tally.breaches + tally.conceded, [])
                 self.assertGreater(tally.exercised, 0)
@@ -43,8 +55,13 @@ class Checker(unittest.TestCase):
             with self.subTest(story):
                 self.assertTrue(tallies(doctor, of_rig=promise.startswith("C"))[promise].breaches)
 
+    def test_each_doctored_record_of_a_paired_line_breaks_its_promise(self):
+        for promise, story, doctor in DOCTORED_PAIR:
+            with self.subTest(story):
+                self.assertTrue(tallies_of_pair(doctor)[promise].breaches)
+
     def test_every_check_has_a_doctored_record(self):
-        self.assertEqual({check.promise.split()[0] for check in CHECKS}, {promise for promise, _, _ in DOCTORED + DOCTORED_RIG})
+        self.assertEqual({check.promise.split()[0] for check in CHECKS}, {promise for promise, _, _ in DOCTORED + DOCTORED_RIG + DOCTORED_PAIR})
 
     def test_an_old_disk_excuses_no_stale_read_even_after_a_provisional_start(self):
         old_disk = add("faults", {"kind": "disk", "t": 7000 * MS, "node": "a", "how": "old"})

@@ -21,9 +21,12 @@ struct Args {
     /// Stop after this many have failed.
     #[arg(long, default_value_t = 20)]
     most_failures: usize,
-    /// Have only these hazards: Noise, NamedNetworks, Flapping, LargeBatches. It may name none.
+    /// Have only these hazards: Noise, NamedNetworks, Flapping, LargeBatches, Logic, TwoNetworks, Revisions, Members, Programs. It may name none.
     #[arg(long, num_args = 0.., value_parser = hazard)]
     hazards: Option<Vec<Hazard>>,
+    /// Give every gateway a partner.
+    #[arg(long)]
+    paired: bool,
     /// Run only this seed, and print its trace.
     #[arg(long)]
     replay: Option<u64>,
@@ -34,12 +37,14 @@ struct Args {
 
 fn hazard(name: &str) -> Result<Hazard, &'static str> {
     let is_named = |hazard: &Hazard| format!("{hazard:?}").eq_ignore_ascii_case(name);
-    Hazard::ALL.iter().copied().find(is_named).ok_or("no such hazard")
+    Hazard::ALL.iter().copied().chain([Hazard::Programs]).find(is_named).ok_or("no such hazard")
 }
 
 fn main() -> ExitCode {
     let args = Args::parse();
-    let hazards = args.hazards.as_deref().unwrap_or(Hazard::ALL);
+    let mut hazards = args.hazards.unwrap_or(Hazard::ALL.into());
+    hazards.extend(args.paired.then_some(Hazard::Pairs));
+    let hazards = &hazards;
     let is_clean = if let Some(seed) = args.replay {
         let verdict =
             run(seed, hazards, if args.messages { Detail::Messages } else { Detail::Story });

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::io;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use baton_model::{CopyId, Epoch, Line, NodeId};
 use baton_points::{Disk, KnownPositions, MemoryDisk, Recovered, Save, Store};
@@ -28,14 +29,20 @@ pub(crate) struct DataDir {
     /// What a gateway knows of the copies' logs.
     pub positions: KnownPositions,
     pub positions_in_flight: Option<KnownPositions>,
+    /// The latest revision that it has stored, unless that is the first.
+    pub revision: Option<Arc<Line>>,
+    pub revision_in_flight: Option<Arc<Line>>,
     pub was_damaged: bool,
-    backups: Vec<(Option<Epoch>, MemoryDisk, KnownPositions)>,
+    is_full: bool,
+    backups: Vec<Backup>,
     store: Option<Store<Handle>>,
     /// Whether the point log waits for the epoch's file to be removed.
     pub epoch_is_condemned: bool,
     pub epoch_in_flight: Option<Epoch>,
     pub points_in_flight: Option<Save>,
 }
+
+type Backup = (Option<Epoch>, MemoryDisk, KnownPositions, Option<Arc<Line>>);
 
 /// One process's open point log.
 struct Handle {
@@ -44,21 +51,26 @@ struct Handle {
 }
 
 impl DataDir {
-    /// As `baton init` leaves it, with one backup.
+    /// As `baton init` leaves it, with one backup. A newcomer's is empty.
     pub fn new(line: &Line, node: NodeId) -> Self {
         let mut dir = Self {
-            epoch: Some(Epoch::NONE),
+            epoch: line.has(node).then_some(Epoch::NONE),
             points: Rc::default(),
             positions: KnownPositions::default(),
             positions_in_flight: None,
+            revision: None,
+            revision_in_flight: None,
             was_damaged: false,
+            is_full: false,
             backups: Vec::new(),
             store: None,
             epoch_is_condemned: false,
             epoch_in_flight: None,
             points_in_flight: None,
         };
-        if let NodeId::Copy(copy) = node {
+        if let NodeId::Copy(copy) = node
+            && line.has(copy)
+        {
             Store::init(dir.handle(), line, copy).expect("a new disk works");
         }
         dir.back_up();
@@ -73,6 +85,7 @@ impl DataDir {
     }
 
     pub fn set_full(&mut self, is_full: bool) {
+        self.is_full = is_full;
         self.points.borrow_mut().set_failing(is_full);
     }
 
@@ -93,6 +106,9 @@ impl DataDir {
 
     pub fn finish_points(&mut self) -> Option<io::Result<()>> {
         let save = self.points_in_flight.take()?;
+        if !self.is_full {
+            self.revision = save.line.clone().or(self.revision.take());
+        }
         Some(self.store.as_mut()?.save(&save))
     }
 
@@ -106,7 +122,8 @@ impl DataDir {
             self.finish_points();
         }
         (self.store, self.epoch_in_flight, self.points_in_flight) = (None, None, None);
-        (self.epoch_is_condemned, self.positions_in_flight) = (false, None);
+        (self.epoch_is_condemned, self.positions_in_flight, self.revision_in_flight) =
+            (false, None, None);
     }
 
     pub fn lose_power(&mut self, rng: &mut Rng) {
@@ -122,7 +139,12 @@ impl DataDir {
     }
 
     pub fn back_up(&mut self) {
-        self.backups.push((self.epoch, self.points.borrow().clone(), self.positions.clone()));
+        self.backups.push((
+            self.epoch,
+            self.points.borrow().clone(),
+            self.positions.clone(),
+            self.revision.clone(),
+        ));
     }
 
     pub fn keep_only_last_backup(&mut self) {
@@ -133,16 +155,18 @@ impl DataDir {
         self.was_damaged = true;
         let mut points = self.points.borrow_mut();
         match damage {
-            Damage::Empty => (self.epoch, *points, self.positions) = Default::default(),
+            Damage::Empty => {
+                (self.epoch, *points, self.positions, self.revision) = Default::default()
+            }
             Damage::NoEpoch => self.epoch = None,
             Damage::Old => {
                 let backup = rng.choice(&self.backups).expect("there is always one backup");
-                (self.epoch, *points, self.positions) = backup.clone();
+                (self.epoch, *points, self.positions, self.revision) = backup.clone();
             }
             Damage::Corrupt => {
                 let files = rng.u8(1..=3);
                 if files & 1 != 0 {
-                    self.epoch = None;
+                    (self.epoch, self.revision) = (None, None);
                 }
                 if files & 2 != 0 {
                     points.flip_byte(rng.u64(..));

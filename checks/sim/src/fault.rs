@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_audit::{FaultKind, Name};
-use baton_model::{CopyId, GatewayId, Line, NodeId};
+use baton_model::{CopyId, GatewayId, Line, Network, NodeId};
 
 use crate::{Conditions, Device};
 
@@ -45,6 +45,8 @@ pub enum Fault {
     PowerCut(NodeId),
     /// The copy is asked to stop, and does once it has given the line away.
     Terminate(CopyId),
+    /// The gateway is asked to stop, and does once its partner writes.
+    StopGateway(GatewayId),
     /// One of the node's threads stands still wherever it is, or both do.
     Stall(NodeId, Option<Plane>),
     /// The host sleeps, and one of its two clocks with it.
@@ -59,6 +61,8 @@ pub enum Fault {
     Clog(Links),
     /// All links lose, delay and repeat datagrams.
     Network(Conditions),
+    /// A cut, a clog or bad conditions, on one of two networks alone. Otherwise they strike both.
+    OnOneNetwork(Network, Box<Self>),
     /// The node's syncs hang.
     DiskStall(NodeId),
     /// The node's writes fail.
@@ -85,7 +89,7 @@ impl Fault {
     pub(crate) fn victim(&self) -> Option<NodeId> {
         match *self {
             Self::Terminate(copy) => Some(copy.into()),
-            Self::DeviceLost(gateway, _) => Some(gateway.into()),
+            Self::DeviceLost(gateway, _) | Self::StopGateway(gateway) => Some(gateway.into()),
             Self::Kill(node)
             | Self::PowerCut(node)
             | Self::Stall(node, _)
@@ -96,7 +100,7 @@ impl Fault {
             | Self::DiskFull(node)
             | Self::DeviceStall(node)
             | Self::ClockRate(node, _) => Some(node),
-            Self::Cut(_) | Self::Clog(_) | Self::Network(_) => None,
+            Self::Cut(_) | Self::Clog(_) | Self::Network(_) | Self::OnOneNetwork(..) => None,
         }
     }
 

@@ -16,6 +16,17 @@ pub const STATION: usize = 1;
 pub const PUMP: usize = 2;
 /// The position of the motor, on a line that [has logic](Setup::has_logic).
 pub const MOTOR: usize = 3;
+/// The positions of the two valves that a program drives, on a line that [has programs](Setup::has_programs) but no logic.
+pub const SAWTOOTH: usize = 3;
+/// See [`SAWTOOTH`].
+pub const DOSING_VALVE: usize = 4;
+
+/// What [`Setup::has_programs`] adds to each tank's points, actuators and blocks.
+const PROGRAM: [&str; 3] = [
+    r#", { name = "GO", span = [0, 1] }"#,
+    r#", { name = "SAW", safe = 0 }, { name = "DV", safe = 0 }"#,
+    "\nprograms = [{ name = 'TANK', file = 'tank.st', max_instructions = 2000 }]",
+];
 
 /// What [`Setup::has_logic`] adds to each tank: a block of every kind that remembers something. `T1-TE`
 /// counts from 0 to 99, so the conditions on it come and go, and for all tanks but one it is remote.
@@ -30,13 +41,28 @@ const MORE_BLOCKS: &str = r#"
     alarms = [{ name = "TAH", when = "TE > 60", on_delay_s = 2, off_delay_s = 1, text = "Warm" },
               { name = "XA", when = "T1-M.TRIP != 0", on_delay_s = 0, text = "Tripped" }]"#;
 
+const KETTLE: &str = include_str!("../../../examples/resin-kettle/kettle.toml");
+const KETTLE_PHASES: &str = include_str!("../../../examples/resin-kettle/phases.st");
+
+const A_PAIR: &str = r#"name = "pair"
+    copy = [{ name = "a", address = "127.0.0.1" }, { name = "b", address = "127.0.0.2" }, { name = "c", address = "127.0.0.3" }]
+    gateway = [{ name = "g", address = "127.0.0.4" }, { name = "h", address = "127.0.0.5", partner_of = "g" }]
+    unit = []
+    modbus = [{ name = "rack", gateway = "g", address = "127.0.0.6", heartbeat = 0 }]"#;
+
 /// What a line is like before anything goes wrong.
 #[derive(Clone, Debug)]
 pub struct Setup {
     /// How many copies.
     pub copies: u8,
+    /// How many more have a host, and are started once a revision adds them.
+    pub spare_copies: u8,
     /// How many gateways.
     pub gateways: u8,
+    /// Whether every node is on two networks.
+    pub has_two_networks: bool,
+    /// Whether each gateway has a partner. The partners' ids follow the others', and the nodes are spread over three machines.
+    pub is_paired: bool,
     /// How a successor ends the old lease.
     pub takeover: Takeover,
     /// Whether a bare majority may resume after a blackout.
@@ -61,6 +87,10 @@ pub struct Setup {
     pub has_more_meters: bool,
     /// Whether each tank also has a P-only loop, a cascade, a motor and alarms.
     pub has_logic: bool,
+    /// Whether each tank runs `tank.st`.
+    pub has_programs: bool,
+    /// Whether the first gateway also has the example's resin kettle. A story must move its sensors.
+    pub has_kettle: bool,
     /// Changes to the line's file, each a text in it and what replaces that.
     pub amendments: &'static [(&'static str, &'static str)],
     /// The longest that a healthy disk takes to sync.
@@ -75,7 +105,10 @@ impl Default for Setup {
     fn default() -> Self {
         Self {
             copies: 3,
+            spare_copies: 0,
             gateways: 2,
+            has_two_networks: false,
+            is_paired: false,
             takeover: Takeover::Fence,
             restart: Restart::Provisional,
             catch_up_rate: None,
@@ -88,6 +121,8 @@ impl Default for Setup {
             more_loops: 0,
             has_more_meters: false,
             has_logic: false,
+            has_programs: false,
+            has_kettle: false,
             amendments: &[],
             sync_time: Duration::from_millis(2),
             encodes: true,
@@ -144,6 +179,7 @@ impl Setup {
         ));
         let [actuators, logic, blocks] =
             if self.has_logic { [MORE_ACTUATORS, MORE_LOOPS, MORE_BLOCKS] } else { [""; 3] };
+        let [go, driven, program] = if self.has_programs { PROGRAM } else { [""; 3] };
         let names: Vec<_> = (1..=*gateways).map(|number| format!("g{number}")).collect();
         let mut text = format!(
             r#"name = "sim"
@@ -151,17 +187,23 @@ impl Setup {
             name = "T{{1..{gateways}}}"
             gateways = {names:?}
             points = [{{ name = "HS", span = [0, {SPAN}], initial = 0 }},
-                      {{ name = "RCP{{0001..{recipe_points:04}}}", span = [0, {SPAN}], initial = 0 }}]
+                      {{ name = "RCP{{0001..{recipe_points:04}}}", span = [0, {SPAN}], initial = 0 }}{go}]
             sensors = [{{ name = "FT", span = [0, 100] }},
                        {{ name = "TE", span = [0, 100], simulate = {{ start = 0 }} }}{meters}{displayed}]
             actuators = [{{ name = "FV", safe = 0, rest = 30 }},
                          {{ name = "HV", safe = "hold", follows = "HS" }},
-                         {{ name = "DP", safe = 0, actions = true }}{actuators}{valves}]
-            loops = [{{ name = "FIC", pv = "FT", actuator = "FV", setpoint = 60, gain = 1, integral_s = 10 }}{logic}{loops}]{blocks}
+                         {{ name = "DP", safe = 0, actions = true }}{actuators}{driven}{valves}]
+            loops = [{{ name = "FIC", pv = "FT", actuator = "FV", setpoint = 60, gain = 1, integral_s = 10 }}{logic}{loops}]{blocks}{program}
             "#
         );
+        if self.has_kettle {
+            let unit = &KETTLE[KETTLE.find("[[unit]]").expect("it has one")..];
+            text += &unit.replace("graphic = \"kettle.svg\"\n", "");
+        }
         let copies = ('a'..).take(self.copies.into()).map(|name| ("copy", name.to_string()));
-        let nodes = copies.chain(names.into_iter().map(|name| ("gateway", name)));
+        let partners = names.iter().filter(|_| self.is_paired).map(|name| format!("{name}b"));
+        let nodes =
+            copies.chain(names.iter().cloned().chain(partners).map(|name| ("gateway", name)));
         for ((kind, name), host) in nodes.zip(1..) {
             writeln!(text, "[[{kind}]]\nname = '{name}'\naddress = '127.0.0.{host}'")
                 .expect("a string takes any text");
@@ -170,9 +212,43 @@ impl Setup {
             assert!(text.contains(old), "the line's file has no {old}");
             text = text.replacen(old, new, 1);
         }
-        let line = Line::parse("simulated line", &text).unwrap_or_else(|error| panic!("{error}"));
+        let files = self.has_programs.then(|| ("tank.st".into(), include_str!("tank.st").into()));
+        let phases = self.has_kettle.then(|| ("phases.st".into(), KETTLE_PHASES.into()));
+        let mut line =
+            Line::parse_with("simulated line", &text, files.into_iter().chain(phases).collect())
+                .unwrap_or_else(|error| panic!("{error}"));
+        // So each letter has its host's id, in whatever order the spares are added.
+        for (name, slot) in ('a'..).zip(0..self.copy_hosts()) {
+            line.names.insert(slot.into(), name.into());
+        }
+        self.finish(line)
+    }
+
+    pub(crate) fn copy_hosts(&self) -> u8 {
+        self.copies + self.spare_copies
+    }
+
+    /// Gives a line what its file leaves out.
+    pub(crate) fn finish(&self, mut line: Line) -> Line {
+        if self.is_paired {
+            self.pair(&mut line);
+        }
         let Self { takeover, restart, catch_up_rate, display_rate, .. } = *self;
         Line { takeover, restart, catch_up_rate, display_rate, ..line }
+    }
+
+    /// A file would have to give every sensor a channel. The protocol needs only the device's timeout.
+    fn pair(&self, line: &mut Line) {
+        let mut template = Line::parse("a pair", A_PAIR).expect("it is valid");
+        let devices = std::mem::take(&mut template.gateways[0].devices);
+        let machine = |number: usize| format!("m{}", number % 3);
+        line.copies.iter_mut().zip(0..).for_each(|(copy, at)| copy.host = machine(at));
+        for first in 0..usize::from(self.gateways) {
+            line.gateways[first].devices.clone_from(&devices);
+            line.gateways[first].host = machine(first + 1);
+            let partner = &mut line.gateways[first + usize::from(self.gateways)];
+            (partner.partner_of, partner.host) = (Some(GatewayId(first as u8)), machine(first + 2));
+        }
     }
 
     pub(crate) fn tank(&self, line: &Line, gateway: GatewayId) -> Tank {

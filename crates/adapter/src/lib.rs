@@ -17,14 +17,14 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use baton_api::client::{CopyClient, Endpoint, Error, Method};
 use baton_api::{
-    AdapterAnswer, AdapterCredentials, AdapterKind, AdapterReport, AdapterSettings,
-    CREDENTIALS_FILE, CopyState,
+    AdapterAnswer, AdapterCredentials, AdapterKind, AdapterListener, AdapterReport,
+    AdapterSettings, CREDENTIALS_FILE, CatalogPoint, CopyState,
 };
 use tokio::sync::watch;
 use tokio::time::{Interval, MissedTickBehavior};
 
 pub use self::catalog::Catalog;
-pub use self::program::Program;
+pub use self::program::{Options, Program};
 
 /// A copy answers a report from memory, so one that takes this long is frozen.
 const STALLED_AFTER: Duration = Duration::from_secs(2);
@@ -37,7 +37,7 @@ pub struct Adapter {
     pub state: PathBuf,
     /// What the line's file asks of it.
     pub settings: AdapterSettings,
-    /// The line's points.
+    /// The line's points. A history has none here: it follows them through its snapshots, and misses no second when they change.
     pub catalog: Catalog,
     link: Link,
     stopping: watch::Sender<bool>,
@@ -73,6 +73,18 @@ impl Adapter {
     /// The copy, with the token of one of the adapter's users and no more authority than that.
     pub fn copy_for(&self, token: &str) -> CopyClient {
         CopyClient::new(endpoint(&self.link.credentials), token)
+    }
+
+    /// Another copy of the line, by its root on each network, with the adapter's own token.
+    pub fn copy_at(&self, root: String, second_root: Option<String>) -> CopyClient {
+        let (credentials, ours) = (&self.link.credentials, endpoint(&self.link.credentials));
+        let second = second_root.zip(ours.second.as_ref()).map(|(root, &(_, from))| (root, from));
+        CopyClient::new(Endpoint { root, second, ..ours }, &credentials.token)
+    }
+
+    /// Has the copy told where to pass requests on.
+    pub fn listen(&self, listener: AdapterListener) {
+        lock(&self.link.report).listener = Some(listener);
     }
 
     /// Makes a user's client tell the copy where that user is, for its record of changes.
@@ -113,8 +125,16 @@ impl Adapter {
 impl Link {
     fn new(kind: AdapterKind, life: u32, credentials: AdapterCredentials) -> Self {
         let copy = CopyClient::new(endpoint(&credentials), &credentials.token);
-        let report = Mutex::new(AdapterReport { life, ready: false, trouble: None });
+        let report =
+            Mutex::new(AdapterReport { life, ready: false, trouble: None, listener: None });
         Self { kind, credentials, copy, report, copy_state: Mutex::default() }
+    }
+
+    async fn points(&self) -> Result<Vec<CatalogPoint>, Error> {
+        match self.kind {
+            AdapterKind::History => Ok(Vec::new()),
+            _ => Ok(self.copy.catalog().await?.points),
+        }
     }
 
     async fn report(&self) -> Result<AdapterAnswer, Error> {
@@ -147,6 +167,7 @@ fn endpoint(credentials: &AdapterCredentials) -> Endpoint {
         root: credentials.http.clone(),
         authority: credentials.authority.clone().unwrap_or_default(),
         from: Some(credentials.address),
+        second: credentials.second.clone().map(|(root, from)| (root, Some(from))),
     }
 }
 

@@ -40,9 +40,9 @@ pub struct Program {
     pub memory_mib: u64,
 }
 
+/// An adapter's command line.
 #[derive(clap::Parser)]
-#[command(version)]
-struct Options {
+pub struct Options {
     /// The adapter's directory, such as PLANT/adapters/line-01.a.opcua
     dir: PathBuf,
     /// Where it may write, if DIR is read-only [default: DIR]
@@ -50,7 +50,7 @@ struct Options {
     state: Option<PathBuf>,
     /// End, to be started again, on growing past this much memory
     #[arg(long, value_name = "MIB", env = "BATON_ADAPTER_MEMORY")]
-    memory: u64,
+    memory: Option<u64>,
     /// How to write diagnostics to standard error
     #[arg(long, value_parser = ["text", "json"], default_value = "text", env = "BATON_DIAGNOSTICS")]
     diagnostics: String,
@@ -67,11 +67,22 @@ impl Program {
     /// Runs `serve` until SIGTERM or SIGINT, and afresh whenever the adapter's settings change.
     /// It should return only for an error, or after [`Adapter::stopping`].
     pub fn run(self, serve: impl AsyncFn(Arc<Adapter>) -> Result<()>) -> ExitCode {
-        let command = Options::command().name(self.kind.program()).about(self.about);
-        let usual = |arg: clap::Arg| arg.required(false).default_value(self.memory_mib.to_string());
+        let command = Options::command()
+            .name(self.kind.program())
+            .about(self.about)
+            .version(env!("CARGO_PKG_VERSION"));
+        let usual = |arg: clap::Arg| arg.default_value(self.memory_mib.to_string());
         let options = Options::from_arg_matches(&command.mut_arg("memory", usual).get_matches());
-        let options = options.unwrap_or_else(|error| error.exit());
-        match self.keep_open(&options, serve) {
+        self.run_with(&options.unwrap_or_else(|error| error.exit()), serve)
+    }
+
+    /// The same, with a command line that has been read already.
+    pub fn run_with(
+        self,
+        options: &Options,
+        serve: impl AsyncFn(Arc<Adapter>) -> Result<()>,
+    ) -> ExitCode {
+        match self.keep_open(options, serve) {
             Ok(()) => ExitCode::SUCCESS,
             Err(error) => {
                 drop(writeln!(io::stderr(), "error: {error:#}"));
@@ -89,7 +100,8 @@ impl Program {
         let _ = rustix::process::setpriority_process(None, NICENESS);
         abort_on_panic();
         let _flush_at_exit = start_diagnostics(options.diagnostics == "json")?;
-        let (mut watchdog, life) = (Watchdog::new(options.memory)?, fastrand::u32(..));
+        let mut watchdog = Watchdog::new(options.memory.unwrap_or(self.memory_mib))?;
+        let life = fastrand::u32(..);
         loop {
             // All that an adapter has spawned ends with its runtime.
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -139,14 +151,14 @@ async fn open(
 async fn meet(options: &Options, link: Link) -> Option<(Arc<Adapter>, u32)> {
     let mut complaint = String::new();
     loop {
-        let ask = async { anyhow::Ok((link.report().await?, link.copy.catalog().await?)) };
+        let ask = async { anyhow::Ok((link.report().await?, link.points().await?)) };
         match ask.await {
-            Ok((answer, catalog)) => {
+            Ok((answer, points)) => {
                 let adapter = Adapter {
                     dir: options.dir.clone(),
                     state: options.state.clone().unwrap_or_else(|| options.dir.clone()),
                     settings: answer.settings,
-                    catalog: Catalog::new(catalog.points),
+                    catalog: Catalog::new(points),
                     link,
                     stopping: watch::Sender::new(false),
                 };
@@ -172,8 +184,8 @@ async fn keep_reporting(adapter: &Adapter, mut edition: u32) {
         ticks.tick().await;
         match adapter.link.report().await {
             Ok(answer) if answer.settings != adapter.settings => return,
-            Ok(answer) if answer.catalog != edition => match adapter.copy().catalog().await {
-                Ok(catalog) if catalog.points != adapter.catalog.points => return,
+            Ok(answer) if answer.catalog != edition => match adapter.link.points().await {
+                Ok(points) if points != adapter.catalog.points => return,
                 Ok(_) => edition = answer.catalog,
                 Err(_) => {}
             },

@@ -20,6 +20,11 @@ pub fn write_public(path: &Path, bytes: &[u8]) -> Result<()> {
     write_as(path, bytes, 0o644)
 }
 
+/// Like [`write_private`], for a user's own file, which keeps its permissions and any link to it.
+pub fn rewrite(path: &Path, bytes: &[u8]) -> Result<()> {
+    write_as(&path.canonicalize()?, bytes, fs::metadata(path)?.mode())
+}
+
 fn write_as(path: &Path, bytes: &[u8], mode: u32) -> Result<()> {
     let write = || -> Result<()> {
         let path = std::path::absolute(path)?;

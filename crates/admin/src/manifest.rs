@@ -1,16 +1,17 @@
 //! `processes.json`: all that a supervisor needs to run a plant, and a client to reach it.
 
-use std::fmt;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
+use std::{fmt, fs};
 
 use anyhow::{Context, Result, ensure};
 use baton_api::client::Endpoint;
 use baton_api::{AdapterKind, Directory};
 use baton_files::layout::{LineDir, NodeDir, PlantDir};
 use baton_files::sign_in::sign_in_code;
-use baton_model::Line;
+use baton_model::{Line, Network};
 use serde::{Deserialize, Serialize};
 
 use crate::files;
@@ -41,6 +42,9 @@ pub struct Process {
     pub id: String,
     /// The address that it listens on and sends from.
     pub address: IpAddr,
+    /// That one and its address on the second network, if it is on that.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub addresses: Vec<IpAddr>,
     /// Its command line, which is the same at every start.
     pub argv: Vec<String>,
     /// The directory that holds its state.
@@ -54,7 +58,7 @@ pub struct Process {
     /// The certificate, in PEM, of the authority that vouches for a copy that speaks TLS.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub authority: Option<String>,
-    /// The directory of a gateway's log.
+    /// The directory of a gateway's log, or a device's.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub log: Option<PathBuf>,
 }
@@ -67,6 +71,8 @@ pub enum Kind {
     Copy,
     /// A gateway.
     Gateway,
+    /// A simulated device, which stands in for hardware.
+    Device,
     /// An adapter, which speaks another protocol for one copy. Control does not need it.
     #[serde(untagged)]
     Adapter(AdapterKind),
@@ -79,6 +85,28 @@ pub struct ProcessId {
     pub line: String,
     /// Its name on that line.
     pub id: String,
+}
+
+/// Notices when a plant's manifest is replaced.
+#[derive(Debug)]
+pub struct ManifestWatch {
+    dir: PathBuf,
+    seen: Option<(u64, i64, i64)>,
+}
+
+impl ManifestWatch {
+    /// Watches the plant in `dir`. Its manifest counts as changed at the first look.
+    pub fn new(dir: &Path) -> Self {
+        Self { dir: dir.into(), seen: None }
+    }
+
+    /// The manifest, if it has changed since the last look. One that cannot be read is no change.
+    pub fn changed(&mut self) -> Option<Manifest> {
+        let file = fs::metadata(self.dir.join(FILE_NAME)).ok()?;
+        let stamp = Some((file.ino(), file.ctime(), file.ctime_nsec()));
+        let before = std::mem::replace(&mut self.seen, stamp);
+        (before != stamp).then(|| Manifest::load(&self.dir).ok())?
+    }
 }
 
 impl Manifest {
@@ -109,8 +137,11 @@ impl Manifest {
         let plant = PlantDir::new(dir.canonicalize()?);
         let mut manifest = written.clone();
         // A command line that someone has added to is theirs to keep right.
-        let is_plain =
-            |process: &Process| process.argv.len() == if process.is_node() { 3 } else { 2 };
+        let is_plain = |process: &Process| {
+            let mut plain = process.clone();
+            plain.locate(&plant, binary);
+            plain.argv.len() == process.argv.len()
+        };
         let plain = manifest.processes.iter_mut().filter(|process| is_plain(process));
         plain.for_each(|process| process.locate(&plant, binary));
         if manifest != written {
@@ -146,7 +177,12 @@ impl Manifest {
 
     /// The adapters of every line.
     pub fn adapters(&self) -> impl Iterator<Item = &Process> + Clone {
-        self.processes.iter().filter(|process| !process.is_node())
+        self.processes.iter().filter(|process| process.is_adapter())
+    }
+
+    /// The simulated devices of one line.
+    pub fn devices<'a>(&'a self, line: &'a str) -> impl Iterator<Item = &'a Process> + Clone {
+        self.processes.iter().filter(move |p| p.line == line && p.kind == Kind::Device)
     }
 
     /// The copies of one line.
@@ -163,7 +199,21 @@ impl Manifest {
     pub fn directory(&self) -> Directory {
         let root = |copy: &Process| Some((copy.id.clone(), copy.http.clone()?));
         let copies = |line: &str| (line.to_owned(), self.copies(line).filter_map(root).collect());
-        Directory { lines: self.lines().into_iter().map(copies).collect() }
+        let both_roots = |copy: &Process| copy.http.clone().zip(copy.second_http());
+        Directory {
+            lines: self.lines().into_iter().map(copies).collect(),
+            second_roots: self.processes.iter().filter_map(both_roots).collect(),
+        }
+    }
+
+    /// Whether it lists just the processes that `line` has, each where that says.
+    pub fn describes(&self, line: &Line) -> bool {
+        let wanted = Process::all_of(line, &PlantDir::new(""), Path::new(""));
+        let listed = || self.processes.iter().filter(|it| it.line == line.name && !it.is_adapter());
+        let adapters = self.adapters().filter(|adapter| adapter.line == line.name).count();
+        wanted.len() == listed().count()
+            && wanted.iter().all(|process| listed().any(|it| it.is_in_place_of(process)))
+            && adapters == line.copies.len() * AdapterKind::all_of(line).count()
     }
 
     /// The process with this id.
@@ -177,15 +227,21 @@ impl Process {
     pub(crate) fn all_of(line: &Line, plant: &PlantDir, binary: &Path) -> Vec<Self> {
         let copies = line.copies.iter().map(|c| (Kind::Copy, &c.name, c.lease, Some(c)));
         let gateways = line.gateways.iter().map(|g| (Kind::Gateway, &g.name, g.lease, None));
-        let processes = copies.chain(gateways).map(|(kind, id, socket, copy)| {
+        let devices = line.gateways.iter().flat_map(|g| &g.devices).filter(|d| d.is_simulated);
+        let devices = devices.filter_map(|d| Some((Kind::Device, &d.name, d.sockets()?, None)));
+        let processes = copies.chain(gateways).chain(devices).map(|(kind, id, socket, copy)| {
             let mut process = Self {
                 line: line.name.clone(),
                 kind,
                 id: id.clone(),
-                address: socket.ip(),
+                address: socket.first().ip(),
+                addresses: match socket.on(Network::Second) {
+                    Some(second) => vec![socket.first().ip(), second.ip()],
+                    None => Vec::new(),
+                },
                 argv: Vec::new(),
                 data: PathBuf::new(),
-                http: copy.map(|copy| format!("http://{}", copy.http)),
+                http: copy.map(|copy| format!("http://{}", copy.http.first())),
                 opcua: copy.and_then(|copy| Some(copy.opcua?.url())),
                 authority: None,
                 log: None,
@@ -196,9 +252,39 @@ impl Process {
         processes.collect()
     }
 
+    /// Its address on the second network, if it is on that.
+    pub fn second_address(&self) -> Option<IpAddr> {
+        self.addresses.get(1).copied()
+    }
+
+    /// Its address on each network that it is on.
+    pub fn all_addresses(&self) -> impl Iterator<Item = IpAddr> + use<> {
+        [self.address].into_iter().chain(self.second_address())
+    }
+
+    /// The root of a copy's HTTP API on the second network, if it is on that.
+    pub fn second_http(&self) -> Option<String> {
+        let (scheme, socket) = self.http.as_ref()?.split_once("://")?;
+        let port = socket.parse::<SocketAddr>().ok()?.port();
+        Some(format!("{scheme}://{}", SocketAddr::new(self.second_address()?, port)))
+    }
+
     /// Whether it is a copy or a gateway.
     pub fn is_node(&self) -> bool {
         matches!(self.kind, Kind::Copy | Kind::Gateway)
+    }
+
+    /// Whether the two are one node, and answer at the same addresses.
+    pub(crate) fn is_in_place_of(&self, other: &Self) -> bool {
+        let socket = |it: &Self| Some(it.http.as_ref()?.split_once("//")?.1.to_owned());
+        let place =
+            |it: &Self| (it.process_id(), it.kind, it.address, it.second_address(), socket(it));
+        place(self) == place(other)
+    }
+
+    /// Whether it speaks another protocol for a copy.
+    pub fn is_adapter(&self) -> bool {
+        matches!(self.kind, Kind::Adapter(_))
     }
 
     /// Points its command line and its paths into `plant`. An adapter's program lies beside `binary`.
@@ -210,6 +296,11 @@ impl Process {
         (self.argv, self.data, self.log) = match self.kind {
             Kind::Copy => (run("copy"), node.data(), None),
             Kind::Gateway => (run("gateway"), node.data(), Some(node.log())),
+            Kind::Device => (run("device"), node.data(), Some(node.log())),
+            // It is part of the one program that every build makes.
+            Kind::Adapter(AdapterKind::History) => {
+                (vec![text(binary), "history".into(), text(&adapter)], adapter.join("data"), None)
+            }
             Kind::Adapter(kind) => {
                 let argv = vec![text(&binary.with_file_name(kind.program())), text(&adapter)];
                 (argv, adapter.join("data"), None)
@@ -258,6 +349,7 @@ impl From<&Process> for Endpoint {
             root: copy.http.clone().unwrap_or_default(),
             authority: copy.authority.clone().unwrap_or_default(),
             from: None,
+            second: copy.second_http().map(|root| (root, None)),
         }
     }
 }

@@ -68,7 +68,8 @@ fn describe(status: &Result<Status, Error>) -> String {
 fn agreed_holder(statuses: &[Result<Status, Error>]) -> Option<&str> {
     let holder = statuses.first()?.as_ref().ok()?.holder.as_deref()?;
     let agrees = |status: &Status| {
-        let all_driven = status.driven.len() == status.gateways.len();
+        let all_driven = status.gateways.iter().all(|gateway| status.is_covered(&gateway.name))
+            && status.pairs.iter().all(|pair| pair.spare_state.is_well());
         status.state == State::Serving && status.holder.as_deref() == Some(holder) && all_driven
     };
     statuses.iter().all(|status| status.as_ref().is_ok_and(agrees)).then_some(holder)

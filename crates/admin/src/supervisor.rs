@@ -1,6 +1,6 @@
 //! Starts, signals and restarts a plant's processes. None of them outlives its supervisor.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::env;
 use std::ffi::OsString;
 use std::fs::{self, File};
@@ -17,7 +17,7 @@ use nix::sys::prctl;
 use nix::sys::signal::{Signal, killpg};
 use nix::unistd::{Pid, getpid, getppid};
 
-use crate::manifest::{Manifest, ProcessId};
+use crate::manifest::{Kind, Manifest, Process, ProcessId};
 
 /// Tells a node which process is its supervisor.
 const PARENT_VARIABLE: &str = "BATON_SUPERVISOR";
@@ -29,6 +29,8 @@ pub struct Launch {
     pub env: Vec<(OsString, OsString)>,
     /// A command to put in front, such as `nsenter`. It must `exec` the rest and not fork.
     pub wrapper: Vec<OsString>,
+    /// Another build of Baton, to run in place of the one that its command line names.
+    pub program: Option<PathBuf>,
 }
 
 /// A process that ended without being told to.
@@ -44,6 +46,8 @@ pub struct Exit {
 #[derive(Debug)]
 pub struct Supervisor {
     manifest: Manifest,
+    /// Those of the manifest, until [`Self::follow`] is given others.
+    processes: Mutex<Vec<Process>>,
     output_dir: PathBuf,
     spawner: Spawner,
     children: Mutex<BTreeMap<ProcessId, Child>>,
@@ -54,6 +58,7 @@ impl Supervisor {
     /// Starts nothing yet. What each process prints is appended to a file under `output_dir`.
     pub fn new(manifest: Manifest, output_dir: &Path) -> Self {
         Self {
+            processes: Mutex::new(manifest.processes.clone()),
             manifest,
             output_dir: output_dir.into(),
             spawner: Spawner::new(),
@@ -62,9 +67,40 @@ impl Supervisor {
         }
     }
 
-    /// The plant that it runs.
+    /// The plant as it was given.
     pub fn manifest(&self) -> &Manifest {
         &self.manifest
+    }
+
+    /// The process that now has this id.
+    pub fn process(&self, id: &ProcessId) -> Option<Process> {
+        lock(&self.processes).iter().find(|it| it.line == id.line && it.id == id.id).cloned()
+    }
+
+    /// The processes that the plant has now.
+    pub fn processes(&self) -> Vec<Process> {
+        lock(&self.processes).clone()
+    }
+
+    /// Those of one line.
+    pub fn processes_of(&self, line: &str) -> Vec<Process> {
+        lock(&self.processes).iter().filter(|process| process.line == line).cloned().collect()
+    }
+
+    /// Takes these as the plant's processes from now on, and stops those that it no longer has. Returns the
+    /// ones that are new, which are for the caller to start, and the ones that it stopped.
+    pub fn follow(&self, processes: &[Process], grace: Duration) -> [Vec<ProcessId>; 2] {
+        let before = std::mem::replace(&mut *lock(&self.processes), processes.to_vec());
+        let lives = |processes: &[Process]| -> BTreeSet<_> {
+            processes.iter().map(|it| (it.process_id(), it.address, it.second_address())).collect()
+        };
+        let (old, new) = (lives(&before), lives(processes));
+        let [added, removed] = [(&new, &old), (&old, &new)].map(|(these, those)| {
+            these.difference(those).map(|it| it.0.clone()).collect::<Vec<_>>()
+        });
+        let leaving = removed.iter().filter_map(|id| lock(&self.children).remove(id)).collect();
+        stop(leaving, grace);
+        [added, removed]
     }
 
     /// Sets how a process is launched from now on.
@@ -84,7 +120,10 @@ impl Supervisor {
                 program.display()
             );
         }
-        let ids = self.manifest.processes.iter().map(|process| process.process_id());
+        // Hardware would be there already.
+        let (devices, rest): (Vec<_>, Vec<_>) =
+            self.manifest.processes.iter().partition(|it| it.kind == Kind::Device);
+        let ids = devices.into_iter().chain(rest).map(|process| process.process_id());
         ids.filter(|id| self.pid(id).is_none()).try_for_each(|id| self.start(&id))
     }
 
@@ -147,22 +186,8 @@ impl Supervisor {
 
     /// Asks every process to end, and kills those that have not after `grace`.
     pub fn stop_all(&self, grace: Duration) {
-        let mut children: Vec<_> =
-            std::mem::take(&mut *lock(&self.children)).into_values().collect();
-        let running = |child: &mut Child| matches!(child.try_wait(), Ok(None));
-        children.retain_mut(running);
-        for child in &children {
-            // A failure means that the process is gone already.
-            let _ = signal(child, Signal::SIGTERM).and(signal(child, Signal::SIGCONT));
-        }
-        let deadline = Instant::now() + grace;
-        while !children.is_empty() && Instant::now() < deadline {
-            thread::sleep(Duration::from_millis(10));
-            children.retain_mut(running);
-        }
-        for child in children {
-            let _ = kill(child);
-        }
+        let children = std::mem::take(&mut *lock(&self.children));
+        stop(children.into_values().collect(), grace);
     }
 
     /// The file that holds what a process has printed, in all its lives.
@@ -171,10 +196,11 @@ impl Supervisor {
     }
 
     fn command(&self, id: &ProcessId) -> Result<Command> {
-        let process =
-            self.manifest.process(id).with_context(|| format!("the plant has no {id}"))?;
-        let Launch { env, wrapper } = lock(&self.launches).get(id).cloned().unwrap_or_default();
-        let mut words = wrapper.into_iter().chain(process.argv.iter().map(OsString::from));
+        let process = self.process(id).with_context(|| format!("the plant has no {id}"))?;
+        let Launch { env, wrapper, program } =
+            lock(&self.launches).get(id).cloned().unwrap_or_default();
+        let own = process.argv.iter().skip(program.iter().len()).map(OsString::from);
+        let mut words = wrapper.into_iter().chain(program.clone().map(OsString::from)).chain(own);
         let mut command = Command::new(words.next().with_context(|| format!("{id} has no argv"))?);
 
         let path = self.output_path(id);
@@ -187,7 +213,7 @@ impl Supervisor {
         command.process_group(0);
         // Forking a large process stops all its threads for tens of milliseconds, a drill's network
         // among them. Our own program can arm itself, and so can be spawned without a fork.
-        if env::current_exe().is_ok_and(|ours| ours == command.get_program()) {
+        if program.or(env::current_exe().ok()).is_some_and(|ours| ours == command.get_program()) {
             command.env(PARENT_VARIABLE, getpid().to_string());
         } else {
             die_with_parent(&mut command);
@@ -250,6 +276,23 @@ fn arm(parent: Pid) -> io::Result<()> {
     prctl::set_pdeathsig(Signal::SIGKILL)?;
     // The parent may have died just before that call, and then no signal will come.
     if getppid() == parent { Ok(()) } else { Err(io::ErrorKind::BrokenPipe.into()) }
+}
+
+fn stop(mut children: Vec<Child>, grace: Duration) {
+    let running = |child: &mut Child| matches!(child.try_wait(), Ok(None));
+    children.retain_mut(running);
+    for child in &children {
+        // A failure means that the process is gone already.
+        let _ = signal(child, Signal::SIGTERM).and(signal(child, Signal::SIGCONT));
+    }
+    let deadline = Instant::now() + grace;
+    while !children.is_empty() && Instant::now() < deadline {
+        thread::sleep(Duration::from_millis(10));
+        children.retain_mut(running);
+    }
+    for child in children {
+        let _ = kill(child);
+    }
 }
 
 /// The child must not have been waited for, or its id could be another process's by now.

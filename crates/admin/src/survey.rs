@@ -6,7 +6,9 @@ use std::fs;
 use futures_util::{StreamExt, stream};
 use serde::Serialize;
 
-use crate::client::{LINES_AT_ONCE, LineClient, Link, State, Status, Wait};
+use crate::client::{
+    LINES_AT_ONCE, LineClient, Link, Machine, Risk, SpareState, State, Status, Wait,
+};
 use crate::manifest::{Manifest, Process};
 
 /// One line.
@@ -20,17 +22,24 @@ pub struct LineSurvey {
     pub holder: Option<String>,
     /// The newest epoch that any copy knows.
     pub epoch: u64,
+    /// The newest revision that any copy runs.
+    pub revision: u32,
     /// Its copies.
     pub copies: Vec<CopySurvey>,
     /// Its gateways.
     pub gateways: Vec<GatewaySurvey>,
+    /// Its machines, if any has more than one node.
+    pub machines: Vec<Machine>,
+    /// What one more failure would stop.
+    pub risks: Vec<Risk>,
 }
 
 /// Whether a line is under control.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Health {
-    /// Every copy is serving and has its adapters, every gateway is driven, and no device is faulty.
+    /// Every copy is serving and has its adapters, every gateway is driven or is a ready spare,
+    /// all run one revision, and no device or network is faulty.
     Healthy,
     /// It is driven, but something is missing.
     Degraded,
@@ -66,6 +75,11 @@ pub struct GatewaySurvey {
     pub heard: bool,
     /// Whether it is taking commands.
     pub driven: bool,
+    /// The revision that it last said it runs.
+    pub revision: Option<u32>,
+    /// Whether it could take over, if it is the idle one of a pair.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub spare: Option<SpareState>,
     /// Whether it simulates its devices.
     pub simulated: bool,
     /// Its devices that are silent, or refuse requests.
@@ -75,7 +89,7 @@ pub struct GatewaySurvey {
 /// Asks every copy of these lines.
 pub async fn survey(manifest: &Manifest, lines: &[&str]) -> Vec<LineSurvey> {
     let pids = local_processes();
-    let pid = |process: &Process| pids.get(&(process.argv.join("\0") + "\0")).copied();
+    let pid = |process: &Process| pids.get(&command_line(process)).copied();
     let survey_line = async |&line| {
         let answers = LineClient::new(manifest, line).statuses().await;
         let copies = manifest.copies(line).zip(answers).map(|(copy, answer)| CopySurvey {
@@ -98,6 +112,7 @@ impl LineSurvey {
     ) -> Self {
         let statuses = || copies.iter().filter_map(|copy| copy.status.as_ref());
         let epoch = statuses().map(|status| status.epoch).max().unwrap_or_default();
+        let revision = statuses().map(|status| status.revision).max().unwrap_or_default();
         let informed = statuses().filter(|s| s.holder.is_some()).max_by_key(|s| s.epoch);
         let holder = informed.and_then(|status| status.holder.clone());
         let holders_own = statuses().find(|status| Some(&status.copy) == holder.as_ref());
@@ -106,15 +121,19 @@ impl LineSurvey {
             holder.filter(|_| holders_own.is_none_or(|s| s.holder.as_ref() == Some(&s.copy)));
 
         let witnesses = || statuses().filter(|s| holders_own.is_none_or(|own| own.copy == s.copy));
+        let witness = holders_own.or(informed).or(statuses().next());
         let gateways = gateways.map(|(id, pid)| {
             let hears = |s: &Status| s.gateways.iter().any(|g| g.name == id && g.link == Link::Up);
             let driven = holder.is_some() && witnesses().any(|s| s.driven.contains(&id));
             let views = || witnesses().flat_map(|s| &s.gateways).filter(|g| g.name == id);
+            let all_views = statuses().flat_map(|s| &s.gateways);
             let simulated = views().any(|g| g.simulated);
             let faulty_devices = views().flat_map(|g| g.faulty_devices.keys().cloned()).collect();
             GatewaySurvey {
                 heard: witnesses().any(hears),
                 driven,
+                revision: all_views.filter(|g| g.name == id).filter_map(|g| g.revision).max(),
+                spare: witness.and_then(|s| s.pair_with_spare(&id)).map(|pair| pair.spare_state),
                 simulated,
                 faulty_devices,
                 id,
@@ -125,7 +144,13 @@ impl LineSurvey {
 
         let content = statuses().filter(|s| s.state == State::Serving && s.holder == holder);
         let content = content.filter(|s| s.adapters.iter().all(|adapter| adapter.up));
-        let whole = content.count() == copies.len() && gateways.iter().all(GatewaySurvey::is_well);
+        let content =
+            content.filter(|s| s.networks.iter().all(|network| network.silent.is_empty()));
+        let content = content.filter(|s| s.revision == revision);
+        let is_behind = gateways.iter().any(|g| g.revision.is_some_and(|its| its < revision));
+        let whole = !is_behind
+            && content.count() == copies.len()
+            && gateways.iter().all(GatewaySurvey::is_well);
         let health = match (&holder, holders_own.map(|status| status.state)) {
             _ if statuses().next().is_none() => Health::Unreachable,
             (None, _) => Health::NoOutput,
@@ -133,7 +158,25 @@ impl LineSurvey {
             _ if whole => Health::Healthy,
             _ => Health::Degraded,
         };
-        Self { line: line.into(), health, holder, epoch, copies, gateways }
+        let (machines, risks) =
+            witness.map(|s| (s.machines.clone(), s.risks.clone())).unwrap_or_default();
+        Self {
+            line: line.into(),
+            health,
+            holder,
+            epoch,
+            revision,
+            copies,
+            gateways,
+            machines,
+            risks,
+        }
+    }
+
+    /// The numbers of the networks that any copy finds silent somewhere.
+    pub fn silent_networks(&self) -> BTreeSet<u8> {
+        let networks = self.copies.iter().flat_map(|it| &it.status).flat_map(|it| &it.networks);
+        networks.filter(|it| !it.silent.is_empty()).map(|it| it.network).collect()
     }
 
     /// What the copies are waiting for, each thing once, with the copies that say it.
@@ -165,10 +208,19 @@ impl LineSurvey {
 }
 
 impl GatewaySurvey {
-    /// Whether commands reach all its actuators.
+    /// Whether commands reach all its actuators, or would if it were needed.
     pub fn is_well(&self) -> bool {
-        self.driven && self.faulty_devices.is_empty()
+        self.spare.map_or(self.driven && self.faulty_devices.is_empty(), SpareState::is_well)
     }
+}
+
+/// The id of a process, if it runs on this machine.
+pub(crate) fn local_pid(process: &Process) -> Option<u32> {
+    local_processes().remove(&command_line(process))
+}
+
+fn command_line(process: &Process) -> String {
+    process.argv.join("\0") + "\0"
 }
 
 /// This machine's processes, by their command lines as the kernel gives them.

@@ -13,6 +13,7 @@ fn supervise(script: &str, dir: &Path) -> (Supervisor, ProcessId) {
         kind: Kind::Copy,
         id: "a".into(),
         address: [127, 0, 0, 1].into(),
+        addresses: Vec::new(),
         argv: ["sh", "-c", script].map(String::from).into(),
         data: dir.into(),
         http: None,
@@ -44,7 +45,8 @@ fn a_restart_uses_the_new_environment_and_keeps_the_old_output() {
     let output = || fs::read_to_string(supervisor.output_path(&id)).unwrap();
     supervisor.start_all().unwrap();
     eventually(|| output() == "life\n");
-    supervisor.set_launch(&id, Launch { env: vec![("LIFE".into(), "2".into())], wrapper: vec![] });
+    supervisor
+        .set_launch(&id, Launch { env: vec![("LIFE".into(), "2".into())], ..Launch::default() });
     supervisor.restart(&id).unwrap();
     eventually(|| output() == "life\nlife 2\n");
     assert!(supervisor.reap().is_empty(), "a kill that we ordered is no news");
@@ -71,4 +73,19 @@ fn a_process_that_ends_by_itself_is_reported_and_stays_down() {
     let exits: Vec<_> = supervisor.reap().into_iter().map(|e| (e.id, e.status.code())).collect();
     assert_eq!(exits, [(id.clone(), Some(7))]);
     assert!(supervisor.reap().is_empty() && supervisor.pause(&id).is_err());
+}
+
+#[test]
+fn following_a_new_list_stops_what_has_gone_and_leaves_the_rest_alone() {
+    let dir = tempfile::tempdir().unwrap();
+    let (supervisor, a) = supervise("exec sleep 60", dir.path());
+    supervisor.start_all().unwrap();
+    let (first, pid) = (supervisor.process(&a).unwrap(), supervisor.pid(&a).unwrap());
+    let second = Process { id: "b".into(), ..first.clone() };
+    let (b, grace) = (second.process_id(), Duration::from_secs(5));
+    assert_eq!(supervisor.follow(&[first, second.clone()], grace), [vec![b.clone()], vec![]]);
+    supervisor.start(&b).unwrap();
+    assert_eq!(supervisor.pid(&a), Some(pid));
+    assert_eq!(supervisor.follow(&[second], grace), [vec![], vec![a]]);
+    assert!(!exists(pid) && supervisor.pid(&b).is_some() && supervisor.reap().is_empty());
 }

@@ -1,8 +1,8 @@
 //! What a copy and its adapters tell each other. An adapter is a program that speaks another protocol for it.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 
-use baton_model::{Line, Mqtt, OpcUa};
+use baton_model::{History, Line, Mqtt, OpcUa};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -33,13 +33,16 @@ pub enum AdapterKind {
     Opcua,
     /// It publishes to an MQTT broker.
     Sparkplug,
+    /// It keeps the past of every point.
+    History,
 }
 
 impl AdapterKind {
     /// Those that each copy of `line` has.
     pub fn all_of(line: &Line) -> impl Iterator<Item = Self> + use<> {
         let opcua = line.copies.iter().any(|copy| copy.opcua.is_some()).then_some(Self::Opcua);
-        opcua.into_iter().chain(line.mqtt.as_ref().map(|_| Self::Sparkplug))
+        let sparkplug = line.mqtt.as_ref().map(|_| Self::Sparkplug);
+        [opcua, sparkplug, line.history.as_ref().map(|_| Self::History)].into_iter().flatten()
     }
 
     /// The name of the program.
@@ -67,6 +70,9 @@ pub struct AdapterCredentials {
     pub authority: Option<String>,
     /// The address to send from.
     pub address: IpAddr,
+    /// The same two on the second network, if the copy is on it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub second: Option<(String, IpAddr)>,
     /// A viewer's token, which is the adapter's own.
     pub token: String,
 }
@@ -81,6 +87,19 @@ pub struct AdapterReport {
     pub ready: bool,
     /// What keeps it from its work, such as a broker that does not answer.
     pub trouble: Option<String>,
+    /// Where it takes the requests that its copy passes on, if it does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub listener: Option<AdapterListener>,
+}
+
+/// Where an adapter listens to its copy.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct AdapterListener {
+    /// An address on loopback.
+    #[schema(value_type = String)]
+    pub socket: SocketAddr,
+    /// The bearer token that it wants.
+    pub secret: String,
 }
 
 /// The copy's answer.
@@ -120,6 +139,10 @@ pub struct AdapterSettings {
     /// Where to publish.
     #[schema(value_type = Option<Object>)]
     pub mqtt: Option<Mqtt>,
+    /// How much history to keep.
+    #[serde(default)]
+    #[schema(value_type = Option<Object>)]
+    pub history: Option<History>,
 }
 
 /// One of a copy's adapters, as the copy sees it.

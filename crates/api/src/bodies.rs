@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 
 use baton_lease::{Pass, Petition, Token};
-use baton_wire::Editions;
+use baton_model::{PointKind, States};
+use baton_wire::{Editions, Release};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{AdapterStatus, Role};
+use crate::{AdapterStatus, NetworkStatus, Role};
 
 pub use baton_points::MAX_BATCH;
 
@@ -50,20 +51,41 @@ pub struct Status {
     pub epoch: u64,
     /// The copy that it believes is driving.
     pub holder: Option<String>,
+    /// The number of the revision that it runs.
+    #[serde(default)]
+    pub revision: u32,
     /// The edition of keys that it has `used` for signing, and one that it trusts `also`.
     #[schema(value_type = Object)]
     pub keys: Editions,
+    /// The `version` of Baton that it runs, and the `oldest` and `newest` formats that this speaks.
+    #[schema(value_type = Option<Object>)]
+    pub release: Option<Release>,
+    /// The formats that its line has switched on, for messages and stored data.
+    #[schema(value_type = Option<u8>)]
+    pub formats: Option<baton_model::Formats>,
     /// What it is waiting for. Empty when all is well.
     pub waiting: Vec<Wait>,
     /// The other copies, as it sees them.
     pub peers: Vec<Neighbour>,
     /// The gateways, as it sees them.
     pub gateways: Vec<Neighbour>,
-    /// The gateways that are taking the holder's commands, by their own last word.
+    /// The gateways that are taking the holder's commands, by their own last word. Of a pair, only the writer does.
     pub driven: Vec<String>,
     /// The programs that speak OPC UA and Sparkplug for it, if its line has any.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub adapters: Vec<AdapterStatus>,
+    /// Its line's networks, if there are two.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub networks: Vec<NetworkStatus>,
+    /// Its line's pairs of gateways.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub pairs: Vec<crate::Pair>,
+    /// Its line's machines, if any has more than one node.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub machines: Vec<crate::Machine>,
+    /// What one more failure would stop. What has stopped already is not listed.
+    #[serde(default)]
+    pub risks: Vec<crate::Risk>,
 }
 
 impl Status {
@@ -100,6 +122,12 @@ pub struct Neighbour {
     pub link: Link,
     /// How long ago it was last heard, if ever.
     pub silent_ms: Option<u64>,
+    /// The release that it ran when it last greeted this copy.
+    #[schema(value_type = Option<Object>)]
+    pub release: Option<Release>,
+    /// The number of the revision that it last said it runs.
+    #[serde(default)]
+    pub revision: Option<u32>,
     /// The keys that a gateway last said it had.
     #[schema(value_type = Option<Object>)]
     pub keys: Option<Editions>,
@@ -122,6 +150,8 @@ pub enum Link {
     Silent,
     /// It runs another configuration, so the two do not talk.
     OtherConfiguration,
+    /// One of the two has a release that does not speak the line's formats, so they do not talk.
+    OtherRelease,
 }
 
 /// The owner of a bearer token.
@@ -160,6 +190,25 @@ pub struct CatalogPoint {
     /// The least role that may write it, if it is a written point.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub role: Option<Role>,
+    /// What it is, if the line's file says.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub description: String,
+    /// The names of its values, by value, if it stands for a mode or a state. Some may have none.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = BTreeMap<String, String>)]
+    pub states: States,
+}
+
+impl CatalogPoint {
+    /// The name of a value, if it has one.
+    pub fn state(&self, value: f64) -> Option<&str> {
+        baton_model::state_name(&self.states, value)
+    }
+
+    /// The value that has this name, in any case.
+    pub fn value_of(&self, state: &str) -> Option<f64> {
+        baton_model::state_value(&self.states, state)
+    }
 }
 
 /// Who gives a point its values.
@@ -172,6 +221,16 @@ pub enum Kind {
     Measured,
     /// The holder.
     Computed,
+}
+
+impl From<PointKind> for Kind {
+    fn from(kind: PointKind) -> Self {
+        match kind {
+            PointKind::Written => Self::Written,
+            PointKind::Computed => Self::Computed,
+            PointKind::Measured(_) => Self::Measured,
+        }
+    }
 }
 
 /// One control loop of a catalog.
@@ -196,15 +255,21 @@ pub struct CatalogActuator {
     pub gateway: String,
     /// Whether it takes one-shot actions.
     pub actions: bool,
+    /// What it is, if the line's file says.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub description: String,
 }
 
 /// A read.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ReadRequest {
-    /// The names of the points.
+    /// The names of the points. An actuator's name gives its position, in percent and with no version.
     #[schema(example = json!(["R01-RCP001", "R01-FT101"]))]
     pub points: Vec<String>,
+    /// Whether to ask a majority first, so that every write which was saved before this call is shown.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub majority: bool,
 }
 
 /// The answer to a read.
@@ -233,12 +298,21 @@ pub struct Reading {
     /// In place of `value`, something that may be older than what this copy showed before it restarted.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_known: Option<f64>,
+    /// What an engineer has forced a sensor or an actuator to. Control uses it, and `value` stays the true one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub forced: Option<f64>,
 }
 
 impl Reading {
+    /// Of a written point: whether it has had a write, and so no longer has the value that the line's file gives.
+    pub fn has_been_written(&self) -> bool {
+        let initial = baton_points::Version::INITIAL.to_string();
+        self.unsaved.is_some() || self.version.as_ref().is_some_and(|version| *version != initial)
+    }
+
     /// The newest that the copy has, which is what a display shows beside the `quality`.
     pub fn latest(&self) -> Option<f64> {
-        self.unsaved.or(self.value).or(self.last_known)
+        self.forced.or(self.unsaved).or(self.value).or(self.last_known)
     }
 }
 
@@ -247,16 +321,24 @@ impl From<baton_points::Reading> for Reading {
         Self {
             value: reading.value,
             version: reading.version.map(|version| version.to_string()),
-            quality: match reading.quality {
-                baton_points::Quality::Good => Quality::Good,
-                baton_points::Quality::Unconfirmed => Quality::Unconfirmed,
-                baton_points::Quality::Stale => Quality::Stale,
-                baton_points::Quality::Unsaved => Quality::Unsaved,
-                baton_points::Quality::Bad => Quality::Bad,
-            },
+            quality: reading.quality.into(),
             age_ms: reading.age.map(|age| age.as_millis() as u64),
             unsaved: reading.unsaved,
             last_known: reading.last_known,
+            forced: reading.forced,
+        }
+    }
+}
+
+impl From<baton_points::Quality> for Quality {
+    fn from(quality: baton_points::Quality) -> Self {
+        match quality {
+            baton_points::Quality::Good => Self::Good,
+            baton_points::Quality::Unconfirmed => Self::Unconfirmed,
+            baton_points::Quality::Stale => Self::Stale,
+            baton_points::Quality::Unsaved => Self::Unsaved,
+            baton_points::Quality::Forced => Self::Forced,
+            baton_points::Quality::Bad => Self::Bad,
         }
     }
 }
@@ -275,6 +357,8 @@ pub enum Quality {
     Unconfirmed,
     /// The newest is in `unsaved`: a survivor took it, and no majority has it.
     Unsaved,
+    /// It is forced, and that is in `forced`; or its block has a forced output or a bypassed interlock.
+    Forced,
 }
 
 /// A write, which becomes visible whole.
@@ -284,6 +368,9 @@ pub struct WriteRequest {
     /// The new values, by name.
     #[schema(example = json!({"R01-RCP001": 42}))]
     pub points: BTreeMap<String, f64>,
+    /// Versions of written points. Unless each is that point's newest, nothing changes and the answer is 412.
+    #[serde(rename = "if", default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub only_if: BTreeMap<String, String>,
 }
 
 /// The answer to a write.
@@ -324,7 +411,7 @@ pub struct ActionAnswer {
     /// With `cut`: for how long the gateway is sure to have held it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ran_ms: Option<u64>,
-    /// With `cut`: `interlock`, `safe_state`, `device_lost` or `gateway_restart`.
+    /// With `cut`: `interlock`, `safe_state`, `revision`, `device_lost` or `gateway_restart`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub why: Option<baton_model::Cut>,
@@ -346,6 +433,15 @@ pub enum ActionState {
     Refused,
     /// It may have run, and will not run now.
     Unknown,
+}
+
+/// A planned change of a pair's writer.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SwitchRequest {
+    /// The gateway that is to write in place of its partner.
+    #[schema(example = "g1b")]
+    pub to: String,
 }
 
 /// A planned move of the line.

@@ -2,18 +2,21 @@
 
 use std::collections::BTreeMap;
 
-use baton_control::panel::{AlarmRow, JournalRow, LoopPlate, MotorPlate};
-use baton_model::Priority;
+use baton_control::panel::{AlarmRow, Field, JournalRow, LoopPlate, MotorPlate};
+use baton_model::{Element, Priority};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{State, Status};
+use super::{Forced, State, Status};
 
 /// Where every line of a plant answers.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Directory {
     /// For each line, the root of each copy's API, by name.
     pub lines: BTreeMap<String, BTreeMap<String, String>>,
+    /// For each of those roots whose copy is on a second network, its root there.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub second_roots: BTreeMap<String, String>,
 }
 
 /// What to watch.
@@ -44,6 +47,9 @@ pub struct Overview {
     pub system_alarms: Vec<SystemAlarm>,
     /// How many process alarms stand, unless the copy is catching up.
     pub process_alarms: Option<AlarmCount>,
+    /// The forces and bypasses that stand. A copy that is catching up knows of none.
+    #[serde(default)]
+    pub forces: Vec<Forced>,
 }
 
 /// One holder's time at the head of the line, as the gateways saw it.
@@ -77,6 +83,12 @@ pub struct SystemAlarm {
     pub text: String,
     /// What an operator can do about it.
     pub remedy: String,
+    /// For how long this copy has seen it stand, at this priority.
+    #[serde(default)]
+    pub raised_ms_ago: u64,
+    /// Who has acknowledged it, at any copy, if anyone has.
+    #[serde(default)]
+    pub acknowledged_by: Option<String>,
 }
 
 /// The process alarms that are active or unacknowledged, and not set aside.
@@ -108,4 +120,16 @@ pub struct Faceplates<'a> {
     pub loops: Vec<LoopPlate<'a>>,
     /// Of motors and on/off valves.
     pub motors: Vec<MotorPlate<'a>>,
+}
+
+/// A unit's process graphic.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct Graphic<'a> {
+    /// A tree of SVG elements, each with a `tag`, `attributes` and `children`. A child may be a text.
+    #[schema(value_type = Object)]
+    pub drawing: &'a Element,
+    /// The full tag of each name that the drawing is bound to.
+    pub tags: &'a BTreeMap<String, String>,
+    /// The points and actuators among those.
+    pub points: Vec<Field<'a>>,
 }

@@ -25,6 +25,6 @@ pub enum Role {
     Viewer,
     /// Also writes setpoints, modes and recipes, deals with alarms and runs actions
     Operator,
-    /// Also tunes loops, moves the line and delivers the arbiter's tokens
+    /// Also tunes loops, forces, moves the line and delivers the arbiter's tokens
     Engineer,
 }

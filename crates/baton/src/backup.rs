@@ -39,7 +39,7 @@ pub fn purpose(point: &CatalogPoint) -> Option<Purpose> {
 
 /// The settings that control uses, leaving out any that are only last known.
 pub async fn read(line: &LineClient, names: &[&str]) -> Result<BTreeMap<String, f64>> {
-    let readings = points::read(line, names).await?;
+    let readings = points::read(line, names, false).await?;
     points::warn_unless_serving(readings.state);
     Ok(readings
         .points

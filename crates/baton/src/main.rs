@@ -5,6 +5,7 @@ mod commands;
 mod plant_flags;
 mod points;
 mod print;
+mod rollout;
 mod target;
 
 use std::io;

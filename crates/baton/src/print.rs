@@ -32,6 +32,13 @@ pub fn line(text: impl Display) -> io::Result<()> {
     writeln!(anstream::stdout(), "{text}")
 }
 
+/// Asks, and returns whether the answer is yes.
+pub fn ask(question: impl Display) -> io::Result<bool> {
+    anstream::eprint!("{question} Type yes: ");
+    let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
+    Ok(matches!(answer.trim().to_lowercase().as_str(), "yes" | "y"))
+}
+
 pub fn warning(text: impl Display) {
     anstream::eprintln!("{} {text}", styled(DOUBTFUL.bold(), "warning:"));
 }

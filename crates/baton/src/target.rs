@@ -34,6 +34,25 @@ impl Target {
     }
 }
 
+/// A [`Target`] whose plant may also be the first word.
+#[derive(clap::Args)]
+pub struct PlantOrTarget {
+    /// The same as --plant
+    dir: Option<PathBuf>,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl PlantOrTarget {
+    pub fn dir(&self) -> &Path {
+        plant_dir(self.dir.as_deref().or(self.target.plant.as_deref()))
+    }
+
+    pub fn line(&self) -> Option<&str> {
+        self.target.line.as_deref()
+    }
+}
+
 /// The plant and the lines whose credentials are to change.
 #[derive(clap::Args)]
 pub struct CredentialsTarget {

@@ -56,7 +56,53 @@ fn a_line_is_driven_over_modbus_and_scraped_through_a_takeover_and_its_audit_is_
         dir.path(),
     );
     assert!(is_clean, "{report:#}");
-    for count in ["/modbus/reads", "/modbus/writes", "/scrapes", "/cases/1/gap_ms/count"] {
+    for count in
+        ["/cases/0/cost/device_cores", "/modbus/writes", "/scrapes", "/cases/1/gap_ms/count"]
+    {
+        assert!(report.pointer(count).and_then(Value::as_f64) > Some(0.0), "{count}");
+    }
+}
+
+#[test]
+fn every_node_is_upgraded_under_load_and_each_step_has_its_gap() {
+    let dir = tempfile::tempdir().unwrap();
+    let (is_clean, report) = baton(
+        "bench --case upgrade-copies,upgrade-gateways,upgrade-finish --points 12000 --gateways 2 --json \
+         --base-address 127.48.0.0",
+        dir.path(),
+    );
+    assert!(is_clean, "{report:#}");
+    assert_eq!([0, 1, 2].map(|case| &report["cases"][case]["gap_ms"]["count"]), [1; 3]);
+    assert_eq!(report["cases"][0]["back_to_serving_ms"]["count"], 3);
+}
+
+#[test]
+fn pairs_are_switched_during_doses_and_struck_and_the_audit_judges_their_racks() {
+    let dir = tempfile::tempdir().unwrap();
+    let (is_clean, report) = baton(
+        "bench --paired --case dose-switches,writer-kill,writer-restart --seconds 5 --rounds 1 --points 12000 \
+         --json --base-address 127.47.0.0",
+        dir.path(),
+    );
+    assert!(is_clean, "{report:#}");
+    for promise in ["G8", "G12"] {
+        assert_eq!(report["audit"]["verdicts"][promise]["status"], "held", "{promise}");
+    }
+    for count in ["/cases/0/doses_cut", "/cases/1/gap_ms/count", "/cases/2/gap_ms/count"] {
         assert!(report.pointer(count).and_then(Value::as_u64) > Some(0), "{count}");
     }
+}
+
+#[test]
+fn applies_and_changes_of_copies_are_timed_and_lose_no_saved_write() {
+    let dir = tempfile::tempdir().unwrap();
+    let (is_clean, report) = baton(
+        "bench --case apply,change-copies --rounds 1 --points 12000 --json --base-address 127.57.0.0",
+        dir.path(),
+    );
+    assert!(is_clean, "{report:#}");
+    assert_eq!(report["audit"]["verdicts"]["G11"]["status"], "held");
+    assert_eq!(report["lost_saved_writes"], 0);
+    let applies = |case: usize| &report["cases"][case]["apply_ms"]["count"];
+    assert_eq!([applies(0), applies(1)], [1, 2]);
 }

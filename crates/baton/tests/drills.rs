@@ -62,6 +62,7 @@ mod with_three_four_and_five_copies {
         output_stops_without_a_majority: "no-majority --copies mixed", "G2 G3";
         a_restarted_copy_answers_nothing_until_it_holds_every_saved_write: "catch-up", "G4";
         random_faults_break_no_promise: "random --copies mixed --duration 30s", "G2 G8";
+        nor_do_changes_among_them: "random --changes --copies mixed --duration 30s", "G8 G11";
     }
 }
 
@@ -84,6 +85,8 @@ mod on_one_line {
         a_congested_network_stops_neither_output_nor_a_takeover: "congested-network", "G2 G4";
         a_line_that_stops_behind_a_deep_queue_starts_again: "deep-queue", "G2";
         a_fenced_holder_is_not_obeyed_though_its_lease_is_good: "brief-stall", "G2";
+        either_of_two_networks_may_fail_and_raises_its_alarm: "two-networks", "G2 G4";
+        two_congested_networks_stop_neither_output_nor_a_takeover: "two-congested-networks", "G2 G4";
         a_silent_death_is_noticed: "power-cut", "G4";
         a_holder_that_believes_in_a_dead_lease_is_not_obeyed: "frozen-holder", "G3";
         a_stuck_drive_thread_loses_the_line: "stuck-drive", "G4";
@@ -109,6 +112,22 @@ mod on_one_line {
         empty_copies_reseed_from_a_survivor: "reseed", "";
         a_restarted_survivor_never_reads_backward: "restarted-survivor", "G2";
         no_dose_runs_twice_across_takeovers: "actions", "G8";
+        a_line_is_changed_whatever_dies_meanwhile: "apply", "G2 G4 G11";
+        copies_come_go_and_move_whatever_dies_meanwhile: "change-copies", "G2 G4 G11";
         clocks_within_a_tenth_break_nothing: "clocks", "G2 G3 G4";
+    }
+}
+
+mod with_gateways_in_pairs {
+    drills! { 1 lines:
+        a_partner_takes_over_however_its_writer_fails: "writer-failures", "G12";
+        a_write_that_was_lost_does_not_follow_the_partners: "lost-write", "G12";
+        no_one_machine_of_three_stops_an_actuator: "lost-machines", "G2 G4 G12";
+        gateways_are_restarted_while_output_goes_on: "pair-restart", "G12";
+        a_congested_network_stops_no_switch: "congested-pairs", "G4 G12";
+        no_dose_runs_twice_or_is_reopened_across_switches: "pair-doses", "G8 G12";
+        either_network_fails_and_no_actuator_stops: "pair-networks", "G12";
+        a_survivor_drives_one_of_each_pair: "pair-token", "G2";
+        random_faults_break_no_promise: "random --paired --duration 30s", "G8";
     }
 }

@@ -6,15 +6,15 @@ use std::process::Command;
 
 /// From the bottom up. A part may use only those in earlier rows.
 const LAYERS: &[&[&str]] = &[
-    &["audit", "modelcheck", "preload"],
+    &["audit", "modelcheck", "preload", "logic"],
     &["model"],
     &["wire", "plant", "os"],
     &["lease", "points", "control", "devices"],
     &["line", "api"],
     &["files", "sim", "adapter"],
-    &["node", "admin", "opcua", "sparkplug"],
+    &["node", "rack", "admin", "opcua", "sparkplug", "history"],
     &["daemon"],
-    &["lab", "fuzz"],
+    &["lab", "fuzz", "formats"],
     &["baton"],
 ];
 
@@ -23,7 +23,7 @@ const NODE: &[&[&str]] =
     &[&["node", "queue"], &["access", "transport"], &["copy", "gateway"], &["lib"]];
 
 /// Parts that the simulator runs, and that must therefore bring no world of their own.
-const PURE: &[&str] = &["lease", "points", "control", "line"];
+const PURE: &[&str] = &["logic", "lease", "points", "control", "line"];
 const WORLDLY: &[&str] = &["std::net::Udp", "std::thread", "Instant::now", "SystemTime", "tokio"];
 
 fn crates() -> &'static Path {
@@ -84,10 +84,10 @@ fn only_the_command_line_carries_a_check() {
 }
 
 #[test]
-fn only_the_command_line_and_the_fuzzers_link_a_running_node() {
+fn only_the_command_line_and_the_checks_of_its_bytes_link_a_running_node() {
     for (part, uses) in [parts_in("crates"), parts_in("checks")].concat() {
         let runs_one = uses.iter().any(|used| used == "node" || used == "daemon");
-        assert_eq!(runs_one, ["daemon", "baton", "fuzz"].contains(&&*part), "{part}");
+        assert_eq!(runs_one, ["daemon", "baton", "fuzz", "formats"].contains(&&*part), "{part}");
     }
 }
 

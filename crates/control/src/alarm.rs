@@ -59,12 +59,12 @@ impl AlarmState {
 
 #[derive(Debug)]
 pub struct AlarmBlock {
-    /// Its position among the line's alarms.
-    number: u16,
+    key: u16,
     deadband: f64,
     on_delay_s: f64,
     off_delay_s: f64,
     when: Watch,
+    limit: Option<Slot>,
     unless: Option<Watch>,
     active: Slot,
     acknowledged: Slot,
@@ -81,22 +81,26 @@ pub struct AlarmBlock {
 }
 
 impl AlarmBlock {
-    pub fn new(layout: &mut Layout<'_>, number: u16, config: &Alarm) -> Self {
+    pub fn new(layout: &mut Layout<'_>, config: &Alarm) -> Self {
+        layout.named(&("alarm", config.key));
+        let (shelf, raised_at, watched) = (Timer::new(layout), layout.cell(), layout.cell());
+        layout.named(&("condition", config.key, &config.when, &config.unless));
         Self {
-            number,
+            key: config.key,
             deadband: config.deadband,
             on_delay_s: config.on_delay_s,
             off_delay_s: config.off_delay_s,
             when: Watch::new(layout, &config.when),
+            limit: config.limit.map(|point| layout.slot(point)),
             unless: config.unless.as_ref().map(|unless| Watch::new(layout, unless)),
             active: layout.slot(config.active),
             acknowledged: layout.slot(config.acknowledged),
             shelve: layout.slot(config.shelve),
             shelved: layout.slot(config.shelved),
             changing: Timer::new(layout),
-            shelf: Timer::new(layout),
-            raised_at: layout.cell(),
-            watched: layout.cell(),
+            shelf,
+            raised_at,
+            watched,
         }
     }
 
@@ -130,7 +134,7 @@ impl AlarmBlock {
     }
 
     pub fn entry(&self, state: &State) -> (u16, AlarmState, Option<f32>) {
-        (self.number, self.state(state), state.get(self.watched))
+        (self.key, self.state(state), state.get(self.watched))
     }
 
     fn state(&self, state: &State) -> AlarmState {
@@ -144,8 +148,9 @@ impl AlarmBlock {
         let was_active = before == ACTIVE;
         let (deadband, delay_s) =
             if was_active { (self.deadband, self.off_delay_s) } else { (0.0, self.on_delay_s) };
-        let holds = self.when.check(scan, deadband, true);
-        let suppressed = self.unless.as_ref().map_or(Some(false), |it| it.check(scan, 0.0, false));
+        let holds =
+            self.when.check_against(scan, self.limit.map(|it| scan.setting(it)), deadband, true);
+        let suppressed = self.unless.as_ref().map_or(Some(false), |it| it.check(scan, false));
         let suppressed = suppressed.unwrap_or(before == SUPPRESSED);
         // The delay may have been all but over when the last state was lost.
         if scan.is_start && !scan.step.sample.is_new && !was_active && holds.is_some() {

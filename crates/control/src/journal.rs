@@ -61,7 +61,7 @@ pub struct Journal {
     unsaved: BTreeMap<PointId, Reply>,
     last_sequence: u64,
     last_serial: Serial,
-    /// Each alarm's state as last entered, and as last noted in this epoch.
+    /// By key, each alarm's state as last entered, and as last noted in this epoch.
     entered: Vec<AlarmState>,
     noted: Vec<Option<AlarmState>>,
     /// What has been noted and has no number yet. Beyond a whole ring of it, changes are merged.
@@ -77,10 +77,17 @@ impl Journal {
             unsaved: BTreeMap::new(),
             last_sequence: 0,
             last_serial: Serial::default(),
-            entered: vec![AlarmState::Normal; line.alarms.len()],
-            noted: vec![None; line.alarms.len()],
+            entered: vec![AlarmState::Normal; line.keys.alarms.names().count()],
+            noted: vec![None; line.keys.alarms.names().count()],
             waiting: Vec::new(),
         })
+    }
+
+    /// Makes room for the alarms that a revision adds.
+    pub fn revise(&mut self, line: &Line) {
+        let keys = line.keys.alarms.names().count();
+        self.entered.resize(keys, AlarmState::Normal);
+        self.noted.resize(keys, None);
     }
 
     /// Takes news of any written point.
@@ -96,8 +103,8 @@ impl Journal {
 
     /// Begins an epoch, with each alarm's state as the point plane shows it before we have replied.
     /// That stands in for the last entry of an alarm which the ring no longer names.
-    pub fn begin(&mut self, shown: impl IntoIterator<Item = AlarmState>) {
-        self.entered = shown.into_iter().collect();
+    pub fn begin(&mut self, shown: impl IntoIterator<Item = (u16, AlarmState)>) {
+        shown.into_iter().for_each(|(key, state)| self.entered[usize::from(key)] = state);
         self.noted.fill(None);
         self.waiting.clear();
     }

@@ -4,9 +4,17 @@ use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::ops::Range;
 
-use baton_model::{ActuatorId, GatewayId, Line, PointId, PointKind, Rank, Serial, Setting, Target};
+use serde::Serialize;
+
+use baton_logic::Role;
+use baton_model::{
+    ActuatorId, Binding, ForceSlot, GatewayId, Line, PointId, PointKind, Program, Rank, Serial,
+    Setting, Target, fingerprint,
+};
 
 use crate::State;
+use crate::carry::{Name, Names};
+use crate::program::{Memory, Variable};
 use crate::state::Cell;
 
 /// The most words of one loop that change in every cycle, apart from its actuators'.
@@ -22,6 +30,8 @@ pub enum Source {
     /// A computed point of this section, or what it last learned of another section's point.
     Kept(Cell<Option<f32>>),
     Setting(Slot),
+    /// One of a program's variables.
+    Variable(Variable),
 }
 
 /// A written point's version in the state. A line has thousands, and each is kept three times.
@@ -82,46 +92,102 @@ pub struct Layout<'a> {
     pub sources: BTreeMap<PointId, Source>,
     pub settings: Vec<(PointId, Slot)>,
     pub mirrors: Vec<(PointId, GatewayId, Mirror)>,
+    /// By program: its variables, and whether they are good.
+    pub memories: BTreeMap<&'a str, (Memory, Cell<bool>)>,
+    /// What each word is, in terms that hold from one revision to the next.
+    pub names: Names,
+    /// The name of the next word that a block asks for.
+    next_name: (u64, u32),
 }
 
 impl<'a> Layout<'a> {
     pub fn new(line: &'a Line, gateway: GatewayId) -> Self {
         let outputs = line.gateways[gateway.index()].actuators.len() as u32;
-        let loops = line.loops.iter().filter(|block| behind(line, block.actuator) == gateway);
+        let loops = line.loops.iter().filter(|block| block.gateway == gateway);
         let busy = outputs..outputs + (loops.clone().count() * BUSY_WORDS_OF_A_LOOP) as u32;
+        let forces = ForceSlot::all_of(gateway).map(|slot| (slot.words()[0], gateway));
         let mut layout = Self {
             line,
             gateway,
-            keepers: keepers(line).collect(),
+            keepers: keepers(line).chain(forces).collect(),
             words: busy.end,
             busy,
             sources: BTreeMap::new(),
             settings: Vec::new(),
             mirrors: Vec::new(),
+            memories: BTreeMap::new(),
+            names: Names::default(),
+            next_name: (0, 0),
         };
+        for (actuator, word) in line.actuators_of(gateway).iter().zip(0..) {
+            let rest = actuator.rest.to_bits().into();
+            layout.names.add(Name::Output(actuator.key), word).if_new = rest;
+        }
         for block in loops {
             let output = match &block.target {
                 Target::Legs(legs) if matches!(legs[..], [leg] if leg.is_whole()) => {
                     Source::Output(layout.output(block.actuator))
                 }
-                _ => Source::Kept(layout.busy_cell(true)),
+                _ => Source::Kept(layout.place(Name::Kept(block.points.output), true)),
             };
-            let setpoint = Source::Kept(layout.busy_cell(block.remote.is_some()));
+            let setpoint = Name::Kept(block.points.working_setpoint);
+            let setpoint = Source::Kept(layout.place(setpoint, block.remote.is_some()));
             let points = block.points;
             layout.sources.extend([(points.output, output), (points.working_setpoint, setpoint)]);
         }
+        line.programs
+            .iter()
+            .filter(|it| it.gateway == gateway)
+            .for_each(|it| layout.place_memory(it));
         layout
     }
 
+    /// Any block may read a program's variables, so they are placed before all blocks.
+    fn place_memory(&mut self, program: &'a Program) {
+        self.named(&("program has run", &program.name));
+        let (is_good, memory) = (self.cell(), Memory::new(&program.code, self.words));
+        self.words += program.code.words() as u32;
+        for (variable, point) in program.variables().filter(|(it, _)| it.role != Role::Input) {
+            self.sources.insert(point, Source::Variable(memory.variable(variable, is_good)));
+        }
+        for &(actuator, point) in &program.positions {
+            self.sources.insert(point, Source::Output(self.output(actuator)));
+        }
+        self.names.add_memory(&program.name, memory.clone());
+        self.memories.insert(&program.name, (memory, is_good));
+    }
+
+    /// The words that are asked for from now on carry over, in order, from a revision that had the
+    /// same key. So the key must decide which words those are, and what they mean.
+    pub fn named(&mut self, key: &impl Serialize) {
+        self.next_name = (fingerprint(key), 0);
+    }
+
     pub fn cell<T>(&mut self) -> Cell<T> {
-        self.words += 1;
-        Cell(self.words - 1, PhantomData)
+        self.busy_cell(false)
     }
 
     /// A word of a loop that, if `is_busy`, changes in every cycle.
     pub fn busy_cell<T>(&mut self, is_busy: bool) -> Cell<T> {
-        let busy = is_busy.then(|| self.busy.next()).flatten();
-        busy.map_or_else(|| self.cell(), |word| Cell(word, PhantomData))
+        let (key, nth) = self.next_name;
+        self.next_name.1 += 1;
+        self.place(Name::Block(key, nth), is_busy)
+    }
+
+    /// A word that a change of revision sets, if the last revision had no such key.
+    pub fn newness(&mut self) -> Cell<bool> {
+        let cell = self.cell();
+        self.names.last().if_new = 1;
+        cell
+    }
+
+    fn place<T>(&mut self, name: Name, is_busy: bool) -> Cell<T> {
+        let word = is_busy.then(|| self.busy.next()).flatten().unwrap_or_else(|| {
+            self.words += 1;
+            self.words - 1
+        });
+        self.names.add(name, word);
+        Cell(word, PhantomData)
     }
 
     pub fn position(&self, actuator: ActuatorId) -> u16 {
@@ -143,7 +209,10 @@ impl<'a> Layout<'a> {
         };
         let source = match (kind, keeper) {
             (_, Some(keeper)) if keeper != self.gateway => {
-                let mirror = Mirror { value: self.cell(), read_at: self.cell() };
+                let mirror = Mirror {
+                    value: self.place(Name::Mirror(point), false),
+                    read_at: self.place(Name::ReadAt(point), false),
+                };
                 self.mirrors.push((point, keeper, mirror));
                 Source::Kept(mirror.value)
             }
@@ -151,7 +220,7 @@ impl<'a> Layout<'a> {
                 let inputs = &self.line.gateways[self.gateway.index()].inputs;
                 Source::Input(inputs.binary_search(&point).expect("control's input") as u32)
             }
-            (PointKind::Computed, _) => Source::Kept(self.cell()),
+            (PointKind::Computed, _) => Source::Kept(self.place(Name::Kept(point), false)),
             (PointKind::Written, _) => Source::Setting(self.new_slot(point, keeper.is_some())),
         };
         self.sources.insert(point, source);
@@ -173,11 +242,15 @@ impl<'a> Layout<'a> {
     fn new_slot(&mut self, point: PointId, takes_replies: bool) -> Slot {
         let slot = Slot {
             index: self.settings.len() as u32,
-            rank: self.cell(),
+            rank: self.place(Name::Rank(point), false),
             initial: self.line.catalog.initial(point).to_ne_bytes(),
             takes_replies,
         };
-        self.words = slot.serial().map_or(slot.moved().0, |serial| serial.0) + 1;
+        self.place::<u64>(Name::Value(point), false);
+        self.names.last().mask = u64::from_ne_bytes(slot.initial);
+        if takes_replies {
+            self.place::<Serial>(Name::Serial(point), false);
+        }
         self.settings.push((point, slot));
         slot
     }
@@ -191,7 +264,7 @@ fn keepers(line: &Line) -> impl Iterator<Item = (PointId, GatewayId)> {
     let loops = line.loops.iter().flat_map(|block| {
         let points = block.points;
         let own = [points.mode, points.output, points.working_setpoint, points.actual_mode];
-        own.into_iter().chain(points.held).map(|point| (point, behind(line, block.actuator)))
+        own.into_iter().chain(points.held).map(|point| (point, block.gateway))
     });
     let motors = line.motors.iter().flat_map(|block| {
         let own = [block.command, block.trip, block.state];
@@ -201,5 +274,20 @@ fn keepers(line: &Line) -> impl Iterator<Item = (PointId, GatewayId)> {
         [block.active, block.acknowledged, block.shelve, block.shelved]
             .map(|point| (point, block.gateway))
     });
-    loops.chain(motors).chain(alarms)
+    let programs = line.programs.iter().flat_map(|block| {
+        let written = block
+            .targets()
+            .filter_map(|it| if let Binding::Point(id) = it { Some(id) } else { None });
+        let computed = block.variables().filter(|(it, _)| it.role != Role::Input).map(|(_, id)| id);
+        let computed = computed.chain(block.positions.iter().map(|&(_, id)| id));
+        written.chain(computed).chain([block.fault]).map(|point| (point, block.gateway))
+    });
+    let batches = line.batch_units.iter().flat_map(|unit| {
+        let targets = unit.phases.iter().flat_map(|it| it.targets());
+        let written =
+            targets.filter_map(|it| if let Binding::Point(id) = it { Some(id) } else { None });
+        written.chain(crate::batch::computed_points(unit)).map(|point| (point, unit.gateway))
+    });
+    let calculations = line.calculations.iter().map(|block| (block.point, block.gateway));
+    loops.chain(motors).chain(alarms).chain(programs).chain(batches).chain(calculations)
 }

@@ -8,6 +8,11 @@
 //! No state and no input may make a step panic, since every holder in turn would take that step.
 
 mod alarm;
+pub mod batch;
+mod calculation;
+mod carry;
+mod dynamics;
+mod force;
 mod hold;
 mod journal;
 mod layout;
@@ -15,6 +20,7 @@ mod motor;
 pub mod panel;
 mod pid;
 mod pid_loop;
+mod program;
 mod scan;
 mod section;
 mod settings;
@@ -25,9 +31,11 @@ mod step;
 mod watch;
 
 pub use alarm::AlarmState;
+pub use carry::Carry;
 pub use journal::Journal;
 pub use motor::{MotorState, Trip};
 pub use pid::{Pid, Stuck, Tuning};
+pub use pid_loop::controller_shape;
 pub use section::{ROUNDING, Section, Shown};
 pub use settings::{Offer, Settings};
 pub use state::{Patch, State};

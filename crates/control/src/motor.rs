@@ -1,6 +1,6 @@
 //! Motors and on/off valves. Nothing here starts by itself after a trip.
 
-use baton_model::{Command, Motor, OnOff, PointId};
+use baton_model::{ActuatorId, Command, Motor, OnOff, PointId};
 use serde::Serialize;
 use strum::VariantArray;
 use utoipa::ToSchema;
@@ -108,22 +108,25 @@ pub struct MotorBlock {
 impl MotorBlock {
     pub fn new(layout: &mut Layout<'_>, config: &Motor) -> Self {
         let confirmation = config.confirmation.as_ref();
+        layout.named(&("motor", config.state));
+        let (lost, tripped_at) = (Timer::new(layout), layout.cell());
+        layout.named(&("conditions", Motor { actuator: ActuatorId(0), ..config.clone() }));
         Self {
             point: config.state,
             actuator: layout.output(config.actuator),
             stops_when_safe: layout.line.actuators[config.actuator.index()].safe.is_some(),
             auto: config.auto.map(|auto| (layout.source(auto.pv), auto)),
-            permissives: Guards::permissives(layout, &config.permissives),
-            interlocks: Guards::interlocks(layout, &config.interlocks),
+            permissives: Guards::permissives(layout, &config.name, &config.permissives),
+            interlocks: Guards::interlocks(layout, &config.name, &config.interlocks),
             feedback: confirmation.map(|it| (Watch::new(layout, &it.when), it.within_s)),
             command: layout.slot(config.command),
             trip: layout.slot(config.trip),
             hold: Hold::new(layout, config.held),
             state: layout.kept(config.state),
             unconfirmed: Timer::new(layout),
-            lost: Timer::new(layout),
+            lost,
             bad_input: Timer::new(layout),
-            tripped_at: layout.cell(),
+            tripped_at,
         }
     }
 
@@ -153,24 +156,30 @@ impl MotorBlock {
             if self.latch(scan, cause) {
                 scan.reply(self.command, Command::Stop.value());
             }
+            scan.protect(self.actuator);
             return scan.drive(self.actuator, 0.0);
         }
         let is_ordered = scan.order(self.command, 0) == Order::Timely;
         let was_left_on = !is_known || scan.before.get(self.actuator) >= 50.0;
         let was_on = was_left_on && scan.output(self.actuator) >= 50.0;
-        let feedback = self.feedback.as_ref().and_then(|(it, _)| it.check(scan, 0.0, !was_on));
+        let feedback = self.feedback.as_ref().and_then(|(it, _)| it.check(scan, !was_on));
         let is_found_off = was_left_on && !was_on && !is_ordered;
         let cause = self.cause_to_trip(scan, was_on, is_found_off, interlocks, feedback);
         let tripped = self.latch(scan, cause);
 
         // An order to run that cannot be obeyed now must not lie in wait, and start it later.
         let refused = !was_on && (matches!(permissives, Verdict::Obstacle(_)) || is_long_lost);
-        if tripped || (refused && self.command(scan) == Command::Run) {
+        let forced_on = upset.forced_to.map(|position| position >= 50.0);
+        if tripped || forced_on == Some(false) || (refused && self.command(scan) == Command::Run) {
             scan.reply(self.command, Command::Stop.value());
         }
         self.hold.note(scan, self.command(scan) == Command::Stop);
         let free = (interlocks, permissives) == (Verdict::Clear, Verdict::Clear) && !upset.is_lost;
-        let on = self.is_wanted(scan, was_on) && (was_on || free);
+        let may_run = !tripped && !matches!(interlocks, Verdict::Obstacle(_)) && (was_on || free);
+        let on = (self.is_wanted(scan, was_on) || forced_on == Some(true)) && may_run;
+        if forced_on == Some(true) && !on {
+            scan.protect(self.actuator);
+        }
         scan.drive(self.actuator, if on { 100.0 } else { 0.0 });
 
         let state = match (on, feedback) {

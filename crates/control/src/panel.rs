@@ -4,10 +4,12 @@
 //! a point's value or `None`. A written point that has none counts as having its initial value.
 //! To act, write the points that a view names; `docs/control.md` lists what each write does.
 
+use std::borrow::Cow;
 use std::cmp::Reverse;
 
 use baton_model::{
-    Alarm, Command, Line, Loop, Mode, Motor, PointId, PointKind, Priority, Remote, Target,
+    Actuator, ActuatorId, Alarm, Command, Force, ForceSlot, Line, Loop, Mode, Motor, PointId,
+    PointKind, Priority, Remote, States, Subject, Target, state_name,
 };
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -34,6 +36,16 @@ pub struct Field<'a> {
     pub min: f64,
     /// The high end of its span.
     pub max: f64,
+    /// Whether clients write it.
+    pub written: bool,
+    /// What it is, if the line's file says.
+    #[serde(skip_serializing_if = "str::is_empty")]
+    #[schema(required = false)]
+    pub description: &'a str,
+    /// The names of its values, by value, if it stands for a mode or a state.
+    #[serde(skip_serializing_if = "States::is_empty")]
+    #[schema(required = false, value_type = std::collections::BTreeMap<String, String>)]
+    pub states: &'a States,
     /// Its value, if it has a good one.
     pub value: Option<f64>,
 }
@@ -61,9 +73,9 @@ pub struct LoopPlate<'a> {
     /// The mode that it is in. It is abnormal for this to differ from the target.
     #[schema(value_type = Option<String>)]
     pub actual_mode: Option<Mode>,
-    /// Its gain, and whichever it has of integral time, derivative time, ramp and ratio.
+    /// Its gain, and whichever it has of integral time, derivative time, ramp, feedforward and ratio.
     pub tuning: Vec<Field<'a>>,
-    /// The tags of what its output moves: actuators, or an inner loop.
+    /// The tags of what its output moves: actuators, or other loops.
     pub drives: Vec<&'a str>,
 }
 
@@ -83,7 +95,7 @@ pub struct MotorPlate<'a> {
     pub trip: Field<'a>,
     /// The first cause of its trip, in words.
     pub first_out: Option<&'a str>,
-    /// The interlocks that hold and the permissives that do not, or whose points are bad.
+    /// The interlocks that hold and the permissives that do not, or whose points are bad, unless bypassed.
     pub blocked_by: Vec<&'a str>,
 }
 
@@ -93,14 +105,18 @@ pub struct AlarmRow<'a> {
     /// The alarm's tag.
     pub name: &'a str,
     /// What it tells the operator.
-    pub text: &'a str,
+    #[schema(value_type = String)]
+    pub text: Cow<'a, str>,
     /// How urgent it is.
     #[schema(value_type = String)]
     pub priority: Priority,
     /// Its state.
     pub state: AlarmState,
-    /// What raises it, as written in the line's file.
-    pub condition: &'a str,
+    /// What raises it, as written in the line's file, but with the limit that it has now.
+    #[schema(value_type = String)]
+    pub condition: Cow<'a, str>,
+    /// Write this to move that limit.
+    pub limit: Option<Field<'a>>,
     /// The point that it watches.
     pub watched: Field<'a>,
     /// Write 1 here to acknowledge it.
@@ -121,7 +137,8 @@ pub struct JournalRow<'a> {
     /// The alarm's tag.
     pub name: &'a str,
     /// What the alarm tells the operator.
-    pub text: &'a str,
+    #[schema(value_type = String)]
+    pub text: Cow<'a, str>,
     /// How urgent it is.
     #[schema(value_type = String)]
     pub priority: Priority,
@@ -129,6 +146,9 @@ pub struct JournalRow<'a> {
     pub state: AlarmState,
     /// The value of the point that it watches, if that was good.
     pub value: Option<f32>,
+    /// That value's name, if it has one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub value_name: Option<&'a str>,
 }
 
 impl<'a, R: Fn(PointId) -> Option<f64>> Panel<'a, R> {
@@ -144,12 +164,14 @@ impl<'a, R: Fn(PointId) -> Option<f64>> Panel<'a, R> {
             Some(Remote::Ratio { ratio, .. }) => Some(ratio),
             _ => None,
         };
-        let tuning = [Some(points.gain), points.integral, points.derivative, points.ramp, ratio];
+        let forward = block.feedforward.map(|it| it.gain);
+        let tuning =
+            [Some(points.gain), points.integral, points.derivative, points.ramp, forward, ratio];
         let drives = match &block.target {
             Target::Legs(legs) => {
                 legs.iter().map(|leg| &*line.actuators[leg.actuator.index()].name).collect()
             }
-            Target::Inner(at) => vec![&*line.loops[*at].name],
+            target => target.loops().iter().map(|&at| &*line.loops[at].name).collect(),
         };
         LoopPlate {
             name: &block.name,
@@ -171,7 +193,10 @@ impl<'a, R: Fn(PointId) -> Option<f64>> Panel<'a, R> {
         let interlocks = motor.interlocks.iter().map(|condition| (condition, true));
         let permissives = motor.permissives.iter().map(|condition| (condition, false));
         let obstacles = interlocks.chain(permissives).filter(|(condition, adverse)| {
-            self.value(condition.point).is_none_or(|value| condition.holds(value, 0.0) == *adverse)
+            condition
+                .value(|id| self.value(id))
+                .is_none_or(|value| condition.holds(value) == *adverse)
+                && !self.is_bypassed(motor, condition)
         });
         MotorPlate {
             name: &motor.name,
@@ -184,14 +209,24 @@ impl<'a, R: Fn(PointId) -> Option<f64>> Panel<'a, R> {
         }
     }
 
+    fn condition(&self, Alarm { when, limit, .. }: &'a Alarm) -> Cow<'a, str> {
+        match limit.map(|id| self.setting(id)).zip(when.text.rfind(['<', '>'])) {
+            Some((limit, sign)) if limit != when.limit => {
+                format!("{} {limit}", &when.text[..=sign]).into()
+            }
+            _ => Cow::Borrowed(&when.text),
+        }
+    }
+
     /// The row of one of [`Line::alarms`], whatever its state.
     pub fn alarm(&self, alarm: &'a Alarm) -> AlarmRow<'a> {
         AlarmRow {
             name: &alarm.name,
-            text: &alarm.text,
+            text: self.text(alarm, self.value(alarm.when.point)),
             priority: alarm.priority,
             state: self.state(alarm),
-            condition: &alarm.when.text,
+            condition: self.condition(alarm),
+            limit: alarm.limit.map(|id| self.field(id)),
             watched: self.field(alarm.when.point),
             acknowledge: self.field(alarm.acknowledged),
             shelve: self.field(alarm.shelve),
@@ -208,20 +243,32 @@ impl<'a, R: Fn(PointId) -> Option<f64>> Panel<'a, R> {
         rows
     }
 
+    /// Every alarm that is normal, in the order of the line's file.
+    pub fn normal_alarms(&self) -> impl Iterator<Item = AlarmRow<'a>> {
+        let normal = self.line.alarms.iter().filter(|it| self.state(it) == AlarmState::Normal);
+        normal.map(|alarm| self.alarm(alarm))
+    }
+
     /// The latest changes of alarm state, newest first.
     pub fn journal(&self) -> Vec<JournalRow<'a>> {
         let Some(ring) = self.line.journal else { return Vec::new() };
         let entries = crate::journal::entries(ring, |id| self.setting(id));
         let rows = entries.into_iter().rev().filter_map(|entry| {
-            let alarm = self.line.alarms.get(usize::from(entry.alarm))?;
-            Some(JournalRow {
+            let alarm = self.line.alarms.iter().find(|alarm| alarm.key == entry.alarm);
+            let name = self.line.keys.alarms.name(entry.alarm);
+            (!name.is_empty()).then(|| JournalRow {
                 sequence: entry.sequence,
                 unix_ms: entry.unix_ms,
-                name: &alarm.name,
-                text: &alarm.text,
-                priority: alarm.priority,
+                name,
+                text: alarm.map_or("this alarm has since been removed".into(), |alarm| {
+                    self.text(alarm, Some(entry.value.into()))
+                }),
+                priority: alarm.map_or(Priority::Low, |alarm| alarm.priority),
                 state: entry.state,
                 value: Some(entry.value).filter(|value| value.is_finite()),
+                value_name: alarm.filter(|it| it.when.formula.is_none()).and_then(|it| {
+                    state_name(self.line.catalog.point(it.when.point).states, entry.value.into())
+                }),
             })
         });
         rows.collect()
@@ -232,19 +279,64 @@ impl<'a, R: Fn(PointId) -> Option<f64>> Panel<'a, R> {
         AlarmState::of(alarm, |id| self.setting(id))
     }
 
-    fn field(&self, id: PointId) -> Field<'a> {
-        let baton_model::Point { name, unit, min, max, .. } = self.line.catalog.point(id);
-        Field { id, point: name, unit, min, max, value: self.value(id) }
+    fn is_bypassed(&self, motor: &Motor, condition: &baton_model::Condition) -> bool {
+        let slots = ForceSlot::all_of(self.line.actuators[motor.actuator.index()].gateway);
+        let mut forces =
+            slots.filter_map(|it| Force::of_words(it.words().map(|id| self.setting(id))));
+        forces.any(|it| it.is_open() && it.subject == Subject::interlock(&motor.name, condition))
     }
 
-    fn value(&self, id: PointId) -> Option<f64> {
+    /// An alarm that watches a program says why that has stopped, and at which line.
+    fn text(&self, alarm: &'a Alarm, watched: Option<f64>) -> Cow<'a, str> {
+        let program = self.line.programs.iter().find(|it| it.fault == alarm.when.point);
+        let why = program.zip(watched).and_then(|(program, code)| program.explain(code));
+        why.map_or(Cow::Borrowed(&alarm.text), Cow::Owned)
+    }
+
+    /// An actuator, as if it were a point. A panel does not know where it stands.
+    pub fn actuator(&self, id: ActuatorId) -> Field<'a> {
+        let Actuator { name, description, .. } = &self.line.actuators[id.index()];
+        Field {
+            id: PointId(u32::MAX),
+            point: name,
+            unit: "%",
+            min: 0.0,
+            max: 100.0,
+            written: false,
+            description,
+            states: const { &States::new() },
+            value: None,
+        }
+    }
+
+    /// Any point.
+    pub fn field(&self, id: PointId) -> Field<'a> {
+        let baton_model::Point { name, unit, min, max, description, states, kind, .. } =
+            self.line.catalog.point(id);
+        let written = kind == PointKind::Written;
+        Field {
+            id,
+            point: name,
+            unit,
+            min,
+            max,
+            written,
+            description,
+            states,
+            value: self.value(id),
+        }
+    }
+
+    /// Any point's value, if it has one.
+    pub fn value(&self, id: PointId) -> Option<f64> {
         match self.line.catalog.kind(id) {
             PointKind::Written => Some(self.setting(id)),
             _ => (self.read)(id).filter(|value| value.is_finite()),
         }
     }
 
-    fn setting(&self, id: PointId) -> f64 {
+    /// A written point's value.
+    pub fn setting(&self, id: PointId) -> f64 {
         (self.read)(id).unwrap_or_else(|| self.line.catalog.initial(id))
     }
 }

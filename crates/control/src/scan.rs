@@ -1,6 +1,9 @@
 //! One step under way: what its blocks see, and what they decide.
 
-use baton_model::{GatewayId, Serial, Setting};
+use std::borrow::Cow;
+use std::marker::PhantomData;
+
+use baton_model::{Force, GatewayId, Serial, Setting, Subject};
 
 use crate::layout::{Slot, Source};
 use crate::state::{Cell, Word};
@@ -19,6 +22,10 @@ pub struct Upset {
     pub was_safe: bool,
     /// Its device is out of reach.
     pub is_lost: bool,
+    /// An engineer has forced it, so whatever its block does is in vain,
+    pub forced_to: Option<f64>,
+    /// unless that block needs it for an interlock.
+    pub is_protected: bool,
 }
 
 /// What became of a write that asks for something to be done.
@@ -39,10 +46,16 @@ pub struct Scan<'a> {
     pub before: &'a State,
     pub next: Stepped,
     pub now: Millis,
+    /// How far the clock has gone since the last step.
+    pub elapsed_ms: Millis,
     /// The time to integrate over.
     pub elapsed_s: f64,
     /// Whether `before` is blank. All that is known of the past is then in the settings and the outputs.
     pub is_start: bool,
+    /// The sample's, with the forced ones in their places.
+    pub inputs: Cow<'a, [f32]>,
+    /// Those that hold in this step, and where each is kept.
+    pub forces: Vec<([Slot; 4], Force)>,
     /// By position.
     pub upsets: Vec<Upset>,
     /// The settings that clients have written since the last step, and when, if that was in time.
@@ -61,7 +74,7 @@ impl Scan<'_> {
 
     /// The value of any point, if it has a good one.
     pub fn read(&self, source: Source) -> Option<f64> {
-        read(source, &self.next.state, &self.step.sample.inputs)
+        read(source, &self.next.state, &self.inputs)
     }
 
     /// A written point's value: it always has one.
@@ -78,7 +91,20 @@ impl Scan<'_> {
         self.upsets[actuator.0 as usize]
     }
 
-    /// Tells the gateway that this output is forced.
+    pub fn actuator(position: usize) -> Cell<f32> {
+        Cell(position as u32, PhantomData)
+    }
+
+    /// Ends any force of an actuator.
+    pub fn protect(&mut self, actuator: Cell<f32>) {
+        self.upsets[actuator.0 as usize].is_protected = true;
+    }
+
+    pub fn is_bypassed(&self, interlock: Subject) -> bool {
+        self.forces.iter().any(|(_, force)| force.subject == interlock)
+    }
+
+    /// Tells the gateway that this output takes no action.
     pub fn interlock(&mut self, actuator: Cell<f32>) {
         self.next.interlocked.push(actuator.0 as u16);
     }
@@ -127,6 +153,12 @@ impl Scan<'_> {
         }
     }
 
+    /// Changes a written point as a client would, so that a block which takes it as an order obeys.
+    pub fn order_now(&mut self, slot: Slot, value: f64) {
+        self.reply(slot, value);
+        self.written.insert(0, (slot.index, Some(self.now)));
+    }
+
     pub fn seconds_since(&self, then: Millis) -> f64 {
         self.now.saturating_sub(then) as f64 / 1000.0
     }
@@ -138,6 +170,7 @@ pub fn read(source: Source, state: &State, inputs: &[f32]) -> Option<f64> {
         Source::Output(cell) => state.get(cell).into(),
         Source::Kept(cell) => state.get(cell)?.into(),
         Source::Setting(slot) => slot.value(state),
+        Source::Variable(variable) => variable.read(state)?,
     };
     value.is_finite().then_some(value)
 }

@@ -4,13 +4,18 @@ use std::marker::PhantomData;
 use std::time::Duration;
 
 use baton_model::{
-    ActuatorId, BootId, GatewayId, Line, LocalTime, PointId, Remote, Serial, Stamp, Timing,
+    ActuatorId, BootId, ForceSlot, GatewayId, Line, LocalTime, PointId, Serial, Stamp, Timing,
 };
 
 use crate::alarm::AlarmBlock;
+use crate::batch::BatchBlock;
+use crate::calculation::CalculationBlock;
+use crate::carry::Names;
+use crate::force::Forces;
 use crate::layout::{Layout, Mirror, Slot, Source, behind};
 use crate::motor::MotorBlock;
 use crate::pid_loop::LoopBlock;
+use crate::program::ProgramBlock;
 use crate::scan::{self, Millis, Scan, Upset};
 use crate::state::Cell;
 use crate::station::Station;
@@ -42,7 +47,7 @@ pub struct Shown {
 pub struct Section {
     gateway: GatewayId,
     timing: Timing,
-    words: usize,
+    pub(crate) words: usize,
     rests: Vec<f32>,
     header: Header,
     /// By point.
@@ -50,15 +55,21 @@ pub struct Section {
     pub(crate) settings: Box<[(PointId, Slot)]>,
     mirrors: Vec<(PointId, GatewayId, Mirror)>,
     /// These run in the order in which they stand here.
+    calculations: Box<[CalculationBlock]>,
+    programs: Box<[ProgramBlock]>,
+    pub(crate) batches: Box<[BatchBlock]>,
     motors: Box<[MotorBlock]>,
     loops: Box<[LoopBlock]>,
     stations: Box<[Station]>,
     alarms: Box<[AlarmBlock]>,
+    pub(crate) forces: Forces,
 }
 
 /// What a state holds that belongs to no block.
 #[derive(Debug)]
 struct Header {
+    /// From a change of revision until the next step.
+    is_carried: Cell<bool>,
     clock: Cell<Millis>,
     /// The last scan: its number, the two halves of its stamp, and how many upsets it had counted.
     number: Cell<u64>,
@@ -74,8 +85,16 @@ struct Header {
 impl Section {
     /// The blocks whose actuators lie behind a gateway, and the alarms of its units.
     pub fn new(line: &Line, gateway: GatewayId) -> Self {
+        Self::with_names(line, gateway).0
+    }
+
+    pub(crate) fn with_names(line: &Line, gateway: GatewayId) -> (Self, Names) {
         let layout = &mut Layout::new(line, gateway);
+        layout.named(&line.revision.id());
+        let is_carried = layout.newness();
+        layout.named(&"header");
         let header = Header {
+            is_carried,
             clock: layout.cell(),
             number: layout.cell(),
             life: layout.cell(),
@@ -86,26 +105,30 @@ impl Section {
             unconfirmed: Timer::new(layout),
         };
         let motors = line.motors.iter().filter(|block| behind(line, block.actuator) == gateway);
-        let outermost = (0..line.loops.len()).filter(|&at| {
-            let block = &line.loops[at];
-            behind(line, block.actuator) == gateway && !matches!(block.remote, Some(Remote::Outer))
-        });
         let actuators = line.gateways[gateway.index()].actuators.clone();
-        let alarms = line.alarms.iter().zip(0..).filter(|(alarm, _)| alarm.gateway == gateway);
-        Self {
+        let alarms = line.alarms.iter().filter(|alarm| alarm.gateway == gateway);
+        let calculations = line.calculations.iter().filter(|it| it.gateway == gateway);
+        let programs = line.programs.iter().filter(|program| program.gateway == gateway);
+        let batches = line.batch_units.iter().filter(|unit| unit.gateway == gateway);
+        let section = Self {
             gateway,
             timing: line.timing,
             rests: line.actuators_of(gateway).iter().map(|actuator| actuator.rest).collect(),
             header,
+            calculations: calculations.map(|it| CalculationBlock::new(layout, it)).collect(),
+            programs: programs.map(|config| ProgramBlock::new(layout, config)).collect(),
+            batches: batches.map(|config| BatchBlock::new(layout, config)).collect(),
             motors: motors.map(|config| MotorBlock::new(layout, config)).collect(),
-            loops: outermost.map(|at| LoopBlock::new(layout, at)).collect(),
+            loops: LoopBlock::all(layout),
             stations: actuators.filter_map(|id| Station::of(layout, ActuatorId(id))).collect(),
-            alarms: alarms.map(|(config, at)| AlarmBlock::new(layout, at, config)).collect(),
+            alarms: alarms.map(|config| AlarmBlock::new(layout, config)).collect(),
+            forces: Forces::new(layout),
             words: layout.words as usize,
             sources: layout.sources.iter().map(|(&point, &source)| (point, source)).collect(),
             settings: std::mem::take(&mut layout.settings).into(),
             mirrors: std::mem::take(&mut layout.mirrors),
-        }
+        };
+        (section, std::mem::take(&mut layout.names))
     }
 
     /// The state before any step. A step from it starts each block from its settings and its outputs.
@@ -120,17 +143,31 @@ impl Section {
         self.take_remote(&mut scan);
         step.offers.iter().for_each(|offer| self.take_offer(&mut scan, offer));
         self.header.unconfirmed.run(&mut scan, !step.is_confirmed);
+        self.forces.begin(&mut scan);
 
         // Every late order is refused before any block can read it.
+        self.programs.iter().for_each(|block| block.take_orders(&mut scan));
         self.motors.iter().for_each(|block| block.take_orders(&mut scan));
         self.loops.iter().for_each(|block| block.take_orders(&mut scan));
         self.alarms.iter().for_each(|block| block.take_orders(&mut scan));
 
+        self.calculations.iter().for_each(|block| block.run(&mut scan));
+        self.programs.iter().for_each(|block| block.run(&mut scan));
+        self.batches
+            .iter()
+            .enumerate()
+            .for_each(|(at, it)| it.run(&mut scan, step.records.get(at)));
         self.motors.iter().for_each(|block| block.run(&mut scan));
         self.loops.iter().for_each(|block| block.run(&mut scan));
         self.stations.iter().for_each(|block| block.run(&mut scan));
+        self.forces.finish(&mut scan);
         self.alarms.iter().for_each(|block| block.run(&mut scan));
         scan.next
+    }
+
+    /// Whether `state` has come from another revision, and so may lack settings that this one uses.
+    pub fn is_carried(&self, state: &State) -> bool {
+        state.get(self.header.is_carried)
     }
 
     /// How many actuators it drives.
@@ -144,9 +181,9 @@ impl Section {
         Stamp::new(BootId(state.get(self.header.life)), taken)
     }
 
-    /// The written points that it uses.
+    /// The written points that it uses, apart from those that hold forces.
     pub fn written_points(&self) -> impl Iterator<Item = PointId> {
-        self.settings.iter().map(|&(point, _)| point)
+        self.settings.iter().map(|&(point, _)| point).filter(|&point| !ForceSlot::has(point))
     }
 
     /// The points that it reads from behind other gateways, and those gateways.
@@ -163,10 +200,13 @@ impl Section {
     pub fn shown(&self, state: &State) -> Vec<Shown> {
         let mut shown: Vec<_> = self.motors.iter().map(|block| block.shown(state)).collect();
         self.loops.iter().for_each(|block| block.show(state, &mut shown));
+        shown.extend(self.calculations.iter().map(|block| block.shown(state)));
+        self.programs.iter().for_each(|block| block.show(state, &mut shown));
+        self.batches.iter().for_each(|block| block.show(state, &mut shown));
         shown
     }
 
-    /// Each alarm's position among the line's, its state, and what it was watching when it entered that.
+    /// Each alarm's key, its state, and what it was watching when it entered that.
     pub fn alarms(&self, state: &State) -> impl Iterator<Item = (u16, AlarmState, Option<f32>)> {
         self.alarms.iter().map(|block| block.entry(state))
     }
@@ -189,6 +229,10 @@ impl Section {
         (lost_at != 0).then(|| Duration::from_millis(now.saturating_sub(lost_at)))
     }
 
+    pub(crate) fn clock(&self, state: &State) -> Millis {
+        state.get(self.header.clock)
+    }
+
     pub(crate) fn index_of(&self, point: PointId) -> Option<u32> {
         let Source::Setting(slot) = self.source_of(point)? else { return None };
         Some(slot.index)
@@ -207,11 +251,13 @@ impl Section {
         let elapsed = match before.get(*life) == sample.taken.boot().0 {
             _ if is_start => self.timing.cycle,
             true => cycles(sample.number.saturating_sub(before.get(*number))),
-            false => cycles(sample.number).max(step.downtime),
+            false if step.downtime.is_zero() => cycles(sample.number),
+            false => step.downtime,
         };
         let now = before.get(*clock).max(CLOCK_START).saturating_add(elapsed.as_millis() as u64);
         let mut state = before.clone();
         state.set(*clock, now);
+        state.set(self.header.is_carried, false);
         if is_start && !sample.is_new {
             state.set(self.header.lost_at, now);
         }
@@ -224,8 +270,11 @@ impl Section {
             before,
             next: Stepped { state, interlocked: Vec::new(), faulted: Vec::new() },
             now,
+            elapsed_ms: elapsed.as_millis() as Millis,
             elapsed_s: elapsed.min(self.timing.cycle * LONGEST_STEP_CYCLES).as_secs_f64(),
             is_start,
+            inputs: sample.inputs[..].into(),
+            forces: Vec::new(),
             upsets: vec![Upset::default(); self.rests.len()],
             written: Vec::new(),
             last_serial: self.header.last_serial,
@@ -253,7 +302,8 @@ impl Section {
             let found = found.filter(is_output).filter(is_elsewhere).filter(is_known);
             scan.set(cell, found.or(left).unwrap_or(rest));
             let is_moved = found.is_some() || left.is_none();
-            scan.upsets[usize::from(position)] = Upset { is_moved, was_safe, is_lost };
+            scan.upsets[usize::from(position)] =
+                Upset { is_moved, was_safe, is_lost, ..Upset::default() };
         }
     }
 

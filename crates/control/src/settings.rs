@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use baton_model::{Alarm, Catalog, Issued, PointId, Rank, Reply, Serial, Setting, Update};
+use baton_model::{Alarm, Catalog, Issued, PointId, Rank, Reply, Serial, Setting, Stamp, Update};
 
 use crate::layout::Slot;
 use crate::{AlarmState, Section, State};
@@ -13,7 +13,7 @@ use crate::{AlarmState, Section, State};
 /// A setting for a section to take.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Offer {
-    /// Its position among [`Section::written_points`].
+    /// Its position among the section's settings.
     pub index: u32,
     /// The version to take.
     pub setting: Setting,
@@ -24,7 +24,7 @@ pub struct Offer {
 /// One copy's view of one section's written points.
 #[derive(Clone, Debug)]
 pub struct Settings {
-    /// In the order of [`Section::written_points`].
+    /// In the order of the section's settings.
     each: Vec<Setting>,
     /// For the orders that have been given since this copy started, by position.
     issued: BTreeMap<u32, (Rank, Issued)>,
@@ -57,6 +57,20 @@ impl Settings {
     pub fn alarm_state(&self, section: &Section, alarm: &Alarm) -> AlarmState {
         let index = |point| section.index_of(point).expect("the alarm is this section's");
         AlarmState::of(alarm, |point| self.each[index(point) as usize].value)
+    }
+
+    /// What one of the section's sensors is forced to, in the scan that was `taken` then. That is for
+    /// other sections, and goes by the section's `state` unless there is none yet.
+    pub fn forced(
+        &self,
+        section: &Section,
+        state: Option<&State>,
+        sensor: PointId,
+        taken: Stamp,
+    ) -> Option<f32> {
+        let get =
+            |slot: Slot| state.map_or(self.each[slot.index as usize], |state| slot.get(state));
+        section.forces.reading(get, sensor, taken)
     }
 
     /// The settings that are later than those in `state`.

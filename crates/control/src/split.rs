@@ -28,14 +28,18 @@ impl Legs {
     }
 
     pub fn drive(&self, scan: &mut Scan<'_>, output: f64) {
-        self.each.iter().for_each(|(leg, actuator)| scan.drive(*actuator, position(leg, output)));
+        self.each.iter().for_each(|(leg, actuator)| scan.drive(*actuator, leg.position(output)));
+    }
+
+    pub fn protect(&self, scan: &mut Scan<'_>) {
+        self.each.iter().for_each(|&(_, actuator)| scan.protect(actuator));
     }
 
     /// Whether they stand where this output would put them.
     pub fn stand_at(&self, scan: &Scan<'_>, output: f64) -> bool {
         self.each
             .iter()
-            .all(|(leg, at)| (scan.get(*at) - position(leg, output) as f32).abs() <= ROUNDING)
+            .all(|(leg, at)| (scan.get(*at) - leg.position(output) as f32).abs() <= ROUNDING)
     }
 
     /// Whether they stand where the safe state would move them.
@@ -51,6 +55,8 @@ impl Legs {
             is_moved: any.is_moved || leg.is_moved,
             was_safe: any.was_safe || leg.was_safe,
             is_lost: any.is_lost || leg.is_lost,
+            forced_to: any.forced_to.or(leg.forced_to),
+            is_protected: false,
         })
     }
 
@@ -58,15 +64,11 @@ impl Legs {
     /// `last` is kept if it is one.
     pub fn read_back(&self, scan: &Scan<'_>, last: Option<f64>) -> f64 {
         let stands = || self.each.iter().map(|(leg, actuator)| (leg, scan.output(*actuator)));
-        let misfit = |output| stands().map(|(leg, at)| (position(leg, output) - at).abs()).sum();
+        let misfit = |output| stands().map(|(leg, at)| (leg.position(output) - at).abs()).sum();
         let implied = stands().map(|(leg, at)| leg.closed_at + stroke(leg) * at / 100.0);
         let best = implied.min_by(|&a, &b| f64::total_cmp(&misfit(a), &misfit(b)));
         last.filter(|&last| misfit(last) < SAME_POSITION).or(best).unwrap_or_default()
     }
-}
-
-fn position(leg: &Leg, output: f64) -> f64 {
-    (100.0 * (output - leg.closed_at) / stroke(leg)).clamp(0.0, 100.0)
 }
 
 fn stroke(leg: &Leg) -> f64 {

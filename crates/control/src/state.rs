@@ -2,12 +2,12 @@
 
 use std::marker::PhantomData;
 
-use baton_model::{Rank, Serial};
+use baton_model::{BatchState, PointId, Rank, Serial};
 use serde::{Deserialize, Serialize};
 
 /// A section's memory. Its first words are its outputs. All zeros is the state before any step.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct State(Vec<u64>);
+pub struct State(pub(crate) Vec<u64>);
 
 /// What turns one [`State`] into another: runs of words, each with how far the word has moved.
 ///
@@ -65,6 +65,10 @@ words! {
     f64: f64::from_bits, f64::to_bits;
     Rank: Rank, |Rank(word)| word;
     Serial: Serial, |Serial(word)| word;
+    BatchState: |word| BatchState::from_repr(word as usize).unwrap_or_default(), |state| state as u64;
+    PointId: |word| PointId(word as u32), |PointId(id)| u64::from(id);
+    Option<PointId>: |word: u64| word.checked_sub(1).map(PointId::of_word),
+        |point: Option<PointId>| point.map_or(0, |point| point.to_word() + 1);
     Fixed: |word| Fixed(word as i64 as f64 * Fixed::STEP),
         |Fixed(number)| (number / Fixed::STEP).round() as i64 as u64;
     Option<f32>: |word| Some(f32::from_bits(word as u32 ^ NO_VALUE)).filter(|v| v.is_finite()),
@@ -92,6 +96,11 @@ impl State {
 
     pub(crate) fn set<T: Word>(&mut self, cell: Cell<T>, value: T) {
         self.0[cell.0 as usize] = value.to_word();
+    }
+
+    /// Tells two states apart, unless someone is out to make them look alike.
+    pub fn digest(&self) -> u32 {
+        baton_model::fingerprint(&self.0) as u32
     }
 
     /// No patch to a state of this size has more bytes.

@@ -25,12 +25,13 @@ impl Station {
     pub fn of(layout: &mut Layout<'_>, id: ActuatorId) -> Option<Self> {
         let line = layout.line;
         let actuator = &line.actuators[id.index()];
+        layout.named(&("station", actuator.key, &actuator.interlocks));
         let duty = match actuator.follows {
             Some(id) => Duty::Follow { point: layout.source(id), span: line.catalog.span(id) },
             None if actuator.actions => Duty::Actions {
                 rest: actuator.rest,
                 safe: actuator.safe.unwrap_or(actuator.rest),
-                interlocks: Guards::interlocks(layout, &actuator.interlocks),
+                interlocks: Guards::interlocks(layout, &actuator.name, &actuator.interlocks),
             },
             None => return None,
         };
@@ -44,6 +45,7 @@ impl Station {
                 Verdict::Clear => f64::from(*rest),
                 Verdict::Unknown | Verdict::Obstacle(_) => {
                     scan.interlock(self.actuator);
+                    scan.protect(self.actuator);
                     f64::from(*safe)
                 }
             },

@@ -5,6 +5,7 @@ use std::time::Duration;
 use baton_model::{Epoch, Stamp};
 use serde::{Deserialize, Serialize};
 
+use crate::batch::Recorded;
 use crate::{Offer, State};
 
 /// What a gateway found in one scan. Actuators are named by their positions in its order.
@@ -51,12 +52,14 @@ pub struct Step {
     pub sample: Sample,
     /// The longest ago that it can have been taken.
     pub sample_age: Duration,
-    /// The time since the state's last scan, if the gateway has restarted since and that is known.
+    /// The time since the state's last scan, if another life of a gateway took that one. Zero if it is not known.
     pub downtime: Duration,
     /// The newest that is known of each of [`Section::remote_points`](crate::Section::remote_points).
     pub remote: Vec<Option<Aged>>,
     /// Settings to take in place of those in the state.
     pub offers: Vec<Offer>,
+    /// How the record stands, for each of the section's units that makes batches.
+    pub records: Vec<Recorded>,
     /// Whether a majority has lately confirmed that there are no others.
     pub is_confirmed: bool,
     /// Who computes it. That orders the step's replies, and moves no output.

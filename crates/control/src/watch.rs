@@ -1,8 +1,9 @@
 //! Conditions and timers, as they unfold from cycle to cycle.
 
-use baton_model::Condition;
+use baton_model::{Condition, Subject};
 
 use crate::State;
+use crate::calculation::Evaluator;
 use crate::layout::{Layout, Source};
 use crate::scan::{Millis, Scan};
 use crate::state::Cell;
@@ -47,27 +48,43 @@ impl Timer {
 pub struct Watch {
     condition: Condition,
     pub source: Source,
+    formula: Option<Box<Evaluator>>,
     bad: Timer,
 }
 
 impl Watch {
     pub fn new(layout: &mut Layout<'_>, condition: &Condition) -> Self {
         let source = layout.source(condition.point);
-        Self { condition: condition.clone(), source, bad: Timer::new(layout) }
+        let formula = condition.formula.as_ref().map(|it| Evaluator::new(layout, it).into());
+        Self { condition: condition.clone(), source, formula, bad: Timer::new(layout) }
     }
 
     /// Whether it holds. Without a good value that is unknown at first, and then it is `worst`.
-    pub fn check(&self, scan: &mut Scan<'_>, deadband: f64, worst: bool) -> Option<bool> {
-        let value = scan.read(self.source);
+    pub fn check(&self, scan: &mut Scan<'_>, worst: bool) -> Option<bool> {
+        self.check_against(scan, None, 0.0, worst)
+    }
+
+    /// The same, with another limit than the file's, and with that eased by `deadband`.
+    pub fn check_against(
+        &self,
+        scan: &mut Scan<'_>,
+        limit: Option<f64>,
+        deadband: f64,
+        worst: bool,
+    ) -> Option<bool> {
+        let value =
+            self.formula.as_ref().map_or_else(|| scan.read(self.source), |it| it.value(scan));
         let given_up = self.bad.has_lasted(scan, value.is_none(), GRACE_S);
-        value.map(|value| self.condition.holds(value, deadband)).or(given_up.then_some(worst))
+        let (comparison, limit) =
+            (self.condition.comparison, limit.unwrap_or(self.condition.limit));
+        value.map(|value| comparison.holds(value, limit, deadband)).or(given_up.then_some(worst))
     }
 }
 
 /// Conditions, any one of which is an obstacle.
 #[derive(Debug)]
 pub struct Guards {
-    watches: Vec<Watch>,
+    watches: Vec<(Watch, Subject)>,
     /// Whether a condition is an obstacle when it holds, or when it does not.
     adverse: bool,
 }
@@ -81,19 +98,21 @@ pub enum Verdict {
 }
 
 impl Guards {
-    pub fn interlocks(layout: &mut Layout<'_>, conditions: &[Condition]) -> Self {
-        let watches = conditions.iter().map(|condition| Watch::new(layout, condition));
+    pub fn interlocks(layout: &mut Layout<'_>, block: &str, conditions: &[Condition]) -> Self {
+        let watches =
+            conditions.iter().map(|it| (Watch::new(layout, it), Subject::interlock(block, it)));
         Self { watches: watches.collect(), adverse: true }
     }
 
-    pub fn permissives(layout: &mut Layout<'_>, conditions: &[Condition]) -> Self {
-        Self { adverse: false, ..Self::interlocks(layout, conditions) }
+    pub fn permissives(layout: &mut Layout<'_>, block: &str, conditions: &[Condition]) -> Self {
+        Self { adverse: false, ..Self::interlocks(layout, block, conditions) }
     }
 
     pub fn check(&self, scan: &mut Scan<'_>) -> Verdict {
         let mut verdict = Verdict::Clear;
-        for (position, watch) in self.watches.iter().enumerate().rev() {
-            match watch.check(scan, 0.0, self.adverse) {
+        for (position, (watch, subject)) in self.watches.iter().enumerate().rev() {
+            match watch.check(scan, self.adverse) {
+                _ if scan.is_bypassed(*subject) => {}
                 Some(holds) if holds == self.adverse => verdict = Verdict::Obstacle(position),
                 None if verdict == Verdict::Clear => verdict = Verdict::Unknown,
                 _ => {}

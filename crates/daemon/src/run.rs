@@ -34,6 +34,7 @@ pub fn run_copy(options: NodeOptions) -> Result<()> {
         tokio::select! {
             result = turning => result?,
             result = service.keep_beat() => Ok(result?),
+            result = service.keep_observing() => Ok(result?),
             result = listener.serve(service.clone()) => Ok(result?),
             Err(error) = manager.keep_told(&node.heartbeat, || service.status().summary()) => Err(error),
             () = async { stop.await; manager.tell_of_stopping(); service.leave().await } => Ok(()),
@@ -41,17 +42,19 @@ pub fn run_copy(options: NodeOptions) -> Result<()> {
     })
 }
 
-/// Runs a gateway until SIGTERM or SIGINT. The process must then exit, which ends its threads.
+/// Runs a gateway until SIGTERM or SIGINT, and then lets its partner take over if it has one. The
+/// process must then exit, which ends its threads.
 pub fn run_gateway(options: NodeOptions) -> Result<()> {
     on_point_thread(options.diagnostics, async {
         let stop = stop_signal()?;
         let (node, manager) = (Node::load(&options)?, Manager::find()?);
         let heartbeat = node.heartbeat.clone();
         let point_thread = gateway::start(node, &options)?;
+        let standing = point_thread.standing.clone();
         tokio::select! {
             result = tokio::spawn(point_thread.run()) => result?,
             Err(error) = manager.keep_told(&heartbeat, || "running".into()) => Err(error),
-            () = async { stop.await; manager.tell_of_stopping() } => Ok(()),
+            () = async { stop.await; manager.tell_of_stopping(); standing.leave().await } => Ok(()),
         }
     })
 }

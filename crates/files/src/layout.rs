@@ -2,17 +2,22 @@
 //!
 //! ```text
 //! arbiter/arbiter.key           secret; belongs on no node's host
+//! revision.key                  secret; signs the lines' revisions, and belongs on no node's host
 //! authority.key                 secret; signs the copies' certificates, and belongs on no node's host
 //! authority.pem                 what clients must trust, if any copy speaks TLS
 //! plant.json                    where every copy answers; the console's map of the plant
 //! lines/LINE/line.toml          these three are shared by the line's nodes, and hold no secret
 //! lines/LINE/public-keys.toml
 //! lines/LINE/api-tokens.toml
+//! lines/LINE/revision           the last that `baton apply` saw decided; a node with no disk starts from it
+//! lines/LINE/past.revisions/    every revision that was applied from here, for `baton rollback`
 //! lines/LINE/NODE/node.key      secret; only that node's host needs this directory
 //! lines/LINE/NODE/tls.pem       secret; a copy's key and certificate, if it speaks TLS
-//! lines/LINE/NODE/changes/      a copy's record of who changed what
+//! lines/LINE/NODE/changes/      a copy's records of the line
+//! lines/LINE/NODE/revisions/    the file that the line first ran with, in case it is edited and the data is lost
 //! lines/LINE/NODE/data/         state, and nothing else
 //! lines/LINE/NODE/log/          a gateway's record of what it did
+//! lines/LINE/DEVICE/log/        a simulated device's record of what was written to it
 //! adapters/LINE.COPY.KIND/         secret; all that an adapter may read: its token, and its own keys
 //! ```
 
@@ -36,6 +41,11 @@ impl PlantDir {
     /// The arbiter's secret key.
     pub fn arbiter_key(&self) -> PathBuf {
         self.arbiter().join("arbiter.key")
+    }
+
+    /// The secret key that signs revisions.
+    pub fn revision_key(&self) -> PathBuf {
+        self.0.join("revision.key")
     }
 
     /// The secret key of the plant's certificate authority.
@@ -74,6 +84,11 @@ impl PlantDir {
 pub struct LineDir(PathBuf);
 
 impl LineDir {
+    /// The name of [`Self::public_keys`], here and among a revision's files.
+    pub const PUBLIC_KEYS: &str = "public-keys.toml";
+    /// The same for [`Self::api_tokens`].
+    pub const API_TOKENS: &str = "api-tokens.toml";
+
     /// The line at `path`.
     pub fn new(path: impl Into<PathBuf>) -> Self {
         Self(path.into())
@@ -94,14 +109,24 @@ impl LineDir {
         self.0.join("line.toml")
     }
 
+    /// The newest revision that is known here to have been decided.
+    pub fn revision(&self) -> PathBuf {
+        self.0.join("revision")
+    }
+
+    /// The revisions that have been applied from here, by their numbers.
+    pub fn past_revisions(&self) -> PathBuf {
+        self.0.join("past.revisions")
+    }
+
     /// The public keys of its nodes and of the arbiter.
     pub fn public_keys(&self) -> PathBuf {
-        self.0.join("public-keys.toml")
+        self.0.join(Self::PUBLIC_KEYS)
     }
 
     /// The digests of the bearer tokens that its copies accept.
     pub fn api_tokens(&self) -> PathBuf {
-        self.0.join("api-tokens.toml")
+        self.0.join(Self::API_TOKENS)
     }
 
     /// The directory of one of its nodes.

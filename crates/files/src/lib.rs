@@ -3,7 +3,9 @@
 //! It is all that a running node and an operator's machine must agree on.
 
 pub mod disk;
+pub mod keys;
 pub mod layout;
+pub mod log_files;
 pub mod provision;
 pub mod sign_in;
 pub mod tls;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use baton_model::Line;
 use baton_os::random;
-use baton_wire::{ArbiterKey, NodeKey, PublicKey, PublicKeys};
+use baton_wire::{ArbiterKey, NodeKey, PublicKey, PublicKeys, RevisionKey};
 
 use crate::disk::{DataDir, PUBLIC, SECRET, create, read_text};
 use crate::layout::{LineDir, PlantDir};
@@ -21,6 +21,15 @@ pub fn arbiter(plant: &PlantDir) -> Result<ArbiterKey> {
     read_text(&path, ArbiterKey::from_text)
 }
 
+/// The key that signs the plant's revisions, which is made if there is none yet.
+pub fn reviser(plant: &PlantDir) -> Result<RevisionKey> {
+    let path = plant.revision_key();
+    if !path.exists() {
+        create(&path, &new_revision_key().to_text(), SECRET)?;
+    }
+    read_text(&path, RevisionKey::from_text)
+}
+
 /// The plant's certificate authority, which is made if there is none yet.
 pub fn authority(plant: &PlantDir) -> Result<Authority> {
     if !plant.authority_key().exists() {
@@ -32,6 +41,11 @@ pub fn authority(plant: &PlantDir) -> Result<Authority> {
 /// A new key for the arbiter.
 pub fn new_arbiter_key() -> ArbiterKey {
     ArbiterKey::from_seed(random::bytes())
+}
+
+/// A new key for signing revisions.
+pub fn new_revision_key() -> RevisionKey {
+    RevisionKey::from_seed(random::bytes())
 }
 
 /// A new key for a node.
@@ -56,7 +70,11 @@ pub fn line(dir: &LineDir, line: &Line, arbiter: PublicKey, api_token: &str) -> 
         DataDir::mark_as_member(&dir.node(name).data(), line, node)?;
         nodes.insert(name.to_owned(), key.public());
     }
-    create(&dir.public_keys(), &PublicKeys::first(arbiter, nodes).to_text(), PUBLIC)?;
+    let key = dir.plant().revision_key();
+    let revisions = key.exists().then(|| read_text(&key, RevisionKey::from_text)).transpose()?;
+    let revisions = revisions.map(|key| key.public());
+    let keys = PublicKeys { revisions, ..PublicKeys::first(arbiter, nodes) };
+    create(&dir.public_keys(), &keys.to_text(), PUBLIC)?;
     let first = ("engineer".to_owned(), Grant::new(api_token, Role::Engineer, None));
     create(&dir.api_tokens(), &ApiTokens([first].into()).to_text(), PUBLIC)
 }

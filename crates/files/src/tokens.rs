@@ -5,11 +5,17 @@ use std::num::NonZeroU32;
 use std::time::SystemTime;
 
 pub use baton_api::Role;
+use baton_model::Revision;
 use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 
+use crate::layout::LineDir;
+
 /// Requests a second, at each copy, for a token that is not an engineer's and names no rate.
 const USUAL_RATE: NonZeroU32 = NonZeroU32::new(1000).unwrap();
+
+/// Begins the first line of the text, which orders it among the line's others. To an older release it is a comment.
+const SERIAL: &str = "# Serial ";
 
 /// The bearer tokens that a line accepts, by the name of their owner.
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -63,6 +69,26 @@ impl ApiTokens {
             "# Who may use this line: the SHA-256 of each bearer token. See `baton token`.\n{tokens}"
         )
     }
+
+    /// The same, marked as later than the `older` text, wherever the two meet.
+    pub fn to_text_after(&self, older: &str) -> String {
+        let now = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        let serial = now.as_secs().max(serial_of(older).saturating_add(1));
+        format!("{SERIAL}{serial}\n{}", self.to_text())
+    }
+}
+
+/// The text of the tokens that count: the revision's, if it carries later ones than the `file` has.
+///
+/// A revision reaches hosts that nobody copies files to. The file reaches a line that has no majority.
+pub fn newest(revision: &Revision, file: String) -> String {
+    let carried = revision.contents().ok().and_then(|mut it| it.files.remove(LineDir::API_TOKENS));
+    carried.filter(|carried| serial_of(carried) > serial_of(&file)).unwrap_or(file)
+}
+
+fn serial_of(text: &str) -> u64 {
+    let first = text.lines().next().and_then(|line| line.strip_prefix(SERIAL));
+    first.and_then(|serial| serial.parse().ok()).unwrap_or_default()
 }
 
 /// Only digests are compared, so the time that a look-up takes tells nothing about a token.

@@ -1,6 +1,6 @@
 //! What voters sign, and how a gateway checks that enough of them did.
 
-use baton_model::{Epoch, GatewayId, NodeId, Roster, Stamp};
+use baton_model::{Copies, Epoch, GatewayId, Gateways, Members, NodeId, Stamp};
 use serde::{Deserialize, Serialize};
 
 /// A 64-byte signature, in two halves.
@@ -115,39 +115,61 @@ impl<T: Statement> Certificate<T> {
     }
 
     /// Whether a signature in that node's name is here, checked or not.
-    pub(crate) fn has(&self, signer: NodeId) -> bool {
+    pub fn has(&self, signer: NodeId) -> bool {
         self.signatures.iter().any(|&(node, _)| node == signer)
     }
 
-    pub(crate) fn signature_count(&self) -> usize {
-        self.signatures.len()
+    /// In whose names the signatures are.
+    pub(crate) fn signers(&self) -> impl Iterator<Item = NodeId> {
+        self.signatures.iter().map(|&(node, _)| node)
     }
 
     /// Whether enough of the voters really signed it.
-    pub(crate) fn is_signed_by(&self, voters: &Voters, notary: &dyn Notary) -> bool {
+    pub(crate) fn is_signed_by(&self, voters: Voters, notary: &dyn Notary) -> bool {
         let text = self.body.text();
-        let signed = |voter: &&NodeId| {
-            let signature = self.signatures.iter().find(|(node, _)| node == *voter);
+        let is_genuine = |voter: &NodeId| {
+            let signature = self.signatures.iter().find(|(node, _)| node == voter);
             signature.is_some_and(|(node, mark)| notary.verify(Signer::Node(*node), &text, mark))
         };
-        voters.nodes.iter().filter(signed).take(voters.needed).count() == voters.needed
+        voters.enough_among(voters.nodes().filter(is_genuine)).is_some()
+    }
+
+    /// Whether a majority of either set really signed it. That is all that a gateway asks, since it may
+    /// be a stage ahead of the holder or behind it. The holder has counted by its own stage.
+    pub(crate) fn is_signed_by_most(&self, members: Members, notary: &dyn Notary) -> bool {
+        let by = |set| self.is_signed_by(Voters::Majority(Members::of(set)), notary);
+        by(members.new) || members.are_changing() && by(members.old)
     }
 }
 
 /// Who may sign a certificate, and how many of them must.
-#[derive(Clone, Debug)]
-pub(crate) struct Voters {
-    pub nodes: Vec<NodeId>,
-    pub needed: usize,
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Voters {
+    Majority(Members),
+    All(Gateways),
 }
 
 impl Voters {
-    pub fn majority_of(roster: Roster) -> Self {
-        Self { nodes: roster.copy_ids().map(NodeId::Copy).collect(), needed: roster.majority() }
+    pub fn nodes(self) -> impl Iterator<Item = NodeId> {
+        let (copies, gateways) = match self {
+            Self::Majority(members) => (members.voters(), Gateways::default()),
+            Self::All(gateways) => (Copies::default(), gateways),
+        };
+        copies.iter().map(NodeId::from).chain(gateways.iter().map(NodeId::from))
     }
 
-    pub fn all_of(gateways: impl Iterator<Item = GatewayId>) -> Self {
-        let nodes: Vec<_> = gateways.map(NodeId::Gateway).collect();
-        Self { needed: nodes.len().max(1), nodes }
+    /// The position of the node with which these become enough. No more of them are looked at.
+    pub fn enough_among(self, nodes: impl IntoIterator<Item = NodeId>) -> Option<usize> {
+        let (mut copies, mut gateways) = (Copies::default(), Gateways::default());
+        nodes.into_iter().position(|node| {
+            match node {
+                NodeId::Copy(copy) => copies.insert(copy),
+                NodeId::Gateway(gateway) => gateways.insert(gateway),
+            }
+            match self {
+                Self::Majority(members) => members.is_majority(copies),
+                Self::All(all) => !all.is_empty() && all.without(gateways).is_empty(),
+            }
+        })
     }
 }

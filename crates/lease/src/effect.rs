@@ -1,8 +1,8 @@
 //! What the machines ask of whoever runs them.
 
-use baton_model::{Epoch, NodeId};
+use baton_model::{Epoch, GatewayId, NodeId};
 
-use crate::{Cause, Message, TokenError};
+use crate::{Cause, Message, Switch, Then, TokenError};
 
 /// Something to be done, in order.
 #[derive(Clone, Debug, PartialEq)]
@@ -37,13 +37,17 @@ pub enum Event {
     Lost(Epoch, Closure),
     /// The gateway has closed this epoch's window.
     WindowClosed(Epoch, Closure),
+    /// We have chosen this gateway to write in place of its partner.
+    Switched(GatewayId, Switch),
+    /// The gateway's turn is over. It must end its actions.
+    StoodDown(Then),
 }
 
 /// How a permission to drive ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
 pub enum Closure {
-    /// Its time ran out.
+    /// Its time ran out, or a paired gateway's turn did.
     Expired,
     /// A later epoch revoked it.
     Fenced,

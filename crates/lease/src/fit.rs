@@ -7,7 +7,7 @@ use crate::{Awaited, Lease, Message, Quote, Report, Terms};
 
 impl Message {
     pub(crate) fn fits(&self, roster: Roster) -> bool {
-        let has_all = |gateways: &Gateways| gateways.iter().all(|id| has(roster, id));
+        let has_all = |gateways: &Gateways| gateways.iter().all(|id| roster.has(id));
         match self {
             Self::Recall { .. } | Self::Probe(_) => true,
             Self::Memory { memory, .. } => memory.epoch().is_none_or(|e| roster.could_draw(e)),
@@ -21,15 +21,17 @@ impl Message {
                 roster.could_draw(*promised) && has_all(bound)
             }
             Self::Echo(_, report) => report.fits(roster, report.quote.gateway),
+            Self::StandDown(order) => roster.could_draw(order.epoch),
+            Self::Prefer(gateway) => roster.has(*gateway),
             Self::Fence(certificate) => roster.could_draw(certificate.body),
             Self::Renew { lease, serving, present, .. } => {
                 lease.fits(roster)
                     && has_all(serving)
-                    && present.iter().all(|copy| copy.0 < roster.copies)
+                    && present.iter().all(|copy| roster.has(copy))
             }
             Self::Cosign { lease, token } => lease.fits(roster) && token.terms.fits(roster),
             Self::Vote { epoch, remainders, .. } => {
-                roster.could_draw(*epoch) && remainders.iter().all(|one| has(roster, one.gateway))
+                roster.could_draw(*epoch) && remainders.iter().all(|one| roster.has(one.gateway))
             }
             Self::Claim(epoch)
             | Self::Doubt(epoch)
@@ -43,7 +45,8 @@ impl Message {
     /// The highest epoch in it, which must be within its recipient's sanity limit.
     pub(crate) fn highest_epoch(&self) -> Epoch {
         match self {
-            Self::Recall { .. } | Self::Probe(_) => Epoch::NONE,
+            Self::Recall { .. } | Self::Probe(_) | Self::Prefer(_) => Epoch::NONE,
+            Self::StandDown(order) => order.epoch,
             Self::Memory { memory, .. } => memory.epoch().unwrap_or_default(),
             Self::Admit(pass) => pass.terms.fence(),
             Self::PreVote(pre_vote) => pre_vote.suspect,
@@ -67,8 +70,8 @@ impl Message {
 impl Report {
     pub(crate) fn fits(&self, roster: Roster, from: GatewayId) -> bool {
         let exist = |Awaited { copies, gateways, .. }| {
-            copies.iter().all(|copy| copy.0 < roster.copies)
-                && gateways.iter().all(|gateway| has(roster, gateway))
+            copies.iter().all(|copy| roster.has(copy))
+                && gateways.iter().all(|gateway| roster.has(gateway))
         };
         self.quote.gateway == from && self.quote.fits(roster) && self.awaited.is_none_or(exist)
     }
@@ -76,7 +79,7 @@ impl Report {
 
 impl Terms {
     pub(crate) fn fits(&self, roster: Roster) -> bool {
-        roster.could_draw(self.epoch) && self.stamps.iter().all(|&(id, _)| has(roster, id))
+        roster.could_draw(self.epoch) && self.stamps.iter().all(|&(id, _)| roster.has(id))
     }
 }
 
@@ -88,10 +91,6 @@ impl Lease {
 
 impl Quote {
     fn fits(&self, roster: Roster) -> bool {
-        has(roster, self.gateway) && roster.could_draw(self.fence)
+        roster.has(self.gateway) && roster.could_draw(self.fence)
     }
-}
-
-fn has(roster: Roster, gateway: GatewayId) -> bool {
-    gateway.0 < roster.gateways
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use baton_model::{Epoch, GatewayId, Gateways, PatientTime, Stamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{Lease, Quote};
+use crate::{Lease, Quote, StandDown, Then};
 
 /// A signer's grants: on its word, no later epoch shall drive while an earlier one may.
 #[derive(Debug, Default)]
@@ -84,6 +84,15 @@ impl Grants {
     /// lease that is older than one it has signed before it comes to ask.
     pub fn remainders(&self, now: PatientTime, lease: &Lease, release: Release) -> Vec<Remainder> {
         self.standing(now, &lease.quotes, release).filter(|one| one.epoch < lease.epoch).collect()
+    }
+
+    /// Drops the grants for a paired gateway that says it has been replaced. Its window is closed, its writes
+    /// have ended, and for another turn its holder must quote it afresh, with this stamp or a later one.
+    pub fn release_replaced(&mut self, quote: &Quote, order: StandDown) {
+        let is_over = |grant: &Grant| {
+            grant.is_about(quote) && grant.epoch == order.epoch && grant.stamp.precedes(quote.stamp)
+        };
+        self.open.retain(|grant| !(order.then == Then::Idle && is_over(grant)));
     }
 
     /// Whether some gateway might still obey an epoch older than this lease's.

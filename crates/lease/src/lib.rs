@@ -18,6 +18,8 @@
 //!    a certificate only when a majority's votes count. No gateway can check that for it.
 //!
 //! Without a majority, the arbiter's [`Token`] makes all the gateways the voters instead.
+//!
+//! Of two gateways that share their devices, the holder gives one at a time a [`WritePermit`].
 
 mod certificate;
 mod copy;
@@ -30,14 +32,18 @@ mod message;
 mod outbox;
 mod pass;
 mod recall;
+mod relayed;
 #[cfg(test)]
 mod tests;
 mod token;
+mod turn;
 
 pub use certificate::{Certificate, Lease, Notary, Quote, Signature, Signer};
-pub use copy::{Cause, Elector, GatewayView, HandoverError, Readiness, Status};
+pub use copy::{Cause, Elector, GatewayView, HandoverError, Readiness, Status, Switch, Work};
 pub use effect::{Closure, Effect, Event};
-pub use gateway::{Admission, Audience, Gate, Proof, Rejection};
+pub use gateway::{Admission, Gate, Proof, Rejection};
 pub use message::{Awaited, Complaint, Message, Report};
 pub use pass::{Pass, PassError, PassTerms};
+pub use relayed::Relayed;
 pub use token::{Petition, Terms, Token, TokenError};
+pub use turn::{Committed, PairReport, StandDown, Then, WritePermit};

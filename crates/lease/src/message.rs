@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use baton_model::{BootId, Copies, Epoch, Gateways, Stamp};
+use baton_model::{BootId, Copies, Epoch, GatewayId, Gateways, Stage, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::grants::{Release, Remainder};
-use crate::{Certificate, Lease, Pass, Quote, Signature, Token, TokenError};
+use crate::{Certificate, Lease, PairReport, Pass, Quote, Signature, StandDown, Token, TokenError};
 
 /// A message between two nodes of a line.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -14,8 +14,8 @@ use crate::{Certificate, Lease, Pass, Quote, Signature, Token, TokenError};
 pub enum Message {
     /// A starting node, in its life `asker`, asks what the newest epoch is.
     Recall { asker: BootId },
-    /// The answer to `Recall`.
-    Memory { asker: BootId, memory: Memory },
+    /// The answer to `Recall`, from a node at this stage.
+    Memory { asker: BootId, stage: Stage, memory: Memory },
     /// A copy brings a starting gateway the arbiter's pass.
     Admit(Box<Pass>),
 
@@ -26,7 +26,7 @@ pub enum Message {
     /// A copy asks a gateway whether it hears, at this time on the copy's clock.
     Probe(Stamp),
     /// It does.
-    Echo(Stamp, Report),
+    Echo(Stamp, Box<Report>),
 
     /// A candidate asks for a promise to sign no older epoch.
     Claim(Epoch),
@@ -36,7 +36,7 @@ pub enum Message {
     Fence(Certificate<Epoch>),
 
     /// A holder or claimant asks a copy for a lease, and says which gateways and copies it has working.
-    Renew { lease: Lease, release: Release, serving: Gateways, present: Copies },
+    Renew { stage: Stage, lease: Lease, release: Release, serving: Gateways, present: Copies },
     /// A survivor asks a gateway for a lease.
     Cosign { lease: Lease, token: Box<Token> },
     /// A signature on the lease of this epoch that was `asked` for at that stamp. It is not to be
@@ -51,6 +51,11 @@ pub enum Message {
     Invite { epoch: Epoch, if_in_touch: bool },
     /// A gateway's command is surprisingly late. Its siblings are to ask for theirs again.
     Doubt(Epoch),
+
+    /// The holder ends a paired gateway's turn. The answer is in that gateway's reports.
+    StandDown(StandDown),
+    /// A copy asks the holder to make this gateway its pair's writer.
+    Prefer(GatewayId),
 }
 
 /// What a node knows of past epochs.
@@ -90,6 +95,8 @@ impl Memory {
 pub struct PreVote {
     /// Names this attempt.
     pub attempt: Stamp,
+    /// By whose majorities it counts.
+    pub stage: Stage,
     /// The epoch that it would replace.
     pub suspect: Epoch,
     /// The gateways that it hears.
@@ -109,6 +116,8 @@ pub struct Report {
     pub quote: Quote,
     /// Whether it has learned the newest epoch since it started. Until then only the arbiter helps.
     pub ready: bool,
+    /// The stage of the line's copies by which it checks signatures.
+    pub stage: Stage,
     /// What it waits for, until it is ready.
     pub awaited: Option<Awaited>,
     /// The time since the last command, if the window of the fence's epoch is open.
@@ -116,9 +125,14 @@ pub struct Report {
     pub idle: Option<Duration>,
     /// Present while a command is overdue or the lease is nearly out.
     pub complaint: Option<Complaint>,
+    /// Present if it has a partner.
+    pub pair: Option<PairReport>,
     /// How long it waits for a command before it asks again.
     #[serde(deserialize_with = "baton_model::bounded::span")]
     pub response_timeout: Duration,
+    /// For how long a holder that is only late might keep it waiting, by the slowest answers of late.
+    #[serde(deserialize_with = "baton_model::bounded::span")]
+    pub patience: Duration,
 }
 
 /// The answers that a starting gateway lacks.
@@ -132,7 +146,7 @@ pub struct Awaited {
     pub gateways: Gateways,
 }
 
-/// One of a gateway's complaints. They come one response timeout apart, however often each is sent.
+/// One of a gateway's complaints. Each stands for one more try that has failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Complaint {
     /// Names the outage.

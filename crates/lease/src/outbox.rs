@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use baton_model::{BootId, Epoch, Line, LocalTime, NodeId, Roster, Stamp, Takeover, Timing};
+use baton_model::{
+    BootId, Epoch, Gateways, Line, LocalTime, NodeId, Pair, Roster, Stamp, Takeover, Timing,
+};
 
 use crate::certificate::Statement;
 use crate::{Effect, Event, Message, Notary, Signature};
@@ -14,6 +16,10 @@ pub(crate) struct Outbox {
     pub roster: Roster,
     pub timing: Timing,
     pub takeover: Takeover,
+    pub revision: u32,
+    pub pairs: Vec<Pair>,
+    /// The gateways on our own machine.
+    pub near: Gateways,
     pub boot: BootId,
     pub notary: Box<dyn Notary>,
     /// When the machine next has something to do.
@@ -30,6 +36,9 @@ impl Outbox {
             roster: line.roster(),
             timing: line.timing,
             takeover: line.takeover,
+            revision: line.revision.id().number,
+            pairs: line.pairs().collect(),
+            near: near(line, me),
             boot,
             notary,
             deadline: LocalTime::default(),
@@ -39,11 +48,18 @@ impl Outbox {
         }
     }
 
+    pub fn revise(&mut self, line: &Line) {
+        (self.roster, self.timing, self.takeover) = (line.roster(), line.timing, line.takeover);
+        self.revision = line.revision.id().number;
+        (self.pairs, self.near) = (line.pairs().collect(), near(line, self.me));
+    }
+
     /// A copy is one of its own voters, and asks itself as it asks the others.
     pub fn send(&mut self, to: impl Into<NodeId>, message: Message) {
         match to.into() {
             to if to == self.me => self.to_self.push_back(message),
-            to => self.effects.push_back(Effect::Send(to, message)),
+            to if self.roster.has(to) => self.effects.push_back(Effect::Send(to, message)),
+            _ => {}
         }
     }
 
@@ -84,4 +100,9 @@ impl Outbox {
     pub fn pop_to_self(&mut self) -> Option<Message> {
         self.to_self.pop_front()
     }
+}
+
+fn near(line: &Line, me: NodeId) -> Gateways {
+    let is_near = |&id: &_| line.roster().has(me) && line.share_a_host(me, id);
+    line.roster().gateway_ids().filter(is_near).collect()
 }

@@ -61,6 +61,10 @@ impl Recall {
         }
     }
 
+    pub fn forget_answers(&mut self) {
+        self.answers.clear();
+    }
+
     pub fn answer_of(&self, source: impl Into<NodeId>) -> Option<Memory> {
         self.answers.get(&source.into()).map(|&(memory, _)| memory)
     }

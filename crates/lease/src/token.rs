@@ -74,7 +74,7 @@ impl Terms {
     }
 
     pub(crate) fn voters(&self) -> Voters {
-        Voters::all_of(self.stamps.iter().map(|&(gateway, _)| gateway))
+        Voters::All(self.stamps.iter().map(|&(gateway, _)| gateway).collect())
     }
 }
 
@@ -123,4 +123,8 @@ pub enum TokenError {
     Outranked,
     #[error("a majority has driven the line since the token was asked for")]
     MajorityDrives,
+    #[error(
+        "the survivor does not vote on this line, since it is on its way in or has been removed"
+    )]
+    NoVoter,
 }

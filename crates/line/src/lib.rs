@@ -13,6 +13,14 @@ mod gateway;
 mod message;
 mod transfer;
 
-pub use driver::{Driver, DriverEffect, Trace};
+pub use driver::{Driver, DriverEffect, Groundwork, Trace};
 pub use gateway::{Gateway, GatewayEffect, HolderHistory, Inputs, LoggedAction, Record, Tenure};
 pub use message::{Command, Computed, Message, Scan, StateId};
+
+/// All that travels on the lease plane. `checks/formats` holds its shape to the record.
+#[derive(serde::Deserialize)]
+#[expect(dead_code, reason = "only its shape is used")]
+pub struct Encodings {
+    message: Message,
+    in_packets: transfer::Parcel,
+}

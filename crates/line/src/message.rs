@@ -1,8 +1,10 @@
 //! Everything that travels on the lease plane's socket.
 
+use std::time::Duration;
+
 use baton_control::{Patch, Sample};
-use baton_lease::{Cause, Proof, Report};
-use baton_model::{Action, ActionId, BootId, Epoch, Outcome, Stamp};
+use baton_lease::{Cause, Proof, Relayed, Report};
+use baton_model::{Action, ActionId, BootId, Epoch, Outcome, RevisionId, Stamp};
 use baton_wire::Packet;
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +34,14 @@ pub enum Message {
     Packet(BootId, Packet),
     /// From a copy that has just started, and would show no alarms until the next history was due.
     WantHistory,
+    /// From the holder to a pair's writer: its partner, which is not heard, had run this action for so long.
+    Orphan(Action, #[serde(deserialize_with = "baton_model::bounded::span")] Duration),
+    /// From a gateway whose command is late to a standby, and from there to the holder.
+    RelayedScan(Relayed<Scan>),
+    /// The answer, from the holder to the gateway, both straight and by way of that standby.
+    RelayedCommand(Relayed<Command>),
+    /// From a holder that was replaced before it could answer the report of this stamp. It was only late.
+    TooLate(Stamp),
 }
 
 /// One reading of a gateway's inputs. It is sent again until its command comes.
@@ -45,6 +55,10 @@ pub struct Scan {
     pub awaits_command: bool,
     /// The state of the last command that this life of the gateway has obeyed.
     pub state: Option<StateId>,
+    /// The revision that the gateway runs, which says what the inputs and the actuators are.
+    pub revision: RevisionId,
+    /// The state's digest, from a change of revision until the next command is obeyed.
+    pub carried: Option<u32>,
 }
 
 /// Names a section's state by the command that brought it. A later state has a higher name.
@@ -54,6 +68,8 @@ pub struct StateId {
     pub epoch: Epoch,
     /// Its number within the epoch.
     pub cycle: u64,
+    /// The number of the revision that it is laid out for. Only this changes when it is carried to another.
+    pub revision: u32,
 }
 
 /// Outputs for all of one gateway's actuators.
@@ -61,17 +77,27 @@ pub struct StateId {
 pub struct Command {
     /// Why it may be obeyed.
     pub proof: Proof,
+    /// The stamp of the first report that it answers, if it does so at once. That times the holder.
+    pub answers: Option<Stamp>,
     /// Why its sender was elected, for the gateway's [`HolderHistory`]. A survivor was not.
     pub cause: Option<Cause>,
     /// `None` leaves the actuators where they are, while the holder waits for a state, or with none for
     /// the saved settings. No interlock is being watched meanwhile, so it does not put off the safe state.
     pub computed: Option<Computed>,
+    /// The number of the revision that computed it.
+    pub revision: u32,
+    /// A later one that its sender has ready. A gateway that has it too changes to it after this command.
+    pub ready: Option<u32>,
 }
 
 impl Command {
     /// The name of the state that it brings.
     pub fn id(&self) -> StateId {
-        StateId { epoch: self.proof.certificate.body.epoch, cycle: self.proof.cycle }
+        StateId {
+            epoch: self.proof.certificate.body.epoch,
+            cycle: self.proof.cycle,
+            revision: self.revision,
+        }
     }
 }
 

@@ -4,14 +4,15 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_control::Patch;
-use baton_model::{BootId, Epoch, LocalTime, NodeId};
+use baton_model::{BootId, Epoch, LocalTime, NodeId, Revision};
 use baton_wire::{Packet, ReliableTransport};
 use serde::{Deserialize, Serialize};
 
 use crate::{Message, StateId};
 
-/// Whatever a peer says of the network, no piece is sent more often than this.
-const LEAST_PATIENCE: Duration = Duration::from_millis(2);
+/// Whatever a peer says of the network, no piece is sent more often than this. Pieces are large, and
+/// their repeats do not slow down.
+const LEAST_PATIENCE: Duration = Duration::from_millis(16);
 
 /// One state, whole.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -19,6 +20,14 @@ pub(crate) struct Snapshot {
     pub id: StateId,
     /// To the blank state.
     pub patch: Patch,
+}
+
+/// What travels in pieces.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Parcel {
+    State(Snapshot),
+    /// For a gateway that runs one which its holder no longer has.
+    Revision(Revision),
 }
 
 /// One node's snapshots, to and from its peers. Only a piece that was lost is sent again.
@@ -43,12 +52,18 @@ impl Transfers {
         (to, fence): (NodeId, Epoch),
         id: StateId,
         patience: Duration,
-        snapshot: impl FnOnce() -> Snapshot,
+        snapshot: impl FnOnce() -> Parcel,
     ) {
+        let mut is_on_its_way = false;
+        self.reliable.cancel(to, |&(_, other)| {
+            is_on_its_way |= other == id;
+            other != id
+        });
         self.reliable.limit_patience(patience.max(LEAST_PATIENCE));
-        self.reliable.cancel(to, |&other| other != (fence, id));
-        let encode = || postcard::to_stdvec(&snapshot()).expect("our types encode");
-        self.reliable.send(now, to, (fence, id), encode);
+        if !is_on_its_way {
+            let encode = || postcard::to_stdvec(&snapshot()).expect("our types encode");
+            self.reliable.send(now, to, (fence, id), encode);
+        }
     }
 
     /// Whether a snapshot has arrived, once it is no longer on its way.
@@ -63,7 +78,7 @@ impl Transfers {
         now: LocalTime,
         (from, life): (NodeId, BootId),
         packet: Packet,
-    ) -> Option<Snapshot> {
+    ) -> Option<Parcel> {
         // What we send is never for an earlier life of its peer: it has another fence or another name.
         if self.lives.insert(from, life).is_some_and(|last| last != life) {
             self.reliable.forget_received(from);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ActuatorId, Stamp};
+use crate::{ActuatorKey, Stamp};
 
 /// The name that a client gave to an action.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -16,7 +16,7 @@ pub struct Action {
     /// The client's name for it.
     pub id: ActionId,
     /// What it moves.
-    pub actuator: ActuatorId,
+    pub actuator: ActuatorKey,
     /// Where to, in percent of span.
     pub value: f32,
     /// For how long.
@@ -80,4 +80,8 @@ pub enum Cut {
     SafeState,
     /// One of its actuator's interlocks came to hold.
     Interlock,
+    /// A revision removed its actuator, or took actions from it.
+    Revision,
+    /// Its gateway's partner took over. The valve stayed open until one of the two closed it.
+    Switch,
 }

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Sockets;
+
 /// Which applications may open a secure OPC UA channel. Their users need a token either way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -20,11 +22,19 @@ pub enum ClientCertificates {
 pub struct OpcUa {
     /// Its address.
     pub socket: SocketAddr,
+    /// Its address on the second network, if the copy is on that.
+    #[serde(default)]
+    pub second: Option<IpAddr>,
     /// The applications that it talks to.
     pub client_certificates: ClientCertificates,
 }
 
 impl OpcUa {
+    /// Where it listens.
+    pub fn sockets(&self) -> Sockets {
+        Sockets::new(self.socket, self.second)
+    }
+
     /// What a client connects to.
     pub fn url(&self) -> String {
         format!("opc.tcp://{}", self.socket)
@@ -40,6 +50,17 @@ pub struct Mqtt {
     pub group: String,
     /// How often changes are published.
     pub interval: Duration,
+}
+
+/// What is kept of the line's past, beside each copy.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct History {
+    /// How much recorded time.
+    pub keep: Duration,
+    /// The most that it may take of each disk.
+    pub disk_bytes: u64,
+    /// The root of a VictoriaMetrics server that is sent everything.
+    pub export: Option<String>,
 }
 
 /// The address of an MQTT broker.

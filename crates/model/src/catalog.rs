@@ -9,11 +9,15 @@ use std::fmt::Write;
 use std::ops::Range;
 use std::sync::OnceLock;
 
+use serde::{Deserialize, Serialize};
+
 use crate::fingerprint::{fingerprint, fingerprint_of_bytes};
-use crate::{GatewayId, PointId};
+use crate::labels::{Labels, NO_STATES};
+use crate::numbering::Run;
+use crate::{ForceSlot, GatewayId, PointId, States};
 
 /// Who gives a point its values.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum PointKind {
     /// Clients: setpoints, modes and tuning. Saved on a majority's disks.
     Written,
@@ -21,6 +25,20 @@ pub enum PointKind {
     Computed,
     /// A gateway: sensors.
     Measured(GatewayId),
+}
+
+impl PointKind {
+    /// How many ids each kind has to itself, so that one can grow without moving another.
+    pub const IDS: u32 = 1 << 23;
+
+    /// The first of those.
+    pub fn first_id(self) -> u32 {
+        match self {
+            Self::Written => 0,
+            Self::Computed => Self::IDS,
+            Self::Measured(gateway) => (2 + u32::from(gateway.0)) * Self::IDS,
+        }
+    }
 }
 
 /// What the catalog says of one point.
@@ -38,9 +56,24 @@ pub struct Point<'a> {
     pub max: f64,
     /// A written point's value until it is first written.
     pub initial: f64,
+    /// What it is, in the words of the line's file, or empty. A block's points have the block's.
+    pub description: &'a str,
+    /// The names of its values. Most points have none.
+    pub states: &'a States,
 }
 
-/// Every point of a line. Ids are dense: written points, computed ones, then each gateway's sensors.
+impl Point<'_> {
+    /// One of which nothing is said yet.
+    pub(crate) fn blank(kind: PointKind) -> Self {
+        let (min, max, initial) = Default::default();
+        Self { name: "", kind, unit: "", min, max, initial, description: "", states: &NO_STATES }
+    }
+}
+
+/// Every point of a line: written points, computed ones, then each gateway's sensors.
+///
+/// It also knows the names of those that a revision has removed, which are *retired*. It does not
+/// list or find them.
 #[derive(Clone, Debug, Default)]
 pub struct Catalog {
     /// In the order of ids. A point on its own is a family of one.
@@ -51,8 +84,10 @@ pub struct Catalog {
     /// Each family's first name, end to end.
     first_names: String,
     traits: Vec<Traits>,
+    len: usize,
     /// For each family of more than one, by its first id: all its names, end to end.
     spellings: Vec<(u32, OnceLock<String>)>,
+    pub(crate) labels: Labels,
 }
 
 #[derive(Clone, Debug)]
@@ -69,26 +104,37 @@ struct Traits {
     unit: Box<str>,
     span: (f64, f64),
     initial: f64,
+    is_retired: bool,
+}
+
+/// A family with its ids. The number that ends its first name must have digits for its last.
+pub(crate) struct Piece<'a> {
+    pub ids: Range<u32>,
+    pub name: String,
+    /// All but its name.
+    pub point: Point<'a>,
+    pub is_retired: bool,
 }
 
 impl Catalog {
-    /// Numbers the points in the order given, which must be the order of ids. Each family is its
-    /// first point and its size, and the number that ends that name must have digits for the last.
-    pub(crate) fn of_families<'a>(families: impl Iterator<Item = (Point<'a>, u32)>) -> Self {
+    /// The pieces must be in the order of their ids.
+    pub(crate) fn of_pieces(pieces: Vec<Piece<'_>>) -> Self {
         let mut catalog = Self::default();
         let mut known = HashMap::new();
-        for (Point { name, kind, unit, min, max, initial }, count) in families {
-            let key = (kind, unit, [min, max, initial].map(f64::to_bits));
+        for Piece { ids, name, point, is_retired } in pieces {
+            let Point { kind, unit, min, max, initial, .. } = point;
+            let key = (kind, unit, [min, max, initial].map(f64::to_bits), is_retired);
             let traits = *known.entry(key).or_insert_with(|| {
-                catalog.traits.push(Traits { kind, unit: unit.into(), span: (min, max), initial });
+                let (unit, span) = (unit.into(), (min, max));
+                catalog.traits.push(Traits { kind, unit, span, initial, is_retired });
                 catalog.traits.len() as u32 - 1
             });
-            catalog.append(name, count, traits);
+            catalog.len += if is_retired { 0 } else { ids.len() };
+            catalog.append(&name, ids, traits);
         }
-        let sorted = catalog.families.is_sorted_by_key(|family| catalog.traits_of(family).kind);
-        assert!(sorted, "points must be grouped by kind");
-        let hashes = catalog.families.iter().map(|family| hash_of_stem(catalog.first_name(family)));
-        let mut by_name: Vec<_> = hashes.zip(0..).collect();
+        let live = catalog.families.iter().zip(0..).filter(|(it, _)| catalog.is_live(it));
+        let hashes = live.map(|(family, at)| (hash_of_stem(catalog.first_name(family)), at));
+        let mut by_name: Vec<_> = hashes.collect();
         by_name.sort_by_key(|&(hash, at)| (hash, catalog.sort_key_at(at)));
         catalog.by_name = by_name;
         catalog.families.shrink_to_fit();
@@ -98,48 +144,67 @@ impl Catalog {
 
     /// How many points there are.
     pub fn len(&self) -> usize {
-        self.families.last().map_or(0, |family| family.ids.end as usize)
+        self.len
     }
 
     /// Whether there are none.
     pub fn is_empty(&self) -> bool {
-        self.families.is_empty()
+        self.len == 0
     }
 
-    /// Every id.
-    pub fn ids(&self) -> impl ExactSizeIterator<Item = PointId> + use<> {
-        (0..self.len() as u32).map(PointId)
+    /// Every point's id, in order.
+    pub fn ids(&self) -> impl Iterator<Item = PointId> + Clone {
+        self.ids_in(0..u32::MAX)
     }
 
-    /// The ids of one kind.
+    /// The same, from this one on.
+    pub fn ids_from(&self, first: PointId) -> impl Iterator<Item = PointId> + Clone {
+        self.ids_in(first.0..u32::MAX)
+    }
+
+    /// The ids of one kind's points, in order.
+    pub fn ids_of(&self, kind: PointKind) -> impl Iterator<Item = PointId> + Clone {
+        self.ids_in(self.range_of(kind))
+    }
+
+    /// All the ids that one kind has used, retired or not.
     pub fn range_of(&self, kind: PointKind) -> Range<u32> {
-        let first_id = |at: usize| self.families.get(at).map_or(self.len() as u32, |f| f.ids.start);
-        let start = self.families.partition_point(|family| self.traits_of(family).kind < kind);
         let end = self.families.partition_point(|family| self.traits_of(family).kind <= kind);
-        first_id(start)..first_id(end)
+        let end = self.families[..end].last().map_or(0, |family| family.ids.end);
+        kind.first_id()..end.max(kind.first_id())
+    }
+
+    /// Whether this revision has a point with this id.
+    pub fn has(&self, id: PointId) -> bool {
+        let family = self.families.get(self.families.partition_point(|it| it.ids.end <= id.0));
+        family.is_some_and(|family| family.ids.contains(&id.0) && self.is_live(family))
     }
 
     /// The point with this id. It spells out the names of the point's family, which stay in memory:
     /// when the name is not needed, use [`Self::kind`], [`Self::span`] or [`Self::initial`].
     pub fn point(&self, id: PointId) -> Point<'_> {
+        if ForceSlot::has(id) {
+            return ForceSlot::POINT;
+        }
         let family = self.family_of(id);
-        let &Traits { kind, ref unit, span: (min, max), initial } = self.traits_of(family);
-        Point { name: self.name_in(family, id), kind, unit, min, max, initial }
+        let &Traits { kind, ref unit, span: (min, max), initial, .. } = self.traits_of(family);
+        let (name, (description, states)) = (self.name_in(family, id), self.labels.of(id.0));
+        Point { name, kind, unit, min, max, initial, description, states }
     }
 
     /// Who gives this point its values.
     pub fn kind(&self, id: PointId) -> PointKind {
-        self.traits_of(self.family_of(id)).kind
+        self.traits_at(id).map_or(ForceSlot::POINT.kind, |it| it.kind)
     }
 
     /// The low and high ends of this point's span.
     pub fn span(&self, id: PointId) -> (f64, f64) {
-        self.traits_of(self.family_of(id)).span
+        self.traits_at(id).map_or((ForceSlot::POINT.min, ForceSlot::POINT.max), |it| it.span)
     }
 
     /// This point's value until it is first written.
     pub fn initial(&self, id: PointId) -> f64 {
-        self.traits_of(self.family_of(id)).initial
+        self.traits_at(id).map_or(ForceSlot::POINT.initial, |it| it.initial)
     }
 
     /// The id of the point with this name.
@@ -163,27 +228,70 @@ impl Catalog {
         fingerprint(&families.map(|f| (self.first_name(f), f.ids.end)).collect::<Vec<_>>())
     }
 
-    /// The first point that has the name of an earlier one, if there is any.
-    pub(crate) fn duplicate(&self) -> Option<PointId> {
-        let repeats = self.by_name.windows(2).filter_map(|pair| {
-            let [a, b] = [pair[0], pair[1]].map(|(_, at)| &self.families[at as usize]);
-            Some(self.find_in(a, self.first_name(b))?.max(PointId(b.ids.start)))
-        });
-        repeats.min()
+    /// Whether each id of an earlier catalog has the same name in this one.
+    pub(crate) fn extends(&self, earlier: &Self) -> bool {
+        let name = |catalog: &Self, id: u32| {
+            let family =
+                catalog.families.get(catalog.families.partition_point(|it| it.ids.end <= id))?;
+            Some(name_after(catalog.first_name(family), id.checked_sub(family.ids.start)?))
+        };
+        let firsts = self.families.iter().chain(&earlier.families).map(|family| family.ids.start);
+        let mut ids = firsts.chain(earlier.families.iter().map(|family| family.ids.end - 1));
+        ids.all(|id| name(earlier, id).is_none_or(|it| Some(it) == name(self, id)))
     }
 
-    fn append(&mut self, first_name: &str, count: u32, traits: u32) {
-        let (id, at) = (self.len() as u32, self.first_names.len() as u32);
+    /// The ids from this one to the end of its family.
+    pub(crate) fn run_from(&self, id: PointId) -> Range<u32> {
+        id.0..self.family_of(id).ids.end
+    }
+
+    /// Every id that has been given, for the next revision.
+    pub(crate) fn runs(&self) -> Vec<Run> {
+        let mut runs: Vec<Run> = Vec::new();
+        for family in &self.families {
+            let (kind, first) = (self.traits_of(family).kind, self.first_name(family));
+            let count = family.ids.len() as u32;
+            match runs.last_mut() {
+                Some(run)
+                    if run.kind == kind && position_in(&run.first, first) == Some(run.count) =>
+                {
+                    run.count += count;
+                }
+                _ => runs.push(Run { kind, first: first.into(), count }),
+            }
+        }
+        runs
+    }
+
+    fn ids_in(&self, ids: Range<u32>) -> impl Iterator<Item = PointId> + Clone {
+        let Range { start, end } = ids;
+        let later = &self.families[self.families.partition_point(|it| it.ids.end <= start)..];
+        let live =
+            later.iter().take_while(move |it| it.ids.start < end).filter(|it| self.is_live(it));
+        live.flat_map(move |it| it.ids.start.max(start)..it.ids.end).map(PointId)
+    }
+
+    fn is_live(&self, family: &Family) -> bool {
+        !self.traits_of(family).is_retired
+    }
+
+    fn append(&mut self, first_name: &str, ids: Range<u32>, traits: u32) {
+        let at = self.first_names.len() as u32;
         self.first_names.push_str(first_name);
         let first_name = at..self.first_names.len() as u32;
-        self.families.push(Family { ids: id..id + count, first_name, traits });
-        if count > 1 {
-            self.spellings.push((id, OnceLock::new()));
+        if ids.len() > 1 {
+            self.spellings.push((ids.start, OnceLock::new()));
         }
+        self.families.push(Family { ids, first_name, traits });
     }
 
     fn family_of(&self, id: PointId) -> &Family {
         &self.families[self.families.partition_point(|family| family.ids.end <= id.0)]
+    }
+
+    /// The points that hold forces are in no family.
+    fn traits_at(&self, id: PointId) -> Option<&Traits> {
+        (!ForceSlot::has(id)).then(|| self.traits_of(self.family_of(id)))
     }
 
     fn traits_of(&self, family: &Family) -> &Traits {
@@ -225,10 +333,20 @@ pub(crate) fn position_in(first_name: &str, name: &str) -> Option<u32> {
 
 /// A name's stem, and the width and value of the number that ends it. In this order no name of
 /// another family can come between two of one family.
-fn sort_key(name: &str) -> (&str, usize, u32) {
+pub(crate) fn sort_key(name: &str) -> (&str, usize, u32) {
     let width = name.bytes().rev().take(MAX_DIGITS).take_while(u8::is_ascii_digit).count();
     let (stem, digits) = name.split_at(name.len() - width);
     (stem, width, digits.bytes().fold(0, |number, digit| number * 10 + u32::from(digit - b'0')))
+}
+
+/// The name that comes so many places after `first_name` in its family.
+pub(crate) fn name_after(first_name: &str, places: u32) -> String {
+    let (stem, width, first) = sort_key(first_name);
+    if places == 0 {
+        first_name.into()
+    } else {
+        format!("{stem}{:0width$}", first.saturating_add(places))
+    }
 }
 
 fn hash_of_stem(name: &str) -> u32 {

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{CopyId, Roster};
 
-const COPY_BITS: u32 = 3;
+const COPY_BITS: u32 = CopyId::SLOTS.ilog2();
 const GENERATION_SHIFT: u32 = 36;
 
 /// From high bits to low: the arbiter's *generation*, a *round* and the copy that owns the epoch.
@@ -65,7 +65,7 @@ impl Epoch {
 impl Roster {
     /// Whether a copy of this line could have drawn `epoch`.
     pub fn could_draw(self, epoch: Epoch) -> bool {
-        epoch.0 < 1 << 53 && epoch.owner().0 < self.copies
+        epoch.0 < 1 << 53 && (self.has(epoch.owner()) || epoch == Epoch::NONE)
     }
 }
 

@@ -8,7 +8,7 @@ use serde::Serialize;
 use crate::{Alarm, CopyConfig, GatewayConfig, Line, PointId};
 
 impl Line {
-    /// A digest of all that two nodes must agree on before they talk: what each id means, the timing,
+    /// A digest of all that two nodes' first revisions must agree on: what each id means, the timing,
     /// and whatever can change an output. So only a copy with a gateway's own logic can drive it.
     ///
     /// Blocks go in whole, and the other parts are taken apart without `..`. So a new field is either
@@ -23,7 +23,14 @@ impl Line {
             catalog,
             loops,
             motors,
+            calculations,
+            programs,
+            batch_units,
             alarms,
+            // Nodes at different stages must talk, and say which is theirs.
+            members: _,
+            listed: _,
+            names: _,
             // It follows from the catalog.
             journal: _,
             // These decide how soon a copy drives, but not what it commands.
@@ -32,15 +39,27 @@ impl Line {
             catch_up_rate: _,
             // These move nothing.
             display_rate: _,
+            graphics: _,
             mqtt: _,
+            history: _,
             simulation: _,
+            // These say which revision it is, and what earlier ones have had.
+            revision: _,
+            origin: _,
+            formats: _,
+            keys: _,
         } = self;
         let copies: Vec<_> = copies.iter().map(shared_by_copy).collect();
         let gateways: Vec<_> = gateways.iter().map(shared_by_gateway).collect();
-        let names = (catalog.fingerprint(), catalog.fingerprint_of(0..catalog.len() as u32));
+        let names = (catalog.fingerprint(), catalog.fingerprint_of(0..u32::MAX));
 
         let blocks = (actuators, loops, motors);
         let mut used = points_in(&blocks);
+        let conditions = alarms.iter().flat_map(|it| [&it.when].into_iter().chain(&it.unless));
+        let formulas: Vec<_> = conditions.filter_map(|it| it.formula.as_ref()).collect();
+        used.extend(points_in(&(calculations, &formulas)));
+        used.extend(programs.iter().flat_map(|it| points_in(&(&it.bindings, &it.points))));
+        used.extend(points_in(batch_units));
         // Every alarm has words in its section's state, and so does each point that it reads.
         let watched =
             |it: &Alarm| (it.gateway, it.when.point, it.unless.as_ref().map(|it| it.point));
@@ -49,13 +68,26 @@ impl Line {
         used.extend(points_in(&layout));
         let scales: Vec<_> =
             used.iter().map(|&id| (catalog.span(id), catalog.initial(id))).collect();
-        fingerprint(&(name, timing, copies, gateways, names, blocks, alarms, layout, scales))
+        let all = (name, timing, copies, gateways, names, blocks, alarms, layout, scales);
+        // A line without pairs or Structured Text keeps the digest that it had before there were any.
+        let paired = self.sections().filter_map(|id| Some((id, self.partner(id)?)));
+        let pairs: Vec<_> = paired.collect();
+        let digest = if pairs.is_empty() { fingerprint(&all) } else { fingerprint(&(all, pairs)) };
+        let has_text = !(programs.is_empty() && calculations.is_empty() && formulas.is_empty());
+        let digest =
+            if batch_units.is_empty() { digest } else { fingerprint(&(digest, batch_units)) };
+        if has_text { fingerprint(&(digest, programs, calculations, formulas)) } else { digest }
+    }
+
+    /// A digest of what no revision can change while nodes run. Two nodes talk only if they share it.
+    pub fn common_ground(&self) -> u64 {
+        fingerprint(&(self.origin, self.timing.fixed()))
     }
 }
 
 /// Addresses may differ between hosts.
 fn shared_by_copy(copy: &CopyConfig) -> impl Serialize {
-    let CopyConfig { name, lease: _, points: _, quiet: _, http: _, opcua: _ } = copy;
+    let CopyConfig { name, host: _, lease: _, points: _, quiet: _, http: _, opcua: _ } = copy;
     name
 }
 
@@ -67,6 +99,8 @@ fn shared_by_gateway(gateway: &GatewayConfig) -> impl Serialize {
         inputs,
         actuators,
         devices: _,
+        partner_of: _,
+        host: _,
         lease: _,
         points: _,
         quiet: _,
@@ -93,7 +127,7 @@ fn points_in(value: &impl Debug) -> BTreeSet<PointId> {
 }
 
 /// FNV-1a over postcard's encoding. Both are specified, so every build and platform agrees.
-pub(crate) fn fingerprint(value: &impl Serialize) -> u64 {
+pub fn fingerprint(value: &impl Serialize) -> u64 {
     fingerprint_of_bytes(&postcard::to_stdvec(value).expect("configuration is plain data"))
 }
 

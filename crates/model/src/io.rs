@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Deadline, PointId};
+use crate::{Deadline, GatewayId, Line, PointId};
 
 /// A gateway's sensors and actuators: the simulated plant, or real I/O.
 ///
@@ -13,6 +13,10 @@ pub trait Io {
     /// Takes the readings of a new cycle, and appends those that changed since the last scan.
     /// The first scan appends them all. A reading of bad quality is NaN.
     fn scan(&mut self, changed: &mut Vec<(PointId, f32)>);
+
+    /// Changes to another revision's sensors and actuators. The next scan gives each of its inputs
+    /// and each new sensor. An actuator that is gone still gets a retreat that was ordered before.
+    fn revise(&mut self, line: &Line, gateway: GatewayId) -> std::io::Result<()>;
 
     /// Where the actuators stand, in percent of span, by position.
     fn outputs(&self) -> &[f32];
@@ -39,6 +43,11 @@ pub trait Io {
     /// Whether nothing more of the holder's writes can be sent to a device.
     fn is_settled(&self) -> bool {
         true
+    }
+
+    /// How many devices are out of reach now, and not as of the last scan.
+    fn unreached(&self) -> usize {
+        0
     }
 
     /// The devices that the last scan found out of reach, or newly in reach.

@@ -1,21 +1,30 @@
 //! A line's configuration, checked and with every name resolved.
 
-use std::net::SocketAddr;
+use std::fmt;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::modbus::Device;
+use crate::devices::Device;
 use crate::{
-    ActuatorId, Alarm, Catalog, Condition, GatewayId, Journal, Loop, Motor, Mqtt, NodeId, OpcUa,
-    PointId, Roster, Simulation, Timing,
+    ActuatorId, ActuatorKey, Alarm, Binding, Calculation, Catalog, Condition, Copies, CopyId,
+    Formats, GatewayId, History, Journal, Keys, Loop, Members, Motor, Mqtt, Network, NodeId, OpcUa,
+    PointId, PointKind, Program, Revision, Roster, Simulation, Slots, Sockets, Timing,
 };
 
 /// Everything that the nodes of one line agree on.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Line {
     /// Its name in the plant.
     pub name: String,
+    /// The revision that it was made from.
+    pub revision: Revision,
+    /// The [fingerprint](Self::fingerprint) of the line's first revision.
+    pub origin: u64,
+    /// The newest wire and disk formats that its nodes may write.
+    pub formats: Formats,
+    /// The stable numbers of its actuators and alarms, and of those that it no longer has.
+    pub keys: Keys,
     /// Its timing.
     pub timing: Timing,
     /// How a successor ends the old lease.
@@ -26,10 +35,16 @@ pub struct Line {
     pub catch_up_rate: Option<u32>,
     /// The most bytes a second of measured and computed values that each copy is sent.
     pub display_rate: u32,
-    /// Its copies, by [`CopyId`](crate::CopyId).
-    pub copies: Vec<CopyConfig>,
+    /// Its copies, by [`CopyId`].
+    pub copies: Slots<CopyConfig>,
+    /// Those of them that vote.
+    pub members: Members,
+    /// Those of them that are where its file lists them. Any other is on its way out.
+    pub listed: Copies,
+    /// By [`NodeId::slot`], the last name that each id has had.
+    pub names: Slots<String>,
     /// Its gateways, by [`GatewayId`].
-    pub gateways: Vec<GatewayConfig>,
+    pub gateways: Slots<GatewayConfig>,
     /// Its actuators, by [`ActuatorId`]. Each gateway's lie together.
     pub actuators: Vec<Actuator>,
     /// Its points.
@@ -38,12 +53,22 @@ pub struct Line {
     pub loops: Vec<Loop>,
     /// Its motors and on/off valves.
     pub motors: Vec<Motor>,
-    /// Its process alarms.
+    /// Its calculations, in the order in which they run.
+    pub calculations: Vec<Calculation>,
+    /// Its programs, in the order in which they run.
+    pub programs: Vec<Program>,
+    /// Its units that make batches.
+    pub batch_units: Vec<crate::BatchUnit>,
+    /// Its process alarms, and then one for each program and each of those units.
     pub alarms: Vec<Alarm>,
     /// Their journal, if there are any.
     pub journal: Option<Journal>,
+    /// Of the units that have one.
+    pub graphics: Vec<crate::Graphic>,
     /// Where its points are published, if anywhere.
     pub mqtt: Option<Mqtt>,
+    /// What is kept of its past, if anything.
+    pub history: Option<History>,
     /// The process behind its gateways, where no real one is.
     pub simulation: Simulation,
 }
@@ -71,18 +96,20 @@ pub enum Restart {
 }
 
 /// Where a copy listens.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CopyConfig {
     /// Its name on the line.
     pub name: String,
+    /// The machine that it runs on. Nodes of one host fail together.
+    pub host: String,
     /// The lease plane's address.
-    pub lease: SocketAddr,
+    pub lease: Sockets,
     /// The point plane's address.
-    pub points: SocketAddr,
+    pub points: Sockets,
     /// The point plane's address for what is not worth waking the node.
-    pub quiet: SocketAddr,
+    pub quiet: Sockets,
     /// The HTTP API's address.
-    pub http: SocketAddr,
+    pub http: Sockets,
     /// Its OPC UA server, if the line has them.
     pub opcua: Option<OpcUa>,
 }
@@ -92,13 +119,17 @@ pub struct CopyConfig {
 pub struct GatewayConfig {
     /// Its name on the line.
     pub name: String,
+    /// The machine that it runs on. Nodes of one host fail together.
+    pub host: String,
     /// The lease plane's address.
-    pub lease: SocketAddr,
+    pub lease: Sockets,
     /// The point plane's address.
-    pub points: SocketAddr,
+    pub points: Sockets,
     /// The point plane's address for what is not worth waking the node.
-    pub quiet: SocketAddr,
-    /// The ids of its sensors.
+    pub quiet: Sockets,
+    /// The gateway whose devices it shares. It then has no sensors, actuators or devices of its own.
+    pub partner_of: Option<GatewayId>,
+    /// The ids of its sensors, among them any that a revision has removed: see [`Line::sensors_of`].
     pub sensors: Range<u32>,
     /// The sensors that control reads, by id, which is the order in which a scan carries them.
     pub inputs: Vec<PointId>,
@@ -113,6 +144,12 @@ pub struct GatewayConfig {
 pub struct Actuator {
     /// Its tag.
     pub name: String,
+    /// Its number in every revision.
+    #[serde(skip)]
+    pub key: ActuatorKey,
+    /// What it is, in the words of the line's file, or empty.
+    #[serde(skip)]
+    pub description: String,
     /// The one gateway that reaches it.
     pub gateway: GatewayId,
     /// Where it goes when commands stop, or `None` to stay where it is.
@@ -134,6 +171,19 @@ impl Actuator {
     }
 }
 
+/// A revision's name stands for all that it says.
+impl PartialEq for Line {
+    fn eq(&self, other: &Self) -> bool {
+        self.revision.id() == other.revision.id()
+    }
+}
+
+impl fmt::Debug for Line {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} at revision {}", self.name, self.revision.id())
+    }
+}
+
 impl Line {
     /// One datagram in each cycle from each of four gateways, and one from the holder. It keeps up
     /// with 5,000 changes a second, and has half as much again to make up for loss.
@@ -143,28 +193,57 @@ impl Line {
     /// Each node that sends to a copy adds a datagram's headers in each cycle, and gets receipts back.
     pub fn display_traffic(&self) -> u32 {
         const OVERHEAD_PER_SENDER: u32 = 2_500;
-        let overhead = OVERHEAD_PER_SENDER * (self.gateways.len() as u32 + 1);
+        let overhead = OVERHEAD_PER_SENDER * (self.sections().count() as u32 + 1);
         self.display_rate.saturating_add(overhead).saturating_mul(self.copies.len() as u32)
     }
 
     /// The bytes a second for each gateway's sensors, and for what each gateway's cycles compute.
     /// The sensors get four fifths of the whole.
     pub fn display_shares(&self) -> (u32, u32) {
-        let fifth = self.display_rate.div_ceil(5 * self.gateways.len() as u32);
+        let fifth = self.display_rate.div_ceil(5 * self.sections().count() as u32);
         (4 * fifth, fifth)
     }
 
-    /// How many nodes the line has.
+    /// Which nodes the line has.
     pub fn roster(&self) -> Roster {
-        Roster { copies: self.copies.len() as u8, gateways: self.gateways.len() as u8 }
+        Roster {
+            members: self.members,
+            copies: self.copies.entries().map(|(slot, _)| CopyId(slot as u8)).collect(),
+            gateways: self.gateways.entries().map(|(slot, _)| GatewayId(slot as u8)).collect(),
+        }
     }
 
-    /// A node's name on the line.
-    pub fn name_of(&self, node: impl Into<NodeId>) -> &str {
+    /// Whether it has that node.
+    pub fn has(&self, node: impl Into<NodeId>) -> bool {
         match node.into() {
-            NodeId::Copy(copy) => &self.copies[copy.index()].name,
-            NodeId::Gateway(gateway) => &self.gateways[gateway.index()].name,
+            NodeId::Copy(copy) => self.copies.get(copy.index()).is_some(),
+            NodeId::Gateway(gateway) => self.gateways.get(gateway.index()).is_some(),
         }
+    }
+
+    /// A node's name on the line. An epoch or a version can outlive its owner, whose name this still is.
+    pub fn name_of(&self, node: impl Into<NodeId>) -> &str {
+        self.names.get(node.into().slot()).map_or("unknown", String::as_str)
+    }
+
+    /// The machine that a node runs on: the file's `host`, or else an address of it.
+    pub fn host_of(&self, node: impl Into<NodeId>) -> &str {
+        match node.into() {
+            NodeId::Copy(copy) => &self.copies[copy.index()].host,
+            NodeId::Gateway(gateway) => &self.gateways[gateway.index()].host,
+        }
+    }
+
+    /// Whether any of its nodes has a second address.
+    pub fn has_two_networks(&self) -> bool {
+        let of_copies = self.copies.iter().map(|copy| copy.lease);
+        let mut ports = of_copies.chain(self.gateways.iter().map(|gateway| gateway.lease));
+        ports.any(|port| port.on(Network::Second).is_some())
+    }
+
+    /// Whether two nodes fail together.
+    pub fn share_a_host(&self, one: impl Into<NodeId>, other: impl Into<NodeId>) -> bool {
+        self.host_of(one) == self.host_of(other)
     }
 
     /// The node of that name.
@@ -175,6 +254,30 @@ impl Line {
     /// The actuator of that name.
     pub fn actuator_named(&self, name: &str) -> Option<ActuatorId> {
         self.actuators.iter().position(|a| a.name == name).map(|i| ActuatorId(i as u16))
+    }
+
+    /// The actuator with that key, if this revision has it.
+    pub fn actuator_keyed(&self, key: ActuatorKey) -> Option<ActuatorId> {
+        self.actuators.iter().position(|a| a.key == key).map(|i| ActuatorId(i as u16))
+    }
+
+    /// The sensors behind one gateway.
+    pub fn sensors_of(&self, gateway: GatewayId) -> impl Iterator<Item = PointId> + Clone {
+        self.catalog.ids_of(PointKind::Measured(gateway))
+    }
+
+    /// The actuator with this tag, or else the point.
+    pub fn binding(&self, tag: &str) -> Option<Binding> {
+        let actuator = self.actuator_named(tag).map(Binding::Actuator);
+        actuator.or_else(|| self.catalog.find(tag).map(Binding::Point))
+    }
+
+    /// The most that the variables of one gateway's programs and phases can add to a command.
+    pub fn program_bytes(&self, gateway: GatewayId) -> usize {
+        let programs = self.programs.iter().filter(|it| it.gateway == gateway);
+        let units = self.batch_units.iter().filter(|it| it.gateway == gateway);
+        let phases = units.flat_map(|it| &it.phases).map(crate::Phase::patch_bytes);
+        programs.map(Program::patch_bytes).chain(phases).sum()
     }
 
     /// The actuators behind one gateway.

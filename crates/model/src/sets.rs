@@ -11,6 +11,9 @@ macro_rules! set_of {
         pub struct $name(u64);
 
         impl $name {
+            /// Every id that there can be.
+            pub const ALL: Self = Self((1 << $id::SLOTS) - 1);
+
             /// Adds a member.
             pub fn insert(&mut self, id: $id) {
                 self.0 |= 1 << id.0;
@@ -31,13 +34,28 @@ macro_rules! set_of {
                 self.0 == 0
             }
 
+            /// These and one more.
+            pub fn with(self, id: $id) -> Self {
+                Self(self.0 | 1 << id.0)
+            }
+
+            /// The members of both.
+            pub fn and(self, other: Self) -> Self {
+                Self(self.0 & other.0)
+            }
+
+            /// The members of either.
+            pub fn or(self, other: Self) -> Self {
+                Self(self.0 | other.0)
+            }
+
             /// The members that `other` lacks.
             pub fn without(self, other: Self) -> Self {
                 Self(self.0 & !other.0)
             }
 
             /// The members, in order.
-            pub fn iter(self) -> impl Iterator<Item = $id> {
+            pub fn iter(self) -> impl Iterator<Item = $id> + Clone {
                 (0..(64 - self.0.leading_zeros()) as u8).map($id).filter(move |&id| self.contains(id))
             }
         }

@@ -52,13 +52,22 @@ impl Serial {
     /// The next after this one, for a gateway's blocks or, with `None`, for the alarm journal.
     /// The count may overflow into the epoch's bits, which keeps the order.
     pub fn next(self, epoch: Epoch, writer: Option<GatewayId>) -> Self {
+        self.next_by(epoch, writer.map_or(u8::MAX, |gateway| gateway.0))
+    }
+
+    /// The same, for the records of batches.
+    pub fn next_for_batches(self, epoch: Epoch) -> Self {
+        self.next_by(epoch, u8::MAX - 1)
+    }
+
+    fn next_by(self, epoch: Epoch, writer: u8) -> Self {
         let within = |number: u64, bits: u32| number.min((1 << bits) - 1);
         let generation_bits = u64::BITS - Self::WRITER_BITS - Self::COUNT_BITS - Self::ROUND_BITS;
         let generation = within(epoch.generation().into(), generation_bits - 1);
         let first = generation << Self::ROUND_BITS
             | within(epoch.0 - Epoch::of_generation(epoch.generation()).0, Self::ROUND_BITS);
         let count = ((self.0 >> Self::WRITER_BITS) + 1).max(first << Self::COUNT_BITS);
-        Self(count << Self::WRITER_BITS | u64::from(writer.map_or(u8::MAX, |gateway| gateway.0)))
+        Self(count << Self::WRITER_BITS | u64::from(writer))
     }
 }
 
@@ -124,6 +133,18 @@ impl Issued {
             .then(|| Duration::from_millis(then.saturating_sub(self.0)))
     }
 
+    /// How long after `stamp` it is, likewise.
+    pub fn ahead_of(self, stamp: Stamp) -> Option<Duration> {
+        self.age_at(stamp)?;
+        Some(Duration::from_millis(self.0.saturating_sub(Self::after(stamp).0)))
+    }
+
+    /// That much later on the same clock. Past the end of its range it is from another life.
+    #[must_use]
+    pub fn plus(self, span: Duration) -> Self {
+        Self(self.0 + span.as_millis() as u64)
+    }
+
     /// As it is saved.
     pub fn to_value(self) -> f64 {
         f64::from_bits(self.0)
@@ -139,13 +160,14 @@ impl Line {
     /// The points whose writes can be orders, with the gateway that carries each out, by id.
     pub fn orders(&self) -> Vec<(PointId, GatewayId)> {
         let behind = |actuator: crate::ActuatorId| self.actuators[actuator.index()].gateway;
-        let loops =
-            self.loops.iter().map(|b| ([b.points.mode, b.points.manual], behind(b.actuator)));
+        let loops = self.loops.iter().map(|b| ([b.points.mode, b.points.manual], b.gateway));
         let motors = self.motors.iter().map(|b| ([b.command, b.trip], behind(b.actuator)));
         let alarms = self.alarms.iter().map(|b| ([b.acknowledged, b.shelve], b.gateway));
         let blocks = loops.chain(motors).chain(alarms);
         let mut orders: Vec<_> =
             blocks.flat_map(|(points, gateway)| points.map(|point| (point, gateway))).collect();
+        orders.extend(self.programs.iter().map(|b| (b.fault, b.gateway)));
+        orders.extend(self.batch_units.iter().flat_map(|b| b.orders().map(|it| (it, b.gateway))));
         orders.sort_unstable();
         orders
     }
@@ -153,7 +175,7 @@ impl Line {
     /// The gateway that is to carry out this write, if it is an order whatever state its block is in.
     pub fn gateway_ordered_by(&self, point: PointId, value: f64) -> Option<GatewayId> {
         let behind = |actuator: crate::ActuatorId| self.actuators[actuator.index()].gateway;
-        let moved = self.loops.iter().find(|b| point == b.points.manual).map(|b| b.actuator);
+        let moved = self.loops.iter().find(|b| point == b.points.manual).map(|b| b.gateway);
         let started = self.motors.iter().find(|b| {
             point == b.command && Command::of(value) != Command::Stop
                 || point == b.trip && value == 0.0
@@ -162,7 +184,10 @@ impl Line {
             .alarms
             .iter()
             .find(|b| point == b.acknowledged && value >= 0.5 || point == b.shelve && value > 0.0);
-        moved.or(started.map(|b| b.actuator)).map(behind).or(silenced.map(|b| b.gateway))
+        let reset = self.programs.iter().find(|b| point == b.fault && value == 0.0);
+        let batch = self.batch_units.iter().find(|b| b.is_lapsing(point)).map(|b| b.gateway);
+        let others = silenced.map(|b| b.gateway).or(reset.map(|b| b.gateway)).or(batch);
+        moved.or(started.map(|b| behind(b.actuator))).or(others)
     }
 }
 

@@ -109,6 +109,13 @@ impl Deadline {
     }
 }
 
+impl Sub<Duration> for Deadline {
+    type Output = Self;
+    fn sub(self, span: Duration) -> Self {
+        Self(self.0.map(|reading| reading.saturating_sub(span)))
+    }
+}
+
 /// A clock reading inside a message. Others can echo it, or compare it with another from the same life,
 /// but never with a clock of their own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

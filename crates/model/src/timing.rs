@@ -28,6 +28,12 @@ pub struct Timing {
 }
 
 impl Timing {
+    /// The spans that one node's safety rests on in another, or that are counted into a node's
+    /// timers at its start. A revision that changes one takes effect only when the line is started again.
+    pub fn fixed(&self) -> Self {
+        Self { hold: Duration::ZERO, max_settings_age: Duration::ZERO, ..*self }
+    }
+
     /// How long a lease may be used. Even on the slowest clock this ends before the promises
     /// behind it do on the fastest.
     pub fn usable_lease(&self) -> Duration {

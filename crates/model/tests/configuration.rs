@@ -88,8 +88,7 @@ fn slips_of_the_pen_are_refused_where_they_are() {
 
 #[test]
 fn dangling_and_repeated_names_are_refused() {
-    check_refused("pv = \"FT1\"", "pv = \"FT9\"", 17, "unit T1 has no sensor `FT9`");
-    check_refused("pv = \"FT1\"", "pv = \"P08\"", 17, "no sensor `P08`");
+    check_refused("pv = \"FT1\"", "pv = \"FT9\"", 17, "unit T1 has no sensor or calculation `FT9`");
     check_refused("actuator = \"FV2\"", "actuator = \"FV3\"", 18, "no actuator `FV3`");
     check_refused("[\"g1\", \"g2\"]", "[\"a\"]", 12, "write one of g1, g2");
     check_refused(
@@ -115,7 +114,7 @@ fn an_actuator_has_one_driver() {
 fn unsafe_timing_is_refused() {
     check_refused("lease_ms = 1500", "lease_ms = 400", 9, "raise lease_ms");
     check_refused("lease_ms = 1500", "lease_ms = 2000", 9, "lower lease_ms to 1710");
-    check_refused("lease_ms = 1500", "lease_ms = 0", 9, "nonzero");
+    check_refused("lease_ms = 1500", "lease_ms = 0", 9, "a whole number from 1");
     check_refused("lease_ms = 1500", "drift_percent = 1", 9, "from 10 to 50");
     check_refused("lease_ms = 1500", "drift_percent = 200", 9, "from 10 to 50");
     check_refused("lease_ms = 1500", "hold_ms = 1000", 9, "raise hold_ms");
@@ -146,7 +145,7 @@ fn saved_values_keep_their_meaning_when_only_sensors_change() {
 
 #[test]
 fn the_example_has_as_many_copies_as_asked() {
-    assert_eq!([3, 4, 5].map(|copies| example(copies).roster().copies), [3, 4, 5]);
+    assert_eq!([3, 4, 5].map(|copies| example(copies).roster().copies.len()), [3, 4, 5]);
 }
 
 #[test]
@@ -181,7 +180,7 @@ fn a_condition_that_could_never_work_is_refused() {
     let alarm =
         |when| format!("alarms = [{{ name = 'A', text = '', when = '{when}' }}]\nloops = [");
     assert!(edited("loops = [", &alarm("FIC1.MODE != 1")).is_ok());
-    check_refused("loops = [", &alarm("FT1 >= 5"), 16, "not a condition");
+    check_refused("loops = [", &alarm("FT1 => 5"), 16, "expected an operator");
     check_refused("loops = [", &alarm("FT7 > 5"), 16, "no point `FT7`");
     check_refused("loops = [", &alarm("FT1 > 500"), 16, "never reaches 500");
     check_refused(

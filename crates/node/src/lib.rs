@@ -11,7 +11,7 @@
 //! | `point-log` | syncs the point log | |
 //! | `positions` | | syncs how far each copy's log has come |
 //! | `log-tidy` | | compresses and removes old logs |
-//! | `changes` | syncs the record of who changed what | |
+//! | `records` | writes the line's records, and fetches the other copies' | |
 //! | `housekeeping` | takes up changed keys, tokens and certificates | takes up changed keys |
 //! | `diagnostics` | writes to standard error | the same |
 //!
@@ -27,3 +27,10 @@ mod queue;
 mod transport;
 
 pub use node::{Diagnostics, Live, Node, NodeOptions};
+
+/// All that travels on the point plane. `checks/formats` holds its shape to the record.
+#[derive(serde::Deserialize)]
+#[expect(dead_code, reason = "only its shape is used")]
+pub struct Encodings {
+    payload: transport::Payload,
+}

@@ -14,6 +14,7 @@ use crate::handshake::Handshake;
 use crate::library::{Library, Socket};
 use crate::transport::chunk::{self, Hello, Message};
 use crate::transport::{Channel, Result, messages, require};
+use crate::{alarms, aliases};
 
 const TIME_FOR_HELLO: Duration = Duration::from_secs(30);
 /// For our last words to reach a client.
@@ -114,7 +115,9 @@ impl Connection<'_> {
         let (handshake, peer) = (self.handshake, self.channel.peer().cloned());
         let (request_id, is_known) = (message.request_id, self.place.is_known());
         let ask = async |request| self.ask(request_id, request).await;
-        Ok(Some(match messages::decode(&message.body)? {
+        let request = messages::decode(&message.body)?;
+        let names_events = alarms::names_events(&request);
+        Ok(Some(match request {
             RequestMessage::GetEndpoints(request) => handshake.get_endpoints(&request),
             RequestMessage::FindServers(request) => handshake.find_servers(&request),
             RequestMessage::CreateSession(request) => {
@@ -123,10 +126,26 @@ impl Connection<'_> {
             RequestMessage::ActivateSession(request) => {
                 handshake.activate_session(peer, *request, ask).await?
             }
-            RequestMessage::OpenSecureChannel(_) | RequestMessage::CloseSecureChannel(_) => {
-                return Err(StatusCode::BadServiceUnsupported);
+            RequestMessage::CreateMonitoredItems(request) if names_events && is_known => {
+                let (response, enabling) =
+                    alarms::create_items(&handshake.alarms, *request, ask).await?;
+                for request in enabling {
+                    self.ask(request_id, request).await?;
+                }
+                response
             }
-            _ => {
+            RequestMessage::ModifyMonitoredItems(request) if names_events && is_known => {
+                alarms::modify_items(&handshake.alarms, *request, ask).await?
+            }
+            _ if names_events => return Err(StatusCode::BadUserAccessDenied),
+            // A query has a where clause too, with which it could make the library recurse.
+            RequestMessage::OpenSecureChannel(_)
+            | RequestMessage::CloseSecureChannel(_)
+            | RequestMessage::QueryFirst(_) => return Err(StatusCode::BadServiceUnsupported),
+            mut request => {
+                let body = aliases::substitute(&mut request).then(|| messages::encode(&request));
+                let changed = body.transpose()?.map(|body| Message { request_id, body });
+                let message = changed.as_ref().unwrap_or(message);
                 self.library.as_mut().ok_or(StatusCode::BadSessionIdInvalid)?.send(message).await?;
                 return Ok(None);
             }

@@ -9,7 +9,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use baton_adapter::lock;
-use tokio::net::{TcpListener, TcpStream};
+use baton_os::sockets::Listeners;
+use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::task::AbortHandle;
 use tokio::time::sleep;
@@ -59,7 +60,7 @@ struct Entry {
     unfinished: usize,
 }
 
-pub async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+pub async fn accept(listener: &Listeners) -> (TcpStream, SocketAddr) {
     loop {
         match listener.accept().await {
             Ok(accepted) => return accepted,
@@ -77,7 +78,7 @@ impl Connections {
     pub async fn serve(
         self: &Arc<Self>,
         first: (TcpStream, SocketAddr),
-        listener: &TcpListener,
+        listener: &Listeners,
         handshake: Arc<Handshake>,
     ) {
         self.admit(first, handshake.clone());

@@ -18,6 +18,7 @@ use opcua::types::{
 };
 use tokio::sync::Semaphore;
 
+use crate::alarms::Alarms;
 use crate::certificates::Certificates;
 use crate::library::Upstream;
 use crate::settings::{self, MOST_SESSIONS};
@@ -29,6 +30,7 @@ const NONCE_BYTES: usize = 32;
 
 pub struct Handshake {
     pub upstream: Upstream,
+    pub alarms: Arc<Alarms>,
     adapter: Arc<Adapter>,
     config: OpcUa,
     certificates: Arc<Certificates>,
@@ -54,10 +56,20 @@ impl Handshake {
         certificates: Certificates,
         upstream: Upstream,
         library: ServerHandle,
+        alarms: Arc<Alarms>,
     ) -> Self {
         let (certificates, turns) =
             (Arc::new(certificates), [1, 1].map(Semaphore::new).map(Arc::new));
-        Self { upstream, adapter, config, certificates, library, sessions: Mutex::default(), turns }
+        Self {
+            upstream,
+            alarms,
+            adapter,
+            config,
+            certificates,
+            library,
+            sessions: Mutex::default(),
+            turns,
+        }
     }
 
     /// Does slow work on another thread. The turn lasts until it is done, even if its client has gone.

@@ -11,33 +11,35 @@
 
 pub mod transport;
 
+mod alarms;
+mod aliases;
 mod attributes;
 mod certificates;
 mod connection;
 mod connections;
 mod feeds;
 mod handshake;
+mod history;
 mod library;
 mod monitors;
 mod nodes;
 mod redundancy;
 mod settings;
 mod tree;
+mod units;
 mod users;
 mod values;
 
-use std::io::ErrorKind;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use baton_adapter::{Adapter, ticks};
+use baton_adapter::{Adapter, lock, ticks};
 use baton_model::OpcUa;
+use baton_os::sockets::Listeners;
 use opcua::server::node_manager::ServerContext;
-use tokio::net::TcpListener;
-use tokio::time::sleep;
 
+use self::alarms::Alarms;
 use self::certificates::Certificates;
 use self::connections::Connections;
 use self::handshake::Handshake;
@@ -48,14 +50,18 @@ use self::users::Users;
 
 /// How often subscribers are given what has changed, and the service level is set.
 const TICK: Duration = Duration::from_millis(100);
-/// A killed process keeps its port until the kernel has torn it down.
-const RELEASE_TRIES: usize = 10;
 
 /// Serves until the adapter is stopped.
 pub async fn serve(adapter: Arc<Adapter>) -> Result<()> {
     let config = adapter.settings.opcua.context("the line's file has no [opcua]")?;
     let open = async {
-        let (listener, theirs) = (listen(config.socket).await?, adapter.clone());
+        let listener = Listeners::open(config.sockets()).with_context(|| {
+            format!(
+                "cannot listen on {}; free it, or give the copy another opcua_port",
+                config.socket
+            )
+        })?;
+        let theirs = adapter.clone();
         // Making a key can take seconds.
         let certificates = tokio::task::spawn_blocking(move || Certificates::open(&theirs, config));
         let certificates = certificates.await??;
@@ -68,24 +74,11 @@ pub async fn serve(adapter: Arc<Adapter>) -> Result<()> {
     }
 }
 
-async fn listen(socket: SocketAddr) -> Result<TcpListener> {
-    for _ in 1..RELEASE_TRIES {
-        match TcpListener::bind(socket).await {
-            Err(error) if error.kind() == ErrorKind::AddrInUse => sleep(TICK).await,
-            Err(_) => break,
-            Ok(listener) => return Ok(listener),
-        }
-    }
-    TcpListener::bind(socket).await.with_context(|| {
-        format!("cannot listen on {socket}; free it, or give the copy another opcua_port")
-    })
-}
-
 async fn serve_clients(
     adapter: &Arc<Adapter>,
     config: OpcUa,
     certificates: Certificates,
-    listener: &TcpListener,
+    listener: &Listeners,
 ) -> Result<()> {
     // The standard nodes take megabytes, and most adapters never see a client.
     let first = connections::accept(listener).await;
@@ -95,29 +88,34 @@ async fn serve_clients(
     let (connections, monitors) =
         (Arc::new(Connections::new()), Arc::new(Monitors::new(adapter.clone())));
     let users = Arc::new(Users::new(adapter.clone(), connections.clone()));
-    let nodes = (adapter.clone(), users.clone(), monitors.clone());
+    let alarms = Arc::new(Alarms::new(adapter.clone()));
+    let nodes = (adapter.clone(), users.clone(), monitors.clone(), alarms.clone());
     let (server, handle) = settings::of(&adapter.settings, &upstream, &certificates)
         .with_authenticator(users.clone())
         .with_node_manager(move |context: ServerContext| {
-            Nodes::new(&context, nodes.0, nodes.1, nodes.2)
+            Nodes::new(&context, nodes.0, nodes.1, nodes.2, nodes.3)
         })
         .build()
         .map_err(|error| anyhow!(error))?;
     redundancy::declare(&handle, &adapter.settings)?;
-    let handshake = Handshake::new(adapter.clone(), config, certificates, upstream, handle.clone());
+    let (ours, theirs) = (adapter.clone(), handle.clone());
+    let handshake = Handshake::new(ours, config, certificates, upstream, theirs, alarms.clone());
 
     let sampling = async {
         let mut ticks = ticks(TICK);
         for turn in (0..=u32::MAX).cycle() {
             ticks.tick().await;
             redundancy::show_level(&handle, adapter.copy_state());
-            monitors.sample(handle.subscriptions(), &connections.sessions(), turn);
+            let sessions = connections.sessions();
+            monitors.sample(handle.subscriptions(), &sessions, turn);
+            lock(&alarms.listeners).deliver(&handle, &sessions);
         }
     };
     tokio::select! {
         biased;
         result = server.run_with(inside) => result.map_err(|error| anyhow!(error)),
         () = sampling => Ok(()),
+        () = alarms.keep_surveying() => Ok(()),
         () = users.keep_checking() => Ok(()),
         () = connections.serve(first, listener, Arc::new(handshake)) => Ok(()),
     }

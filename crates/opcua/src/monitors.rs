@@ -5,14 +5,13 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
-use baton_adapter::{Adapter, lock};
-use baton_model::PointId;
+use baton_adapter::{Adapter, Catalog, lock};
 use opcua::server::{CreateMonitoredItem, Subscription, SubscriptionCache};
 use opcua::types::{DataValue, DateTime, StatusCode, TimestampsToReturn, Variant};
 
 use crate::feeds::Feed;
 use crate::users::User;
-use crate::values::Shown;
+use crate::values::{Live, Shown};
 
 /// At one adapter. Each takes over a kilobyte in the library.
 const MOST_ITEMS: usize = 250_000;
@@ -41,7 +40,7 @@ struct Monitored {
 
 struct Item {
     id: u32,
-    point: PointId,
+    node: Live,
     /// The first round that began after it had its first value.
     round: u64,
     /// What the library was last given, unless the item has been disabled since.
@@ -58,7 +57,7 @@ impl Monitors {
         &self,
         user: Arc<User>,
         session: u32,
-        wanted: impl Iterator<Item = (PointId, Shown, &'a mut CreateMonitoredItem)>,
+        wanted: impl Iterator<Item = (Live, Shown, &'a mut CreateMonitoredItem)>,
     ) {
         let (mut audiences, now) = (lock(&self.audiences), DateTime::now());
         let room = MOST_ITEMS - audiences.iter().map(|of| of.items().count()).sum::<usize>();
@@ -69,17 +68,22 @@ impl Monitors {
             audiences.len() - 1
         });
         let audience = &mut audiences[at];
-        for (count, (point, shown, item)) in wanted.enumerate() {
+        for (count, (node, shown, item)) in wanted.enumerate() {
             if count >= room {
                 item.set_status(StatusCode::BadTooManyMonitoredItems);
                 continue;
             }
-            item.set_initial_value(shown.to_data_value(now, TimestampsToReturn::Both));
+            item.set_initial_value(node.to_data_value(
+                &self.adapter.catalog,
+                shown,
+                now,
+                TimestampsToReturn::Both,
+            ));
             item.set_status(StatusCode::Good);
             let monitored = audience.subscriptions.entry(item.handle().subscription_id);
             let items = &mut monitored.or_insert(Monitored { session, items: Vec::new() }).items;
             let (id, round) = (item.handle().monitored_item_id, audience.round + 1);
-            items.push(Item { id, point, round, last: Some(shown) });
+            items.push(Item { id, node, round, last: Some(shown) });
             audience.has_changed = true;
         }
     }
@@ -88,12 +92,12 @@ impl Monitors {
     pub fn sample(&self, library: &SubscriptionCache, sessions: &[u32], turn: u32) {
         lock(&self.audiences).retain_mut(|audience| {
             let before = audience.items().count();
-            audience.sample(library, sessions, turn);
+            audience.sample(&self.adapter.catalog, library, sessions, turn);
             if std::mem::take(&mut audience.has_changed) || audience.items().count() < before {
                 audience.round += 1;
                 audience
                     .feed
-                    .want(audience.round, audience.items().map(|item| item.point).collect());
+                    .want(audience.round, audience.items().map(|item| item.node.point).collect());
             }
             !audience.subscriptions.is_empty()
         });
@@ -105,33 +109,41 @@ impl Audience {
         self.subscriptions.values().flat_map(|monitored| &monitored.items)
     }
 
-    fn sample(&mut self, library: &SubscriptionCache, sessions: &[u32], turn: u32) {
+    fn sample(
+        &mut self,
+        catalog: &Catalog,
+        library: &SubscriptionCache,
+        sessions: &[u32],
+        turn: u32,
+    ) {
         let (latest, now) = (lock(&self.feed.latest), DateTime::now());
         self.subscriptions.retain(|&id, Monitored { session, items }| {
-            let owner = [*session].into_iter().chain(sessions.iter().copied()).find_map(|owner| {
-                let theirs = library.get_session_subscriptions(owner)?;
-                let has_it = theirs.lock().contains(id);
-                has_it.then_some((owner, theirs))
-            });
-            let Some((owner, theirs)) = owner else { return false };
-            *session = owner;
-            let mut theirs = theirs.lock();
-            let subscription = theirs.get_mut(id).expect("it was there a moment ago");
-            items.retain_mut(|item| {
-                let Some(shown) = latest.since(item.round, item.point, now) else { return true };
-                let is_news = item.last.is_none_or(|last| !last.says_the_same_as(shown));
-                // Looking an item up in the library is what costs, so steady ones take turns.
-                let is_due = is_news || item.id % LOOK_UP_EVERY == turn % LOOK_UP_EVERY;
-                !is_due || item.show(subscription, shown, now)
-            });
-            !items.is_empty()
+            let sample = |subscription: &mut _| {
+                items.retain_mut(|item| {
+                    let Some(shown) = latest.since(item.round, item.node.point, now) else {
+                        return true;
+                    };
+                    let is_news = item.last.is_none_or(|last| !last.says_the_same_as(shown));
+                    // Looking an item up in the library is what costs, so steady ones take turns.
+                    let is_due = is_news || item.id % LOOK_UP_EVERY == turn % LOOK_UP_EVERY;
+                    !is_due || item.show(catalog, subscription, shown, now)
+                })
+            };
+            let found = with_subscription(library, *session, sessions, id, sample);
+            found.inspect(|(owner, ())| *session = *owner).is_some() && !items.is_empty()
         });
     }
 }
 
 impl Item {
     /// Passes on a change, and says whether the item still exists.
-    fn show(&mut self, subscription: &mut Subscription, mut shown: Shown, now: DateTime) -> bool {
+    fn show(
+        &mut self,
+        catalog: &Catalog,
+        subscription: &mut Subscription,
+        mut shown: Shown,
+        now: DateTime,
+    ) -> bool {
         let Some(theirs) = subscription.get(&self.id) else { return false };
         if !theirs.is_sampling() {
             self.last = None;
@@ -156,12 +168,31 @@ impl Item {
         }
         subscription.notify_data_value(
             &self.id,
-            shown.to_data_value(now, TimestampsToReturn::Both),
+            self.node.to_data_value(catalog, shown, now, TimestampsToReturn::Both),
             &now,
         );
         self.last = Some(shown);
         true
     }
+}
+
+/// Finds a subscription that was `session`'s, and may have been transferred to any of `others`.
+/// Gives its owner too.
+pub fn with_subscription<T>(
+    library: &SubscriptionCache,
+    session: u32,
+    others: &[u32],
+    id: u32,
+    work: impl FnOnce(&mut Subscription) -> T,
+) -> Option<(u32, T)> {
+    let (owner, theirs) =
+        [session].into_iter().chain(others.iter().copied()).find_map(|owner| {
+            let theirs = library.get_session_subscriptions(owner)?;
+            let has_it = theirs.lock().contains(id);
+            has_it.then_some((owner, theirs))
+        })?;
+    let result = work(theirs.lock().get_mut(id)?);
+    Some((owner, result))
 }
 
 /// The library reports a new status only with a new value, so a steady value would never be seen

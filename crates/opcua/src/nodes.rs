@@ -1,31 +1,32 @@
-//! The library's services on our nodes: browse, read, write and monitor.
+//! The library's services on our nodes: browse, read, write, monitor and call.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use baton_adapter::Adapter;
-use baton_api::{CopyState, Role, State};
+use baton_adapter::{Adapter, lock};
+use baton_api::Role;
 use baton_model::PointId;
 use opcua::nodes::{DefaultTypeTree, TypeTree};
 use opcua::server::CreateMonitoredItem;
 use opcua::server::diagnostics::NamespaceMetadata;
 use opcua::server::node_manager::{
-    AddReferenceResult, BrowseNode, BrowsePathItem, NodeManager, ParsedReadValueId, ReadNode,
-    RequestContext, ServerContext, WriteNode,
+    AddReferenceResult, BrowseNode, BrowsePathItem, HistoryNode, MethodCall, NodeManager,
+    ParsedReadValueId, ReadNode, RequestContext, ServerContext, WriteNode,
 };
 use opcua::types::{
-    AttributeId, DataValue, DateTime, NodeId, NumericRange, RelativePathElement, StatusCode,
-    TimestampsToReturn,
+    AttributeId, DataValue, DateTime, NodeId, NumericRange, ReadRawModifiedDetails,
+    ReferenceTypeId, RelativePathElement, StatusCode, TimestampsToReturn,
 };
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use crate::attributes;
+use crate::alarms::{self, Alarms, Condition};
 use crate::monitors::Monitors;
 use crate::transport::messages::MOST_NODES;
-use crate::tree::{Node, Reference, Tree};
+use crate::tree::{NAMESPACE, Node, Reference, Tree};
 use crate::users::{User, Users};
-use crate::values::{self, Shown};
+use crate::values::{self, Live, Shown};
+use crate::{aliases, attributes, history};
 
 /// The points that requests may have in hand at once. The library queues any number of requests.
 const POINTS_IN_HAND: usize = 4 * MOST_NODES;
@@ -38,12 +39,13 @@ pub struct Nodes {
     tree: Tree,
     users: Arc<Users>,
     monitors: Arc<Monitors>,
+    alarms: Arc<Alarms>,
     in_hand: Semaphore,
 }
 
 /// What a client wants to know of a node.
 enum Asked {
-    Live(PointId),
+    Live(Live),
     Fixed(DataValue),
 }
 
@@ -53,11 +55,13 @@ impl Nodes {
         adapter: Arc<Adapter>,
         users: Arc<Users>,
         monitors: Arc<Monitors>,
+        alarms: Arc<Alarms>,
     ) -> Self {
         let uri = namespace_uri(&adapter);
         let namespace = context.type_tree.write().namespaces_mut().add_namespace(&uri);
-        let tree = Tree::new(adapter, namespace);
-        Self { tree, users, monitors, in_hand: Semaphore::new(POINTS_IN_HAND) }
+        assert_eq!(namespace, NAMESPACE, "clients' node ids rest on it");
+        let tree = Tree::new(adapter);
+        Self { tree, users, monitors, alarms, in_hand: Semaphore::new(POINTS_IN_HAND) }
     }
 
     fn admit(
@@ -90,33 +94,21 @@ impl Nodes {
         Ok(points.iter().map(shown).collect())
     }
 
-    async fn write_points(
-        &self,
-        context: &RequestContext,
-        user: &User,
-        batch: &[(String, f64)],
-    ) -> StatusCode {
-        let (adapter, _turn) = (&self.tree.adapter, user.calls.acquire().await);
-        // A copy's 503 does not say that nothing has changed, so one that would give it is not asked.
-        let is_open = |copy_state: Option<CopyState>| {
-            copy_state.is_some_and(|copy_state| copy_state.state != State::CatchingUp)
-        };
-        let is_open = is_open(adapter.copy_state()) || is_open(adapter.fresh_copy_state().await);
-        // A client that has gone may have written something newer elsewhere.
-        match self.users.address_of(context).filter(|_| is_open) {
-            Some(from) => {
-                values::status_of_write(&adapter.relay(user.copy.clone(), from).write(batch).await)
-            }
-            None => StatusCode::BadOutOfService,
-        }
-    }
-
     fn asked(&self, role: Option<Role>, wanted: &ParsedReadValueId) -> Result<Asked, StatusCode> {
+        if aliases::is_keeps_history(&wanted.node_id) {
+            let keeps_history = self.tree.adapter.settings.history.is_some();
+            return Ok(Asked::Fixed(DataValue::value_only(keeps_history)));
+        }
         let node = self.tree.find(&wanted.node_id).ok_or(StatusCode::BadNodeIdUnknown)?;
         match (node, wanted.attribute_id) {
             _ if wanted.index_range != NumericRange::None => Err(StatusCode::BadIndexRangeNoData),
             (_, AttributeId::Value) if role.is_none() => Err(StatusCode::BadUserAccessDenied),
-            (Node::Point(point), AttributeId::Value) => Ok(Asked::Live(point)),
+            (Node::Point(point), AttributeId::Value) => {
+                Ok(Asked::Live(Live { point, is_text: false }))
+            }
+            (Node::Text(point), AttributeId::Value) => {
+                Ok(Asked::Live(Live { point, is_text: true }))
+            }
             (_, attribute) => attributes::of(&self.tree, role, node, attribute)
                 .map(|value| Asked::Fixed(DataValue::value_only(value)))
                 .ok_or(StatusCode::BadAttributeIdInvalid),
@@ -160,6 +152,16 @@ impl Nodes {
         found.map(|reference| reference.target)
     }
 
+    /// The unit whose alarms an item wants, unless it wants the whole line's.
+    fn unit_of(&self, item: &CreateMonitoredItem) -> Result<Option<String>, StatusCode> {
+        match self.tree.find(&item.item_to_monitor().node_id) {
+            Some(Node::Line) => Ok(None),
+            Some(folder @ Node::Folder(_)) => Ok(Some(self.tree.name(folder).1.into())),
+            Some(_) => Err(StatusCode::BadAttributeIdInvalid),
+            None => Err(StatusCode::BadNodeIdUnknown),
+        }
+    }
+
     fn to_write(&self, write: &WriteNode) -> Result<(String, f64), StatusCode> {
         match self.tree.find(&write.value().node_id).ok_or(StatusCode::BadNodeIdUnknown)? {
             node @ Node::Point(point) => {
@@ -175,7 +177,7 @@ impl Nodes {
 #[async_trait]
 impl NodeManager for Nodes {
     fn owns_node(&self, id: &NodeId) -> bool {
-        id.namespace == self.tree.namespace
+        id.namespace == NAMESPACE
     }
 
     fn name(&self) -> &str {
@@ -187,7 +189,7 @@ impl NodeManager for Nodes {
         self.users.welcome(context);
         vec![NamespaceMetadata {
             namespace_uri: namespace_uri(&self.tree.adapter),
-            namespace_index: self.tree.namespace,
+            namespace_index: NAMESPACE,
             ..NamespaceMetadata::default()
         }]
     }
@@ -204,6 +206,12 @@ impl NodeManager for Nodes {
             if let Some(node) = self.tree.find(browsing.node_id()) {
                 browsing.set_status(StatusCode::Good);
                 self.browse_one(browsing, node, &*types, room);
+            } else if Condition::name_in(browsing.node_id()).is_some() {
+                // An alarm is no node, but some clients look for its methods by way of its type.
+                browsing.set_status(StatusCode::Good);
+                let its_type = self.tree.describe(Node::AlarmType);
+                browsing
+                    .add(&*types, its_type.into_ref_desc(true, ReferenceTypeId::HasTypeDefinition));
             }
         }
         Ok(())
@@ -241,9 +249,9 @@ impl NodeManager for Nodes {
         let (mut points, mut live) = (Vec::new(), Vec::new());
         for read in reads {
             match self.asked(role, read.node()) {
-                Ok(Asked::Live(point)) => {
-                    points.push(point);
-                    live.push(read);
+                Ok(Asked::Live(node)) => {
+                    points.push(node.point);
+                    live.push((node, read));
                 }
                 Ok(Asked::Fixed(value)) => read.set_result(value),
                 Err(status) => read.set_error(status),
@@ -251,8 +259,8 @@ impl NodeManager for Nodes {
         }
         let Some((user, _permit)) = admitted else { return Ok(()) };
         let (shown, now) = (self.read_points(&user, &points).await?, DateTime::now());
-        for (read, shown) in live.into_iter().zip(shown) {
-            read.set_result(shown.to_data_value(now, timestamps));
+        for ((node, read), shown) in live.into_iter().zip(shown) {
+            read.set_result(node.to_data_value(&self.tree.adapter.catalog, shown, now, timestamps));
         }
         Ok(())
     }
@@ -275,7 +283,7 @@ impl NodeManager for Nodes {
             }
         }
         if !batch.is_empty() {
-            let status = self.write_points(context, &user, &batch).await;
+            let status = self.users.write(context, &user, &batch).await;
             sound.into_iter().for_each(|write| write.set_status(status));
         }
         Ok(())
@@ -287,10 +295,16 @@ impl NodeManager for Nodes {
         items: &mut [&mut CreateMonitoredItem],
     ) -> Result<(), StatusCode> {
         let (user, _permit) = self.admit(context, items.len())?;
+        let (listening, items): (Vec<_>, Vec<_>) = (items.iter_mut())
+            .partition(|item| item.item_to_monitor().attribute_id == AttributeId::EventNotifier);
+        if !listening.is_empty() {
+            // What happened while nobody listened is no news. If this fails, a later survey tells.
+            drop(self.alarms.survey_for(&user).await);
+        }
         let mut live = Vec::new();
         for item in items {
             match self.asked(Some(user.role), item.item_to_monitor()) {
-                Ok(Asked::Live(point)) => live.push((point, &mut **item)),
+                Ok(Asked::Live(node)) => live.push((node, &mut **item)),
                 Ok(Asked::Fixed(value)) => {
                     item.set_initial_value(value);
                     item.set_status(StatusCode::Good);
@@ -298,11 +312,37 @@ impl NodeManager for Nodes {
                 Err(status) => item.set_status(status),
             }
         }
-        let points: Vec<_> = live.iter().map(|&(point, _)| point).collect();
+        let points: Vec<_> = live.iter().map(|(node, _)| node.point).collect();
         let first = live.into_iter().zip(self.read_points(&user, &points).await?);
-        let wanted = first.map(|((point, item), shown)| (point, shown, item));
-        self.monitors.add(user, context.session_id, wanted);
+        let wanted = first.map(|((node, item), shown)| (node, shown, item));
+        self.monitors.add(user.clone(), context.session_id, wanted);
+        for item in listening {
+            let mut listeners = lock(&self.alarms.listeners);
+            let add = |unit| listeners.add(user.clone(), context.session_id, unit, item);
+            item.set_status(self.unit_of(item).map_or_else(|status| status, add));
+        }
         Ok(())
+    }
+
+    async fn call(
+        &self,
+        context: &RequestContext,
+        calls: &mut [&mut MethodCall],
+    ) -> Result<(), StatusCode> {
+        let (user, _permit) = self.admit(context, calls.len())?;
+        alarms::call(&self.alarms, &self.users, context, &user, calls).await
+    }
+
+    async fn history_read_raw_modified(
+        &self,
+        context: &RequestContext,
+        details: &ReadRawModifiedDetails,
+        nodes: &mut [&mut HistoryNode],
+        timestamps: TimestampsToReturn,
+    ) -> Result<(), StatusCode> {
+        let user = self.users.of(context)?;
+        let _turn = user.history_reads.try_acquire().or(Err(StatusCode::BadServerTooBusy))?;
+        history::read(&self.tree, &user, details, nodes, timestamps).await
     }
 }
 

@@ -3,8 +3,12 @@
 use anyhow::{Context, Result};
 use baton_api::{AdapterSettings, CopyState, State};
 use opcua::server::ServerHandle;
+use opcua::server::address_space::AddressSpace;
 use opcua::server::node_manager::memory::CoreNodeManager;
-use opcua::types::{DataValue, RedundancySupport, VariableId, Variant};
+use opcua::types::{
+    DataValue, NodeId, ObjectId, ObjectTypeId, RedundancySupport, ReferenceTypeId, VariableId,
+    Variant,
+};
 
 use crate::settings::application_uri;
 
@@ -31,7 +35,21 @@ pub fn declare(server: &ServerHandle, adapter: &AdapterSettings) -> Result<()> {
     ] {
         core.set_value(server.subscriptions(), &variable.into(), None, DataValue::new_now(value))?;
     }
+    make_non_transparent(&mut core.address_space().write());
     Ok(())
+}
+
+/// The standard nodes have the redundancy object of a server without any, which lacks the list of copies.
+fn make_non_transparent(nodes: &mut AddressSpace) {
+    use ReferenceTypeId::{HasProperty, HasTypeDefinition};
+    let object = NodeId::from(ObjectId::Server_ServerRedundancy);
+    let [plain, ours] =
+        [ObjectTypeId::ServerRedundancyType, ObjectTypeId::NonTransparentRedundancyType]
+            .map(NodeId::from);
+    nodes.delete_reference(&object, &plain, HasTypeDefinition);
+    nodes.insert_reference(&object, &ours, HasTypeDefinition);
+    let copies = VariableId::Server_ServerRedundancy_ServerUriArray.into();
+    nodes.insert_reference(&object, &copies, HasProperty);
 }
 
 /// There is no state while the copy does not answer.

@@ -22,6 +22,8 @@ use crate::users;
 const PRODUCT_URI: &str = "urn:baton";
 /// A session outlives its connection by up to a minute, and an idle one is small.
 pub const MOST_SESSIONS: usize = 4096;
+/// Of a monitored item.
+pub const LONGEST_QUEUE: u32 = 100;
 
 /// What the library is told. It has no key, and one endpoint, which is for us.
 pub fn of(
@@ -63,13 +65,15 @@ pub fn application(adapter: &AdapterSettings, config: OpcUa) -> ApplicationDescr
         product_uri: PRODUCT_URI.into(),
         application_name: application_name(adapter).into(),
         application_type: ApplicationType::Server,
-        discovery_urls: Some(vec![config.url().into()]),
+        discovery_urls: Some(
+            config.sockets().all().map(|at| format!("opc.tcp://{at}").into()).collect(),
+        ),
         ..Default::default()
     }
 }
 
 pub fn has_plain_endpoint(config: OpcUa) -> bool {
-    config.socket.ip().is_loopback()
+    config.sockets().are_loopback()
 }
 
 /// Those that clients are offered, the strongest first.
@@ -101,7 +105,7 @@ fn limits() -> Limits {
         subscriptions: SubscriptionLimits {
             max_subscriptions_per_session: 100,
             max_monitored_items_per_sub: MOST_NODES,
-            max_monitored_item_queue_size: 100,
+            max_monitored_item_queue_size: LONGEST_QUEUE as usize,
             // The library drops a publication that is too large, and the oldest of too many.
             max_notifications_per_publish: 1000,
             max_queued_notifications: 200,
@@ -113,6 +117,8 @@ fn limits() -> Limits {
             max_nodes_per_register_nodes: MOST_NODES,
             max_monitored_items_per_call: MOST_NODES,
             max_nodes_per_translate_browse_paths_to_node_ids: 1000,
+            max_nodes_per_history_read_data: 100,
+            max_nodes_per_method_call: 100,
             max_subscriptions_per_call: 100,
             ..OperationalLimits::default()
         },
@@ -136,7 +142,8 @@ mod tests {
         };
         let lax_at = |address: [u8; 4]| {
             let socket = (address, 4840).into();
-            let config = OpcUa { socket, client_certificates: ClientCertificates::Any };
+            let config =
+                OpcUa { socket, second: None, client_certificates: ClientCertificates::Any };
             endpoints(config, &Default::default()).filter(is_lax).count()
         };
         assert_eq!(lax_at([10, 0, 0, 1]), 0);

@@ -3,14 +3,13 @@
 //! All that is asked of the copy for a session is asked with that token, so the copy decides.
 
 use std::collections::HashMap;
-use std::net::IpAddr;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use baton_adapter::{Adapter, lock, ticks};
 use baton_api::client::{CopyClient, Error as CopyError};
-use baton_api::{Identity, Role};
+use baton_api::{CopyState, Identity, Role, State};
 use opcua::crypto::SecurityPolicy;
 use opcua::server::ServerEndpoint;
 use opcua::server::authenticator::{AuthManager, Password, UserToken};
@@ -24,7 +23,7 @@ use tokio::time::sleep;
 use crate::TICK;
 use crate::connections::Connections;
 use crate::transport::{self, require};
-use crate::values::status_of_error;
+use crate::values::{status_of_error, status_of_write};
 
 /// The names under which the library knows the two ways to sign in.
 const PASSWORD_POLICY: &str = "userpass_none";
@@ -35,6 +34,8 @@ const CHECK_EVERY: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(3);
 /// Of one token, at the copy. Each takes a connection, of which a token may have only so many.
 const CALLS_AT_ONCE: usize = 16;
+/// Of one token. Each may hold some 20 MB, and they leave it calls for the present.
+const HISTORY_READS_AT_ONCE: usize = 8;
 
 pub struct Users {
     adapter: Arc<Adapter>,
@@ -48,6 +49,7 @@ pub struct User {
     pub role: Role,
     pub copy: CopyClient,
     pub calls: Semaphore,
+    pub history_reads: Semaphore,
 }
 
 /// The ways to sign in. A password needs no encryption of its own, since the channel has it.
@@ -102,9 +104,30 @@ impl Users {
         lock(&self.by_token).get(&context.token.0).cloned().ok_or(StatusCode::BadUserAccessDenied)
     }
 
-    /// Where the sender of a request is, unless it has gone.
-    pub fn address_of(&self, context: &RequestContext) -> Option<IpAddr> {
-        self.connections.address_of(channel(context))
+    /// The copy, for a change that is asked in a request. A sender that has gone may have asked
+    /// for something newer elsewhere.
+    pub fn relay(&self, context: &RequestContext, user: &User) -> Result<CopyClient, StatusCode> {
+        let from = self.connections.address_of(channel(context));
+        Ok(self.adapter.relay(user.copy.clone(), from.ok_or(StatusCode::BadOutOfService)?))
+    }
+
+    /// Writes one batch for the sender of a request.
+    pub async fn write(
+        &self,
+        context: &RequestContext,
+        user: &User,
+        batch: &[(String, f64)],
+    ) -> StatusCode {
+        let (adapter, _turn) = (&self.adapter, user.calls.acquire().await);
+        // A copy's 503 does not say that nothing has changed, so one that would give it is not asked.
+        let is_open = |copy_state: Option<CopyState>| {
+            copy_state.is_some_and(|copy_state| copy_state.state != State::CatchingUp)
+        };
+        let is_open = is_open(adapter.copy_state()) || is_open(adapter.fresh_copy_state().await);
+        match self.relay(context, user) {
+            Ok(copy) if is_open => status_of_write(&copy.write(batch).await),
+            _ => StatusCode::BadOutOfService,
+        }
     }
 
     /// Forgets the tokens that have been revoked, and closes their connections.
@@ -144,7 +167,8 @@ impl AuthManager for Users {
             let copy = self.adapter.copy_for(token);
             let identity = copy.get::<Identity>("/v1/me").await;
             let role = identity.map_err(|error| refusal(status_of_error(&error)))?.role;
-            let user = Arc::new(User { role, copy, calls: Semaphore::new(CALLS_AT_ONCE) });
+            let [calls, history_reads] = [CALLS_AT_ONCE, HISTORY_READS_AT_ONCE].map(Semaphore::new);
+            let user = Arc::new(User { role, copy, calls, history_reads });
             lock(&self.by_token).entry(token.into()).or_insert(user);
         }
         Ok(UserToken(token.into()))

@@ -2,12 +2,17 @@
 
 use std::time::Duration;
 
+use baton_adapter::Catalog;
 use baton_api::client::Error;
-use baton_api::{CatalogPoint, Kind, Quality, Reading, Written};
+use baton_api::{CatalogPoint, HistorySample, Kind, Quality, Reading, Written};
+use baton_model::PointId;
 use opcua::server::node_manager::ParsedWriteValue;
 use opcua::types::{
-    AttributeId, DataValue, DateTime, NumericRange, StatusCode, TimestampsToReturn, Variant,
+    AttributeId, DataValue, DateTime, LocalizedText, NumericRange, StatusCode, TimestampsToReturn,
+    Variant,
 };
+
+const TICKS_PER_MS: i64 = 10_000;
 
 /// What a client is shown of a point.
 #[derive(Clone, Copy, Debug)]
@@ -18,11 +23,42 @@ pub struct Shown {
     pub source_time: DateTime,
 }
 
+/// A node whose value is a point's.
+#[derive(Clone, Copy)]
+pub struct Live {
+    pub point: PointId,
+    /// Whether it gives the name of that value.
+    pub is_text: bool,
+}
+
+impl Live {
+    /// A value that has no name is written as a number.
+    pub fn to_data_value(
+        self,
+        catalog: &Catalog,
+        shown: Shown,
+        now: DateTime,
+        timestamps: TimestampsToReturn,
+    ) -> DataValue {
+        let mut data = shown.to_data_value(now, timestamps);
+        if let Some(value) = shown.value.filter(|_| self.is_text) {
+            let name = catalog.point(self.point).state(value);
+            let text = name.map_or_else(|| value.to_string(), String::from);
+            data.value = Some(LocalizedText::from(text).into());
+        }
+        data
+    }
+}
+
 impl Shown {
     pub fn new(reading: &Reading, now: DateTime) -> Self {
         let age = Duration::from_millis(reading.age_ms.unwrap_or_default());
         let source_time = (now.as_chrono() - age).into();
-        Self { value: reading.latest(), status: status_of(reading), source_time }
+        let if_bad = match reading.version {
+            Some(_) => StatusCode::BadSensorFailure,
+            None => StatusCode::BadWaitingForInitialData,
+        };
+        Self { value: reading.latest(), status: status_of(reading.quality, if_bad), source_time }
     }
 
     /// For a point that the copy does not give.
@@ -46,14 +82,27 @@ impl Shown {
     }
 }
 
-fn status_of(reading: &Reading) -> StatusCode {
-    match reading.quality {
+/// The history does not say why a point had no value.
+pub fn shown_of_sample(&(ms, value, quality): &HistorySample) -> Shown {
+    let status = status_of(quality, StatusCode::BadNoData);
+    Shown { value, status, source_time: time_of(ms as i64) }
+}
+
+/// Within what OPC UA can say.
+pub fn time_of(unix_ms: i64) -> DateTime {
+    let ticks =
+        unix_ms.saturating_mul(TICKS_PER_MS).saturating_add(DateTime::ymd(1970, 1, 1).ticks());
+    ticks.clamp(0, DateTime::endtimes_ticks()).into()
+}
+
+fn status_of(quality: Quality, if_bad: StatusCode) -> StatusCode {
+    match quality {
         Quality::Good => StatusCode::Good,
+        Quality::Forced => StatusCode::GoodLocalOverride,
         Quality::Unconfirmed => StatusCode::UncertainSubNormal,
         Quality::Stale => StatusCode::UncertainNoCommunicationLastUsableValue,
         Quality::Unsaved => StatusCode::UncertainSubstituteValue,
-        Quality::Bad if reading.version.is_some() => StatusCode::BadSensorFailure,
-        Quality::Bad => StatusCode::BadWaitingForInitialData,
+        Quality::Bad => if_bad,
     }
 }
 
@@ -76,11 +125,15 @@ pub fn status_of_write(answer: &Result<Written, Error>) -> StatusCode {
     match answer {
         Ok(Written { saved: true, .. }) => StatusCode::Good,
         Ok(_) => StatusCode::UncertainSubstituteValue,
-        Err(error @ (Error::NotSent(_) | Error::Refused { status: ..500, .. })) => {
-            status_of_error(error)
-        }
+        Err(error) => status_of_failed_change(error),
+    }
+}
+
+pub fn status_of_failed_change(error: &Error) -> StatusCode {
+    match error {
+        Error::NotSent(_) | Error::Refused { status: ..500, .. } => status_of_error(error),
         // It may or may not take effect.
-        Err(_) => StatusCode::BadTimeout,
+        _ => StatusCode::BadTimeout,
     }
 }
 

@@ -4,5 +4,7 @@ pub mod clock;
 pub mod memory;
 pub mod random;
 pub mod retry;
+pub mod sockets;
+pub mod stream;
 pub mod systemd;
 pub mod threads;

@@ -104,11 +104,16 @@ impl Waker {
         let _ = self.0.read();
     }
 
-    /// Blocks until it is woken, `socket` is readable or `timeout` has passed.
+    /// Blocks until it is woken, one of `sockets` is readable or `timeout` has passed.
     ///
     /// The timeout is relative, so it means the same whatever has been done to our clocks.
-    pub fn wait(&self, socket: BorrowedFd<'_>, timeout: Duration) {
-        let mut files = [self.0.as_fd(), socket].map(|file| PollFd::new(file, PollFlags::POLLIN));
+    pub fn wait<'a>(
+        &'a self,
+        sockets: impl IntoIterator<Item = BorrowedFd<'a>>,
+        timeout: Duration,
+    ) {
+        let files = [self.0.as_fd()].into_iter().chain(sockets);
+        let mut files = Vec::from_iter(files.map(|file| PollFd::new(file, PollFlags::POLLIN)));
         match ppoll(&mut files, Some(timeout.into()), None) {
             Ok(_) if files[0].any() == Some(true) => self.reset(),
             Ok(_) | Err(Errno::EINTR) => {}
@@ -142,7 +147,7 @@ impl Wakeups {
 /// [`Waker::wait`], for a thread that also runs other tasks.
 pub struct AsyncWaiter {
     waker: Wakeups,
-    readable: AsyncFd<OwnedFd>,
+    sockets: Vec<AsyncFd<OwnedFd>>,
     timer: Timer,
     /// When the timer will expire, unless it has.
     expires: Option<Instant>,
@@ -150,10 +155,13 @@ pub struct AsyncWaiter {
 
 impl AsyncWaiter {
     /// It must be made inside a Tokio runtime.
-    pub fn new(waker: Waker, socket: BorrowedFd<'_>) -> io::Result<Self> {
+    pub fn new<'a>(
+        waker: Waker,
+        sockets: impl Iterator<Item = BorrowedFd<'a>>,
+    ) -> io::Result<Self> {
         Ok(Self {
             waker: Wakeups::new(waker)?,
-            readable: watch(socket)?,
+            sockets: sockets.map(watch).collect::<Result<_, _>>()?,
             timer: Timer::new()?,
             expires: None,
         })
@@ -161,7 +169,7 @@ impl AsyncWaiter {
 
     /// Returns when there may be something new, and perhaps sooner. A zero timeout only lets the other tasks run.
     ///
-    /// What lay in the socket before the last wait does not count as new.
+    /// What lay in a socket before the last wait does not count as new.
     pub async fn wait(&mut self, timeout: Duration) {
         if timeout.is_zero() {
             return tokio::task::yield_now().await;
@@ -171,7 +179,8 @@ impl AsyncWaiter {
             let has_expired = self.timer.poll_expired(context).is_ready();
             self.expires.take_if(|_| has_expired);
             let has_woken = self.waker.poll_woken(context).is_ready();
-            let is_readable = poll_news(&self.readable, context).is_ready();
+            let news = self.sockets.iter().map(|socket| poll_news(socket, context));
+            let is_readable = news.filter(Poll::is_ready).count() > 0;
             if has_expired || has_woken || is_readable { Poll::Ready(()) } else { Poll::Pending }
         })
         .await;
@@ -235,7 +244,7 @@ fn poll_news(file: &AsyncFd<OwnedFd>, context: &mut Context<'_>) -> Poll<()> {
 }
 
 #[allow(unsafe_code)]
-fn watch(file: BorrowedFd<'_>) -> io::Result<AsyncFd<OwnedFd>> {
+pub(crate) fn watch(file: BorrowedFd<'_>) -> io::Result<AsyncFd<OwnedFd>> {
     let file = file.try_clone_to_owned()?;
     // SAFETY: an `OwnedFd` stays open and the same until it is dropped, and `AsyncFd` owns this one.
     Ok(unsafe { AsyncFd::register_with_interest(file, Interest::READABLE) }?)

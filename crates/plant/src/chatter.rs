@@ -62,8 +62,18 @@ impl Chatter {
         let position = (rank as u64 * SHUFFLE % self.count as u64) as usize;
         let run = &self.runs[self.runs.partition_point(|run| run.after <= position) - 1];
         let id = run.ids.start + (position - run.after) as u32;
-        let usual = 0.3 + 0.3 * Rng::with_seed(id.into()).f64();
-        let (min, max) = run.span;
-        (PointId(id), (min + (max - min) * (usual + SPREAD * random.f64())) as f32)
+        (PointId(id), run.reading(id, random))
+    }
+
+    /// A new reading of one sensor, if it is one of these.
+    pub fn value_of(&self, PointId(id): PointId, random: &mut Rng) -> Option<f32> {
+        Some(self.runs.iter().find(|run| run.ids.contains(&id))?.reading(id, random))
+    }
+}
+
+impl Run {
+    fn reading(&self, id: u32, random: &mut Rng) -> f32 {
+        let (usual, (min, max)) = (0.3 + 0.3 * Rng::with_seed(id.into()).f64(), self.span);
+        (min + (max - min) * (usual + SPREAD * random.f64())) as f32
     }
 }

@@ -1,9 +1,13 @@
 //! Writes the file of a full-size line: 20 reactor trains, with 300 loops and 400 actuators.
 
-use std::net::SocketAddr;
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
 
 use baton_model::{Line, Restart, Takeover, Timing};
+
+use crate::racks;
 
 /// The written point of a generated line that multiplies its sensor rate, by 1 to 10.
 pub const BURST: &str = "LINE-BURST";
@@ -13,6 +17,9 @@ pub const FEWEST_POINTS: u32 = 12_000;
 
 /// The first port of a node that has an address to itself.
 pub const FIRST_PORT: u16 = 7400;
+
+/// The trains are the file's last table.
+const PROGRAMS: &str = "programs = [{ name = \"METERS\", file = \"meters.st\" }]\n";
 
 const TRAINS: u32 = 20;
 /// The families of monitoring sensors that `resin.toml` has in each train, in equal numbers.
@@ -31,6 +38,14 @@ pub struct Options {
     pub copies: Vec<SocketAddr>,
     /// The same for each gateway, which leaves its first port unused. They are `g1`, `g2` and so on.
     pub gateways: Vec<SocketAddr>,
+    /// The same for each gateway's partner, if they have them. They are `g1b`, `g2b` and so on.
+    pub partners: Vec<SocketAddr>,
+    /// Where each gateway's rack listens. With none, the gateways simulate their devices themselves.
+    pub racks: Vec<SocketAddr>,
+    /// For each of the nodes' addresses whose machine is on a second network, its address there.
+    pub second_addresses: BTreeMap<IpAddr, IpAddr>,
+    /// The host of each node, by its address, where that does not show it.
+    pub hosts: BTreeMap<SocketAddr, String>,
     /// How many sensor readings change each second. The loops' own come to about 1,000 regardless.
     pub sensor_rate: u32,
     /// The most points a second that a starting copy may fetch.
@@ -47,6 +62,10 @@ pub struct Options {
     pub opcua: bool,
     /// The URL of the MQTT broker to which the line is published.
     pub mqtt: Option<String>,
+    /// Whether the line keeps history.
+    pub history: bool,
+    /// Whether each train runs a program of 15 function blocks. The line then needs [`programs`].
+    pub programs: bool,
 }
 
 impl Default for Options {
@@ -56,6 +75,10 @@ impl Default for Options {
             name: "line-01".into(),
             copies: (1..=3).map(address).collect(),
             gateways: (4..=7).map(address).collect(),
+            partners: Vec::new(),
+            racks: Vec::new(),
+            second_addresses: BTreeMap::new(),
+            hosts: BTreeMap::new(),
             sensor_rate: 5_000,
             catch_up_rate: None,
             takeover: Takeover::default(),
@@ -64,15 +87,44 @@ impl Default for Options {
             timing: Timing::default(),
             opcua: false,
             mqtt: None,
+            history: false,
+            programs: false,
         }
     }
 }
 
 /// The text of a line's file. The options are not checked here: [`Line::parse`] does that.
 pub fn generate(options: &Options) -> String {
-    let smallest = Line::parse("resin.toml", &render(&Options::default(), 0));
+    let smallest = Line::parse_with(
+        "resin.toml",
+        &render(&Options { programs: options.programs, ..Options::default() }, 0),
+        programs(options),
+    );
     let least = smallest.expect("the template is valid").catalog.len() as u32;
-    render(options, options.points.saturating_sub(least))
+    let extra = options.points.saturating_sub(least);
+    let racks = (!options.racks.is_empty()).then(|| rack_tables(options, extra));
+    render(options, extra) + &racks.flatten().unwrap_or_default()
+}
+
+/// The other files that the line's file names, by their paths from it.
+pub fn programs(options: &Options) -> BTreeMap<String, String> {
+    let file = || ("meters.st".into(), include_str!("meters.st").into());
+    options.programs.then(file).into_iter().collect()
+}
+
+/// They name every tag, so the rest of the file must be read first. It may be wrong.
+fn rack_tables(options: &Options, extra: u32) -> Option<String> {
+    let unpaired = Options { partners: Vec::new(), ..options.clone() };
+    let line = Line::parse_with("", &render(&unpaired, extra), programs(options)).ok()?;
+    let racks = line.roster().gateways.iter().zip(&options.racks);
+    // Only a partner would use a rack's second address.
+    let second = |socket: &SocketAddr| {
+        options.second_addresses.get(&socket.ip()).filter(|_| !options.partners.is_empty())
+    };
+    let table = |(gateway, at): (_, &SocketAddr)| {
+        racks::table(&line, gateway, &addresses(at.ip(), second(at)), at.port())
+    };
+    Some(racks.map(table).collect())
 }
 
 /// Spreads `extra` sensors over the trains. Those left over are the line's power meters.
@@ -83,28 +135,41 @@ fn render(options: &Options, extra: u32) -> String {
         .replace("$GATEWAYS", &format!("{gateways:?}"))
         .replace("$MONITORS", &numbers(1 + extra / (TRAINS * FAMILIES)))
         .replace("$METERS", &numbers(1 + extra % (TRAINS * FAMILIES)));
+    let units = units + if options.programs { PROGRAMS } else { "" };
     let ports = if options.opcua { 0..5 } else { 0..4 };
-    let copies = nodes("copy", ('a'..='z').map(String::from), &options.copies, ports);
-    let gateways = nodes("gateway", gateway_names(), &options.gateways, 1..4);
-    [heading(options), timing(&options.timing), adapters(options), copies, gateways, units].concat()
+    let copies = ('a'..='z').zip(&options.copies);
+    let copies = copies.map(|(name, at)| node(options, "copy", name, at, ports.clone()) + "\n");
+    let gateway = |name: &str, at| node(options, "gateway", name, at, 1..4);
+    let partners = gateways.iter().zip(&options.partners);
+    let partners = partners
+        .map(|(of, at)| gateway(&format!("{of}b"), at) + &format!("partner_of = {of:?}\n\n"));
+    let gateways =
+        gateways.iter().zip(&options.gateways).map(|(name, at)| gateway(name, at) + "\n");
+    let nodes = copies.chain(gateways).chain(partners).collect();
+    [heading(options), timing(&options.timing), adapters(options), nodes, units].concat()
 }
 
 fn gateway_names() -> impl Iterator<Item = String> {
     (1..).map(|number| format!("g{number}"))
 }
 
-fn nodes(
+fn node(
+    options: &Options,
     table: &str,
-    names: impl Iterator<Item = String>,
-    addresses: &[SocketAddr],
+    name: impl Display,
+    address: &SocketAddr,
     ports: Range<usize>,
 ) -> String {
-    let node = |(name, address): (String, &SocketAddr)| {
-        let ports = ports.clone().map(|at| (PORTS[at], usize::from(address.port()) + at));
-        let ports: String = ports.map(|(plane, port)| format!("{plane}_port = {port}\n")).collect();
-        format!("[[{table}]]\nname = \"{name}\"\naddress = \"{}\"\n{ports}\n", address.ip())
-    };
-    names.zip(addresses).map(node).collect()
+    let ports = ports.map(|at| (PORTS[at], usize::from(address.port()) + at));
+    let ports: String = ports.map(|(plane, port)| format!("{plane}_port = {port}\n")).collect();
+    let host = options.hosts.get(address).map(|host| format!("host = {host:?}\n"));
+    let host = host.unwrap_or_default();
+    let address = addresses(address.ip(), options.second_addresses.get(&address.ip()));
+    format!("[[{table}]]\nname = \"{name}\"\naddress = {address}\n{host}{ports}")
+}
+
+fn addresses(first: IpAddr, second: Option<&IpAddr>) -> String {
+    second.map_or(format!("\"{first}\""), |second| format!("[\"{first}\", \"{second}\"]"))
 }
 
 fn heading(options: &Options) -> String {
@@ -127,7 +192,8 @@ fn heading(options: &Options) -> String {
 fn adapters(options: &Options) -> String {
     let opcua = options.opcua.then(|| "[opcua]\n\n".to_owned());
     let mqtt = options.mqtt.as_ref().map(|broker| format!("[mqtt]\nbroker = {broker:?}\n\n"));
-    opcua.into_iter().chain(mqtt).collect()
+    let history = options.history.then(|| "[history]\n\n".to_owned());
+    opcua.into_iter().chain(mqtt).chain(history).collect()
 }
 
 fn timing(timing: &Timing) -> String {

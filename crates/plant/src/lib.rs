@@ -3,8 +3,9 @@
 mod chatter;
 mod generate;
 mod process;
+mod racks;
 mod reactor;
 mod simulator;
 
-pub use generate::{BURST, FEWEST_POINTS, FIRST_PORT, Options, generate};
+pub use generate::{BURST, FEWEST_POINTS, FIRST_PORT, Options, generate, programs};
 pub use simulator::Simulator;

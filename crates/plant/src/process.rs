@@ -96,7 +96,30 @@ impl Process {
 
     /// Whether this sensor is one of the process's.
     pub fn has(&self, sensor: PointId) -> bool {
-        self.variables.binary_search_by_key(&sensor, |variable| variable.sensor).is_ok()
+        self.variable(sensor).is_some()
+    }
+
+    /// The true value behind a sensor, if it is one of the process's.
+    pub fn value_of(&self, sensor: PointId) -> Option<f32> {
+        Some(self.variable(sensor)?.value as f32)
+    }
+
+    /// Takes over the values of the variables that an earlier revision had too.
+    pub fn go_on_from(&mut self, earlier: &Self) {
+        for variable in &mut self.variables {
+            if let Some(&Variable { value, read_at, .. }) = earlier.variable(variable.sensor) {
+                (variable.value, variable.read_at) = (value, read_at);
+            }
+        }
+        for Reactor { contents, temperature, concentration, .. } in &mut self.reactors {
+            let [celsius, mol_per_l] =
+                [*temperature, *concentration].map(|at| self.variables[at].value);
+            *contents = Contents { mol_per_l, kelvin: celsius + ZERO_CELSIUS_KELVIN };
+        }
+    }
+
+    fn variable(&self, sensor: PointId) -> Option<&Variable> {
+        self.variables.get(self.variables.binary_search_by_key(&sensor, |it| it.sensor).ok()?)
     }
 
     /// Lets one cycle pass with the actuators at `outputs`.

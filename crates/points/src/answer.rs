@@ -9,6 +9,9 @@ use crate::Version;
 /// The most points in one write. It is 50 kB, which a congested network can still carry to a majority in time.
 pub const MAX_BATCH: usize = 5_000;
 
+/// The most points in a conditional write, and in its conditions. It travels in one message.
+pub const MAX_CONDITIONAL: usize = 500;
+
 /// The longest id of an action, in bytes.
 pub const MAX_ACTION_ID: usize = 128;
 
@@ -49,21 +52,25 @@ pub struct Reading {
     pub unsaved: Option<f64>,
     /// In place of `value`, something that may be older than what this copy showed before a restart.
     pub last_known: Option<f64>,
+    /// What an engineer has put in its place. The replica leaves this to its caller.
+    pub forced: Option<f64>,
 }
 
 impl Reading {
-    pub(crate) const NONE: Self = Self {
+    /// That of a point which has no value.
+    pub const NONE: Self = Self {
         value: None,
         version: None,
         quality: Quality::Bad,
         age: None,
         unsaved: None,
         last_known: None,
+        forced: None,
     };
 
     /// The newest that this copy has. For a written point, it is what control uses here.
     pub fn latest(&self) -> Option<f64> {
-        self.unsaved.or(self.value).or(self.last_known)
+        self.forced.or(self.unsaved).or(self.value).or(self.last_known)
     }
 }
 
@@ -74,6 +81,8 @@ pub enum Quality {
     Good,
     /// The copy is Provisional or a survivor, and may lack a saved write.
     Unconfirmed,
+    /// A force or a bypass bears on it.
+    Forced,
     /// The copy is cut off from its majority, or from the point's source.
     Stale,
     /// A survivor took it, and no majority has it yet.
@@ -123,4 +132,18 @@ pub enum Error {
     /// The id belongs to a different action.
     #[error("this id already names a different action; use a new id")]
     Conflict,
+    /// A conditional write names a version that is not this point's newest.
+    #[error(
+        "it has been written since the version that was named; nothing was changed, read it again"
+    )]
+    Changed(PointId),
+    /// A conditional write is too large.
+    #[error("a conditional write takes at most {MAX_CONDITIONAL} points; nothing was changed")]
+    ConditionalSize,
+    /// No majority answered a read.
+    #[error("no majority answered in time; try again, or read without `majority`")]
+    Unconfirmed,
+    /// Another revision has taken the number.
+    #[error("another revision was applied first, and this one changed nothing; plan it again")]
+    Overtaken,
 }

@@ -1,6 +1,6 @@
 //! What a replica asks of the process around it.
 
-use baton_model::{NodeId, PointId};
+use baton_model::{NodeId, PointId, Revision};
 
 use crate::{Acted, Error, Loss, Message, Notice, Save, Ticket, Written};
 
@@ -24,6 +24,16 @@ pub enum Effect {
     Written(Ticket, Result<Written, Error>),
     /// Answer an action.
     Acted(Ticket, Result<Acted, Error>),
+    /// Answer [`Replica::handle_majority_read`](crate::Replica::handle_majority_read): the points may be read now.
+    Current(Ticket, Result<(), Error>),
+    /// Answer [`Replica::handle_activate`](crate::Replica::handle_activate).
+    Activated(Ticket, Result<(), Error>),
+    /// Verify and compile this proposed revision. If it is sound, pass it to
+    /// [`Replica::handle_checked`](crate::Replica::handle_checked).
+    Check(Revision),
+    /// Verify and compile this chosen revision, and pass its line to
+    /// [`Replica::handle_revision`](crate::Replica::handle_revision).
+    Adopt(Revision),
     /// Log or count this.
     Event(Event),
 }

@@ -1,6 +1,10 @@
 //! All that passes between the two planes of one copy, in order, through two one-way queues.
 
-use baton_model::{Action, ActionId, Epoch, GatewayId, Outcome, PointId, Reply, Setting, Update};
+use std::sync::Arc;
+
+use baton_model::{
+    Action, ActionId, Epoch, GatewayId, Line, Outcome, PointId, Reply, Setting, Stage, Update,
+};
 use serde::{Deserialize, Serialize};
 
 /// How far a copy's points can be trusted.
@@ -29,10 +33,14 @@ pub enum Notice {
     Settings(Vec<Update>),
     /// Every write saved before the [`Request::Refresh`] of this epoch has been sent as settings.
     Refreshed(Epoch),
+    /// Our disk holds all that was saved before this joint stage.
+    Inherited(Stage),
     /// An action is saved and has not ended yet: pursue it.
     Action(Action),
     /// An action's outcome is known: pursue it no more.
     Settled(ActionId),
+    /// The point plane runs a later revision. All the settings so far come too, since new blocks may use any.
+    Revised(Arc<Line>, Vec<Update>),
 }
 
 /// From the side of the copy that drives to the point plane.
@@ -58,6 +66,8 @@ pub enum Request {
     InUse(Vec<(PointId, Setting)>),
     /// A gateway has said how an action ended.
     Outcome(ActionId, Outcome),
+    /// The stage of the line's copies in which we have done our part, if we vote.
+    Finished(Option<Stage>),
     /// A token has made this copy the survivor.
     Survive {
         /// The token's epoch.

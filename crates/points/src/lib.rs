@@ -29,12 +29,16 @@ mod record;
 mod registers;
 mod replica;
 mod retry;
+mod revision;
 mod status;
 mod store;
 mod stream;
 mod version;
+mod vote;
 
-pub use answer::{Acted, Error, MAX_ACTION_ID, MAX_BATCH, Quality, Reading, Ticket, Written};
+pub use answer::{
+    Acted, Error, MAX_ACTION_ID, MAX_BATCH, MAX_CONDITIONAL, Quality, Reading, Ticket, Written,
+};
 pub use effect::{Basis, Effect, Event};
 pub use exchange::{Notice, Request, Standing};
 pub use ledger::ACTION_RETENTION;
@@ -42,7 +46,16 @@ pub use message::Message;
 pub use positions::KnownPositions;
 pub use publisher::Publisher;
 pub use record::{Loss, Recovered, Save};
-pub use replica::Replica;
+pub use replica::{NotYet, Replica};
 pub use status::{Status, Waiting};
 pub use store::{Disk, FileDisk, MemoryDisk, OpenError, Store};
-pub use version::Version;
+pub use version::{NotAVersion, Version};
+
+/// What the point log holds. `checks/formats` holds its shape to the record.
+#[derive(serde::Deserialize)]
+#[expect(dead_code, reason = "only its shape is used")]
+pub struct Encodings {
+    names: store::Names,
+    label: record::Label,
+    record: record::Record,
+}

@@ -140,6 +140,7 @@ impl Log {
         let is_image = image.is_some();
         Save {
             is_image,
+            line: None,
             label: self.label.clone(),
             records: image.unwrap_or(appended),
             then_send: Vec::new(),

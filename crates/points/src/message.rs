@@ -1,13 +1,15 @@
 //! What travels on the point plane.
 
-use baton_model::{ActionId, BootId};
+use baton_model::{ActionId, BootId, RevisionId, Stage};
 use baton_wire::Packet;
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::Entry;
 use crate::record::{Label, Record};
 use crate::registers::Batch;
+use crate::revision::RevisionPart;
 use crate::stream::{Delivery, Mark, Receipt};
+use crate::vote::Vote;
 use crate::{Standing, Version};
 
 /// Everything that one node has to say to another at one moment.
@@ -17,9 +19,13 @@ pub struct Message {
     pub(crate) from: BootId,
     /// How often that life has met a new life of another copy.
     pub(crate) restarts_seen: u64,
+    /// The stage of the line's copies that it has reached.
+    pub(crate) stage: Stage,
     /// The recipient's life, as the sender last heard. Any other life takes the message only as
     /// a greeting, so whatever it acts on was said after it started.
     pub(crate) to: Option<BootId>,
+    /// The revision that the sender runs.
+    pub(crate) revision: RevisionId,
     pub(crate) parts: Vec<Part>,
     #[serde(skip)]
     pub(crate) is_quiet: bool,
@@ -87,6 +93,27 @@ pub(crate) enum Part {
     Report { remembered: Vec<u64>, era: u64, wants_answer: bool, is_caught_up: bool },
     /// From a gateway: log positions, and whether it would know if this copy's disk were old.
     Remembered { positions: Vec<u64>, vouches: bool },
+
+    /// About the line's next revision.
+    Revision(RevisionPart),
+
+    /// Join this into your vote on the last conditional write, sync it, and tell me the result.
+    Weigh { round: u64, vote: Box<Vote<Batch>> },
+    /// The result, from a copy that is serving.
+    Weighed { round: u64, vote: Box<Vote<Batch>> },
+}
+
+impl Part {
+    /// Whether its recipient would count it toward a majority. A snapshot names its own stage.
+    pub fn is_vote(&self) -> bool {
+        matches!(
+            self,
+            Self::Counter { .. }
+                | Self::Synced { .. }
+                | Self::Considered { .. }
+                | Self::Weighed { .. }
+        )
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -104,6 +131,8 @@ pub(crate) struct Heartbeat {
     pub cursor: Cursor,
     pub digest: u64,
     pub remembered: Vec<u64>,
+    /// The stage in which the sender has done its part.
+    pub finished: Option<Stage>,
 }
 
 /// Lets a heartbeat's sender time the round trip.
@@ -164,9 +193,12 @@ pub(crate) struct Source {
     pub pull: u64,
     pub cursor: Cursor,
     pub standing: Standing,
+    pub stage: Stage,
     pub label: Label,
     /// Whether it is a survivor whose token allows reseeding.
     pub is_seed: bool,
+    /// The number of the revision that it runs.
+    pub revision: u32,
 }
 
 /// Raises each remembered log position to what another node remembers.

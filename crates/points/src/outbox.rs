@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use baton_model::{BootId, NodeId, Roster};
+use baton_model::{BootId, Line, NodeId, RevisionId, Slots, Stage};
 use serde::Serialize;
 
 use crate::message::{Message, Part};
@@ -41,30 +41,44 @@ struct Mailbox {
 #[derive(Clone, Debug)]
 pub(crate) struct Outbox {
     boot: BootId,
-    copies: usize,
-    mailboxes: Vec<Mailbox>,
+    stage: Stage,
+    revision: RevisionId,
+    mailboxes: Slots<Mailbox>,
 }
 
 impl Outbox {
-    pub fn new(roster: Roster, boot: BootId) -> Self {
-        let mailbox = |node| Mailbox {
-            node,
-            boot: None,
-            parts: VecDeque::new(),
-            is_urgent: false,
-            unread: 0,
-        };
-        Self {
+    pub fn new(line: &Line, boot: BootId) -> Self {
+        let mut outbox = Self {
             boot,
-            copies: roster.copies.into(),
-            mailboxes: roster.node_ids().map(mailbox).collect(),
-        }
+            stage: Stage::default(),
+            revision: RevisionId::default(),
+            mailboxes: Slots::default(),
+        };
+        outbox.revise(line);
+        outbox
+    }
+
+    /// Takes the nodes of a later revision. What waits for those that stay is kept.
+    pub fn revise(&mut self, line: &Line) {
+        let roster = line.roster();
+        let mut mailbox = |node: NodeId| {
+            let parts = VecDeque::new();
+            let new = Mailbox { node, boot: None, parts, is_urgent: false, unread: 0 };
+            (node.slot(), self.mailboxes.remove(node.slot()).unwrap_or(new))
+        };
+        self.mailboxes = roster.node_ids().map(&mut mailbox).collect();
+        (self.stage, self.revision) = (roster.members.stage, line.revision.id());
+    }
+
+    /// Drops all that is known of a node that has gone.
+    pub fn forget(&mut self, node: NodeId) {
+        self.mailboxes.remove(node.slot());
     }
 
     /// Notes which life of a node has spoken, and says whether it is not the one that spoke last.
     /// Answers meant for that one are dropped.
     pub fn meet(&mut self, node: NodeId, boot: BootId) -> bool {
-        let at = self.index(node);
+        let at = node.slot();
         let mailbox = &mut self.mailboxes[at];
         let is_new = mailbox.boot.replace(boot) != Some(boot);
         if is_new {
@@ -74,7 +88,7 @@ impl Outbox {
     }
 
     pub fn has_met(&self, node: impl Into<NodeId>) -> bool {
-        self.mailboxes[self.index(node.into())].boot.is_some()
+        self.mailboxes.get(node.into().slot()).is_some_and(|mailbox| mailbox.boot.is_some())
     }
 
     /// Queues a part for a node, unless it is unmet and so would not act on it.
@@ -86,24 +100,24 @@ impl Outbox {
 
     /// Like [`Self::send`], for a part that is not worth waking the node.
     pub fn post(&mut self, node: impl Into<NodeId>, part: Part) {
-        let at = self.index(node.into());
-        let mailbox = &mut self.mailboxes[at];
-        if mailbox.boot.is_some() {
+        let mailbox = self.mailboxes.get_mut(node.into().slot());
+        if let Some(mailbox) = mailbox.filter(|mailbox| mailbox.boot.is_some()) {
             mailbox.parts.push_back(part);
         }
     }
 
     /// Queues a part for a node, met or not.
     pub fn greet(&mut self, node: impl Into<NodeId>, part: Part) {
-        let at = self.index(node.into());
-        self.mailboxes[at].parts.push_back(part);
-        self.mailboxes[at].is_urgent = true;
+        if let Some(mailbox) = self.mailboxes.get_mut(node.into().slot()) {
+            mailbox.parts.push_back(part);
+            mailbox.is_urgent = true;
+        }
     }
 
     /// An outbox for the same lives, with nothing in it.
     pub fn sibling(&self) -> Self {
         let empty = |mailbox: &Mailbox| Mailbox { parts: VecDeque::new(), ..*mailbox };
-        Self { mailboxes: self.mailboxes.iter().map(empty).collect(), ..*self }
+        Self { mailboxes: self.mailboxes.map(empty), ..*self }
     }
 
     pub fn poll(&mut self, restarts_seen: u64) -> Option<(NodeId, Message)> {
@@ -117,14 +131,15 @@ impl Outbox {
         mailbox.is_urgent &= !mailbox.parts.is_empty();
         Some((
             mailbox.node,
-            Message { from: self.boot, restarts_seen, to: mailbox.boot, parts, is_quiet },
+            Message {
+                from: self.boot,
+                restarts_seen,
+                stage: self.stage,
+                to: mailbox.boot,
+                revision: self.revision,
+                parts,
+                is_quiet,
+            },
         ))
-    }
-
-    fn index(&self, node: NodeId) -> usize {
-        match node {
-            NodeId::Copy(copy) => copy.index(),
-            NodeId::Gateway(gateway) => self.copies + gateway.index(),
-        }
     }
 }

@@ -34,6 +34,12 @@ impl Positions {
         Self { known, saved: vec![Default::default(); copies], has_new_witnessed: false }
     }
 
+    pub fn make_room(&mut self, copies: usize) {
+        let copies = copies.max(self.saved.len());
+        self.known.each.resize(copies, 0);
+        self.saved.resize(copies, Default::default());
+    }
+
     pub fn known(&self) -> &KnownPositions {
         &self.known
     }

@@ -1,12 +1,14 @@
 //! What a replica keeps on disk. Catch-up moves the same records between copies.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use baton_model::{ActionId, NodeId};
+use baton_model::{ActionId, Line, NodeId, Revision};
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::Entry;
 use crate::registers::{Batch, Register};
+use crate::vote::Vote;
 use crate::{Message, Version};
 
 /// One fact. Facts only add to one another, so repeating one does no harm.
@@ -22,6 +24,10 @@ pub(crate) enum Record {
     Unsaved(Batch),
     /// What is known of an action's id, and for how long it has been.
     Action(ActionId, Box<Entry>, Duration),
+    /// Our vote on the next revision, and the text that it has accepted.
+    Vote(Vote<u32>, Option<Revision>),
+    /// Our vote on the last conditional write.
+    Condition(Box<Vote<Batch>>),
 }
 
 impl Record {
@@ -31,6 +37,8 @@ impl Record {
             Self::Shown(..) | Self::Saved(_) => 2,
             Self::Pending(batch) | Self::Unsaved(batch) => batch.weight(),
             Self::Action(..) => 8,
+            Self::Condition(vote) => vote.proposal().map_or(2, Batch::weight),
+            Self::Vote(_, text) => 2 + text.as_ref().map_or(0, |text| text.size() / 12),
         }
     }
 }
@@ -91,6 +99,8 @@ impl Label {
 pub struct Save {
     /// Whether the records are the whole state, and replace the log.
     pub(crate) is_image: bool,
+    /// For an image, the line whose ids it goes by. Its revision must be on disk before the image is.
+    pub line: Option<Arc<Line>>,
     pub(crate) label: Label,
     pub(crate) records: Vec<Record>,
     /// To be sent if and when the save has succeeded. Whoever synced it is awake, and the replica

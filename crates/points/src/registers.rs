@@ -1,14 +1,40 @@
 //! The saved values that a copy shows.
 
-use baton_model::{GatewayId, Line, PointId, PointKind};
+use std::collections::BTreeMap;
+
+use baton_model::{ForceSlot, GatewayId, Line, PointId, PointKind};
 use serde::{Deserialize, Serialize};
 
 use crate::Version;
 
 /// Something that is saved on a majority: a written point, or after those a stream's era, or after
-/// those the time at which a point's last order was issued.
+/// those the time at which a point's last order was issued. No revision moves one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Register(pub u32);
+
+const FIRST_ERA: u32 = PointKind::IDS;
+const FIRST_STAMP: u32 = 2 * PointKind::IDS;
+/// Each gateway's sensors, and what its cycles compute.
+pub(crate) const STREAMS: usize = 2 * GatewayId::SLOTS;
+
+impl Register {
+    pub fn of_stream(stream: usize) -> Self {
+        Self(FIRST_ERA + stream as u32)
+    }
+
+    pub fn of_order(point: PointId) -> Self {
+        Self(FIRST_STAMP + point.0)
+    }
+
+    pub fn stream(self) -> Option<usize> {
+        Some(self.0.checked_sub(FIRST_ERA)? as usize).filter(|&stream| stream < STREAMS)
+    }
+
+    /// The point whose order's time it keeps.
+    pub fn order(self) -> Option<PointId> {
+        self.0.checked_sub(FIRST_STAMP).map(PointId)
+    }
+}
 
 /// Values that share one version and become visible together.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -39,73 +65,75 @@ struct Cell {
     change: u64,
 }
 
+const BLANK: Cell = Cell { version: Version::INITIAL, value: 0.0, change: 0 };
+
 /// The highest saved version that this copy knows of each register.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Registers {
-    cells: Vec<Cell>,
-    points: u32,
-    /// The first register after the streams', and the orders that it and the rest are for.
-    first_stamp: u32,
+    points: Vec<Cell>,
+    others: BTreeMap<Register, Cell>,
+    /// The points whose writes can be orders, and the gateways that carry them out.
     orders: Vec<(PointId, GatewayId)>,
     changes: u64,
     digest: u64,
 }
 
 impl Registers {
-    pub fn new(line: &Line, streams: usize) -> Self {
-        let points = line.catalog.range_of(PointKind::Written).end;
-        let initial = (0..points).map(|id| line.catalog.initial(PointId(id)));
-        let cell = |value| Cell { version: Version::INITIAL, value, change: 0 };
-        let orders = line.orders();
-        let cells = initial.chain((0..streams + orders.len()).map(|_| 0.0)).map(cell).collect();
-        Self { cells, points, first_stamp: points + streams as u32, orders, changes: 0, digest: 0 }
+    /// Makes room for a revision's points. One that was never written takes its initial value.
+    pub fn fit(&mut self, line: &Line) {
+        let points = line.catalog.range_of(PointKind::Written).len();
+        self.points.reserve_exact(points.saturating_sub(self.points.len()));
+        self.points.resize(points.max(self.points.len()), BLANK);
+        for (id, cell) in (0..).map(PointId).zip(&mut self.points[..points]) {
+            if cell.version == Version::INITIAL {
+                cell.value = line.catalog.initial(id);
+            }
+        }
+        self.orders = line.orders();
     }
 
+    /// Roughly how many there are.
     pub fn len(&self) -> usize {
-        self.cells.len()
+        self.points.len() + self.orders.len() + STREAMS
+    }
+
+    pub fn has(&self, register: Register) -> bool {
+        register.order().map_or(register.0, |point| point.0) < self.points()
+            || register.stream().is_some()
+            || ForceSlot::has(PointId(register.0))
     }
 
     /// How many of the registers are written points.
     pub fn points(&self) -> u32 {
-        self.points
+        self.points.len() as u32
     }
 
     pub fn of_point(&self, point: PointId) -> Option<Register> {
-        (point.0 < self.points).then_some(Register(point.0))
+        (point.0 < self.points() || ForceSlot::has(point)).then_some(Register(point.0))
     }
 
     pub fn point_of(&self, register: Register) -> Option<PointId> {
-        (register.0 < self.points).then_some(PointId(register.0))
-    }
-
-    pub fn of_stream(&self, stream: usize) -> Register {
-        Register(self.points + stream as u32)
-    }
-
-    pub fn stream_of(&self, register: Register) -> Option<usize> {
-        let stream = register.0.checked_sub(self.points).filter(|_| register.0 < self.first_stamp);
-        stream.map(|stream| stream as usize)
+        Some(PointId(register.0)).filter(|&point| self.of_point(point).is_some())
     }
 
     /// If writes of this register can be orders: where their time is kept, and on whose clock.
     pub fn stamp_of(&self, register: Register) -> Option<(Register, GatewayId)> {
         let at = self.orders.binary_search_by_key(&register.0, |(point, _)| point.0).ok()?;
-        Some((Register(self.first_stamp + at as u32), self.orders[at].1))
-    }
-
-    /// The point whose order's time this register keeps.
-    pub fn order_of(&self, register: Register) -> Option<PointId> {
-        Some(self.orders.get(register.0.checked_sub(self.first_stamp)? as usize)?.0)
+        Some((Register::of_order(self.orders[at].0), self.orders[at].1))
     }
 
     pub fn get(&self, register: Register) -> (Version, f64) {
-        let Cell { version, value, .. } = self.cells[register.0 as usize];
+        let cell = self.points.get(register.0 as usize).or_else(|| self.others.get(&register));
+        let Cell { version, value, .. } = *cell.unwrap_or(&BLANK);
         (version, value)
     }
 
     /// Takes a later saved value.
     pub fn raise(&mut self, register: Register, version: Version, value: f64) {
-        let cell = &mut self.cells[register.0 as usize];
+        let cell = match self.points.get_mut(register.0 as usize) {
+            Some(cell) => cell,
+            None => self.others.entry(register).or_insert(BLANK),
+        };
         assert!(version > cell.version, "a shown value never goes backward");
         let place = register.0.into();
         self.digest ^= cell.version.hash_at(place) ^ version.hash_at(place);
@@ -128,7 +156,9 @@ impl Registers {
     }
 
     pub fn changed_since(&self, changes: u64) -> impl Iterator<Item = (Register, Version, f64)> {
-        let changed = (0..).zip(&self.cells).filter(move |(_, cell)| cell.change > changes);
-        changed.map(|(index, cell)| (Register(index), cell.version, cell.value))
+        let others = self.others.iter().map(|(&register, cell)| (register, cell));
+        let all = (0..).map(Register).zip(&self.points).chain(others);
+        let changed = all.filter(move |(_, cell)| cell.change > changes);
+        changed.map(|(register, cell)| (register, cell.version, cell.value))
     }
 }

@@ -1,8 +1,9 @@
 //! The fixed order of updates.
 
 use std::fmt;
+use std::str::FromStr;
 
-use baton_model::{BootId, CopyId, Rank, Serial, Setting};
+use baton_model::{BootId, CopyId, Rank, RevisionId, Serial, Setting};
 use serde::{Deserialize, Serialize};
 
 /// An update's place in the order of one point. No part of it comes from a clock.
@@ -22,8 +23,24 @@ impl Version {
     /// The version of a written point's initial value.
     pub const INITIAL: Self = Self { major: 0, author: 0, minor: 0 };
 
+    pub(crate) const LAST: Self = Self { major: u64::MAX, author: u8::MAX, minor: u64::MAX };
+
+    /// What readers are told of an initial value, which each revision may change. Every write is later.
+    pub(crate) fn initial_in(revision: RevisionId) -> Self {
+        Self { minor: revision.number.saturating_sub(1).into(), ..Self::INITIAL }
+    }
+
     pub(crate) fn written(counter: u64, copy: CopyId, boot: BootId) -> Self {
         Self { major: counter, author: copy.0, minor: boot.0 }
+    }
+
+    /// A conditional write's. It comes before every plain write with its counter, but for one boot id in 65,536.
+    pub(crate) fn conditional(counter: u64, ballot: Self) -> Self {
+        Self { major: counter, author: 0, minor: ballot.hash_at(0) >> u16::BITS }
+    }
+
+    pub(crate) fn is_conditional(self) -> bool {
+        self.author == 0 && self.minor.leading_zeros() >= u16::BITS
     }
 
     /// The copy that took a write. An era's version names none that exists.
@@ -67,6 +84,27 @@ impl fmt::Display for Version {
         f.write_str(str::from_utf8(&text).expect("it is ASCII"))
     }
 }
+
+impl FromStr for Version {
+    type Err = NotAVersion;
+
+    fn from_str(text: &str) -> Result<Self, NotAVersion> {
+        let number = |at| u64::from_str_radix(text.get(at)?, 16).ok();
+        let version = || {
+            Some(Self {
+                major: number(0..16)?,
+                author: number(17..19)? as u8,
+                minor: number(20..36)?,
+            })
+        };
+        version().filter(|version| version.to_string() == text).ok_or(NotAVersion)
+    }
+}
+
+/// A text is not one that a read has given.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("that is not a version; give one exactly as a read or a write gave it")]
+pub struct NotAVersion;
 
 fn write_hex(digits: &mut [u8], number: u64) {
     for (place, digit) in digits.iter_mut().rev().enumerate() {

@@ -44,6 +44,7 @@ pub(crate) struct EdgeNode<'a> {
 struct Told {
     value: Option<f64>,
     quality: u32,
+    is_forced: bool,
 }
 
 impl<'a> EdgeNode<'a> {
@@ -55,7 +56,7 @@ impl<'a> EdgeNode<'a> {
             connections: 0,
             birth_number: 0,
             sequence: 0,
-            latest: vec![Told { value: None, quality: BAD }; catalog.ids().len()],
+            latest: vec![Told { value: None, quality: BAD, is_forced: false }; catalog.ids().len()],
             told: Vec::new(),
         }
     }
@@ -109,7 +110,7 @@ impl<'a> EdgeNode<'a> {
         ];
         let points = catalog.ids().zip(self.latest.clone()).map(|(id, told)| {
             let point = catalog.point(id);
-            let mut metric = told.to_metric(id, now, told.quality != GOOD);
+            let mut metric = told.to_metric(id, now, told.quality != GOOD, false);
             metric.set_name(point.name.clone()).set_datatype(DataType::Double);
             if !point.unit.is_empty() {
                 let unit = property_value::Value::StringValue(point.unit.clone());
@@ -130,7 +131,7 @@ impl<'a> EdgeNode<'a> {
             let before = std::mem::replace(told, latest);
             // A host takes a metric without a quality to be good, or to be as it was.
             let needs_quality = before.quality != GOOD || told.quality != GOOD;
-            (before != *told).then(|| told.to_metric(id, now, needs_quality))
+            (before != *told).then(|| told.to_metric(id, now, needs_quality, before.is_forced))
         });
         let changes: Vec<_> = changes.collect();
         (!changes.is_empty()).then(|| self.message("NDATA", now, changes))
@@ -172,13 +173,13 @@ impl Told {
     fn of(reading: &Reading) -> Self {
         let quality = match reading.quality {
             Quality::Good => GOOD,
-            Quality::Unconfirmed | Quality::Stale | Quality::Unsaved => STALE,
+            Quality::Unconfirmed | Quality::Stale | Quality::Unsaved | Quality::Forced => STALE,
             Quality::Bad => BAD,
         };
-        Self { value: reading.latest(), quality }
+        Self { value: reading.latest(), quality, is_forced: reading.quality == Quality::Forced }
     }
 
-    fn to_metric(self, id: PointId, now: u64, with_quality: bool) -> Metric {
+    fn to_metric(self, id: PointId, now: u64, with_quality: bool, was_forced: bool) -> Metric {
         let mut metric = Metric::new();
         // Some hosts cannot tell an alias of zero from none.
         metric.set_alias(u64::from(id.0) + 1).set_timestamp(now);
@@ -189,6 +190,10 @@ impl Told {
         if with_quality {
             let quality = property_value::Value::IntValue(self.quality);
             add_property(&mut metric, "Quality", DataType::Int32, quality);
+        }
+        if self.is_forced || was_forced {
+            let is_forced = property_value::Value::BooleanValue(self.is_forced);
+            add_property(&mut metric, "Forced", DataType::Boolean, is_forced);
         }
         metric
     }

@@ -18,7 +18,7 @@
 pub enum Dropped {
     /// It is too short or too long, or its header makes no sense.
     Malformed,
-    /// It is of another protocol version.
+    /// It is in formats that this release does not speak, or its sender does not speak the line's.
     OtherVersion,
     /// It names a sender that the line does not have.
     UnknownSender,

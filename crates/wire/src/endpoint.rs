@@ -2,13 +2,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use baton_model::{BootId, LocalTime, NodeId};
+use baton_model::{BootId, Formats, LocalTime, Network, NodeId};
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 
 use crate::link::{Link, Local};
 use crate::session::claimed_sender;
-use crate::{Dropped, Keyring, LinkState, MAX_DATAGRAM, MAX_MESSAGE};
+use crate::{Decode, Dropped, Encode, Keyring, LinkState, MAX_DATAGRAM, MAX_MESSAGE, Release};
 
 /// The two planes have keys of their own, so that a datagram of one is nothing to the other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -40,6 +39,9 @@ pub struct Endpoint {
     /// A link is 3 kB, and a map keeps room for eleven.
     links: BTreeMap<NodeId, Box<Link>>,
     outbox: VecDeque<Datagram>,
+    us: Local,
+    /// Above every challenge of the links that are gone, so that a node which returns gets no old key.
+    first_serial: u64,
 }
 
 impl Endpoint {
@@ -47,50 +49,78 @@ impl Endpoint {
     ///
     /// `boot` must be freshly drawn: it is what keeps this process's keys from an earlier one's.
     pub fn new(keys: &Keyring, plane: Plane, fingerprint: u64, boot: BootId) -> Self {
-        let us = Local { node: keys.owner(), boot, plane, fingerprint };
-        let links = keys.peers().map(|peer| (peer, Link::new(us, peer, keys.shared_with(peer))));
-        Self {
-            links: links.map(|(peer, link)| (peer, link.into())).collect(),
-            outbox: VecDeque::new(),
-        }
+        Self::of_release(Release::THIS, keys, plane, fingerprint, boot)
+    }
+
+    /// The same, as another release would make it.
+    pub fn of_release(
+        release: Release,
+        keys: &Keyring,
+        plane: Plane,
+        fingerprint: u64,
+        boot: BootId,
+    ) -> Self {
+        let (node, formats) = (keys.owner(), release.oldest);
+        let us = Local { node, boot, plane, fingerprint, release, formats };
+        let mut endpoint =
+            Self { links: BTreeMap::new(), outbox: VecDeque::new(), us, first_serial: 0 };
+        endpoint.handle_keys(keys);
+        endpoint
     }
 
     /// Takes new keys for the same line. Sessions move to the newest edition that both ends have,
-    /// and lose no message on the way. Those of an edition that is gone end at once.
+    /// and lose no message on the way. Those of an edition or a node that is gone end at once.
     pub fn handle_keys(&mut self, keys: &Keyring) {
-        self.links.iter_mut().for_each(|(&peer, link)| link.handle_keys(keys.shared_with(peer)));
+        let mut links = std::mem::take(&mut self.links);
+        for peer in keys.peers() {
+            let shared = keys.shared_with(peer);
+            let link = match links.remove(&peer) {
+                Some(mut link) => {
+                    link.handle_keys(shared);
+                    link
+                }
+                None => Link::new(self.us, peer, shared, self.first_serial).into(),
+            };
+            self.links.insert(peer, link);
+        }
+        let serials = links.values().map(|gone| gone.serial() + 1);
+        self.first_serial = serials.fold(self.first_serial, u64::max);
     }
 
-    /// Seals a message for another node of the line.
+    /// The line has switched these formats on. Until then messages go in the release's oldest.
+    pub fn handle_formats(&mut self, formats: Formats) {
+        self.us.formats = formats.max(self.us.formats);
+        self.links.values_mut().for_each(|link| link.handle_formats(formats));
+    }
+
+    /// Seals a message for another node of the line. One for a node whose key we lack is lost.
     pub fn send(
         &mut self,
         now: LocalTime,
         to: NodeId,
-        message: &impl Serialize,
+        message: &impl Encode,
     ) -> Result<(), TooLarge> {
-        let encoded = postcard::to_extend(message, Vec::with_capacity(MAX_DATAGRAM))
-            .expect("messages are plain data");
+        let Some(link) = self.links.get_mut(&to) else { return Ok(()) };
+        let encoded = message.encode(link.formats(), Vec::with_capacity(MAX_DATAGRAM));
         if encoded.len() > MAX_MESSAGE {
             return Err(TooLarge(encoded.len()));
         }
-        let link = self.links.get_mut(&to).expect("messages go to other nodes of the line");
         link.send(now, &encoded, &mut self.outbox);
         Ok(())
     }
 
-    /// Takes any bytes from the socket, and returns the message that they complete and its sender.
-    pub fn receive<M: DeserializeOwned>(
+    /// Takes any bytes from a network, and returns the message that they complete and its sender.
+    pub fn receive<M: Decode>(
         &mut self,
         now: LocalTime,
+        network: Network,
         datagram: &mut [u8],
     ) -> Result<Option<(NodeId, M)>, Dropped> {
-        let from = claimed_sender(datagram)?;
+        let from = claimed_sender(datagram, self.us.release)?;
         let link = self.links.get_mut(&from).ok_or(Dropped::UnknownSender)?;
-        let Some(encoded) = link.receive(now, datagram, &mut self.outbox)? else { return Ok(None) };
-        match postcard::take_from_bytes(&encoded) {
-            Ok((message, [])) => Ok(Some((from, message))),
-            _ => Err(Dropped::Undecodable),
-        }
+        let received = link.receive(now, network, datagram, &mut self.outbox)?;
+        let Some((formats, encoded)) = received else { return Ok(None) };
+        Ok(Some((from, M::decode(formats, &encoded).ok_or(Dropped::Undecodable)?)))
     }
 
     /// Greets the nodes with which no session has been agreed.
@@ -106,6 +136,16 @@ impl Endpoint {
     /// The next datagram to send.
     pub fn poll_datagram(&mut self) -> Option<Datagram> {
         self.outbox.pop_front()
+    }
+
+    /// The release that a node ran when it last greeted us.
+    pub fn release_of(&self, node: NodeId) -> Option<Release> {
+        self.links.get(&node)?.release()
+    }
+
+    /// Each node that we hear on one network alone, and the other network. It may not be on that one.
+    pub fn silences(&self, now: LocalTime) -> impl Iterator<Item = (NodeId, Network)> {
+        self.links.iter().filter_map(move |(&node, link)| Some((node, link.silent_network(now)?)))
     }
 
     /// The state of the link with each other node.

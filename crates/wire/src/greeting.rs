@@ -4,12 +4,12 @@
 //! | version 1 | sender 1 | 0 | greeting | HMAC-SHA-256 32 |
 //! ```
 
-use baton_model::{BootId, NodeId};
+use baton_model::{BootId, Formats, NodeId};
 use ring::hmac;
 use serde::{Deserialize, Serialize};
 
-use crate::Dropped;
 use crate::session::preamble;
+use crate::{Dropped, GREETING_VERSION, Release};
 
 /// Stands where a sealed datagram has its count of fragments, which is never zero.
 const MARK: u8 = 0;
@@ -46,6 +46,9 @@ pub(crate) struct Greeting {
     /// The newest edition of keys that the sender has.
     pub newest: u32,
     pub step: Step,
+    pub release: Release,
+    /// The newest that the sender knows its line to have switched on.
+    pub formats: Formats,
 }
 
 /// Terms are written from the sender's point of view.
@@ -65,7 +68,7 @@ impl Greeting {
     }
 
     pub fn seal(&self, sender: NodeId, key: &hmac::Key) -> Vec<u8> {
-        let header = [preamble(sender).as_slice(), &[MARK]].concat();
+        let header = [preamble(GREETING_VERSION, sender).as_slice(), &[MARK]].concat();
         let mut datagram = postcard::to_extend(self, header).expect("a greeting is plain data");
         datagram.extend(hmac::sign(key, &datagram).as_ref());
         datagram

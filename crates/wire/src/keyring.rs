@@ -11,8 +11,10 @@ use crate::{Editions, KeyError, NodeKey, NodePublic, PublicKey, PublicKeys, Sign
 #[derive(Debug)]
 pub struct Keyring {
     us: NodeId,
+    names: BTreeMap<NodeId, String>,
     used: Edition,
     also: Option<Edition>,
+    revisers: Vec<PublicKey>,
 }
 
 #[derive(Debug)]
@@ -54,12 +56,19 @@ impl Keyring {
             us,
             used: edition(public)?,
             also: public.also.as_deref().map(edition).transpose()?,
+            revisers: public.revisers().collect(),
+            names: names.into_iter().map(|(node, name)| (node, name.to_owned())).collect(),
         })
     }
 
     /// Whose keys these are.
     pub fn owner(&self) -> NodeId {
         self.us
+    }
+
+    /// The name of the node whose key it has under this id.
+    pub fn name_of(&self, node: NodeId) -> Option<&str> {
+        self.names.get(&node).map(String::as_str)
     }
 
     /// Which keys these are.
@@ -81,6 +90,11 @@ impl Keyring {
     /// Whether the arbiter signed `message`.
     pub fn verify_arbiter(&self, message: &[u8], signature: &Signature) -> bool {
         self.trusted().any(|edition| edition.arbiter.verify(message, signature))
+    }
+
+    /// Whether the key that makes the plant's revisions signed `message`.
+    pub fn verify_revision(&self, message: &[u8], signature: &Signature) -> bool {
+        self.revisers.iter().any(|key| key.verify(message, signature))
     }
 
     pub(crate) fn peers(&self) -> impl Iterator<Item = NodeId> {

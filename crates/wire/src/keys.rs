@@ -125,7 +125,48 @@ impl fmt::Debug for ArbiterKey {
     }
 }
 
-/// Checks the signatures of a node or of the arbiter.
+/// The secret with which a plant's revisions are signed. No node holds it.
+#[derive(Debug)]
+pub struct RevisionKey(ArbiterKey);
+
+impl RevisionKey {
+    const LABEL: &str = "baton-revision-secret";
+
+    /// The key that 32 random bytes determine.
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self(ArbiterKey::from_seed(seed))
+    }
+
+    /// Reads the text of a key file.
+    pub fn from_text(text: &str) -> Result<Self, KeyError> {
+        let seed = parse_seed(Self::LABEL, text);
+        seed.map(Self::from_seed).ok_or(KeyError::NotASecret("a plant's revision"))
+    }
+
+    /// The text of a key file, which only its owner may read.
+    pub fn to_text(&self) -> String {
+        self.0.seed.to_text(Self::LABEL)
+    }
+
+    /// The half that the nodes hold.
+    pub fn public(&self) -> PublicKey {
+        self.0.public()
+    }
+
+    /// Signs `message`.
+    pub fn sign(&self, message: &[u8]) -> Signature {
+        self.0.sign(message)
+    }
+}
+
+/// In a plant that was made before there were revisions, the arbiter signs them.
+impl From<ArbiterKey> for RevisionKey {
+    fn from(key: ArbiterKey) -> Self {
+        Self(key)
+    }
+}
+
+/// Checks the signatures of a node, of the arbiter or of a revision.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PublicKey(#[serde(with = "hex")] [u8; 32]);
 
@@ -158,6 +199,8 @@ pub struct PublicKeys {
     pub edition: u32,
     /// The plant's arbiter.
     pub arbiter: PublicKey,
+    /// Who may sign its revisions, if that is not the arbiter.
+    pub revisions: Option<PublicKey>,
     /// The line's nodes, by name.
     pub nodes: BTreeMap<String, NodePublic>,
     /// During a rotation, the next edition or the last. Nodes trust it, and sign nothing with it.
@@ -176,7 +219,13 @@ pub struct Editions {
 impl PublicKeys {
     /// The keys of a new line.
     pub fn first(arbiter: PublicKey, nodes: BTreeMap<String, NodePublic>) -> Self {
-        Self { edition: 0, arbiter, nodes, also: None }
+        Self { edition: 0, arbiter, revisions: None, nodes, also: None }
+    }
+
+    /// The keys that may sign a revision: this edition's, and then the other's.
+    pub fn revisers(&self) -> impl Iterator<Item = PublicKey> {
+        let editions = [self].into_iter().chain(self.also.as_deref());
+        editions.map(|edition| edition.revisions.unwrap_or(edition.arbiter))
     }
 
     /// The editions that these are.

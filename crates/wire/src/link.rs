@@ -7,19 +7,23 @@
 //!
 //! Sessions are agreed when a process starts and never expire, so nobody waits for one at a
 //! takeover. They are agreed anew when both ends have a newer edition of keys.
+//!
+//! Messages go in the newest formats that either end knows its line to have switched on. Two nodes
+//! talk only if both speak those, and each accepts all that it speaks.
 
 use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use baton_model::{BootId, LocalTime, NodeId};
+use baton_model::{BootId, Formats, LocalTime, Network, NodeId};
 use ring::hmac;
 
 use crate::greeting::{Challenge, Greeting, Step, Terms};
 use crate::keyring::SharedSecrets;
 use crate::keys::derive;
-use crate::session::{Session, SessionKey};
-use crate::{Datagram, Dropped, Plane};
+use crate::session::{Opened, Session, SessionKey};
+use crate::silence::Silence;
+use crate::{Datagram, Dropped, Plane, Release};
 
 /// How often we greet a peer that is not known to share our session.
 const HELLO_EVERY: Duration = Duration::from_millis(500);
@@ -34,6 +38,8 @@ pub enum LinkState {
     Greeting,
     /// The peer answers, but its configuration is not ours, so the two do not talk.
     OtherConfiguration,
+    /// The peer answers, but one of us does not speak the line's formats, so the two do not talk.
+    OtherRelease,
     /// A session was agreed. The peer may have died since.
     Open,
 }
@@ -45,6 +51,8 @@ pub(crate) struct Local {
     pub boot: BootId,
     pub plane: Plane,
     pub fingerprint: u64,
+    pub release: Release,
+    pub formats: Formats,
 }
 
 pub(crate) struct Link {
@@ -59,29 +67,43 @@ pub(crate) struct Link {
     replaced: Option<(Terms, Session)>,
     state: LinkState,
     last_hello: Option<LocalTime>,
+    /// The peer's, from its last greeting that cannot have been a replay.
+    theirs: Option<(Release, Formats)>,
+    silence: Silence,
 }
 
 type Outbox = VecDeque<Datagram>;
+type Encoded<'a> = (Formats, Cow<'a, [u8]>);
 
 impl Link {
-    pub fn new(us: Local, peer: NodeId, shared: SharedSecrets) -> Self {
+    /// No earlier link of this process with that node can have come as far as `serial`.
+    pub fn new(us: Local, peer: NodeId, shared: SharedSecrets, serial: u64) -> Self {
         let mut link = Self {
             us,
             peer,
             shared: Vec::new(),
             greeting_keys: Vec::new(),
-            challenge: Challenge { boot: us.boot, serial: 0 },
+            challenge: Challenge { boot: us.boot, serial },
             session: None,
             replaced: None,
             state: LinkState::Greeting,
             last_hello: None,
+            theirs: None,
+            silence: Silence::default(),
         };
         link.handle_keys(shared);
         link
     }
 
     pub fn handle_keys(&mut self, shared: SharedSecrets) {
-        let is_gone = |(terms, _): &mut (Terms, _)| shared.iter().all(|(e, _)| *e != terms.edition);
+        // Within one edition, a key changes when the peer's id passes to another node.
+        let mark = |keys: &SharedSecrets, edition| {
+            let (_, key) = keys.iter().find(|(e, _)| *e == edition)?;
+            Some(hmac::sign(key, b"baton same key").as_ref().to_vec())
+        };
+        let is_gone = |(terms, _): &mut (Terms, _)| {
+            mark(&shared, terms.edition) != mark(&self.shared, terms.edition)
+        };
         self.replaced.take_if(is_gone);
         if self.session.take_if(is_gone).is_some() {
             self.state = LinkState::Greeting;
@@ -89,6 +111,31 @@ impl Link {
         self.greeting_keys =
             shared.iter().map(|(_, key)| self.greeting_key(key, self.peer)).collect();
         self.shared = shared;
+    }
+
+    pub fn handle_formats(&mut self, formats: Formats) {
+        self.us.formats = formats.max(self.us.formats);
+        if self.theirs.is_some_and(|(release, theirs)| !self.can_talk_to(release, theirs)) {
+            self.end(LinkState::OtherRelease);
+        }
+    }
+
+    /// Those in which we send.
+    pub fn formats(&self) -> Formats {
+        self.theirs.map_or(self.us.formats, |(_, theirs)| theirs.max(self.us.formats))
+    }
+
+    /// That of our open challenge.
+    pub fn serial(&self) -> u64 {
+        self.challenge.serial
+    }
+
+    pub fn release(&self) -> Option<Release> {
+        self.theirs.map(|(release, _)| release)
+    }
+
+    pub fn silent_network(&self, now: LocalTime) -> Option<Network> {
+        self.silence.network(now)
     }
 
     pub fn state(&self) -> LinkState {
@@ -109,30 +156,48 @@ impl Link {
 
     /// Seals `message`. Without a session it is lost, as any message may be.
     pub fn send(&mut self, now: LocalTime, message: &[u8], outbox: &mut Outbox) {
+        let (to, formats) = (self.peer, self.formats());
         let Some((_, session)) = &mut self.session else { return self.hello(now, outbox) };
-        let to = self.peer;
-        outbox.extend(session.seal(self.us.node, message).map(|bytes| Datagram { to, bytes }));
+        outbox.extend(
+            session.seal(formats, self.us.node, message).map(|bytes| Datagram { to, bytes }),
+        );
     }
 
     /// Takes a datagram that claims to be from the peer, and returns the message that it completes.
     pub fn receive<'a>(
         &mut self,
         now: LocalTime,
+        network: Network,
         datagram: &'a mut [u8],
         outbox: &mut Outbox,
-    ) -> Result<Option<Cow<'a, [u8]>>, Dropped> {
+    ) -> Result<Option<Encoded<'a>>, Dropped> {
         if Greeting::is_one(datagram) {
             let greeting = Greeting::open(datagram, &self.greeting_keys)?;
             return self.handle_greeting(greeting, outbox).map(|()| None);
         }
+        let opened = self.open(now, network, datagram, outbox)?;
+        self.silence.hear(now, network, !matches!(opened, Opened::Twin));
+        Ok(match opened {
+            Opened::Message(formats, message) => Some((formats, message)),
+            Opened::Twin | Opened::Fragment => None,
+        })
+    }
+
+    fn open<'a>(
+        &mut self,
+        now: LocalTime,
+        network: Network,
+        datagram: &'a mut [u8],
+        outbox: &mut Outbox,
+    ) -> Result<Opened<'a>, Dropped> {
         let is_named = |(_, session): &(Terms, Session)| session.is_named_in(datagram);
         if !self.session.as_ref().is_some_and(is_named)
             && let Some((_, replaced)) = self.replaced.as_mut().filter(|old| is_named(old))
         {
-            return replaced.open(datagram);
+            return replaced.open(network, datagram);
         }
         let session = self.session.as_mut().ok_or(Dropped::OtherSession);
-        let opened = session.and_then(|(_, session)| session.open(datagram));
+        let opened = session.and_then(|(_, session)| session.open(network, datagram));
         match opened {
             Ok(_) => self.state = LinkState::Open,
             // Two sessions can have the same short name, and then the cipher tells them apart.
@@ -144,8 +209,13 @@ impl Link {
 
     fn handle_greeting(&mut self, greeting: Greeting, outbox: &mut Outbox) -> Result<(), Dropped> {
         let edition = greeting.newest.min(self.newest());
+        // First, because releases that far apart need not even have the same kind of fingerprint.
+        if !self.can_talk_to(greeting.release, greeting.formats) {
+            self.refuse(greeting, edition, LinkState::OtherRelease, outbox);
+            return Err(Dropped::OtherVersion);
+        }
         if greeting.fingerprint != self.us.fingerprint {
-            self.refuse(greeting.step, edition, outbox);
+            self.refuse(greeting, edition, LinkState::OtherConfiguration, outbox);
             return Err(Dropped::OtherConfiguration);
         }
         match greeting.step {
@@ -156,10 +226,10 @@ impl Link {
             }
             Step::Hello { challenge, .. } => self.offer(challenge, edition, outbox),
             Step::Offer(terms) if terms.theirs == self.challenge => {
-                self.begin(terms.flipped(), LinkState::Greeting, outbox);
+                self.begin(greeting, terms.flipped(), LinkState::Greeting, outbox);
             }
             Step::Agreed(terms) if terms.theirs == self.challenge => {
-                self.begin(terms.flipped(), LinkState::Open, outbox);
+                self.begin(greeting, terms.flipped(), LinkState::Open, outbox);
             }
             Step::Agreed(terms) if self.uses(terms.flipped()) => self.state = LinkState::Open,
             // A duplicate, or the loser when both ends greeted at once.
@@ -168,26 +238,36 @@ impl Link {
         Ok(())
     }
 
-    /// Lets both ends learn that their configurations differ, from greetings that cannot be old.
-    fn refuse(&mut self, step: Step, edition: u32, outbox: &mut Outbox) {
-        match step {
+    fn can_talk_to(&self, release: Release, formats: Formats) -> bool {
+        let formats = formats.max(self.us.formats);
+        release.speaks(formats) && self.us.release.speaks(formats)
+    }
+
+    /// Lets both ends learn why they cannot talk, from greetings that cannot be old.
+    fn refuse(&mut self, greeting: Greeting, edition: u32, why: LinkState, outbox: &mut Outbox) {
+        match greeting.step {
             Step::Hello { challenge, .. } => self.offer(challenge, edition, outbox),
             Step::Offer(terms) if terms.theirs == self.challenge => {
                 self.challenge.serial += 1;
-                (self.session, self.replaced) = (None, None);
-                self.state = LinkState::OtherConfiguration;
+                self.theirs = Some((greeting.release, greeting.formats));
+                self.end(why);
                 self.greet(Step::Offer(terms.flipped()), outbox);
             }
             Step::Offer(_) | Step::Agreed(_) => {}
         }
     }
 
-    fn begin(&mut self, terms: Terms, state: LinkState, outbox: &mut Outbox) {
+    fn end(&mut self, why: LinkState) {
+        (self.session, self.replaced, self.state) = (None, None, why);
+    }
+
+    fn begin(&mut self, greeting: Greeting, terms: Terms, state: LinkState, outbox: &mut Outbox) {
         assert_eq!(terms.ours, self.challenge, "a spent challenge would bring back old keys");
         let Some((_, shared)) = self.shared.iter().find(|(e, _)| *e == terms.edition) else {
             return;
         };
         self.challenge.serial += 1;
+        self.theirs = Some((greeting.release, greeting.formats));
         let sending = self.session_key(shared, self.us.node, terms);
         let receiving = self.session_key(shared, self.peer, terms.flipped());
         let old = self.session.replace((terms, Session::new(sending, receiving)));
@@ -223,7 +303,8 @@ impl Link {
     }
 
     fn greet(&self, step: Step, outbox: &mut Outbox) {
-        let greeting = Greeting { fingerprint: self.us.fingerprint, newest: self.newest(), step };
+        let Local { fingerprint, release, formats, .. } = self.us;
+        let greeting = Greeting { fingerprint, newest: self.newest(), step, release, formats };
         let (_, used) = &self.shared[0];
         let bytes = greeting.seal(self.us.node, &self.greeting_key(used, self.us.node));
         outbox.push_back(Datagram { to: self.peer, bytes });

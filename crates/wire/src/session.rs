@@ -1,7 +1,7 @@
 //! Sealing and opening datagrams under the keys that two running processes have agreed.
 //!
 //! ```text
-//! | version 1 | sender 1 | count 1 | index 1 | session 2 | counter 6 | ciphertext | tag 16 |
+//! | formats 1 | sender 1 | count 1 | index 1 | session 2 | counter 6 | ciphertext | tag 16 |
 //! ```
 //!
 //! The header is authenticated but not encrypted. The counter is the nonce, and the fragments of a
@@ -9,12 +9,13 @@
 
 use std::borrow::Cow;
 
-use baton_model::{CopyId, GatewayId, NodeId};
+use baton_model::{CopyId, Formats, GatewayId, Network, NodeId};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 
 use crate::fragments::Reassembly;
+use crate::greeting::Greeting;
 use crate::replay::ReplayWindow;
-use crate::{Dropped, MAX_DATAGRAM, MAX_MESSAGE, PROTOCOL_VERSION};
+use crate::{Dropped, GREETING_VERSION, MAX_DATAGRAM, MAX_MESSAGE, Release};
 
 const HEADER: usize = 12;
 const TAG: usize = 16;
@@ -25,23 +26,37 @@ const GATEWAY_BIT: u8 = 0x80;
 pub(crate) const MAX_FRAGMENT: usize = MAX_DATAGRAM - HEADER - TAG;
 
 /// The two bytes that begin every datagram from `sender`.
-pub(crate) fn preamble(sender: NodeId) -> [u8; 2] {
+pub(crate) fn preamble(version: u8, sender: NodeId) -> [u8; 2] {
     let (kind, position) = match sender {
         NodeId::Copy(copy) => (0, copy.0),
         NodeId::Gateway(gateway) => (GATEWAY_BIT, gateway.0),
     };
     assert!(position < GATEWAY_BIT, "a line has at most {GATEWAY_BIT} nodes of a kind");
-    [PROTOCOL_VERSION, kind | position]
+    [version, kind | position]
 }
 
 /// Who a datagram claims to be from.
-pub(crate) fn claimed_sender(datagram: &[u8]) -> Result<NodeId, Dropped> {
+pub(crate) fn claimed_sender(datagram: &[u8], ours: Release) -> Result<NodeId, Dropped> {
+    let is_spoken = |version| match Greeting::is_one(datagram) {
+        true => version == GREETING_VERSION,
+        false => ours.speaks(Formats(version)),
+    };
     match *datagram {
         _ if !(HEADER + TAG..=MAX_DATAGRAM).contains(&datagram.len()) => Err(Dropped::Malformed),
-        [PROTOCOL_VERSION, sender @ ..GATEWAY_BIT, ..] => Ok(CopyId(sender).into()),
-        [PROTOCOL_VERSION, sender, ..] => Ok(GatewayId(sender & !GATEWAY_BIT).into()),
+        [version, sender @ ..GATEWAY_BIT, ..] if is_spoken(version) => Ok(CopyId(sender).into()),
+        [version, sender, ..] if is_spoken(version) => Ok(GatewayId(sender & !GATEWAY_BIT).into()),
         _ => Err(Dropped::OtherVersion),
     }
+}
+
+/// An authentic datagram that its network had not brought before.
+pub(crate) enum Opened<'a> {
+    /// The other network was quicker.
+    Twin,
+    /// More of its message is to come.
+    Fragment,
+    /// It completes this message, which is encoded in these formats.
+    Message(Formats, Cow<'a, [u8]>),
 }
 
 /// The place of a datagram in its message.
@@ -85,32 +100,40 @@ pub(crate) struct Session {
     next_counter: u64,
     receiving: SessionKey,
     window: ReplayWindow,
+    /// The same for each network alone, which tells a twin from a replay.
+    windows: [ReplayWindow; 2],
     reassembly: Reassembly,
 }
 
 impl Session {
     pub fn new(sending: SessionKey, receiving: SessionKey) -> Self {
-        let (window, reassembly) = Default::default();
-        Self { sending, next_counter: 0, receiving, window, reassembly }
+        let (window, windows, reassembly) = Default::default();
+        Self { sending, next_counter: 0, receiving, window, windows, reassembly }
     }
 
     /// The datagrams that carry `message`.
-    pub fn seal(&mut self, sender: NodeId, message: &[u8]) -> impl Iterator<Item = Vec<u8>> {
+    pub fn seal(
+        &mut self,
+        formats: Formats,
+        sender: NodeId,
+        message: &[u8],
+    ) -> impl Iterator<Item = Vec<u8>> {
         assert!(message.len() <= MAX_MESSAGE);
         let count = message.len().div_ceil(MAX_FRAGMENT).max(1) as u8;
+        let preamble = preamble(formats.0, sender);
         let mut fragments = message.chunks(MAX_FRAGMENT);
         (0..count).map(move |index| {
-            self.seal_fragment(sender, [count, index], fragments.next().unwrap_or_default())
+            self.seal_fragment(preamble, [count, index], fragments.next().unwrap_or_default())
         })
     }
 
-    fn seal_fragment(&mut self, sender: NodeId, place: [u8; 2], bytes: &[u8]) -> Vec<u8> {
+    fn seal_fragment(&mut self, preamble: [u8; 2], place: [u8; 2], bytes: &[u8]) -> Vec<u8> {
         let counter = self.next_counter;
         assert!(counter < 1 << COUNTER_BITS, "nine years at a million datagrams a second");
         self.next_counter += 1;
 
         let mut datagram = Vec::with_capacity(HEADER + bytes.len() + TAG);
-        datagram.extend([preamble(sender), place, self.sending.name].as_flattened());
+        datagram.extend([preamble, place, self.sending.name].as_flattened());
         datagram.extend(&counter.to_be_bytes()[2..]);
         datagram.extend(bytes);
         let (header, body) = datagram.split_at_mut(HEADER);
@@ -125,23 +148,31 @@ impl Session {
         datagram[4..6] == self.receiving.name
     }
 
-    /// Opens a datagram in place, and returns the message that it completes.
-    pub fn open<'a>(&mut self, datagram: &'a mut [u8]) -> Result<Option<Cow<'a, [u8]>>, Dropped> {
+    /// Opens a datagram in place.
+    pub fn open<'a>(
+        &mut self,
+        network: Network,
+        datagram: &'a mut [u8],
+    ) -> Result<Opened<'a>, Dropped> {
         let (header, body) = datagram.split_at_mut(HEADER);
         let fragment = Fragment::parse(header, body.len() - TAG).ok_or(Dropped::Malformed)?;
         if !self.is_named_in(header) {
             return Err(Dropped::OtherSession);
         }
-        let counter = counter(header);
+        let (formats, counter) = (Formats(header[0]), counter(header));
         let opened = self.receiving.key.open_in_place(nonce(counter), Aad::from(header), body);
         let bytes = opened.map_err(|_| Dropped::Unauthentic)?;
-        if !self.window.admit(counter) {
+        if !self.windows[network.index()].admit(counter) {
             return Err(Dropped::Replayed);
         }
-        Ok(match fragment.count {
+        if !self.window.admit(counter) {
+            return Ok(Opened::Twin);
+        }
+        let message = match fragment.count {
             1 => Some(Cow::Borrowed(bytes)),
             _ => self.reassembly.add(fragment, bytes).map(Cow::Owned),
-        })
+        };
+        Ok(message.map_or(Opened::Fragment, |message| Opened::Message(formats, message)))
     }
 }
 

@@ -5,10 +5,8 @@ use std::time::Duration;
 
 use super::Verdicts;
 use crate::conditions::on_slowest_clock;
+use crate::device_log::is_same_value;
 use crate::{Action, ActionAnswer, LogEvent, Name, Promise, Records, Time};
-
-/// Values go to a gateway and into its log in single precision.
-const VALUE_TOLERANCE: f32 = 0.01;
 
 /// An action as a gateway accepted it.
 struct Acceptance<'a> {
@@ -89,7 +87,7 @@ fn was_asked_for(id: &Name, story: &Story<'_>, ran: &Acceptance<'_>, verdicts: &
     let is_cause = |asked: &&Action| {
         asked.call.begun <= ran.t + ran.clock_error
             && (&asked.actuator, asked.duration_ms) == (ran.actuator, ran.duration_ms)
-            && (asked.value - ran.value).abs() <= VALUE_TOLERANCE
+            && is_same_value(asked.value, ran.value)
     };
     verdicts.test(Promise::G8, ran.t, story.attempts.iter().any(is_cause), || {
         format!("{} ran {id} on {}, as no client had asked", ran.gateway, ran.actuator)

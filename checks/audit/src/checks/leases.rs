@@ -10,11 +10,12 @@ use super::Verdicts;
 use crate::output::Output;
 use crate::records::Command;
 use crate::spans::Spans;
-use crate::{Fault, FaultKind, Name, Promise, Records, Run, Time};
+use crate::stretch::Stretch;
+use crate::{Fault, FaultKind, Name, Promise, Records, Time};
 
 pub(super) fn check(
     records: &Records,
-    run: &Run,
+    run: &Stretch,
     output: &Output<'_>,
     verdicts: &mut Verdicts<'_>,
 ) {
@@ -23,7 +24,9 @@ pub(super) fn check(
         let tokens = tokens_of(copy, verdicts);
         for (gateway, log) in &records.logs {
             let error = log.clock_error;
-            for Command { t, epoch, .. } in log.commands().filter(|c| c.holder == copy) {
+            for Command { t, epoch, .. } in
+                log.commands().filter(|c| c.holder == copy && run.span.contains(&c.t))
+            {
                 if isolation.is_leaseless(t - error, t + error)
                     && !tokens.overlaps(t - error, t + error)
                 {
@@ -54,13 +57,13 @@ fn tokens_of(copy: &Name, verdicts: &Verdicts<'_>) -> Spans {
 }
 
 /// For one copy, the times at which each voter had been out of its reach for a whole lease.
-struct Isolation {
+struct Isolation<'a> {
     voters: Vec<Spans>,
-    majority: usize,
+    run: &'a Stretch,
 }
 
-impl Isolation {
-    fn of(copy: &Name, run: &Run, faults: &[Fault]) -> Self {
+impl<'a> Isolation<'a> {
+    fn of(copy: &Name, run: &'a Stretch, faults: &[Fault]) -> Self {
         let blocked = |sender: &Name, receiver: &Name| -> Spans {
             // What reaches a stalled node waits in its socket, and may be acted on when it wakes.
             let waits = |f: &Fault| matches!(&f.what, FaultKind::Stalled(node) if node == receiver && node != sender);
@@ -71,13 +74,15 @@ impl Isolation {
             let (there, back) = (blocked(copy, voter), blocked(voter, copy));
             there.lasting(run.lease()).chain(back.lasting(run.lease())).collect()
         };
-        Self { voters: run.copies.iter().map(out_of_reach).collect(), majority: run.majority() }
+        Self { voters: run.copies.iter().map(out_of_reach).collect(), run }
     }
 
     /// Whether the copy can have had no lease, at both ends of an uncertain time.
     fn is_leaseless(&self, earliest: Time, latest: Time) -> bool {
-        let in_reach = |lost: &&Spans| !(lost.contains(earliest) && lost.contains(latest));
-        self.voters.iter().filter(in_reach).count() < self.majority
+        let in_reach =
+            |(_, lost): &(_, &Spans)| !(lost.contains(earliest) && lost.contains(latest));
+        let voters = self.run.copies.iter().zip(&self.voters).filter(in_reach);
+        !self.run.may_be_majority(&voters.map(|(voter, _)| voter).collect::<Vec<_>>())
     }
 
     /// The times at which it became leaseless.

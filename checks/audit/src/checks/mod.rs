@@ -2,10 +2,12 @@
 
 mod actions;
 mod continuity;
+mod devices;
 mod epochs;
 mod leases;
 mod reads;
 mod resumption;
+mod revisions;
 mod write_index;
 mod writes;
 
@@ -14,11 +16,12 @@ use std::collections::BTreeMap;
 use crate::conditions::Conditions;
 use crate::output::Output;
 use crate::report::MAX_EVIDENCE;
+use crate::stretch::Stretch;
 use crate::{Promise, Records, Time, Verdict};
 
 pub(crate) fn all(records: &Records, output: &Output<'_>, verdicts: &mut Verdicts<'_>) {
     epochs::check(records, verdicts);
-    if let Some(run) = &records.run {
+    for run in &Stretch::all_of(records) {
         leases::check(records, run, output, verdicts);
         resumption::check(records, run, output, verdicts);
     }
@@ -27,6 +30,8 @@ pub(crate) fn all(records: &Records, output: &Output<'_>, verdicts: &mut Verdict
     reads::check(records, &index, verdicts);
     continuity::check(records, verdicts);
     actions::check(records, verdicts);
+    revisions::check(records, verdicts);
+    devices::check(records, verdicts);
 }
 
 pub(crate) struct Verdicts<'a> {

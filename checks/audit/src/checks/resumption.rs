@@ -9,15 +9,18 @@ use std::time::Duration;
 use super::Verdicts;
 use crate::conditions::{Conditions, on_slowest_clock};
 use crate::output::Output;
+use crate::stretch::Stretch;
 use crate::{Fault, FaultKind, GatewayLog, LogRecord, Name, Promise, Records, Run, Time};
 
 const LIMIT: Duration = Duration::from_secs(2);
+/// A machine's nodes are ended one after another. Its 2 s are judged, and counted, from the last.
+const ONE_STROKE: Duration = Duration::from_millis(100);
 /// The default of 30 s, on a clock that is 10% fast.
 const SETTINGS_LAPSE_AFTER_S: u64 = 27;
 
 pub(super) fn check(
     records: &Records,
-    run: &Run,
+    run: &Stretch,
     output: &Output<'_>,
     verdicts: &mut Verdicts<'_>,
 ) {
@@ -25,7 +28,8 @@ pub(super) fn check(
     let no_log = GatewayLog::default();
     for gateway in &run.gateways {
         let log = records.logs.get(gateway).unwrap_or(&no_log);
-        for silence in silences(log, run) {
+        let of_pair = records.partner_of(gateway).map(|_| records.cycle_times(gateway));
+        for silence in silences(log, of_pair.as_deref(), run) {
             let Silence { from, until, .. } = silence;
             if let Some(start) = first_fair_chance(records, conditions, run, gateway, silence) {
                 verdicts.fail(Promise::G4, start + LIMIT, || {
@@ -39,8 +43,13 @@ pub(super) fn check(
         }
     }
     for fault in records.faults.iter().filter(|fault| output.strikes_holder(fault)) {
-        let chance = Chance::new(records, conditions, run, fault.surely().0);
-        if chance.until <= run.until && run.gateways.iter().any(|g| chance.is_fair(g)) {
+        let struck = fault.surely().0;
+        let with_it =
+            records.faults.iter().map(|it| it.surely().0).filter(|&t| t < struck + ONE_STROKE);
+        let chance = Chance::new(records, conditions, run, with_it.fold(struck, Time::max));
+        let is_within = records.members.is_empty() || run.from <= chance.from;
+        if is_within && chance.until <= run.until && run.gateways.iter().any(|g| chance.is_fair(g))
+        {
             verdicts.pass(Promise::G4);
         }
     }
@@ -55,8 +64,8 @@ struct Silence {
     is_first: bool,
 }
 
-/// The silences of over 2 s.
-fn silences(log: &GatewayLog, run: &Run) -> Vec<Silence> {
+/// The silences of over 2 s. Those of one of a pair are broken by the cycles of both.
+fn silences(log: &GatewayLog, of_pair: Option<&[Time]>, run: &Stretch) -> Vec<Silence> {
     // A starting gateway is silent for a lease and then asks around.
     let lives = log.lives();
     let mut silences = Vec::new();
@@ -70,10 +79,15 @@ fn silences(log: &GatewayLog, run: &Run) -> Vec<Silence> {
     for (index, life) in lives.iter().enumerate() {
         let end = lives.get(index + 1).map_or(run.until, |next| next[0].t);
         let mut last = life[0].t + run.lease() * 2;
-        let cycles = life.iter().filter(|record| record.is_cycle()).map(|record| record.t);
-        for (number, until) in cycles.chain([end]).enumerate() {
+        let own: Vec<_> = life.iter().filter(|it| it.is_cycle()).map(|record| record.t).collect();
+        let of_pair =
+            of_pair.map(|all| all.iter().copied().filter(|t| (last..end).contains(t)).collect());
+        // An idle partner that was there before the faults began has long been ready.
+        let is_proven = of_pair.is_some() && life[0].t < run.from;
+        let first = own.first().copied().unwrap_or(Time::NEVER);
+        for until in of_pair.unwrap_or(own).into_iter().chain([end]) {
             let from = std::mem::replace(&mut last, until);
-            silences.push(Silence { from, until, is_first: number == 0 });
+            silences.push(Silence { from, until, is_first: until <= first && !is_proven });
         }
     }
     let error = log.clock_error;
@@ -89,7 +103,7 @@ fn silences(log: &GatewayLog, run: &Run) -> Vec<Silence> {
 fn first_fair_chance(
     records: &Records,
     conditions: &Conditions<'_>,
-    run: &Run,
+    run: &Stretch,
     gateway: &Name,
     Silence { from, until, is_first }: Silence,
 ) -> Option<Time> {
@@ -110,14 +124,19 @@ fn first_fair_chance(
 struct Chance<'a> {
     records: &'a Records,
     conditions: &'a Conditions<'a>,
-    run: &'a Run,
+    run: &'a Stretch,
     from: Time,
     until: Time,
     faults: Vec<&'a Fault>,
 }
 
 impl<'a> Chance<'a> {
-    fn new(records: &'a Records, conditions: &'a Conditions<'a>, run: &'a Run, from: Time) -> Self {
+    fn new(
+        records: &'a Records,
+        conditions: &'a Conditions<'a>,
+        run: &'a Stretch,
+        from: Time,
+    ) -> Self {
         let until = from + LIMIT;
         let bears = |fault: &&Fault| match fault.what {
             FaultKind::Token { .. } => fault.from < until && from < conditions.end_of_token(fault),
@@ -129,7 +148,13 @@ impl<'a> Chance<'a> {
 
     /// Whether G4's conditions held throughout, for this gateway.
     fn is_fair(&self, gateway: &Name) -> bool {
-        self.is_calm_for(gateway) && self.has_majority_for(gateway)
+        self.is_calm_for(gateway) && self.has_majority_for(gateway) && self.reaches_devices(gateway)
+    }
+
+    /// A pair's output is counted at its devices.
+    fn reaches_devices(&self, gateway: &Name) -> bool {
+        self.records.partner_of(gateway).is_none()
+            || self.records.devices_of(gateway).all(|(device, _)| self.are_linked(gateway, device))
     }
 
     /// Whether this gateway was fit throughout, and nothing new went wrong.
@@ -155,7 +180,7 @@ impl<'a> Chance<'a> {
     /// For G1's sake, a starting gateway must hear from most gateways or from every copy. One that
     /// has lost its disk must hear from every node. A node that has lost its own may be no help.
     fn can_learn_the_epoch(&self, gateway: &Name) -> bool {
-        let Run { copies, gateways, .. } = self.run;
+        let Run { copies, gateways, .. } = &**self.run;
         let before = self.from - on_slowest_clock(self.run.lease());
         let siblings = || gateways.iter().filter(|&sibling| sibling != gateway);
         let sibling_answers = |sibling: &&Name| {
@@ -207,7 +232,7 @@ impl<'a> Chance<'a> {
 
     /// Whether a majority hear each other on that plane, and could drive every gateway.
     fn spares_points_of_a_majority(&self, faults: &[&Fault]) -> bool {
-        let Run { copies, gateways, .. } = self.run;
+        let Run { copies, gateways, .. } = &**self.run;
         let is_parted = |a: &Name, b: &Name, blocks: fn(&FaultKind, &Name, &Name) -> bool| {
             faults.iter().any(|fault| blocks(&fault.what, a, b) || blocks(&fault.what, b, a))
         };
@@ -222,7 +247,7 @@ impl<'a> Chance<'a> {
                 spared.push(copy);
             }
         }
-        spared.len() >= self.run.majority()
+        self.run.is_surely_majority(&spared)
     }
 
     /// Whether the node's disk was lost, and may not have been made good. A gateway's is once it has
@@ -329,12 +354,26 @@ impl<'a> Chance<'a> {
             && !self.faults.iter().any(hinders)
     }
 
+    /// A copy that has missed the revision which names the newcomers cannot vote for one. It needs its
+    /// point plane to fetch that.
+    fn can_follow_the_change(&self, copy: &Name) -> bool {
+        let cuts = |what: &FaultKind| {
+            self.run.copies.iter().any(|it| what.blocks(copy, it) || what.blocks(it, copy))
+        };
+        self.run.sets.len() == 1
+            || !self
+                .faults
+                .iter()
+                .any(|it| matches!(&it.what, FaultKind::Points(what) if cuts(what)))
+    }
+
     fn has_majority_for(&self, gateway: &Name) -> bool {
-        let Run { copies, gateways, .. } = self.run;
+        let Run { copies, gateways, .. } = &**self.run;
         // A gateway that no copy reaches is as good as dead, and the others must carry on.
         let is_needed = |g: &&Name| *g == gateway || copies.iter().any(|c| self.are_linked(c, g));
         let is_able = |copy: &&Name| {
             self.is_fit(copy)
+                && self.can_follow_the_change(copy)
                 && (self.conditions.was_caught_up(copy, self.from, self.until)
                     || self.restarts_soundly(copy))
                 && gateways.iter().filter(is_needed).all(|g| self.are_linked(copy, g))
@@ -345,16 +384,16 @@ impl<'a> Chance<'a> {
             |copy: &&&Name| self.conditions.was_caught_up(copy, self.from, self.until);
         able.iter().filter(is_caught_up).any(|first| {
             let others = able.iter().filter(|c| c != &first && self.are_linked(first, c));
-            self.has_clique(&others.copied().collect::<Vec<_>>(), self.run.majority() - 1)
+            self.has_clique(&[first], &others.copied().collect::<Vec<_>>())
         })
     }
 
-    /// Whether `size` of these copies are all linked with one another.
-    fn has_clique(&self, copies: &[&Name], size: usize) -> bool {
-        size == 0
-            || copies.iter().enumerate().any(|(index, first)| {
-                let linked = copies[index + 1..].iter().filter(|c| self.are_linked(first, c));
-                self.has_clique(&linked.copied().collect::<Vec<_>>(), size - 1)
+    /// Whether some of the `rest`, all linked with one another, make a majority with those `chosen`.
+    fn has_clique(&self, chosen: &[&Name], rest: &[&Name]) -> bool {
+        self.run.is_surely_majority(chosen)
+            || rest.iter().enumerate().any(|(index, &next)| {
+                let linked = rest[index + 1..].iter().filter(|c| self.are_linked(next, c));
+                self.has_clique(&[chosen, &[next]].concat(), &linked.copied().collect::<Vec<_>>())
             })
     }
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::read::Lines;
 use super::{FileError, Options};
-use crate::{LogEvent, LogRecord, Name, Record, Time};
+use crate::{DeviceEvent, LogEvent, LogRecord, Name, Record, Time};
 
 /// The line of a log that has no `start` record.
 const UNNAMED_LINE: &str = "unnamed";
@@ -42,8 +42,15 @@ impl Clock {
 pub(super) struct Source {
     pub path: PathBuf,
     pub clock: Clock,
-    /// The gateway whose log it begins as, or `None` for a history.
-    pub gateway: Option<Name>,
+    pub author: Author,
+}
+
+/// Whose record a file begins as.
+#[derive(Clone)]
+pub(super) enum Author {
+    Client,
+    Gateway(Name),
+    Device(Name),
 }
 
 #[derive(Default)]
@@ -59,27 +66,31 @@ pub(super) fn sources(paths: &[impl AsRef<Path>], options: &Options) -> Result<F
         if path.is_dir() { collect(&path, &mut files)? } else { _ = files.insert(path) }
     }
     let mut found = Found::default();
-    let mut previous: Option<(&Path, Name, Name)> = None;
-    // A file that is being compressed exists twice for a moment, and the plain one is whole.
-    let is_half_compressed =
-        |path: &Path| is_compressed(path) && files.contains(&path.with_extension(""));
+    let mut previous: Option<(&Path, Name, Author)> = None;
+    // A file that is being compressed exists twice for a moment, and the earlier one is whole.
+    let is_half_compressed = |path: &Path| {
+        let earlier = [path.with_extension(""), path.with_extension("gz")];
+        earlier.iter().any(|earlier| earlier != path && files.contains(earlier))
+    };
     for path in files.iter().filter(|path| !is_half_compressed(path)) {
         let directory = path.parent().unwrap_or(path);
-        let (line, gateway) = match heading(path).map_err(FileError::at(path))? {
+        let (line, author) = match heading(path, options).map_err(FileError::at(path))? {
             Heading::Empty => continue,
             Heading::Unknown => {
                 found.flaws.push(format!("{}: not a log or a history", path.display()));
                 continue;
             }
-            Heading::History(line) => (line, None),
-            Heading::Log(line, gateway) => (line, Some(gateway)),
+            Heading::History(line) => (line, Author::Client),
+            Heading::Log(line, author) => (line, author),
             Heading::HeadlessLog => match previous.clone() {
-                Some((place, line, gateway)) if place == directory => (line, Some(gateway)),
-                _ => (UNNAMED_LINE.into(), Some(directory.to_string_lossy().into())),
+                Some((place, line, author)) if place == directory => (line, author),
+                _ => (UNNAMED_LINE.into(), Author::Gateway(directory.to_string_lossy().into())),
             },
         };
-        previous = gateway.clone().map(|gateway| (directory, line.clone(), gateway)).or(previous);
-        let source = Source { path: path.clone(), clock: clock_of(path, options)?, gateway };
+        if !matches!(author, Author::Client) {
+            previous = Some((directory, line.clone(), author.clone()));
+        }
+        let source = Source { path: path.clone(), clock: clock_of(path, options)?, author };
         found.lines.entry(line).or_default().push(source);
     }
     if found.lines.is_empty() && found.flaws.is_empty() {
@@ -88,17 +99,13 @@ pub(super) fn sources(paths: &[impl AsRef<Path>], options: &Options) -> Result<F
     Ok(found)
 }
 
-pub(super) fn is_compressed(path: &Path) -> bool {
-    path.extension().is_some_and(|extension| extension == "gz")
-}
-
 fn collect(directory: &Path, files: &mut BTreeSet<PathBuf>) -> Result<(), FileError> {
     for entry in fs::read_dir(directory).map_err(FileError::at(directory))? {
         let entry = entry.map_err(FileError::at(directory))?;
         let name = entry.file_name().to_string_lossy().into_owned();
         if entry.file_type().is_ok_and(|kind| kind.is_dir()) {
             collect(&entry.path(), files)?;
-        } else if name.ends_with(".jsonl") || name.ends_with(".jsonl.gz") {
+        } else if [".jsonl", ".jsonl.gz", ".jsonl.pack"].iter().any(|end| name.ends_with(end)) {
             files.insert(entry.path());
         }
     }
@@ -109,20 +116,23 @@ fn collect(directory: &Path, files: &mut BTreeSet<PathBuf>) -> Result<(), FileEr
 enum Heading {
     Empty,
     History(Name),
-    Log(Name, Name),
+    Log(Name, Author),
     HeadlessLog,
     Unknown,
 }
 
-fn heading(path: &Path) -> io::Result<Heading> {
-    let mut lines = Lines::open(path)?;
+fn heading(path: &Path, options: &Options) -> io::Result<Heading> {
+    let mut lines = Lines::open(path, options)?;
     let Some(first) = lines.next()? else { return Ok(Heading::Empty) };
     if let Ok(Record::Line(line)) = serde_json::from_slice(first.text) {
         return Ok(Heading::History(line));
     }
+    if let Ok(DeviceEvent::Start(wiring)) = serde_json::from_slice(first.text) {
+        return Ok(Heading::Log(wiring.line, Author::Device(wiring.device)));
+    }
     Ok(match serde_json::from_slice(first.text) {
         Ok(LogRecord { event: LogEvent::Start { line, gateway, .. }, .. }) => {
-            Heading::Log(line, gateway)
+            Heading::Log(line, Author::Gateway(gateway))
         }
         Ok(_) => Heading::HeadlessLog,
         Err(_) if first.is_unfinished && first.text.starts_with(b"{") => Heading::Empty,

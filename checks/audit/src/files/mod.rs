@@ -27,7 +27,12 @@ pub struct Options {
     pub max_gap: Option<Duration>,
     /// Each line's faults that are in no history, on the audit's clock.
     pub faults: BTreeMap<Name, Vec<Fault>>,
+    /// Without it, a packed log cannot be read, which is an error.
+    pub unpack: Option<Unpack>,
 }
+
+/// Gives the text of a `.jsonl.pack` file. That format is the product's own, so the audit does not know it.
+pub type Unpack = fn(&[u8]) -> io::Result<Vec<u8>>;
 
 /// Why there is no verdict at all.
 #[derive(Debug, thiserror::Error)]
@@ -53,7 +58,7 @@ impl FileError {
     }
 }
 
-/// Audits every `.jsonl` and `.jsonl.gz` file in or under these paths.
+/// Audits every `.jsonl`, `.jsonl.gz` and `.jsonl.pack` file in or under these paths.
 pub fn audit_paths(paths: &[impl AsRef<Path>], options: &Options) -> Result<Report, FileError> {
     Ok(audit_paths_with(paths, options, |_, _| ())?.0)
 }

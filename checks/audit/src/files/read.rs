@@ -9,8 +9,8 @@ use flate2::read::MultiGzDecoder;
 use serde::Deserialize;
 
 use super::Options;
-use super::find::{Clock, Source, is_compressed};
-use crate::{Call, LogEvent, LogRecord, Name, Record, Records, Report, Time};
+use super::find::{Author, Clock, Source};
+use crate::{Call, DeviceRecord, LogEvent, LogRecord, Name, Record, Records, Report, Time};
 
 /// The records of a line, and a report of what was wrong with its files.
 pub(super) fn line(name: &Name, sources: &[Source], options: &Options) -> (Records, Report) {
@@ -18,12 +18,17 @@ pub(super) fn line(name: &Name, sources: &[Source], options: &Options) -> (Recor
     records.faults = options.faults.get(name).cloned().unwrap_or_default();
     let mut report = Report::default();
     for source in sources {
-        let mut gateway = source.gateway.clone();
-        let take = |text: &[u8]| match &mut gateway {
-            Some(gateway) => take_log(text, gateway, source.clock, options, &mut records),
-            None => take_history(text, source.clock, &mut records),
+        let mut author = source.author.clone();
+        let take = |text: &[u8]| match &mut author {
+            Author::Device(device) => {
+                take_device(text, device, source.clock, options, &mut records)
+            }
+            Author::Gateway(gateway) => {
+                take_log(text, gateway, source.clock, options, &mut records)
+            }
+            Author::Client => take_history(text, source.clock, &mut records),
         };
-        if let Err(error) = each_record(&source.path, &mut report, take) {
+        if let Err(error) = each_record(&source.path, options, &mut report, take) {
             report.flaws.push(format!("{}: {error}", source.path.display()));
         }
     }
@@ -33,10 +38,11 @@ pub(super) fn line(name: &Name, sources: &[Source], options: &Options) -> (Recor
 /// Reads on after a bad record, since what follows it may prove a breach.
 fn each_record(
     path: &Path,
+    options: &Options,
     report: &mut Report,
     mut take: impl FnMut(&[u8]) -> io::Result<()>,
 ) -> io::Result<()> {
-    let mut lines = Lines::open(path)?;
+    let mut lines = Lines::open(path, options)?;
     let mut outcome = Ok(());
     while let Some(line) = lines.next()? {
         match take(line.text) {
@@ -71,6 +77,21 @@ fn take_log(
     Ok(())
 }
 
+fn take_device(
+    text: &[u8],
+    device: &Name,
+    clock: Clock,
+    options: &Options,
+    records: &mut Records,
+) -> io::Result<()> {
+    let mut record: DeviceRecord = serde_json::from_slice(text)?;
+    record.t = clock.correct(if options.wall_clock { wall_time(text)? } else { record.t });
+    let log = records.devices.entry(device.clone()).or_default();
+    log.clock_error = log.clock_error.max(clock.error());
+    log.records.push(record);
+    Ok(())
+}
+
 fn wall_time(text: &[u8]) -> io::Result<Time> {
     #[derive(Deserialize)]
     struct Dated<'a> {
@@ -91,6 +112,7 @@ fn take_history(text: &[u8], clock: Clock, records: &mut Records) -> io::Result<
         Record::Line(line) if *line == records.line => {}
         Record::Line(_) => return Err(io::Error::other("one file tells of two lines")),
         Record::Run(run) => (run.from, run.until) = (late(run.from), early(run.until)),
+        Record::Members(it) => (it.from, it.until) = (early(it.from), late(it.until)),
         Record::Fault(fault) => {
             (fault.from, fault.until) = (early(fault.from), late(fault.until));
             fault.slack_ms += (clock.error() * 2).as_nanos().div_ceil(1_000_000) as u64;
@@ -98,6 +120,9 @@ fn take_history(text: &[u8], clock: Clock, records: &mut Records) -> io::Result<
         Record::Write(write) => widen(&mut write.call),
         Record::Read(read) => widen(&mut read.call),
         Record::Action(action) => widen(&mut action.call),
+        Record::Apply(apply) => {
+            (apply.begun, apply.ended) = (early(apply.begun), late(apply.ended))
+        }
         Record::Status(call, _) => widen(call),
     }
     records.push(record);
@@ -119,12 +144,15 @@ pub(super) struct Line<'a> {
 }
 
 impl Lines {
-    pub fn open(path: &Path) -> io::Result<Self> {
+    pub fn open(path: &Path, options: &Options) -> io::Result<Self> {
         let file = File::open(path)?;
-        let reader: Box<dyn BufRead> = if is_compressed(path) {
-            Box::new(BufReader::new(MultiGzDecoder::new(file)))
-        } else {
-            Box::new(BufReader::with_capacity(1 << 16, file))
+        let reader: Box<dyn BufRead> = match path.extension().and_then(|it| it.to_str()) {
+            Some("gz") => Box::new(BufReader::new(MultiGzDecoder::new(file))),
+            Some("pack") => {
+                let unpack = options.unpack.ok_or_else(|| io::Error::other("it is packed"))?;
+                Box::new(io::Cursor::new(unpack(&std::fs::read(path)?)?))
+            }
+            _ => Box::new(BufReader::with_capacity(1 << 16, file)),
         };
         Ok(Self { reader, buffer: Vec::new(), number: 0 })
     }

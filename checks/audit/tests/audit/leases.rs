@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use baton_audit::Promise::*;
-use baton_audit::{Closure, FaultKind, State, Status};
+use baton_audit::{Closure, FaultKind, Members, Record, State, Status};
 
-use crate::story::{Story, at, names};
+use crate::story::{GATEWAYS, Story, at, names};
 
 #[test]
 fn a_run_in_which_nothing_happened_fails() {
@@ -129,6 +129,46 @@ fn drives_without_a_majority_until(ms: u64) -> Story {
 fn a_holder_without_a_majority_must_stop_within_a_lease() {
     drives_without_a_majority_until(2500).keeps(G3);
     drives_without_a_majority_until(2600).breaks(&[G3]);
+}
+
+#[test]
+fn a_majority_is_counted_among_the_copies_that_the_line_has_at_the_time() {
+    let with_copies = |copies: &[&str]| {
+        let mut story = drives_without_a_majority_until(9000);
+        let (copies, gateways) = (names(copies), names(&GATEWAYS));
+        story.0.push(Record::Members(Members {
+            from: at(100),
+            until: at(900),
+            copies,
+            moved: vec![],
+            gateways,
+        }));
+        story
+    };
+    with_copies(&["a", "b", "c", "d", "e"]).has(G3, Status::NotExercised);
+    with_copies(&["a", "b", "c", "d"]).breaks(&[G3]);
+}
+
+#[test]
+fn while_the_copies_change_output_needs_a_majority_of_one_set_and_is_owed_by_one_of_both() {
+    let changing = |mut story: Story, copies: &[&str]| {
+        let (from, until, copies, gateways) = (at(100), at(9000), names(copies), names(&GATEWAYS));
+        story.0.push(Record::Members(Members { from, until, copies, moved: vec![], gateways }));
+        story
+    };
+    changing(drives_without_a_majority_until(9000), &["a", "b", "c", "d"]).breaks(&[G3]);
+    changing(drives_without_a_majority_until(9000), &["a", "d", "e"]).has(G3, Status::NotExercised);
+    changing(resumes_at(3500), &["a", "b", "c", "d", "e"]).has(G4, Status::NotExercised);
+    changing(resumes_at(3500), &["b", "c", "d"]).breaks(&[G4]);
+}
+
+#[test]
+fn a_copy_that_is_moving_is_not_counted_toward_the_majority_that_owes_output() {
+    let (mut story, copies, gateways) =
+        (resumes_at(3500), names(&["a", "b", "c"]), names(&GATEWAYS));
+    let (from, until, moved) = (at(100), at(9000), names(&["c"]));
+    story.0.push(Record::Members(Members { from, until, copies, moved, gateways }));
+    story.has(G4, Status::NotExercised);
 }
 
 #[test]

@@ -3,5 +3,7 @@
 mod actions;
 mod files;
 mod leases;
+mod pairs;
 mod points;
+mod revisions;
 mod story;

@@ -66,7 +66,14 @@ impl Story {
     ) -> &mut Self {
         for cycle in span.step_by(100) {
             let holder = holder.into();
-            let event = LogEvent::Cycle { epoch, holder, cycle, input_age_ms: 1.0, values: vec![] };
+            let event = LogEvent::Cycle {
+                epoch,
+                holder,
+                cycle,
+                revision: None,
+                input_age_ms: 1.0,
+                values: vec![],
+            };
             self.log(gateway, cycle, event);
         }
         self

@@ -1,5 +1,6 @@
 //! What the values in a gateway's log tell: bumps at takeovers, and when a setpoint had its effect.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
@@ -36,8 +37,10 @@ struct GatewayLoops<'a> {
 
 struct Cycle<'a> {
     t: Time,
-    holder: &'a Name,
-    values: &'a [f32],
+    /// The holder, and the gateway.
+    driver: (&'a Name, &'a Name),
+    /// In the order that the log began with.
+    values: Cow<'a, [f32]>,
 }
 
 struct Loop<'a> {
@@ -58,13 +61,23 @@ impl<'a> Loops<'a> {
             }
         }
         let mut gateways = Vec::new();
-        for log in records.logs.values() {
+        for section in records.sections() {
             let (mut names, mut cycles) = (&[][..], Vec::new());
-            for record in &log.records {
+            // Where each of those now is, if a revision has changed the order.
+            let mut positions: Option<Vec<_>> = None;
+            for (gateway, record) in records.of_section(section) {
                 match &record.event {
-                    LogEvent::Start { actuators, .. } => names = actuators,
+                    LogEvent::Start { actuators, .. } if names.is_empty() => names = actuators,
+                    LogEvent::Start { actuators, .. } => {
+                        let find = |name| actuators.iter().position(|it| it == name);
+                        positions = (actuators != names).then(|| names.iter().map(find).collect());
+                    }
                     LogEvent::Cycle { holder, values, .. } => {
-                        cycles.push(Cycle { t: record.t, holder, values });
+                        let value = |at: &Option<usize>| at.map_or(f32::NAN, |at| values[at]);
+                        let values = positions
+                            .as_ref()
+                            .map_or(values.into(), |it| it.iter().map(value).collect());
+                        cycles.push(Cycle { t: record.t, driver: (holder, gateway), values });
                     }
                     _ => {}
                 }
@@ -82,14 +95,14 @@ impl<'a> Loops<'a> {
         Self { gateways }
     }
 
-    /// For each gateway's each change of holder in a span: its bump, and the same figure taken
+    /// For each gateway's each change of holder or of writer in a span: its bump, and the same figure taken
     /// a little earlier, where there was nothing to find.
     pub fn bumps(&self, span: Range<Time>) -> Vec<(f64, f64)> {
         let mut bumps = Vec::new();
         for gateway in &self.gateways {
             let cycles = &gateway.cycles;
             for first in BEFORE + AFTER + 1..cycles.len().saturating_sub(AFTER) {
-                if cycles[first].holder != cycles[first - 1].holder
+                if cycles[first].driver != cycles[first - 1].driver
                     && span.contains(&cycles[first].t)
                 {
                     bumps.push((gateway.extra_step(first), gateway.extra_step(first - AFTER)));
@@ -181,7 +194,14 @@ mod tests {
         for cycle in 0..120 {
             let (holder, offset) = if cycle < 50 { ("a", 0.0) } else { ("b", jump) };
             let (holder, values) = (holder.into(), vec![cycle as f32 * 0.25 + offset]);
-            let event = LogEvent::Cycle { epoch: 1, holder, cycle, input_age_ms: 0.0, values };
+            let event = LogEvent::Cycle {
+                epoch: 1,
+                holder,
+                cycle,
+                revision: None,
+                input_age_ms: 0.0,
+                values,
+            };
             records.push_log("g1", LogRecord { t: at(cycle * 100), event });
         }
         records.writes.extend(setpoints.iter().map(|&(ms, value)| Write {

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use baton_audit::{Closure, FaultKind, Gap, LineReport, LogEvent, Records, State, Time};
+use baton_audit::{
+    Closure, DeviceEvent, Fault, FaultKind, Gap, LineReport, LogEvent, Name, Records, State, Time,
+};
 
 use super::loops::Loops;
 use super::stage::{Phase, Run};
@@ -29,6 +31,7 @@ pub(super) struct Samples {
     pub bumps: Vec<(f64, f64)>,
     pub responses: Vec<f64>,
     pub back_to_serving: Vec<f64>,
+    pub applies: Vec<f64>,
     pub writes: Vec<WriteSample>,
     /// Those that went first to another copy than the holder, while it was being replaced.
     pub takeover_writes: Vec<WriteSample>,
@@ -36,6 +39,8 @@ pub(super) struct Samples {
     /// Strikes that fell between a recipe's sending and its last answer.
     pub recipes_in_flight: u64,
     pub holds: u64,
+    pub device_writes: u64,
+    pub doses_cut: u64,
 }
 
 /// The output gap of one strike.
@@ -77,17 +82,22 @@ pub(super) fn line(run: &Run, records: &Records, report: &LineReport) -> Vec<Sam
 
 impl Samples {
     fn count_cycles(&mut self, records: &Records, phase: &Phase) {
-        for log in records.logs.values() {
-            let times = log.cycle_times().zip(log.cycle_times().skip(1));
-            for (last, next) in times.filter(|&(_, next)| phase.contains(next)) {
+        for times in records.sections().map(|gateway| records.cycle_times(gateway)) {
+            for &[last, next] in times.array_windows().filter(|[_, next]| phase.contains(*next)) {
                 let interval = ms(next - last);
                 self.intervals += 1;
                 self.on_time += u64::from((interval - CYCLE_MS).abs() <= ON_TIME_WITHIN_MS);
                 self.lost_cycles += cycles_lost_in(interval);
             }
+        }
+        let at_devices = records.devices.values().flat_map(|log| &log.records);
+        let writes = at_devices.filter(|record| matches!(record.event, DeviceEvent::Write { .. }));
+        self.device_writes = writes.filter(|record| phase.contains(record.t)).count() as u64;
+        for log in records.logs.values() {
             for record in log.records.iter().filter(|record| phase.contains(record.t)) {
                 match record.event {
                     LogEvent::Cycle { input_age_ms, .. } => self.input_ages.push(input_age_ms),
+                    LogEvent::ActionCut { .. } => self.doses_cut += 1,
                     LogEvent::Hold { .. } => self.holds += 1,
                     LogEvent::WindowClosed { why: Closure::Expired, .. } => self.lease_lapses += 1,
                     _ => {}
@@ -97,8 +107,11 @@ impl Samples {
     }
 
     fn add_strike(&mut self, strike: &Strike, records: &Records, report: &LineReport) {
-        let Strike { line, holder, first, last } = strike;
-        self.gaps.extend(records.output_gap(*first, *last).map(|gap| GapSample {
+        let Strike { line, holder, first, last, applies } = strike;
+        self.applies.extend(applies.iter().copied().map(ms));
+        // Every gateway has been down only if each was restarted in turn.
+        let gap = records.output_gap(*first, *last).or(records.output_gap_anywhere(*first, *last));
+        self.gaps.extend(gap.map(|gap| GapSample {
             line: line.clone(),
             holder: holder.to_string(),
             fault: *first,
@@ -109,7 +122,15 @@ impl Samples {
         let mut successors = report.takeovers().map(|(_, new)| new.first);
         let succeeded = successors.find(|t| t >= first).unwrap_or(Time::NEVER);
         let takeover = *first..succeeded.min(*first + LONGEST_TAKEOVER);
-        let is_meanwhile = |w: &&WriteSample| takeover.contains(&w.due) && w.copy != *holder;
+        let is_struck = |copy: &Name| {
+            let is_down = |it: &Fault| {
+                it.what == FaultKind::Down(copy.clone())
+                    && it.from < takeover.end
+                    && it.until > *first
+            };
+            copy == holder || records.faults.iter().any(is_down)
+        };
+        let is_meanwhile = |w: &&WriteSample| takeover.contains(&w.due) && !is_struck(&w.copy);
         self.takeover_writes.extend(self.writes.iter().filter(is_meanwhile).cloned());
     }
 }

@@ -3,14 +3,16 @@
 //! The plant runs once, through one case after another. Nearly every figure is then worked out
 //! from the records that the audit judges, so that no figure can come from a run that was not.
 
+mod doses;
+mod gateways;
 mod loops;
 mod measure;
 mod options;
-mod racks;
 mod report;
 mod stage;
 mod strikes;
 mod summary;
+mod upgrade;
 
 use std::fs;
 use std::path::Path;
@@ -20,7 +22,6 @@ use baton_admin::init;
 use baton_audit::audit_paths_with;
 
 pub use self::options::{Case, Options};
-use self::racks::Racks;
 pub use self::report::Report;
 use self::stage::Stage;
 use crate::faults::Sandbox;
@@ -44,9 +45,8 @@ pub fn run(
     .to_owned();
 
     progress("starting the plant");
-    let stalls_disks = cases.iter().any(|c| matches!(c, Case::DiskStall | Case::DiskStallAll));
+    let stalls_disks = cases.iter().any(|case| case.stalls_disks());
     let manifest = init::init(&dir, &options.plant, binary)?;
-    let racks = options.modbus.then(|| Racks::install(&dir, &manifest)).transpose()?;
     let rig = Rig::start(sandbox, &dir, manifest, stalls_disks)?;
     let jitter_probe = JitterProbe::start();
     let run = Stage::set(&rig, &dir, options)?.play(&cases, progress)?;
@@ -55,9 +55,8 @@ pub fn run(
 
     progress("auditing");
     let measure = |records: &_, line: &_| measure::line(&run, records, line);
-    let (audit, lines) = audit_paths_with(&[&dir], &Default::default(), measure)?;
+    let (audit, lines) = audit_paths_with(&[&dir], &crate::audit_options(), measure)?;
     let mut report = Report::new(options, &run, &lines, &lateness, audit);
-    report.modbus = racks.as_ref().map(Racks::requests);
     if let Some(path) = &options.samples {
         fs::write(path, report.samples_as_csv())
             .with_context(|| format!("cannot write {}", path.display()))?;
@@ -69,14 +68,35 @@ pub fn run(
 }
 
 fn check(sandbox: &Sandbox, options: &Options, cases: &[Case]) -> Result<()> {
+    let unplugs = cases.iter().find(|case| case.needs_two_networks());
+    if let Some(case) = unplugs {
+        ensure!(options.plant.networks == 2, "{case} needs --networks 2");
+    }
+    for case in cases {
+        ensure!(options.plant.paired || !case.needs_pairs(), "{case} needs --paired");
+        let has_machines = options.plant.machines.is_some();
+        ensure!(has_machines || !case.needs_machines(), "{case} needs --machines 3");
+    }
     let cuts = options.dead_gateway
-        || cases.iter().any(|case| case.failure().is_some_and(|fault| fault.needs_sandbox()));
+        || unplugs.is_some()
+        || cases.iter().any(|case| {
+            case.failure().or(case.writers_fault()).is_some_and(|fault| fault.needs_sandbox())
+        })
+        || cases.iter().any(|case| case.needs_machines());
     if let Some(lack) = sandbox.lacks().filter(|_| cuts || options.network.conditions().is_some()) {
         bail!("{lack}; or leave the network alone, as `--case steady,kill,stall,handover` does");
     }
     ensure!(
         !options.dead_gateway || options.plant.gateways > 1,
         "--dead-gateway needs at least two gateways on each line"
+    );
+    if let Some(newer) = &options.upgrade_to {
+        ensure!(newer.is_file(), "there is no {}: name a `baton` program", newer.display());
+    }
+    ensure!(
+        !cases.iter().any(|case| case.is_of_upgrade())
+            || !cases.iter().any(|case| case.stalls_disks()),
+        "an upgrade and a stalled disk each start nodes in a way of their own: run them apart"
     );
     if let Some(dir) = &options.dir {
         let is_new = fs::read_dir(dir).map_or(true, |mut entries| entries.next().is_none());

@@ -9,7 +9,6 @@ use serde::Serialize;
 
 use super::measure::{GapSample, Samples, cycles_lost_in};
 use super::options::{Case, Options};
-use super::racks::Requests;
 use super::stage::{Phase, Run};
 use crate::faults::Traffic;
 use crate::load::{Fate, WriteSample};
@@ -31,6 +30,8 @@ pub struct Report {
     pub reads: u64,
     /// Reads that no copy answered.
     pub failed_reads: u64,
+    /// Reads that lacked a write which had been saved, in the whole run: the breaches of G5.
+    pub lost_saved_writes: u64,
     /// Values that were streamed to watchers.
     pub watched: u64,
     /// Requests for metrics that were answered.
@@ -45,6 +46,13 @@ pub struct Report {
     pub problems: Vec<String>,
     /// Where the records of a run that was not clean are kept.
     pub records: Option<PathBuf>,
+}
+
+/// The requests that the simulated racks carried out.
+#[derive(Debug, Serialize)]
+pub struct Requests {
+    /// The writes in their logs.
+    pub writes: u64,
 }
 
 /// The audit's report without its timelines, which would dwarf the figures.
@@ -77,6 +85,8 @@ pub struct CaseReport {
     pub most_lost_in_a_row: u64,
     /// Commands that only kept the outputs where they were, summed over gateways. They end no gap.
     pub holds: u64,
+    /// Doses that were ended early.
+    pub doses_cut: u64,
     /// Windows that ended because their lease expired, summed over gateways.
     pub lease_lapses: u64,
     /// Changes of holder with no fault aimed at it.
@@ -93,6 +103,8 @@ pub struct CaseReport {
     pub setpoint_to_actuator_ms: Option<Distribution>,
     /// From a copy's start until it was Serving.
     pub back_to_serving_ms: Option<Distribution>,
+    /// From the start of each `baton apply` until it returned.
+    pub apply_ms: Option<Distribution>,
     /// From the end of a burst until a line's copies had converged.
     pub convergence_ms: Option<Distribution>,
     /// The workload's writes, without its recipes.
@@ -162,9 +174,15 @@ impl Report {
             failure_gap_ms: Distribution::of(failures.flat_map(|c| &c.gaps).map(GapSample::ms)),
             cases,
             reads: run.tallies.values().map(|tally| tally.reads).sum(),
+            lost_saved_writes: audit
+                .verdicts
+                .get(&Promise::G5)
+                .map_or(0, |it| it.broken + it.excused),
             watched: run.tallies.values().map(|tally| tally.watched).sum(),
             scrapes: run.tallies.values().map(|tally| tally.scrapes).sum(),
-            modbus: None,
+            modbus: options.plant.has_racks().then(|| Requests {
+                writes: lines.iter().flatten().map(|samples| samples.device_writes).sum(),
+            }),
             failed_reads: run.tallies.values().map(|tally| tally.failed_reads).sum(),
             traffic: run.traffic,
             audit: Audit { clean: audit.is_clean(), verdicts: audit.verdicts, flaws: audit.flaws },
@@ -223,6 +241,7 @@ impl CaseReport {
             lost_cycles: sum(|line| line.lost_cycles),
             most_lost_in_a_row: cycles_lost_in(longest),
             holds: sum(|line| line.holds),
+            doses_cut: sum(|line| line.doses_cut),
             lease_lapses: sum(|line| line.lease_lapses),
             needless_takeovers: needless,
             needless_takeovers_per_line_hour: needless as f64 * 3600.0
@@ -233,6 +252,7 @@ impl CaseReport {
             bump_noise_percent: Distribution::of(bumps.map(|bump| bump.1)),
             setpoint_to_actuator_ms: pool(|line| &line.responses),
             back_to_serving_ms: pool(|line| &line.back_to_serving),
+            apply_ms: pool(|line| &line.applies),
             convergence_ms: Distribution::of(phase.convergence.iter().copied().map(ms)),
             writes: Writes::new(&writes),
             takeover_writes: Writes::new(&takeover_writes),

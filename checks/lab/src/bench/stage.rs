@@ -58,6 +58,7 @@ pub(super) struct Phase {
 
 pub(super) struct Stage<'a> {
     pub rig: &'a Rig,
+    pub dir: &'a Path,
     pub load: Load,
     pub log_tails: LogTails,
     pub options: &'a Options,
@@ -89,7 +90,7 @@ impl Case {
 }
 
 impl<'a> Stage<'a> {
-    pub fn set(rig: &'a Rig, dir: &Path, options: &'a Options) -> Result<Self> {
+    pub fn set(rig: &'a Rig, dir: &'a Path, options: &'a Options) -> Result<Self> {
         let manifest = rig.manifest();
         let start = || Load::start(manifest, dir, &options.plant, options.workload(), options.seed);
         // Real clients have machines of their own. Ours would wait behind a bursting plant's threads.
@@ -99,7 +100,7 @@ impl<'a> Stage<'a> {
         if options.scrape {
             load.add_scrapers();
         }
-        Ok(Self { rig, load, log_tails: LogTails::new(manifest), options })
+        Ok(Self { rig, dir, load, log_tails: LogTails::new(manifest), options })
     }
 
     /// A case that cannot be finished ends the run, but what came before is still reported.
@@ -178,6 +179,7 @@ impl<'a> Stage<'a> {
             Case::PeakSingle | Case::PeakBatch => {
                 self.meter(phase, || _ = press(peak, size, LONGEST_PRESSURE))
             }
+            Case::DoseSwitches => self.switch_during_doses(span)?,
             Case::Overload => {
                 let capacity = press(peak, size, SOUNDING);
                 ensure!(capacity > 0.0, "the line saved no batch at all");
@@ -185,6 +187,7 @@ impl<'a> Stage<'a> {
                 self.meter(phase, || _ = press(overload, size, LONGEST_PRESSURE));
                 sleep(WARM_UP);
             }
+            case if case.is_of_upgrade() => self.round(phase, rng)?,
             _ => {
                 for _ in 0..self.options.rounds {
                     self.round(phase, rng)?;

@@ -5,17 +5,18 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use baton_admin::client::CopyClient;
-use baton_admin::manifest::{Process, ProcessId};
-use baton_audit::{FaultKind, Name, Time};
+use baton_admin::manifest::{Kind, Process, ProcessId};
+use baton_audit::{ApplyAnswer, FaultKind, Name, Time};
 use fastrand::Rng;
 
 use super::options::Case;
 use super::stage::{PATIENCE, Phase, Stage};
+use crate::changes::{Edit, Ending, Engineer};
 use crate::clock;
-use crate::faults::{Fault, NodeFault};
+use crate::faults::{Direction, Fault, NodeFault};
 
 /// How long a failure lasts. The failed copy's return is thus part of what is measured.
-const OUTAGE: Duration = Duration::from_secs(3);
+pub(super) const OUTAGE: Duration = Duration::from_secs(3);
 /// How long after a fault a gap counts toward it, and so how long the next fault must wait.
 const AFTERMATH: Duration = Duration::from_secs(5);
 const STAGGER: Duration = Duration::from_secs(5);
@@ -26,15 +27,20 @@ const LEAD: Duration = Duration::from_millis(200);
 const RECIPE_LEAD: Duration = Duration::from_millis(20);
 /// A line whose last cycle is older than this has no holder to strike.
 const RECENT: Duration = Duration::from_millis(500);
+/// How often the list of processes is looked at while copies come and go, as `baton up` does.
+const FOLLOW_EVERY: Duration = Duration::from_millis(100);
+const MOST_COPIES: usize = 5;
 
 /// What was done to one line in one round.
 pub(super) struct Strike {
     pub line: String,
     /// The holder when it began.
     pub holder: Name,
-    /// The first and the last fault, which differ only in a rolling restart.
+    /// The first and the last fault, which differ only in a rolling restart and in a change.
     pub first: Time,
     pub last: Time,
+    /// How long each `baton apply` took.
+    pub applies: Vec<Duration>,
 }
 
 impl Stage<'_> {
@@ -42,6 +48,7 @@ impl Stage<'_> {
         let (case, lines) = (phase.case, self.rig.manifest().lines());
         let start = clock::now() + LEAD + self.options.plant.timing().cycle.mul_f64(rng.f64());
         let spread = if self.options.stagger { STAGGER } else { Duration::ZERO };
+        let mut followed = Ok(());
         let outcomes: Vec<_> = thread::scope(|scope| {
             let spawn = |line| {
                 let at = start + spread.mul_f64(rng.f64());
@@ -50,6 +57,11 @@ impl Stage<'_> {
                 scope.spawn(move || self.strike_and_mend(case, line, at, recipe_at))
             };
             let threads: Vec<_> = lines.into_iter().map(spawn).collect();
+            while case == Case::ChangeCopies && !threads.iter().all(|it| it.is_finished()) {
+                followed = std::mem::replace(&mut followed, Ok(()))
+                    .and_then(|()| self.rig.follow(&self.load));
+                sleep(FOLLOW_EVERY);
+            }
             threads
                 .into_iter()
                 .map(|thread| thread.join().expect("striking does not panic"))
@@ -58,7 +70,7 @@ impl Stage<'_> {
         // A line that never recovers is a sample too.
         let (strikes, endings): (Vec<_>, Vec<_>) = outcomes.into_iter().unzip();
         phase.strikes.extend(strikes.into_iter().flatten());
-        endings.into_iter().collect()
+        followed.and(endings.into_iter().collect())
     }
 
     fn strike_and_mend(
@@ -80,10 +92,12 @@ impl Stage<'_> {
             Err(error) => return (None, Err(error)),
         };
         let now = clock::now();
-        let mut strike = Strike { line: line.into(), holder, first: now, last: now };
+        let mut strike =
+            Strike { line: line.into(), holder, first: now, last: now, applies: Vec::new() };
         let ending = self.strike(case, &mut strike).and_then(|()| {
             sleep(strike.last + AFTERMATH - clock::now());
             self.load.wait_until_serving(line, PATIENCE)?;
+            self.wait_for_spares(line)?;
             self.holder(line).map(drop)
         });
         (Some(strike), ending)
@@ -91,7 +105,8 @@ impl Stage<'_> {
 
     fn strike(&self, case: Case, strike: &mut Strike) -> Result<()> {
         let line = strike.line.clone();
-        let copies: Vec<_> = self.rig.manifest().copies(&line).collect();
+        let present = self.rig.supervisor.processes_of(&line);
+        let copies: Vec<_> = present.iter().filter(|it| it.kind == Kind::Copy).collect();
         let position = copies.iter().position(|copy| copy.id == strike.holder);
         let position = position.context("the holder is not one of the line's copies")?;
         let (holder, next) = (copies[position], copies[(position + 1) % copies.len()]);
@@ -102,6 +117,31 @@ impl Stage<'_> {
                 self.inflict(&NodeFault::Terminate, &[copy], Duration::ZERO)?;
                 self.load.wait_until_serving(&line, PATIENCE)
             }),
+            Case::FirstNetwork | Case::SecondNetwork => {
+                let network = if case == Case::FirstNetwork { 1 } else { 2 };
+                let nodes = present.iter().filter(|it| it.is_node());
+                let fault = NodeFault::Unplug { network, direction: Direction::Both };
+                self.inflict(&fault, &Vec::from_iter(nodes), OUTAGE)
+            }
+            Case::OneWayNetworks => {
+                let mute = NodeFault::Unplug { network: 1, direction: Direction::Out };
+                let mute = self.rig.injector.inject(&Fault::Node(holder.process_id(), mute))?;
+                let deaf = NodeFault::Unplug { network: 2, direction: Direction::In };
+                self.inflict(&deaf, &[holder], OUTAGE).and(self.rig.injector.heal(mute))
+            }
+            _ if case.needs_machines() || case.writers_fault().is_some() => {
+                self.strike_gateways(case, strike)
+            }
+            Case::Apply => self.apply(strike, |engineer| engineer.edit_blocks(0)),
+            Case::ChangeCopies => {
+                let (added, leavers) =
+                    (MOST_COPIES - copies.len(), [holder.id.clone(), next.id.clone()]);
+                if added > 0 {
+                    self.apply(strike, |engineer| engineer.edit_copies(added, &[], &[]))?;
+                }
+                self.apply(strike, |engineer| engineer.edit_copies(0, &leavers, &[]))
+            }
+            _ if case.is_of_upgrade() => self.step_upgrade(case, strike),
             Case::DiskStall => self.inflict(&NodeFault::DiskStall, &[holder], OUTAGE),
             Case::DiskStallAll => self.inflict(&NodeFault::DiskStall, &copies, OUTAGE),
             Case::CatchUp => self.inflict(&NodeFault::Wipe, &[next], Duration::ZERO),
@@ -111,7 +151,12 @@ impl Stage<'_> {
         }
     }
 
-    fn inflict(&self, fault: &NodeFault, victims: &[&Process], span: Duration) -> Result<()> {
+    pub(super) fn inflict(
+        &self,
+        fault: &NodeFault,
+        victims: &[&Process],
+        span: Duration,
+    ) -> Result<()> {
         let (injector, end) = (&self.rig.injector, clock::now() + span);
         let ids: Vec<ProcessId> = victims.iter().map(|victim| victim.process_id()).collect();
         let inject = |id: &ProcessId| injector.inject(&Fault::Node(id.clone(), fault.clone()));
@@ -121,6 +166,22 @@ impl Stage<'_> {
         // Even with no client to notice, their return must be seen.
         ids.iter().for_each(|id| self.load.doubt(id));
         Ok(())
+    }
+
+    /// The strike lasts until the command returns, so its gap covers every step.
+    fn apply(
+        &self,
+        strike: &mut Strike,
+        edit: impl Fn(&Engineer<'_>) -> Result<Edit>,
+    ) -> Result<()> {
+        let engineer = Engineer { rig: self.rig, load: &self.load, line: &strike.line };
+        let edit = edit(&engineer)?;
+        let attempt = engineer.start(&edit, true)?;
+        let (begun, Ending { answer, said }) = (attempt.begun, engineer.finish(attempt)?);
+        strike.last = clock::now();
+        strike.applies.push(strike.last - begun);
+        ensure!(answer == ApplyAnswer::Running, "`baton apply` failed on {}: {said}", strike.line);
+        engineer.conclude(&edit, begun)
     }
 
     fn hand_over(&self, holder: &Process, next: &Process) -> Result<()> {

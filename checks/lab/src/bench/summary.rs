@@ -8,6 +8,7 @@ use super::options::{Case, typed};
 use super::report::{CaseReport, Pressed, Report, Writes};
 use crate::faults::Traffic;
 use crate::machine::CROWDED_PERCENT;
+use crate::machine::HistoryCost;
 use crate::statistics::Distribution;
 
 impl fmt::Display for Report {
@@ -26,6 +27,7 @@ impl fmt::Display for Report {
             )?;
         }
         self.cases.iter().try_for_each(|case| case.write_recipes(f))?;
+        self.cases.iter().try_for_each(|case| case.write_applies(f, self.lost_saved_writes))?;
         if let Some(Distribution { count, p50, p99, max, .. }) = self.failure_gap_ms {
             writeln!(
                 f,
@@ -61,7 +63,9 @@ impl Report {
             (options.burst, "in a burst"),
             (options.no_recipe, "no recipe"),
             (options.recipe_in_flight, "a recipe in flight"),
-            (options.modbus, "over Modbus"),
+            (options.plant.has_racks(), "over Modbus"),
+            (options.plant.paired, "with gateways in pairs"),
+            (options.plant.machines.is_some(), "on named machines"),
             (options.scrape, "scraped"),
         ];
         flags.iter().filter(|(is_on, _)| *is_on).try_for_each(|(_, flag)| write!(f, ", {flag}"))?;
@@ -104,6 +108,9 @@ impl Report {
 impl CaseReport {
     fn write_paragraph(&self, f: &mut Formatter<'_>) -> fmt::Result {
         write!(f, "{}, {:.0} s: on time {:.3}%, ", self.case, self.seconds, self.on_time_percent)?;
+        if self.doses_cut > 0 {
+            write!(f, "doses cut {}, ", self.doses_cut)?;
+        }
         write!(f, "longest {:.0}, lost {}, ", self.longest_interval_ms, self.lost_cycles)?;
         write!(
             f,
@@ -138,6 +145,12 @@ impl CaseReport {
         if let Some(cost) = &self.cost {
             write!(f, "\n  cost {:.3} cores ({:.3} copies), ", cost.cores, cost.copy_cores)?;
             write!(f, "{:.0} MiB ({:+.0})", cost.pss_mib, cost.pss_growth_mib)?;
+            if let Some(HistoryCost { cores, pss_mib, disk_mib }) = cost.history {
+                write!(
+                    f,
+                    "; of which history {cores:.3} cores, {pss_mib:.0} MiB, and {disk_mib:.1} MiB of disk"
+                )?;
+            }
         }
         writeln!(f)
     }
@@ -160,6 +173,18 @@ impl CaseReport {
         writeln!(f)
     }
 
+    fn write_applies(&self, f: &mut Formatter<'_>, lost_writes: u64) -> fmt::Result {
+        let Some(Distribution { count, .. }) = self.apply_ms else { return Ok(()) };
+        write!(
+            f,
+            "{}: {count} applies, each in {}; gap {}; ",
+            self.case,
+            spread(self.apply_ms),
+            spread(self.gap_ms)
+        )?;
+        writeln!(f, "lost cycles {}, lost saved writes {lost_writes}", self.lost_cycles)
+    }
+
     fn write_row(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let worst = |samples: Option<Distribution>| samples.map_or("-".into(), |s| round(s.max));
         let cells = [
@@ -180,7 +205,7 @@ fn write_row(
     name: impl fmt::Display,
     cells: [impl fmt::Display; 7],
 ) -> fmt::Result {
-    write!(f, "{name:<15}")?;
+    write!(f, "{name:<19}")?;
     let widths = [4, 14, 5, 14, 6, 7, 4];
     cells.iter().zip(widths).try_for_each(|(cell, width)| write!(f, " {cell:>width$}"))?;
     writeln!(f)

@@ -23,6 +23,7 @@ pub struct Claim {
 pub enum That {
     NoGapOver(Duration),
     EndsDrivenBy(Vec<String>),
+    EndsWrittenBy(Vec<String>),
     NothingFrom(Vec<String>),
     SomethingRejected,
 }
@@ -40,20 +41,22 @@ impl Claim {
             let log = records.logs.get(gateway.as_str()).map_or(&[][..], |log| &log.records);
             (gateway, &log[..log.partition_point(|record| record.t <= self.until)])
         });
-        let mut within = logs.clone().flat_map(|(gateway, log)| {
+        let mut within = logs.flat_map(|(gateway, log)| {
             log[log.partition_point(|r| r.t < self.from)..].iter().map(move |r| (gateway, r))
         });
         match &self.that {
             That::NoGapOver(limit) => {
-                let gaps = logs.map(|(gateway, log)| (self.longest_gap(log), gateway));
+                let gaps = self
+                    .gateways
+                    .iter()
+                    .map(|it| (self.longest_gap(&records.cycle_times(&it.into())), it));
                 gaps.max().map_or((false, "no gateways".into()), |(gap, gateway)| {
                     (gap <= *limit, format!("{} ms at {gateway}", gap.as_millis()))
                 })
             }
-            That::EndsDrivenBy(copies) => {
-                let drivers: Vec<_> = logs.map(|(_, log)| self.last_driver(log)).collect();
-                let expected = |driver: &&str| copies.iter().any(|copy| copy == driver);
-                (drivers.iter().all(expected), drivers.join(", "))
+            That::EndsDrivenBy(copies) => self.ends_with(records, copies, |_, cycle| sender(cycle)),
+            That::EndsWrittenBy(gateways) => {
+                self.ends_with(records, gateways, |gateway, _| Some(gateway))
             }
             That::NothingFrom(copies) => {
                 let is_theirs =
@@ -72,26 +75,38 @@ impl Claim {
     }
 
     /// From the last cycle before the span, to its end.
-    fn longest_gap(&self, log: &[LogRecord]) -> Duration {
+    fn longest_gap(&self, cycles: &[Time]) -> Duration {
         let (mut later, mut longest) = (self.until, Duration::ZERO);
-        for cycle in cycles_backward(log) {
-            longest = longest.max(later - cycle.t);
-            later = cycle.t;
-            if cycle.t <= self.from {
+        for &cycle in cycles.iter().rev().filter(|&&t| t <= self.until) {
+            longest = longest.max(later - cycle);
+            later = cycle;
+            if cycle <= self.from {
                 return longest;
             }
         }
         longest.max(later - self.from)
     }
 
-    fn last_driver<'a>(&self, log: &'a [LogRecord]) -> &'a str {
-        let recent = |cycle: &&LogRecord| cycle.t >= self.from.max(self.until - DRIVEN_WITHIN);
-        cycles_backward(log).next().filter(recent).and_then(sender).unwrap_or("nobody")
+    /// Whether the last cycle of each gateway, or of its pair, is recent and `names` one of those `expected`.
+    fn ends_with<'a>(
+        &self,
+        records: &'a Records,
+        expected: &[String],
+        names: impl Fn(&'a str, &'a LogRecord) -> Option<&'a str>,
+    ) -> (bool, String) {
+        let recently = self.from.max(self.until - DRIVEN_WITHIN)..=self.until;
+        let is_recent_cycle =
+            |it: &LogRecord| matches!(it.event, LogEvent::Cycle { .. }) && recently.contains(&it.t);
+        let last = |gateway: &String| {
+            let last = records
+                .of_section(&gateway.into())
+                .into_iter()
+                .rfind(|(_, it)| is_recent_cycle(it));
+            last.and_then(|(gateway, cycle)| names(gateway, cycle)).unwrap_or("nobody")
+        };
+        let found: Vec<_> = self.gateways.iter().map(last).collect();
+        (found.iter().all(|name| expected.iter().any(|it| it == name)), found.join(", "))
     }
-}
-
-fn cycles_backward(log: &[LogRecord]) -> impl Iterator<Item = &LogRecord> {
-    log.iter().rev().filter(|record| matches!(record.event, LogEvent::Cycle { .. }))
 }
 
 fn sender(record: &LogRecord) -> Option<&str> {
@@ -108,6 +123,7 @@ impl fmt::Display for That {
         match self {
             Self::NoGapOver(limit) => write!(f, "no gap over {limit:?}"),
             Self::EndsDrivenBy(copies) => write!(f, "driven by {}", copies.join(" or ")),
+            Self::EndsWrittenBy(gateways) => write!(f, "written by {}", gateways.join(" or ")),
             Self::NothingFrom(copies) => write!(f, "no command from {}", copies.join(" or ")),
             Self::SomethingRejected => write!(f, "a command is rejected"),
         }
@@ -124,7 +140,14 @@ mod tests {
         let mut records = Records::new("line");
         for &(holder, ms) in cycles {
             let (holder, values) = (holder.into(), vec![]);
-            let event = LogEvent::Cycle { epoch: 1, holder, cycle: ms, input_age_ms: 0.0, values };
+            let event = LogEvent::Cycle {
+                epoch: 1,
+                holder,
+                cycle: ms,
+                revision: None,
+                input_age_ms: 0.0,
+                values,
+            };
             records.push_log("g1", LogRecord { t: at(ms), event });
         }
         Claim { gateways: vec!["g1".into()], from: at(1000), until: at(5000), that }

@@ -25,7 +25,7 @@ use baton_audit::Records;
 pub use outcome::{Check, Outcome};
 use plant_run::{Findings, PlantRun};
 pub use roles::Who;
-pub use scenario::{Expectation, Grant, NAMED, Network, Scenario, Step};
+pub use scenario::{Change, Expectation, Grant, NAMED, Network, Scenario, Step};
 
 use crate::faults::Sandbox;
 
@@ -43,6 +43,8 @@ pub struct Drill {
     pub load: u8,
     /// Whether each line also gets a recipe once a minute.
     pub has_recipe: bool,
+    /// Whether random episodes befall a line that is being changed.
+    pub has_changes: bool,
     /// The seed of all that is left to chance, except the machine's own timing.
     pub seed: u64,
     /// The plant.
@@ -89,7 +91,7 @@ impl Drill {
             of_line.map(|(_, claim)| claim.check(records)).collect()
         };
         let (audit, judged) =
-            baton_audit::audit_paths_with(&[&self.dir], &Default::default(), judge_claims)?;
+            baton_audit::audit_paths_with(&[&self.dir], &crate::audit_options(), judge_claims)?;
         checks.extend(judged.into_iter().flatten());
         checks.sort_by_key(|check| check.t);
         Ok(Outcome {

@@ -187,6 +187,7 @@ impl<'a> PlantRun<'a> {
         let mut next_word = self.began + PROGRESS;
         while !over.load(Ordering::Relaxed) {
             thread::sleep(WATCH);
+            self.rig.follow(&self.load)?;
             let now = clock::now();
             for crash in self.rig.injector.reap() {
                 self.report(&crash);

@@ -9,7 +9,7 @@ use std::time::Duration;
 use fastrand::Rng;
 
 use super::roles::Who;
-use super::scenario::{Grant, Step};
+use super::scenario::{Change, Grant, Step};
 use crate::faults::{Conditions, Direction, Far, NodeFault};
 
 /// The source of one line's episodes.
@@ -17,6 +17,7 @@ pub struct Episodes {
     rng: Rng,
     copies: Vec<String>,
     gateways: Vec<String>,
+    is_paired: bool,
 }
 
 impl Episodes {
@@ -26,6 +27,16 @@ impl Episodes {
             rng,
             copies: ["holder".into()].into_iter().chain(standbys).collect(),
             gateways: (1..=gateways).map(|number| format!("gateway-{number}")).collect(),
+            is_paired: false,
+        }
+    }
+
+    /// If the gateways are this many pairs, faults meet both of one pair, and their devices.
+    pub fn with_pairs(self, pairs: usize) -> Self {
+        let both = |number| [format!("writer-{number}"), format!("spare-{number}")];
+        match pairs {
+            0 => self,
+            _ => Self { gateways: (1..=pairs).flat_map(both).collect(), is_paired: true, ..self },
         }
     }
 
@@ -40,6 +51,28 @@ impl Episodes {
         };
         steps.extend([Step::Recover, self.wait(1500)]);
         steps
+    }
+
+    /// The next episode, which befalls a line while it is being changed.
+    ///
+    /// Copies are changed only under faults that lose no disk and need no token: those are judged by
+    /// which copies are a majority, and in the midst of a change that cannot be seen from outside.
+    pub fn draw_with_change(&mut self) -> Vec<Step> {
+        let mut meanwhile = self.draw();
+        let ending = meanwhile.split_off(meanwhile.len() - 2);
+        let within = Duration::from_millis(self.pick(&[50, 200, 1000]));
+        let (after, interrupt) = (self.rng.usize(..2), self.rng.u8(..4) == 0);
+        let mut change = Change { after, within, interrupt, may_fail: true, ..Change::default() };
+        if !meanwhile.iter().any(needs_fixed_copies) && self.rng.bool() {
+            let mut leavers = self.copies.clone();
+            self.rng.shuffle(&mut leavers);
+            leavers.truncate(self.rng.usize(..=2));
+            let stay = self.copies.len() - leavers.len();
+            change.add = self.rng.usize(3.max(stay)..=5) - stay;
+            change.remove = Some(Who(leavers.join(" ")));
+            change.after = self.rng.usize(..3);
+        }
+        [vec![Step::Apply(Change { meanwhile, ..change })], ending].concat()
     }
 
     /// Up to four nodes are hit one after another, and healed in another order.
@@ -136,6 +169,10 @@ impl Episodes {
 
     fn fault(&mut self, is_gateway: bool) -> NodeFault {
         use NodeFault::*;
+        if is_gateway && self.is_paired && self.rng.u8(..4) == 0 {
+            let direction = self.pick(&[Direction::Both, Direction::In, Direction::Out]);
+            return Cut { from: Far::Devices, direction };
+        }
         match self.rng.u8(..8) {
             0 | 1 => self.pick(&[Kill, Terminate, PowerCut]),
             2 | 3 => self.pick(&[Stall, Suspend, StallDrive]),
@@ -180,6 +217,11 @@ pub fn network(rng: &mut Rng) -> (Option<Conditions>, Duration) {
     let choices =
         [None, None, Some(Conditions::busy()), Some(Conditions::congested()), Some(echoing)];
     (choices[rng.usize(..choices.len())], Duration::from_secs(rng.u64(5..30)))
+}
+
+fn needs_fixed_copies(step: &Step) -> bool {
+    use NodeFault::{Corrupt, RollBack, Wipe};
+    matches!(step, Step::Grant(_) | Step::Inject { fault: Wipe | Corrupt | RollBack, .. })
 }
 
 fn inject(fault: NodeFault, on: &str) -> Step {

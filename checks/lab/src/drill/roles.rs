@@ -5,6 +5,8 @@ use std::fmt;
 use anyhow::{Context, Result};
 use serde::Deserialize;
 
+use crate::layout::Layout;
+
 /// Some nodes of a line: roles or names, with spaces between.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct Who(pub String);
@@ -16,6 +18,10 @@ pub struct Roles {
     /// The holder, and then the others in the line's order from there.
     copies: Vec<String>,
     gateways: Vec<String>,
+    /// Each pair's writer, and then in the same order its spare.
+    writers: Vec<String>,
+    spares: Vec<String>,
+    machines: Vec<Vec<String>>,
 }
 
 impl Who {
@@ -34,7 +40,18 @@ impl Roles {
     pub fn new(mut copies: Vec<String>, gateways: Vec<String>, holder: &str) -> Self {
         let position = copies.iter().position(|copy| copy == holder).unwrap_or(0);
         copies.rotate_left(position);
-        Self { copies, gateways }
+        Self { copies, gateways, ..Self::default() }
+    }
+
+    /// Adds the roles of pairs and machines, given the gateways that have had the last commands.
+    pub fn laid_out(self, layout: &Layout, last: impl Iterator<Item = String>) -> Self {
+        let (spares, writers) =
+            last.filter_map(|it| Some((layout.partner(&it)?.clone(), it))).unzip();
+        Self { writers, spares, machines: layout.machines(), ..self }
+    }
+
+    pub fn pair_count(&self) -> usize {
+        self.writers.len()
     }
 
     /// The names of the nodes meant. A word that begins with `-` takes nodes away again.
@@ -71,9 +88,18 @@ impl Roles {
             "too-many" => copies[1..=spare + 1].into(),
             "copies" => copies.into(),
             "gateways" => gateways.into(),
+            "writers" => self.writers.clone(),
+            "spares" => self.spares.clone(),
+            _ if let Some(role) = role.strip_prefix("machine-of-") => {
+                let node = self.nodes_in(role)?.pop()?;
+                self.machines.iter().find(|nodes| nodes.contains(&node))?.clone()
+            }
             "all" => [copies, gateways].concat(),
             _ if copies.iter().chain(gateways).any(|name| name == role) => vec![role.into()],
-            _ => numbered("standby-", &copies[1..]).or(numbered("gateway-", gateways))?,
+            _ => numbered("standby-", &copies[1..])
+                .or(numbered("gateway-", gateways))
+                .or(numbered("writer-", &self.writers))
+                .or(numbered("spare-", &self.spares))?,
         })
     }
 }

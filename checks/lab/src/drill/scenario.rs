@@ -29,7 +29,10 @@ pub const NAMED: &[(&str, &str)] = &named! {
     "one-way-cuts" "lost-gateways" "deaf-copy" "flapping-copy" "dead-gateway" "two-of-four"
     "stalled-disks" "full-disk" "lost-copy-disk" "lost-gateway-disk" "unconfirmed-rollback"
     "blackout" "old-image" "provisional" "strict" "arbiter" "two-tokens" "reseed" "restarted-survivor"
+    "two-networks" "two-congested-networks"
+    "writer-failures" "lost-write" "lost-machines" "pair-restart" "congested-pairs" "pair-doses" "pair-token" "pair-networks"
     "actions" "clocks" "control-state"
+    "apply" "change-copies"
 };
 
 /// A drill.
@@ -81,6 +84,8 @@ pub enum Step {
     Snapshot(Who),
     /// Asks the holder to give the line to this copy.
     Handover(Who),
+    /// Edits the line's file and runs `baton apply`, again if need be, until the line runs it.
+    Apply(Change),
     /// Has the arbiter sign and deliver a token.
     Grant(Grant),
     /// Heals everything and waits until all copies serve and all gateways are driven. Roles are
@@ -122,6 +127,32 @@ pub enum Step {
     },
 }
 
+/// An edit, and what goes wrong while it is applied. One that names no copies changes blocks, points and actuators.
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Change {
+    /// How many copies to add.
+    pub add: usize,
+    /// The copies to remove.
+    pub remove: Option<Who>,
+    /// The copy to give another address.
+    #[serde(rename = "move")]
+    pub relocate: Option<Who>,
+    /// Whether another engineer applies another file at the same moment.
+    pub rival: bool,
+    /// The trouble begins once the command has shown its plan, and has said that so many revisions are saved.
+    pub after: usize,
+    /// And then at any moment within this.
+    #[serde(with = "humantime_serde")]
+    pub within: Duration,
+    /// Whether the command itself is killed then.
+    pub interrupt: bool,
+    /// Steps to take then. Every fault is healed after them.
+    pub meanwhile: Vec<Step>,
+    /// Whether those may make the command fail, so that it must be given again.
+    pub may_fail: bool,
+}
+
 /// A token.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -151,6 +182,8 @@ pub struct Expectation {
     pub longest_gap: Option<Duration>,
     /// At the end, one of these copies drives each of them.
     pub driven_by: Option<Who>,
+    /// At the end, each of them is one of these gateways, or has one as the partner that writes.
+    pub written_by: Option<Who>,
     /// Once a lease has passed, they accept nothing from these copies.
     pub nothing_from: Option<Who>,
     /// Some command is turned away.
@@ -158,6 +191,8 @@ pub struct Expectation {
     pub rejection: bool,
     /// These copies say that they are catching up, for as long as we watch.
     pub catching_up: Option<Who>,
+    /// At the end, these are all the alarms about networks that each copy raises.
+    pub network_alarms: Option<Vec<String>>,
 }
 
 impl Scenario {
@@ -189,9 +224,9 @@ impl Step {
     pub(super) fn needs_sandbox(&self) -> bool {
         match self {
             Self::Inject { fault, .. } => fault.needs_sandbox(),
-            Self::Repeat { steps, .. } | Self::Ramp { through: steps, .. } => {
-                steps.iter().any(Self::needs_sandbox)
-            }
+            Self::Repeat { steps, .. }
+            | Self::Ramp { through: steps, .. }
+            | Self::Apply(Change { meanwhile: steps, .. }) => steps.iter().any(Self::needs_sandbox),
             _ => false,
         }
     }

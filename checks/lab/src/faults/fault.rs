@@ -60,6 +60,14 @@ pub enum NodeFault {
         #[serde(default)]
         direction: Direction,
     },
+    /// It silently loses one of its two networks, for clients too. That excuses nothing.
+    Unplug {
+        /// 1 or 2.
+        network: u8,
+        /// Which way is lost.
+        #[serde(default)]
+        direction: Direction,
+    },
 }
 
 /// The far ends of a node's links, on its own line.
@@ -72,6 +80,8 @@ pub enum Far {
     Gateways,
     /// Every other node.
     All,
+    /// The simulated racks.
+    Devices,
     /// These nodes.
     #[serde(untagged)]
     Nodes(Vec<String>),
@@ -93,7 +103,7 @@ pub enum Direction {
 impl NodeFault {
     /// Whether it takes a network of our own.
     pub fn needs_sandbox(&self) -> bool {
-        matches!(self, Self::PowerCut | Self::Cut { .. })
+        matches!(self, Self::PowerCut | Self::Cut { .. } | Self::Unplug { .. })
     }
 }
 
@@ -102,7 +112,8 @@ impl Far {
         match self {
             Self::Peers => kind == Kind::Copy,
             Self::Gateways => kind == Kind::Gateway,
-            Self::All => true,
+            Self::All => matches!(kind, Kind::Copy | Kind::Gateway),
+            Self::Devices => kind == Kind::Device,
             Self::Nodes(names) => names.iter().any(|named| named == name),
         }
     }
@@ -128,6 +139,9 @@ impl fmt::Display for NodeFault {
             Self::ClockStep(ms) => return write!(f, "clock step {ms:+} ms"),
             Self::WallClockStep(ms) => return write!(f, "wall clock step {ms:+} ms"),
             Self::Cut { from, direction } => return write!(f, "{direction} {from}"),
+            Self::Unplug { network, direction } => {
+                return write!(f, "{direction} network {network}");
+            }
         })
     }
 }
@@ -148,6 +162,7 @@ impl fmt::Display for Far {
             Self::Peers => f.write_str("the copies"),
             Self::Gateways => f.write_str("the gateways"),
             Self::All => f.write_str("all"),
+            Self::Devices => f.write_str("the devices"),
             Self::Nodes(names) => f.write_str(&names.join(", ")),
         }
     }

@@ -8,14 +8,14 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use baton_admin::manifest::{Process, ProcessId};
+use baton_admin::manifest::{Manifest, Process, ProcessId};
 use baton_admin::supervisor::{Exit, Supervisor};
 use baton_audit::{FaultKind, Name, Time};
 use fastrand::Rng;
 use libc::{CLOCK_BOOTTIME, CLOCK_MONOTONIC_RAW, CLOCK_REALTIME};
 
 use super::log::{Entry, FaultLog};
-use super::network::{Block, Network};
+use super::network::{Block, Network, Weather};
 use super::preload::{self, Dial, Panel};
 use super::{Conditions, Direction, Far, Fault, NodeFault, Sandbox, Traffic, disk};
 use crate::clock;
@@ -29,7 +29,9 @@ const ORDERLY_EXIT: Duration = Duration::from_secs(10);
 pub struct Injector {
     supervisor: Arc<Supervisor>,
     network: Result<Arc<Network>, String>,
-    panels: BTreeMap<ProcessId, Panel>,
+    /// The preloaded library, if the nodes have it.
+    library: Option<PathBuf>,
+    panels: Mutex<BTreeMap<ProcessId, Arc<Panel>>>,
     scratch: PathBuf,
     log: FaultLog,
     state: Mutex<State>,
@@ -38,6 +40,8 @@ pub struct Injector {
 struct State {
     /// How many faults keep each node down. It starts when the last is healed.
     down: BTreeMap<ProcessId, usize>,
+    /// The nodes that the plant has had, and has no more.
+    absent: BTreeMap<ProcessId, Entry>,
     healthy: Option<Traffic>,
     last_reaped: Time,
     rng: Rng,
@@ -79,14 +83,10 @@ impl Injector {
     pub fn new(sandbox: &Sandbox, supervisor: Arc<Supervisor>, scratch: &Path) -> Result<Self> {
         let mut injector = Self::without_preload(sandbox, supervisor, scratch);
         fs::create_dir_all(scratch)?;
-        let scratch = scratch.canonicalize()?;
-        let library = preload::install(&scratch).context("cannot install the preloaded library")?;
-        for process in injector.supervisor.manifest().nodes() {
-            let dials = scratch.join(format!("{}.{}.dials", process.line, process.id));
-            let (panel, launch) = Panel::create(&dials, &library, &process.data)?;
-            injector.supervisor.set_launch(&process.process_id(), launch);
-            injector.panels.insert(process.process_id(), panel);
-        }
+        injector.scratch = scratch.canonicalize()?;
+        let library = preload::install(&injector.scratch);
+        injector.library = Some(library.context("cannot install the preloaded library")?);
+        injector.supervisor.manifest().nodes().try_for_each(|node| injector.preload(node))?;
         Ok(injector)
     }
 
@@ -96,10 +96,17 @@ impl Injector {
         Self {
             supervisor,
             network: sandbox.network.clone(),
-            panels: BTreeMap::new(),
+            library: None,
+            panels: Mutex::default(),
             scratch: scratch.into(),
             log: FaultLog::default(),
-            state: Mutex::new(State { down, healthy: None, last_reaped: clock::now(), rng }),
+            state: Mutex::new(State {
+                down,
+                absent: BTreeMap::new(),
+                healthy: None,
+                last_reaped: clock::now(),
+                rng,
+            }),
         }
     }
 
@@ -128,6 +135,27 @@ impl Injector {
         Ok(())
     }
 
+    /// Starts and stops processes so that they are those of `manifest`, and returns those that came or went.
+    /// One that comes is on record as having been down until then.
+    pub fn follow(&self, manifest: &Manifest) -> Result<Vec<ProcessId>> {
+        let now = clock::now();
+        let [added, removed] = self.supervisor.follow(&manifest.processes, ORDERLY_EXIT);
+        let down =
+            |id: &ProcessId| self.log.open(now, vec![(id.line.clone(), FaultKind::Down(name(id)))]);
+        self.state().absent.extend(removed.iter().map(|id| (id.clone(), down(id))));
+        for id in &added {
+            if self.panel(id).is_err() {
+                self.preload(&self.process(id)?)?;
+            }
+            let (absence, starts) = (self.state().absent.remove(id), clock::now());
+            if self.state().down.get(id).is_none_or(|&faults| faults == 0) {
+                self.supervisor.start(id)?;
+            }
+            self.log.close(absence.unwrap_or_else(|| down(id)), starts);
+        }
+        Ok([added, removed].concat())
+    }
+
     /// Keeps a copy of a node's data, for [`NodeFault::RollBack`].
     pub fn snapshot(&self, id: &ProcessId) -> Result<()> {
         disk::mirror(&self.process(id)?.data, &self.snapshot_dir(id))
@@ -145,7 +173,7 @@ impl Injector {
             (*down == 0).then(|| *down = 1)?;
             let entry = self.log.open(from, vec![(id.line.clone(), FaultKind::Down(name(id)))]);
             let down = Injected { undo: vec![Undo::Start(id.clone())], entry };
-            let disk_failed = self.panels.get(id).is_some_and(Panel::disk_fails);
+            let disk_failed = self.panel(id).is_ok_and(|panel| panel.disk_fails());
             Some(Crash { exit, disk_failed, down })
         };
         self.supervisor.reap().into_iter().filter_map(crash).collect()
@@ -158,7 +186,7 @@ impl Injector {
             return Ok(known);
         }
         let network = self.network()?;
-        network.impair(Conditions::default(), Traffic::default(), 0)?;
+        network.impair(Weather::new(Conditions::default(), Traffic::default(), 0))?;
         thread::sleep(TRAFFIC_SAMPLE);
         network.restore()?;
         Ok(*self.state().healthy.insert(network.traffic()))
@@ -177,7 +205,10 @@ impl Injector {
     fn impair(&self, conditions: Conditions) -> Result<Injected> {
         let healthy = conditions.capacity.map(|_| self.healthy_traffic()).transpose()?;
         let (from, seed) = (clock::now(), self.state().rng.u64(..));
-        self.network()?.impair(conditions, healthy.unwrap_or_default(), seed)?;
+        let manifest = self.supervisor.manifest();
+        let second = manifest.nodes().filter_map(Process::second_address).map(ipv4);
+        let weather = Weather::new(conditions, healthy.unwrap_or_default(), seed);
+        self.network()?.impair(weather.with_second_network(second.collect::<Result<_>>()?))?;
         let what = FaultKind::Network { severe: conditions.is_severe() };
         let lines = self.supervisor.manifest().lines().into_iter();
         let entry = self.log.open(from, lines.map(|line| (line.into(), what.clone())).collect());
@@ -186,7 +217,7 @@ impl Injector {
 
     fn apply(&self, id: &ProcessId, fault: &NodeFault) -> Result<Done> {
         use FaultKind::*;
-        let (process, node) = (self.process(id)?, name(id));
+        let (process, node) = (&self.process(id)?, name(id));
         let turn = |dial, kind| Ok((vec![self.turn(id, dial)?], vec![kind]));
         match *fault {
             NodeFault::Kill => Ok((vec![self.kill(id)?], vec![Down(node)])),
@@ -194,8 +225,10 @@ impl Injector {
                 Ok((vec![self.terminate(id)?], vec![Handover(node.clone()), Down(node)]))
             }
             NodeFault::PowerCut => {
-                let unplugged = self.block(Block::Unplugged(address(process)?))?;
-                Ok((vec![unplugged, self.kill(id)?], vec![Down(node)]))
+                let unplug = |address| self.block(Block::Unplugged(ipv4(address)?));
+                let mut undo = process.all_addresses().map(unplug).collect::<Result<Vec<_>>>()?;
+                undo.push(self.kill(id)?);
+                Ok((undo, vec![Down(node)]))
             }
             NodeFault::Stall => Ok((vec![self.pause(id)?], vec![Stalled(node)])),
             NodeFault::Suspend => {
@@ -206,7 +239,7 @@ impl Injector {
             NodeFault::StallDrive => self.hold_datagram(id, None),
             NodeFault::StallCommand => {
                 let gateway = self.supervisor.manifest().gateways(&id.line).next();
-                self.hold_datagram(id, gateway.map(address).transpose()?)
+                self.hold_datagram(id, gateway.map(|it| ipv4(it.address)).transpose()?)
             }
             NodeFault::DiskStall => turn(Dial::DiskStall, DiskStalled(node)),
             NodeFault::DiskFull => turn(Dial::DiskFull, DiskFull(node)),
@@ -233,6 +266,10 @@ impl Injector {
                 Ok((vec![], vec![Other(format!("{fault} at {node}").into())]))
             }
             NodeFault::Cut { ref from, direction } => self.cut(process, from, direction),
+            NodeFault::Unplug { network, direction } => Ok((
+                self.unplug(process, network, direction)?,
+                vec![Other(format!("{node} {fault}").into())],
+            )),
         }
     }
 
@@ -242,7 +279,7 @@ impl Injector {
                 let mut state = self.state();
                 let down = state.down.get_mut(&id).expect("it was counted when it went down");
                 *down -= 1;
-                if *down == 0 {
+                if *down == 0 && self.supervisor.process(&id).is_some() {
                     drop(state);
                     self.supervisor.start(&id)?;
                 }
@@ -313,14 +350,16 @@ impl Injector {
     }
 
     fn cut(&self, node: &Process, far: &Far, direction: Direction) -> Result<Done> {
-        let on_line = self.supervisor.manifest().nodes().filter(|p| p.line == node.line);
+        let on_line = self.supervisor.processes_of(&node.line);
         let far: Vec<_> =
-            on_line.filter(|p| p.id != node.id && far.includes(p.kind, &p.id)).collect();
+            on_line.iter().filter(|p| p.id != node.id && far.includes(p.kind, &p.id)).collect();
         let ways = [(&[node][..], &far[..], Direction::In), (&far, &[node], Direction::Out)];
         let (mut undo, mut kinds) = Done::default();
         for (senders, receivers, _) in ways.into_iter().filter(|way| way.2 != direction) {
             for (from, to) in senders.iter().flat_map(|s| receivers.iter().map(move |r| (s, r))) {
-                undo.push(self.block(Block::Link { from: address(from)?, to: address(to)? })?);
+                for (from, to) in from.all_addresses().zip(to.all_addresses()) {
+                    undo.push(self.block(Block::Link { from: ipv4(from)?, to: ipv4(to)? })?);
+                }
             }
             let names = |nodes: &[&Process]| nodes.iter().map(|p| p.id.as_str().into()).collect();
             kinds.push(FaultKind::Cut { from: names(senders), to: names(receivers) });
@@ -328,12 +367,40 @@ impl Injector {
         Ok((undo, kinds))
     }
 
-    fn process(&self, id: &ProcessId) -> Result<&Process> {
-        self.supervisor.manifest().process(id).with_context(|| format!("the plant has no {id}"))
+    fn unplug(&self, node: &Process, network: u8, direction: Direction) -> Result<Vec<Undo>> {
+        let address = node.addresses.get(usize::from(network).wrapping_sub(1));
+        let address = ipv4(*address.context("it takes `--networks 2`, and network 1 or 2")?)?;
+        let ways = [
+            (Block::Unplugged(address), Direction::In),
+            (Block::Unreachable(address), Direction::Out),
+        ];
+        ways.into_iter()
+            .filter(|way| way.1 != direction)
+            .map(|(block, _)| self.block(block))
+            .collect()
     }
 
-    fn panel(&self, id: &ProcessId) -> Result<&Panel> {
-        self.panels.get(id).context("the node was started without the preloaded library")
+    fn process(&self, id: &ProcessId) -> Result<Process> {
+        self.supervisor.process(id).with_context(|| format!("the plant has no {id}"))
+    }
+
+    fn preload(&self, process: &Process) -> Result<()> {
+        let Some(library) = self.library.as_ref().filter(|_| process.is_node()) else {
+            return Ok(());
+        };
+        let dials = self.scratch.join(format!("{}.{}.dials", process.line, process.id));
+        let (panel, launch) = Panel::create(&dials, library, &process.data)?;
+        self.supervisor.set_launch(&process.process_id(), launch);
+        self.panels().insert(process.process_id(), panel.into());
+        Ok(())
+    }
+
+    fn panel(&self, id: &ProcessId) -> Result<Arc<Panel>> {
+        self.panels().get(id).cloned().context("the node was started without the preloaded library")
+    }
+
+    fn panels(&self) -> MutexGuard<'_, BTreeMap<ProcessId, Arc<Panel>>> {
+        self.panels.lock().expect("nothing panics while it holds the panels")
     }
 
     fn network(&self) -> Result<&Network> {
@@ -353,8 +420,8 @@ fn name(id: &ProcessId) -> Name {
     id.id.as_str().into()
 }
 
-fn address(process: &Process) -> Result<Ipv4Addr> {
-    match process.address {
+fn ipv4(address: IpAddr) -> Result<Ipv4Addr> {
+    match address {
         IpAddr::V4(address) => Ok(address),
         IpAddr::V6(address) => bail!("network faults need IPv4 addresses, not {address}"),
     }

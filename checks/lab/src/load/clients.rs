@@ -24,7 +24,7 @@ const DOSES_MS: [u64; 2] = [20, 200];
 
 pub(super) struct Clients {
     pub line: String,
-    pub copies: Vec<Lookout>,
+    pub copies: Mutex<Vec<Arc<Lookout>>>,
     pub targets: Arc<Targets>,
     pub history: History,
     /// The whole plant's. A request that finds no permit is shed.
@@ -46,14 +46,21 @@ impl Clients {
         self.tally.lock().expect("counting does not panic")
     }
 
+    /// The copies that the line has now.
+    pub fn copies(&self) -> Vec<Arc<Lookout>> {
+        self.copies.lock().expect("listing does not panic").clone()
+    }
+
     /// Every copy once, beginning with any.
-    fn in_turn(&self, rng: &mut Rng) -> impl Iterator<Item = &Lookout> + Clone + use<'_> {
-        let (later, first) = self.copies.split_at(rng.usize(..self.copies.len()));
-        first.iter().chain(later)
+    fn in_turn(&self, rng: &mut Rng) -> Vec<Arc<Lookout>> {
+        let mut copies = self.copies();
+        let first = rng.usize(..copies.len());
+        copies.rotate_left(first);
+        copies
     }
 
     pub async fn write(&self, order: Order<'_>, rng: &mut Rng) -> WriteSample {
-        let copies: Vec<_> = self.in_turn(rng).collect();
+        let copies = self.in_turn(rng);
         let mut fate = Fate::Unanswered;
         for copy in &copies[..if order.is_pressure { 1 } else { copies.len() }] {
             // Each attempt has values of its own, so that the audit can tell which took effect.
@@ -91,7 +98,7 @@ impl Clients {
 
     pub async fn read(&self, rng: &mut Rng) {
         let [written, live] = self.targets.draw_read(rng);
-        for copy in self.in_turn(rng) {
+        for copy in &self.in_turn(rng) {
             if let Some(read) = self.read_at(copy, &written, &live).await {
                 self.history.record(Record::Read(read));
                 self.tally().reads += 1;
@@ -143,7 +150,7 @@ impl Clients {
         let duration_ms = DOSES_MS[rng.usize(..DOSES_MS.len())];
         let request = ActionRequest { actuator: actuator.clone(), value, duration_ms };
         let mut outcomes = 0;
-        for copy in self.in_turn(rng).cycle().take(ACTION_ATTEMPTS) {
+        for copy in self.in_turn(rng).iter().cycle().take(ACTION_ATTEMPTS) {
             let (call, answer) = self.ask(copy, async |c| c.act(&id, &request).await).await;
             let answer = answer.ok().map(audited_action);
             self.history.record(Record::Action(audit::Action {

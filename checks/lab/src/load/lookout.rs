@@ -47,10 +47,11 @@ impl Lookout {
         *self.sighting.lock().expect("nothing panics while it holds a sighting")
     }
 
-    pub async fn watch(&self, clients: &Clients) -> ! {
+    /// Goes on for as long as the line has this copy.
+    pub async fn watch(&self, clients: &Clients) {
         let client = self.client.clone().with_timeout(STATUS_TIMEOUT);
         let (mut recorded, mut last_answer) = (None, None);
-        loop {
+        while clients.copies().iter().any(|copy| std::ptr::eq(&**copy, self)) {
             let begun = clock::now();
             let state = client.status().await.ok().map(|status| status.state);
             let call = Call { copy: self.name.clone(), begun, ended: clock::now() };

@@ -86,7 +86,9 @@ impl Load {
         let clients = |(line, history): (&&str, _)| {
             Arc::new(Clients {
                 line: line.to_string(),
-                copies: manifest.copies(line).map(client).map(Lookout::new).collect(),
+                copies: Mutex::new(
+                    manifest.copies(line).map(client).map(Lookout::new).map(Arc::new).collect(),
+                ),
                 targets: targets.clone(),
                 history,
                 in_flight: in_flight.clone(),
@@ -95,14 +97,26 @@ impl Load {
         };
         let lines: Vec<_> = names.iter().zip(histories).map(clients).collect();
         for (line, copy) in
-            lines.iter().flat_map(|l| (0..l.copies.len()).map(move |c| (l.clone(), c)))
+            lines.iter().flat_map(|l| l.copies().into_iter().map(move |c| (l.clone(), c)))
         {
-            runtime.spawn(async move { line.copies[copy].watch(&line).await });
+            runtime.spawn(async move { copy.watch(&line).await });
         }
         let runs = names.iter().map(|line| begin_run(manifest, line, options)).collect();
         let mut rng = Rng::with_seed(seed);
         let pacer = Pacer::start(lines.clone(), workload, runtime.handle().clone(), rng.fork());
         Ok(Self { runtime, lines, runs, most_in_flight, pacer, recorder, rng: Mutex::new(rng) })
+    }
+
+    /// Takes note of a process that has come, gone or moved.
+    pub fn follow(&self, manifest: &Manifest, id: &ProcessId) {
+        let line = self.line(&id.line).clone();
+        let mut copies = line.copies.lock().expect("listing does not panic");
+        copies.extract_if(.., |copy| copy.name == id.id).for_each(|gone| gone.doubt());
+        let Some(copy) = manifest.copies(&id.line).find(|copy| copy.id == id.id) else { return };
+        let copy = Arc::new(Lookout::new(CopyClient::new(copy, &manifest.token)));
+        copies.push(copy.clone());
+        drop(copies);
+        self.runtime.spawn(async move { copy.watch(&line).await });
     }
 
     /// Changes what the clients ask from now on.
@@ -122,27 +136,33 @@ impl Load {
 
     /// Adds a fault to a line's history. Every fault must be there before [`Self::finish`].
     pub fn record_fault(&self, line: &str, fault: Fault) {
-        self.line(line).history.record(Record::Fault(fault));
+        self.record(line, Record::Fault(fault));
+    }
+
+    /// Adds anything else to it.
+    pub fn record(&self, line: &str, record: Record) {
+        self.line(line).history.record(record);
     }
 
     /// When each copy was last asked its state, and what it said if it answered. A Serving copy is
     /// asked again only when a request to it fails.
     pub fn states(&self) -> BTreeMap<ProcessId, (Time, Option<State>)> {
-        let copies = self.lines.iter().flat_map(|line| line.copies.iter().map(move |c| (line, c)));
+        let copies =
+            self.lines.iter().flat_map(|line| line.copies().into_iter().map(move |c| (line, c)));
         copies.map(|(line, c)| (ProcessId::new(&line.line, &c.name), c.sighting())).collect()
     }
 
     /// Has a copy's state looked at again, as after a restart that no client may have noticed.
     pub fn doubt(&self, copy: &ProcessId) {
-        let lookouts = self.line(&copy.line).copies.iter();
-        lookouts.filter(|lookout| lookout.name == copy.id).for_each(Lookout::doubt);
+        let lookouts = self.line(&copy.line).copies().into_iter();
+        lookouts.filter(|lookout| lookout.name == copy.id).for_each(|lookout| lookout.doubt());
     }
 
     /// Waits until every copy of a line has said afresh that it is Serving.
     pub fn wait_until_serving(&self, line: &str, patience: Duration) -> Result<()> {
         let asked = clock::now();
-        let copies = &self.line(line).copies;
-        copies.iter().for_each(Lookout::doubt);
+        let copies = self.line(line).copies();
+        copies.iter().for_each(|copy| copy.doubt());
         for copy in copies {
             while !matches!(copy.sighting(), (t, Some(State::Serving)) if t >= asked) {
                 let (name, state) = (&copy.name, copy.sighting().1);
@@ -160,10 +180,9 @@ impl Load {
         self.drain();
         thread::sleep(QUIET);
         for line in &self.lines {
-            let answered = self.block_on(join_all(line.copies.iter().map(|c| line.sweep(c, true))));
-            if let Some((copy, _)) =
-                line.copies.iter().zip(answered).find(|(_, answered)| !answered)
-            {
+            let copies = line.copies();
+            let answered = self.block_on(join_all(copies.iter().map(|c| line.sweep(c, true))));
+            if let Some((copy, _)) = copies.iter().zip(answered).find(|(_, answered)| !answered) {
                 anyhow::bail!("{}/{} did not answer the last read", line.line, copy.name);
             }
         }

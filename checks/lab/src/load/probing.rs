@@ -59,15 +59,15 @@ impl Load {
     /// Reads every point that the load may have written at one copy, and says whether it answered.
     pub fn probe(&self, line: &str, copy: &str) -> bool {
         let clients = self.line(line);
-        let copy = clients.copies.iter().find(|lookout| lookout.name == copy);
-        copy.is_some_and(|copy| self.block_on(clients.sweep(copy, false)))
+        let copy = clients.copies().into_iter().find(|lookout| lookout.name == copy);
+        copy.is_some_and(|copy| self.block_on(clients.sweep(&copy, false)))
     }
 
     /// Saves one value on every line, through whichever copy will.
     pub fn set_everywhere(&self, point: &str, value: f64) -> Result<()> {
         let point = Name::from(point);
         let set = async |clients: &Clients| {
-            for copy in &clients.copies {
+            for copy in &clients.copies() {
                 if clients.write_at(copy, &[(&point, value)]).await == Fate::Saved {
                     return Ok(());
                 }
@@ -94,12 +94,13 @@ async fn converge(clients: &Clients, patience: Duration) -> Result<Duration> {
         clients.history.record(Record::Read(read));
         anyhow::Ok(versions)
     };
-    let first = try_join_all(clients.copies.iter().map(&versions_at)).await?;
+    let copies = clients.copies();
+    let first = try_join_all(copies.iter().map(|copy| versions_at(copy))).await?;
     // A copy that started after a gateway died rightly has no value for its sensors.
     let is_behind = |shown: &[Option<Name>]| {
         first.iter().any(|other| shown.iter().zip(other).any(|(a, b)| a.is_some() && a < b))
     };
-    for (copy, mut shown) in clients.copies.iter().zip(first.clone()) {
+    for (copy, mut shown) in copies.iter().zip(first.clone()) {
         while is_behind(&shown) {
             let is_patient = clock::now() - begun < patience;
             ensure!(

@@ -14,7 +14,7 @@ impl Load {
     /// Fetches every copy's metrics once a second, until the run ends.
     pub fn add_scrapers(&self) {
         for line in &self.lines {
-            for copy in 0..line.copies.len() {
+            for copy in 0..line.copies().len() {
                 self.runtime.spawn(scrape(line.clone(), copy));
             }
         }
@@ -26,7 +26,8 @@ async fn scrape(line: Arc<Clients>, copy: usize) {
     turns.set_missed_tick_behavior(MissedTickBehavior::Skip);
     loop {
         turns.tick().await;
-        match line.copies[copy].client.metrics().await {
+        let copies = line.copies();
+        match copies[copy % copies.len()].client.metrics().await {
             Ok(_) => line.tally().scrapes += 1,
             Err(error) if error.is_final() => {
                 return line.tally().note_nonsense(format!("a scraper was told: {error}"));

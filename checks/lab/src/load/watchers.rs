@@ -33,7 +33,9 @@ impl Load {
 }
 
 async fn watch(line: Arc<Clients>, first_copy: usize, request: WatchRequest) {
-    for copy in line.copies.iter().cycle().skip(first_copy) {
+    for turn in first_copy.. {
+        let copies = line.copies();
+        let copy = &copies[turn % copies.len()];
         let Err(error) = tokio::select! {
             ended = stream(&line, &copy.client, &request) => ended,
             ended = poll(&copy.client) => ended,

@@ -8,10 +8,13 @@
 //! a majority can then enter.
 //!
 //! One copy stands for the survivors of all tokens, so a lost disk takes all that they knew.
+//! It may begin as a newcomer, which joins as the [`members`](crate::members) model shows.
 
 mod gateway;
+mod newcomer;
 mod restart;
 
+use self::newcomer::Joining;
 use crate::set::{Set, order_by, pairs};
 use crate::specification::require;
 use crate::{Budget, Clocks, Disks, Observer, Specification};
@@ -38,6 +41,8 @@ pub struct Tokens {
     pub bad_disks: usize,
     /// What may befall the survivor's disk, any number of times.
     pub survivors_disk: Disks,
+    /// Whether that copy has yet to join the line, with a blank disk.
+    pub survivor_is_new: bool,
     /// How wrong clocks may be.
     pub clocks: Clocks,
     /// The rule to leave out.
@@ -77,6 +82,8 @@ pub enum Rule {
     PassNamesBoot,
     /// A survivor's ceiling covers the token before the survivor uses it.
     SurvivorCeiling,
+    /// A newcomer's blank disk is excused by one gateway's reminder, but not by none.
+    NewcomerIsReminded,
 }
 
 /// What can happen.
@@ -111,6 +118,10 @@ pub enum Step {
     SurvivorForgets { disk: Disks },
     /// A gateway that has started tells that copy its fence.
     Remind { gateway: usize },
+    /// The change that adds that copy goes a step further.
+    Join,
+    /// It has caught up as a newcomer, and takes this gateway's reminder for everyone's.
+    RemindNewcomer { gateway: usize },
 }
 
 /// The whole line.
@@ -129,6 +140,7 @@ pub struct State {
     survivor_knows: u8,
     /// The tokens up to this one name a life of the survivor that has ended.
     orphaned: u8,
+    joining: Joining,
     restarts: Budget,
 }
 
@@ -161,6 +173,7 @@ const VOID: &str = "fences make a co-signature void";
 const BLANK: &str = "a gateway with a blank disk learns of a token";
 const ADMITTED: &str = "the arbiter admits a gateway after a token";
 const REMINDED: &str = "a gateway reminds the survivor of its token";
+const VOUCHED: &str = "a newcomer that no gateway has reminded lets one start without its siblings";
 
 impl Tokens {
     /// The bounds from which the others are derived.
@@ -174,6 +187,7 @@ impl Tokens {
         disks: Disks::Lost,
         bad_disks: 1,
         survivors_disk: Disks::Kept,
+        survivor_is_new: false,
         clocks: Clocks::Bounded,
         without: None,
     };
@@ -198,6 +212,7 @@ impl Tokens {
 
     fn ask(&self, state: &mut State, token: u8, gateways: Set) -> Option<()> {
         require(state.orphaned < token && token <= state.newest_token)?;
+        require(state.joining > Joining::Newcomer)?;
         if self.keeps(Rule::SurvivorCeiling) {
             state.survivor_knows = state.survivor_knows.max(token);
         }
@@ -225,7 +240,12 @@ impl Specification for Tokens {
         assert!(self.gateways <= GATEWAYS && self.requests <= REQUESTS && self.tokens <= 3);
         let mut gateways = [Gateway::default(); GATEWAYS];
         let driven = Gateway { fence: 1, saved_fence: Some(1), obeyed: 1, ..Gateway::default() };
-        gateways[..self.gateways].fill(driven);
+        let is_new = self.survivor_is_new;
+        gateways[..self.gateways].fill(Gateway {
+            owes_reminder: is_new,
+            is_unheard: is_new,
+            ..driven
+        });
         State {
             gateways,
             requests: [None; REQUESTS],
@@ -235,6 +255,7 @@ impl Specification for Tokens {
             first_outage: Set::default(),
             survivor_knows: 0,
             orphaned: 0,
+            joining: if is_new { Joining::Newcomer } else { Joining::Inherited },
             restarts: self.restarts,
         }
     }
@@ -242,6 +263,7 @@ impl Specification for Tokens {
     fn steps(&self) -> Vec<Step> {
         let tokens = (1..=self.tokens).map(|generation| 2 * generation);
         let mut steps = vec![Step::Grant];
+        steps.extend(self.survivor_is_new.then_some(Step::Join));
         let bad = self.survivors_disk.cases().filter(|&disk| disk != Disks::Kept);
         steps.extend(bad.map(|disk| Step::SurvivorForgets { disk }));
         for gateway in 0..self.gateways {
@@ -253,6 +275,7 @@ impl Specification for Tokens {
             steps.push(Step::Sync { gateway });
             steps.extend(self.disks.cases().map(|disk| Step::Restart { gateway, disk }));
             steps.extend([Step::Admit { gateway }, Step::Remind { gateway }]);
+            steps.extend(self.survivor_is_new.then_some(Step::RemindNewcomer { gateway }));
             let sets = Set::all_below(self.gateways).filter(|set| !set.contains(gateway));
             for siblings in sets.chain([Set::default()]) {
                 let recall = |every_copy| Step::Recall { gateway, siblings, every_copy };
@@ -293,6 +316,8 @@ impl Specification for Tokens {
             Step::Admit { gateway } => self.admit(state, gateway, seen),
             Step::SurvivorForgets { disk } => self.survivor_forgets(state, disk),
             Step::Remind { gateway } => state.remind(gateway, seen),
+            Step::Join => state.joining.advance(),
+            Step::RemindNewcomer { gateway } => self.remind_newcomer(state, gateway, seen),
         }
     }
 
@@ -303,6 +328,7 @@ impl Specification for Tokens {
             .extend((self.restarts.allows_any() && self.disks >= Disks::Lost).then_some(BLANK));
         milestones.extend(self.restarts.allows_any().then_some(ADMITTED));
         milestones.extend((self.survivors_disk >= Disks::Lost).then_some(REMINDED));
+        milestones.extend(self.survivor_is_new.then_some(VOUCHED));
         milestones
     }
 

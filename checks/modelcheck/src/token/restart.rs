@@ -1,6 +1,6 @@
 //! How a gateway restarts, and learns of the tokens that it may have forgotten.
 
-use super::{ADMITTED, BLANK, Gateway, REMINDED, Rule, State, Tokens};
+use super::{ADMITTED, BLANK, Gateway, Joining, REMINDED, Rule, State, Tokens, VOUCHED};
 use crate::set::Set;
 use crate::specification::require;
 use crate::{Disks, Observer};
@@ -47,7 +47,8 @@ impl Tokens {
             Gateway { fence, .. } => Some(fence),
         });
         let of_siblings = answers.max();
-        let copies_vouch = every_copy && !gateway.owes_reminder;
+        let is_voter = state.joining > Joining::Newcomer;
+        let copies_vouch = every_copy && !(is_voter && gateway.owes_reminder);
         let heard = siblings.len() + 1;
         require(match gateway.saved_fence {
             Some(_) => {
@@ -57,13 +58,15 @@ impl Tokens {
             None => {
                 (every_copy || !self.keeps(Rule::BlankDiskWaitsForCopies))
                     && (heard == self.gateways || !self.keeps(Rule::BlankDiskWaitsForSiblings))
-                    && (copies_vouch && !gateway.is_unheard || of_siblings.is_some())
+                    && (copies_vouch && !(is_voter && gateway.is_unheard) || of_siblings.is_some())
             }
         })?;
         let of_copies = every_copy.then_some(state.newest_majority.max(state.survivor_knows));
         let answer = of_siblings.max(of_copies).unwrap_or(0);
         self.end_start(&mut state.gateways[index], answer)?;
         seen.reach(BLANK, gateway.saved_fence.is_none() && answer == 2);
+        let is_unaided = is_voter && gateway.is_unheard && siblings.is_empty();
+        seen.reach(VOUCHED, self.survivor_is_new && is_unaided);
         Some(())
     }
 

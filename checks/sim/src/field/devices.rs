@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use baton_audit::Time;
 use baton_model::{Finding, GatewayId, Line, LocalTime};
 
 use crate::setup::PUMP;
@@ -16,7 +17,8 @@ pub enum Device {
 }
 
 impl Device {
-    pub(crate) const BOTH: [Self; 2] = [Self::Valves, Self::Pump];
+    /// Both of them.
+    pub const BOTH: [Self; 2] = [Self::Valves, Self::Pump];
 }
 
 pub(crate) struct Devices {
@@ -28,6 +30,12 @@ pub(crate) struct Devices {
     pub permit: Option<LocalTime>,
     /// Whether a write is in flight and unanswered. The holder's later ones never leave.
     pub is_stalled: bool,
+    /// Behind a pair: how many of this life's writes have yet to land, and when the last will.
+    pub in_flight: usize,
+    pub last_lands_at: Time,
+    /// Behind a pair, by device: when a command last fed its watchdog, unless that has tripped since.
+    pub fed_at: [Option<Time>; 2],
+    is_paired: bool,
     safe: Vec<Option<f32>>,
     /// By device, as are the next two.
     is_lost: [bool; 2],
@@ -40,19 +48,35 @@ pub(crate) struct Devices {
 
 impl Devices {
     pub fn new(line: &Line, gateway: GatewayId) -> Self {
-        let actuators = line.actuators_of(gateway);
+        let actuators = line.actuators_of(line.section_of(gateway));
         let outputs: Vec<_> = actuators.iter().map(|actuator| actuator.rest).collect();
         Self {
             known: outputs.clone(),
             outputs,
             permit: None,
             is_stalled: false,
+            in_flight: 0,
+            last_lands_at: Time(0),
+            fed_at: [None; 2],
+            is_paired: line.partner(gateway).is_some(),
             safe: actuators.iter().map(|actuator| actuator.safe).collect(),
             is_lost: [false; 2],
             is_known_lost: [false; 2],
             was_away: [false; 2],
             retreats: Vec::new(),
         }
+    }
+
+    pub fn revise(&mut self, line: &Line, gateway: GatewayId) {
+        let new = Self::new(line, gateway);
+        for (ours, rests) in [(&mut self.outputs, &new.outputs), (&mut self.known, &new.known)] {
+            ours.truncate(rests.len());
+            ours.extend(&rests[ours.len()..]);
+        }
+        self.retreats.retain(|&(position, _)| position < new.safe.len());
+        // A new actuator on a device that is away is lost too.
+        self.is_known_lost[Device::Pump as usize] &= self.safe.len() >= new.safe.len();
+        self.safe = new.safe;
     }
 
     pub fn is_lost(&self, device: Device) -> bool {
@@ -95,6 +119,41 @@ impl Devices {
         }
     }
 
+    /// Carries out a paired gateway's write, and returns the devices that it has moved.
+    pub fn land(&mut self, moves: &[(usize, f32)], is_same_life: bool) -> Vec<Device> {
+        let moves = || moves.iter().filter(|(position, _)| *position < self.safe.len());
+        for &(position, value) in moves() {
+            self.outputs[position] = value;
+            if is_same_life {
+                self.known[position] = value;
+            }
+        }
+        self.in_flight -= usize::from(is_same_life);
+        let is_moved =
+            |&device: &Device| moves().any(|(at, _)| self.positions(device).contains(at));
+        Device::BOTH.into_iter().filter(is_moved).collect()
+    }
+
+    /// Where a command finds the actuators. Behind a pair it is NaN for one that it cannot move.
+    pub fn before_a_command(&self) -> Vec<f32> {
+        let is_moved = |position| !self.is_paired || !self.is_away(position);
+        let known = self.known.iter().enumerate();
+        known.map(|(position, &it)| if is_moved(position) { it } else { f32::NAN }).collect()
+    }
+
+    pub fn is_settled(&self) -> bool {
+        !self.is_stalled && self.in_flight == 0
+    }
+
+    pub fn unreached(&self) -> usize {
+        self.was_away.iter().filter(|&&is_away| is_away || self.is_stalled).count()
+    }
+
+    /// A single gateway's writes are taken to have arrived.
+    pub fn has_delivered(&self, position: usize, value: f32) -> bool {
+        !self.is_paired || self.known.get(position) == Some(&value)
+    }
+
     /// A device that has returned is read back, and then given the retreats that waited for it.
     pub fn scan(&mut self) -> Vec<Finding> {
         let findings = Device::BOTH.into_iter().filter_map(|device| self.look_at(device)).collect();
@@ -107,6 +166,8 @@ impl Devices {
         (self.permit, self.is_known_lost) = (None, [false; 2]);
         self.known.clone_from(&self.outputs);
         self.retreats.clear();
+        self.in_flight = 0;
+        self.was_away = self.was_away.map(|was_away| was_away || self.is_paired);
     }
 
     fn look_at(&mut self, device: Device) -> Option<Finding> {
@@ -115,13 +176,17 @@ impl Devices {
         if self.is_lost[at] {
             return (!was_known_lost).then(|| Finding::Lost(positions.collect()));
         }
-        std::mem::take(&mut self.was_away[at]).then(|| {
+        // A paired gateway reads the outputs back at every scan.
+        let has_moved = self.is_paired
+            && self.is_settled()
+            && self.known[positions.clone()] != self.outputs[positions.clone()];
+        (std::mem::take(&mut self.was_away[at]) || has_moved).then(|| {
             self.known[positions.clone()].copy_from_slice(&self.outputs[positions.clone()]);
             Finding::Found(positions.map(|position| (position, self.outputs[position])).collect())
         })
     }
 
-    fn is_away(&self, position: usize) -> bool {
+    pub fn is_away(&self, position: usize) -> bool {
         let device = if position < PUMP { Device::Valves } else { Device::Pump };
         self.was_away[device as usize]
     }

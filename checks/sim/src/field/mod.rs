@@ -3,7 +3,7 @@
 mod devices;
 mod sensors;
 
-use baton_model::{Finding, PointId};
+use baton_model::{Finding, GatewayId, Line, PointId};
 
 pub use self::devices::Device;
 pub(crate) use self::devices::Devices;
@@ -18,6 +18,12 @@ impl Field {
     /// The readings that changed, and the devices that were lost or found, since the last scan.
     pub fn scan(&mut self) -> (Vec<(PointId, f32)>, Vec<Finding>) {
         (self.sensors.scan(self.devices.is_lost(Device::Valves)), self.devices.scan())
+    }
+
+    /// A simulated line's revisions add and remove actuators only after the others.
+    pub fn revise(&mut self, line: &Line, gateway: GatewayId) {
+        self.devices.revise(line, gateway);
+        self.sensors.revise(line, line.section_of(gateway));
     }
 
     /// A new process knows nothing of what the last one was told.

@@ -2,11 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use baton_model::PointId;
+use baton_model::{GatewayId, Line, PointId};
 use fastrand::Rng;
 
 use crate::Setup;
 use crate::setup::Tank;
+
+const ADDED_READING: f32 = 42.0;
 
 pub(crate) struct Sensors {
     flow: PointId,
@@ -16,6 +18,8 @@ pub(crate) struct Sensors {
     steady: BTreeMap<PointId, f32>,
     /// What the gateway was last told of those.
     told: BTreeMap<PointId, f32>,
+    /// After the ids of the sensors that the line began with.
+    first_revision_ends: Option<u32>,
     noise: f32,
     /// Those that only operators look at, with their readings.
     displayed: Vec<(PointId, f32)>,
@@ -34,6 +38,7 @@ impl Sensors {
             temperature: tank.temperature,
             steady: [(tank.flow, setup.flow)].into(),
             told: BTreeMap::new(),
+            first_revision_ends: None,
             noise: setup.noise_percent,
             displayed: tank.displayed.iter().map(|&point| (point, 0.0)).collect(),
             changes_per_scan: setup.changes_per_scan,
@@ -45,6 +50,20 @@ impl Sensors {
     pub fn set(&mut self, point: PointId, value: f32) {
         self.displayed.retain(|&(displayed, _)| displayed != point);
         self.steady.insert(point, value);
+    }
+
+    /// The sensors that a revision adds all read the same, and are told of at the next scan.
+    pub fn revise(&mut self, line: &Line, gateway: GatewayId) {
+        let first =
+            *self.first_revision_ends.get_or_insert(line.gateways[gateway.index()].sensors.end);
+        self.steady.retain(|point, _| point.0 < first);
+        self.steady.extend(
+            line.catalog
+                .ids_from(PointId(first))
+                .take_while(|id| line.gateways[gateway.index()].sensors.contains(&id.0))
+                .map(|id| (id, ADDED_READING)),
+        );
+        self.told.clear();
     }
 
     pub fn reconnect(&mut self) {

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::ops::AddAssign;
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_audit::{FaultKind, Time};
-use baton_control::Sample;
-use baton_line::{Command, Record, StateId, Trace};
-use baton_model::{BootId, Epoch, GatewayId, Line, Now, PointId};
+use baton_line::{Command, Record, Scan, StateId, Trace};
+use baton_model::{BootId, Epoch, GatewayId, Gateways, Line, Now, PointId};
 use baton_points::Version;
 
 use super::calls::Exchange;
@@ -20,6 +20,11 @@ const MOST_BUMP: f32 = 1.0;
 /// How fast the integral moves that output, with the flow ten percent below its setpoint.
 const CREEP_PER_S: f32 = 1.0;
 
+/// A pair's state is promised to a new holder while it is under a second old. That counts from its scan, on other clocks.
+const YOUNG_STATE: Duration = Duration::from_millis(600);
+/// A switch may be under way for so long.
+const LONGEST_SWITCH: Duration = Duration::from_secs(2);
+
 /// A stamp counts whole microseconds, and an input's age does not.
 const STAMP_RESOLUTION: Duration = Duration::from_micros(1);
 
@@ -30,8 +35,12 @@ pub struct Accepted {
     pub t: Time,
     /// In which epoch, which names the holder.
     pub epoch: Epoch,
+    /// By which gateway of a pair.
+    pub writer: GatewayId,
     /// The value of the gateway's hand station that its outputs stand for.
     pub station: f64,
+    /// The number of the revision that computed it.
+    pub revision: u32,
 }
 
 /// How much was compared with the reference controller. A run that compared nothing proves nothing.
@@ -62,21 +71,30 @@ pub(super) struct Control {
     /// Each gateway's last computed outputs.
     outputs: Vec<Vec<f32>>,
     elected_at: BTreeMap<Epoch, Time>,
+    fenced_at: BTreeMap<Epoch, Time>,
+    /// By section, when a holder last began a switch.
+    switched_at: BTreeMap<GatewayId, Time>,
+    /// The pairs that two holders have driven at once, each through one gateway, since a clock was far out.
+    /// No one controller can be compared with that, and neither G9 nor G10 is promised there.
+    forked: Gateways,
     /// When each epoch first computed from each write of each hand station. Call 0 is its initial value.
     /// A step from an exact state counts only once its holder's points have been refreshed.
     uses: BTreeMap<(Epoch, GatewayId, CallId), Time>,
 }
 
 impl Control {
-    pub fn new(line: &Line, tanks: &[Tank]) -> Self {
+    pub fn new(line: &Arc<Line>, tanks: &[Tank]) -> Self {
         Self {
             compared: Compared::default(),
-            references: line.roster().gateway_ids().map(|id| Reference::new(line, id)).collect(),
+            references: line.sections().map(|id| Reference::new(line.clone(), id)).collect(),
             stations: tanks.iter().map(|tank| tank.station).collect(),
             setpoints: tanks.iter().map(|tank| tank.setpoint).collect(),
             accepted: vec![None; tanks.len()],
             outputs: vec![Vec::new(); tanks.len()],
             elected_at: BTreeMap::new(),
+            fenced_at: BTreeMap::new(),
+            switched_at: BTreeMap::new(),
+            forked: Gateways::default(),
             uses: BTreeMap::new(),
         }
     }
@@ -87,12 +105,21 @@ impl Judge {
         self.control.elected_at.entry(epoch).or_insert(t);
     }
 
+    pub fn fence_sent(&mut self, t: Time, epoch: Epoch) {
+        self.control.fenced_at.entry(epoch).or_insert(t);
+    }
+
+    pub fn switched(&mut self, t: Time, to: GatewayId) {
+        self.control.switched_at.insert(self.line.section_of(to), t);
+        self.control.references[self.line.section_of(to).index()].switched();
+    }
+
     pub fn compared(&self) -> Compared {
         self.control.compared
     }
 
     pub fn last_accepted(&self, gateway: GatewayId) -> Option<Accepted> {
-        self.control.accepted[gateway.index()]
+        self.control.accepted[self.line.section_of(gateway).index()]
     }
 
     /// The gateway has the last word, but a holder must also stop by itself, on its own clock.
@@ -106,8 +133,12 @@ impl Judge {
         }
     }
 
-    pub fn scan_sent(&mut self, t: Time, gateway: GatewayId, sample: &Sample) {
-        self.control.references[gateway.index()].scanned(t, sample);
+    pub fn scan_sent(&mut self, t: Time, gateway: GatewayId, scan: &Scan) {
+        self.control.references[self.line.section_of(gateway).index()].scanned(t, scan);
+    }
+
+    pub fn revision_chosen(&mut self, line: Arc<Line>) {
+        self.control.references.iter_mut().for_each(|reference| reference.learn(line.clone()));
     }
 
     pub(super) fn forget_state(&mut self, gateway: GatewayId) {
@@ -132,21 +163,36 @@ impl Judge {
     pub(super) fn watch_outputs(
         &mut self,
         t: Time,
-        gateway: GatewayId,
+        writer: GatewayId,
         record: &Record,
         before: &[f32],
     ) {
+        let gateway = self.line.section_of(writer);
         let Record::Cycle {
-            epoch, cycle, input_age, ref values, is_approximate: is_announced, ..
+            epoch,
+            cycle,
+            input_age,
+            ref values,
+            is_approximate: is_announced,
+            revision,
         } = *record
         else {
             return;
         };
-        self.check_step_ages(t, gateway, StateId { epoch, cycle }, input_age);
-        let accepted = Accepted { t, epoch, station: station_value(values) };
+        let accepted = Accepted { t, epoch, writer, station: station_value(values), revision };
         let last = self.control.accepted[gateway.index()].replace(accepted);
+        let is_rival = last.is_some_and(|last| last.writer != writer && last.epoch > epoch);
+        if is_rival && self.has_had_unsafe_clock {
+            self.control.forked.insert(gateway);
+        }
+        if self.control.forked.contains(gateway) {
+            return;
+        }
+        self.check_step_ages(t, gateway, StateId { epoch, cycle, revision }, input_age);
         let name = self.name(gateway);
-        let obeyed = self.control.references[gateway.index()].obeyed(StateId { epoch, cycle });
+        let is_owed_state = last.is_some_and(|last| self.is_owed_state(gateway, last, accepted));
+        let id = StateId { epoch, cycle, revision };
+        let obeyed = self.control.references[gateway.index()].obeyed(id, is_owed_state);
         let (expected, is_approximate) = match obeyed {
             Ok(obeyed) => obeyed,
             Err(what) => return self.accuse(t, format!("{what} at {name}")),
@@ -186,13 +232,28 @@ impl Judge {
         }
     }
 
+    /// Whether a pair has no excuse for losing its state: one writer goes on, soon, with no switch or token about.
+    fn is_owed_state(&self, section: GatewayId, last: Accepted, next: Accepted) -> bool {
+        let switched_at = self.control.switched_at.get(&section);
+        // A report says how old the state was, and may itself be as old as the holder's first fence.
+        let fenced_at =
+            self.control.fenced_at.get(&next.epoch).filter(|_| last.epoch != next.epoch);
+        last.writer == next.writer
+            && (next.t - last.t) + fenced_at.map_or(Duration::ZERO, |&at| next.t - at) < YOUNG_STATE
+            && switched_at.is_none_or(|&at| next.t - at > LONGEST_SWITCH)
+            && !last.epoch.is_token()
+            && !next.epoch.is_token()
+            && self.clocks_have_kept_the_margin()
+    }
+
     /// The reference runs control's own code, and would share a bump that lay in it.
     fn most_bump(&self, gateway: GatewayId, last: Option<Accepted>, next: Accepted) -> f32 {
         let Some(last) = last else { return MOST_BUMP };
         let setpoint = self.control.setpoints[gateway.index()];
         let retunes =
             |it: &Exchange| matches!(&it.asked, Asked::Write(points) if points.contains(&setpoint));
-        if last.epoch == next.epoch || self.exchanges.iter().any(retunes) {
+        let is_unchanged = (last.epoch, last.writer) == (next.epoch, next.writer);
+        if is_unchanged || self.exchanges.iter().any(retunes) {
             return f32::INFINITY;
         }
         MOST_BUMP + CREEP_PER_S * (next.t - last.t).as_secs_f32()
@@ -211,14 +272,11 @@ impl Judge {
         let since = Time(0) + (t - Time(0)).saturating_sub(self.line.timing.max_input_age);
         let references = &self.control.references;
         let is_old = |&(point, of, value): &(PointId, GatewayId, f32)| {
-            let position = self.line.gateways[of.index()].inputs.binary_search(&point);
-            !references[of.index()].has_read(position.expect("it is an input"), value, since)
+            !references[of.index()].has_read(point, value, since)
         };
-        let old =
-            references[gateway.index()].remote_readings(&self.line, id).into_iter().find(is_old);
+        let old = references[gateway.index()].remote_readings(id).into_iter().find(is_old);
         if let Some((point, ..)) = old.filter(|_| self.clocks_have_kept_the_margin()) {
-            let name = self.line.catalog.point(point).name;
-            self.accuse(t, format!("G10: {id:?} used an old reading of {name} as good"));
+            self.accuse(t, format!("G10: {id:?} used an old reading of {point:?} as good"));
         }
     }
 
@@ -234,7 +292,7 @@ impl Judge {
     }
 
     /// A motor starts only on an order that was given within its deadline.
-    fn check_start(&mut self, t: Time, gateway: GatewayId) {
+    pub(super) fn check_start(&mut self, t: Time, gateway: GatewayId) {
         let timing = self.line.timing;
         // It may wait two seconds more for a sensor in doubt, and then for its command to arrive.
         let longest = timing
@@ -248,7 +306,7 @@ impl Judge {
         }
     }
 
-    fn clocks_have_kept_the_margin(&self) -> bool {
+    pub(super) fn clocks_have_kept_the_margin(&self) -> bool {
         self.records.faults.iter().all(|fault| match fault.what {
             FaultKind::ClockRate { percent, .. } => {
                 percent.abs() <= self.line.timing.drift_percent.into()

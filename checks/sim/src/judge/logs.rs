@@ -10,6 +10,7 @@ impl Judge {
     /// `outputs` are where the devices stand before the record takes effect.
     pub fn logged(&mut self, t: Time, gateway: GatewayId, record: Record, outputs: &[f32]) {
         self.watch_outputs(t, gateway, &record, outputs);
+        self.note_for_racks(t, gateway, &record);
         match record {
             Record::Cycle { epoch, .. } | Record::Hold { epoch, .. } => {
                 self.lost_since_token.retain(|&token, _| epoch.is_token() || token > epoch);
@@ -19,10 +20,11 @@ impl Judge {
             _ => {}
         }
         let event = match record {
-            Record::Cycle { epoch, cycle, input_age, values, .. } => LogEvent::Cycle {
+            Record::Cycle { epoch, cycle, input_age, values, revision, .. } => LogEvent::Cycle {
                 epoch: epoch.0,
                 holder: self.name(epoch.owner()),
                 cycle,
+                revision: Some(revision.into()),
                 input_age_ms: input_age.as_secs_f64() * 1e3,
                 values,
             },
@@ -37,7 +39,7 @@ impl Judge {
                     epoch: epoch.0,
                     holder: self.name(epoch.owner()),
                     id: id.0.into(),
-                    actuator: Name::new(&self.line.actuators[actuator.index()].name),
+                    actuator: Name::new(self.line.keys.actuators.name(actuator.0)),
                     value,
                     duration_ms: duration.as_millis() as u64,
                 }
@@ -76,12 +78,15 @@ impl Judge {
 
     pub(super) fn log_start(&mut self, t: Time, gateway: GatewayId, boot: BootId) {
         self.windows.remove(&gateway);
-        self.forget_state(gateway);
+        self.forget_state(self.line.section_of(gateway));
+        // The audit knows a pair by its actuators.
+        let section = self.line.partner(gateway).map(|_| self.line.section_of(gateway));
+        let actuators = section.into_iter().flat_map(|section| self.line.actuators_of(section));
         let event = LogEvent::Start {
             line: Name::new(&self.line.name),
             gateway: self.name(gateway),
             boot: boot.0.to_string().into(),
-            actuators: Vec::new(),
+            actuators: actuators.map(|actuator| Name::new(&actuator.name)).collect(),
         };
         self.records.push_log(self.line.name_of(gateway), LogRecord { t, event });
     }

@@ -4,6 +4,8 @@
 mod calls;
 mod control;
 mod logs;
+mod members;
+mod racks;
 mod reference;
 mod scrutiny;
 
@@ -20,6 +22,8 @@ pub use self::calls::{Answer, CallId};
 pub(crate) use self::calls::{Asked, Dose};
 use self::control::Control;
 pub use self::control::{Accepted, Compared};
+pub(crate) use self::racks::Landing;
+use self::racks::Racks;
 use self::scrutiny::Scrutiny;
 use crate::setup::Tank;
 use crate::{Damage, FaultId, Tally};
@@ -59,6 +63,7 @@ pub(crate) struct Judge {
     names: BTreeMap<PointId, Name>,
     exchanges: Vec<Exchange>,
     control: Control,
+    racks: Racks,
     scrutiny: Option<Scrutiny>,
     outages: BTreeMap<NodeId, FaultId>,
     windows: BTreeMap<GatewayId, Epoch>,
@@ -72,6 +77,8 @@ pub(crate) struct Judge {
     known_old: BTreeSet<NodeId>,
     /// The damage since each token that no majority has followed yet.
     lost_since_token: BTreeMap<Epoch, Vec<(NodeId, Damage)>>,
+    /// In any set of copies that the line has had, or is known to be going to have.
+    pub fewest_voters: usize,
     /// From when on a saved write may rightly be gone.
     beyond_assumptions: Option<Time>,
 }
@@ -90,6 +97,7 @@ impl Judge {
             watched,
             exchanges: Vec::new(),
             control: Control::new(&line, tanks),
+            racks: Racks::default(),
             scrutiny: scrutinises.then(Scrutiny::default),
             outages: BTreeMap::new(),
             windows: BTreeMap::new(),
@@ -98,6 +106,7 @@ impl Judge {
             damaged: BTreeMap::new(),
             known_old: BTreeSet::new(),
             lost_since_token: BTreeMap::new(),
+            fewest_voters: line.copies.len(),
             beyond_assumptions: None,
             line,
         }
@@ -233,8 +242,7 @@ impl Judge {
     pub fn may_damage(&self, node: NodeId, damage: Damage) -> bool {
         let is_copy = |node: &NodeId| matches!(node, NodeId::Copy(_));
         let others = self.damaged.keys().filter(|&n| *n != node && is_copy(n) == is_copy(&node));
-        let roster = self.line.roster();
-        let most = if is_copy(&node) { usize::from(roster.copies) - roster.majority() } else { 1 };
+        let most = if is_copy(&node) { (self.fewest_voters.max(3) - 1) / 2 } else { 1 };
         let hides = |(&token, lost): (&Epoch, &Vec<_>)| {
             self.hides_token(token, &[&lost[..], &[(node, damage)]].concat())
         };
@@ -248,7 +256,7 @@ impl Judge {
             let damage = lost.iter().filter(|(node, _)| of(*node)).map(|&(_, damage)| damage);
             damage.max_by_key(|&damage| damage == Damage::Old)
         };
-        let gateways = self.line.roster().gateways;
+        let gateways = self.line.gateways.len();
         let names_one_of_two = gateways == 2 && self.left_out.iter().any(|&(of, _)| of == token);
         let survivor = worst(&|node| node == token.owner().into());
         match worst(&|node| matches!(node, NodeId::Gateway(_))) {
@@ -265,6 +273,7 @@ impl Judge {
     /// Everything that was wrong, and the audit's report.
     pub fn conclude(mut self, until: Time) -> (Vec<String>, Report) {
         self.check_setpoints();
+        self.check_doses(until);
         self.record_exchanges(until);
         let (roster, timing) = (self.line.roster(), self.line.timing);
         self.records.run = Some(Run {
@@ -298,7 +307,7 @@ impl Judge {
     }
 
     fn record_fault(&mut self, from: Time, until: Time, what: FaultKind) -> FaultId {
-        let is_copy = |node: &Name| self.line.copies.iter().any(|copy| copy.name == *node);
+        let is_copy = |node: &Name| self.line.gateways.iter().all(|gateway| gateway.name != *node);
         self.has_had_unsafe_clock |= match &what {
             FaultKind::ClockStep { node, ms } => (*ms > 0) == is_copy(node),
             FaultKind::ClockRate { node, percent } => {

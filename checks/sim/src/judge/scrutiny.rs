@@ -89,11 +89,18 @@ impl Scrutiny {
 
 impl Judge {
     /// Takes what a copy would answer now to a read of every point.
-    pub fn scrutinise_readings(&mut self, t: Time, copy: CopyId, readings: Vec<Reading>) {
+    pub fn scrutinise_readings(
+        &mut self,
+        t: Time,
+        copy: CopyId,
+        points: &[PointId],
+        readings: Vec<Reading>,
+    ) {
         let Some(mut scrutiny) = self.scrutiny.take() else { return };
         if scrutiny.copies.entry(copy).or_default().last_readings != readings {
-            for point in self.line.catalog.ids() {
-                let finding = self.check_reading(&mut scrutiny, copy, point, &readings);
+            let read = |point| Some(readings[points.binary_search(&point).ok()?]);
+            for &point in points {
+                let finding = self.check_reading(&mut scrutiny, copy, point, read);
                 self.note(t, finding);
             }
             scrutiny.copies.entry(copy).or_default().last_readings = readings;
@@ -127,16 +134,17 @@ impl Judge {
         scrutiny: &mut Scrutiny,
         copy: CopyId,
         point: PointId,
-        readings: &[Reading],
+        read: impl Fn(PointId) -> Option<Reading>,
     ) -> Finding {
-        let Reading { value, version: Some(version), .. } = readings[point.index()] else {
+        let Some(Reading { value, version: Some(version), .. }) = read(point) else {
             return Ok(());
         };
         let first = *scrutiny.values.entry((point, version)).or_insert(value);
         check(first == value, || format!("{version} of {point:?} has two values"))?;
         scrutiny.shows(copy, point, version)?;
         // Only these have a value that names its write.
-        let is_written = self.line.catalog.kind(point) == PointKind::Written
+        let is_written = self.line.catalog.has(point)
+            && self.line.catalog.kind(point) == PointKind::Written
             && self.line.catalog.span(point).1 == SPAN;
         let call = value.filter(|_| is_written && version > Version::INITIAL).map(CallId::of_value);
         let exchange = call.and_then(|call| self.exchanges.get(call.0.checked_sub(1)?));
@@ -146,7 +154,8 @@ impl Judge {
         if !batch.contains(&point) {
             return Ok(());
         }
-        let is_whole = batch.iter().all(|other| readings[other.index()].version >= Some(version));
+        let is_whole =
+            batch.iter().all(|&other| read(other).is_none_or(|it| it.version >= Some(version)));
         check(is_whole, || format!("{copy:?} shows a part of write {}", call.0))
     }
 

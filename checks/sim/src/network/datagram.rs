@@ -26,6 +26,8 @@ pub fn datagram_sizes(bytes: usize) -> impl ExactSizeIterator<Item = usize> {
 pub(crate) enum Datagram {
     Whole(Input),
     Fragment(Rc<Fragmented>),
+    /// It was sent on two networks, and belongs to the first that brings it.
+    Twin(Rc<Cell<Option<Self>>>),
 }
 
 /// A message of several datagrams, which all point to it.
@@ -50,6 +52,7 @@ impl Reassembly {
         let of = match datagram {
             Datagram::Whole(message) => return Some(message),
             Datagram::Fragment(of) => of,
+            Datagram::Twin(shared) => return self.add(shared.take()?),
         };
         let found = self.0.iter().position(|(waiting, _)| Rc::ptr_eq(waiting, &of));
         let at = found.unwrap_or_else(|| {

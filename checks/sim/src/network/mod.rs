@@ -16,7 +16,7 @@ pub use self::traffic::Traffic;
 use crate::{Plane, ms};
 
 /// More than any simulated line has.
-pub(crate) const MOST_NODES: usize = 10;
+pub(crate) const MOST_NODES: usize = 14;
 const LONGEST_BURST: Duration = ms(400);
 const MEAN_SPELL: Duration = ms(50);
 const MINUTE: Duration = ms(60_000);
@@ -25,6 +25,8 @@ pub(crate) const LONGEST_STRAGGLE: Duration = ms(6_000);
 /// One direction between two nodes, which are named by their positions.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Link {
+    /// The position of the network that it is on.
+    pub network: usize,
     pub plane: Plane,
     pub from: usize,
     pub to: usize,
@@ -60,12 +62,12 @@ impl Network {
         (self.conditions, self.passages, self.dark_until) = Default::default();
     }
 
-    pub fn obstruct(&mut self, Link { plane, from, to }: Link, how: Passage) {
+    pub fn obstruct(&mut self, Link { plane, from, to, .. }: Link, how: Passage) {
         let passage = &mut self.passages[plane as usize][from][to];
         *passage = how.max(*passage);
     }
 
-    pub fn passage(&self, Link { plane, from, to }: Link) -> Passage {
+    pub fn passage(&self, Link { plane, from, to, .. }: Link) -> Passage {
         self.passages[plane as usize][from][to]
     }
 

@@ -82,8 +82,39 @@ paths! {
     ActionExpired: "a client is told that its action expired",
     ActionRefused: "a client is told that its action was refused",
     ActionUnknown: "a client is told that its action's outcome is unknown",
+    RevisionChecked: "a copy is sent a proposed revision",
+    RevisionChosen: "a node learns that a revision is chosen",
+    RevisionTaken: "a copy's point plane runs a revision, which its disk does not have yet",
+    RevisionSwitched: "a gateway changes to a revision",
+    RevisionApplied: "an engineer is told that a revision is applied",
+    RevisionOvertaken: "an engineer is told that another came first",
+    JointStageTaken: "a copy's point plane reaches a joint stage",
+    PointsInherited: "a copy has synced all that the old set of copies had saved",
+    FinalStageTaken: "a copy's point plane leaves the old set of copies behind",
+    SwitchedOnFailure: "a pair's writer is replaced because it failed",
+    SwitchedForDevices: "a pair's writer is replaced because it lost devices",
+    SwitchedOnPurpose: "a pair's writer is replaced by an order, to stop, or for its place",
+    PartnerWrote: "a command reaches the devices from the other gateway of a pair",
+    StoodDown: "a paired gateway is told to stand down",
+    RejectedNotWriter: "a command is rejected: its turn is over",
+    RejectedPermitEnded: "a command is rejected: its permit has ended",
+    OrphanCut: "a holder has a writer log the end of its partner's action",
     ProgressWithFaults: "a healed majority makes progress while other faults remain",
     BeyondAssumptions: "more disks have failed than the guarantees allow for",
+}
+
+impl Path {
+    /// Those that only a line with pairs can reach.
+    pub const OF_PAIRS: [Self; 8] = [
+        Self::SwitchedOnFailure,
+        Self::SwitchedForDevices,
+        Self::SwitchedOnPurpose,
+        Self::PartnerWrote,
+        Self::StoodDown,
+        Self::RejectedNotWriter,
+        Self::RejectedPermitEnded,
+        Self::OrphanCut,
+    ];
 }
 
 /// How often each path was reached.

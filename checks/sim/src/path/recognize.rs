@@ -1,9 +1,11 @@
 //! Which path an output shows its node to be on.
 
-use baton_lease::{Cause, Closure, Event as LeaseEvent, Message as Lease, Rejection, TokenError};
+use baton_lease::{
+    Cause, Closure, Event as LeaseEvent, Message as Lease, Rejection, Switch, TokenError,
+};
 use baton_line::{DriverEffect, GatewayEffect, Message, Record};
 use baton_model::{Epoch, Outcome};
-use baton_points::{Basis, Effect, Error, Event as PointEvent, Loss};
+use baton_points::{Basis, Effect, Error, Event as PointEvent, Loss, Notice};
 
 use crate::thread::Output;
 use crate::{Answer, Path};
@@ -21,6 +23,17 @@ impl Path {
             Output::Points(Effect::Event(event)) => return Self::of_point_event(event),
             Output::Answer(_, answer) => return Self::of_answer(*answer),
             Output::TokenRefused(why) => Self::of_refusal(*why),
+            Output::Points(Effect::Check(_)) => Self::RevisionChecked,
+            Output::Points(Effect::Adopt(_)) => Self::RevisionChosen,
+            Output::Points(Effect::Notice(Notice::Revised(line, _))) => match line.members {
+                members if members.are_changing() => Self::JointStageTaken,
+                members if members.stage.0 > 0 => Self::FinalStageTaken,
+                _ => Self::RevisionTaken,
+            },
+            Output::Points(Effect::Notice(Notice::Inherited(_))) => Self::PointsInherited,
+            Output::Gateway(GatewayEffect::Revise(_)) => Self::RevisionSwitched,
+            Output::Activated(_, Ok(())) => Self::RevisionApplied,
+            Output::Activated(_, Err(Error::Overtaken)) => Self::RevisionOvertaken,
             Output::Exit => Self::Left,
             _ => return None,
         })
@@ -29,6 +42,8 @@ impl Path {
     fn of_message(message: &Message) -> Option<Self> {
         Some(match message {
             Message::Command(command) if command.computed.is_none() => Self::OutputsHeld,
+            Message::Lease(Lease::StandDown(_)) => Self::StoodDown,
+            Message::Orphan(..) => Self::OrphanCut,
             Message::Lease(Lease::Claim(_)) => Self::Claimed,
             Message::Lease(Lease::Promise { .. }) => Self::Promised,
             Message::Lease(Lease::Fence(_)) => Self::FenceSent,
@@ -45,6 +60,9 @@ impl Path {
             LeaseEvent::Elected(_, Cause::Handover) => Self::ElectedHandover,
             LeaseEvent::Elected(_, Cause::MajorityReturned) => Self::ElectedAfterToken,
             LeaseEvent::Elected(_, Cause::Outranked) => Self::ElectedOutranked,
+            LeaseEvent::Switched(_, Switch::WriterFailed) => Self::SwitchedOnFailure,
+            LeaseEvent::Switched(_, Switch::DevicesLost) => Self::SwitchedForDevices,
+            LeaseEvent::Switched(..) => Self::SwitchedOnPurpose,
             LeaseEvent::Leased(_) => Self::Leased,
             // No run has enough elections to get this far one round at a time.
             LeaseEvent::Recalled(epoch) if epoch >= Epoch::NONE.rounds_later(512) => {
@@ -79,6 +97,8 @@ impl Path {
                 Rejection::LeaseExpired => Self::RejectedLeaseExpired,
                 Rejection::NotCovered => Self::RejectedNotCovered,
                 Rejection::TokenStands => Self::RejectedTokenStands,
+                Rejection::NotWriter => Self::RejectedNotWriter,
+                Rejection::PermitEnded => Self::RejectedPermitEnded,
                 Rejection::StaleCycle => Self::RejectedStaleCycle,
                 Rejection::StaleInputs => Self::RejectedStaleInputs,
                 _ => return None,

@@ -36,7 +36,7 @@ impl Clients {
         }
         Self {
             agenda,
-            copies: world.line.roster().copy_ids().collect(),
+            copies: world.copies(),
             points: world.writable_points(),
             write_pause: ms(dice.pick(&[60, 300, 300, 1_500])),
             read_pause: ms(dice.pick(&[100, 400])),

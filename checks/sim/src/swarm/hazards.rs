@@ -5,16 +5,20 @@
 use std::time::Duration;
 
 use baton_audit::Time;
-use baton_model::{CopyId, GatewayId};
+use baton_model::{CopyId, GatewayId, Network};
 
 use super::dice::Dice;
+use super::engineers;
 use crate::agenda::Agenda;
-use crate::{Conditions, Device, Fault, FaultId, Setup, World, ms};
+use crate::{Conditions, Device, Fault, FaultId, Links, Setup, World, ms};
 
 /// About what a healthy line of the standard load sends, in bytes a second.
 const HEALTHY_RATE: f64 = 200_000.0;
 /// Twice this, the most that two readings differ by, stays under what counts as a bump.
 const NOISE_PERCENT: f32 = 0.25;
+
+/// Enough to replace all of three copies.
+const COPY_HOSTS: u8 = 6;
 
 /// What operators write to a tank that has logic.
 const ORDERS: &[&[(&str, f64)]] = &[
@@ -30,6 +34,16 @@ const ORDERS: &[&[(&str, f64)]] = &[
     &[("TAH.SHELVE", 0.001)],
 ];
 
+/// The same for a tank that has a program.
+const PROGRAM_ORDERS: &[&[(&str, f64)]] = &[
+    &[("GO", 1.0)],
+    &[("GO", 1.0), ("TANK-FAULT.ACKED", 1.0)],
+    &[("TANK.Mischief", 0.0), ("TANK-FAULT.CODE", 0.0)],
+    &[("TANK.Mischief", 0.0), ("TANK-FAULT.CODE", 0.0), ("GO", 1.0)],
+    &[("TANK.Mischief", 1.0)],
+    &[("TANK.Mischief", 2.0)],
+];
+
 /// Something that some seeds have, if it is switched on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Hazard {
@@ -43,18 +57,40 @@ pub enum Hazard {
     LargeBatches,
     /// The line has blocks of every kind, and operators give them orders.
     Logic,
+    /// The line has two networks, and one at a time is cut, wholly or in part.
+    TwoNetworks,
+    /// Engineers apply revisions, sometimes two at once.
+    Revisions,
+    /// Each tank has a program, which operators start, upset and reset. Every seed has it, if it is asked for.
+    Programs,
+    /// Engineers add, remove and move copies.
+    Members,
+    /// Each gateway has a partner, and operators switch between them and restart them. Every seed has it, if it is asked for.
+    Pairs,
 }
 
 impl Hazard {
-    /// Every hazard.
-    pub const ALL: &[Self] =
-        &[Self::Noise, Self::NamedNetworks, Self::Flapping, Self::LargeBatches, Self::Logic];
+    /// Every hazard that seeds draw for themselves.
+    pub const ALL: &[Self] = &[
+        Self::Noise,
+        Self::NamedNetworks,
+        Self::Flapping,
+        Self::LargeBatches,
+        Self::Logic,
+        Self::TwoNetworks,
+        Self::Revisions,
+        Self::Members,
+    ];
 
     /// In one of how many seeds it appears.
     fn rarity(self) -> u32 {
         match self {
+            Self::Programs => 1,
             Self::Noise | Self::Logic => 2,
+            Self::Pairs => 1,
+            Self::Revisions => 3,
             Self::NamedNetworks | Self::Flapping => 4,
+            Self::TwoNetworks | Self::Members => 6,
             // These are slow to simulate.
             Self::LargeBatches => 40,
         }
@@ -78,7 +114,9 @@ impl Hazards {
         let mut dice = Dice::new(!seed);
         let mut later_dice = Dice::new(!seed.rotate_left(32));
         let is_drawn = |hazard: &Hazard| match hazard {
-            Hazard::Logic => later_dice.one_in(hazard.rarity()),
+            Hazard::Logic | Hazard::TwoNetworks | Hazard::Revisions | Hazard::Members => {
+                later_dice.one_in(hazard.rarity())
+            }
             _ => dice.one_in(hazard.rarity()),
         };
         let mut drawn: Vec<_> = Hazard::ALL.iter().copied().filter(is_drawn).collect();
@@ -86,6 +124,7 @@ impl Hazards {
         if drawn.contains(&Hazard::LargeBatches) && !drawn.contains(&Hazard::NamedNetworks) {
             drawn.extend(dice.one_in(2).then_some(Hazard::NamedNetworks));
         }
+        drawn.extend([Hazard::Programs, Hazard::Pairs]);
         drawn.retain(|hazard| enabled.contains(hazard));
         let mut agenda = Agenda::new();
         for &hazard in drawn.iter().filter(|&&hazard| hazard != Hazard::Noise) {
@@ -99,9 +138,16 @@ impl Hazards {
             setup.noise_percent = NOISE_PERCENT;
         }
         setup.has_logic = self.drawn.contains(&Hazard::Logic);
+        setup.is_paired = self.drawn.contains(&Hazard::Pairs);
+        setup.has_two_networks = self.drawn.contains(&Hazard::TwoNetworks);
+        setup.has_programs = self.drawn.contains(&Hazard::Programs);
+        let has_journal = setup.has_logic || setup.has_programs;
+        if self.has(Hazard::Members) {
+            setup.spare_copies = COPY_HOSTS - setup.copies;
+        }
         // The alarm journal alone is fifty times the points of a line without logic.
         setup.catch_up_rate =
-            setup.catch_up_rate.map(|rate| rate * if setup.has_logic { 50 } else { 1 });
+            setup.catch_up_rate.map(|rate| rate * if has_journal { 50 } else { 1 });
         if self.drawn.contains(&Hazard::LargeBatches) {
             // Each gateway's hand station is part of the largest batch too.
             let points = self.dice.pick(&[1_200, 2_400, 5_000]);
@@ -109,6 +155,10 @@ impl Hazards {
             setup.catch_up_rate = setup.catch_up_rate.map(|_| 18_000);
         }
         setup
+    }
+
+    pub fn has(&self, hazard: Hazard) -> bool {
+        self.drawn.contains(&hazard)
     }
 
     pub fn next_time(&self) -> Time {
@@ -124,7 +174,12 @@ impl Hazards {
                         Hazard::NamedNetworks => self.spoil_network(world),
                         Hazard::Flapping => self.lose_device(world),
                         Hazard::LargeBatches => self.write_recipe(world),
-                        Hazard::Logic => self.give_order(world),
+                        Hazard::Logic => self.give_order(world, ORDERS),
+                        Hazard::Programs => self.give_order(world, PROGRAM_ORDERS),
+                        Hazard::TwoNetworks => self.cut_one_network(world),
+                        Hazard::Revisions => engineers::apply(world, &mut self.dice),
+                        Hazard::Members => engineers::change_copies(world, &mut self.dice),
+                        Hazard::Pairs => self.switch_writer(world),
                         Hazard::Noise => unreachable!("noise is there from the start"),
                     };
                     self.agenda.push(now + pause, Task::Strike(hazard));
@@ -133,7 +188,7 @@ impl Hazards {
         }
     }
 
-    /// This and the next three return the pause before their next turn.
+    /// This and the next five return the pause before their next turn.
     fn spoil_network(&mut self, world: &mut World) -> Duration {
         let conditions = self.dice.pick(&[
             Conditions::BUSY,
@@ -146,15 +201,43 @@ impl Hazards {
         span + self.dice.up_to(ms(3_000))
     }
 
+    /// The audit is told nothing, so every promise must hold as if all were well.
+    fn cut_one_network(&mut self, world: &mut World) -> Duration {
+        let all: Vec<_> = world.nodes();
+        let one = vec![self.dice.pick(&all)];
+        let (from, to) = match self.dice.between(1, 3) {
+            1 => (one, all),
+            2 => (all, one),
+            _ => (all.clone(), all),
+        };
+        let cut = Fault::Cut(Links { from, to, only: None });
+        let (network, span) = (self.dice.pick(&Network::BOTH), self.dice.any_scale(ms(8_000)));
+        self.inject(world, Fault::OnOneNetwork(network, cut.into()), span);
+        span + self.dice.any_scale(ms(1_000))
+    }
+
     fn lose_device(&mut self, world: &mut World) -> Duration {
         let gateways: Vec<GatewayId> = world.line.roster().gateway_ids().collect();
         let (gateway, device) = (self.dice.pick(&gateways), self.dice.pick(&Device::BOTH));
         let span = self.dice.any_scale(ms(8_000));
         self.inject(world, Fault::DeviceLost(gateway, device), span);
-        if self.dice.one_in(3) {
+        // A pair's watchdogs run by themselves.
+        if self.dice.one_in(3) && world.line.partner(gateway).is_none() {
             world.trip_watchdog(gateway, device);
         }
         self.dice.up_to(ms(1_500))
+    }
+
+    fn switch_writer(&mut self, world: &mut World) -> Duration {
+        let roster = world.line.roster();
+        let gateway = self.dice.pick(&Vec::from_iter(roster.gateway_ids()));
+        if self.dice.one_in(6) {
+            let span = self.dice.any_scale(ms(4_000));
+            self.inject(world, Fault::StopGateway(gateway), span);
+        } else {
+            world.switch_to(self.dice.pick(&Vec::from_iter(roster.copy_ids())), gateway);
+        }
+        self.dice.up_to(ms(1_200))
     }
 
     fn write_recipe(&mut self, world: &mut World) -> Duration {
@@ -165,10 +248,10 @@ impl Hazards {
         self.dice.up_to(ms(4_000))
     }
 
-    fn give_order(&mut self, world: &mut World) -> Duration {
+    fn give_order(&mut self, world: &mut World, orders: &[&[(&str, f64)]]) -> Duration {
         let copies: Vec<CopyId> = world.line.roster().copy_ids().collect();
         let tank = self.dice.between(1, world.tanks.len() as i32);
-        let order = self.dice.pick(ORDERS).iter();
+        let order = self.dice.pick(orders).iter();
         let batch: Vec<_> =
             order.map(|(tag, value)| (world.point(&format!("T{tank}-{tag}")), *value)).collect();
         world.write_values(self.dice.pick(&copies), &batch);

@@ -5,6 +5,7 @@
 
 mod clients;
 mod dice;
+mod engineers;
 mod hazards;
 mod nemesis;
 mod recovery;
@@ -34,6 +35,13 @@ pub fn run(seed: u64, hazards: &[Hazard], detail: Detail) -> Verdict {
     let mut world = World::new(Setup { scrutinises, ..setup }, dice.seed(), detail);
     let ending = catch_unwind(AssertUnwindSafe(|| {
         let mut nemesis = Nemesis::new(&mut world, dice.fork());
+        if hazards.has(Hazard::Revisions) {
+            nemesis.also_ambush(nemesis::AMBUSHES_OF_AN_APPLY);
+        }
+        if hazards.has(Hazard::Members) {
+            nemesis.also_ambush(nemesis::AMBUSHES_OF_A_CHANGE);
+            world.judge.fewest_voters = 3;
+        }
         storm(&mut world, &mut nemesis, &mut hazards, &mut dice);
         recovery::require(&mut world, nemesis.dead_gateway, &mut dice)
     }));
@@ -67,7 +75,9 @@ fn draw_setup(dice: &mut Dice) -> Setup {
 
 fn storm(world: &mut World, nemesis: &mut Nemesis, hazards: &mut Hazards, dice: &mut Dice) {
     let mut clients = Clients::new(world, dice.fork());
-    let end = world.now() + ms(7_000) + dice.up_to(ms(11_000));
+    // One change of copies takes some seconds, even when nothing goes wrong.
+    let lengths = if hazards.has(Hazard::Members) { 2 } else { 1 };
+    let end = world.now() + (ms(7_000) + dice.up_to(ms(11_000))) * lengths;
     while world.now() < end {
         let next = nemesis.next_time().min(clients.next_time()).min(hazards.next_time()).min(end);
         match world.run_to(next, nemesis.traps()) {

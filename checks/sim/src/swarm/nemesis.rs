@@ -34,6 +34,19 @@ const AMBUSHES: &[&[Path]] = {
     ]
 };
 
+/// The same, for a seed in which engineers apply revisions.
+pub(super) const AMBUSHES_OF_AN_APPLY: &[Path] =
+    &[Path::RevisionChecked, Path::RevisionChosen, Path::RevisionTaken, Path::RevisionSwitched];
+
+/// And for one in which they change the copies.
+pub(super) const AMBUSHES_OF_A_CHANGE: &[Path] = &[
+    Path::RevisionChecked,
+    Path::RevisionChosen,
+    Path::JointStageTaken,
+    Path::PointsInherited,
+    Path::FinalStageTaken,
+];
+
 pub(super) struct Nemesis {
     pub dice: Dice,
     pub agenda: Agenda<Task>,
@@ -62,12 +75,11 @@ pub(super) enum Task {
 
 impl Nemesis {
     pub fn new(world: &mut World, mut dice: Dice) -> Self {
-        let roster = world.line.roster();
         let ambushes = dice.pick(&[0, 1, 2, 4]);
         let mut nemesis = Self {
             agenda: Agenda::new(),
-            nodes: roster.node_ids().collect(),
-            copies: roster.copy_ids().collect(),
+            nodes: world.nodes(),
+            copies: world.copies(),
             dead_gateway: None,
             strikes: Strike::draw_enabled(&mut dice),
             ambushes: dice.some(AMBUSHES, ambushes),
@@ -86,6 +98,12 @@ impl Nemesis {
 
     pub fn next_time(&self) -> Time {
         self.agenda.next_time()
+    }
+
+    /// Lies in wait at these too, half of the time.
+    pub fn also_ambush(&mut self, paths: &'static [Path]) {
+        let each = paths.chunks(1).cycle().take(self.ambushes.len().max(paths.len()));
+        self.ambushes.extend(each.collect::<Vec<_>>());
     }
 
     pub fn traps(&self) -> &'static [Path] {

@@ -19,25 +19,53 @@ const POLL: Duration = ms(100);
 type Progress = Result<(), String>;
 
 pub(super) fn require(world: &mut World, dead: Option<GatewayId>, dice: &mut Dice) -> Progress {
-    let roster = world.line.roster();
-    let (copies, gateways): (Vec<_>, Vec<_>) =
-        (roster.copy_ids().collect(), roster.gateway_ids().collect());
-    let majority = dice.some(&copies, roster.majority());
+    let (copies, gateways): (_, Vec<_>) =
+        (voters(world), world.line.roster().gateway_ids().collect());
+    let majority = dice.some(&copies, copies.len() / 2 + 1);
     let living: Vec<_> = gateways.iter().copied().filter(|&g| Some(g) != dead).collect();
 
     let storm_ended = world.now();
     heal(world, &majority, &living);
-    if is_owed(world, &majority, &living) {
+    if !world.may_members_change() && is_owed(world, &majority, &living) {
         works(world, &majority, &living)
             .map_err(|what| format!("stuck with {majority:?}: {what}"))?;
         world.reach(Path::ProgressWithFaults, majority[0].into());
     }
-    heal(world, &copies, &gateways);
+    heal(world, &world.copies(), &gateways);
+    if !world.judge.is_beyond_assumptions() {
+        finishes_change(world, &gateways, dice).map_err(|it| format!("stuck in a change: {it}"))?;
+    } else if world.may_members_change() || world.latest_line().members.stage.0 > 0 {
+        // The disks that are left may disagree on who the line's copies are.
+        return Ok(());
+    }
+    let copies = voters(world);
     serves(world, &copies)
         .and_then(|()| works(world, &copies, &gateways))
         .and_then(|()| doses(world, dice.pick(&copies), dice.pick(&gateways), storm_ended))
+        .and_then(|()| runs_one_revision(world, &copies, &gateways))
         .and_then(|()| settles(world, &copies))
         .map_err(|what| format!("stuck with all healed: {what}"))
+}
+
+fn voters(world: &World) -> Vec<CopyId> {
+    world.latest_line().members.voters().iter().collect()
+}
+
+/// The engineer applies the same file again, and each step is taken in its time.
+fn finishes_change(world: &mut World, gateways: &[GatewayId], dice: &mut Dice) -> Progress {
+    while world.may_members_change() || !world.has_listed_copies() {
+        let number = world.latest_revision();
+        eventually(world, |world| {
+            let line = world.latest_line();
+            admit_where_needed(world, &Vec::from_iter(line.roster().copy_ids()), gateways);
+            world.apply(dice.pick(&Vec::from_iter(line.members.new.iter())), &[]);
+            check(world.latest_revision() > number, || {
+                format!("nothing follows {:?}", line.members)
+            })
+        })?;
+        world.run_for(POLL * 5);
+    }
+    Ok(())
 }
 
 /// Mends these nodes and the links between them. Clocks stay as wrong as they may be.
@@ -116,10 +144,9 @@ fn works(world: &mut World, copies: &[CopyId], gateways: &[GatewayId]) -> Progre
 
 /// The arbiter is called only for a gateway that these nodes alone may not be able to start.
 fn admit_where_needed(world: &mut World, copies: &[CopyId], gateways: &[GatewayId]) {
-    let roster = world.line.roster();
-    let are_all = copies.len() == usize::from(roster.copies)
-        && gateways.len() == usize::from(roster.gateways);
-    let are_most_gateways = 2 * gateways.len() > roster.gateways.into();
+    let roster = world.latest_line().roster();
+    let are_all = copies.len() == roster.copies.len() && gateways.len() == roster.gateways.len();
+    let are_most_gateways = 2 * gateways.len() > roster.gateways.len();
     for &gateway in gateways {
         let Some(awaited) = world.awaited_by(gateway, copies[0]) else { continue };
         let have_all_answered = awaited.copies.is_empty() && awaited.gateways.is_empty();
@@ -132,7 +159,7 @@ fn admit_where_needed(world: &mut World, copies: &[CopyId], gateways: &[GatewayI
 }
 
 fn follows_setpoint(world: &mut World, copy: CopyId, gateway: GatewayId, output: f64) -> Progress {
-    let station = world.tanks[gateway.index()].station;
+    let station = world.tanks[world.line.section_of(gateway).index()].station;
     let readings = world.read(copy).unwrap_or_default();
     let shown = readings.iter().find(|(point, _)| *point == station).and_then(|(_, r)| r.value);
     check(shown == Some(output), || format!("{copy:?} shows {shown:?} but {output} is driven"))
@@ -159,7 +186,7 @@ fn reseed(world: &mut World, copies: &[CopyId]) -> bool {
     let best = statuses.iter().max_by_key(|(_, status)| (status.standing, status.loss.is_none()));
     let terms =
         best.filter(|_| is_asked).and_then(|&(copy, _)| world.petition(copy, PATIENCE, true));
-    let Some(terms) = terms.filter(|terms| terms.stamps.len() == world.tanks.len()) else {
+    let Some(terms) = terms.filter(|terms| terms.stamps.len() == world.line.gateways.len()) else {
         return false;
     };
     let token = world.grant(terms);
@@ -170,13 +197,19 @@ fn reseed(world: &mut World, copies: &[CopyId]) -> bool {
 /// A new dose runs. Another follows one that meets a busy pump, or that a straggler from the storm
 /// may have bound to a gateway's earlier life.
 fn doses(world: &mut World, copy: CopyId, gateway: GatewayId, storm_ended: Time) -> Progress {
-    let mut number = 1_000_000;
+    let (gateway, mut number) = (world.line.section_of(gateway), 1_000_000);
     let mut call = world.dose(copy, gateway, number);
     eventually(world, |world| {
         let answer = world.answer(call);
         match answer {
             Some(Answer::Acted(Some(Outcome::Done))) => return Ok(()),
             Some(Answer::Acted(Some(Outcome::Refused))) => number += 1,
+            // A pair's writer may still be on the move.
+            Some(Answer::Acted(Some(Outcome::Expired | Outcome::Cut { .. })))
+                if world.line.partner(gateway).is_some() =>
+            {
+                number += 1
+            }
             Some(Answer::Acted(Some(Outcome::Unknown)))
                 if world.now() - storm_ended < LONGEST_STRAGGLE =>
             {
@@ -188,6 +221,28 @@ fn doses(world: &mut World, copy: CopyId, gateway: GatewayId, storm_ended: Time)
             call = world.dose(copy, gateway, number);
         }
         Err(format!("no dose runs through {copy:?}: {answer:?}"))
+    })
+}
+
+/// Every copy has the latest revision that anybody was told to run, and every gateway obeys it.
+fn runs_one_revision(world: &mut World, copies: &[CopyId], gateways: &[GatewayId]) -> Progress {
+    if world.latest_revision() == 1 {
+        return Ok(());
+    }
+    eventually(world, |world| {
+        let of_gateways =
+            gateways.iter().map(|&it| world.last_accepted(it).map(|last| last.revision));
+        let mut all: Vec<_> = of_gateways.collect();
+        all.extend(copies.iter().map(|&it| Some(world.line_at(it)?.revision.id().number)));
+        // A revision is as safe as a saved write, and no safer.
+        let owed = if world.judge.is_beyond_assumptions() {
+            all[0]
+        } else {
+            Some(world.latest_revision())
+        };
+        check(all.iter().all(|&it| it == owed), || {
+            format!("the nodes run {all:?}, and not {owed:?}")
+        })
     })
 }
 

@@ -27,6 +27,15 @@ impl World {
         let now = thread.stepped.1;
         let mut has_command = false;
         for output in &thread.outbox {
+            if let Output::Driver(DriverEffect::Event(baton_lease::Event::Switched(to, _))) = output
+            {
+                self.judge.switched(self.now, *to);
+            }
+            if let Output::Driver(DriverEffect::Send(_, Message::Lease(message))) = output
+                && let baton_lease::Message::Fence(claim) = message
+            {
+                self.judge.fence_sent(self.now, claim.body);
+            }
             if let Output::Driver(DriverEffect::Trace(trace)) = output {
                 self.judge.stepped(self.now, (**trace).clone());
             }
@@ -62,8 +71,8 @@ impl World {
                 self.perform_for_gateway(gateway, decided, effect);
             }
             (Output::Points(effect), _) => self.perform_for_points(at, effect),
-            (Output::Readings(changed), _) => {
-                self.enqueue(at, Plane::Points, Input::Readings(changed));
+            (Output::Readings(readings), _) => {
+                self.enqueue(at, Plane::Points, Input::Readings(readings));
                 self.sync_positions(at);
             }
             (Output::Positions(positions), _) => {
@@ -73,6 +82,14 @@ impl World {
             (Output::Answer(call, answer), _) => {
                 trace!(self, Story, Some(node), "answers {}: {answer:?}", call.0);
                 self.judge.answered(self.now, call, answer);
+            }
+            (Output::MajorityRead(read, shown), _) => {
+                _ = self.history.majority_reads.insert(read, shown)
+            }
+            (Output::Activated(id, result), _) => self.note_activated(id, result),
+            (Output::Revision(to, line), _) => {
+                self.hosts[at].disk.revision_in_flight = Some(line.clone());
+                self.enqueue(at, to, Input::Revision(line));
             }
             (Output::TakenBySurvivor(call), _) => self.judge.taken_by_survivor(call),
             (Output::TokenRefused(why), NodeId::Copy(copy)) => {
@@ -123,7 +140,7 @@ impl World {
     }
 
     /// As a copy's status would have it: caught up only once both planes are.
-    pub(crate) fn state_of(&self, copy: CopyId) -> State {
+    pub fn state_of(&self, copy: CopyId) -> State {
         let process = self.hosts[copy.index()].process.as_ref();
         process.map_or(State::CatchingUp, |Process { standing: [a, b], .. }| state(*a.min(b)))
     }
@@ -174,14 +191,23 @@ impl World {
                     self.reach(Path::Cosigned, node);
                 }
                 if let Message::Scan(scan) = &message {
-                    self.judge.scan_sent(decided, gateway, &scan.sample);
+                    self.judge.scan_sent(decided, gateway, scan);
                 }
                 self.send(at, to, Plane::Lease, message, Input::Lease);
             }
             GatewayEffect::SaveFence(fence) => self.save_epoch(at, fence),
+            GatewayEffect::Move(outputs) if self.is_paired(gateway) => {
+                self.send_command(gateway, outputs)
+            }
+            GatewayEffect::Retreat(moves, Some(by)) => self.send_retreat(gateway, moves, by),
             GatewayEffect::Move(outputs) => self.field(gateway).devices.write(outputs),
-            GatewayEffect::Retreat(moves) => self.field(gateway).devices.retreat(moves),
+            GatewayEffect::Retreat(moves, None) => self.field(gateway).devices.retreat(moves),
             GatewayEffect::Permit(until) => self.field(gateway).devices.permit = until,
+            GatewayEffect::Adopt(revision) => self.prepare((at, Plane::Lease), &revision, true),
+            GatewayEffect::Revise(line) => {
+                trace!(self, Story, Some(node), "changes to {line:?}");
+                self.field(gateway).revise(&line, gateway);
+            }
             GatewayEffect::Ready(fence) => {
                 trace!(self, Story, Some(node), "is ready, with fence {fence}");
                 if let Some(process) = &mut self.hosts[at].process {
@@ -203,14 +229,14 @@ impl World {
                     && decided == self.now
                 {
                     let others = self.line.roster().gateway_ids();
-                    let awake =
-                        others.filter(|&other| self.hosts[self.position(other)].is_up_to_date());
+                    let awake = others
+                        .filter(|&other| self.hosts[self.position(other)].is_up_to_date(self.now));
                     self.judge.check_windows(self.now, gateway, *epoch, &awake.collect::<Vec<_>>());
                 }
                 self.hosts[at].action_log.note(decided, &record);
                 self.history.log.push((decided, gateway, record.clone()));
                 let field = self.hosts[at].field.as_ref().expect("every gateway has a field");
-                self.judge.logged(decided, gateway, record, &field.devices.known);
+                self.judge.logged(decided, gateway, record, &field.devices.before_a_command());
             }
         }
     }
@@ -257,7 +283,12 @@ impl World {
                     self.history.point_events.push((self.now, copy, event));
                 }
             }
-            Effect::Written(..) | Effect::Acted(..) => {
+            Effect::Check(revision) => self.prepare((at, Plane::Points), &revision, false),
+            Effect::Adopt(revision) => self.prepare((at, Plane::Points), &revision, true),
+            Effect::Written(..)
+            | Effect::Acted(..)
+            | Effect::Activated(..)
+            | Effect::Current(..) => {
                 unreachable!("answers have their own output")
             }
         }
@@ -278,6 +309,9 @@ impl World {
         let works = !host.faults.disk_is_stalled && !host.faults.disk_is_full;
         if let Some(positions) = host.disk.positions_in_flight.take_if(|_| works) {
             host.disk.positions = positions;
+        }
+        if let Some(line) = host.disk.revision_in_flight.take_if(|_| works) {
+            host.disk.revision = Some(line);
         }
     }
 

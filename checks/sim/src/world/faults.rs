@@ -7,7 +7,7 @@ use baton_model::{CopyId, Epoch, GatewayId, NodeId};
 
 use super::host::HostFaults;
 use super::{World, trace};
-use crate::network::{Link, Passage};
+use crate::network::{Link, Network, Passage};
 use crate::thread::Input;
 use crate::{Damage, Fault, FaultId, Links, Path, Plane};
 
@@ -24,6 +24,9 @@ impl World {
                 self.hosts[at].disk.lose_power(&mut self.rng);
             }
             Fault::Terminate(copy) => self.hand(copy.index(), Plane::Lease, self.now, Input::Leave),
+            Fault::StopGateway(gateway) => {
+                self.hand(self.position(gateway), Plane::Lease, self.now, Input::Leave)
+            }
             _ => {}
         }
         self.faults.insert(id, fault);
@@ -38,6 +41,7 @@ impl World {
         let mut until = self.now;
         match fault {
             Fault::Terminate(copy) => self.stop(copy.index()),
+            Fault::StopGateway(gateway) => self.stop(self.position(gateway)),
             Fault::SlowQueues(node, _) => until = until.max(self.queues_empty_at(node)),
             Fault::Clog(links) if links.from.iter().any(|&node| self.is_halted(node)) => {
                 self.judge.was_only_a_delay(id);
@@ -119,15 +123,15 @@ impl World {
 
     /// Works out afresh what the faults in force come to, so that they may overlap in any way.
     pub(super) fn apply_faults(&mut self) {
-        self.network.clear();
+        self.networks.iter_mut().for_each(Network::clear);
         let mut faults = vec![HostFaults::default(); self.hosts.len()];
         for (_, fault) in self.faults() {
             match (&fault, fault.victim()) {
-                (Fault::Network(conditions), _) => self.network.conditions = *conditions,
-                (Fault::Cut(links), _) => self.obstruct(links, Passage::Cut),
-                (Fault::Clog(links), _) => self.obstruct(links, Passage::Clogged),
+                (Fault::OnOneNetwork(network, fault), _) => self.spoil(network.index(), fault),
                 (_, Some(node)) => add_fault(&mut faults[self.position(node)], &fault),
-                (_, None) => unreachable!("{fault:?} strikes nothing"),
+                (_, None) => {
+                    (0..self.networks.len()).for_each(|network| self.spoil(network, &fault))
+                }
             }
         }
         for (at, faults) in faults.into_iter().enumerate() {
@@ -141,7 +145,9 @@ impl World {
                 }
                 self.wake_host(at);
             }
-            if self.hosts[at].process.is_none() && !faults.is_kept_down {
+            let host = &self.hosts[at];
+            let has_place = host.line_to_start_with(&self.line).has(host.node);
+            if host.process.is_none() && !faults.is_kept_down && has_place {
                 self.start(at);
             }
         }
@@ -206,12 +212,22 @@ impl World {
         }
     }
 
-    fn obstruct(&mut self, links: &Links, how: Passage) {
+    fn spoil(&mut self, network: usize, fault: &Fault) {
+        match fault {
+            Fault::Network(conditions) => self.networks[network].conditions = *conditions,
+            Fault::Cut(links) => self.obstruct(network, links, Passage::Cut),
+            Fault::Clog(links) => self.obstruct(network, links, Passage::Clogged),
+            _ => unreachable!("{fault:?} strikes no network"),
+        }
+    }
+
+    fn obstruct(&mut self, network: usize, links: &Links, how: Passage) {
         for plane in Plane::BOTH.into_iter().filter(|plane| plane.is_within(links.only)) {
             for (&from, &to) in links.from.iter().flat_map(|a| links.to.iter().map(move |b| (a, b)))
             {
-                let link = Link { plane, from: self.position(from), to: self.position(to) };
-                self.network.obstruct(link, how);
+                let link =
+                    Link { network, plane, from: self.position(from), to: self.position(to) };
+                self.networks[network].obstruct(link, how);
             }
         }
     }
@@ -220,7 +236,9 @@ impl World {
 fn add_fault(faults: &mut HostFaults, fault: &Fault) {
     let planes = |only| Plane::BOTH.into_iter().filter(move |plane| plane.is_within(only));
     match *fault {
-        Fault::Kill(_) | Fault::PowerCut(_) | Fault::Terminate(_) => faults.is_kept_down = true,
+        Fault::Kill(_) | Fault::PowerCut(_) | Fault::Terminate(_) | Fault::StopGateway(_) => {
+            faults.is_kept_down = true
+        }
         Fault::Stall(_, only) => planes(only).for_each(|p| faults.is_stalled[p as usize] = true),
         Fault::Suspend(_) => {
             (faults.is_stalled, faults.is_suspended) = ([true; 2], true);
@@ -233,6 +251,6 @@ fn add_fault(faults: &mut HostFaults, fault: &Fault) {
         Fault::DeviceStall(_) => faults.device_is_stalled = true,
         Fault::DeviceLost(_, device) => faults.device_is_lost[device as usize] = true,
         Fault::ClockRate(_, percent) => faults.clock_error_percent = percent,
-        Fault::Cut(_) | Fault::Clog(_) | Fault::Network(_) => {}
+        Fault::Cut(_) | Fault::Clog(_) | Fault::Network(_) | Fault::OnOneNetwork(..) => {}
     }
 }

@@ -24,6 +24,8 @@ pub(super) struct Host {
     pub node: NodeId,
     pub clock: HostClock,
     pub disk: DataDir,
+    /// The revision among its files, if it was not on the line from the first.
+    pub given: Option<Arc<Line>>,
     /// A gateway's devices and sensors.
     pub field: Option<Field>,
     /// The last epoch in a gateway's log, if a story has it keep one from life to life.
@@ -63,13 +65,18 @@ impl Host {
             NodeId::Copy(_) => None,
             NodeId::Gateway(id) => Some(Field {
                 devices: Devices::new(line, id),
-                sensors: Sensors::new(setup, &tanks[id.index()], !seed ^ u64::from(id.0)),
+                sensors: Sensors::new(
+                    setup,
+                    &tanks[line.section_of(id).index()],
+                    !seed ^ u64::from(id.0),
+                ),
             }),
         };
         Self {
             node,
             clock: HostClock::new(),
             disk: DataDir::new(line, node),
+            given: None,
             field,
             logged: None,
             action_log: ActionLog::default(),
@@ -79,7 +86,13 @@ impl Host {
         }
     }
 
+    pub fn line_to_start_with<'a>(&'a self, first: &'a Arc<Line>) -> &'a Arc<Line> {
+        let later = self.disk.revision.iter().chain(&self.given);
+        later.max_by_key(|line| line.revision.id()).unwrap_or(first)
+    }
+
     pub fn start(&mut self, t: Time, line: &Arc<Line>, rng: &mut Rng) -> BootId {
+        let line = &self.line_to_start_with(line).clone();
         let (boot, now, epoch) = (BootId(rng.u64(..)), Now::default(), self.disk.epoch);
         let notary = Box::new(HashNotary(Signer::Node(self.node)));
         let machines = match self.node {
@@ -90,11 +103,17 @@ impl Host {
                 driver.trace();
                 [
                     Machine::Driver { driver: driver.into(), leaving_since: None },
-                    Machine::Replica { replica: replica.into(), tickets: BTreeMap::new() },
+                    Machine::Replica {
+                        replica: replica.into(),
+                        tickets: BTreeMap::new(),
+                        applies: BTreeMap::new(),
+                        reads: BTreeMap::new(),
+                    },
                 ]
             }
             NodeId::Gateway(me) => {
                 let field = self.field.as_mut().expect("every gateway has a field");
+                field.revise(line, me);
                 field.reconnect();
                 let outputs = &field.devices.outputs;
                 let mut gateway = Gateway::new(line.clone(), me, boot, epoch, outputs, notary, now);
@@ -106,7 +125,12 @@ impl Host {
                 let mut publisher = Publisher::new(line.clone(), me, boot);
                 publisher.handle_recovered(&self.disk.positions, epoch == Some(Epoch::NONE));
                 [
-                    Machine::Gateway { gateway: gateway.into(), inputs: Inputs::new(line, me) },
+                    Machine::Gateway {
+                        gateway: gateway.into(),
+                        me,
+                        inputs: Inputs::new(line, me),
+                        leaving_since: None,
+                    },
                     Machine::Publisher(publisher.into()),
                 ]
             }
@@ -128,10 +152,13 @@ impl Host {
     }
 
     /// Whether the lease plane runs, and has done all that was due by now.
-    pub fn is_up_to_date(&self) -> bool {
+    pub fn is_up_to_date(&self, now: Time) -> bool {
         let lease = Plane::Lease as usize;
         let is_prompt = !self.faults.is_stalled[lease] && self.faults.lag[lease].is_zero();
-        is_prompt && self.process.as_ref().is_some_and(|p| p.threads[lease].outbox.is_empty())
+        // One whose stall ends in this very instant has yet to look at its clock.
+        let has_run =
+            |it: &Thread| it.outbox.is_empty() && it.wakes_at > now + Duration::from_nanos(1);
+        is_prompt && self.process.as_ref().is_some_and(|p| has_run(&p.threads[lease]))
     }
 
     pub fn thread(&mut self, plane: Plane) -> Option<&mut Thread> {

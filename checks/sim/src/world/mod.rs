@@ -4,9 +4,12 @@ mod action_log;
 mod effects;
 mod faults;
 mod host;
+mod members;
+mod pairs;
 mod people;
 mod plant;
 mod probes;
+mod revisions;
 mod trace;
 mod transport;
 
@@ -15,14 +18,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_audit::Time;
-use baton_model::{BootId, Line, NodeId};
+use baton_model::{BootId, CopyId, Line, NodeId};
 use fastrand::Rng;
 
 use self::host::Host;
 pub use self::trace::Detail;
 use self::trace::{Trace, trace};
 use crate::agenda::Agenda;
-use crate::judge::Judge;
+use crate::judge::{Judge, Landing};
 use crate::network::{Datagram, Link, Network, up_to};
 use crate::setup::Tank;
 use crate::thread::Input;
@@ -43,12 +46,14 @@ pub struct World {
     rng: Rng,
     agenda: Agenda<Event>,
     hosts: Vec<Host>,
-    network: Network,
+    networks: Vec<Network>,
     clogged: Vec<(Link, Datagram)>,
     forger: Option<Forger>,
     faults: BTreeMap<FaultId, Fault>,
     /// The arbiter's count of its tokens.
     generation: u32,
+    revisions: revisions::Revisions,
+    majority_reads: usize,
     history: History,
     tally: Tally,
     /// By plane.
@@ -79,6 +84,8 @@ enum Event {
     Wake(usize, Plane),
     /// That plane's file may have been synced.
     Sync(usize, Plane, BootId),
+    /// A write reaches a pair's devices.
+    Land(Box<Landing>),
 }
 
 impl World {
@@ -86,21 +93,24 @@ impl World {
     pub fn new(setup: Setup, seed: u64, detail: Detail) -> Self {
         let line = Arc::new(setup.line());
         let roster = line.roster();
-        let tanks: Vec<_> = roster.gateway_ids().map(|id| setup.tank(&line, id)).collect();
+        let tanks: Vec<_> = line.sections().map(|id| setup.tank(&line, id)).collect();
+        let copies = (0..setup.copy_hosts()).map(|copy| CopyId(copy).into());
         let mut world = Self {
             judge: Judge::new(Arc::clone(&line), &tanks, setup.scrutinises),
-            hosts: roster
-                .node_ids()
+            hosts: copies
+                .chain(roster.gateway_ids().map(NodeId::from))
                 .map(|node| Host::new(&setup, &line, &tanks, node, seed))
                 .collect(),
             now: Time(0),
             rng: Rng::with_seed(seed),
             agenda: Agenda::new(),
-            network: Network::default(),
+            networks: (0..=u8::from(setup.has_two_networks)).map(|_| Network::default()).collect(),
             clogged: Vec::new(),
             forger: None,
             faults: BTreeMap::new(),
             generation: 0,
+            revisions: Default::default(),
+            majority_reads: 0,
             history: History::default(),
             tally: Tally::default(),
             wake_ups: [0; 2],
@@ -185,7 +195,7 @@ impl World {
     fn position(&self, node: impl Into<NodeId>) -> usize {
         match node.into() {
             NodeId::Copy(copy) => copy.index(),
-            NodeId::Gateway(gateway) => self.line.copies.len() + gateway.index(),
+            NodeId::Gateway(gateway) => usize::from(self.setup.copy_hosts()) + gateway.index(),
         }
     }
 
@@ -198,6 +208,7 @@ impl World {
             }
             Event::Sync(at, plane, boot) if self.hosts[at].boot() == Some(boot) => {
                 self.finish_sync(at, plane);
+                self.see_if_change_is_over();
             }
             Event::Wake(at, plane) => {
                 if let Some(thread) = self.hosts[at].thread(plane)
@@ -207,6 +218,7 @@ impl World {
                     self.run_thread(at, plane);
                 }
             }
+            Event::Land(landing) => self.land(*landing),
             Event::Hand(..) | Event::Sync(..) => {}
         }
     }
@@ -235,6 +247,9 @@ impl World {
             return;
         }
         let node = self.hosts[at].node;
+        if let NodeId::Gateway(gateway) = node {
+            self.run_watchdogs(gateway);
+        }
         let Some(thread) = self.hosts[at].thread(plane) else { return };
         for input in thread.unread.iter().chain(&thread.inbox) {
             trace!(self, Messages, Some(node), "<- {input:?}");

@@ -3,16 +3,19 @@
 use std::time::Duration;
 
 use baton_audit::State;
-use baton_lease::{Awaited, Notary, Pass, Signer, Terms, Token};
-use baton_model::{ActionId, CopyId, GatewayId, PointId};
-use baton_points::{Reading, Status};
+use baton_lease::{Awaited, GatewayView, Notary, Pass, Signer, Terms, Token};
+use baton_line::Record;
+use baton_model::{
+    ActionId, CopyId, Force, ForcePhase, ForceSlot, GatewayId, Issued, PointId, Subject,
+};
+use baton_points::{Reading, Status, Version};
 
 use super::effects::state;
 use super::{World, trace};
 use crate::judge::{Asked, Dose};
 use crate::notary::HashNotary;
-use crate::thread::Input;
-use crate::{Accepted, Answer, CallId, Path, Plane, ms};
+use crate::thread::{Input, Machine};
+use crate::{Accepted, Answer, CallId, MajorityRead, Path, Plane, ms};
 
 const CLIENT_DELAY: Duration = Duration::from_micros(100);
 /// The oldest stamp that a copy gives to an action.
@@ -36,6 +39,40 @@ impl World {
         self.write_batch(copy, &points, |_| values)
     }
 
+    /// Forces the actuator at `position` behind a gateway that `copy` hears.
+    pub fn force(
+        &mut self,
+        copy: CopyId,
+        gateway: GatewayId,
+        position: usize,
+        value: f32,
+        span: Duration,
+    ) -> CallId {
+        let view = self.writers_seen_by(copy)[gateway.index()].expect("the gateway is heard");
+        let until = [Issued::after(view.report.quote.stamp).plus(span); 2];
+        let subject = Subject::Output(self.line().actuators_of(gateway)[position].key);
+        let words =
+            Force { subject, phase: ForcePhase::Asked, value: value.into(), until }.to_words();
+        let slot = ForceSlot::all_of(gateway).next().expect("it has slots");
+        self.write_values(copy, &Vec::from_iter(slot.words().into_iter().zip(words)))
+    }
+
+    /// Writes the call's number to a point, if that is still at this version.
+    pub fn write_if(&mut self, copy: CopyId, point: PointId, version: Version) -> CallId {
+        let call = self.judge.asked(self.now, copy, Asked::Write(vec![point]));
+        trace!(self, Story, Some(copy.into()), "call {}: write {point:?} if at {version}", call.0);
+        self.ask(copy, Plane::Points, Input::WriteIf(call, point, version));
+        call
+    }
+
+    /// Reads a point from a majority. The answer goes into the [history](crate::History::majority_reads).
+    pub fn read_from_majority(&mut self, copy: CopyId, point: PointId) -> MajorityRead {
+        self.majority_reads += 1;
+        let read = MajorityRead(self.majority_reads);
+        self.ask(copy, Plane::Points, Input::MajorityRead(read, point));
+        read
+    }
+
     fn write_batch(
         &mut self,
         copy: CopyId,
@@ -52,7 +89,7 @@ impl World {
             &points[..points.len().min(8)]
         );
         let batch = points.iter().copied().zip(values(call)).collect();
-        let views = self.lease_status(copy).map(|status| status.gateways).unwrap_or_default();
+        let views = self.writers_seen_by(copy);
         let stamps = views.iter().map(|view| Some((*view)?.report.quote.stamp)).collect();
         self.ask(copy, Plane::Points, Input::Write(call, batch, stamps));
         call
@@ -87,11 +124,19 @@ impl World {
         let dose = Dose { id, pump, value: 100.0, duration };
         let call = self.judge.asked(self.now, copy, Asked::Dose(dose.clone()));
         trace!(self, Story, Some(copy.into()), "call {}: {}", call.0, dose.id.0);
-        let status = self.lease_status(copy);
-        let view = status.and_then(|status| status.gateways[gateway.index()]);
+        let view = self.writers_seen_by(copy).get(gateway.index()).copied().flatten();
         let stamp = view.filter(|view| view.age < STAMP_AGE).map(|view| view.report.quote.stamp);
         self.ask(copy, Plane::Points, Input::Act(call, dose, stamp));
         call
+    }
+
+    /// By section, a copy's last word from the gateway that writes for it.
+    fn writers_seen_by(&mut self, copy: CopyId) -> Vec<Option<GatewayView>> {
+        let Some(mut status) = self.lease_status(copy) else { return Vec::new() };
+        for writer in status.writers.iter().filter(|&it| self.line.roster().has(it)) {
+            status.gateways[self.line.section_of(writer).index()] = status.gateways[writer.index()];
+        }
+        status.gateways.iter().copied().collect()
     }
 
     /// What a call has been told so far.
@@ -140,7 +185,22 @@ impl World {
         if self.judge.token_granted(self.now, &terms) {
             self.reach(Path::BeyondAssumptions, terms.epoch.owner().into());
         }
+        terms.stamps.iter().for_each(|&(gateway, _)| self.recall_logged_revision(gateway));
         terms.sign(|text| HashNotary(Signer::Arbiter).sign(text))
+    }
+
+    /// A gateway starts without the revision in its log, since a majority must keep G11 unaided. Under a
+    /// token G11 is promised only with that log, so the life that a token names is given it.
+    fn recall_logged_revision(&mut self, id: GatewayId) {
+        let logged = self.history.log.iter().rev().find_map(|(_, of, record)| match record {
+            Record::Cycle { revision, .. } if *of == id => Some(*revision),
+            _ => None,
+        });
+        let at = self.position(id);
+        let machine = self.hosts[at].thread(Plane::Lease).map(|thread| &mut thread.machine);
+        if let Some(Machine::Gateway { gateway, .. }) = machine {
+            gateway.handle_logged_revision(logged.unwrap_or_default());
+        }
     }
 
     /// What a copy's status says that a starting gateway waits for.

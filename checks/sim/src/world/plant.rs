@@ -23,7 +23,8 @@ impl World {
         let point = self.point(name);
         let mut gateways = self.line.roster().gateway_ids();
         let gateway = gateways.find(|g| self.line.gateways[g.index()].sensors.contains(&point.0));
-        self.field(gateway.expect("that point is no sensor")).sensors.set(point, value);
+        let gateway = gateway.expect("that point is no sensor");
+        self.each_partner(gateway, |world, it| world.field(it).sensors.set(point, value));
     }
 
     /// From now on, this many of each gateway's displayed sensors change in each scan.
@@ -38,10 +39,17 @@ impl World {
         &self.field(gateway).devices.outputs
     }
 
+    /// The same, after any watchdog that is due has tripped.
+    pub fn outputs_at_devices(&mut self, gateway: GatewayId) -> &[f32] {
+        self.run_watchdogs(gateway);
+        self.outputs(gateway)
+    }
+
     /// Moves an actuator behind its gateway's back. The gateway finds out when it next reads it back.
     pub fn move_by_hand(&mut self, gateway: GatewayId, position: usize, value: f32) {
         trace!(self, Story, Some(gateway.into()), "actuator {position} is moved to {value}");
         self.field(gateway).devices.outputs[position] = value;
+        self.share_outputs(gateway);
     }
 
     /// A device puts its actuators in their safe state by itself.

@@ -46,13 +46,13 @@ impl World {
 
     pub(super) fn scrutinise(&mut self, at: usize) {
         let NodeId::Copy(copy) = self.hosts[at].node else { return };
-        let points: Vec<_> = self.line.catalog.ids().collect();
         let Some((replica, now)) = self.hosts[at].replica(self.now) else { return };
+        let points: Vec<_> = replica.line().catalog.ids().collect();
         // A Provisional copy is only as good as the disks that it rests on.
         let is_excused = self.judge.has_a_copy_with_an_old_disk()
             && replica.status(now).standing == Standing::Provisional;
         if let (Ok(readings), false) = (replica.read(now, &points), is_excused) {
-            self.judge.scrutinise_readings(self.now, copy, readings);
+            self.judge.scrutinise_readings(self.now, copy, &points, readings);
         }
     }
 

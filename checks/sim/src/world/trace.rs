@@ -3,7 +3,7 @@
 use std::fmt::{Arguments, Write};
 
 use baton_audit::Time;
-use baton_model::{Line, NodeId};
+use baton_model::{Line, NodeId, Roster};
 
 /// How much of a run to write down. It has no effect on the run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,7 +43,7 @@ impl Trace {
     /// Calls nodes by their names, where `Debug` gives their ids.
     pub fn write(&mut self, t: Time, line: &Line, node: Option<NodeId>, words: Arguments<'_>) {
         let mut words = words.to_string();
-        for node in line.roster().node_ids() {
+        for node in Roster::ANY.node_ids().filter(|node| line.names.get(node.slot()).is_some()) {
             let id = match node {
                 NodeId::Copy(copy) => format!("{copy:?}"),
                 NodeId::Gateway(gateway) => format!("{gateway:?}"),

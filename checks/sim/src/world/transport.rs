@@ -1,5 +1,7 @@
 //! Messages on their way from one node's thread to another's.
 
+use std::cell::Cell;
+use std::ops::Add;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -17,15 +19,19 @@ use crate::{Plane, Traffic};
 /// What all clogged links together can hold, in datagrams.
 const CLOG_BUFFER: usize = 4_096;
 
+type Departures = [Option<(Link, Time)>; 2];
+
 impl World {
-    /// What has been sent on a plane since this was last asked.
+    /// What has been sent on a plane, over all networks, since this was last asked.
     pub fn take_traffic(&mut self, plane: Plane) -> Traffic {
-        std::mem::take(&mut self.network.traffic[plane as usize])
+        let each =
+            self.networks.iter_mut().map(|it| std::mem::take(&mut it.traffic[plane as usize]));
+        each.fold(Traffic::default(), Add::add)
     }
 
-    /// How long a datagram that is sent now would wait in the network's queue.
+    /// How long a datagram that is sent now would wait in the first network's queue.
     pub fn queueing(&self) -> Duration {
-        self.network.queueing(self.now)
+        self.networks[0].queueing(self.now)
     }
 
     /// What clogged links hold now arrives after `span`, whatever becomes of those links meanwhile.
@@ -51,30 +57,52 @@ impl World {
         message: M,
         wrap: fn(NodeId, M) -> Input,
     ) {
-        let (sender, link) = (self.hosts[from].node, Link { plane, from, to: self.position(to) });
+        let (sender, link) =
+            (self.hosts[from].node, Link { network: 0, plane, from, to: self.position(to) });
         assert_ne!(sender, to, "a machine sent a message to itself");
         let bytes = postcard::serialize_with_flavor(&message, Size::default());
         // A real node puts a byte before a message of the point plane, to tell it from its own.
         let bytes = bytes.expect("a message can be encoded") + usize::from(plane == Plane::Points);
         let Some(message) = self.encode_and_decode(plane, message) else { return };
         let sizes = datagram_sizes(bytes);
-        self.network.count_message(plane, sizes.len());
+        self.networks[0].count_message(plane, sizes.len());
         if sizes.len() > 1 {
             return self.send_fragments(link, wrap(sender, message), sizes);
         }
-        let Some(left) = self.network.departure(self.now, link, sizes.sum(), &mut self.rng) else {
-            return;
-        };
-        let copies = 1 + usize::from(self.network.duplicates(&mut self.rng));
+        let departures = self.departures(link, sizes.sum());
+        let Some(&(first, _)) = departures.iter().flatten().next() else { return };
+        let copies = 1 + usize::from(self.networks[first.network].duplicates(&mut self.rng));
         for message in std::iter::repeat_n(message, copies) {
-            let input = wrap(sender, message);
-            let time = left + self.network.delay(&mut self.rng);
-            self.carry(time, link, Datagram::Whole(input));
+            self.launch(departures, Datagram::Whole(wrap(sender, message)));
+        }
+    }
+
+    /// When a datagram leaves the queue of each network that does not lose it.
+    fn departures(&mut self, link: Link, size: usize) -> Departures {
+        [0, 1].map(|network| {
+            let link = Link { network, ..link };
+            let network = self.networks.get_mut(network)?;
+            Some((link, network.departure(self.now, link, size, &mut self.rng)?))
+        })
+    }
+
+    fn launch(&mut self, departures: Departures, datagram: Datagram) {
+        match departures {
+            [None, None] => {}
+            [Some((link, left)), None] | [None, Some((link, left))] => {
+                self.carry(left, link, datagram)
+            }
+            [Some(first), Some(second)] => {
+                let shared = Rc::new(Cell::new(Some(datagram)));
+                for (link, left) in [first, second] {
+                    self.carry(left, link, Datagram::Twin(Rc::clone(&shared)));
+                }
+            }
         }
     }
 
     pub(super) fn arrive(&mut self, link: Link, datagram: Datagram) {
-        match self.network.passage(link) {
+        match self.networks[link.network].passage(link) {
             Passage::Open => self.receive(link, datagram),
             Passage::Clogged if self.clogged.len() < CLOG_BUFFER => {
                 self.clogged.push((link, datagram));
@@ -92,10 +120,11 @@ impl World {
 
     /// Lets go of what links that are no longer clogged had kept.
     pub(super) fn unclog(&mut self) {
-        let is_free = |(link, _): &mut (Link, _)| self.network.passage(*link) != Passage::Clogged;
+        let is_free = |(link, _): &mut (Link, _)| {
+            self.networks[link.network].passage(*link) != Passage::Clogged
+        };
         for (link, datagram) in self.clogged.extract_if(.., is_free).collect::<Vec<_>>() {
-            let time = self.now + self.network.delay(&mut self.rng);
-            self.carry(time, link, datagram);
+            self.carry(self.now, link, datagram);
         }
     }
 
@@ -107,15 +136,14 @@ impl World {
     ) {
         let message = Fragmented::new(input, sizes.len());
         for size in sizes {
-            if let Some(left) = self.network.departure(self.now, link, size, &mut self.rng) {
-                let time = left + self.network.delay(&mut self.rng);
-                self.carry(time, link, Datagram::Fragment(Rc::clone(&message)));
-            }
+            let departures = self.departures(link, size);
+            self.launch(departures, Datagram::Fragment(Rc::clone(&message)));
         }
     }
 
-    fn carry(&mut self, until: Time, link: Link, datagram: Datagram) {
-        self.agenda.push(until, Event::Arrive(link, datagram));
+    fn carry(&mut self, left: Time, link: Link, datagram: Datagram) {
+        let arrival = left + self.networks[link.network].delay(&mut self.rng);
+        self.agenda.push(arrival, Event::Arrive(link, datagram));
     }
 
     /// Returns nothing if a forger has made the message undecodable.

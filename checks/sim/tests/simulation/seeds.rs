@@ -1,4 +1,5 @@
-use baton_sim::{Compared, Detail, Hazard, Summary, run, search};
+use baton_audit::Promise;
+use baton_sim::{Compared, Detail, Hazard, Path, Summary, run, search};
 
 fn run_all(seeds: impl Iterator<Item = u64> + Send + 'static, hazards: &[Hazard]) -> Summary {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
@@ -10,11 +11,28 @@ fn run_all(seeds: impl Iterator<Item = u64> + Send + 'static, hazards: &[Hazard]
 #[test]
 fn a_fixed_set_of_seeds_breaks_no_promise_and_reaches_every_path() {
     let summary = run_all(0..2_000, Hazard::ALL);
-    assert_eq!(summary.reached.missed(), [], "{summary}");
-    assert!(summary.promises.values().all(|&(checked, _)| checked > 0), "{summary}");
+    assert_eq!(summary.reached.missed(), Path::OF_PAIRS, "{summary}");
+    let mut promises = summary.promises.iter().filter(|(promise, _)| **promise != Promise::G12);
+    assert!(promises.all(|(_, &(checked, _))| checked > 0), "{summary}");
     let Compared { outputs, takeovers, approximate_starts } = summary.compared;
     assert!(outputs > 100 * summary.runs && takeovers > summary.runs, "{summary}");
     assert!(approximate_starts > summary.runs / 20, "{summary}");
+}
+
+#[test]
+fn programs_agree_with_the_reference_controller_through_any_storm() {
+    let summary = run_all((0..300).chain([101_931]), &[Hazard::ALL, &[Hazard::Programs]].concat());
+    let Compared { takeovers, approximate_starts, .. } = summary.compared;
+    assert!(takeovers > summary.runs && approximate_starts > summary.runs / 20, "{summary}");
+}
+
+/// The simulator judges G12 itself, at each write that lands.
+#[test]
+fn pairs_never_write_together_through_any_storm() {
+    let once_failed = [261_816, 263_657, 273_121, 312_962, 410_768, 411_625, 412_881, 413_445];
+    let summary = run_all((0..500).chain(once_failed), &[Hazard::ALL, &[Hazard::Pairs]].concat());
+    assert!(Path::OF_PAIRS.iter().all(|&path| summary.reached[path] > 0), "{summary}");
+    assert!(summary.reached[Path::PartnerWrote] > summary.runs * 3 / 4, "{summary}");
 }
 
 #[test]

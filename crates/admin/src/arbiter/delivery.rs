@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use baton_lease::{Pass, Petition, Token};
-use baton_model::Epoch;
+use baton_model::{Epoch, Line};
 use tokio::time::{Instant, sleep};
 
 use crate::client::{CopyClient, Error, LineClient, Link, Status};
@@ -45,12 +45,13 @@ pub async fn request(line: &LineClient, survivor: &str, isolated: &[String]) -> 
 }
 
 /// Hands a token to its survivor, and returns that copy's status once it is really driving.
-pub async fn deliver(line: &LineClient, token: &Token) -> Result<Status> {
+pub async fn deliver(line: &LineClient, known: &Line, token: &Token) -> Result<Status> {
     let epoch = token.terms.epoch;
-    let copy = line.copies().get(epoch.owner().index());
+    let copy = line.copy(known.name_of(epoch.owner()));
     let copy = copy.context("the token is for no copy of this line")?;
     let is_driving = |status: &Status| {
-        let covered = status.driven.len() >= token.terms.stamps.len();
+        let covered = status.gateways.iter().filter(|it| status.is_covered(&it.name)).count()
+            >= token.terms.stamps.len();
         status.holder.is_some() && status.epoch >= epoch.0 && covered
     };
     let deadline = Instant::now() + TAKING_OVER;
@@ -75,23 +76,18 @@ pub async fn deliver(line: &LineClient, token: &Token) -> Result<Status> {
 }
 
 /// Asks for a petition from a copy that hears `gateway`, which may have only just been started.
-pub async fn request_for_gateway(line: &LineClient, gateway: &str) -> Result<Petition> {
+pub async fn request_for_gateway(
+    line: &LineClient,
+    known: &Line,
+    gateway: &str,
+) -> Result<Petition> {
+    let id = super::signing::gateway(known, gateway)?;
     let deadline = Instant::now() + SETTLING;
     loop {
-        for (copy, status) in line.copies().iter().zip(line.statuses().await) {
-            let Ok(Status { gateways, .. }) = status else { continue };
-            let position = gateways.iter().position(|node| node.name == gateway);
-            let position = position.with_context(|| {
-                let names: Vec<_> = gateways.iter().map(|node| node.name.as_str()).collect();
-                format!(
-                    "{} has no gateway {gateway}: choose from {}",
-                    line.name(),
-                    names.join(", ")
-                )
-            })?;
-            let quotes_it = |petition: &Petition| {
-                petition.stamps.iter().any(|(heard, _)| heard.index() == position)
-            };
+        let statuses = line.copies().iter().zip(line.statuses().await);
+        for (copy, _) in statuses.filter(|(_, status)| status.is_ok()) {
+            let quotes_it =
+                |petition: &Petition| petition.stamps.iter().any(|&(heard, _)| heard == id);
             if let Some(petition) = copy.petition().await.ok().filter(quotes_it) {
                 return Ok(petition);
             }

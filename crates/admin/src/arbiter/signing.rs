@@ -13,6 +13,7 @@ use baton_wire::ArbiterKey;
 use serde_json::json;
 
 use crate::files;
+use crate::revise::known_line;
 
 /// The arbiter of one plant. It needs its own directory and the lines' configuration, and no more.
 pub struct Arbiter {
@@ -49,6 +50,16 @@ impl Arbiter {
         let line = self.line_of(&petition)?;
         let survivor = line.copies.get(petition.survivor.index());
         let survivor = survivor.context("the request is from no copy of this line")?.name.clone();
+
+        ensure!(
+            petition
+                .stamps
+                .iter()
+                .all(|&(heard, _)| line.names.get(NodeId::from(heard).slot()).is_some()),
+            "{survivor} hears a gateway that this arbiter does not know, and a token must cover them all: \
+             copy lines/{}/revision here from where `baton apply` last ran",
+            line.name
+        );
 
         let isolated: Vec<_> = isolated.iter().map(|g| gateway(&line, g)).collect::<Result<_>>()?;
         let (left_out, covered): (Vec<_>, Vec<_>) =
@@ -100,7 +111,7 @@ impl Arbiter {
     }
 
     fn line_of(&self, petition: &Petition) -> Result<Line> {
-        let line = Line::load(self.plant.line(&petition.line).config())?;
+        let line = known_line(&self.plant.line(&petition.line))?;
         ensure!(line.name == petition.line, "the request is for another plant's line");
         Ok(line)
     }
@@ -123,10 +134,10 @@ impl Proposal {
     }
 }
 
-fn gateway(line: &Line, name: &str) -> Result<GatewayId> {
+pub(super) fn gateway(line: &Line, name: &str) -> Result<GatewayId> {
     let Some(NodeId::Gateway(gateway)) = line.node_named(name) else {
         let names: Vec<_> = line.gateways.iter().map(|gateway| gateway.name.as_str()).collect();
-        bail!("{} has no gateway {name}: its gateways are {}", line.name, names.join(", "));
+        bail!("{} has no gateway {name}: choose from {}", line.name, names.join(", "));
     };
     Ok(gateway)
 }
@@ -176,6 +187,12 @@ mod tests {
         let tokens = thread::scope(|s| [(); 8].map(|()| s.spawn(sign)).map(|t| t.join().unwrap()));
         let generations: BTreeSet<_> = tokens.iter().map(|t| t.terms.epoch.generation()).collect();
         assert_eq!(generations, (1..=8).collect());
+    }
+
+    #[test]
+    fn an_arbiter_that_has_not_heard_of_a_new_gateway_does_not_leave_it_out() {
+        let refusal = grant(&plant(), petition(&[0, 1, 2, 3, 4], Epoch::NONE), &[]).unwrap_err();
+        assert!(refusal.to_string().contains("does not know"), "{refusal}");
     }
 
     #[test]

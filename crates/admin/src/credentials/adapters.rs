@@ -1,5 +1,6 @@
 //! Gives each copy the adapters that its line's file asks for: a process, a directory and a token each.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::num::NonZeroU32;
 use std::path::Path;
@@ -9,13 +10,13 @@ use baton_api::{AdapterCredentials, AdapterKind, CREDENTIALS_FILE};
 use baton_files::layout::LineDir;
 use baton_files::provision;
 use baton_files::tokens::ApiTokens;
-use baton_model::Line;
 use rayon::prelude::*;
 
 use super::{Credentials, Grant, Role};
 use crate::files;
-use crate::init::{is_split, share_dir};
+use crate::init::{is_split, share_dir, shares_dir};
 use crate::manifest::{Kind, Manifest, Process};
+use crate::revise::known_line;
 
 /// Enough to read the catalog and begin a watch of every point, and still report.
 const ADAPTER_RATE: Option<NonZeroU32> = NonZeroU32::new(4000);
@@ -53,26 +54,36 @@ impl Credentials {
     }
 
     /// All the processes that a line should have.
-    fn provide_for(&self, name: &str, binary: &Path) -> Result<Vec<Process>> {
-        let (line, before) = (Line::load(self.line_dir(name).config())?, self.tokens(name)?);
-        let mut processes: Vec<_> = self.nodes(name).cloned().collect();
+    pub(super) fn provide_for(&self, name: &str, binary: &Path) -> Result<Vec<Process>> {
+        let (line, before) = (known_line(&self.line_dir(name))?, self.tokens(name)?);
+        let mut processes: Vec<_> =
+            self.nodes(name).chain(self.manifest.devices(name)).cloned().collect();
         let mut tokens = before.clone();
-        for (copy, config) in processes.iter_mut().zip(&line.copies) {
-            copy.opcua = config.opcua.map(|opcua| opcua.url());
+        for copy in &mut processes {
+            let config = line.copies.iter().find(|config| config.name == copy.id);
+            copy.opcua = config.and_then(|config| Some(config.opcua?.url()));
+        }
+        for adapter in self.manifest.adapters().filter(|adapter| adapter.line == name) {
+            let (copy, _) = adapter.id.split_once('.').unwrap_or_default();
+            if let (Kind::Adapter(kind), None) = (adapter.kind, line.node_named(copy)) {
+                tokens.remove(&kind.token_name_at(copy));
+            }
         }
         for copy in self.manifest.copies(name) {
-            let [opcua, sparkplug] = [AdapterKind::Opcua, AdapterKind::Sparkplug].map(|kind| {
-                let grant = tokens.remove(&kind.token_name_at(&copy.id));
-                AdapterKind::all_of(&line).any(|wanted| wanted == kind).then_some((kind, grant))
-            });
-            for (kind, grant) in opcua.into_iter().chain(sparkplug) {
+            let kinds =
+                [AdapterKind::Opcua, AdapterKind::Sparkplug, AdapterKind::History].map(|kind| {
+                    let grant = tokens.remove(&kind.token_name_at(&copy.id));
+                    AdapterKind::all_of(&line).any(|wanted| wanted == kind).then_some((kind, grant))
+                });
+            for (kind, grant) in kinds.into_iter().flatten() {
                 let adapter = self.adapter_of(copy, kind, binary);
                 tokens.insert(kind.token_name_at(&copy.id), self.furnish(copy, &adapter, grant)?);
                 processes.push(adapter);
             }
         }
         if tokens != before {
-            self.publish(name, LineDir::api_tokens, &ApiTokens(tokens).to_text())?;
+            let text = ApiTokens(tokens).to_text_after(&self.tokens_text(name)?);
+            self.publish(name, LineDir::api_tokens, &text)?;
         }
         Ok(processes)
     }
@@ -82,7 +93,8 @@ impl Credentials {
         let mut adapter =
             Process { kind, id, http: None, opcua: None, authority: None, ..copy.clone() };
         adapter.locate(&copy.plant_dir(&self.dir), binary);
-        self.manifest.process(&adapter.process_id()).cloned().unwrap_or(adapter)
+        let listed = self.manifest.process(&adapter.process_id());
+        listed.filter(|listed| listed.address == copy.address).cloned().unwrap_or(adapter)
     }
 
     /// Writes an adapter's credentials, with the token of `grant` if it has that still.
@@ -102,7 +114,8 @@ impl Credentials {
                 (token.clone(), Grant::new(&token, Role::Viewer, ADAPTER_RATE))
             });
         let (http, authority) = (copy.http.clone().unwrap_or_default(), copy.authority.clone());
-        let credentials = AdapterCredentials { http, authority, address: adapter.address, token };
+        let (address, second) = (adapter.address, copy.second_http().zip(copy.second_address()));
+        let credentials = AdapterCredentials { http, authority, address, second, token };
         if old.as_ref() != Some(&credentials) {
             files::write_json(&dir.join(CREDENTIALS_FILE), &credentials)?;
         }
@@ -126,11 +139,17 @@ impl Credentials {
         Ok(())
     }
 
-    fn list_in_shares(&self) -> Result<()> {
-        for host in self.manifest.nodes().map(|node| node.address).filter(|_| is_split(&self.dir)) {
-            let dir = share_dir(&self.dir, host);
+    pub(super) fn list_in_shares(&self) -> Result<()> {
+        // A host whose last node has gone still has a share, which must come to list nothing.
+        let emptied = fs::read_dir(shares_dir(&self.dir)).into_iter().flatten().flatten();
+        let emptied = emptied.filter_map(|share| share.file_name().to_str()?.parse().ok());
+        let hosts: BTreeSet<_> =
+            self.manifest.nodes().map(|node| node.address).chain(emptied).collect();
+        for host in hosts.into_iter().filter(|_| is_split(&self.dir)) {
             let own = self.manifest.processes.iter().filter(|process| process.address == host);
-            Manifest { processes: own.cloned().collect(), ..Manifest::load(&dir)? }.save(&dir)?;
+            let processes = own.cloned().collect();
+            let share = Manifest { token: String::new(), console: String::new(), processes };
+            share.save(&share_dir(&self.dir, host))?;
         }
         Ok(())
     }

@@ -45,7 +45,7 @@ pub(crate) fn certify(
     }
     let (authority, pem) = (provision::authority(&plant)?, fs::read_to_string(plant.authority())?);
     for copy in processes.iter_mut().filter(|copy| is_due(copy)) {
-        let issued = authority.issue(&copy.process_id().to_string(), copy.address, &pem)?;
+        let issued = authority.issue(&copy.process_id().to_string(), copy.all_addresses(), &pem)?;
         files::write_private(&copy.node_dir(dir).certificate(), issued.as_bytes())?;
         copy.authority = Some(pem.clone());
         copy.http = copy.http.as_ref().map(|root| root.replacen("http:", "https:", 1));
@@ -54,8 +54,9 @@ pub(crate) fn certify(
 }
 
 /// Writes the authority's own certificate, for the addresses that the plant has now.
-fn certify_authority(dir: &Path, processes: &[Process]) -> Result<()> {
-    let (plant, addresses) = (PlantDir::new(dir), processes.iter().map(|process| process.address));
+pub(super) fn certify_authority(dir: &Path, processes: &[Process]) -> Result<()> {
+    let (plant, addresses) =
+        (PlantDir::new(dir), processes.iter().flat_map(Process::all_addresses));
     let pem = provision::authority(&plant)?.certificate(addresses)?;
     files::write_public(&plant.authority(), pem.as_bytes())
 }

@@ -1,10 +1,12 @@
 //! Changes the tokens, keys and certificates of a plant, which may be running.
 //!
-//! All of it is done to files, which nodes take up within a second. No credential can be changed
-//! over the network, so a stolen token cannot be used to make another.
+//! All of it is done to files, which nodes take up within a second. Tokens, and the public keys of new
+//! nodes, also travel in revisions. Only the plant's key signs those, so a stolen token cannot make another.
 
 mod adapters;
 mod certificates;
+mod nodes;
+mod plant_keys;
 mod rotation;
 mod tokens;
 
@@ -20,6 +22,7 @@ pub use baton_files::tls::CERTIFICATE_LIFE;
 pub use baton_files::tokens::{Grant, Role};
 pub(crate) use certificates::certify;
 pub use rotation::Step;
+pub use tokens::Unreached;
 
 use crate::files;
 use crate::init::is_split;
@@ -37,6 +40,21 @@ impl Credentials {
     /// `distribute` is a shell command that copies the hosts' shares to them. It is run after each
     /// change.
     pub fn open(dir: &Path, distribute: Option<String>) -> Result<Self> {
+        Self::open_with(dir, distribute, |lock| {
+            lock.try_lock().context("another command is changing this plant's credentials")
+        })
+    }
+
+    /// The same, once any other command has finished with them.
+    pub fn open_in_turn(dir: &Path, distribute: Option<String>) -> Result<Self> {
+        Self::open_with(dir, distribute, |lock| Ok(lock.lock()?))
+    }
+
+    fn open_with(
+        dir: &Path,
+        distribute: Option<String>,
+        take: fn(&File) -> Result<()>,
+    ) -> Result<Self> {
         ensure!(
             !Manifest::load(dir)?.is_share(),
             "{} is a host's share: run this where `baton init` ran",
@@ -45,7 +63,7 @@ impl Credentials {
         let lock = File::open(PlantDir::new(dir).lines()).with_context(|| {
             format!("{} has no lines: run this where `baton init` ran", dir.display())
         })?;
-        lock.try_lock().context("another command is changing this plant's credentials")?;
+        take(&lock)?;
         Ok(Self { dir: dir.into(), manifest: Manifest::load(dir)?, distribute, _lock: lock })
     }
 

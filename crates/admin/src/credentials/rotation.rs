@@ -5,20 +5,23 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use baton_files::layout::{LineDir, PlantDir};
 use baton_files::provision;
-use baton_wire::{ArbiterKey, Editions, NodeKey, PublicKey, PublicKeys};
-use futures_util::future::join_all;
+use baton_model::Contents;
+use baton_wire::{Editions, NodeKey, PublicKey, PublicKeys};
+use futures_util::future::{join_all, try_join_all};
 use tokio::time::sleep;
 
 use super::Credentials;
+use super::plant_keys::PlantKey;
 use crate::client::{LineClient, Link};
 use crate::files;
 use crate::manifest::Process;
+use crate::revise::{Reviser, Terms};
 
 const POLL: Duration = Duration::from_millis(250);
 /// Longer than any lease, so that none that an old key signed is still in use.
@@ -46,8 +49,8 @@ impl Step {
 }
 
 impl Credentials {
-    /// Gives every node of these lines a new key, and the arbiter too if they are the whole plant
-    /// and its key is here. It waits up to `patience` for the nodes to take each step.
+    /// Gives every node of these lines a new key, and if they are the whole plant, replaces
+    /// the arbiter's key and the revision key, where those are here. It waits up to `patience` for the nodes to take each step.
     pub async fn rotate(
         &mut self,
         lines: &[&str],
@@ -67,8 +70,11 @@ impl Credentials {
         let unfinished = lines.iter().zip(steps).filter(|(_, s)| !is_ending || *s != Step::Trust);
         let lines: Vec<_> = unfinished.map(|(&line, step)| (line, step)).collect();
         let is_beginning = lines.iter().all(|&(_, step)| step == Step::Trust);
-        let arbiter =
-            self.next_arbiter(is_beginning && lines.len() == self.manifest.lines().len())?;
+        let may_make = is_beginning && lines.len() == self.manifest.lines().len();
+        let next = (
+            self.next_key(PlantKey::Arbiter, may_make)?,
+            self.next_key(PlantKey::Revisions, may_make)?,
+        );
 
         for step in [Step::Trust, Step::Switch, Step::Retire] {
             let due: Vec<_> = lines.iter().filter(|(_, next)| *next <= step).map(|l| l.0).collect();
@@ -77,9 +83,10 @@ impl Credentials {
             }
             tell(step);
             match step {
-                Step::Trust => due.iter().try_for_each(|line| self.trust(line, arbiter))?,
+                Step::Trust => due.iter().try_for_each(|line| self.trust(line, next))?,
                 Step::Switch => self.switch(&due)?,
                 Step::Retire => {
+                    try_join_all(due.iter().map(|line| self.sign_revision_again(line))).await?;
                     sleep(LEASES_RUN_OUT).await;
                     due.iter().try_for_each(|line| self.retire(line))?;
                 }
@@ -95,7 +102,11 @@ impl Credentials {
         read(&self.line_dir(line).public_keys(), PublicKeys::from_text)
     }
 
-    fn trust(&self, line: &str, arbiter: Option<PublicKey>) -> Result<()> {
+    fn trust(
+        &self,
+        line: &str,
+        (arbiter, revisions): (Option<PublicKey>, Option<PublicKey>),
+    ) -> Result<()> {
         let old = self.public_keys(line)?;
         let mut nodes = BTreeMap::new();
         for node in self.nodes(line) {
@@ -104,13 +115,14 @@ impl Credentials {
             nodes.insert(node.id.clone(), new.public());
         }
         let edition = old.edition + 1;
-        let new =
-            PublicKeys { edition, arbiter: arbiter.unwrap_or(old.arbiter), nodes, also: None };
+        let (arbiter, revisions) = (arbiter.unwrap_or(old.arbiter), revisions.or(old.revisions));
+        let new = PublicKeys { edition, arbiter, revisions, nodes, also: None };
         self.publish_keys(line, &PublicKeys { also: Some(new.into()), ..old })
     }
 
     fn switch(&mut self, lines: &[&str]) -> Result<()> {
-        self.switch_arbiter()?;
+        self.switch_key(PlantKey::Arbiter)?;
+        self.switch_key(PlantKey::Revisions)?;
         // Without the authority's key, the certificates are someone else's to renew.
         if PlantDir::new(&self.dir).authority_key().exists() {
             self.certify_copies_of(lines)?;
@@ -144,37 +156,20 @@ impl Credentials {
         self.publish(line, LineDir::public_keys, &keys.to_text())
     }
 
-    fn next_arbiter_path(&self) -> PathBuf {
-        PlantDir::new(&self.dir).arbiter_key().with_extension("next")
-    }
-
-    /// The arbiter's next key, if it has one or `may_make` one.
-    fn next_arbiter(&self, may_make: bool) -> Result<Option<PublicKey>> {
-        let path = self.next_arbiter_path();
-        let is_here = PlantDir::new(&self.dir).arbiter_key().exists();
-        if may_make && is_here && !path.exists() {
-            files::write_private(&path, provision::new_arbiter_key().to_text().as_bytes())?;
-        }
-        path.exists().then(|| Ok(read(&path, ArbiterKey::from_text)?.public())).transpose()
-    }
-
-    /// Has the arbiter sign with its next key, provided that every line trusts that one.
-    fn switch_arbiter(&self) -> Result<()> {
-        let path = self.next_arbiter_path();
-        if !path.exists() {
+    /// A node that fetches the line's revision checks it, so that must not rest on a key that is to go.
+    async fn sign_revision_again(&self, line: &str) -> Result<()> {
+        let kept = PublicKeys { also: None, ..self.public_keys(line)? };
+        let mut reviser = Reviser::open(&self.dir, &self.manifest, line).await?;
+        let is_kept =
+            |text: &[u8], signature: &_| kept.revisers().any(|key| key.verify(text, signature));
+        if reviser.number() == 1 || reviser.active().revision.is_signed_by(is_kept) {
             return Ok(());
         }
-        let next = read(&path, ArbiterKey::from_text)?;
-        for line in self.manifest.lines() {
-            let keys = self.public_keys(line)?;
-            let arbiters = [Some(keys.arbiter), keys.also.map(|also| also.arbiter)];
-            ensure!(
-                arbiters.contains(&Some(next.public())),
-                "{line} lacks the arbiter's next key: finish rotating the whole plant first"
-            );
-        }
-        files::write_private(&PlantDir::new(&self.dir).arbiter_key(), next.to_text().as_bytes())?;
-        Ok(fs::remove_file(path)?)
+        let change = |contents: &mut Contents| {
+            contents.summary = vec!["sign with the plant's new key".into()]
+        };
+        reviser.revise(&Terms::new(""), change, &drop).await?;
+        reviser.await_running(&[], &Terms::new(""), &drop).await
     }
 
     async fn wait_for_nodes(&self, lines: &[&str], patience: Duration) -> Result<()> {

@@ -1,45 +1,36 @@
-//! Whether a line's file, as edited, still fits the keys and disks that `init` made for it.
+//! Whether a line's file, as edited, still fits its plant.
 
-use std::collections::BTreeSet;
-use std::fs;
 use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
-use baton_files::layout::LineDir;
+use anyhow::{Context, Result, ensure};
+use baton_files::layout::{LineDir, PlantDir};
 use baton_model::Line;
-use baton_wire::PublicKeys;
+use rayon::prelude::*;
 
-const REMEDY: &str = "undo the edit; or `baton backup` the setpoints, make a new plant with \
-                      `baton init NEW --from` this file, and `baton restore` them there";
+use super::check_apart;
+use crate::manifest::Manifest;
+use crate::revise::known_line;
 
-/// Checks that the nodes could start on the file at `path`. One outside a plant has nothing to fit.
+/// Checks that the file at `path` could be applied to the line in whose directory it lies, if it does.
 pub fn check_edit(path: &Path, line: &Line) -> Result<()> {
     let path = path.canonicalize()?;
     let dir = LineDir::new(path.parent().context("a file lies in a directory")?);
-    if path != dir.config() || !dir.public_keys().exists() {
-        return Ok(());
-    }
-    let (shown, made_as) = (path.display(), dir.path().file_name().unwrap_or_default().display());
+    let made_as = dir.path().file_name().unwrap_or_default().display().to_string();
     ensure!(
-        made_as.to_string() == line.name,
-        "{shown}: its disks were made as {made_as}; {REMEDY}"
+        path != dir.config() || !dir.public_keys().exists() || made_as == line.name,
+        "{}: its disks were made as {made_as}; undo the edit; or `baton backup` the setpoints, make a \
+         new plant with `baton init NEW --from` this file, and `baton restore` them there",
+        path.display()
     );
-
-    let keys = PublicKeys::from_text(&fs::read_to_string(dir.public_keys())?)?;
-    let made: BTreeSet<_> = keys.nodes.keys().map(String::as_str).collect();
-    let named: BTreeSet<_> = line.roster().node_ids().map(|node| line.name_of(node)).collect();
-    let changed = Vec::from_iter(made.symmetric_difference(&named).copied()).join(", ");
-    ensure!(
-        changed.is_empty(),
-        "{shown}: an edit cannot add or remove nodes ({changed}); {REMEDY}"
-    );
-
-    for copy in line.copies.iter().filter(|copy| !copy.http.ip().is_loopback()) {
-        // A host has only its own nodes' directories.
-        let (node, name) = (dir.node(&copy.name), &copy.name);
-        if node.path().exists() && !node.certificate().exists() {
-            bail!("{shown}: {name} is not on loopback, and has no certificate; {REMEDY}");
-        }
-    }
     Ok(())
+}
+
+/// Checks that `line` could run beside the other lines of the plant in `dir`.
+pub fn check_beside_others(dir: &Path, line: &Line) -> Result<()> {
+    let manifest = Manifest::load(dir)?;
+    let others = manifest.lines().into_par_iter().filter(|name| *name != line.name);
+    // What is wrong with another line's file is for that line's own apply to say.
+    let others: Vec<_> =
+        others.filter_map(|name| known_line(&PlantDir::new(dir).line(name)).ok()).collect();
+    check_apart(others.iter().chain([line]))
 }

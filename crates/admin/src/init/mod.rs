@@ -12,31 +12,25 @@ use std::{fs, io};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use baton_api::AdapterKind;
-use baton_files::layout::PlantDir;
+use baton_files::layout::{LineDir, PlantDir};
 use baton_files::provision;
-use baton_model::{ConfigError, Line};
+use baton_model::{ConfigError, Line, Sockets};
 use rayon::prelude::*;
 
-pub use self::edits::check_edit;
+pub use self::edits::{check_beside_others, check_edit};
 pub use baton_model::{Restart, Takeover};
 pub use options::{Copies, PlantOptions};
 pub use placement::Hosts;
-pub use shares::{first_start_dir, install_first_disks, is_split, share_dir, split_by_host};
+pub use shares::{
+    first_start_dir, install_first_disks, is_split, share_dir, shares_dir, split_by_host,
+};
 
 use crate::credentials::Credentials;
-use crate::manifest::{Manifest, Process};
+use crate::manifest::{Kind, Manifest, Process};
 use crate::{credentials, files};
 
 /// The flags that a plant was generated from, so that `up` can tell when it is given others.
 const OPTIONS_FILE: &str = "options.json";
-
-/// A line's configuration, as written and as checked.
-pub struct LineFile {
-    /// What the file says.
-    pub text: String,
-    /// What it means.
-    pub line: Line,
-}
 
 /// Generates a plant on this machine, whose processes run the program `binary`.
 pub fn init(dir: &Path, options: &PlantOptions, binary: &Path) -> Result<Manifest> {
@@ -51,7 +45,7 @@ pub fn init_on_hosts(
     binary: &Path,
 ) -> Result<Manifest> {
     let places = placement::place(options, hosts)?;
-    let lines = places.into_par_iter().map(|place| generate(options, place));
+    let lines = places.into_par_iter().map(|place| generate(options, hosts, place));
     let lines = lines.collect::<Result<Vec<_>>>()?;
     let manifest = init_secured(dir, &lines, binary, options.tls || !hosts.copies.is_empty())?;
     files::write_json(&dir.join(OPTIONS_FILE), options)?;
@@ -65,12 +59,12 @@ pub fn options_of(dir: &Path) -> Result<Option<PlantOptions>> {
 }
 
 /// Makes a plant of these lines.
-pub fn init_lines(dir: &Path, lines: &[LineFile], binary: &Path) -> Result<Manifest> {
+pub fn init_lines(dir: &Path, lines: &[Line], binary: &Path) -> Result<Manifest> {
     init_secured(dir, lines, binary, false)
 }
 
 /// Copies off loopback always speak TLS. With `all_tls`, the others do too.
-fn init_secured(dir: &Path, lines: &[LineFile], binary: &Path, all_tls: bool) -> Result<Manifest> {
+fn init_secured(dir: &Path, lines: &[Line], binary: &Path, all_tls: bool) -> Result<Manifest> {
     check_apart(lines)?;
     let lines_dir = claim(dir)?;
     // The manifest is written last, so none of these disks has been used.
@@ -78,17 +72,16 @@ fn init_secured(dir: &Path, lines: &[LineFile], binary: &Path, all_tls: bool) ->
 }
 
 /// Checks that lines can run side by side.
-pub fn check_apart(lines: &[LineFile]) -> Result<()> {
+pub fn check_apart<'a>(lines: impl IntoIterator<Item = &'a Line>) -> Result<()> {
     let mut names = BTreeSet::new();
     let mut sockets = BTreeMap::<SocketAddr, &str>::new();
-    for LineFile { line, .. } in lines {
+    for line in lines {
         let name = line.name.as_str();
         ensure!(names.insert(name), "two lines are called {name}: rename one");
         let of_copies = line.copies.iter().flat_map(|c| [c.http, c.lease, c.points, c.quiet]);
-        let of_copies = of_copies.chain(line.copies.iter().filter_map(|c| Some(c.opcua?.socket)));
-        for socket in
-            of_copies.chain(line.gateways.iter().flat_map(|g| [g.lease, g.points, g.quiet]))
-        {
+        let of_gateways = line.gateways.iter().flat_map(|g| [g.lease, g.points, g.quiet]);
+        let of_adapters = line.copies.iter().filter_map(|c| Some(c.opcua?.sockets()));
+        for socket in of_copies.chain(of_gateways).chain(of_adapters).flat_map(Sockets::all) {
             if let Some(other) = sockets.insert(socket, name) {
                 bail!("{other} and {name} both use {socket}: give one another address or port");
             }
@@ -97,22 +90,16 @@ pub fn check_apart(lines: &[LineFile]) -> Result<()> {
     Ok(())
 }
 
-impl LineFile {
-    /// Reads and checks the file at `path`.
-    pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        let file = path.display().to_string();
-        match fs::read_to_string(path) {
-            Ok(text) => Ok(Self { line: Line::parse(&file, &text)?, text }),
-            Err(error) => Err(ConfigError::Unreadable { file, error }),
-        }
-    }
-}
-
-fn generate(options: &PlantOptions, place: placement::Place) -> Result<LineFile> {
-    let text = baton_plant::generate(&baton_plant::Options {
+fn generate(options: &PlantOptions, hosts: &Hosts, place: placement::Place) -> Result<Line> {
+    let second_addresses = placement::second_addresses(options, hosts, &place)?;
+    let options = baton_plant::Options {
         name: place.name,
         copies: place.copies,
         gateways: place.gateways,
+        second_addresses,
+        partners: place.partners,
+        racks: place.racks,
+        hosts: place.hosts,
         points: options.points,
         sensor_rate: options.sensor_rate,
         catch_up_rate: options.catch_up_rate,
@@ -121,11 +108,13 @@ fn generate(options: &PlantOptions, place: placement::Place) -> Result<LineFile>
         timing: options.timing(),
         opcua: options.opcua,
         mqtt: options.mqtt.clone(),
-    });
-    match Line::parse("", &text) {
-        Ok(line) => Ok(LineFile { text, line }),
+        history: options.history,
+        programs: options.programs,
+    };
+    match Line::parse_with("", &baton_plant::generate(&options), baton_plant::programs(&options)) {
+        Ok(line) => Ok(line),
         // Its user gave flags and has seen no file, so a place in the file would only confuse.
-        Err(ConfigError::Invalid { problem, remedy, .. }) => Err(anyhow!("{problem}; {remedy}")),
+        Err(ConfigError::Invalid { mut mistakes, .. }) => Err(anyhow!(mistakes.remove(0).message)),
         Err(error) => Err(error.into()),
     }
 }
@@ -149,27 +138,40 @@ fn claim(dir: &Path) -> Result<PathBuf> {
     }
 }
 
-fn write_plant(dir: &Path, lines: &[LineFile], binary: &Path, all_tls: bool) -> Result<Manifest> {
+/// A line's file, and its programs.
+fn write_sources(dir: &LineDir, line: &Line) -> Result<()> {
+    let sources = line.revision.contents()?.files;
+    sources
+        .iter()
+        .try_for_each(|(name, text)| files::write_public(&dir.path().join(name), text.as_bytes()))
+}
+
+fn write_plant(dir: &Path, lines: &[Line], binary: &Path, all_tls: bool) -> Result<Manifest> {
     let plant = PlantDir::new(dir.canonicalize()?);
     let binary = std::path::absolute(binary)?;
     let arbiter = provision::arbiter(&plant)?.public();
+    provision::reviser(&plant)?;
     let token = provision::new_api_token();
-    lines.par_iter().try_for_each(|LineFile { text, line }| {
+    lines.par_iter().try_for_each(|line| {
         let line_dir = plant.line(&line.name);
-        files::write_public(&line_dir.config(), text.as_bytes())?;
+        write_sources(&line_dir, line)?;
         provision::line(&line_dir, line, arbiter, &token)
     })?;
 
-    let processes = lines.iter().flat_map(|file| Process::all_of(&file.line, &plant, &binary));
+    let processes = lines.iter().flat_map(|line| Process::all_of(line, &plant, &binary));
     let mut processes: Vec<_> = processes.collect();
-    let needs_tls =
-        |copy: &Process| copy.http.is_some() && (all_tls || !copy.address.is_loopback());
+    let needs_tls = |copy: &Process| {
+        copy.http.is_some() && (all_tls || copy.all_addresses().any(|it| !it.is_loopback()))
+    };
+    for device in processes.iter().filter(|process| process.kind == Kind::Device) {
+        fs::create_dir_all(&device.data)?;
+    }
     credentials::certify(dir, &mut processes, needs_tls)?;
     let mut manifest = Manifest { token, console: String::new(), processes };
     manifest.renew_console_link(dir)?;
     files::write_public(&plant.directory(), &serde_json::to_vec_pretty(&manifest.directory())?)?;
     manifest.save(dir)?;
-    if lines.iter().all(|file| AdapterKind::all_of(&file.line).next().is_none()) {
+    if lines.iter().all(|line| AdapterKind::all_of(line).next().is_none()) {
         return Ok(manifest);
     }
     let mut credentials = Credentials::open(dir, None)?;

@@ -22,6 +22,21 @@ pub struct PlantOptions {
     /// Gateways on each line
     #[arg(long, value_name = "N", default_value_t = 4, value_parser = value_parser!(u8).range(1..))]
     pub gateways: u8,
+    /// Networks that join the nodes. With 2, each node has an address on both, and either may fail
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u8).range(1..=2))]
+    #[serde(default = "one")]
+    pub networks: u8,
+    /// Give every gateway a partner, and run the simulated racks as Modbus TCP processes
+    #[arg(long)]
+    #[serde(default)]
+    pub paired: bool,
+    /// Run the simulated racks as Modbus TCP processes, as --paired does
+    #[arg(long)]
+    #[serde(default)]
+    pub modbus: bool,
+    /// Lay each line out as if on this many machines, which its file names as the nodes' hosts
+    #[arg(long, value_name = "N", value_parser = value_parser!(u8).range(3..))]
+    pub machines: Option<u8>,
     /// Points on each line
     #[arg(long, value_name = "N", default_value_t = 50_000)]
     #[arg(value_parser = value_parser!(u32).range(i64::from(baton_plant::FEWEST_POINTS)..))]
@@ -63,6 +78,15 @@ pub struct PlantOptions {
     /// Publish every line as Sparkplug B to this broker: mqtts://HOST:PORT, or mqtt:// on loopback
     #[arg(long, value_name = "URL")]
     pub mqtt: Option<String>,
+    /// Keep every point's history beside each copy, as `up` does unasked for a new plant of one line
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true)]
+    #[arg(action = clap::ArgAction::Set, default_value_t = false, default_missing_value = "true")]
+    #[serde(default)]
+    pub history: bool,
+    /// Give each reactor train a program in Structured Text: 300 function blocks on a line
+    #[arg(long)]
+    #[serde(default)]
+    pub programs: bool,
 }
 
 /// How many copies each line has.
@@ -86,6 +110,11 @@ pub enum Copies {
 }
 
 impl PlantOptions {
+    /// Whether the simulated devices are processes of their own.
+    pub fn has_racks(&self) -> bool {
+        self.paired || self.modbus
+    }
+
     /// The timing of every line.
     pub fn timing(&self) -> Timing {
         Timing {
@@ -126,6 +155,10 @@ where
 
 fn word(choice: impl Serialize) -> String {
     serde_json::json!(choice).as_str().expect("a choice is written as one word").into()
+}
+
+fn one() -> u8 {
+    1
 }
 
 fn millis(span: Duration) -> u64 {

@@ -1,6 +1,6 @@
 //! Where each process of a generated plant runs.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use anyhow::{Context, Result, ensure};
@@ -12,6 +12,9 @@ const PORTS_PER_PROCESS: u16 = 4;
 /// From here up, some systems lend ports to outgoing connections, and one could take a node's.
 const PORT_LIMIT: u16 = 16_384;
 
+/// On one machine, a second address is the first with this bit flipped: 127.20.0.1 has 127.148.0.1.
+const SECOND_NETWORK_BIT: u32 = 1 << 23;
+
 /// The machines of a plant.
 #[derive(Debug, Default)]
 pub struct Hosts {
@@ -19,6 +22,10 @@ pub struct Hosts {
     pub copies: Vec<IpAddr>,
     /// Those for gateways alone. With none, gateways run beside the copies.
     pub gateways: Vec<IpAddr>,
+    /// The address of each of those on a second network, in the same order.
+    pub second_addresses: Vec<IpAddr>,
+    /// Those for simulated racks alone. With none, each rack runs beside its gateway.
+    pub racks: Vec<IpAddr>,
 }
 
 /// One line's processes, each with the first of its ports.
@@ -27,6 +34,19 @@ pub struct Place {
     pub name: String,
     pub copies: Vec<SocketAddr>,
     pub gateways: Vec<SocketAddr>,
+    pub partners: Vec<SocketAddr>,
+    pub racks: Vec<SocketAddr>,
+    /// The names of imagined machines, by the nodes that they would run.
+    pub hosts: BTreeMap<SocketAddr, String>,
+}
+
+/// A process of a line, with its place among those of its kind.
+#[derive(Clone, Copy)]
+enum Role {
+    Copy(usize),
+    Gateway(usize),
+    Partner(usize),
+    Rack(usize),
 }
 
 /// Spreads the plant over `hosts`. With none, each process gets an address of its own.
@@ -34,36 +54,81 @@ pub fn place(options: &PlantOptions, hosts: &Hosts) -> Result<Vec<Place>> {
     if hosts.copies.is_empty() { count_up(options) } else { spread(options, hosts) }
 }
 
-fn count_up(options: &PlantOptions) -> Result<Vec<Place>> {
-    let mut last = options.base_address.to_bits();
-    assign(options, |_, _| {
-        last =
-            last.checked_add(1).context("the addresses run out: choose a lower --base-address")?;
-        Ok(SocketAddr::new(Ipv4Addr::from_bits(last).into(), FIRST_PORT))
-    })
+/// The second address that goes with each first one of a line. With one network there are none.
+pub fn second_addresses(
+    options: &PlantOptions,
+    hosts: &Hosts,
+    place: &Place,
+) -> Result<BTreeMap<IpAddr, IpAddr>> {
+    let (firsts, seconds) =
+        ([&*hosts.copies, &*hosts.gateways, &*hosts.racks].concat(), &hosts.second_addresses);
+    if options.networks == 1 {
+        ensure!(
+            seconds.is_empty(),
+            "--second-addresses are for a second network: add --networks 2"
+        );
+        return Ok(BTreeMap::new());
+    }
+    ensure!(
+        firsts.len() == seconds.len(),
+        "{} hosts on two networks need as many --second-addresses, in the same order",
+        firsts.len()
+    );
+    if !firsts.is_empty() {
+        return Ok(firsts.into_iter().zip(seconds.iter().copied()).collect());
+    }
+    let both = |socket: &SocketAddr| match socket.ip() {
+        IpAddr::V4(ip) => {
+            (ip.into(), Ipv4Addr::from_bits(ip.to_bits() ^ SECOND_NETWORK_BIT).into())
+        }
+        IpAddr::V6(_) => unreachable!("addresses are counted up from an IPv4 base"),
+    };
+    Ok(place
+        .copies
+        .iter()
+        .chain(&place.gateways)
+        .chain(&place.partners)
+        .chain(&place.racks)
+        .map(both)
+        .collect())
 }
 
-/// Each line starts one host further on. Its first copy takes a fresh line, so holders spread too,
-/// and its gateways come last, so that they fall on hosts without its copies while there are any.
+fn count_up(options: &PlantOptions) -> Result<Vec<Place>> {
+    let machines = options.machines.map(usize::from);
+    machines.map_or(Ok(()), |count| check_room(options, count, "raise --machines"))?;
+    let (mut last, mut hosts) = (options.base_address.to_bits(), BTreeMap::new());
+    let mut places = assign(options, |line, role| {
+        last =
+            last.checked_add(1).context("the addresses run out: choose a lower --base-address")?;
+        let socket = SocketAddr::new(Ipv4Addr::from_bits(last).into(), FIRST_PORT);
+        let name = |count| format!("m{}", shared_host(options, line, role, count) + 1);
+        hosts.extend(machines.map(|count| (socket, name(count))));
+        Ok(socket)
+    })?;
+    for place in places.iter_mut().rev() {
+        place.hosts = hosts.split_off(&place.copies[0]);
+    }
+    Ok(places)
+}
+
 fn spread(options: &PlantOptions, hosts: &Hosts) -> Result<Vec<Place>> {
-    let all = [&*hosts.copies, &*hosts.gateways].concat();
+    let all = [&*hosts.copies, &*hosts.gateways, &*hosts.racks].concat();
     let distinct: BTreeSet<_> = all.iter().collect();
     ensure!(distinct.len() == all.len(), "one address is named twice: name each host once");
-    let count = hosts.copies.len();
-    let copies = (0..options.lines.into()).map(|line| options.copies.on_line(line)).max();
-    let copies = copies.unwrap_or_default();
-    ensure!(copies <= count, "{copies} copies need {copies} hosts: add more to --hosts");
+    let (count, own) = (hosts.copies.len(), hosts.gateways.len());
+    check_room(options, count, "add more to --hosts")?;
+    ensure!(!options.paired || own != 1, "partners need two hosts: add one to --gateway-hosts");
 
     let mut next_ports = vec![FIRST_PORT; all.len()];
-    assign(options, |line, position| {
-        let host = match position.checked_sub(options.copies.on_line(line)) {
-            Some(gateway) if !hosts.gateways.is_empty() => {
-                count + (line * usize::from(options.gateways) + gateway) % hosts.gateways.len()
+    assign(options, |line, role| {
+        let on_the_site = |nth| line * usize::from(options.gateways) + nth;
+        let host = match role {
+            Role::Rack(nth) if !hosts.racks.is_empty() => {
+                count + own + on_the_site(nth) % hosts.racks.len()
             }
-            // Only the first copy uses the line's first host, so its loss takes no gateway with it.
-            _ if position == 0 => line % count,
-            // The others shift each time round, so that a lost host's lines have many heirs.
-            _ => (line + 1 + (position - 1 + line / count) % (count - 1)) % count,
+            Role::Gateway(nth) | Role::Rack(nth) if own > 0 => count + on_the_site(nth) % own,
+            Role::Partner(nth) if own > 0 => count + (on_the_site(nth) + 1) % own,
+            _ => shared_host(options, line, role, count),
         };
         let port = next_ports[host];
         next_ports[host] += PORTS_PER_PROCESS + u16::from(options.opcua);
@@ -72,17 +137,49 @@ fn spread(options: &PlantOptions, hosts: &Hosts) -> Result<Vec<Place>> {
     })
 }
 
-/// Asks `socket` for every process, by its line's position and its own. Copies come first.
+fn check_room(options: &PlantOptions, hosts: usize, remedy: &str) -> Result<()> {
+    let copies = (0..options.lines.into()).map(|line| options.copies.on_line(line)).max();
+    let copies = copies.unwrap_or_default();
+    ensure!(copies <= hosts, "{copies} copies need {copies} hosts: {remedy}");
+    Ok(())
+}
+
+/// Which of `count` hosts runs a process, where copies and gateways share them.
+///
+/// Each line starts one host further on. Its first copy takes a fresh line, so holders spread too.
+/// Only that copy uses the line's first host, so its loss takes no gateway with it.
+fn shared_host(options: &PlantOptions, line: usize, role: Role, count: usize) -> usize {
+    let among_the_others = match role {
+        Role::Copy(0) => return line % count,
+        Role::Copy(nth) => nth - 1,
+        // A pair's first writers share the last host, which leaves the second copy free to take over.
+        Role::Gateway(_) | Role::Rack(_) if options.paired => count - 2,
+        Role::Partner(_) => count - 3,
+        // Single gateways fall on hosts without the line's copies, while there are any.
+        Role::Gateway(nth) | Role::Rack(nth) => options.copies.on_line(line) - 1 + nth,
+    };
+    // They shift each time round, so that a lost host's lines have many heirs.
+    (line + 1 + (among_the_others + line / count) % (count - 1)) % count
+}
+
+/// Asks `socket` for every process, by its line's position and its role, in the order of [`Role`].
 fn assign(
     options: &PlantOptions,
-    mut socket: impl FnMut(usize, usize) -> Result<SocketAddr>,
+    mut socket: impl FnMut(usize, Role) -> Result<SocketAddr>,
 ) -> Result<Vec<Place>> {
+    let gateways_if = |has_them| if has_them { options.gateways.into() } else { 0 };
     let place = |line| {
-        let copy_count = options.copies.on_line(line);
-        let positions = 0..copy_count + usize::from(options.gateways);
-        let mut copies = positions.map(|at| socket(line, at)).collect::<Result<Vec<_>>>()?;
-        let gateways = copies.split_off(copy_count);
-        Ok(Place { name: format!("line-{:02}", line + 1), copies, gateways })
+        let mut all = |count, role: fn(usize) -> Role| -> Result<Vec<_>> {
+            (0..count).map(|nth| socket(line, role(nth))).collect()
+        };
+        Ok(Place {
+            name: format!("line-{:02}", line + 1),
+            copies: all(options.copies.on_line(line), Role::Copy)?,
+            gateways: all(options.gateways.into(), Role::Gateway)?,
+            partners: all(gateways_if(options.paired), Role::Partner)?,
+            racks: all(gateways_if(options.has_racks()), Role::Rack)?,
+            hosts: BTreeMap::new(),
+        })
     };
     (0..options.lines.into()).map(place).collect()
 }
@@ -98,7 +195,7 @@ mod tests {
 
     fn hosts(count: u8) -> Hosts {
         let copies = (1..=count).map(|host| [10, 0, 0, host].into()).collect();
-        Hosts { copies, gateways: Vec::new() }
+        Hosts { copies, ..Hosts::default() }
     }
 
     fn sockets(places: &[Place]) -> Vec<SocketAddr> {
@@ -149,6 +246,17 @@ mod tests {
             assert!(places.iter().flat_map(|place| &place.copies).all(|copy| copy.ip() != host));
             let gateways = places.iter().flat_map(|place| &place.gateways);
             assert_eq!(gateways.filter(|gateway| gateway.ip() == host).count(), 80);
+        }
+    }
+
+    #[test]
+    fn three_hosts_keep_partners_apart_and_the_first_two_copies_off_the_writers() {
+        let paired = PlantOptions { lines: 60, paired: true, ..PlantOptions::default() };
+        for Place { copies, gateways, partners, .. } in place(&paired, &hosts(3)).unwrap() {
+            for (writer, partner) in gateways.iter().zip(&partners) {
+                assert!([partner, &copies[0], &copies[1]].iter().all(|it| it.ip() != writer.ip()));
+                assert_ne!(partner.ip(), copies[0].ip());
+            }
         }
     }
 

@@ -12,15 +12,22 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use baton_files::layout::PlantDir;
+use baton_model::Line;
 
-use crate::manifest::{Manifest, Process};
+use super::write_sources;
+use crate::manifest::{Kind, Manifest, Process};
 
 const SHARES: &str = "hosts";
 const FIRST_DISKS: &str = "first-start";
 
-/// Where [`split_by_host`] puts a host's share.
+/// Where [`split_by_host`] puts the shares.
+pub fn shares_dir(dir: &Path) -> PathBuf {
+    dir.join(SHARES)
+}
+
+/// Where it puts one host's.
 pub fn share_dir(dir: &Path, host: IpAddr) -> PathBuf {
-    dir.join(SHARES).join(host.to_string())
+    shares_dir(dir).join(host.to_string())
 }
 
 /// Where [`split_by_host`] puts the new disks of a host's nodes.
@@ -30,7 +37,7 @@ pub fn first_start_dir(dir: &Path, host: IpAddr) -> PathBuf {
 
 /// Whether the plant in `dir` runs from its hosts' shares.
 pub fn is_split(dir: &Path) -> bool {
-    dir.join(SHARES).is_dir()
+    shares_dir(dir).is_dir()
 }
 
 /// Moves the keys and disks of a plant that has never run into a share for each address. What stays
@@ -42,6 +49,8 @@ pub fn split_by_host(dir: &Path, mut manifest: Manifest, binary: &Path) -> Resul
         let share = PlantDir::new(share_dir(&dir, process.address));
         if process.is_node() {
             move_node(&dir, &share, process)?;
+        } else if process.kind == Kind::Device {
+            move_device(&dir, &share, process)?;
         } else {
             let adapter = |plant: &PlantDir| plant.adapter(&process.line, &process.id);
             rename(&adapter(&PlantDir::new(&dir)), &adapter(&share))?;
@@ -63,10 +72,16 @@ fn move_node(dir: &Path, share: &PlantDir, process: &Process) -> Result<()> {
     let (from, to) = (PlantDir::new(dir).line(&process.line), share.line(&process.line));
     rename(&process.data, &first_disk(&first_start_dir(dir, process.address), process))?;
     rename(from.node(&process.id).path(), to.node(&process.id).path())?;
-    fs::copy(from.config(), to.config())?;
+    write_sources(&to, &Line::load(from.config())?)?;
     fs::copy(from.public_keys(), to.public_keys())?;
     fs::copy(from.api_tokens(), to.api_tokens())?;
     Ok(())
+}
+
+fn move_device(dir: &Path, share: &PlantDir, process: &Process) -> Result<()> {
+    let (from, to) = (PlantDir::new(dir).line(&process.line), share.line(&process.line));
+    rename(from.node(&process.id).path(), to.node(&process.id).path())?;
+    write_sources(&to, &Line::load(from.config())?)
 }
 
 /// Moves new disks from `source` to the nodes of a share, and removes `source`.

@@ -88,8 +88,10 @@ fn describe(answer: ActionAnswer, action: &ActionRequest) -> String {
 fn explain(cut: Cut) -> &'static str {
     match cut {
         Cut::Interlock => "an interlock ended it",
+        Cut::Revision => "a revision removed its actuator, or took actions from it",
         Cut::SafeState => "commands stopped, and the outputs went to their safe state",
         Cut::DeviceLost => "its device was lost, so check the process for how much went in",
+        Cut::Switch => "its gateway's partner took over, and it may have run up to a second more",
         Cut::GatewayRestart => "its gateway stopped, so check the process for how much went in",
     }
 }

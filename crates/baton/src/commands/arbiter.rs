@@ -9,6 +9,9 @@ use anyhow::{Result, ensure};
 use baton_admin::arbiter::{self, Arbiter, Pass, Petition, Proposal, Token};
 use baton_admin::client::LineClient;
 use baton_admin::files;
+use baton_admin::revise::known_line;
+use baton_files::layout::PlantDir;
+use baton_model::Line;
 use humantime::format_duration;
 use serde::Deserialize;
 use serde_json::json;
@@ -137,13 +140,16 @@ pub fn run(Args { step, format }: Args) -> Result<ExitCode> {
         }
         Step::Admit { dir, line, gateway, yes } => {
             let (arbiter, line) = (Arbiter::open(&dir)?, client(&dir, line.as_deref())?);
-            let petition = block_on(arbiter::request_for_gateway(&line, &gateway))?;
+            let petition =
+                block_on(arbiter::request_for_gateway(&line, &known(&dir, &line)?, &gateway))?;
             deliver_pass(&dir, &sign_pass(&arbiter, &petition, &gateway, yes)?, format)?;
         }
         Step::Request { dir, line, survivor, gateway, out } => {
             let line = client(&dir, line.as_deref())?;
             let petition = match &gateway {
-                Some(gateway) => block_on(arbiter::request_for_gateway(&line, gateway))?,
+                Some(gateway) => {
+                    block_on(arbiter::request_for_gateway(&line, &known(&dir, &line)?, gateway))?
+                }
                 None => block_on(arbiter::request(&line, &survivor.unwrap_or_default(), &[]))?,
             };
             files::write_json(&out, &petition)?;
@@ -198,9 +204,7 @@ fn sign_pass(arbiter: &Arbiter, petition: &Petition, gateway: &str, yes: bool) -
 
 fn confirm(paper: &str, yes: bool) -> Result<()> {
     if !yes {
-        anstream::eprint!("Sign the {paper}? Type yes: ");
-        let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
-        let agreed = matches!(answer.trim().to_lowercase().as_str(), "yes" | "y");
+        let agreed = print::ask(format!("Sign the {paper}?"))?;
         ensure!(agreed, "nothing was signed: answer yes, or give --yes");
     }
     Ok(())
@@ -230,7 +234,7 @@ fn warn(proposal: &Proposal, terms: &Terms) {
 
 fn deliver(dir: &Path, token: &Token, format: Format) -> Result<()> {
     let line = client(dir, Some(&token.terms.line))?;
-    let status = block_on(arbiter::deliver(&line, token))?;
+    let status = block_on(arbiter::deliver(&line, &known(dir, &line)?, token))?;
     let holder = status.holder.as_deref().unwrap_or_default();
     let text = format!(
         "{holder} is driving {}, in epoch {}. The line returns to its majority unaided.",
@@ -242,7 +246,7 @@ fn deliver(dir: &Path, token: &Token, format: Format) -> Result<()> {
 fn deliver_pass(dir: &Path, pass: &Pass, format: Format) -> Result<()> {
     let line = client(dir, Some(&pass.terms.line))?;
     let status = block_on(arbiter::deliver_pass(&line, pass))?;
-    let gateway = status.gateways.get(pass.terms.gateway.index()).map_or("it", |node| &node.name);
+    let gateway = known(dir, &line)?.name_of(pass.terms.gateway).to_owned();
     let text = format!("{gateway} has started, and obeys whoever drives {}.", status.line);
     Ok(format.report(&status, text)?)
 }
@@ -250,6 +254,11 @@ fn deliver_pass(dir: &Path, pass: &Pass, format: Format) -> Result<()> {
 fn client(dir: &Path, line: Option<&str>) -> Result<LineClient> {
     let manifest = target::manifest_in(dir)?;
     Ok(LineClient::new(&manifest, find_line(&manifest, line)?))
+}
+
+/// Tokens and passes name nodes by their ids.
+fn known(dir: &Path, line: &LineClient) -> Result<Line> {
+    known_line(&PlantDir::new(dir).line(line.name()))
 }
 
 fn parse_duration(text: &str) -> Result<Duration, &'static str> {

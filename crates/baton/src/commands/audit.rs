@@ -14,7 +14,7 @@ use crate::target::plant_dir;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A plant's directory, gateways' log directories, or .jsonl and .jsonl.gz files
+    /// A plant's directory, gateways' log directories, or single files of them
     #[arg(required = true, value_name = "PATH")]
     paths: Vec<PathBuf>,
     /// Also fail if any time between accepted cycles is longer than this, whatever the cause
@@ -41,6 +41,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         wall_clock: args.wall_clock,
         clock_error: Duration::from_millis(args.clock_error_ms),
         max_gap: args.max_gap_ms.map(Duration::from_millis),
+        unpack: Some(baton_files::log_files::unpack),
         ..Options::default()
     };
     let report = if let Some(file) = &args.outages {

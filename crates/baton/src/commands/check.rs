@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use baton_admin::init::{self, LineFile};
+use baton_admin::init;
 use baton_admin::manifest::Manifest;
 use baton_files::layout::PlantDir;
 use baton_model::Line;
@@ -40,6 +40,17 @@ struct Summary {
     points: usize,
     /// The most that its displayed values take on the network.
     display_bytes_per_s: u32,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    programs: Option<Programs>,
+}
+
+/// The worst that a line's programs can add to a cycle.
+#[derive(Serialize)]
+struct Programs {
+    count: usize,
+    instructions: u64,
+    /// To the command of one gateway.
+    command_bytes: usize,
 }
 
 pub fn run(Args { mut paths, format }: Args) -> Result<ExitCode> {
@@ -68,7 +79,8 @@ pub fn run(Args { mut paths, format }: Args) -> Result<ExitCode> {
         let traffic = format!(
             "Displayed values take up to {megabits:.1} Mbit/s of the network. Leases, commands and writes come on top."
         );
-        format.report(&report, format!("{table}\n{traffic}"))?;
+        let programs: String = report.lines.iter().filter_map(Summary::about_programs).collect();
+        format.report(&report, format!("{table}\n{traffic}{programs}"))?;
     }
     report.errors.iter().for_each(print::error);
     Ok(if report.errors.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
@@ -79,14 +91,14 @@ impl Report {
     fn check_together(&mut self, files: &[PathBuf]) {
         let mut lines = Vec::new();
         for path in files {
-            let fits = |file: LineFile| init::check_edit(path, &file.line).map(|()| file);
-            match LineFile::load(path).map_err(Into::into).and_then(fits) {
-                Ok(file) => lines.push(file),
-                Err(error) => self.errors.push(error.to_string()),
+            let fits = |line: Line| init::check_edit(path, &line).map(|()| line);
+            match Line::load(path).map_err(Into::into).and_then(fits) {
+                Ok(line) => lines.push(line),
+                Err(error) => self.errors.extend(error.to_string().lines().map(Into::into)),
             }
         }
         match init::check_apart(&lines) {
-            Ok(()) => self.lines.extend(lines.iter().map(|file| Summary::of(&file.line))),
+            Ok(()) => self.lines.extend(lines.iter().map(Summary::of)),
             Err(error) => self.errors.push(error.to_string()),
         }
     }
@@ -102,6 +114,19 @@ impl Summary {
             actuators: line.actuators.len(),
             points: line.catalog.len(),
             display_bytes_per_s: line.display_traffic(),
+            programs: (!line.programs.is_empty()).then(|| Programs {
+                count: line.programs.len(),
+                instructions: line.programs.iter().map(|it| u64::from(it.budget)).sum(),
+                command_bytes: line.sections().map(|it| line.program_bytes(it)).max().unwrap_or(0),
+            }),
         }
+    }
+
+    fn about_programs(&self) -> Option<String> {
+        let Programs { count, instructions, command_bytes } = self.programs.as_ref()?;
+        Some(format!(
+            "\nThe programs of {} ({count}) take at most {instructions} instructions in a cycle, and add at most {command_bytes} bytes to a command.",
+            self.line
+        ))
     }
 }

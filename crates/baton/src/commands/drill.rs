@@ -17,6 +17,7 @@ const RANDOM: &str = "Faults drawn from the seed, after which no line may be stu
 const HELP: &str = "\
 A scenario file names nodes by role: holder, standby-1, standby-2..., standbys, minority (as many
 standbys as a line can lose), too-many (one more), copies, gateway-1..., gateways, all.
+A paired line also has writer-1..., spare-1..., writers and spares. machine-of-ROLE is every node on that one's host.
 `baton drill kill --show` prints one to start from.
 
 Examples:
@@ -46,6 +47,9 @@ pub struct Args {
     /// Leave out the recipe of 2,400 points that each line gets once a minute
     #[arg(long)]
     no_recipe: bool,
+    /// In a random drill, apply a new file during each episode: other blocks, or other copies
+    #[arg(long)]
+    changes: bool,
     /// A new directory for the plant, its records and the timeline [default: drills/NAME-SEED]
     #[arg(long)]
     dir: Option<PathBuf>,
@@ -75,6 +79,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         network: args.network.map(Network::Named).or(scenario.network),
         load: args.load.or(scenario.load).unwrap_or(1),
         has_recipe: !args.no_recipe,
+        has_changes: args.changes,
         script: if is_random {
             Script::Random(args.duration)
         } else {

@@ -7,8 +7,9 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use baton_admin::init::{self, Hosts, LineFile, PlantOptions};
+use baton_admin::init::{self, Hosts, PlantOptions};
 use baton_admin::manifest::{Kind, Manifest};
+use baton_model::Line;
 use serde_json::json;
 
 use crate::print::{self, Format, count};
@@ -22,12 +23,20 @@ pub struct Args {
     from: Vec<PathBuf>,
     /// Spread the lines over these machines, by name or address; implies --shares
     #[arg(long, value_name = "HOST,...", value_delimiter = ',', value_parser = resolve)]
-    #[arg(conflicts_with = "base_address")]
+    #[arg(conflicts_with_all = ["base_address", "machines"])]
     hosts: Vec<IpAddr>,
     /// Put the gateways on these machines, and only the copies on --hosts
     #[arg(long, value_name = "HOST,...", value_delimiter = ',', value_parser = resolve)]
     #[arg(requires = "hosts")]
     gateway_hosts: Vec<IpAddr>,
+    /// With --networks 2: the other address of each of --hosts, --gateway-hosts and --rack-hosts, in that order
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',', value_parser = resolve)]
+    #[arg(requires = "hosts")]
+    second_addresses: Vec<IpAddr>,
+    /// Put the simulated racks on these machines [default: each beside its gateway]
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',', value_parser = resolve)]
+    #[arg(requires = "hosts")]
+    rack_hosts: Vec<IpAddr>,
     /// Give each address a directory with only its own keys and files
     #[arg(long)]
     shares: bool,
@@ -38,13 +47,14 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let Args { dir, from, hosts, gateway_hosts, shares, format, options } = args;
-    let hosts = Hosts { copies: hosts, gateways: gateway_hosts };
+    let Args { dir, from, second_addresses, shares, format, options, .. } = args;
+    let (gateways, racks) = (args.gateway_hosts, args.rack_hosts);
+    let hosts = Hosts { copies: args.hosts, gateways, racks, second_addresses };
     let binary = env::current_exe()?;
     let mut manifest = if from.is_empty() {
         init::init_on_hosts(&dir, &options, &hosts, &binary)?
     } else {
-        let lines: Result<Vec<_>, _> = from.iter().map(|path| LineFile::load(path)).collect();
+        let lines: Result<Vec<_>, _> = from.iter().map(Line::load).collect();
         init::init_lines(&dir, &lines?, &binary)?
     };
 
@@ -68,11 +78,13 @@ pub fn run(args: Args) -> Result<ExitCode> {
 /// "1 line (3 copies, 4 gateways)".
 pub fn summary(manifest: &Manifest) -> String {
     let of_kind = |kind| manifest.processes.iter().filter(|process| process.kind == kind).count();
+    let devices = Some(of_kind(Kind::Device)).filter(|&devices| devices > 0);
     format!(
-        "{} ({}, {})",
+        "{} ({}, {}{})",
         count(manifest.lines().len(), "line", "lines"),
         count(of_kind(Kind::Copy), "copy", "copies"),
         count(of_kind(Kind::Gateway), "gateway", "gateways"),
+        devices.map(|n| format!(", {}", count(n, "device", "devices"))).unwrap_or_default(),
     )
 }
 

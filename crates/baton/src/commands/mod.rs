@@ -1,30 +1,45 @@
 //! One module for each command, with its `Args` and its `run`.
 
+mod acknowledge;
 mod act;
 mod adapters;
+mod apply;
 mod arbiter;
 mod audit;
 mod backup;
+mod batch;
 mod bench;
 mod check;
 mod clock;
 mod completions;
 mod console;
 mod copy;
+mod device;
 mod drill;
+mod force;
 mod gateway;
 mod get;
 mod handover;
+mod history;
 mod init;
 mod load;
+mod log;
 mod monitor;
+mod records;
 mod renew;
 mod restore;
+mod revisions;
+mod rollback;
 mod rotate;
+mod schema;
 mod set;
 mod status;
+mod switch;
+mod tags;
 mod token;
+mod trial;
 mod up;
+mod upgrade;
 mod watch;
 
 use std::process::ExitCode;
@@ -40,11 +55,17 @@ pub enum Command {
     Init(init::Args),
     /// Check configuration, without running it
     Check(check::Args),
+    /// Take a line's tags and I/O channels to a spreadsheet, and back
+    Tags(tags::Args),
+    /// Print the JSON Schema of a line's file, from which editors complete its keys
+    Schema,
+    /// Run a line's programs and blocks against its simulated process, on virtual time
+    Try(trial::Args),
     /// Show who drives each line, and what anything is waiting for
     Status(status::Args),
     /// Print a link that opens the console, signed in, once
     Console(console::Args),
-    /// Read points
+    /// Read points, and the positions of actuators
     Get(get::Args),
     /// Write setpoints, modes and tuning, and wait until a majority has saved them
     Set(set::Args),
@@ -52,8 +73,26 @@ pub enum Command {
     Watch(watch::Args),
     /// Run a one-shot action, such as a dose, at most once
     Act(act::Args),
+    /// Start, hold, restart, stop or abort a batch, follow it, and print its record
+    Batch(batch::Args),
+    /// Force a sensor or an actuator, or bypass an interlock, for a time
+    Force(force::Args),
+    /// Acknowledge system alarms, for everyone
+    Acknowledge(acknowledge::Args),
+    /// List who changed what on a line, with its alarms, takeovers and revisions
+    Records(records::Args),
     /// Move a line to another copy without a gap
     Handover(handover::Args),
+    /// Make a gateway write in place of its partner
+    Switch(switch::Args),
+    /// Show what a new file would change, and change the line while it runs
+    Apply(apply::Args),
+    /// Show who has changed a line's file, when, and how
+    Revisions(revisions::Args),
+    /// Have a line run an earlier file again
+    Rollback(rollback::Args),
+    /// Show which release each node runs, or make an upgrade final
+    Upgrade(upgrade::Args),
     /// Write a line's setpoints, tuning and modes to a file
     Backup(backup::Args),
     /// Give a line the setpoints and tuning of a backup
@@ -66,7 +105,7 @@ pub enum Command {
     Rotate(rotate::Args),
     /// Renew the certificates of the plant's authority and of its copies, while it runs
     Renew(renew::Args),
-    /// Give a plant the OPC UA and Sparkplug programs that its lines' files ask for
+    /// Give a plant the OPC UA, Sparkplug and history processes that its lines' files ask for
     Adapters(adapters::Args),
     /// Write a Prometheus configuration, alerts and a Grafana dashboard for a plant
     Monitor(monitor::Args),
@@ -78,10 +117,16 @@ pub enum Command {
     Clock(clock::Args),
     /// Check gateways' logs and clients' histories against the promises
     Audit(audit::Args),
+    /// Print a gateway's log, oldest record first, however its files are compressed
+    Log(log::Args),
     /// Run one copy of a line's controller, in the foreground
     Copy(copy::Args),
     /// Run one gateway, in the foreground
     Gateway(gateway::Args),
+    /// Run one simulated device, in the foreground
+    Device(device::Args),
+    /// Run one copy's history, in the foreground
+    History(history::Args),
     /// Run a new plant under load and faults, and check every promise
     Drill(drill::Args),
     /// Print a shell's completions for this program
@@ -94,13 +139,25 @@ impl Command {
             Self::Up(args) => up::run(args),
             Self::Init(args) => init::run(args),
             Self::Check(args) => check::run(args),
+            Self::Tags(args) => tags::run(args),
+            Self::Schema => schema::run(),
+            Self::Try(args) => trial::run(args),
             Self::Status(args) => status::run(args),
             Self::Console(args) => console::run(args),
             Self::Get(args) => get::run(args),
             Self::Set(args) => set::run(args),
             Self::Watch(args) => watch::run(args),
             Self::Act(args) => act::run(args),
+            Self::Batch(args) => batch::run(args),
+            Self::Force(args) => force::run(args),
+            Self::Acknowledge(args) => acknowledge::run(args),
+            Self::Records(args) => records::run(args),
             Self::Handover(args) => handover::run(args),
+            Self::Switch(args) => switch::run(args),
+            Self::Apply(args) => apply::run(args),
+            Self::Revisions(args) => revisions::run(args),
+            Self::Rollback(args) => rollback::run(args),
+            Self::Upgrade(args) => upgrade::run(args),
             Self::Backup(args) => backup::run(args),
             Self::Restore(args) => restore::run(args),
             Self::Arbiter(args) => arbiter::run(args),
@@ -113,8 +170,11 @@ impl Command {
             Self::Load(args) => load::run(args),
             Self::Clock(args) => clock::run(args),
             Self::Audit(args) => audit::run(args),
+            Self::Log(args) => log::run(args),
             Self::Copy(args) => copy::run(args),
             Self::Gateway(args) => gateway::run(args),
+            Self::Device(args) => device::run(args),
+            Self::History(args) => Ok(history::run(&args)),
             Self::Drill(args) => drill::run(args),
             Self::Completions(args) => completions::run(args),
         }

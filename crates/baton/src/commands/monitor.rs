@@ -9,7 +9,9 @@ use baton_admin::files;
 use baton_admin::manifest::Process;
 use serde_json::{Value, json};
 
-use crate::print::{self, Format};
+use super::token::warn_of;
+use crate::block_on;
+use crate::print::Format;
 use crate::target::CredentialsTarget;
 
 const ALERTS: &str = include_str!("../../../../monitoring/alerts.yml");
@@ -59,11 +61,10 @@ pub fn run(Args { out, name, every, target, format }: Args) -> Result<ExitCode> 
         files::write_public(&out.join(file), text.as_bytes())?;
     }
     if !out.join("token").exists() {
-        let token = credentials.add_token(&lines, &name, Role::Viewer, None, None)?;
+        let (token, unreached) =
+            block_on(credentials.add_token(&lines, &name, Role::Viewer, None, None))?;
         files::write_private(&out.join("token"), token.as_bytes())?;
-        if credentials.needs_distributing() {
-            print::warning("a host accepts the token once its share has been copied there");
-        }
+        warn_of(&unreached, &credentials);
     }
     let shown = out.display();
     let text = format!(

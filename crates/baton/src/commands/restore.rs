@@ -12,6 +12,7 @@ use serde_json::json;
 
 use crate::backup::{self, Backup, Purpose};
 use crate::block_on;
+use crate::points;
 use crate::print::{self, Format, count};
 use crate::target::Target;
 
@@ -43,7 +44,7 @@ struct Change<'a> {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let backup: Backup = files::read_json(&args.file, "a backup")?;
-    let (changes, saved) = block_on(async {
+    let (changes, saved, catalog) = block_on(async {
         let line = args.target.connect().await?;
         let (ours, theirs) = (line.name(), &backup.line);
         ensure!(
@@ -58,7 +59,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let changes: Vec<_> =
             names.into_iter().map(change).filter(|it| it.from != Some(it.to)).collect();
         let saved = !args.dry_run && write(&line, &changes).await?;
-        Ok((changes, saved))
+        Ok((changes, saved, catalog))
     })?;
 
     let outcome = match (args.dry_run, saved) {
@@ -66,8 +67,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
         (false, true) => "restored and saved",
         (false, false) => "restored, NOT SAVED until a majority returns",
     };
+    let states: BTreeMap<_, _> = catalog.points.iter().map(|it| (&*it.name, &it.states)).collect();
     let rows = changes.iter().map(|Change { point, from, to }| {
-        format!("{point}\t{}\t{to}", from.map_or("-".into(), |from| from.to_string()))
+        let states = states.get(point).copied();
+        let from = from.map_or("-".into(), |from| points::exact(from, states));
+        format!("{point}\t{from}\t{}", points::exact(*to, states))
     });
     let (table, points) =
         (print::table("POINT\tFROM\tTO", rows), count(changes.len(), "point", "points"));

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use baton_admin::client::{AdapterKind, AdapterStatus, State};
+use baton_admin::client::{AdapterKind, AdapterStatus, SpareState, State};
 use baton_admin::manifest::Manifest;
 use baton_admin::survey::{CopySurvey, GatewaySurvey, Health, LineSurvey, survey};
 use serde_json::json;
@@ -81,35 +81,77 @@ async fn survey_until_steady(
 }
 
 fn one_line(manifest: &Manifest, line: &LineSurvey) -> String {
-    let pid = |pid: Option<u32>| pid.map_or("-".into(), |pid| pid.to_string());
+    let number = |number: Option<u32>| number.map_or("-".into(), |number| number.to_string());
     let copies = line.copies.iter().zip(manifest.copies(&line.line)).map(|(copy, process)| {
         let role = if line.holder.as_ref() == Some(&copy.id) { "holder" } else { "copy" };
         let http = process.http.as_deref().unwrap_or_default();
-        format!("{}\t{role}\t{}\t{}\t{http}", copy.id, state(copy), pid(copy.pid))
+        let revision = number(copy.status.as_ref().map(|status| status.revision));
+        format!("{}\t{role}\t{}\t{revision}\t{}\t{http}", copy.id, state(copy), number(copy.pid))
     });
     let gateways =
         line.gateways.iter().zip(manifest.gateways(&line.line)).map(|(gateway, process)| {
             let state = gateway_state(gateway);
-            let (pid, address) = (pid(gateway.pid), process.address);
+            let (revision, pid, address) =
+                (number(gateway.revision), number(gateway.pid), process.address);
             let note = if gateway.simulated { " (simulated)" } else { "" };
-            format!("{}\tgateway\t{state}\t{pid}\t{address}{note}", gateway.id)
+            let role = if gateway.spare.is_some() { "spare" } else { "gateway" };
+            format!("{}\t{role}\t{state}\t{revision}\t{pid}\t{address}{note}", gateway.id)
         });
     let adapters =
         line.copies.iter().zip(manifest.copies(&line.line)).flat_map(|(copy, process)| {
             copy.status.iter().flat_map(|status| &status.adapters).map(|adapter| {
                 let url = process.opcua.as_deref().filter(|_| adapter.kind == AdapterKind::Opcua);
                 let (name, state) = (adapter.kind.name_at(&copy.id), adapter_state(adapter));
-                format!("{name}\tadapter\t{state}\t-\t{}", url.unwrap_or_default())
+                format!("{name}\tadapter\t{state}\t-\t-\t{}", url.unwrap_or_default())
             })
         });
     let driven = line.holder.as_ref().map(|id| format!(", driven by {id} in epoch {}", line.epoch));
     format!(
-        "{}: {}{}\n\n{}",
+        "{}: {}{}{}\n\n{}{}{}",
         styled(BOLD, &line.line),
         health(line.health),
         driven.unwrap_or_default(),
-        print::table("NODE\tROLE\tSTATE\tPID\tADDRESS", copies.chain(gateways).chain(adapters))
+        networks(line),
+        print::table(
+            "NODE\tROLE\tSTATE\tREVISION\tPID\tADDRESS",
+            copies.chain(gateways).chain(adapters)
+        ),
+        machines(line),
+        risks(line)
     )
+}
+
+fn machines(line: &LineSurvey) -> String {
+    let rows = line.machines.iter().map(|machine| {
+        let state = if machine.heard { styled(GOOD, "heard") } else { styled(BAD, "silent") };
+        format!("{}\t{state}\t{}", machine.name, machine.nodes.join(" "))
+    });
+    match line.machines.is_empty() {
+        true => String::new(),
+        false => format!("\n\n{}", print::table("MACHINE\tSTATE\tNODES", rows)),
+    }
+}
+
+fn risks(line: &LineSurvey) -> String {
+    let rows = line.risks.iter().map(|risk| format!("{}\t{}", risk.failure, risk.stops()));
+    match (&line.holder, line.risks.is_empty()) {
+        (None, _) => String::new(),
+        (_, true) => {
+            "\n\nNo one node, machine or network would stop an actuator by failing.".into()
+        }
+        (_, false) => format!("\n\n{}", print::table("ONE MORE FAILURE\tWOULD STOP", rows)),
+    }
+}
+
+/// Nothing for a line with one.
+fn networks(line: &LineSurvey) -> String {
+    let has_two = line.copies.iter().flat_map(|it| &it.status).any(|it| !it.networks.is_empty());
+    match Vec::from_iter(line.silent_networks())[..] {
+        _ if !has_two => String::new(),
+        [] => "; either network may fail".into(),
+        [silent] => format!("; network {silent} is silent in places, so the other must not fail"),
+        _ => "; both networks are silent in places, so neither may fail".into(),
+    }
 }
 
 fn many_lines(lines: &[LineSurvey]) -> String {
@@ -126,11 +168,12 @@ fn many_lines(lines: &[LineSurvey]) -> String {
             .map(|gateway| format!("{} {}", gateway.id, gateway_state(gateway)));
         let notes: Vec<_> = ill
             .chain(idle)
+            .chain(line.silent_networks().into_iter().map(|it| format!("network {it} silent")))
             .chain(simulated(line))
             .filter(|_| line.health != Health::Unreachable)
             .collect();
         format!(
-            "{}\t{}\t{}\t{}\t{}/{}\t{}/{}\t{}",
+            "{}\t{}\t{}\t{}\t{}/{}\t{}/{}\t{}\t{}",
             line.line,
             health(line.health),
             line.holder.as_deref().unwrap_or("-"),
@@ -138,7 +181,8 @@ fn many_lines(lines: &[LineSurvey]) -> String {
             well.len(),
             line.copies.len(),
             driven.count(),
-            line.gateways.len(),
+            line.gateways.iter().filter(|gateway| gateway.spare.is_none()).count(),
+            line.revision,
             notes.join(", ")
         )
     });
@@ -147,7 +191,7 @@ fn many_lines(lines: &[LineSurvey]) -> String {
         *tally.entry(line.health).or_default() += 1;
     }
     let tally: Vec<_> = tally.iter().map(|(&kind, n)| format!("{n} {}", health(kind))).collect();
-    let table = print::table("LINE\tHEALTH\tHOLDER\tEPOCH\tSERVING\tDRIVEN\t", rows);
+    let table = print::table("LINE\tHEALTH\tHOLDER\tEPOCH\tSERVING\tDRIVEN\tREVISION\t", rows);
     format!("{table}\n\n{} lines: {}", lines.len(), tally.join(", "))
 }
 
@@ -209,6 +253,15 @@ fn adapter_state(adapter: &AdapterStatus) -> String {
 }
 
 fn gateway_state(gateway: &GatewaySurvey) -> String {
+    if let Some(spare) = gateway.spare {
+        return match spare {
+            SpareState::Ready => styled(GOOD, "ready"),
+            SpareState::Unproven => styled(GOOD, "unproven"),
+            SpareState::Starting => styled(DOUBTFUL, "starting"),
+            SpareState::CutFromDevices => styled(DOUBTFUL, "device fault"),
+            SpareState::Silent => styled(BAD, "silent"),
+        };
+    }
     match (gateway.driven, gateway.heard) {
         (true, _) if !gateway.is_well() => styled(BAD, "device fault"),
         (true, _) => styled(GOOD, "driven"),

@@ -6,9 +6,10 @@ use std::process::ExitCode;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
-use baton_admin::credentials::{Credentials, Role};
+use baton_admin::credentials::{Credentials, Role, Unreached};
 use serde_json::json;
 
+use crate::block_on;
 use crate::print::{self, Format, count};
 use crate::target::CredentialsTarget;
 
@@ -52,25 +53,39 @@ enum Command {
 pub fn run(Args { command, target, format }: Args) -> Result<ExitCode> {
     let (mut credentials, lines) = target.open()?;
     let lines: Vec<_> = lines.iter().map(String::as_str).collect();
-    match command {
+    let unreached = match command {
         Command::List => return list(&credentials, &lines, format),
         Command::Add { name, role, rate, expires_in: expires } => {
-            let token = credentials.add_token(&lines, &name, role, rate, expires)?;
+            let (token, unreached) =
+                block_on(credentials.add_token(&lines, &name, role, rate, expires))?;
             let expires = expires.map(date);
             let report = json!({ "name": name, "role": role, "token": token, "expires": expires });
             format.report(&report, &token)?;
+            unreached
         }
         Command::Revoke { name } => {
-            let replaced = credentials.revoke_token(&lines, &name)?;
+            let (replaced, unreached) = block_on(credentials.revoke_token(&lines, &name))?;
             let more = if replaced { ", and processes.json has a new one" } else { "" };
             let report = json!({ "name": name, "replaced": replaced });
             format.report(&report, format!("The token of {name} is revoked{more}."))?;
+            unreached
         }
-    }
-    if credentials.needs_distributing() {
-        print::warning("this takes effect on a host once its share has been copied there");
-    }
+    };
+    warn_of(&unreached, &credentials);
     Ok(ExitCode::SUCCESS)
+}
+
+/// Where nodes read the plant's own files, those are enough.
+pub fn warn_of(unreached: &[Unreached], credentials: &Credentials) {
+    if let Some(Unreached { why, .. }) =
+        unreached.first().filter(|_| credentials.needs_distributing())
+    {
+        let lines: Vec<_> = unreached.iter().map(|it| &*it.line).collect();
+        print::warning(format!(
+            "on {}, this takes effect on a host once its share has been copied there ({why:#})",
+            lines.join(", ")
+        ));
+    }
 }
 
 fn list(credentials: &Credentials, lines: &[&str], format: Format) -> Result<ExitCode> {

@@ -11,12 +11,14 @@ use std::{env, future};
 
 use anyhow::{Context, Result, bail, ensure};
 use baton_admin::credentials::Credentials;
-use baton_admin::manifest::{Manifest, ProcessId};
+use baton_admin::init::PlantOptions;
+use baton_admin::manifest::{Manifest, ManifestWatch, ProcessId};
 use baton_admin::supervisor::{Exit, Supervisor};
-use baton_admin::{init, ready};
+use baton_admin::{init, ready, revise};
+use baton_files::layout::PlantDir;
 use futures_util::FutureExt;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::time::sleep_until;
+use tokio::time::{interval, sleep_until};
 
 use super::init::summary;
 use crate::block_on;
@@ -32,6 +34,8 @@ const FAILED_START: Duration = Duration::from_secs(10);
 const GRACE: Duration = Duration::from_secs(3);
 /// Keeps a process that cannot start from spinning.
 const RESPAWN_DELAY: Duration = Duration::from_secs(1);
+/// How often the list of processes is looked at. `baton apply` waits for the nodes that it adds there.
+const FOLLOW_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -59,7 +63,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
         Manifest::load(dir)?;
         args.flags.check_against(dir)?;
     } else {
-        init::init(dir, &args.flags.options, &binary)?;
+        let usual = PlantOptions { history: args.flags.options.lines == 1, ..Default::default() };
+        init::init(dir, &args.flags.over(&usual)?, &binary)?;
         say(format!("Wrote a new plant to {}.", dir.display()));
     }
     ensure!(
@@ -79,12 +84,28 @@ pub fn run(args: Args) -> Result<ExitCode> {
         init::install_first_disks(&manifest, disks)?;
     }
 
+    warn_of_edits(dir, &manifest);
+
     let supervisor = Supervisor::new(manifest, &dir.join("output"));
     let outcome = block_on(run_until_stopped(&supervisor, &args));
     supervisor.stop_all(GRACE);
     outcome?;
     say("Stopped every process.");
     Ok(ExitCode::SUCCESS)
+}
+
+/// A line that has run keeps to its revision, whatever is done to its file.
+fn warn_of_edits(dir: &Path, manifest: &Manifest) {
+    for line in manifest.lines().into_iter().filter(|_| !manifest.is_share()) {
+        let file = PlantDir::new(dir).line(line).config();
+        let ran = revise::last_run(dir, manifest, line).and_then(|it| it.contents().ok());
+        if ran.is_some_and(|ran| fs::read_to_string(&file).is_ok_and(|text| text != ran.text())) {
+            let (dir, file) = (dir.display(), file.display());
+            print::warning(format!(
+                "{file} has been edited, and {line} does not run it yet: `baton apply {dir} {file}`"
+            ));
+        }
+    }
 }
 
 fn lock(dir: &Path) -> Result<File> {
@@ -112,14 +133,18 @@ async fn run_until_stopped(supervisor: &Supervisor, args: &Args) -> Result<()> {
     let mut starting = true;
     let mut announcement = pin!(announce(manifest, &args.dir).fuse());
     let mut respawns = BTreeMap::<ProcessId, Instant>::new();
-    let is_adapter =
-        |id: &ProcessId| manifest.process(id).is_some_and(|process| !process.is_node());
+    let is_adapter = |id: &ProcessId| supervisor.process(id).is_some_and(|it| it.is_adapter());
+    let (mut list, mut look) = (ManifestWatch::new(&args.dir), interval(FOLLOW_EVERY));
     loop {
         let next = respawns.iter().min_by_key(|&(_, at)| at).map(|(id, &at)| (id.clone(), at));
         tokio::select! {
             _ = interrupt.recv() => return Ok(()),
             _ = terminate.recv() => return Ok(()),
             () = &mut announcement => starting = manifest.is_share(),
+            _ = look.tick() => if let Some(changed) = list.changed() {
+                follow(supervisor, &changed);
+                respawns.retain(|id, _| supervisor.process(id).is_some() && supervisor.pid(id).is_none());
+            },
             _ = child_ended.recv() => for exit in supervisor.reap() {
                 let never_started = !is_adapter(&exit.id) && starting && started.elapsed() < FAILED_START;
                 if never_started && exit.status.code().is_some_and(|code| code != 0) {
@@ -139,6 +164,18 @@ async fn run_until_stopped(supervisor: &Supervisor, args: &Args) -> Result<()> {
                     }
                 }
             }
+        }
+    }
+}
+
+/// Starts and stops processes, so that they are those of `manifest`.
+fn follow(supervisor: &Supervisor, manifest: &Manifest) {
+    let [added, removed] = supervisor.follow(&manifest.processes, GRACE);
+    removed.iter().for_each(|id| say(format!("Stopped {id}, which the plant no longer has.")));
+    for id in added {
+        match supervisor.start(&id) {
+            Ok(()) => say(format!("Started {id}, which is new.")),
+            Err(error) => print::warning(format!("{error:#}")),
         }
     }
 }
@@ -185,7 +222,7 @@ fn describe_exit(supervisor: &Supervisor, Exit { id, status }: &Exit, respawn: b
         (_, Some(9)) => "was killed".into(),
         _ => format!("failed ({status}): {}", exit_message(supervisor, id)),
     };
-    let Some(process) = supervisor.manifest().process(id).filter(|_| !respawn) else {
+    let Some(process) = supervisor.process(id).filter(|_| !respawn) else {
         return format!("{id} {what}");
     };
     format!("{id} {what}\n  It stays down. To start it again: {}", process.argv.join(" "))

@@ -41,7 +41,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 async fn watch(args: &Args) -> Result<()> {
     let line = args.target.connect().await?;
-    let catalog = line.catalog().await?;
+    let catalog = points::catalog_for(&line, &args.points).await?;
     let selected = points::select(&catalog, &args.points)?;
     let names = selected.iter().map(|point| point.name.clone()).collect();
     let request = WatchRequest { points: names, every_ms: Some(args.every_ms) };
@@ -112,7 +112,7 @@ fn print_change(
         reading: &'a Reading,
     }
     let time = humantime::format_rfc3339_millis(SystemTime::now()).to_string();
-    let (value, quality) = (points::value(reading, &point.unit), points::quality(reading));
+    let (value, quality) = (points::value(reading, point), points::quality(reading));
     let text = format!("{time}  {:width$}  {value:14}  {quality}", point.name);
     Ok(format.report(&Change { time: &time, point: &point.name, reading }, text)?)
 }
@@ -123,7 +123,15 @@ mod tests {
 
     fn reading(version: &str, value: f64, quality: Quality) -> Reading {
         let (value, version) = (Some(value), Some(version.into()));
-        Reading { value, version, quality, age_ms: None, unsaved: None, last_known: None }
+        Reading {
+            value,
+            version,
+            quality,
+            age_ms: None,
+            unsaved: None,
+            last_known: None,
+            forced: None,
+        }
     }
 
     #[test]

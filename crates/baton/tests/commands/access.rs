@@ -5,7 +5,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 
-use baton_admin::client::{ActionRequest, CopyClient, Error, WatchRequest};
+use baton_admin::client::{ActionRequest, CopyClient, Error, RecordKind, WatchRequest};
 use baton_admin::manifest::Process;
 use serde_json::{Value, json};
 
@@ -35,15 +35,6 @@ fn exchange(socket: &str, request: &str) -> (TcpStream, String) {
     drop(stream.write_all(request.as_bytes()));
     let length = stream.read(&mut answer).unwrap();
     (stream, String::from_utf8_lossy(&answer[..length]).into())
-}
-
-fn changes(plant: &Plant, copy: &str, count: usize) -> Vec<Value> {
-    let path = plant.site.path(&format!("plant/lines/line-01/{copy}/changes/changes.log"));
-    eventually(|| {
-        let text = fs::read_to_string(&path).unwrap_or_default();
-        let records: Vec<_> = text.lines().flat_map(serde_json::from_str).collect();
-        if records.len() == count { Ok(records) } else { Err(format!("{count} changes: {text}")) }
-    })
 }
 
 #[test]
@@ -121,12 +112,15 @@ fn the_record_says_who_changed_what_even_if_they_hang_up() {
     plant.kill(&["b", "c"]);
     let impatient = ann.with_timeout(std::time::Duration::from_millis(500));
     assert!(block_on(impatient.write(&[(RECIPE, 13.0)])).is_err());
-    let records = changes(&plant, "a", 4);
+    let records =
+        plant.records("a", &[RecordKind::Write, RecordKind::Action, RecordKind::Forbidden], 4);
+    let records: Vec<_> = records.iter().map(|record| json!(record)).collect();
     let field = |name| records.iter().map(|record| record[name].clone()).collect::<Value>();
     assert_eq!(field("who"), json!(["ann", "ann", "ann", "ann"]));
     assert_eq!(field("kind"), json!(["write", "action", "forbidden", "write"]));
     assert_eq!(field("outcome"), json!(["saved", "refused", "refused", "unknown"]));
-    assert_eq!(field("points"), json!([{ RECIPE: 12.0 }, null, null, { RECIPE: 13.0 }]));
+    assert_eq!(records[0]["points"][RECIPE]["value"], 12.0);
+    assert_eq!(records[3]["points"], json!({ RECIPE: { "was": 12.0, "value": 13.0 } }));
     assert_eq!(records[0]["version"], written.versions[RECIPE]);
 }
 
@@ -226,7 +220,7 @@ fn a_secret_is_in_one_private_file_and_in_no_log() {
         read(file).split_whitespace().find(|w| w.len() >= 64).unwrap()[..64].to_owned()
     });
     let secrets: Vec<_> = secrets.chain([plant.site.manifest().token]).collect();
-    assert_eq!(secrets.len(), 11);
+    assert_eq!(secrets.len(), 12);
     for secret in secrets {
         let holders: Vec<_> = files.iter().filter(|file| read(file).contains(&secret)).collect();
         assert_eq!(holders.len(), 1, "{holders:?}");

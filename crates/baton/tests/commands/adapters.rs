@@ -6,7 +6,7 @@ use std::process::{Command, ExitStatus};
 
 use baton_admin::client::{
     AdapterCredentials, AdapterReport, CREDENTIALS_FILE, CopyClient, Error, Identity, Method,
-    Overview, Role,
+    Overview, RecordKind, Role,
 };
 use baton_admin::files::read_json;
 use baton_admin::supervisor::Launch;
@@ -123,7 +123,7 @@ fn an_adapter_has_a_viewers_token_and_only_an_adapter_speaks_for_itself_or_for_o
     let is_forbidden = |error| matches!(error, Error::Refused { status: 403, .. });
     assert!(block_on(adapter.write(&[(RECIPE, 1.0)])).is_err_and(is_forbidden));
 
-    let report = AdapterReport { life: 0, ready: true, trouble: None };
+    let report = AdapterReport { life: 0, ready: true, trouble: None, listener: None };
     let other = CopyClient::new(plant.process("a"), &adapter_token(&plant.site, "b.opcua"));
     for client in [&engineer, &other] {
         let answer = client.call::<Value>(Method::PUT, "/v1/adapters/opcua", &report);
@@ -134,11 +134,8 @@ fn an_adapter_has_a_viewers_token_and_only_an_adapter_speaks_for_itself_or_for_o
     for (voucher, from) in [(own, [192, 0, 2, 1]), (&token, [192, 0, 2, 2])] {
         block_on(plant.client("a").relaying(voucher, from.into()).write(&[(RECIPE, 1.0)])).unwrap();
     }
-    let record = eventually(|| {
-        let record =
-            fs::read_to_string(plant.site.path("plant/lines/line-01/a/changes/changes.log"));
-        record.ok().filter(|record| record.contains("192.0.2.2")).ok_or("the record".into())
-    });
+    let record = format!("{:?}", plant.records("a", &[RecordKind::Write], 2));
+    assert!(record.contains("192.0.2.2"));
     assert!(!record.contains("192.0.2.1"));
 }
 

@@ -12,10 +12,21 @@ use crate::harness::{Plant, RECIPE, SMALL, Site, block_on, eventually, id, peer,
 const STORIES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/console/stories.py");
 
 fn in_chromium(story: &str) {
+    in_chromium_with("", story);
+}
+
+fn in_chromium_with(flags: &str, story: &str) {
+    in_chromium_at(
+        |site| _ = site.ok(&format!("init plant {SMALL} {flags} {}", site.base())),
+        story,
+    );
+}
+
+fn in_chromium_at(init: impl FnOnce(&Site), story: &str) {
     // A browser takes as much of a small machine as several plants do.
     static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
     let (_turn, site) = (ONE_AT_A_TIME.lock(), Site::new());
-    site.ok(&format!("init plant {SMALL} {}", site.base()));
+    init(&site);
     let output = peer("python").args(["-B", STORIES, story]).arg(site.path("plant")).output();
     let output = output.expect("scripts/install-peers provides Python");
     assert!(output.status.success(), "{}", text(output.stderr));
@@ -27,8 +38,33 @@ fn a_setpoint_is_saved_and_its_trend_follows() {
 }
 
 #[test]
+fn an_open_console_goes_on_over_the_second_network_when_the_first_says_nothing() {
+    in_chromium_with("--networks 2", "networks");
+}
+
+#[test]
+fn a_value_that_another_has_changed_meanwhile_is_not_overwritten() {
+    in_chromium("overwriting");
+}
+
+#[test]
+fn a_trend_opens_on_the_past_goes_back_zooms_marks_a_takeover_and_exports() {
+    in_chromium_with("--history", "trends");
+}
+
+#[test]
 fn alarms_of_the_process_and_of_the_system_are_acknowledged_in_one_list() {
     in_chromium("alarms");
+}
+
+#[test]
+fn a_force_is_made_marked_listed_and_released() {
+    in_chromium("forces");
+}
+
+#[test]
+fn the_records_are_listed_and_searched_while_a_copy_is_dead() {
+    in_chromium("records");
 }
 
 #[test]
@@ -49,6 +85,41 @@ fn six_hundred_lines_fit_one_screen_with_the_worst_listed_first() {
 #[test]
 fn a_link_signs_in_once_whatever_has_restarted_and_holds_no_token() {
     in_chromium("links");
+}
+
+#[test]
+fn a_graphic_comes_with_a_revision_follows_the_process_opens_faceplates_and_runs_no_script() {
+    in_chromium("graphics");
+}
+
+#[test]
+fn the_kettles_graphic_follows_a_batch_through_a_takeover() {
+    in_chromium_at(|site| crate::batches::init_kettles(site, 1), "kettle");
+}
+
+#[test]
+fn a_tag_is_found_by_its_description_and_an_engineer_moves_an_alarms_limit() {
+    in_chromium("limits");
+}
+
+#[test]
+fn a_programs_source_shows_its_values_through_a_takeover_and_the_line_of_a_fault() {
+    in_chromium("programs");
+}
+
+#[test]
+fn a_batch_is_started_held_answered_and_exported_through_a_takeover_and_marks_the_trends() {
+    in_chromium_at(|site| crate::batches::init_kettles(site, 1), "batches");
+}
+
+#[test]
+fn a_revision_is_listed_and_an_open_page_takes_up_its_points() {
+    in_chromium("revisions");
+}
+
+#[test]
+fn a_pair_shows_its_writer_its_spare_and_what_one_more_failure_would_stop() {
+    in_chromium_with("--paired --machines 3", "pairs");
 }
 
 #[test]

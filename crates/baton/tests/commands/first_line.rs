@@ -12,11 +12,16 @@ const GUIDE: &str = include_str!("../../../../docs/first-line.md");
 #[test]
 fn the_guide_takes_an_empty_folder_to_a_tank_under_control() {
     let site = Site::new();
-    fs::write(site.path("tank.toml"), guide::line_file(GUIDE, &site)).unwrap();
+    let file = guide::line_file(GUIDE, &site);
+    fs::write(site.path("tank.toml"), &file).unwrap();
 
     let mut up = None;
     for (command, shown) in guide::steps(GUIDE) {
         let command = command.strip_prefix("baton ").unwrap();
+        if command.starts_with("apply") {
+            let addition = guide::blocks(GUIDE, "toml").nth(1).unwrap();
+            fs::write(site.path("tank.toml"), file.clone() + addition).unwrap();
+        }
         if command == "up" {
             let running = up.insert(site.spawn(command));
             eventually(|| check(running.printed(), shown));

@@ -40,7 +40,7 @@ fn holder(plant: &Plant) -> String {
 /// Greetings that claim to be copy b's, which cost their receiver more than anything else.
 fn forgeries(to: SocketAddr) -> Attack<'static> {
     let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
-    let datagram = [&[baton_wire::PROTOCOL_VERSION, 1, 0][..], &[7; 1197]].concat();
+    let datagram = [&[baton_wire::GREETING_VERSION, 1, 0][..], &[7; 1197]].concat();
     Box::new(move || drop(socket.send_to(&datagram, to)))
 }
 
@@ -50,7 +50,8 @@ fn forged_datagrams_at_a_holder_and_a_gateway() {
     let line = Line::load(plant.site.path("plant/lines/line-01/line.toml")).unwrap();
     let (holder, gateway) = (holder(&plant), &line.gateways[0]);
     let holder = line.copies.iter().find(|copy| copy.name == holder).unwrap();
-    let ports = [holder.lease, holder.points, holder.quiet, gateway.lease, gateway.points];
+    let ports = [holder.lease, holder.points, holder.quiet, gateway.lease, gateway.points]
+        .map(|port| port.first());
     flood(&plant, ports.repeat(3).into_iter().map(forgeries).collect());
 }
 

@@ -11,13 +11,18 @@ use serde_json::Value;
 use crate::guide;
 use crate::harness::{Plant, Running, Site, block_on, eventually, peer};
 
-const GUIDE: &str = include_str!("../../../../docs/modbus.md");
-const DEVICE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../checks/peers/modbus_tank.py");
+pub const GUIDE: &str = include_str!("../../../../docs/modbus.md");
+const PEERS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../checks/peers");
 /// Where the device starts its heater.
-const BALANCE: f64 = 37.0;
+pub const BALANCE: f64 = 37.0;
 
 pub fn start_device(site: &Site) -> Running {
-    let device = site.background(peer("python").args([DEVICE, &site.address(5), "5020"]));
+    start_peer(site, "modbus_tank.py", &[&site.address(5), "5020"])
+}
+
+pub fn start_peer(site: &Site, script: &str, arguments: &[&str]) -> Running {
+    let device =
+        site.background(peer("python").args(["-B", &format!("{PEERS}/{script}")]).args(arguments));
     device.wait_for("listening");
     device
 }
@@ -35,22 +40,22 @@ fn tank() -> (Plant, Running) {
 }
 
 /// Every value that the device has been given for one output.
-fn writes(device: &Running, output: &str) -> Vec<Value> {
+pub fn writes(device: &Running, output: &str) -> Vec<Value> {
     let printed = device.printed();
     let records = printed.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
     records.filter_map(|record| record.get(output).cloned()).collect()
 }
 
-fn heater(device: &Running) -> Vec<f64> {
+pub fn heater(device: &Running) -> Vec<f64> {
     writes(device, "heater").iter().map(|value| value.as_f64().unwrap()).collect()
 }
 
-fn wait_for_writes(device: &Running, more: usize) {
+pub fn wait_for_writes(device: &Running, more: usize) {
     let wanted = heater(device).len() + more;
     eventually(|| (heater(device).len() >= wanted).then_some(()).ok_or("more writes".into()));
 }
 
-fn wait_for_value(site: &Site, point: &str, wanted: f64) {
+pub fn wait_for_value(site: &Site, point: &str, wanted: f64) {
     eventually(|| {
         let value = site.value(point);
         let is_there = value.as_f64().is_some_and(|value| (value - wanted).abs() < 0.3);

@@ -110,13 +110,23 @@ fn a_copy_without_its_disk_answers_only_its_status_until_it_has_every_saved_writ
     assert_eq!((read.value, read.version.as_ref()), (Some(7.0), saved.get(RECIPE)));
 }
 
+/// Restarts a copy as one that has never seen its line run, and so reads the line's file.
+fn start_on_the_file(plant: &Plant, copy: &str) {
+    plant.kill(&[copy]);
+    let data = &plant.process(copy).data;
+    for dir in [data, data.parent().unwrap()] {
+        drop(fs::remove_dir_all(dir.join("revisions")));
+    }
+    plant.restart(&[copy]);
+}
+
 #[test]
 fn a_copy_with_another_configuration_is_kept_out_and_both_sides_say_why() {
     let plant = Plant::start("");
     let path = plant.site.path("plant/lines/line-01/line.toml");
     let config = fs::read_to_string(&path).unwrap();
     fs::write(&path, config.replace("lease_ms = 1500", "lease_ms = 1400")).unwrap();
-    plant.restart(&["c"]);
+    start_on_the_file(&plant, "c");
 
     let blames = |peer: &'static str| {
         move |status: &Status| {
@@ -143,7 +153,7 @@ fn a_copy_with_a_reversed_loop_never_drives_and_no_token_can_make_it() {
     let config = fs::read_to_string(&path).unwrap();
     assert!(config.contains("direct = true"));
     fs::write(&path, config.replacen("direct = true", "direct = false", 1)).unwrap();
-    plant.restart(&["c"]);
+    start_on_the_file(&plant, "c");
     wait_for_status(&plant, "c", Status::runs_other_logic);
     plant.site.wait_for_health("degraded");
     let before = plant.commands("g1").len();
@@ -157,23 +167,16 @@ fn a_copy_with_a_reversed_loop_never_drives_and_no_token_can_make_it() {
 }
 
 #[test]
-fn check_refuses_an_edit_that_the_plant_could_not_start_on() {
+fn check_refuses_an_edit_that_could_not_be_applied() {
     let site = Site::new();
     site.ok(&format!("init plant {}", site.base()));
     let path = site.path("plant/lines/line-01/line.toml");
     let config = fs::read_to_string(&path).unwrap();
-    let copy =
-        |name, host| format!("[[copy]]\nname = '{name}'\naddress = '{}'\n", site.address(host));
-    for (edited, complaint) in [
-        (format!("{config}\n{}{}", copy("d", 100), copy("e", 101)), "d, e"),
-        (config.replacen("\"line-01\"", "\"resin\"", 1), "made as line-01"),
-        (config.replacen(&site.address(1), "192.0.2.1", 1), "certificate"),
-    ] {
-        fs::write(&path, edited).unwrap();
-        site.fails("check plant", complaint);
-        site.fails("check plant/lines/line-01/line.toml", "`baton init");
-    }
-    fs::write(&path, config).unwrap();
+    fs::write(&path, config.replacen("\"line-01\"", "\"resin\"", 1)).unwrap();
+    site.fails("check plant", "made as line-01");
+    site.fails("check plant/lines/line-01/line.toml", "`baton init");
+    let copy = format!("[[copy]]\nname = 'd'\naddress = '{}'\n", site.address(100));
+    fs::write(&path, format!("{config}\n{copy}")).unwrap();
     site.ok("check plant");
 }
 

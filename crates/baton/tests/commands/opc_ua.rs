@@ -5,6 +5,8 @@ use crate::harness::Plant;
 const STORIES: &str = "opc_ua.py";
 const ATTACKS: &str = "opc_ua_attacks.py";
 const CLIENTS: &str = "opc_ua_clients.py";
+const ALARMS: &str = "opc_ua_alarms.py";
+const MODEL: &str = "opc_ua_model.py";
 
 fn play(story: &str) {
     Plant::start("--opcua").play(STORIES, story);
@@ -23,6 +25,11 @@ fn a_viewer_subscribes_to_all_fifty_thousand_points_within_its_rate() {
 #[test]
 fn a_good_write_survives_a_blackout_and_none_is_good_without_a_majority() {
     play("good_means_saved");
+}
+
+#[test]
+fn a_forced_value_is_a_local_override() {
+    play("forced");
 }
 
 #[test]
@@ -123,4 +130,49 @@ fn an_encrypted_open62541_client_stays_connected_through_twenty_renewals() {
 #[test]
 fn node_opcua_connects_to_the_published_url_with_its_defaults() {
     Plant::start("--opcua").play(CLIENTS, "node_opcua");
+}
+
+#[test]
+fn an_alarm_is_told_at_every_copy_and_only_an_operator_who_has_seen_it_acknowledges_it() {
+    Plant::start("--opcua").play(ALARMS, "life_of_an_alarm");
+}
+
+#[test]
+fn an_alarm_seen_at_a_holder_that_dies_is_acknowledged_at_another_copy() {
+    Plant::start("--opcua").play(ALARMS, "through_a_takeover");
+}
+
+#[test]
+fn a_system_alarm_is_acknowledged_without_a_majority_and_a_process_alarm_is_not() {
+    Plant::start("--opcua").play(ALARMS, "without_a_majority");
+}
+
+#[test]
+fn event_filters_choose_alarms_and_bad_ones_are_refused() {
+    Plant::start("--opcua").play(ALARMS, "filters");
+}
+
+#[test]
+fn a_flood_of_alarms_and_refreshes_loses_no_event_and_no_cycle() {
+    Plant::start("--opcua").play_without_missing_a_scan(ALARMS, "flood");
+}
+
+#[test]
+fn node_opcua_lists_alarms_and_acknowledges_one() {
+    Plant::start("--opcua").play(ALARMS, "node_opcua");
+}
+
+#[test]
+fn raw_history_is_the_same_in_pages_backward_and_after_the_loss_of_a_copy() {
+    Plant::start("--opcua --history").play(MODEL, "history");
+}
+
+#[test]
+fn a_line_without_history_says_so() {
+    Plant::start("--opcua").play(MODEL, "no_history");
+}
+
+#[test]
+fn modes_have_names_units_have_ids_and_the_copies_can_be_browsed_to() {
+    Plant::start("--opcua").play(MODEL, "names");
 }

@@ -19,6 +19,11 @@ fn the_holder_announces_all_fifty_thousand_points_and_then_their_changes() {
 }
 
 #[test]
+fn a_forced_value_has_a_property_that_says_so() {
+    small("").play(STORIES, "forced");
+}
+
+#[test]
 fn each_takeover_is_a_death_and_a_new_birth_and_the_old_holder_stays_away() {
     small("").play(STORIES, "takeovers");
 }

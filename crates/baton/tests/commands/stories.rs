@@ -4,7 +4,7 @@ use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
 use std::process::Stdio;
 
-use baton_audit::LogEvent;
+use baton_audit::{LogEvent, LogRecord};
 
 use crate::harness::{Plant, id, peer};
 
@@ -57,6 +57,33 @@ impl Plant {
                 cycles.len() > 50 && skip.is_none(),
                 "{gateway}: {} cycles, {skip:?}",
                 cycles.len()
+            );
+        }
+        assert!(self.supervisor.reap().is_empty(), "a node has exited");
+    }
+
+    /// Plays a story that must lose no cycle, judged by the times of the scans that were answered. A write of many settings goes
+    /// ahead to the gateway as a snapshot, which takes a cycle's number although no cycle is lost.
+    pub fn play_without_missing_a_scan(&self, file: &str, story: &str) {
+        const CYCLE_MS: f64 = 100.0;
+        let before = ["g1", "g2"].map(|gateway| (gateway, self.log(gateway).len()));
+        self.play(file, story);
+        for (gateway, before) in before {
+            let scan = |record: &LogRecord| match record.event {
+                LogEvent::Cycle { epoch, input_age_ms, .. } => {
+                    (epoch, record.t.0 as f64 / 1e6 - input_age_ms)
+                }
+                ref other => panic!("{gateway} logged {other:?}"),
+            };
+            let scans: Vec<_> = self.timed_log(gateway)[before..].iter().map(scan).collect();
+            let is_next = |pair: &[(u64, f64)]| {
+                pair[0].0 == pair[1].0 && pair[1].1 - pair[0].1 < 1.5 * CYCLE_MS
+            };
+            let miss = scans.windows(2).find(|pair| !is_next(pair));
+            assert!(
+                scans.len() > 50 && miss.is_none(),
+                "{gateway}: {} scans, {miss:?}",
+                scans.len()
             );
         }
         assert!(self.supervisor.reap().is_empty(), "a node has exited");

@@ -1,6 +1,8 @@
 """Takes the pictures of docs/console.md: `pictures.py PLANT docs`.
 
-It needs a plant to use up, from `baton init PLANT --catch-up-rate 18000`.
+It needs a plant to use up, from `baton init PLANT --history --catch-up-rate 18000`.
+One from `baton init PLANT --paired --machines 3` gives the picture of docs/pairs.md instead,
+and one from examples/resin-kettle, with its line named line-01, those of docs/batches.md and docs/graphics.md.
 """
 
 import sys
@@ -38,6 +40,12 @@ def loops(plant, page):
     shoot(page, "loops", 880)
 
 
+def trends(plant, page):
+    go(page, "line-01/trends/R01-TT104,R01-TIC104.SP,R01-TIC104.OUT")
+    page.wait_for_timeout(3000)
+    shoot(page, "trends", 720)
+
+
 def redundancy(plant, page):
     go(page, "line-01")
     confirm(page, page.get_by_role("button", name="Hand over").first)
@@ -52,6 +60,24 @@ def redundancy(plant, page):
     shoot(page, "line", 720)
 
 
+def pairs(plant, page):
+    go(page, "line-01")
+    plant.kill("g2")
+    page.wait_for_timeout(5000)
+    shoot(page, "pairs", 760)
+
+
+def batches(plant, page):
+    go(page, "line-01/batches")
+    plant.baton("batch", "start", "UF")
+    plant.baton("batch", "follow")
+    page.wait_for_timeout(1000)
+    shoot(page, "batches", 640)
+    go(page, "line-01/graphics/K1,K1-TIC")
+    page.wait_for_timeout(5000)
+    shoot(page, "graphics", 940)
+
+
 def crowd(plant, page):
     others = Crowd(plant, 600)
     others.dead = {"line-017": "a", "line-042": "b", "line-213": "ab", "line-388": "abcd", "line-459": "c"}
@@ -63,5 +89,5 @@ def crowd(plant, page):
 
 
 with Plant(sys.argv[1]) as plant, browser(plant.manifest["console"]) as page:
-    for scene in (loops, redundancy, crowd):
+    for scene in [batches] if "rack" in plant.nodes else [pairs] if "g1b" in plant.nodes else [loops, trends, redundancy, crowd]:
         scene(plant, page)

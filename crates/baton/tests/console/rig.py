@@ -2,6 +2,7 @@
 
 import ctypes
 import json
+import os
 import shutil
 import signal
 import subprocess
@@ -87,7 +88,8 @@ class Plant:
             except OSError:
                 return None
             serve = list(seen["copies"].values()) == ["serving"] * len(self.copies)
-            driven = len(seen["status"]["driven"]) == len(seen["status"]["gateways"])
+            spares = [pair for pair in seen["status"].get("pairs", []) if pair["spare_state"] == "ready"]
+            driven = len(seen["status"]["driven"]) + len(spares) == len(seen["status"]["gateways"])
             return serve and driven and seen["status"]["holder"]
 
         return eventually(holder, "a whole line")
@@ -109,6 +111,12 @@ def browser(address, width=1600, height=940):
         finally:
             chromium.close()
             assert not errors, "\n".join(errors[:3])
+
+
+def picture(page, name):
+    """Keeps a screenshot for a person to look at, if BATON_PICTURES names a directory."""
+    if directory := os.environ.get("BATON_PICTURES"):
+        page.screenshot(path=f"{directory}/{name}.png")
 
 
 def go(page, place):

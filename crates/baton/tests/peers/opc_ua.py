@@ -106,6 +106,7 @@ async def every_point():
         unit = await (await sensor.get_child("0:EngineeringUnits")).read_value()
         assert (span.Low, span.High) == (listed["min"], listed["max"])
         assert unit.DisplayName.Text == listed["unit"]
+        assert (await sensor.read_description()).Text == listed["description"]
         assert await sensor.get_path(as_string=True) == ["0:Root", *path]
 
         screen = await Screen().watch(session, nodes)
@@ -179,6 +180,15 @@ async def quality():
     assert await session.get_node(SERVICE_LEVEL).read_value() == 1
     assert await status(point(session)) == "BadOutOfService"
     assert await outcome(point(session).write_value(1.0)) == "BadOutOfService"
+
+
+async def forced():
+    async with client("b") as session:
+        screen = await Screen().watch(session, [point(session, SENSOR)])
+        plant.baton(f"force set {SENSOR} 12.5 --for 1h")
+        await screen.shows(SENSOR, 12.5, "GoodLocalOverride")
+        plant.baton(f"force release {SENSOR}")
+        await shows(point(session, SENSOR), "Good")
 
 
 async def sensor_value(node):
@@ -272,9 +282,11 @@ async def users():
     assert await outcome(point(operator, "R01-FIC101.GAIN").write_value(1.0)) == "BadUserAccessDenied"
     await point(operator).write_value(33.0)
 
-    log = plant.node_dir("a") / "changes/changes.log"
-    await eventually(lambda: log.exists() and "33.0" in log.read_text())
-    record = json.loads(log.read_text().splitlines()[-1])
+    def newest():
+        return json.loads(plant.baton("records --kind write --limit 1 --json"))["records"]
+
+    await eventually(lambda: "33.0" in str(newest()))
+    [record] = newest()
     address = operator.uaclient.protocol.transport.get_extra_info("sockname")[0]
     assert (record["who"], record["from"], record["outcome"]) == ("operator", address, "saved")
 

@@ -65,15 +65,11 @@ def adapter_dir(copy, kind):
 
 
 def reconfigure(old, new):
-    """Changes the line's file, and restarts the copies one at a time."""
+    """Changes the line's file, and waits until the adapters have started afresh with it."""
     file = Path("plant/lines/line-01/line.toml")
     file.write_text(file.read_text().replace(old, new))
-    for copy in COPIES:
-        order("restart", copy)
-        deadline = time.monotonic() + PATIENCE
-        while state(copy) != "serving":
-            assert time.monotonic() < deadline, f"{copy} does not come back"
-            time.sleep(0.1)
+    baton("apply plant --yes")
+    baton("status --wait 1m")
 
 
 def state(copy):

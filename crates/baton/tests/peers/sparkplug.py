@@ -41,7 +41,7 @@ class Historian:
         self.session = self.sequence = None
         # The deaths that the node published itself. A will is written too early to have a timestamp.
         self.farewells = []
-        self.names, self.points = {}, {}
+        self.names, self.points, self.forced = {}, {}, {}
         self.client = mqtt.Client()
         prepare(self.client)
         self.client.on_connect = lambda *_: self.client.subscribe("spBv1.0/baton/+/line-01", 1)
@@ -85,6 +85,9 @@ class Historian:
         self.sequence = (self.sequence + 1) % 256
         assert payload.seq == self.sequence, "a message is missing, or another's"
         self.points.update((self.names[metric.alias], reading(metric)) for metric in payload.metrics)
+        for metric in payload.metrics:
+            if mark := dict(zip(metric.properties.keys, metric.properties.values)).get("Forced"):
+                self.forced[self.names[metric.alias]] = mark.boolean_value
         self.heard += 1
 
     def death(self, payload):
@@ -128,6 +131,16 @@ async def birth_and_data():
     await historian.sees(lambda: historian.points[SENSOR][1] == STALE)
     order("resume", plant.GATEWAYS[0])
     await historian.sees(lambda: historian.points[SENSOR][1] == GOOD)
+
+
+async def forced():
+    await start_broker()
+    historian = Historian()
+    await historian.follows_a_write("a", 1.0)
+    plant.baton(f"force set {SENSOR} 12.5 --for 1h")
+    await historian.sees(lambda: historian.forced == {SENSOR: True} and historian.points[SENSOR] == (12.5, STALE))
+    plant.baton(f"force release {SENSOR}")
+    await historian.sees(lambda: historian.forced == {SENSOR: False} and historian.points[SENSOR][1] == GOOD)
 
 
 async def takeovers():

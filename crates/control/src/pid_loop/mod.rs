@@ -4,11 +4,13 @@
 //! loop can work only if the one below is listening, and then computes from the outside in.
 
 mod controller;
+mod others;
 mod setpoint;
 
-use baton_model::{LoopPoints, Mode, Target};
+use baton_model::{Line, Loop, LoopPoints, Mode, Remote, Target, fingerprint};
 
 use self::controller::{Controller, Fault};
+use self::others::{Limits, Others};
 use self::setpoint::Setpoint;
 use crate::hold::Hold;
 use crate::layout::{Layout, Slot, Source};
@@ -21,6 +23,8 @@ use crate::{Shown, State};
 
 /// In percent of span.
 const DEADBAND: f32 = 0.05;
+/// After its actuator has been moved, a loop waits this long for the loops that feed it to start again from there.
+const HANDSHAKE_S: f64 = 1.0;
 /// The earliest time that there is.
 const LONG_AGO: Millis = 1;
 
@@ -29,9 +33,8 @@ pub struct LoopBlock {
     /// Its position among the line's loops.
     number: u16,
     points: LoopPoints,
-    direct: bool,
     latches: bool,
-    output_limits: (f64, f64),
+    limits: Limits,
     /// The width of the measurement's span.
     span: f64,
     measurement: Source,
@@ -51,49 +54,85 @@ pub struct LoopBlock {
     paused: Timer,
     /// When it was last put in manual by its latch, until an operator takes it out.
     latched_at: Cell<Millis>,
+    /// When something else last moved its actuators, if it has a master or a selector.
+    moved_at: Option<Cell<Millis>>,
     /// Whether tracking placed the output, and nothing has been told to move it since.
     is_parked: Cell<bool>,
     is_lost: Cell<bool>,
     is_faulted: Cell<bool>,
+    /// From a revision that adds it, or changes what its controller works on, until the next step.
+    is_changed: Cell<bool>,
 }
 
 #[derive(Debug)]
 enum Downstream {
     Legs(Legs),
     Inner(Box<LoopBlock>),
+    Others(Others),
 }
 
 impl LoopBlock {
-    pub fn new(layout: &mut Layout<'_>, number: usize) -> Self {
+    /// A section's outermost loops, in the order in which to run them: those that feed others come first.
+    pub fn all(layout: &mut Layout<'_>) -> Box<[Self]> {
+        let (loops, gateway) = (&layout.line.loops, layout.gateway);
+        let is_outermost = |&at: &usize| {
+            loops[at].gateway == gateway && !matches!(loops[at].remote, Some(Remote::Outer))
+        };
+        let outermost = (0..loops.len()).filter(is_outermost);
+        let mut all: Box<[_]> = outermost.map(|at| Self::new(layout, at)).collect();
+        all.sort_by_key(|block| block.legs().is_some());
+        all
+    }
+
+    fn new(layout: &mut Layout<'_>, number: usize) -> Self {
         let config = &layout.line.loops[number];
         let (min, max) = layout.line.catalog.span(config.pv);
         let tracking = config.tracking.as_ref();
+        layout.named(&("loop", config.points.mode));
+        let (bad_input, paused) = (Timer::new(layout), Timer::new(layout));
+        let (latched_at, is_lost, is_faulted) = (layout.cell(), layout.cell(), layout.cell());
+        let is_fed =
+            matches!(config.remote, Some(Remote::Master { .. })) || !config.rivals.is_empty();
+        let moved_at = is_fed.then(|| layout.cell());
+        layout.named(&("tracking", config.points.mode, tracking));
+        let guards = Guards::interlocks(
+            layout,
+            &config.name,
+            tracking.map_or(&[], |tracking| &tracking.when),
+        );
+        let is_parked = layout.cell();
+        layout.named(&("setpoint", config.points.mode, config.points.ramp));
+        let setpoint = Setpoint::new(layout, config);
+        layout.named(&("controller", controller_shape(layout.line, config)));
         Self {
+            is_changed: layout.newness(),
             number: number as u16,
             points: config.points,
-            direct: config.direct,
             latches: config.latch,
-            output_limits: config.output_limits,
+            limits: Limits::new(layout, config),
             span: max - min,
             measurement: layout.source(config.pv),
             target_mode: layout.slot(config.points.mode),
             manual: layout.slot(config.points.manual),
             hold: Hold::new(layout, config.points.held),
-            tracking: Guards::interlocks(layout, tracking.map_or(&[], |tracking| &tracking.when)),
+            tracking: guards,
             tracked_output: tracking.map(|tracking| tracking.output),
-            setpoint: Setpoint::new(layout, config),
+            setpoint,
             controller: Controller::new(layout, config),
             mode: layout.kept(config.points.actual_mode),
             output: layout.source(config.points.output),
-            bad_input: Timer::new(layout),
-            paused: Timer::new(layout),
-            latched_at: layout.cell(),
-            is_parked: layout.cell(),
-            is_lost: layout.cell(),
-            is_faulted: layout.cell(),
+            bad_input,
+            paused,
+            latched_at,
+            moved_at,
+            is_parked,
+            is_lost,
+            is_faulted,
             downstream: match &config.target {
                 Target::Legs(legs) => Downstream::Legs(Legs::new(layout, legs)),
                 Target::Inner(at) => Downstream::Inner(Box::new(Self::new(layout, *at))),
+                Target::Followers(all) => Downstream::Others(Others::followers(layout, all)),
+                Target::Selector(at) => Downstream::Others(Others::selector(layout, *at)),
             },
         }
     }
@@ -147,62 +186,106 @@ impl LoopBlock {
         let upset = match &self.downstream {
             Downstream::Legs(legs) => legs.upset(scan),
             Downstream::Inner(inner) => inner.settle(scan),
+            Downstream::Others(_) => Upset::default(),
         };
+        if scan.get(self.is_changed) {
+            self.begin_changed(scan);
+        }
         let mode = self.actual_mode(scan, upset);
         scan.set(self.mode, Some(mode.value() as f32));
         scan.set(self.is_lost, upset.is_lost && self.inner().is_none());
 
         let target = Mode::of(scan.setting(self.target_mode));
+        // A force moves the output in each step. So when it ends, the loop goes on from there.
+        let is_moved = upset.is_moved || upset.forced_to.is_some();
         let controls = matches!(mode, Mode::Auto | Mode::Cascade);
         let is_long_pause = self.paused.has_lasted(scan, !controls, GRACE_S);
-        let is_adrift = self.inner().is_some_and(|inner| !inner.controller.is_in_step(scan));
+        // Only a step that runs can make up for a change of tuning.
+        let is_outdated = is_long_pause || !controls && self.controller.is_retuned(scan);
+        let is_adrift = match &self.downstream {
+            Downstream::Legs(_) => false,
+            Downstream::Inner(inner) => !inner.controller.is_in_step(scan),
+            Downstream::Others(_) => mode == Mode::Initializing,
+        };
         if target == Mode::Manual || target != Mode::of(self.target_mode.value(scan.before)) {
             self.controller.forget(scan);
-        } else if upset.is_moved || is_adrift || is_long_pause || mode == Mode::Tracking {
+        } else if is_moved || is_adrift || is_outdated || mode == Mode::Tracking {
             self.controller.fall_out_of_step(scan);
         }
         let is_in_step = self.controller.is_in_step(scan);
         if let Some(measurement) = scan.read(self.measurement)
-            && (upset.is_moved || !controls && !is_in_step)
+            && (is_moved || !controls && !is_in_step)
         {
             self.setpoint.follow(scan, measurement);
         }
-        if upset.was_safe {
+        if upset.was_safe || upset.forced_to.is_some() {
             scan.set(self.is_parked, false);
         }
         match &self.downstream {
             Downstream::Legs(_) if upset.is_moved && scan.get(self.is_parked) => {
                 self.tracked_output.into_iter().for_each(|output| self.place(scan, output));
             }
-            Downstream::Legs(legs) if upset.is_moved => {
-                self.note_output(scan, legs.read_back(scan, scan.read(self.output)));
+            Downstream::Legs(_) if is_moved => self.stand(scan),
+            Downstream::Inner(_) if is_adrift || mode == Mode::Initializing && !is_in_step => {
+                self.stand(scan)
             }
-            Downstream::Inner(inner) if is_adrift || mode == Mode::Initializing && !is_in_step => {
-                self.note_output(scan, inner.setpoint.percent(&scan.next.state));
+            Downstream::Others(_) if is_adrift || scan.read(self.output).is_none() => {
+                self.stand(scan)
             }
             _ => {}
         }
         upset
     }
 
+    /// Its controller has no memory, and so starts from the output. That must be where things stand.
+    fn begin_changed(&self, scan: &mut Scan<'_>) {
+        scan.set(self.is_changed, false);
+        self.setpoint.go_on(scan, scan.read(self.measurement));
+        self.stand(scan);
+    }
+
+    /// Takes for its output the one that would leave things where they stand.
+    fn stand(&self, scan: &mut Scan<'_>) {
+        let output = match &self.downstream {
+            Downstream::Legs(legs) => Some(legs.read_back(scan, scan.read(self.output))),
+            Downstream::Inner(inner) => Some(inner.setpoint.percent(&scan.next.state)),
+            Downstream::Others(others) => others.standing(scan),
+        };
+        output.into_iter().for_each(|output| self.note_output(scan, output));
+    }
+
     fn actual_mode(&self, scan: &mut Scan<'_>, upset: Upset) -> Mode {
         let target = Mode::of(scan.setting(self.target_mode));
         let tracking = self.tracking.check(scan);
-        let good = scan.read(self.measurement).is_some() && self.setpoint.is_good(scan, target);
+        let good = scan.read(self.measurement).is_some()
+            && self.setpoint.is_good(scan, target)
+            && self.controller.is_good(scan)
+            && self.limits.room(scan).is_some();
         let long_bad = self.bad_input.has_lasted(scan, !good, GRACE_S);
         let forced = matches!(tracking, Verdict::Obstacle(_));
         // A gateway that has restarted does not know whether its last life went safe.
-        let was_safe =
-            upset.was_safe || upset.is_moved && !scan.is_start && self.legs().stand_safe(scan);
+        let was_safe = upset.was_safe
+            || upset.is_moved
+                && !scan.is_start
+                && self.legs().is_some_and(|it| it.stand_safe(scan));
         let latched = self.latches && (long_bad || forced || was_safe);
         // A sensor that stays bad does not latch it again, or no operator could move the output.
         if latched && (forced || was_safe || target != Mode::Manual) {
             self.latch(scan);
         }
-        let is_unheard = self.inner().is_some_and(|it| it.mode(&scan.next.state) != Mode::Cascade);
+        let is_unheard = match &self.downstream {
+            Downstream::Legs(_) => false,
+            Downstream::Inner(inner) => inner.mode(&scan.next.state) != Mode::Cascade,
+            Downstream::Others(others) => !others.are_listening(scan),
+        };
+        self.moved_at.iter().filter(|_| upset.is_moved).for_each(|&it| scan.set(it, scan.now));
+        let waits = self.moved_at.is_some_and(|it| scan.seconds_since(scan.get(it)) < HANDSHAKE_S);
         match () {
             _ if forced => Mode::Tracking,
-            _ if is_unheard || upset.is_lost => Mode::Initializing,
+            _ if upset.forced_to.is_some() => Mode::Initializing,
+            _ if is_unheard || upset.is_lost || waits && target != Mode::Manual => {
+                Mode::Initializing
+            }
             _ if latched || !good || tracking == Verdict::Unknown => Mode::Manual,
             _ => target,
         }
@@ -216,6 +299,7 @@ impl LoopBlock {
                 legs.stand_safe(scan)
                     || self.tracked_output.is_some_and(|it| legs.stand_at(scan, it))
             }
+            Downstream::Others(_) => false,
         }
     }
 
@@ -231,7 +315,10 @@ impl LoopBlock {
             Mode::Manual => self.manual_move(scan),
             Mode::Auto | Mode::Cascade => self.control(scan, mode, outer).ok(),
             Mode::Initializing => None,
-            Mode::Tracking => self.tracked_output,
+            Mode::Tracking => {
+                self.legs().into_iter().for_each(|legs| legs.protect(scan));
+                self.tracked_output
+            }
         };
         if let Some(output) = moved {
             self.place(scan, output);
@@ -268,15 +355,19 @@ impl LoopBlock {
         mode: Mode,
         outer: Option<f64>,
     ) -> Result<f64, Fault> {
+        let last_output = scan.read(self.output).ok_or(Fault)?;
+        let passed_over_by = self.others().and_then(|it| it.passed_over_by(scan, last_output));
         let demand = controller::Demand {
             setpoint: self.setpoint.next(scan, mode, outer).ok_or(Fault)?,
             last_setpoint: self.setpoint.working(&scan.next.state),
             measurement: scan.read(self.measurement).ok_or(Fault)?,
-            last_output: scan.read(self.output).ok_or(Fault)?,
+            last_output,
+            room: self.limits.room(scan).ok_or(Fault)?,
+            passed_over_by: passed_over_by.unwrap_or_default(),
             stuck: self.stuck_downstream(scan),
             was_paused: self.paused.since(scan.before).is_some(),
         };
-        let output = self.controller.run(scan, &demand, self.output_limits)?;
+        let output = self.controller.run(scan, &demand, self.limits.fixed)?;
         self.setpoint.follow(scan, demand.setpoint);
         Ok(output)
     }
@@ -297,14 +388,8 @@ impl LoopBlock {
 
     /// The way in which a change of our output would be in vain.
     fn stuck_downstream(&self, scan: &Scan<'_>) -> Option<Stuck> {
-        let inner = self.inner()?;
-        let (output, (low, high)) = (scan.read(inner.output)? as f32, inner.output_limits);
-        let stuck = match () {
-            _ if output <= low as f32 => Stuck::Low,
-            _ if output >= high as f32 => Stuck::High,
-            _ => inner.stuck_downstream(scan)?,
-        };
-        Some(if inner.direct { stuck.opposite() } else { stuck })
+        let Some(inner) = self.inner() else { return self.others()?.stuck(scan) };
+        inner.limits.stuck(scan, inner.output, || inner.stuck_downstream(scan))
     }
 
     fn mode(&self, state: &State) -> Mode {
@@ -312,17 +397,50 @@ impl LoopBlock {
     }
 
     /// The actuators at the end of the cascade.
-    fn legs(&self) -> &Legs {
-        match &self.downstream {
-            Downstream::Inner(inner) => inner.legs(),
-            Downstream::Legs(legs) => legs,
+    fn legs(&self) -> Option<&Legs> {
+        if let Downstream::Legs(legs) = &self.downstream {
+            Some(legs)
+        } else {
+            self.inner()?.legs()
         }
     }
 
     fn inner(&self) -> Option<&Self> {
-        match &self.downstream {
-            Downstream::Inner(inner) => Some(inner),
-            Downstream::Legs(_) => None,
-        }
+        if let Downstream::Inner(inner) = &self.downstream { Some(inner) } else { None }
     }
+
+    fn others(&self) -> Option<&Others> {
+        if let Downstream::Others(others) = &self.downstream { Some(others) } else { None }
+    }
+}
+
+/// All that a controller's memory depends on. Positions move between revisions, so it has none.
+/// A revision that changes it starts the controller again from its output.
+pub fn controller_shape(line: &Line, config: &Loop) -> u64 {
+    let Loop { pv, direct, remote, feedforward, sample, points, target, .. } = config;
+    let downstream = match target {
+        Target::Legs(legs) => {
+            let key = |id: baton_model::ActuatorId| line.actuators[id.index()].key;
+            fingerprint(&Vec::from_iter(
+                legs.iter().map(|it| (key(it.actuator), it.closed_at, it.open_at)),
+            ))
+        }
+        Target::Inner(at) => {
+            let setpoint = line.loops[*at].points.setpoint;
+            fingerprint(&(setpoint, line.catalog.span(setpoint)))
+        }
+        // A master goes on as it was when followers come and go.
+        Target::Followers(_) => 0,
+        Target::Selector(at) => fingerprint(&line.loops[*at].points.output),
+    };
+    fingerprint(&(
+        points,
+        pv,
+        line.catalog.span(*pv),
+        direct,
+        remote,
+        feedforward,
+        sample,
+        downstream,
+    ))
 }

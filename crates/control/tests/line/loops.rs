@@ -180,3 +180,18 @@ fn a_sensor_behind_another_gateway_counts_only_while_that_gateway_is_heard() {
     assert_eq!(rig.output(VALVE), last);
     assert_eq!(rig.modes("R01-FIC101"), (Mode::Auto, Mode::Manual));
 }
+
+#[test]
+fn a_gain_that_is_written_while_the_sensor_is_briefly_bad_does_not_bump() {
+    let mut rig = Rig::new();
+    rig.force("R01-FT302", 10.0);
+    rig.run(0.5);
+    rig.force("R01-FT302", f32::NAN);
+    rig.run(0.2);
+    let before = rig.output("R01-FV302");
+    rig.set("R01-FIC302.GAIN", 0.1);
+    rig.run(0.2);
+    rig.force("R01-FT302", 10.0);
+    rig.run(0.1);
+    assert_near(rig.output("R01-FV302"), before, 0.5);
+}

@@ -3,11 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use baton_control::batch::Recorder;
 use baton_control::panel::Panel;
-use baton_control::{Aged, Journal, Readback, Sample, Section, Settings, State, Step, Stepped};
+use baton_control::{
+    Aged, Carry, Journal, Readback, Sample, Section, Settings, State, Step, Stepped,
+};
 use baton_model::{
-    BootId, CopyId, Epoch, GatewayId, Io, Issued, Line, LocalTime, Mode, PointId, PointKind, Rank,
-    Reply, Serial, Setting, Stamp, Update,
+    BootId, Contents, CopyId, Epoch, Force, ForcePhase, ForceSlot, GatewayId, Io, Issued, Line,
+    LocalTime, Mode, PointId, PointKind, Rank, Reply, Serial, Setting, Stamp, Subject, Update,
 };
 use baton_plant::{Options, Simulator, generate};
 
@@ -15,6 +18,10 @@ pub struct Rig {
     pub line: Line,
     /// Whether what control asks to have saved is lost on the way.
     pub loses_saves: bool,
+    /// The last that were.
+    pub lost_saves: Vec<Reply>,
+    /// Whether the holder has yet to know that it has every saved write.
+    pub may_lack_saves: bool,
     /// How many batches control has asked to have saved.
     pub batches: usize,
     /// What each gateway's last step gave.
@@ -32,10 +39,11 @@ pub struct Rig {
     gateways: Vec<Gateway>,
     settings: Vec<Settings>,
     journal: Journal,
+    recorder: Recorder,
     /// Each point's saved version, with when it was issued.
     saved: BTreeMap<PointId, (Setting, Option<Issued>)>,
     computed: BTreeMap<PointId, f32>,
-    readings: Vec<f32>,
+    readings: std::collections::HashMap<PointId, f32>,
     /// Sensors that read a given value whatever the process does.
     forced: BTreeMap<PointId, f32>,
 }
@@ -58,12 +66,32 @@ impl Rig {
 
     /// The same, with parts of its file replaced.
     pub fn edited(edits: &[(&str, &str)]) -> Self {
-        let options = Options { points: 0, sensor_rate: 0, ..Options::default() };
-        let text = edits.iter().fold(generate(&options), |text, (from, to)| {
-            assert!(text.contains(from), "the line has no `{from}`");
-            text.replace(from, to)
-        });
-        Self::of(Line::parse("line.toml", &text).unwrap())
+        Self::of(Line::parse("line.toml", &text_with(edits)).unwrap())
+    }
+
+    /// Changes to a revision that is the generated line with these edits.
+    pub fn revise(&mut self, edits: &[(&str, &str)]) {
+        self.revise_files([(Contents::LINE_FILE.to_owned(), text_with(edits))].into());
+    }
+
+    pub fn revise_files(&mut self, files: BTreeMap<String, String>) {
+        let new = Line::draft("line.toml", &Contents { files, ..self.line.next() }).unwrap();
+        let old = std::mem::replace(&mut self.line, new);
+        for id in self.line.roster().gateway_ids() {
+            let state = &mut self.last[id.index()].state;
+            *state = Carry::between(&old, &self.line, id).apply(state);
+            self.sections[id.index()] = Section::new(&self.line, id);
+            self.gateways[id.index()].process.revise(&self.line, id).unwrap();
+        }
+        self.settings = self.sections.iter().map(Settings::new).collect();
+        self.journal.revise(&self.line);
+        self.recorder.revise(&self.line);
+        self.saved.clone().into_iter().for_each(|(id, (it, issued))| self.tell(id, it, issued));
+    }
+
+    /// From now on every input reads what it does now, whatever the process and its noise do.
+    pub fn hold_process_still(&mut self) {
+        self.forced.extend(&self.readings);
     }
 
     pub fn of(line: Line) -> Self {
@@ -74,6 +102,8 @@ impl Rig {
         };
         let mut rig = Self {
             loses_saves: false,
+            lost_saves: Vec::new(),
+            may_lack_saves: false,
             batches: 0,
             last: Vec::new(),
             patch_bytes: vec![0; line.gateways.len()],
@@ -86,9 +116,10 @@ impl Rig {
             gateways: ids.map(gateway).collect(),
             settings: Vec::new(),
             journal: Journal::of(&line).unwrap(),
+            recorder: Recorder::new(&line),
             saved: BTreeMap::new(),
             computed: BTreeMap::new(),
-            readings: vec![f32::NAN; line.catalog.len()],
+            readings: Default::default(),
             forced: BTreeMap::new(),
             line,
         };
@@ -108,7 +139,7 @@ impl Rig {
             }
             PointKind::Computed => self.computed[&id].into(),
             PointKind::Measured(_) => {
-                (*self.forced.get(&id).unwrap_or(&self.readings[id.index()])).into()
+                (*self.forced.get(&id).or(self.readings.get(&id)).unwrap_or(&f32::NAN)).into()
             }
         }
     }
@@ -158,6 +189,39 @@ impl Rig {
         self.forced.remove(&self.id(sensor));
     }
 
+    /// Saves an engineer's force of a sensor or an actuator, or a bypass.
+    pub fn impose(&mut self, name: &str, value: f64, seconds: f64) -> ForceSlot {
+        let line = &self.line;
+        let actuator = line.actuator_named(name).map(|id| &line.actuators[id.index()]);
+        let interlock = line.interlocks().find(|it| it.name == name);
+        let (subject, gateway) = match (actuator, interlock) {
+            (Some(actuator), _) => (Subject::Output(actuator.key), actuator.gateway),
+            (_, Some(interlock)) => (interlock.subject(), interlock.gateway),
+            _ => match line.catalog.kind(self.id(name)) {
+                PointKind::Measured(gateway) => (Subject::Input(self.id(name)), gateway),
+                _ => panic!("{name} cannot be forced"),
+            },
+        };
+        let until = Issued::after(self.stamp(gateway, self.cycles + u64::from(cycles(seconds))));
+        let words =
+            Force { subject, phase: ForcePhase::Asked, value, until: [until; 2] }.to_words();
+        let slot = ForceSlot::all_of(gateway).find(|it| self.value(it.words()[0]) == 0.0).unwrap();
+        self.counter += 1;
+        for (id, value) in slot.words().into_iter().zip(words) {
+            self.save(
+                id,
+                Setting { rank: Rank::new(self.counter, 0), value, ..Setting::default() },
+                None,
+            );
+        }
+        slot
+    }
+
+    /// As it is saved.
+    pub fn phase(&self, slot: ForceSlot) -> ForcePhase {
+        Force::of_words(slot.words().map(|id| self.value(id))).unwrap().phase
+    }
+
     /// Every actuator's position, by id.
     pub fn outputs(&self) -> Vec<f32> {
         self.gateways.iter().flat_map(|gateway| gateway.process.outputs()).copied().collect()
@@ -192,12 +256,14 @@ impl Rig {
         self.epoch = self.epoch.next_for(CopyId(0));
         self.settings = self.sections.iter().map(Settings::new).collect();
         self.journal = Journal::of(&self.line).unwrap();
+        self.recorder = Recorder::new(&self.line);
         self.saved.clone().into_iter().for_each(|(id, (it, issued))| self.tell(id, it, issued));
         self.journal.begin(self.line.alarms.iter().map(|alarm| {
             let at = alarm.gateway.index();
-            self.settings[at].alarm_state(&self.sections[at], alarm)
+            (alarm.key, self.settings[at].alarm_state(&self.sections[at], alarm))
         }));
         self.journal.resume();
+        self.recorder.resume();
         self.computed.clear();
     }
 
@@ -241,6 +307,7 @@ impl Rig {
         let issued = issued.map(|issued| Update::Issued(id, setting.rank, issued));
         for update in [Update::Value(id, setting)].into_iter().chain(issued) {
             self.journal.update(update);
+            self.recorder.update(update);
             for (settings, section) in self.settings.iter_mut().zip(&self.sections) {
                 settings.update(section, &self.line.catalog, update);
             }
@@ -249,8 +316,9 @@ impl Rig {
 
     fn cycle(&mut self, gateway: GatewayId) {
         self.scan(gateway);
-        let (at, step) = (gateway.index(), self.step(gateway));
+        let (at, mut step) = (gateway.index(), self.step(gateway));
         let section = &self.sections[at];
+        step.records = self.recorder.tell(section, &self.last[at].state, !self.may_lack_saves);
         let next = section.step(&self.last[at].state, &step);
         self.patch_bytes[at] = next.state.since(&self.last[at].state).bytes();
         let Gateway { process, is_upset, is_safe, .. } = &mut self.gateways[at];
@@ -263,9 +331,16 @@ impl Rig {
         let mut replies = self.settings[at].unsaved(section, &next.state, Serial::default());
         self.journal.note(section, &next.state, Some(time));
         replies.extend(self.journal.enter(self.epoch));
+        replies.extend(self.recorder.replies((section, &next.state), self.epoch, Some(time), true));
         self.last[at] = next;
         self.batches += usize::from(!replies.is_empty());
-        replies.retain(|_| !self.loses_saves);
+        if self.loses_saves {
+            self.lost_saves = std::mem::take(&mut replies);
+        }
+        self.save_replies(replies);
+    }
+
+    pub fn save_replies(&mut self, replies: Vec<Reply>) {
         for Reply { rank, serial, values } in replies {
             values
                 .into_iter()
@@ -281,8 +356,15 @@ impl Rig {
             outputs: gateway.process.outputs().to_vec(),
             safe: positions().filter(|_| gateway.is_safe).map(|(_, at)| at).collect(),
         };
-        let remote =
-            |(point, _)| Some(Aged { value: Some(self.value(point) as f32), age: self.remote_age });
+        let remote = |(point, keeper): (_, GatewayId)| {
+            let value = match self.line.catalog.kind(point) {
+                PointKind::Computed => {
+                    self.sections[keeper.index()].read(&self.last[keeper.index()].state, point)
+                }
+                _ => Some(self.value(point)),
+            };
+            Some(Aged { value: value.map(|value| value as f32), age: self.remote_age })
+        };
         Step {
             sample: Sample {
                 taken: self.stamp(id, self.cycles),
@@ -300,6 +382,7 @@ impl Rig {
             downtime: Duration::ZERO,
             remote: section.remote_points().map(remote).collect(),
             offers: self.settings[at].offers(section, &self.last[at].state, false),
+            records: Vec::new(),
             is_confirmed: true,
             epoch: self.epoch,
         }
@@ -308,7 +391,7 @@ impl Rig {
     fn scan(&mut self, gateway: GatewayId) {
         let mut changed = Vec::new();
         self.gateways[gateway.index()].process.scan(&mut changed);
-        changed.into_iter().for_each(|(id, reading)| self.readings[id.index()] = reading);
+        self.readings.extend(changed);
     }
 
     fn go_safe(&mut self, id: GatewayId) {
@@ -319,6 +402,14 @@ impl Rig {
             .write(&positions.map(|(a, &now)| a.safe.unwrap_or(now)).collect::<Vec<_>>());
         (gateway.upsets, gateway.is_upset, gateway.is_safe) = (gateway.upsets + 1, true, true);
     }
+}
+
+fn text_with(edits: &[(&str, &str)]) -> String {
+    let options = Options { points: 0, sensor_rate: 0, ..Options::default() };
+    edits.iter().fold(generate(&options), |text, (from, to)| {
+        assert!(text.contains(from), "the line has no `{from}`");
+        text.replace(from, to)
+    })
 }
 
 fn cycles(seconds: f64) -> u32 {

@@ -23,12 +23,13 @@ macro_rules! embedded {
 
 const FILES: &[(&str, &str)] = &embedded! {
     "dom.js" "format.js" "icon.svg" "index.html" "main.js" "worker.js"
-    "style/base.css" "style/line.css" "style/loops.css" "style/plant.css"
-    "model/alarms.js" "model/api.js" "model/line.js" "model/live.js"
+    "style/base.css" "style/graphics.css" "style/line.css" "style/loops.css" "style/plant.css"
+    "model/alarms.js" "model/api.js" "model/history.js" "model/line.js" "model/live.js"
     "model/orders.js" "model/plant.js" "model/tasks.js"
-    "views/alarms.js" "views/faceplates.js" "views/frame.js" "views/holders.js"
+    "views/alarms.js" "views/batches.js" "views/faceplates.js" "views/forces.js" "views/frame.js" "views/graphics.js" "views/holders.js"
     "views/line.js" "views/loops.js" "views/outage.js" "views/plant.js"
-    "views/points.js" "views/trend.js" "views/widgets.js"
+    "views/points.js" "views/programs.js" "views/records.js" "views/revisions.js" "views/trend.js" "views/trend-tools.js"
+    "views/trends.js" "views/widgets.js"
 };
 
 /// The page holds a token, so it runs no script but its own, and shows in nobody's frame.

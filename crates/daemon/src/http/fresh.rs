@@ -1,4 +1,4 @@
-//! Refuses a change that nobody is waiting for any more, or that has waited in a standing queue.
+//! Refuses a change that nobody is waiting for any more.
 //!
 //! The kernel takes connections and requests for a copy that is frozen. By the time the copy wakes,
 //! the client has given up and written a newer value elsewhere, and the old one would overwrite it.
@@ -7,6 +7,7 @@ use std::os::fd::RawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::body::Bytes;
 use axum::extract::{FromRequest, Request};
 use axum::http::StatusCode;
 use baton_api::Problem;
@@ -28,24 +29,34 @@ impl<T: DeserializeOwned> FromRequest<Service> for FreshBody<T> {
     type Rejection = Problem;
 
     async fn from_request(request: Request, service: &Service) -> Result<Self, Problem> {
-        let socket = request
-            .extensions()
-            .get::<Arc<Connection>>()
-            .expect("the listener tracks every connection")
-            .socket;
-        let bytes = read_body(request, service).await?;
-        let Some(waited) = client_has_waited(socket).filter(|&waited| waited < STALE_AFTER) else {
+        Unparsed::from_request(request, service).await?.parse_if_fresh(service).map(Self)
+    }
+}
+
+/// A body that has been read, and may yet have to wait.
+pub struct Unparsed {
+    pub bytes: Bytes,
+    socket: RawFd,
+}
+
+impl FromRequest<Service> for Unparsed {
+    type Rejection = Problem;
+
+    async fn from_request(request: Request, service: &Service) -> Result<Self, Problem> {
+        let connection = request.extensions().get::<Arc<Connection>>();
+        let socket = connection.expect("the listener tracks every connection").socket;
+        Ok(Self { bytes: read_body(request, service).await?, socket })
+    }
+}
+
+impl Unparsed {
+    pub fn parse_if_fresh<T: DeserializeOwned>(self, service: &Service) -> Result<T, Problem> {
+        if client_has_waited(self.socket).is_none_or(|waited| waited >= STALE_AFTER) {
             service.count_refusal(TurnedAway::Stale);
             let detail = "this copy was stalled and saw the request too late; nothing has changed";
             return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, detail));
-        };
-        // Before parsing, so that a refusal costs far less than the change would have.
-        if service.is_overloaded(waited) {
-            service.count_refusal(TurnedAway::Overload);
-            let detail = "more changes are coming than this copy can take; nothing has changed";
-            return Err(Problem::new(StatusCode::TOO_MANY_REQUESTS, detail));
         }
-        parse(&bytes).map(Self)
+        parse(&self.bytes)
     }
 }
 

@@ -1,7 +1,6 @@
 //! The listener: it takes connections up to a limit, and insists on TLS off loopback.
 
 use std::io;
-use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::path::PathBuf;
 use std::pin::pin;
@@ -14,16 +13,17 @@ use axum::http::StatusCode;
 use baton_api::Problem;
 use baton_files::disk::read_secret;
 use baton_files::tls;
+use baton_model::Sockets;
 use baton_node::copy::{Service, TurnedAway};
 use baton_node::{Live, Node};
-use baton_os::retry;
+use baton_os::sockets::Listeners;
 use baton_os::threads::Timer;
 use futures_util::StreamExt;
 use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 
@@ -43,32 +43,33 @@ const CROWDED_PAUSE: Duration = Duration::from_millis(125);
 const HANDSHAKE: u8 = 22;
 
 pub struct Listener {
-    socket: TcpListener,
+    listeners: Listeners,
     tls: Option<Live<ServerConfig>>,
     most_connections: usize,
 }
 
 impl Listener {
     /// Listens with TLS if the copy has a certificate, which off loopback it must.
-    pub fn open(node: &Node, address: SocketAddr) -> Result<Self> {
+    pub fn open(node: &Node, addresses: Sockets) -> Result<Self> {
         let path = node.dir.certificate();
-        ensure!(
-            path.exists() || address.ip().is_loopback(),
-            "{address} is not on loopback, so it must speak TLS: put the copy's private key and \
-             certificate chain in {}, as `baton init` does",
-            path.display()
-        );
+        for address in addresses.all() {
+            ensure!(
+                path.exists() || address.ip().is_loopback(),
+                "{address} is not on loopback, so it must speak TLS: put the copy's private key and \
+                 certificate chain in {}, as `baton init` does",
+                path.display()
+            );
+        }
         let watch = |path: PathBuf| {
             node.housekeeping.watch(vec![path.clone()], move || read_secret(&path, tls::server))
         };
         let tls = path.exists().then(|| watch(path)).transpose()?;
-        let socket = retry::bind(address, std::net::TcpListener::bind)?;
-        socket.set_nonblocking(true)?;
+        let listeners = Listeners::open(addresses)?;
         let (_, files) = getrlimit(Resource::RLIMIT_NOFILE)?;
         setrlimit(Resource::RLIMIT_NOFILE, files, files)?;
         let most_connections =
             MAX_CONNECTIONS.min((files / SHARE_OF_FILES.1 * SHARE_OF_FILES.0) as usize);
-        Ok(Self { socket: socket.try_into()?, tls, most_connections })
+        Ok(Self { listeners, tls, most_connections })
     }
 
     /// Answers requests until the node stops.
@@ -82,7 +83,7 @@ impl Listener {
         let mut patience = Patience::default();
         loop {
             let accepted = tokio::select! {
-                accepted = self.socket.accept() => accepted,
+                accepted = self.listeners.accept() => accepted,
                 _ = sweeps.next(), if !connections.is_empty() => {
                     connections.sweep(|caller| service.access().role_of(caller).is_some());
                     patience.handle_sweep();

@@ -1,15 +1,19 @@
 //! The HTTP API. It runs on the point thread, so no client can delay a cycle.
 
+mod batches;
 mod catalog;
 mod connections;
 mod console;
+mod forces;
 mod fresh;
 mod guard;
+mod history;
 mod listener;
 mod metered;
 mod operator;
 mod patience;
 mod problem;
+mod revisions;
 mod routes;
 mod sign_in;
 
@@ -37,7 +41,9 @@ fn router(service: Service) -> Router {
 /// Clients that return together each ask for everything, over links that the commands share. Small
 /// answers are not worth the processor's time, and a stream of events must not wait in a compressor.
 fn compress_large_answers() -> CompressionLayer<impl Predicate> {
-    let is_large = SizeAbove::new(32 << 10).and(NotForContentType::SSE);
+    let is_large = SizeAbove::new(32 << 10)
+        .and(NotForContentType::SSE)
+        .and(NotForContentType::const_new(baton_api::BYTES));
     CompressionLayer::new().quality(CompressionLevel::Fastest).compress_when(is_large)
 }
 

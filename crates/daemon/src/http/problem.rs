@@ -3,6 +3,7 @@
 use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{FromRequest, Request};
+use axum::http::StatusCode;
 pub use baton_api::PROBLEM_JSON;
 use baton_api::Problem;
 use serde::de::DeserializeOwned;
@@ -24,6 +25,13 @@ pub async fn read_body(request: Request, state: &(impl Send + Sync)) -> Result<B
 }
 
 pub fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Problem> {
+    // Serde would take an array for a struct's fields in order.
+    if bytes.trim_ascii_start().starts_with(b"[") {
+        return Err(Problem::new(
+            StatusCode::UNPROCESSABLE_ENTITY,
+            "the body must be a JSON object".to_owned(),
+        ));
+    }
     match Json::from_bytes(bytes) {
         Ok(Json(body)) => Ok(body),
         Err(error) => Err(Problem::new(error.status(), error.body_text())),

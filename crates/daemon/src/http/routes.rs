@@ -8,8 +8,8 @@ use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use baton_api::{
     ActionAnswer, ActionRequest, AdapterAnswer, AdapterKind, AdapterReport, Catalog,
-    HandoverRequest, Identity, PassDelivery, Problem, ReadRequest, Readings, Status, TokenDelivery,
-    TokenRequest, WriteRequest, Written,
+    HandoverRequest, Identity, PassDelivery, Problem, ReadRequest, Readings, Status, SwitchRequest,
+    TokenDelivery, TokenRequest, WriteRequest, Written,
 };
 use baton_node::access::Caller;
 use baton_node::copy::Service;
@@ -21,7 +21,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::catalog;
-use super::fresh::FreshBody;
+use super::fresh::{FreshBody, Unparsed};
 use super::problem::{JsonBody, PROBLEM_JSON};
 
 type Answer<T> = Result<Json<T>, Problem>;
@@ -43,11 +43,16 @@ pub fn documented() -> OpenApiRouter<Service> {
         .routes(routes!(write))
         .routes(routes!(act))
         .routes(routes!(handover))
+        .routes(routes!(switch))
         .routes(routes!(token_request))
         .routes(routes!(deliver_token))
         .routes(routes!(deliver_pass))
         .routes(routes!(adapter))
         .merge(super::operator::documented())
+        .merge(super::batches::documented())
+        .merge(super::forces::documented())
+        .merge(super::revisions::documented())
+        .merge(super::history::documented())
         .routes(routes!(metrics))
         .routes(routes!(document))
 }
@@ -80,7 +85,7 @@ async fn catalog(
     State(service): State<Service>,
     Extension(caller): Extension<Caller>,
 ) -> impl IntoResponse {
-    caller.charge(catalog::cost(service.line()));
+    caller.charge(catalog::cost(&service.line()));
     ([(CONTENT_TYPE, "application/json")], catalog::body(service))
 }
 
@@ -102,14 +107,18 @@ async fn read(
     responses(
         (status = OK, body = Written, description = "A majority has it on disk."),
         (status = ACCEPTED, body = Written, description = "In effect at a survivor, and not saved."),
+        (status = PRECONDITION_FAILED, description = "A point in `if` has another version. Nothing has changed."),
     ),
 )]
 async fn write(
     State(service): State<Service>,
     Extension(caller): Extension<Caller>,
-    FreshBody(request): FreshBody<WriteRequest>,
+    body: Unparsed,
 ) -> Result<(StatusCode, Json<Written>), Problem> {
-    let written = service.write(&caller, request.points).await?;
+    let length = body.bytes.len();
+    let write =
+        async { Ok::<_, Problem>(service.write(&caller, body.parse_if_fresh(&service)?).await?) };
+    let written = service.in_turn(length, write).await??;
     Ok((if written.saved { StatusCode::OK } else { StatusCode::ACCEPTED }, Json(written)))
 }
 
@@ -140,6 +149,19 @@ async fn handover(
     FreshBody(request): FreshBody<HandoverRequest>,
 ) -> Answer<Status> {
     Ok(Json(service.hand_over(&caller, &request.to).await?))
+}
+
+/// Makes a gateway write in place of its partner, and answers once it does. An action that is running is cut.
+#[utoipa::path(
+    post, path = "/v1/switch", request_body = SwitchRequest,
+    responses((status = OK, body = Status, description = "The status.")),
+)]
+async fn switch(
+    State(service): State<Service>,
+    Extension(caller): Extension<Caller>,
+    FreshBody(request): FreshBody<SwitchRequest>,
+) -> Answer<Status> {
+    Ok(Json(service.switch(&caller, &request.to).await?))
 }
 
 /// What the arbiter must sign to let this copy drive alone. Asking changes nothing.

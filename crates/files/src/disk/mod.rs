@@ -5,6 +5,7 @@ mod data_dir;
 mod epoch_file;
 mod epoch_saver;
 mod positions_file;
+mod revisions;
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -17,6 +18,7 @@ pub use data_dir::DataDir;
 pub use epoch_file::EpochFile;
 pub use epoch_saver::{EpochSaver, Forgotten};
 pub use positions_file::PositionsFile;
+pub use revisions::KeptRevisions;
 
 /// The mode of a file that only its owner may read.
 pub const SECRET: u32 = 0o600;

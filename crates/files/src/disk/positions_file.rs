@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::thread::{self, Thread};
 use std::time::Duration;
 
-use baton_model::{CopyId, Line};
+use baton_model::{CopyId, Line, Slots};
 use baton_os::threads;
 use baton_points::KnownPositions;
 
@@ -21,7 +21,7 @@ const HEARSAY: char = '~';
 /// A thread of its own does the saving, so that a disk that hangs holds up no reading.
 pub struct PositionsFile {
     path: PathBuf,
-    copies: Vec<String>,
+    copies: Slots<String>,
     unsaved: Arc<Unsaved>,
     saver: Thread,
 }
@@ -34,8 +34,13 @@ impl PositionsFile {
         let (path, unsaved) = (data.join("positions"), Arc::<Unsaved>::default());
         let theirs = (path.clone(), unsaved.clone());
         let saver = threads::spawn("positions", move || keep_saving(&theirs.0, &theirs.1))?;
-        let copies = line.copies.iter().map(|copy| copy.name.clone()).collect();
+        let copies = line.copies.map(|copy| copy.name.clone());
         Ok(Self { path, copies, unsaved, saver: saver.thread().clone() })
+    }
+
+    /// Takes the copies of a later revision.
+    pub fn revise(&mut self, line: &Line) {
+        self.copies = line.copies.map(|copy| copy.name.clone());
     }
 
     /// Each copy's position, which is zero if the file is missing or damaged, or does not name it.
@@ -47,8 +52,9 @@ impl PositionsFile {
         };
         let either = |copy| position(copy, WITNESSED).or(position(copy, HEARSAY)).unwrap_or(0);
         let witnessed = self.copies().filter(|(_, name)| position(name, WITNESSED).is_some());
+        let slots = self.copies().last().map_or(0, |(last, _)| last.index() + 1);
         KnownPositions {
-            each: self.copies.iter().map(either).collect(),
+            each: (0..slots).map(|slot| self.copies.get(slot).map_or(0, either)).collect(),
             witnessed: witnessed.map(|(copy, _)| copy).collect(),
         }
     }
@@ -56,7 +62,8 @@ impl PositionsFile {
     /// Has these positions saved, or later ones, however many tries that takes.
     pub fn save(&self, KnownPositions { each, witnessed }: &KnownPositions) {
         // Every position takes the same room, so that the file can be written in place.
-        let entries = self.copies().zip(each).map(|((copy, name), at)| {
+        let entries = self.copies().map(|(copy, name)| {
+            let at = each.get(copy.index()).unwrap_or(&0);
             format!("{name}{}{at:020}", if witnessed.contains(copy) { WITNESSED } else { HEARSAY })
         });
         *self.unsaved.lock().expect("nobody panics") = Some(entries.collect::<Vec<_>>().join(" "));
@@ -64,19 +71,21 @@ impl PositionsFile {
     }
 
     fn copies(&self) -> impl Iterator<Item = (CopyId, &String)> {
-        (0..).map(CopyId).zip(&self.copies)
+        self.copies.entries().map(|(slot, name)| (CopyId(slot as u8), name))
     }
 }
 
 fn keep_saving(path: &Path, unsaved: &Unsaved) {
-    let (mut is_in_place, mut is_failing) = (false, false);
+    // The length of the file, once we have written it.
+    let (mut length, mut is_failing) = (None, false);
     loop {
         let Some(text) = unsaved.lock().expect("nobody panics").take() else {
             thread::park();
             continue;
         };
-        let save = if is_in_place { checked::overwrite } else { checked::replace };
+        let save = if length == Some(text.len()) { checked::overwrite } else { checked::replace };
         let saved = save(path, &text);
+        length = saved.is_ok().then_some(text.len());
         if let Err(error) = &saved {
             unsaved.lock().expect("nobody panics").get_or_insert(text);
             if !is_failing {
@@ -84,7 +93,7 @@ fn keep_saving(path: &Path, unsaved: &Unsaved) {
             }
             thread::sleep(RETRY);
         }
-        (is_in_place, is_failing) = (saved.is_ok(), saved.is_err());
+        is_failing = saved.is_err();
     }
 }
 
@@ -110,7 +119,7 @@ mod tests {
         let shorter = PositionsFile::start(&data, &line).unwrap();
         let is_saved = |_| {
             thread::sleep(RETRY);
-            shorter.load() == known(&[2, 3, u64::MAX], &[1])
+            shorter.load() == known(&[0, 2, 3, u64::MAX], &[2])
         };
         assert!((0..100).any(is_saved));
     }

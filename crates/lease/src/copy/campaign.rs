@@ -6,6 +6,7 @@ use baton_model::{Copies, CopyId, Epoch, Gateways, LocalTime, NodeId, Now, Stamp
 
 use super::detector::{Detector, Suspicion};
 use super::term::Term;
+use crate::certificate::Voters;
 use crate::figures;
 use crate::grants::Release;
 use crate::message::PreVote;
@@ -55,7 +56,7 @@ impl Campaign {
         out: &Outbox,
     ) -> Self {
         let phase = Phase::PreVoting { backers: Copies::default(), newest };
-        let bound = vec![None; out.roster.copies.into()];
+        let bound = vec![None; CopyId::SLOTS];
         Self {
             me,
             attempt: out.stamp(now),
@@ -137,7 +138,7 @@ impl Campaign {
         }
         match self.phase {
             Phase::Elected { claim, mut term, .. } if term.is_leased(now, out) => {
-                term.fence_with(&claim);
+                term.fence_with(now, &claim);
                 out.wake_at(now);
                 return Progress::Won(term);
             }
@@ -151,7 +152,7 @@ impl Campaign {
         if let Phase::Elected { claim, fencing_since, term } = &mut self.phase {
             if may_fence {
                 fencing_since.get_or_insert(now);
-                term.fence_with(claim);
+                term.fence_with(now, claim);
             }
             term.release = release;
             term.step(clocks, detector, rng, out);
@@ -193,7 +194,7 @@ impl Campaign {
     ) {
         let overdue = needed_for >= out.timing.cycle * figures::OVERDUE_CYCLES;
         let retry = match self.phase {
-            _ if !overdue => detector.retry(now),
+            _ if !overdue => detector.retry(now, self.phase_began),
             Phase::PreVoting { .. } => figures::overdue_retry(needed_for, &out.timing),
             _ => out.timing.retry,
         };
@@ -220,10 +221,10 @@ impl Campaign {
                         > reach.without(self.suspicion.unserved).len();
                 let is_heard = !reach.is_empty() && (unanswered.is_empty() || is_enough);
                 let epoch = detector.newest_fence().max(*newest).next_for(self.me);
-                (self.suspicion.is_proven && is_heard && backers.len() >= out.roster.majority())
+                (self.suspicion.is_proven && is_heard && out.roster.members.is_majority(*backers))
                     .then(|| Phase::Claiming(Certificate::unsigned(epoch)))
             }
-            Phase::Claiming(claim) if claim.signature_count() >= out.roster.majority() => {
+            Phase::Claiming(claim) if is_majority(claim.signers(), out) => {
                 out.tell(Event::Elected(claim.body, self.suspicion.cause));
                 let term = Box::new(Term::of_majority(now, self.began, claim.body, out));
                 Some(Phase::Elected { claim: claim.clone(), fencing_since: None, term })
@@ -250,21 +251,24 @@ impl Campaign {
     /// will follow at once.
     fn may_fence(&self, now: Now, detector: &Detector, out: &Outbox) -> bool {
         let Phase::Elected { term, .. } = &self.phase else { return false };
-        let deaf = detector.reach(now.local).without(detector.listening(self.began));
-        let fenceable = detector.reach(now.local).without(deaf);
-        let is_freed = |bound: &Gateways| bound.without(fenceable).is_empty();
-        let (majority, soon) = (out.roster.majority(), now.patient + detector.lead(now.local));
-        let would_release = self.bound.iter().flatten().copied().filter(is_freed).count()
-            >= majority
+        // A writer that was replaced just now is bound as well as its partner.
+        let in_reach = detector.in_reach(now.local);
+        let fenceable = in_reach.without(in_reach.without(detector.listening(self.began)));
+        let freed =
+            |(by, bound): (NodeId, Gateways)| bound.without(fenceable).is_empty().then_some(by);
+        let soon = now.patient + detector.lead(now.local);
+        let backers =
+            out.roster.copy_ids().filter_map(|by| Some((by.into(), self.bound[by.index()]?)));
+        let would_release = is_majority(backers.filter_map(freed), out)
             || term
                 .requests()
-                .any(|request| request.bound(soon).filter(is_freed).count() >= majority);
+                .any(|request| is_majority(request.bound(soon).filter_map(freed), out));
         would_release && self.release(detector, out) == Release::Fence
             || detector.served(now.local, |_| true).is_empty()
     }
 
     fn ask(&self, now: LocalTime, overdue: bool, detector: &Detector, out: &mut Outbox) {
-        let copies = out.roster.copy_ids();
+        let copies = out.roster.members.voters().iter();
         match &self.phase {
             &Phase::PreVoting { backers, .. } => {
                 let attempt = self.attempt;
@@ -272,6 +276,7 @@ impl Campaign {
                 let reach = detector.reach(now);
                 let pre_vote = PreVote {
                     attempt,
+                    stage: out.roster.members.stage,
                     suspect,
                     reach,
                     unserved,
@@ -281,7 +286,8 @@ impl Campaign {
                 for copy in copies.filter(|&copy| !backers.contains(copy)) {
                     out.send(copy, Message::PreVote(pre_vote));
                 }
-                for gateway in reach.without(detector.listening(self.began)).iter() {
+                for gateway in detector.in_reach(now).without(detector.listening(self.began)).iter()
+                {
                     out.send(gateway, Message::Probe(out.stamp(now)));
                 }
             }
@@ -293,4 +299,8 @@ impl Campaign {
             Phase::Elected { .. } => {}
         }
     }
+}
+
+fn is_majority(nodes: impl Iterator<Item = NodeId>, out: &Outbox) -> bool {
+    Voters::Majority(out.roster.members).enough_among(nodes).is_some()
 }

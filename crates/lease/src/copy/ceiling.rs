@@ -57,6 +57,11 @@ impl Ceiling {
         self.is_marked
     }
 
+    /// Whether our next life would find it unmarked.
+    pub fn is_saved_unmarked(&self) -> bool {
+        !self.is_marked && self.saved >= Some(self.wanted)
+    }
+
     /// No token that we may have forgotten is above `newest`. A disk keeps only the highest ceiling,
     /// so this one goes a round further.
     pub fn unmark(&mut self, newest: Epoch, out: &mut Outbox) {

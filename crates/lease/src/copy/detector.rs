@@ -7,7 +7,8 @@
 use std::time::Duration;
 
 use baton_model::{
-    CopyId, Epoch, GatewayId, Gateways, Line, LocalTime, Now, PatientTime, Stamp, Takeover, Timing,
+    CopyId, Epoch, GatewayId, Gateways, Line, LocalTime, Now, Pair, PatientTime, Stamp, Takeover,
+    Timing,
 };
 
 use super::Cause;
@@ -20,6 +21,7 @@ pub(super) struct Detector {
     timing: Timing,
     takeover: Takeover,
     gateways: Vec<Option<Heard>>,
+    pairs: Vec<Pair>,
     newest_fence: Epoch,
     /// The newest epoch that any gateway has been seen to obey, and when that was first seen.
     newest_obeyed: Epoch,
@@ -30,7 +32,7 @@ pub(super) struct Detector {
 pub(super) struct Heard {
     pub report: Report,
     pub at: LocalTime,
-    patiently_at: PatientTime,
+    pub patiently_at: PatientTime,
     /// When it last showed that it hears us, by an echo, our fence or obeying us.
     heard_us_at: Option<LocalTime>,
     complaints: u32,
@@ -43,8 +45,33 @@ pub(super) struct Suspicion {
     pub suspect: Epoch,
     pub unserved: Gateways,
     pub cause: Cause,
-    /// If not, one more complaint would prove it. That is soon enough to ask for pre-votes.
+    /// If not, it soon may be, and it is time to ask for pre-votes.
     pub is_proven: bool,
+}
+
+impl Heard {
+    /// Orders the states of two partners.
+    pub fn progress(&self) -> Option<(Epoch, u64)> {
+        self.report.pair?.committed.map(|committed| (committed.epoch, committed.cycle))
+    }
+}
+
+/// How much it takes to suspect the holder.
+#[derive(Clone, Copy, Debug)]
+struct Evidence {
+    /// The complaints of most gateways, all together, and the time since their scans.
+    complaints: u32,
+    span: Duration,
+    /// For how long one gateway must complain by itself.
+    lone_span: Duration,
+}
+
+impl Evidence {
+    /// So much less that a pre-vote which begins on it is over when the rest has come.
+    fn hint(self, cycle: Duration) -> Self {
+        let lone_span = cycle * (figures::LONE_LINK_CYCLES / 2);
+        Self { complaints: self.complaints / 2, span: self.span / 2, lone_span }
+    }
 }
 
 impl Suspicion {
@@ -59,10 +86,19 @@ impl Detector {
             me,
             timing: line.timing,
             takeover: line.takeover,
-            gateways: vec![None; line.gateways.len()],
+            gateways: vec![None; GatewayId::SLOTS],
+            pairs: line.pairs().collect(),
             newest_fence: Epoch::NONE,
             newest_obeyed: Epoch::NONE,
             newest_obeyed_since: LocalTime::default(),
+        }
+    }
+
+    pub fn revise(&mut self, line: &Line) {
+        (self.timing, self.takeover) = (line.timing, line.takeover);
+        self.pairs = line.pairs().collect();
+        for (slot, heard) in self.gateways.iter_mut().enumerate() {
+            heard.take_if(|_| line.gateways.get(slot).is_none());
         }
     }
 
@@ -93,8 +129,10 @@ impl Detector {
             }
             _ => (1, now),
         };
-        let is_just_fenced = last.is_some_and(|last| last.report.quote.fence < report.quote.fence);
-        let obeyed_at = report.idle.map(|idle| now - idle).or(is_just_fenced.then_some(now));
+        let orders =
+            |report: Report| (report.quote.fence, report.pair.and_then(|it| it.stood_down));
+        let is_just_fenced = last.is_some_and(|last| orders(last.report) < orders(report));
+        let obeyed_at = report.idle.map(|idle| now - idle).max(is_just_fenced.then_some(now));
         let obeyed_us_at = obeyed_at.filter(|_| report.quote.fence.owner() == self.me);
         let heard_us_at = last.and_then(|last| last.heard_us_at).max(obeyed_us_at);
         *slot = Some(Heard {
@@ -158,9 +196,29 @@ impl Detector {
         self.gateways.iter().flatten().filter(move |heard| now - heard.at < lately)
     }
 
-    /// The gateways heard lately that are ready for commands.
-    fn ready(&self, now: LocalTime) -> impl Iterator<Item = &Heard> + Clone {
+    /// The gateways heard lately that are ready for commands, idle partners included.
+    fn all_ready(&self, now: LocalTime) -> impl Iterator<Item = &Heard> + Clone {
         self.audible(now).filter(|heard| heard.report.ready)
+    }
+
+    /// Those of them that count. An idle partner has no commands, and that is nobody's failure.
+    fn ready(&self, now: LocalTime) -> impl Iterator<Item = &Heard> + Clone {
+        let idle = self.pairs.iter().filter_map(|&pair| Some(pair.other(self.one_of(now, pair)?)));
+        let idle: Gateways = idle.collect();
+        self.all_ready(now).filter(move |heard| !idle.contains(heard.report.quote.gateway))
+    }
+
+    /// The gateway that stands for a pair: of those in reach, the one with the later state.
+    pub fn one_of(&self, now: LocalTime, pair: Pair) -> Option<GatewayId> {
+        let lately = self.timing.cycle * figures::DOWN_CYCLES;
+        let heard = pair.both().into_iter().rev().filter_map(|gateway| self.last_heard(gateway));
+        let ready = heard.filter(|heard| heard.report.ready && now - heard.at < lately);
+        ready.max_by_key(|heard| heard.progress()).map(|heard| heard.report.quote.gateway)
+    }
+
+    /// The gateways in reach, idle partners included.
+    pub fn in_reach(&self, now: LocalTime) -> Gateways {
+        self.all_ready(now).map(|heard| heard.report.quote.gateway).collect()
     }
 
     pub fn reach(&self, now: LocalTime) -> Gateways {
@@ -169,12 +227,20 @@ impl Detector {
 
     /// The gateways in reach whose fence is below `epoch`.
     pub fn unfenced(&self, now: LocalTime, epoch: Epoch) -> Gateways {
-        self.those(now, |heard| heard.report.quote.fence < epoch)
+        let quotes = self.all_ready(now).map(|heard| heard.report.quote);
+        quotes.filter(|quote| quote.fence < epoch).map(|quote| quote.gateway).collect()
     }
 
     /// The gateways in reach that said they had just obeyed an epoch that passes the test.
     pub fn served(&self, now: LocalTime, by: impl Fn(Epoch) -> bool) -> Gateways {
         self.those(now, |heard| self.shows_service(&heard.report) && by(heard.report.quote.fence))
+    }
+
+    /// Whether every gateway in reach has that epoch's window open.
+    pub fn all_obey(&self, now: LocalTime, epoch: Epoch) -> bool {
+        let obeying =
+            self.those(now, |it| it.report.quote.fence == epoch && it.report.idle.is_some());
+        !obeying.is_empty() && obeying == self.reach(now)
     }
 
     /// The gateways that have shown, since that time, that they hear us. One that we hear may be deaf.
@@ -200,10 +266,14 @@ impl Detector {
     }
 
     /// How long an answer takes on this network, at the slowest gateway.
+    fn measured_timeout(&self, now: LocalTime) -> Duration {
+        let slowest = self.ready(now).map(|heard| heard.report.response_timeout).max();
+        slowest.unwrap_or_default().min(self.timing.cycle)
+    }
+
+    /// The same, with an allowance for schedulers.
     pub fn response_timeout(&self, now: LocalTime) -> Duration {
-        let slowest =
-            self.ready(now).map(|heard| heard.report.response_timeout).max().unwrap_or_default();
-        slowest.clamp(figures::shortest_timeout(self.timing.cycle), self.timing.cycle)
+        self.measured_timeout(now).max(figures::shortest_round_trip(self.timing.cycle))
     }
 
     pub fn is_quiet(&self, now: LocalTime) -> bool {
@@ -223,51 +293,78 @@ impl Detector {
         self.response_timeout(now) * figures::LEAD_TIMEOUTS
     }
 
-    /// How soon to repeat a question on which a takeover waits.
-    pub fn retry(&self, now: LocalTime) -> Duration {
-        (self.response_timeout(now) / figures::RETRIES_PER_TIMEOUT)
-            .max(figures::shortest_timeout(self.timing.cycle))
-            .min(self.timing.retry)
+    /// How soon to repeat a question on which a takeover has waited `since` then.
+    pub fn retry(&self, now: LocalTime, since: LocalTime) -> Duration {
+        let timeout = self.measured_timeout(now) / figures::QUESTIONS_PER_RETRY;
+        figures::retry(timeout, now - since, self.timing.cycle).min(self.timing.retry)
     }
 
-    /// Why the line should change hands, if it should, or soon may.
-    pub fn suspicion(&self, now: LocalTime) -> Option<Suspicion> {
-        let enough = match self.reach(now).len() {
-            _ if self.is_quiet(now) => figures::QUIET_COMPLAINTS,
-            figures::CORROBORATING_GATEWAYS.. => figures::CORROBORATED_COMPLAINTS,
-            _ => figures::UNCORROBORATED_COMPLAINTS,
+    /// Why the line should change hands, if it should, or soon may. Our grants for the `bound` gateways stand.
+    pub fn suspicion(&self, now: LocalTime, bound: Gateways) -> Option<Suspicion> {
+        let proof = Evidence {
+            complaints: figures::CONVINCING_COMPLAINTS,
+            span: match bound.iter().any(|gateway| self.is_missed(now, gateway)) {
+                true => figures::patience_when_waiting(&self.timing),
+                false => self.patience(now),
+            },
+            lone_span: self.timing.cycle * figures::LONE_LINK_CYCLES,
         };
         let early = || {
-            let suspicion = self.suspicion_at(now, enough - 1, figures::LONE_LINK_CYCLES / 2)?;
+            let suspicion = self.suspicion_on(now, proof.hint(self.timing.cycle))?;
             Some(Suspicion { is_proven: false, ..suspicion })
         };
-        self.suspicion_at(now, enough, figures::LONE_LINK_CYCLES).or_else(early)
+        self.suspicion_on(now, proof).or_else(early)
     }
 
-    /// The suspicion, if so many complaints in a row are `enough`, and a link is lost after `cycles`.
-    fn suspicion_at(&self, now: LocalTime, enough: u32, cycles: u32) -> Option<Suspicion> {
+    /// Whether a report is overdue from a gateway that we have heard. No fence may reach it.
+    fn is_missed(&self, now: LocalTime, gateway: GatewayId) -> bool {
+        let due = self.timing.cycle + self.measured_timeout(now) * figures::MISSED_TIMEOUTS;
+        self.last_heard(gateway).is_some_and(|heard| now - heard.at > due)
+    }
+
+    /// How late the holder has lately been at most gateways. One's slow answer may be its own doing.
+    fn patience(&self, now: LocalTime) -> Duration {
+        let mut each: Vec<_> = self.ready(now).map(|heard| heard.report.patience).collect();
+        each.sort_unstable();
+        each.get(each.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+    }
+
+    /// The gateways from which so many complaints in a row have come, over at least that span.
+    fn complaining(&self, now: LocalTime, count: u32, span: Duration) -> Gateways {
+        self.those(now, |it| it.complaints >= count && it.at - it.first_complaint_at >= span)
+    }
+
+    /// The gateways that the holder is failing, and whether they are most. The more of them agree,
+    /// the fewer complaints it takes of each.
+    fn unserved(&self, now: LocalTime, enough: Evidence) -> (Gateways, bool) {
+        let span = match self.takeover {
+            Takeover::Fence => enough.span.saturating_sub(self.measured_timeout(now)),
+            Takeover::Wait => figures::patience_when_waiting(&self.timing),
+        };
+        let each =
+            |count: usize| enough.complaints.div_ceil(figures::FEWEST_WITNESSES.max(count as u32));
+        let among = |count| self.complaining(now, each(count), span);
+        let all = self.reach(now).len();
+        let most = (all / 2 + 1..=all).rev().find(|&count| among(count).len() >= count);
+        (among(most.unwrap_or(all)), most.is_some())
+    }
+
+    /// The suspicion, if this much evidence is enough.
+    fn suspicion_on(&self, now: LocalTime, enough: Evidence) -> Option<Suspicion> {
         let suspect = self.ready(now).map(|heard| heard.report.quote.fence).max()?;
         let reach = self.reach(now);
         if suspect.is_token() {
             return Some(Suspicion::proven(suspect, reach, Cause::MajorityReturned));
         }
-        let unserved_for = |span| {
-            self.those(now, |heard| {
-                heard.complaints >= enough && heard.at - heard.first_complaint_at >= span
-            })
-        };
-        let unserved = unserved_for(match self.takeover {
-            Takeover::Fence => Duration::ZERO,
-            Takeover::Wait => figures::patience_when_waiting(&self.timing),
-        });
-        let span = self.timing.cycle * cycles;
+        let (unserved, most_are_unserved) = self.unserved(now, enough);
+        let unserved_for = |span| self.complaining(now, enough.complaints / 4, span);
+        let span = enough.lone_span;
         let lost = unserved_for(span);
         let is_one_lost = (1..reach.len()).contains(&lost.len());
         // Complaints of a dead holder begin unevenly, so haste needs a sign that it lives.
         let lately = unserved_for(span / 2);
         let are_two_lost =
             lately.len() > 1 && !self.served(now, |_| true).without(lately).is_empty();
-        let most_are_unserved = unserved.len() * 2 > reach.len();
         let cause = if most_are_unserved && self.ready(now).all(|h| h.report.idle.is_none()) {
             Cause::Vacant
         } else if is_one_lost || are_two_lost {

@@ -69,14 +69,18 @@ impl Elector {
     /// Invites the successor until the line has moved, or until it is clear that it will not.
     pub(super) fn step_handover(&mut self, now: LocalTime) {
         let timing = self.out.timing;
-        let is_offer = !self.is_leaving && self.is_out_of_touch(now);
+        let must_go = self.is_leaving || self.is_ousted(now);
+        let is_stuck = self.term.as_ref().is_some_and(|term| term.writers.work.awaits_settings);
+        let is_offer = !must_go && (self.is_out_of_touch(now) || is_stuck);
         self.handover.take_if(|handover| handover.is_offer && !is_offer);
-        if let Some(term) = self.term.as_ref().filter(|_| self.is_leaving || is_offer) {
+        if let Some(term) = self.term.as_ref().filter(|_| must_go || is_offer) {
             self.handover
                 .get_or_insert(Handover { is_offer, ..Handover::new(now, term.epoch, None) });
         }
         let stands = |handover: &Handover| {
-            self.detector.newest_fence() <= handover.epoch
+            // A later fence at an idle partner alone is no sign of a successor.
+            (self.detector.newest_fence() <= handover.epoch
+                || self.detector.all_obey(now, handover.epoch))
                 && now - handover.ordered_at < timing.lease
         };
         let Some(mut handover) = self.handover.take().filter(stands) else { return };
@@ -91,8 +95,8 @@ impl Elector {
 
     /// Each copy that votes is given a few cycles, and then the next.
     fn any_successor(&self, now: LocalTime, handover: Handover) -> Option<CopyId> {
-        let present = self.present(now);
-        let others = self.ring_from(handover.epoch.owner()).skip(1);
+        let (present, holder) = (self.present(now), handover.epoch.owner());
+        let others = self.ring_from(holder).filter(|&copy| copy != holder);
         let turn = (now - handover.ordered_at)
             .div_duration_f32(self.out.timing.cycle * figures::CURRENT_CYCLES)
             as usize;

@@ -4,6 +4,7 @@ mod campaign;
 mod ceiling;
 mod detector;
 mod handover;
+mod members;
 mod quoting;
 mod reminders;
 mod request;
@@ -14,9 +15,10 @@ mod succession;
 mod survival;
 mod term;
 mod voter;
+mod writers;
 
 use baton_model::{
-    BootId, CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, Restart, SanityLimit,
+    BootId, CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, Restart, Roster, SanityLimit,
 };
 
 use self::campaign::Campaign;
@@ -24,6 +26,7 @@ use self::ceiling::Ceiling;
 use self::detector::Detector;
 use self::handover::Handover;
 pub use self::handover::HandoverError;
+use self::members::Inheritance;
 use self::reminders::Reminders;
 use self::role::Role;
 pub use self::status::{GatewayView, Readiness, Status};
@@ -31,6 +34,7 @@ pub use self::succession::Cause;
 use self::survival::Survival;
 use self::term::Term;
 use self::voter::{Renewal, Voter};
+pub use self::writers::{Switch, Work};
 use crate::message::Memory;
 use crate::outbox::Outbox;
 use crate::recall::Recall;
@@ -58,6 +62,9 @@ pub struct Elector {
     ceiling: Ceiling,
     reminders: Reminders,
     detector: Detector,
+    inheritance: Inheritance,
+    /// When we took up the present set of voters.
+    stage_began: LocalTime,
 
     /// A majority's lease.
     term: Option<Term>,
@@ -101,6 +108,8 @@ impl Elector {
             ceiling,
             reminders: Reminders::default(),
             detector: Detector::new(line, me),
+            inheritance: Inheritance::AwaitingPoints,
+            stage_began: now.local,
             term: None,
             campaign: None,
             suspecting_since: None,
@@ -118,7 +127,8 @@ impl Elector {
 
     /// Takes a message from a node of this line.
     pub fn handle_message(&mut self, now: Now, from: NodeId, message: Message) {
-        if !message.fits(self.out.roster)
+        if !self.out.roster.has(from)
+            || !message.fits(Roster::ANY)
             || !self.sanity_limit.admits(now.local, message.highest_epoch())
         {
             return;
@@ -127,7 +137,7 @@ impl Elector {
         match (from, message) {
             (_, Message::Recall { asker }) => {
                 if let Some(memory) = self.memory_for(now, from, asker) {
-                    self.out.send(from, Message::Memory { asker, memory });
+                    self.out.send(from, Message::Memory { asker, stage: self.stage(), memory });
                 }
                 if let (NodeId::Copy(copy), Some(campaign)) = (from, &mut self.campaign) {
                     campaign.handle_recall(now.local, copy, &self.out);
@@ -142,20 +152,24 @@ impl Elector {
                 }
             }
             (NodeId::Gateway(gateway), Message::Echo(asked, report)) => {
-                self.handle_report(now, gateway, report);
+                self.handle_report(now, gateway, *report);
                 // One that has lain in a queue for a whole lease says nothing of the present.
                 let age = asked.age(self.out.boot, now.local);
                 if age.is_some_and(|age| age <= self.out.timing.lease) {
                     self.detector.hear_echo(now.local, gateway);
                 }
             }
-            (NodeId::Gateway(gateway), Message::Memory { asker, memory: Memory::Live(fence) })
-                if asker == self.out.boot =>
-            {
+            (
+                NodeId::Gateway(gateway),
+                Message::Memory { asker, memory: Memory::Live(fence), .. },
+            ) if asker == self.out.boot => {
                 self.reminders.hear(gateway, fence);
             }
             (NodeId::Gateway(_), Message::TokenRefused { epoch, why }) => {
                 self.handle_token_refused(epoch, why);
+            }
+            (NodeId::Copy(_), Message::Prefer(gateway)) => {
+                self.terms_mut().for_each(|term| term.writers.prefer(gateway));
             }
             (NodeId::Copy(copy), message) => self.handle_peer(now, copy, message),
             _ => {}
@@ -165,18 +179,25 @@ impl Elector {
     /// Takes the report that came with a gateway's scan.
     pub fn handle_report(&mut self, now: Now, from: GatewayId, report: Report) {
         self.out.wake_at(now.local);
-        if report.fits(self.out.roster, from)
+        if self.out.roster.has(from)
+            && report.fits(Roster::ANY, from)
             && self.sanity_limit.admits(now.local, report.quote.fence)
             && self.detector.hear(now, report)
         {
             if report.ready {
                 self.reminders.hear_at_work(from, report.quote.fence);
             }
+            self.role.voter_mut().into_iter().for_each(|voter| voter.handle_report(&report));
             let survival = self.survival.as_mut().map(|survival| &mut survival.term);
             for term in self.term.iter_mut().chain(survival) {
                 term.handle_report(now.local, &report, &self.detector);
             }
         }
+    }
+
+    /// Signs and checks what is [relayed](crate::Relayed).
+    pub fn notary(&self) -> &dyn Notary {
+        &*self.out.notary
     }
 
     /// Whether this is the life of the gateway that we take for its present one.
@@ -209,6 +230,7 @@ impl Elector {
             self.out.deadline = now.local + self.out.timing.renew;
             self.step_start(now);
             self.step_reminders(now.local);
+            self.step_inheritance(now);
             self.step_survival(now);
             self.step_term(now);
             self.step_campaign(now);
@@ -272,13 +294,19 @@ impl Elector {
         // A candidate without setpoints can only hold the outputs, so the rest of us try first.
         let has_tried = |since| now.local - since >= self.out.timing.cycle * 4;
         let may_do_better = is_in_touch && !self.suspecting_since.is_some_and(has_tried);
-        let (ceiling, out) = (&mut self.ceiling, &mut self.out);
+        let (ours, ceiling, out) = (self.stage(), &mut self.ceiling, &mut self.out);
         match (self.role.voter_mut(), &mut self.campaign, message) {
-            (_, _, Message::Memory { asker, memory }) if asker == out.boot => {
+            (_, _, Message::Memory { stage, .. }) if stage != ours => {}
+            (_, _, Message::Memory { asker, memory, .. }) if asker == out.boot => {
+                if let Memory::Live(promised) = memory {
+                    self.inheritance.hear(from, promised);
+                }
                 if let Some(recall) = self.role.recall_mut() {
                     recall.hear(now, from.into(), memory);
                 }
             }
+            (_, _, Message::Renew { stage, .. }) if ours.supersedes(stage) => {}
+            (_, _, Message::PreVote(pre_vote)) if ours.supersedes(pre_vote.stage) => {}
             (_, _, Message::PreVote(pre_vote)) if pre_vote.out_of_touch && may_do_better => {}
             (Some(voter), _, Message::PreVote(pre_vote)) => {
                 voter.handle_pre_vote(now, from, pre_vote, &self.detector, out);
@@ -292,7 +320,7 @@ impl Elector {
                     .quotes
                     .iter()
                     .all(|quote| self.detector.has_outlived(now.local, quote)) => {}
-            (Some(voter), _, Message::Renew { lease, release, serving, present })
+            (Some(voter), _, Message::Renew { lease, release, serving, present, .. })
                 if lease.epoch.owner() == from =>
             {
                 let renewal =
@@ -315,6 +343,10 @@ impl Elector {
 
     fn newest_epoch(&self) -> Epoch {
         self.role.voter().map(Voter::promised).unwrap_or_default().max(self.detector.newest_fence())
+    }
+
+    fn terms_mut(&mut self) -> impl Iterator<Item = &mut Term> {
+        self.term.iter_mut().chain(self.survival.as_mut().map(|survival| &mut survival.term))
     }
 
     /// The terms in which we may have a lease.

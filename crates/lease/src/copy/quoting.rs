@@ -31,15 +31,16 @@ impl Quoting {
         now: LocalTime,
         is_starting: bool,
         asked: Option<&Lease>,
+        unquoted: Gateways,
         detector: &Detector,
         out: &mut Outbox,
     ) -> Option<Vec<Quote>> {
-        let (reach, cycle) = (detector.reach(now), out.timing.cycle);
+        let (reach, cycle) = (detector.in_reach(now).without(unquoted), out.timing.cycle);
         let span = cycle.mul_f64(figures::DOUBTED_CYCLES);
         let listening =
             detector.listening(if now - self.elected < span { self.pre_voted } else { now - span });
         let doubted = reach.without(listening);
-        self.probe(now, if is_starting { reach } else { doubted }, out);
+        self.probe(now, if is_starting { detector.in_reach(now) } else { doubted }, out);
         if is_starting && doubted == reach {
             return None;
         }
@@ -50,7 +51,8 @@ impl Quoting {
             let may_live = standing.is_some() || now - heard.at < cycle * figures::MISSED_CYCLES;
             if may_live && listening.contains(fresh.gateway) { Some(fresh) } else { standing }
         };
-        Some(detector.quotes(now).into_iter().filter_map(quote).collect())
+        let quotable = detector.quotes(now).into_iter().filter(|it| !unquoted.contains(it.gateway));
+        Some(quotable.filter_map(quote).collect())
     }
 
     /// A gateway that does not obey us gives no other sign of whether it hears.

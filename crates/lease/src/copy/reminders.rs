@@ -3,6 +3,8 @@
 //! A copy that has lost its disk may have been a survivor. Its peers cannot tell it so, since they
 //! need never have heard of the token. So it vouches for nothing to a gateway until that gateway has
 //! reminded it, and its ceiling stays marked until they all have.
+//! A newcomer needs only one of them: any gateway that a token named has its epoch, and a dead one must
+//! not keep a copy that was never a survivor from vouching.
 //!
 //! A copy whose disk is old cannot even tell. So a gateway that has nothing of its own takes the word
 //! only of a life that has heard it at work.
@@ -56,7 +58,8 @@ impl Elector {
         }
         let Reminders { from, newest, next_ask, .. } = &mut self.reminders;
         let awaited = self.out.roster.gateway_ids().collect::<Gateways>().without(*from);
-        if awaited.is_empty() {
+        let is_newcomer = !self.out.roster.members.voters().contains(self.me);
+        if awaited.is_empty() || is_newcomer && !from.is_empty() {
             self.ceiling.unmark(*newest, &mut self.out);
         } else if self.out.fires(now, next_ask, self.out.timing.renew) {
             let asker = self.out.boot;

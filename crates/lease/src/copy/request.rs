@@ -5,6 +5,7 @@ use std::time::Duration;
 use baton_model::{Gateways, LocalTime, NodeId, Now, PatientTime};
 
 use super::detector::Detector;
+use crate::certificate::Voters;
 use crate::grants::{Grants, Release, Remainder};
 use crate::{Certificate, Lease, Signature};
 
@@ -15,7 +16,7 @@ pub(super) struct Request {
     pub number: u64,
     /// For each vote, what its voter had granted to older epochs. The vote counts once none of that
     /// stands. It says nothing of another request: the voter may restart, and grant anew, between.
-    inherited: Vec<Grants>,
+    inherited: Vec<(NodeId, Grants)>,
 }
 
 impl Request {
@@ -36,33 +37,31 @@ impl Request {
             let until = |one: &Remainder| {
                 detector.closes_by(now, one.gateway, one.stamp).min(now + one.left)
             };
-            self.inherited.push(Grants::inherited(remainders, until));
+            self.inherited.push((from, Grants::inherited(remainders, until)));
         }
     }
 
-    /// How long until so many votes count, if there are that many and no more fences go up.
+    /// How long until enough votes count, if there are enough and no more fences go up.
     pub fn wait(
         &self,
         now: Now,
-        votes: usize,
+        voters: Voters,
         release: Release,
         detector: &Detector,
     ) -> Option<Duration> {
-        if self.inherited.len() < votes {
-            return None;
-        }
+        voters.enough_among(self.certificate.signers())?;
         let quotes = detector.quotes(now.local);
         let wait = |grants: &Grants| {
             let standing = grants.standing(now.patient, &quotes, release);
             standing.map(|remainder| remainder.left).max().unwrap_or_default()
         };
-        let mut waits: Vec<_> = self.inherited.iter().map(wait).collect();
+        let mut waits: Vec<_> = self.inherited.iter().map(|(by, it)| (wait(it), *by)).collect();
         waits.sort_unstable();
-        waits.get(votes - 1).copied()
+        voters.enough_among(waits.iter().map(|&(_, by)| by)).map(|last| waits[last].0)
     }
 
     /// For each vote, the gateways that would still hold it back at that time, but for a fence.
-    pub fn bound(&self, at: PatientTime) -> impl Iterator<Item = Gateways> {
-        self.inherited.iter().map(move |grants| grants.bound(at))
+    pub fn bound(&self, at: PatientTime) -> impl Iterator<Item = (NodeId, Gateways)> {
+        self.inherited.iter().map(move |(by, grants)| (*by, grants.bound(at)))
     }
 }

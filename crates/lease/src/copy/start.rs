@@ -1,6 +1,6 @@
 //! When a starting copy knows enough to vote.
 
-use baton_model::{BootId, Epoch, NodeId, Now, Restart, Roster};
+use baton_model::{BootId, Copies, CopyId, Epoch, Gateways, Members, NodeId, Now, Restart};
 
 use super::Elector;
 use super::role::Role;
@@ -57,12 +57,13 @@ impl Elector {
         // After a blackout the missing copies are likely to be starting too. But a line that has a
         // live voter, and stands still for want of us, has only 2 s.
         let has_stopped = recall.answers().any(|memory| matches!(memory, Memory::Live(_)))
-            && self.detector.suspicion(now.local).is_some();
+            && self.detector.suspicion(now.local, Gateways::default()).is_some();
         let wait = if has_stopped { self.out.timing.cycle / 2 } else { self.out.timing.lease / 3 };
         let may_settle =
             is_starting && self.restart == Restart::Provisional && recall.asked_for(now) >= wait;
-        let certain = certain(recall, ours, roster);
-        let likely = || by_bare_majority(recall, ours, roster).filter(|_| may_settle);
+        let answers = Answers { recall, me: self.me, ours, members: roster.members };
+        let certain = answers.certain();
+        let likely = || answers.by_bare_majority().filter(|_| may_settle);
         let Some(promised) = certain.or_else(likely) else { return };
         let voter = self.role.advance(now.local, certain.is_some());
         voter.take_as_promised(now.local, promised);
@@ -92,29 +93,52 @@ impl Elector {
     }
 }
 
-/// The epoch to take as promised, whatever a minority of disks hold.
-fn certain(recall: &Recall, ours: Memory, roster: Roster) -> Option<Epoch> {
-    let live = recall.answers().filter(|memory| matches!(memory, Memory::Live(_)));
-    // One of these was in every majority that we were in, so no ceiling need be taken as promised.
-    if live.clone().count() >= roster.witnesses() {
-        return live.filter_map(Memory::epoch).max();
-    }
-    let all = recall.answers().chain([ours]);
-    // Every gateway was co-signing for this token after our silence, so nothing later had driven.
-    if all.clone().any(|memory| matches!(memory, Memory::Reseed(_))) {
-        return all.filter_map(Memory::epoch).max();
-    }
-    let readable = all.clone().filter_map(Memory::epoch);
-    let is_cold_start =
-        all.count() == roster.copies.into() && readable.clone().count() >= roster.majority();
-    readable.max().filter(|_| is_cold_start)
+/// What each copy has said, ourselves included.
+#[derive(Clone, Copy)]
+struct Answers<'a> {
+    recall: &'a Recall,
+    me: CopyId,
+    ours: Memory,
+    members: Members,
 }
 
-/// The epoch to take as promised, unless one of these disks is old and nobody has noticed.
-fn by_bare_majority(recall: &Recall, ours: Memory, roster: Roster) -> Option<Epoch> {
-    let all = recall.answers().chain([ours]);
-    let sound = all.filter(|memory| !matches!(memory, Memory::Disk { caught_up: false, .. }));
-    let sound = sound.filter_map(Memory::epoch);
-    let is_enough = ours.epoch().is_some() && sound.clone().count() >= roster.majority();
-    sound.max().filter(|_| is_enough).map(|newest| newest.max(recall.newest()))
+impl Answers<'_> {
+    /// The epoch to take as promised, whatever a minority of disks hold.
+    fn certain(self) -> Option<Epoch> {
+        let is_live = |memory| matches!(memory, Memory::Live(_));
+        // One of these was in every majority that we were in, so no ceiling need be taken as promised.
+        if self.members.are_witnesses(self.from(is_live)) {
+            return self.newest(is_live);
+        }
+        // Every gateway was co-signing for this token after our silence, so nothing later had driven.
+        let is_reseeded = !self.from(|memory| matches!(memory, Memory::Reseed(_))).is_empty();
+        let all_have_answered = self.members.voters().without(self.from(|_| true)).is_empty();
+        let readable = self.from(|memory| memory.epoch().is_some());
+        let is_cold_start = all_have_answered && self.members.are_enough_disks(readable);
+        self.newest(|_| true).filter(|_| is_reseeded || is_cold_start)
+    }
+
+    /// The epoch to take as promised, unless one of these disks is old and nobody has noticed.
+    fn by_bare_majority(self) -> Option<Epoch> {
+        let is_sound = |memory: Memory| {
+            memory.epoch().is_some() && !matches!(memory, Memory::Disk { caught_up: false, .. })
+        };
+        let is_enough =
+            self.ours.epoch().is_some() && self.members.is_majority(self.from(is_sound));
+        self.newest(|_| true).filter(|_| is_enough)
+    }
+
+    fn all(self) -> impl Iterator<Item = (CopyId, Memory)> {
+        let copies = (0..CopyId::SLOTS as u8).map(CopyId);
+        let theirs = copies.filter_map(move |copy| Some((copy, self.recall.answer_of(copy)?)));
+        theirs.chain([(self.me, self.ours)])
+    }
+
+    fn from(self, test: impl Fn(Memory) -> bool) -> Copies {
+        self.all().filter_map(|(copy, memory)| test(memory).then_some(copy)).collect()
+    }
+
+    fn newest(self, test: impl Fn(Memory) -> bool) -> Option<Epoch> {
+        self.all().filter_map(|(_, memory)| memory.epoch().filter(|_| test(memory))).max()
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_model::{Copies, CopyId, Epoch, Now};
+use baton_model::{Copies, CopyId, Epoch, Gateways, Now, Slots};
 
 use super::Elector;
 use super::role::Role;
@@ -27,8 +27,10 @@ pub struct Status {
     pub lease_left: Option<Duration>,
     /// The copies that vote for the holder.
     pub present: Copies,
+    /// One gateway for each section: the one that writes, as far as this copy can tell.
+    pub writers: Gateways,
     /// The last word from each gateway, by id.
-    pub gateways: Vec<Option<GatewayView>>,
+    pub gateways: Slots<Option<GatewayView>>,
 }
 
 /// Whether a copy can vote, or what it waits for.
@@ -77,7 +79,8 @@ impl Elector {
             token_refusal: self.token_refusal,
             lease_left: leased_until.map(|until| until - now.local),
             present: self.present(now.local),
-            gateways: self.out.roster.gateway_ids().map(view).collect(),
+            writers: self.out.roster.gateway_ids().map(|id| self.writer(now.local, id)).collect(),
+            gateways: self.out.roster.per_gateway(view),
         }
     }
 
@@ -96,7 +99,7 @@ impl Elector {
     }
 
     fn readiness(&self, now: Now) -> Readiness {
-        let others = self.out.roster.copy_ids().filter(|&copy| copy != self.me);
+        let others = self.out.roster.members.voters().iter().filter(|&copy| copy != self.me);
         let unheard = |recall: &Recall| others.filter(|&copy| !recall.is_live(copy)).collect();
         match &self.role {
             Role::Starting(recall) if recall.is_silent(now) => {
@@ -115,7 +118,7 @@ impl Elector {
             true => Some(self.disk_memory()),
             false => recall.answer_of(copy),
         };
-        let copies = self.out.roster.copy_ids();
+        let copies = self.out.roster.members.voters().iter();
         let silent: Copies = copies.clone().filter(|&copy| answer_of(copy).is_none()).collect();
         if !silent.is_empty() {
             return Readiness::Recalling(silent);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_model::{Copies, CopyId, Epoch, LocalTime, Now};
+use baton_model::{Copies, CopyId, Epoch, Gateways, LocalTime, Now};
 use serde::{Deserialize, Serialize};
 
 use super::Elector;
@@ -53,7 +53,9 @@ impl Elector {
         let Some(voter) = self.role.voter() else { return };
         let newest = voter.promised().max(self.detector.newest_fence()).max(self.outranked_by);
         let is_taken = voter.knows_takeover_under_way(now, self.me, &self.detector, &self.out);
-        let suspicion = self.suspicion(now, newest).filter(|_| !is_taken && !self.is_leaving);
+        let may_stand = self.may_stand() && !self.is_leaving;
+        let bound = voter.bound(clocks, &self.detector);
+        let suspicion = self.suspicion(now, newest, bound).filter(|_| !is_taken && may_stand);
         self.suspecting_since = suspicion.and(self.suspecting_since.or(Some(now)));
         let since = self.suspecting_since.unwrap_or(now);
         let suspicion = self.in_turn(now, suspicion);
@@ -102,8 +104,10 @@ impl Elector {
         Some(Suspicion { is_proven: now >= turn, ..proof })
     }
 
-    fn suspicion(&self, now: LocalTime, newest: Epoch) -> Option<Suspicion> {
-        let for_all = |suspect, cause| Suspicion::proven(suspect, self.detector.reach(now), cause);
+    fn suspicion(&self, now: LocalTime, newest: Epoch, bound: Gateways) -> Option<Suspicion> {
+        // Idle partners too, since the holder may be serving the one that we take for the spare.
+        let all = self.detector.in_reach(now);
+        let for_all = |suspect, cause| Suspicion::proven(suspect, all, cause);
         if let Some(term) = &self.term {
             return (newest > term.epoch).then(|| for_all(term.epoch, Cause::Outranked));
         }
@@ -114,7 +118,7 @@ impl Elector {
         let invitation = self.invitation.filter(is_open);
         invitation
             .map(|(epoch, _)| for_all(epoch, Cause::Handover))
-            .or(self.detector.suspicion(now))
+            .or(self.detector.suspicion(now, bound))
     }
 
     /// Candidates come forward one by one, beginning after the holder and passing over the absent.
@@ -126,9 +130,12 @@ impl Elector {
         // A survivor goes first, because only it knows what was written to it.
         let holder_is_next = suspect == Epoch::NONE || suspect.is_token();
         let present = self.present(now);
-        let ahead = (self.ring_from(suspect.owner()).skip(usize::from(!holder_is_next)))
+        let ahead = (self.ring_from(suspect.owner()))
+            .filter(|&copy| holder_is_next || copy != suspect.owner())
             .take_while(|&copy| copy != self.me)
-            .filter(|&copy| present.len() < self.out.roster.majority() || present.contains(copy));
+            .filter(|&copy| {
+                !self.out.roster.members.is_majority(present) || present.contains(copy)
+            });
         let turn = if suspect.is_token() {
             self.out.timing.renew
         } else {
@@ -149,9 +156,10 @@ impl Elector {
         }
     }
 
-    /// Every copy once, beginning with `first`.
+    /// Every copy that may stand, once, beginning with `first`.
     pub(super) fn ring_from(&self, first: CopyId) -> impl Iterator<Item = CopyId> + Clone + use<> {
-        let copies = self.out.roster.copies;
-        (0..copies).map(move |step| CopyId((first.0 + step) % copies))
+        let copies = self.out.roster.members.new.iter();
+        let before = copies.clone().filter(move |&copy| copy < first);
+        copies.filter(move |&copy| copy >= first).chain(before)
     }
 }

@@ -3,11 +3,12 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use baton_model::{Copies, Epoch, LocalTime, NodeId, Now, Stamp};
+use baton_model::{Copies, CopyId, Epoch, LocalTime, Members, NodeId, Now, Stamp};
 
 use super::detector::Detector;
 use super::quoting::Quoting;
 use super::request::Request;
+use super::writers::{Holding, Writers};
 use crate::certificate::Voters;
 use crate::figures;
 use crate::grants::{Release, Remainder};
@@ -20,20 +21,26 @@ const MOST_REQUESTS: usize = 10;
 #[derive(Debug)]
 pub(super) struct Term {
     pub epoch: Epoch,
+    began: LocalTime,
     voters: Voters,
     pub release: Release,
     token: Option<Token>,
     /// The majority's promises, once they may be shown to the gateways.
     claim: Option<Certificate<Epoch>>,
+    /// No gateway that has a state showed our fence before then.
+    fencing_since: LocalTime,
     next_fence: LocalTime,
     /// Requests that lack votes, or whose votes do not count yet, oldest first.
     requests: VecDeque<Request>,
     granted: Option<Request>,
+    /// The stamp of the newest request that was given up.
+    last_asked: Option<Stamp>,
     /// The earliest time for the next renewal.
     next_renewal: LocalTime,
     renewal_is_due: bool,
     next_retry: LocalTime,
     quoting: Quoting,
+    pub writers: Writers,
     /// When each copy last voted.
     votes_at: Vec<Option<LocalTime>>,
 }
@@ -42,18 +49,22 @@ impl Term {
     pub fn of_majority(now: LocalTime, pre_voted: LocalTime, epoch: Epoch, out: &Outbox) -> Self {
         Self {
             epoch,
+            began: now,
             release: Release::Fence,
-            voters: Voters::majority_of(out.roster),
+            voters: Voters::Majority(out.roster.members),
             token: None,
             claim: None,
+            fencing_since: now,
             next_fence: now,
             requests: VecDeque::new(),
             granted: None,
+            last_asked: None,
             next_renewal: now,
             renewal_is_due: false,
             next_retry: now,
             quoting: Quoting::new(now, pre_voted, out),
-            votes_at: vec![None; out.roster.copies.into()],
+            writers: Writers::new(now),
+            votes_at: vec![None; CopyId::SLOTS],
         }
     }
 
@@ -63,8 +74,19 @@ impl Term {
     }
 
     /// From now on, every gateway that shows a lower fence is sent this claim.
-    pub fn fence_with(&mut self, claim: &Certificate<Epoch>) {
-        self.claim.get_or_insert_with(|| claim.clone());
+    pub fn fence_with(&mut self, now: LocalTime, claim: &Certificate<Epoch>) {
+        if self.claim.is_none() {
+            (self.claim, self.fencing_since) = (Some(claim.clone()), now);
+        }
+    }
+
+    /// The lease that we have stays good. The next is asked for afresh, since a vote for an open
+    /// request may be from a copy that had not yet inherited.
+    pub fn change_voters(&mut self, members: Members) {
+        self.voters = Voters::Majority(members);
+        self.renewal_is_due |= !self.requests.is_empty();
+        self.last_asked = self.newest_asked();
+        self.requests.clear();
     }
 
     pub fn requests_made(&self) -> u64 {
@@ -93,7 +115,9 @@ impl Term {
         out: &Outbox,
     ) -> Option<&Certificate<Lease>> {
         let certificate = &self.granted.as_ref()?.certificate;
-        let may = self.is_leased(now, out) && quote.fence <= self.epoch;
+        let may = self.is_leased(now, out)
+            && quote.fence <= self.epoch
+            && self.writers.allow(quote.gateway, &certificate.body);
         (may && certificate.body.quote_of_life(quote).is_some()).then_some(certificate)
     }
 
@@ -134,7 +158,7 @@ impl Term {
         {
             self.votes_at[copy.index()] = Some(now.local);
         }
-        if let Some(request) = request.filter(|_| self.voters.nodes.contains(&from)) {
+        if let Some(request) = request.filter(|_| self.voters.nodes().any(|voter| voter == from)) {
             request.add_vote(now.patient, from, signature, remainders, detector);
             self.take_up(now, detector);
         }
@@ -144,7 +168,7 @@ impl Term {
     /// wait for that, which is zero if one was taken up.
     fn take_up(&mut self, now: Now, detector: &Detector) -> Option<Duration> {
         let waits = self.requests.iter().enumerate().rev().filter_map(|(position, request)| {
-            Some((position, request.wait(now, self.voters.needed, self.release, detector)?))
+            Some((position, request.wait(now, self.voters, self.release, detector)?))
         });
         let (position, wait) = waits.min_by_key(|&(_, wait)| wait)?;
         if wait.is_zero() {
@@ -164,8 +188,22 @@ impl Term {
         if let Some(wait) = self.take_up(now, detector) {
             out.wake_at(now.local + wait);
         }
+        self.step_writers(now, detector, out);
         self.fence(now.local, detector, out);
         self.renew(now.local, detector, rng, out);
+    }
+
+    fn step_writers(&mut self, now: Now, detector: &Detector, out: &mut Outbox) {
+        if !out.pairs.is_empty() {
+            let holding = Holding {
+                epoch: self.epoch,
+                fencing_since: self.fencing_since,
+                is_leased: self.is_leased(now.local, out),
+                voters: self.voters,
+                requests: self.requests.iter().chain(&self.granted).collect(),
+            };
+            self.renewal_is_due |= self.writers.step(now, &holding, detector, out);
+        }
     }
 
     /// Asks for a new lease if one is due, or asks again for the last. A term is *starting* until it
@@ -188,7 +226,7 @@ impl Term {
             let early = out.timing.cycle.min(interval).mul_f64(rng.f64());
             self.next_renewal = now + (interval - early);
         }
-        let retry = if is_starting { detector.retry(now) } else { out.timing.retry };
+        let retry = if is_starting { detector.retry(now, self.began) } else { out.timing.retry };
         if !self.requests.is_empty() && out.fires(now, &mut self.next_retry, retry) {
             let asked = if self.granted.is_none() { figures::FIRST_REQUESTS } else { 1 };
             for request in self.requests.iter().rev().take(asked) {
@@ -237,10 +275,15 @@ impl Term {
         self.requests.back().or(self.granted.as_ref())
     }
 
+    fn newest_asked(&self) -> Option<Stamp> {
+        let kept = self.newest_request().map(|request| request.certificate.body.asked);
+        kept.into_iter().chain(self.last_asked).reduce(|a, b| if a.precedes(b) { b } else { a })
+    }
+
     fn fence(&mut self, now: LocalTime, detector: &Detector, out: &mut Outbox) {
         let unfenced = detector.unfenced(now, self.epoch);
         if let Some(claim) = self.claim.as_ref().filter(|_| !unfenced.is_empty())
-            && out.fires(now, &mut self.next_fence, detector.retry(now))
+            && out.fires(now, &mut self.next_fence, detector.retry(now, self.began))
         {
             unfenced.iter().for_each(|gateway| out.send(gateway, Message::Fence(claim.clone())));
         }
@@ -248,7 +291,7 @@ impl Term {
 
     /// A stamp names its request, so two must differ even on a clock that stands still.
     fn unused_stamp(&self, now: LocalTime, out: &Outbox) -> Stamp {
-        match self.newest_request().map(|request| request.certificate.body.asked) {
+        match self.newest_asked() {
             Some(last) if !last.precedes(out.stamp(now)) => last.next(),
             _ => out.stamp(now),
         }
@@ -268,7 +311,8 @@ impl Term {
         }
         let asked = self.requests.back().or(self.granted.as_ref());
         let asked = asked.map(|request| &request.certificate.body);
-        self.quoting.quotes(now, is_starting, asked, detector, out)
+        let unquoted = self.writers.unquoted(now, detector, out);
+        self.quoting.quotes(now, is_starting, asked, unquoted, detector, out)
     }
 
     fn ask(
@@ -282,13 +326,14 @@ impl Term {
         let message = match &self.token {
             Some(token) => Message::Cosign { lease, token: Box::new(token.clone()) },
             None => Message::Renew {
+                stage: out.roster.members.stage,
                 lease,
                 release: self.release,
                 serving: detector.served(now, |epoch| epoch == self.epoch),
                 present: self.present(now, out),
             },
         };
-        for &voter in self.voters.nodes.iter().filter(|&&voter| !certificate.has(voter)) {
+        for voter in self.voters.nodes().filter(|&voter| !certificate.has(voter)) {
             out.send(voter, message.clone());
         }
     }

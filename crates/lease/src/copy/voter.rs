@@ -10,7 +10,7 @@ use crate::figures;
 use crate::grants::{Grants, Release};
 use crate::message::PreVote;
 use crate::outbox::Outbox;
-use crate::{Lease, Message, Quote};
+use crate::{Lease, Message, Quote, Report};
 
 #[derive(Debug)]
 pub(super) struct Voter {
@@ -89,7 +89,16 @@ impl Voter {
             }
             None => now - self.promised_at < out.timing.lease * figures::TAKEOVER_LEASES,
         };
-        is_alive && has_time && self.promised.owner() != rival
+        is_alive
+            && has_time
+            && !detector.all_obey(now, self.promised)
+            && self.promised.owner() != rival
+    }
+
+    pub fn handle_report(&mut self, report: &Report) {
+        if let Some(order) = report.pair.and_then(|pair| pair.stood_down) {
+            self.grants.release_replaced(&report.quote, order);
+        }
     }
 
     /// Backing commits to nothing, so this decides only how good a takeover is, not how safe.
@@ -165,7 +174,7 @@ impl Voter {
 
     /// The gateways whose grants will still stand when a fence that is begun on hearing this
     /// has come round.
-    fn bound(&self, now: Now, detector: &Detector) -> Gateways {
+    pub fn bound(&self, now: Now, detector: &Detector) -> Gateways {
         self.grants.bound(now.patient + detector.lead(now.local))
     }
 

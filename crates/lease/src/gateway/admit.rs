@@ -4,8 +4,8 @@ use baton_model::{CopyId, Epoch, LocalTime, Now, Stamp};
 use serde::{Deserialize, Serialize};
 
 use super::{Gate, LastCommand, Window};
-use crate::certificate::Voters;
-use crate::{Certificate, Lease};
+use crate::figures;
+use crate::{Certificate, Lease, WritePermit};
 
 /// What a command carries to show that it may be obeyed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,6 +16,8 @@ pub struct Proof {
     pub cycle: u64,
     /// The stamp of the scan from which it was computed.
     pub scan: Stamp,
+    /// What a gateway with a partner needs as well.
+    pub permit: Option<WritePermit>,
 }
 
 /// What to do with a command that was not rejected.
@@ -62,6 +64,10 @@ pub enum Rejection {
     StaleInputs,
     /// An older epoch's write may still be sent to a device.
     Unsettled,
+    /// The gateway has a partner, and the command is for no turn of its own, or for one that is over.
+    NotWriter,
+    /// Too little of its permit is left for a write.
+    PermitEnded,
 }
 
 impl Gate {
@@ -83,19 +89,32 @@ impl Gate {
         // The lease is good even if the command that brought it is too late to obey.
         self.window.iter_mut().for_each(|window| window.until = window.until.max(until));
         let admission = self.check_cycle(now.local, proof)?;
-        if let Admission::Obey(input_age) = admission {
-            if self.window.is_some() {
-                self.pulse.measure(input_age);
-            }
+        if admission != Admission::Repeat {
+            self.take_permit(now.local, proof, until)?;
+        }
+        if let Admission::Obey(_) = admission {
             self.window.get_or_insert(Window { until });
             self.obeyed(now.local, proof);
         }
-        let is_answer = admission != Admission::Repeat || self.unanswered.is_none();
-        if is_answer && !self.lease_is_failing(now.local) {
-            self.owes_news |= self.pulse.relieve(self.unanswered.is_some());
-        }
         self.schedule(now);
         Ok(admission)
+    }
+
+    /// A command has been admitted. One that took a relay's help ends the complaint only while the
+    /// holder's own link may be in a passing burst. After that, a copy that needs no relay would do better.
+    pub fn handle_admitted(&mut self, now: Now, admission: Admission, is_direct: bool) {
+        self.relayed_since = self.relayed_since.or(Some(now.local)).filter(|_| !is_direct);
+        let is_owed = self.unanswered.is_some();
+        if admission == Admission::Repeat && is_owed || self.lease_is_failing(now.local) {
+            return;
+        }
+        let burst = self.out.timing.cycle * figures::BURST_CYCLES;
+        if self.relayed_since.is_none_or(|since| now.local - since < burst) {
+            self.owes_news |= self.pulse.relieve(now.local, is_owed);
+        } else {
+            self.pulse.rest(now.local, is_owed);
+        }
+        self.schedule(now);
     }
 
     /// Whether `from` has the open window, in `epoch`: all that a one-shot action needs.
@@ -126,20 +145,24 @@ impl Gate {
         let age = lease.quote_of(self.me).and_then(|q| q.stamp.age(self.out.boot, now.local));
         let age = age.ok_or(Rejection::NotCovered)?;
         let mut until = now.local + self.out.timing.usable_lease().saturating_sub(age);
-        let voters = if lease.epoch.is_token() {
+        let cosigners = if lease.epoch.is_token() {
             let held = self.token.as_ref().filter(|held| held.token.terms.epoch == lease.epoch);
             let held = held.ok_or(Rejection::BadCertificate)?;
             until = until.min(held.until);
-            held.token.terms.voters()
+            Some(held.token.terms.voters())
         } else {
-            Voters::majority_of(self.out.roster)
+            None
         };
         if now.local >= until {
             return Err(Rejection::LeaseExpired);
         }
 
         if self.verified.as_ref() != Some(certificate) {
-            if !certificate.is_signed_by(&voters, &*self.out.notary) {
+            let is_signed = match cosigners {
+                Some(gateways) => certificate.is_signed_by(gateways, &*self.out.notary),
+                None => certificate.is_signed_by_most(self.out.roster.members, &*self.out.notary),
+            };
+            if !is_signed {
                 return Err(Rejection::BadCertificate);
             }
             self.verified = Some(certificate.clone());

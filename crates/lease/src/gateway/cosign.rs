@@ -20,6 +20,11 @@ impl Gate {
         if lease.epoch != epoch || from != epoch.owner() {
             return;
         }
+        // A starting gateway asks only the voters whether there has been a token.
+        if !self.out.roster.members.voters().contains(from) {
+            let why = TokenError::NoVoter;
+            return self.out.send(from, Message::TokenRefused { epoch, why });
+        }
         let until = match self.check_token(now.local, lease, &token) {
             Ok(until) => until,
             Err(why) => return self.out.send(from, Message::TokenRefused { epoch, why }),

@@ -1,23 +1,27 @@
 //! A gateway's side of the lease plane.
 
 mod admit;
+mod answer_times;
 mod cosign;
+mod paired;
 mod pulse;
 mod start;
 
 use baton_model::{
-    BootId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, SanityLimit, Stamp, Takeover,
+    BootId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, Roster, SanityLimit, Stamp, Takeover,
 };
 
 pub use self::admit::{Admission, Proof, Rejection};
 use self::cosign::HeldToken;
+use self::paired::Paired;
 use self::pulse::Pulse;
-use crate::certificate::Voters;
 use crate::figures;
 use crate::grants::Grants;
 use crate::outbox::Outbox;
 use crate::recall::Recall;
-use crate::{Certificate, Closure, Effect, Event, Lease, Message, Notary, Quote, Report};
+use crate::{
+    Certificate, Closure, Effect, Event, Lease, Message, Notary, PairReport, Quote, Report,
+};
 
 /// Decides, on the gateway's own clock, whose commands may move the actuators.
 pub struct Gate {
@@ -39,20 +43,14 @@ pub struct Gate {
     verified: Option<Certificate<Lease>>,
     token: Option<HeldToken>,
     cosigned: Grants,
+    paired: Option<Paired>,
     pulse: Pulse,
+    /// Since when every command has needed a relay.
+    relayed_since: Option<LocalTime>,
     /// The latest scan, until its command comes.
     unanswered: Option<Stamp>,
     /// Whether the copies should have a report before the next scan.
     owes_news: bool,
-}
-
-/// Which copies are to hear from a gateway.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Audience {
-    /// The owner of its fence.
-    Holder,
-    /// All of them.
-    Everyone,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -92,7 +90,9 @@ impl Gate {
             verified: None,
             token: None,
             cosigned: Grants::default(),
+            paired: line.partner(me).map(|_| Paired::new(line.write_timeout(me))),
             pulse: Pulse::new(line.timing.cycle),
+            relayed_since: None,
             unanswered: None,
             owes_news: false,
         }
@@ -100,7 +100,8 @@ impl Gate {
 
     /// Takes a message from a node of this line.
     pub fn handle_message(&mut self, now: Now, from: NodeId, message: Message) {
-        if !message.fits(self.out.roster)
+        if !self.out.roster.has(from)
+            || !message.fits(Roster::ANY)
             || !self.sanity_limit.admits(now.local, message.highest_epoch())
         {
             return;
@@ -111,10 +112,13 @@ impl Gate {
         self.expire(now.local);
         match (from, message) {
             (_, Message::Recall { asker }) => {
-                self.out.send(from, Message::Memory { asker, memory: self.memory() });
+                let (stage, memory) = (self.out.roster.members.stage, self.memory());
+                self.out.send(from, Message::Memory { asker, stage, memory });
             }
             (NodeId::Copy(_), Message::Admit(pass)) => self.handle_pass(&pass),
-            (_, Message::Memory { asker, memory }) if asker == self.out.boot => {
+            // It knows of voters that we do not, and one of those may have been a survivor.
+            (_, Message::Memory { stage, .. }) if stage > self.out.roster.members.stage => {}
+            (_, Message::Memory { asker, memory, .. }) if asker == self.out.boot => {
                 if let Some(recall) = &mut self.recall {
                     recall.hear(now, from, memory);
                 }
@@ -125,13 +129,23 @@ impl Gate {
                 self.pulse.doubt(now.local)
             }
             (NodeId::Copy(_), Message::Probe(asked)) => {
-                self.out.send(from, Message::Echo(asked, self.report(now.local)));
+                self.out.send(from, Message::Echo(asked, self.report(now.local).into()));
             }
+            (NodeId::Copy(copy), Message::StandDown(order)) => self.stand_down(now, copy, order),
             (NodeId::Copy(_), Message::Fence(claim)) => self.handle_fence(&claim),
             (NodeId::Copy(copy), Message::Cosign { lease, token }) => {
                 self.cosign(now, copy, &lease, *token);
             }
             _ => {}
+        }
+        self.schedule(now);
+    }
+
+    /// Takes the line of a later revision.
+    pub fn handle_revision(&mut self, now: Now, line: &Line) {
+        self.out.revise(line);
+        if let Some(pair) = line.pairs().find(|pair| pair.has(self.me)) {
+            self.paired.iter_mut().for_each(|paired| paired.write_timeout = pair.write_timeout);
         }
         self.schedule(now);
     }
@@ -152,6 +166,7 @@ impl Gate {
     /// Says whether all that was obeyed has either reached the devices or been given up. Unless
     /// writes take no time, call this between each command and the next input.
     pub fn handle_settled(&mut self, now: Now, is_settled: bool) {
+        self.paired.iter_mut().filter(|_| is_settled).for_each(Paired::handle_settled);
         let was_hiding = self.hides_fence();
         self.unsettled = (!is_settled).then_some(self.shown_fence());
         if was_hiding && is_settled {
@@ -161,9 +176,10 @@ impl Gate {
         }
     }
 
-    /// When the open window ends, unless its lease is renewed.
+    /// By when the holder's writes must have ended: with the open window, or with their permit.
     pub fn open_until(&self) -> Option<LocalTime> {
-        self.window.map(|window| window.until)
+        let permit = self.paired.iter().map(|paired| paired.permit_ends);
+        self.window.map(|window| permit.fold(window.until, LocalTime::min))
     }
 
     /// The gateway has scanned its inputs. Returns the scan's stamp.
@@ -171,15 +187,24 @@ impl Gate {
         self.expire(now.local);
         let stamp = self.out.stamp(now.local);
         if self.recall.is_none() {
-            self.unanswered = Some(stamp);
+            if self.unanswered.replace(stamp).is_none() {
+                self.pulse.rest(now.local, false);
+            }
             self.pulse.scanned(now.local, self.lease_is_failing(now.local));
         }
         self.schedule(now);
         stamp
     }
 
-    /// Does what is due. Returns who should be sent a report now.
-    pub fn handle_timeout(&mut self, now: Now) -> Option<Audience> {
+    /// A command says that it is the prompt answer to the report of this stamp.
+    pub fn handle_answer(&mut self, now: LocalTime, asked: Stamp) {
+        if let Some(took) = asked.age(self.out.boot, now) {
+            self.pulse.answer_times.measure(now, took);
+        }
+    }
+
+    /// Does what is due. Returns whether the copies should be sent a report now.
+    pub fn handle_timeout(&mut self, now: Now) -> bool {
         self.expire(now.local);
         let repeats = self.pulse.repeats(now.local);
         if repeats
@@ -192,9 +217,8 @@ impl Gate {
             }
         }
         let news = std::mem::take(&mut self.owes_news);
-        let nudges = self.pulse.nudges(now.local);
         self.schedule(now);
-        if repeats || news { Some(Audience::Everyone) } else { nudges.then_some(Audience::Holder) }
+        repeats || news
     }
 
     /// The next thing to do.
@@ -217,6 +241,32 @@ impl Gate {
         self.unanswered.is_some()
     }
 
+    /// Whether the scan should also go by way of a standby. A holder whose window has closed has
+    /// worse trouble than one link.
+    pub fn needs_relay(&self) -> bool {
+        let complaint = self.pulse.complaint().filter(|_| self.window.is_some() && !self.is_idle());
+        self.awaits_command() && complaint.is_some_and(|it| it.number >= figures::RELAYED_COMPLAINT)
+    }
+
+    /// Whether commands have just stopped, so that repeats and perhaps a takeover need the network.
+    pub fn is_pressed(&self, now: LocalTime) -> bool {
+        let cycle = self.out.timing.cycle;
+        let pressing = cycle..cycle * figures::OVERDUE_CYCLES;
+        self.pulse.complaint().is_some()
+            && !self.is_idle()
+            && self.last_command.is_some_and(|last| pressing.contains(&(now - last.at)))
+    }
+
+    /// Whose gate it is.
+    pub fn gateway(&self) -> GatewayId {
+        self.me
+    }
+
+    /// Signs and checks what is [relayed](crate::Relayed).
+    pub fn notary(&self) -> &dyn Notary {
+        &*self.out.notary
+    }
+
     /// How the gateway stands now.
     pub fn report(&self, now: LocalTime) -> Report {
         let is_open = self.window.is_some_and(|window| now < window.until);
@@ -227,10 +277,16 @@ impl Gate {
                 fence: self.shown_fence(),
             },
             ready: self.recall.is_none(),
+            stage: self.out.roster.members.stage,
             awaited: self.recall.as_ref().map(|recall| self.awaited(recall)),
             idle: self.last_command.filter(|_| is_open).map(|last| now - last.at),
             complaint: self.pulse.complaint(),
-            response_timeout: self.pulse.response_timeout(),
+            pair: self
+                .paired
+                .as_ref()
+                .map(|it| PairReport { revision: self.out.revision, ..it.report }),
+            response_timeout: self.pulse.answer_times.timeout(),
+            patience: self.pulse.answer_times.patience(),
         }
     }
 
@@ -245,9 +301,8 @@ impl Gate {
     }
 
     fn handle_fence(&mut self, claim: &Certificate<Epoch>) {
-        let majority = Voters::majority_of(self.out.roster);
         let is_news = self.recall.is_none() && claim.body > self.fence;
-        if is_news && claim.is_signed_by(&majority, &*self.out.notary) {
+        if is_news && claim.is_signed_by_most(self.out.roster.members, &*self.out.notary) {
             self.raise_fence(claim.body);
         }
     }
@@ -285,11 +340,12 @@ impl Gate {
     fn schedule(&mut self, now: Now) {
         self.out.deadline = now.local + self.out.timing.lease;
         self.continue_recall(now);
-        let news = self.owes_news.then_some(now.local);
+        // It stands down once it is next told that the devices have settled, which may be at once.
+        let may_stand_down =
+            self.paired.as_ref().is_some_and(Paired::is_standing_down) && self.unsettled.is_none();
+        let news = (self.owes_news || may_stand_down).then_some(now.local);
         let expiry = self.window.map(|window| window.until);
-        for time in
-            [news, expiry, self.pulse.next_repeat(), self.pulse.next_nudge()].into_iter().flatten()
-        {
+        for time in [news, expiry, self.pulse.next_repeat()].into_iter().flatten() {
             self.out.wake_at(time);
         }
     }

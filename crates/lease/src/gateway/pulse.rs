@@ -5,24 +5,21 @@ use std::time::Duration;
 
 use baton_model::LocalTime;
 
+use super::answer_times::AnswerTimes;
 use crate::Complaint;
 use crate::figures;
 
 #[derive(Debug)]
 pub(crate) struct Pulse {
     cycle: Duration,
-    /// The mean time from a scan to its command, and the mean deviation from that.
-    response: Duration,
-    deviation: Duration,
-    /// How many of the latest commands took longer than the response timeout.
-    late_in_a_row: u64,
-
-    /// When to ask again, while a command is owed.
-    next_repeat: Option<LocalTime>,
+    pub answer_times: AnswerTimes,
+    /// When the scan last went out, if it is to go again.
+    sent_at: Option<LocalTime>,
+    /// How often it has gone again since the last command, and when the wait for the next began.
     repeats: u32,
-    /// How often the scan or its successors have gone out in this outage, and when one last did.
+    waiting_since: LocalTime,
+    /// How often the scan or its successors have gone out in this outage.
     asked: u32,
-    sent_at: LocalTime,
     outage: u16,
     complaining: bool,
 }
@@ -31,22 +28,14 @@ impl Pulse {
     pub fn new(cycle: Duration) -> Self {
         Self {
             cycle,
-            response: Duration::ZERO,
-            deviation: Duration::ZERO,
-            late_in_a_row: 0,
-            next_repeat: None,
+            answer_times: AnswerTimes::new(cycle),
+            sent_at: None,
             repeats: 0,
+            waiting_since: LocalTime::default(),
             asked: 0,
-            sent_at: LocalTime::default(),
             outage: 0,
             complaining: false,
         }
-    }
-
-    /// How long to wait for a command. It follows the network, so a slow one is not a failure.
-    pub fn response_timeout(&self) -> Duration {
-        (self.response + self.deviation * figures::DEVIATIONS)
-            .clamp(figures::shortest_timeout(self.cycle), self.cycle)
     }
 
     pub fn complaint(&self) -> Option<Complaint> {
@@ -54,14 +43,22 @@ impl Pulse {
     }
 
     pub fn next_repeat(&self) -> Option<LocalTime> {
-        self.next_repeat.filter(|_| self.repeats < figures::MOST_REPEATS)
+        let sent_at = self.sent_at.filter(|_| self.repeats < figures::MOST_REPEATS)?;
+        let timeout = self.answer_times.timeout();
+        let timed_out = self.waiting_since + timeout;
+        let retry = figures::retry(timeout, sent_at - timed_out, self.cycle);
+        Some((sent_at + retry).max(timed_out))
     }
 
     /// A scan goes out.
     pub fn scanned(&mut self, now: LocalTime, lease_is_failing: bool) {
-        self.complaining |= lease_is_failing || self.next_repeat.is_some();
-        self.next_repeat = Some(now + self.response_timeout());
-        (self.asked, self.sent_at) = (self.asked.wrapping_add(self.complaining.into()), now);
+        // Scans keep their own rhythm, so one may fall just short of a timeout that is a cycle long.
+        let is_overdue = now + self.cycle / 10 >= self.waiting_since + self.answer_times.timeout();
+        self.complaining |= lease_is_failing || self.sent_at.is_some() && is_overdue;
+        if self.sent_at.replace(now).is_none() {
+            self.waiting_since = now;
+        }
+        self.asked = self.asked.wrapping_add(self.complaining.into());
     }
 
     /// Whether to send the scan again now.
@@ -74,64 +71,54 @@ impl Pulse {
         due
     }
 
-    /// When to send the scan to the holder again, without counting that against it.
-    pub fn next_nudge(&self) -> Option<LocalTime> {
-        let is_due = self.complaining
-            && (figures::NUDGE_AFTER_TRIES..figures::MOST_REPEATS).contains(&self.asked)
-            && figures::is_slow(self.response_timeout(), self.cycle);
-        is_due.then(|| self.sent_at + self.cycle / figures::NUDGES_PER_CYCLE)
-    }
-
-    /// Whether to send the scan to the holder alone now.
-    pub fn nudges(&mut self, now: LocalTime) -> bool {
-        let due = self.next_nudge().is_some_and(|at| now >= at);
-        if due {
-            self.sent_at = now;
-        }
-        due
-    }
-
-    /// Whether this is the first repeat that this network does not explain.
+    /// Whether the siblings should look for their own commands now.
     pub fn is_surprised(&self) -> bool {
-        self.repeats == if figures::is_quiet(self.response_timeout(), self.cycle) { 1 } else { 2 }
+        self.repeats == figures::SURPRISING_COMPLAINT
+            && !figures::is_slow(self.answer_times.timeout(), self.cycle)
     }
 
     /// A sibling's command is late. If ours came, the holder may have died just after sending it,
     /// and we would not notice for a whole cycle unless we asked again.
     pub fn doubt(&mut self, now: LocalTime) {
-        self.next_repeat.get_or_insert(now);
-    }
-
-    /// Learns from a command that came `took` after its scan.
-    pub fn measure(&mut self, took: Duration) {
-        self.late_in_a_row =
-            if took > self.response_timeout() { self.late_in_a_row + 1 } else { 0 };
-        let (took, weight) = match self.late_in_a_row {
-            0 | 1 => (
-                took.min(self.response_timeout() * figures::ACCIDENT_TIMEOUTS),
-                figures::MEAN_RESPONSES,
-            ),
-            _ => (took.min(self.cycle), figures::HASTY_MEAN_RESPONSES),
-        };
-        self.deviation = (self.deviation * (weight - 1) + took.abs_diff(self.response)) / weight;
-        self.response = (self.response * (weight - 1) + took) / weight;
+        if self.sent_at.is_none() {
+            let timed_out = now - self.answer_times.timeout();
+            (self.sent_at, self.waiting_since) = (Some(timed_out), timed_out);
+        }
     }
 
     /// The holder has shown itself in good order. Returns whether the others have heard enough
     /// complaints to need telling.
-    pub fn relieve(&mut self, command_is_owed: bool) -> bool {
-        let alarmed = self.repeats > 1;
+    pub fn relieve(&mut self, now: LocalTime, command_is_owed: bool) -> bool {
+        let alarmed = self.asked >= figures::SURPRISING_COMPLAINT;
         if self.complaining {
             self.outage = self.outage.wrapping_add(1);
         }
-        (self.complaining, self.repeats, self.asked) = (false, 0, 0);
-        self.next_repeat = self.next_repeat.filter(|_| command_is_owed);
+        (self.complaining, self.asked) = (false, 0);
+        self.rest(now, command_is_owed);
         alarmed
+    }
+
+    /// A command has come, so the repeats begin afresh.
+    pub fn rest(&mut self, now: LocalTime, command_is_owed: bool) {
+        self.repeats = 0;
+        self.sent_at = self.sent_at.filter(|_| command_is_owed);
+        self.waiting_since = now;
+    }
+
+    /// The complaints so far are not to count.
+    pub fn begin_outage(&mut self) {
+        (self.outage, self.asked) = (self.outage.wrapping_add(1), 0);
+    }
+
+    /// No command is coming, so the scans alone carry the complaint.
+    pub fn stop_repeating(&mut self) {
+        self.repeats = figures::MOST_REPEATS;
     }
 
     /// A new fence begins a new outage: complaints about the last holder say nothing of the next.
     pub fn fenced(&mut self) {
-        self.outage = self.outage.wrapping_add(1);
-        (self.repeats, self.asked) = (0, 0);
+        self.begin_outage();
+        self.repeats = 0;
+        self.waiting_since = self.sent_at.unwrap_or_default() - self.answer_times.timeout();
     }
 }

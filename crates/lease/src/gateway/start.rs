@@ -43,7 +43,7 @@ impl Gate {
 
     pub(super) fn awaited(&self, recall: &Recall) -> Awaited {
         let siblings = self.out.roster.gateway_ids().filter(|&gateway| gateway != self.me);
-        let copies = self.out.roster.copy_ids();
+        let copies = self.out.roster.members.voters().iter();
         Awaited {
             has_forgotten: self.saved_fence.is_none(),
             copies: copies.filter(|&copy| recall.answer_of(copy).is_none()).collect(),
@@ -59,7 +59,7 @@ impl Gate {
             Some(Memory::Restarted(_)) => !absent.has_forgotten,
             _ => recall.is_live(copy),
         };
-        let copies_vouch = roster.copy_ids().all(vouches);
+        let copies_vouch = roster.members.voters().iter().all(vouches);
         let has_fence = |gateway| recall.answer_of(gateway).and_then(Memory::epoch).is_some();
         if all_have_answered && (copies_vouch || roster.gateway_ids().any(has_fence)) {
             return true;
@@ -68,9 +68,9 @@ impl Gate {
             return false;
         }
         // Our disk may be old, but one dead node must not keep a sound one dark.
-        let most_have_answered = 2 * absent.gateways.len() < roster.gateways.into();
+        let most_have_answered = 2 * absent.gateways.len() < roster.gateways.len();
         let waited = recall.asked_for(now);
-        if most_have_answered && roster.gateways > 1 {
+        if most_have_answered && roster.gateways.len() > 1 {
             return waited >= timing.retry * ASKS_BEFORE_MOST_WILL_DO;
         }
         waited >= timing.lease && (copies_vouch || most_have_answered)

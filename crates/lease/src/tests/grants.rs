@@ -1,5 +1,6 @@
 use super::*;
 use crate::grants::{Grants, Release};
+use crate::{StandDown, Then};
 
 /// A voter that has signed round 1 for G1, and is bound until 1,500 ms.
 fn bound_voter() -> Grants {
@@ -26,6 +27,24 @@ fn only_a_higher_fence_in_the_same_life_of_the_same_gateway_makes_it_void() {
     assert!(!forbids(&bound_voter(), 20, fenced));
     assert!(forbids(&bound_voter(), 20, quote(OURS, 10, epoch(2, B))));
     assert!(forbids(&bound_voter(), 20, Quote { gateway: G2, ..fenced }));
+}
+
+#[test]
+fn only_that_life_saying_later_that_it_is_replaced_in_that_epoch_releases_it() {
+    let later = quote(THEIRS, 10, epoch(1, A));
+    let replaced = StandDown { epoch: epoch(1, A), turn: 1, then: Then::Idle };
+    let stands = |quote, order| {
+        let mut grants = bound_voter();
+        grants.release_replaced(&quote, order);
+        forbids(&grants, 20, later)
+    };
+    assert!(!stands(later, replaced));
+    assert!(stands(later, StandDown { then: Then::Wait, ..replaced }));
+    assert!(stands(later, StandDown { then: Then::Prepare, ..replaced }));
+    assert!(stands(later, StandDown { epoch: Epoch::NONE, ..replaced }));
+    assert!(stands(quote(THEIRS, 0, epoch(1, A)), replaced));
+    assert!(stands(quote(OURS, 10, epoch(1, A)), replaced));
+    assert!(stands(Quote { gateway: G2, ..later }, replaced));
 }
 
 #[test]

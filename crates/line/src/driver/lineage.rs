@@ -7,10 +7,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_control::State;
+use baton_control::{Carry, State};
+use baton_lease::Quote;
 use baton_model::{BootId, Epoch, LocalTime, Stamp};
 
-use crate::StateId;
+use crate::{Scan, StateId};
 
 /// A state with its name. The blank one has none.
 #[derive(Clone, Debug)]
@@ -26,6 +27,8 @@ pub(super) struct Lineage {
     /// It is good under this fence alone: under any other, another copy may have driven.
     pub epoch: Epoch,
     pub life: BootId,
+    /// Whether that life's turn as a pair's writer is over.
+    pub is_ended: bool,
     /// What the steps in flight start from, and whether the gateway has said that it holds that.
     anchor: Named,
     is_held: bool,
@@ -43,6 +46,7 @@ impl Lineage {
         Self {
             epoch,
             life,
+            is_ended: false,
             anchor,
             is_held: true,
             in_flight: Vec::new(),
@@ -63,6 +67,7 @@ impl Lineage {
         Self {
             epoch,
             life,
+            is_ended: false,
             anchor,
             is_held: false,
             in_flight: Vec::new(),
@@ -100,6 +105,30 @@ impl Lineage {
         let committed: Vec<_> = self.in_flight.drain(..=at).map(|(step, _)| step).collect();
         (self.anchor, self.is_held, self.is_approximate) = (committed[at].clone(), true, false);
         Some(committed)
+    }
+
+    /// Whether it is for the gateway of this scan, which is not yet known to have committed any of it.
+    pub fn awaits_first_step(&self, scan: &Scan) -> bool {
+        let Quote { stamp, fence, .. } = scan.report.quote;
+        !self.is_held && !self.is_ended && (self.epoch, self.life) == (fence, stamp.boot())
+    }
+
+    /// The gateway has changed to another revision, with the state that it names or with none.
+    /// Returns whether we have done the same with the same result.
+    pub fn carry(&mut self, carry: &Carry, scan: &Scan, from: u32) -> bool {
+        let (revision, named) = (scan.revision.number, scan.state);
+        if named.is_some_and(|id| self.confirm(StateId { revision: from, ..id }).is_none()) {
+            return false;
+        }
+        // Steps that were sent to another life or turn may have reached the devices. This one's have not.
+        let is_settled = named.is_some() || self.awaits_first_step(scan);
+        let Named { id, state, made_at } = if is_settled { &self.anchor } else { self.tip() };
+        let state = if self.is_approximate { carry.blank() } else { carry.apply(state) };
+        let is_same = named.is_none() || scan.carried == Some(state.digest());
+        let id = id.map(|id| StateId { revision, ..id }).filter(|_| !self.is_approximate);
+        self.anchor = Named { id, state: state.into(), made_at: *made_at };
+        (self.is_held, self.in_flight) = (named.is_some(), Vec::new());
+        is_same
     }
 
     /// The gateway commits no step whose scan is too old. So if it had not committed the first one in

@@ -2,24 +2,32 @@
 
 mod clock_bound;
 mod lineage;
+mod logic;
 mod pending_actions;
 mod reporter;
 mod staging;
+mod switch;
 mod task;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use baton_control::batch::Recorder;
 use baton_control::{Journal, Step};
-use baton_lease::{self as lease, Cause, Elector, Event, Notary, Report};
-use baton_model::{BootId, CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, Reply};
+use baton_lease::{self as lease, Cause, Elector, Event, Notary, Relayed, Report, Work};
+use baton_model::{
+    Action, BootId, CopyId, Epoch, GatewayId, Gateways, Line, LocalTime, NodeId, Now, Outcome,
+    Reply, Slots, Stage, Update,
+};
 use baton_points::{Notice, Request, Standing};
 
 use self::lineage::Named;
+pub use self::logic::Groundwork;
+use self::logic::Logic;
 use self::pending_actions::PendingActions;
 use self::task::{Context, Followed, Task};
-use crate::transfer::Transfers;
+use crate::transfer::{Parcel, Transfers};
 use crate::{HolderHistory, Message, Scan, StateId};
 
 /// The point plane says at every tick that it is in touch. After this long without, it is not.
@@ -27,6 +35,10 @@ const IN_TOUCH_FOR: Duration = Duration::from_secs(1);
 
 /// Something that a driver needs done.
 #[derive(Clone, Debug, PartialEq)]
+#[allow(
+    clippy::large_enum_variant,
+    reason = "most effects are messages, which a box would only slow"
+)]
 pub enum DriverEffect {
     /// Send a message, or lose it.
     Send(NodeId, Message),
@@ -55,6 +67,8 @@ pub struct Trace {
     pub id: StateId,
     /// The state that it began from. `None` is the blank one.
     pub parent: Option<StateId>,
+    /// That state's digest, if it was carried from another revision.
+    pub carried: Option<u32>,
     /// Its inputs.
     pub step: Step,
     /// Whether the holder had by then been given every setting that was saved before its epoch.
@@ -67,13 +81,17 @@ pub struct Trace {
 /// commands, so after a pause it answers the newest scan and not the backlog.
 pub struct Driver {
     line: Arc<Line>,
+    me: CopyId,
     elector: Elector,
-    tasks: Vec<Task>,
+    /// By section.
+    tasks: Slots<Task>,
+    groundwork: Option<Groundwork>,
     /// By gateway, whether it has been asked for its history in this life.
     is_asked: Vec<bool>,
     transfers: Transfers,
     journal: Option<Journal>,
     journal_repeats_at: LocalTime,
+    recorder: Recorder,
     time_of_day: Option<Duration>,
     is_traced: bool,
     /// When we first sent our newest fence.
@@ -85,6 +103,8 @@ pub struct Driver {
     in_touch_at: Option<LocalTime>,
     /// Why we were last elected.
     cause: Option<Cause>,
+    /// What the point plane was last told of the elector's progress in a change of copies.
+    finished_stage: Option<Stage>,
     pending_actions: PendingActions,
     /// Whether work has come, other than for the elector, since the last step.
     has_work: bool,
@@ -102,12 +122,14 @@ impl Driver {
         now: Now,
     ) -> Self {
         Self {
+            me,
             elector: Elector::new(&line, me, boot, ceiling, notary, now),
-            tasks: line.roster().gateway_ids().map(|gateway| Task::new(&line, gateway)).collect(),
-            is_asked: vec![false; line.gateways.len()],
+            tasks: line.sections().map(|id| (id.index(), Task::new(line.clone(), id))).collect(),
+            is_asked: vec![false; GatewayId::SLOTS],
             transfers: Transfers::new(boot),
             journal: Journal::of(&line),
             journal_repeats_at: now.local,
+            recorder: Recorder::new(&line),
             time_of_day: None,
             is_traced: false,
             fenced: (Epoch::NONE, now.local),
@@ -115,7 +137,9 @@ impl Driver {
             refreshed: (Epoch::NONE, now.local),
             in_touch_at: None,
             cause: None,
+            finished_stage: None,
             pending_actions: PendingActions::default(),
+            groundwork: None,
             has_work: false,
             effects: VecDeque::new(),
             line,
@@ -145,6 +169,7 @@ impl Driver {
     /// Takes a message from a node of this line.
     pub fn handle_message(&mut self, now: Now, from: NodeId, message: Message) {
         match (from, message) {
+            _ if !self.line.roster().has(from) => {}
             (_, Message::Lease(message)) => self.elector.handle_message(now, from, message),
             (NodeId::Gateway(gateway), Message::Beacon(report)) => {
                 let is_driven = report.idle.is_some();
@@ -153,23 +178,29 @@ impl Driver {
                 }
                 self.handle_report(now, gateway, report);
             }
-            (NodeId::Gateway(gateway), Message::Scan(scan)) if self.fits(gateway, &scan) => {
-                self.handle_report(now, gateway, scan.report);
-                if self.elector.knows_life(gateway, scan.sample.taken.boot()) {
-                    self.tasks[gateway.index()].handle_scan(now.local, scan);
-                }
+            (NodeId::Gateway(gateway), Message::Scan(scan)) => {
+                self.handle_scan(now, gateway, scan, None)
+            }
+            (_, Message::RelayedScan(relayed)) => self.handle_relayed_scan(now, from, relayed),
+            (NodeId::Copy(_), Message::RelayedCommand(relayed))
+                if self.line.roster().has(relayed.gateway) =>
+            {
+                self.send(relayed.gateway, Message::RelayedCommand(relayed));
             }
             (NodeId::Gateway(gateway), Message::Packet(life, packet)) => {
-                let snapshot = self.transfers.handle_packet(now.local, (from, life), packet);
-                snapshot.into_iter().for_each(|it| self.tasks[gateway.index()].handle_snapshot(it));
+                let parcel = self.transfers.handle_packet(now.local, (from, life), packet);
+                if let Some(Parcel::State(snapshot)) = parcel {
+                    self.task_of(gateway).handle_snapshot(snapshot);
+                }
                 self.has_work = true;
             }
             (NodeId::Gateway(_), Message::Outcome(id, outcome))
-                if self.pending_actions.hear(&id, outcome) =>
+                if self.pending_actions.hear(now.local, &id, outcome) =>
             {
                 self.request(Request::Outcome(id, outcome));
             }
             (NodeId::Gateway(gateway), Message::HolderHistory(history)) => {
+                self.task_of(gateway).handle_obeyed(history.revision);
                 self.effects.push_back(DriverEffect::HolderHistory(gateway, history));
             }
             _ => {}
@@ -191,25 +222,28 @@ impl Driver {
                 self.in_touch_at = Some(now.local);
                 self.elector.handle_points_in_touch(now);
             }
-            Notice::Settings(updates) => {
-                for update in updates {
-                    self.tasks.iter_mut().for_each(|task| task.update(&self.line, update));
-                    self.journal.iter_mut().for_each(|journal| journal.update(update));
-                }
-            }
+            Notice::Settings(updates) => self.update(updates),
+            Notice::Revised(line, settings) => self.revise(now, line, settings),
             Notice::Refreshed(epoch) if epoch > self.refreshed.0 => {
                 self.journal.iter_mut().for_each(Journal::resume);
+                self.recorder.resume();
                 self.refreshed = (epoch, now.local);
             }
             Notice::Refreshed(_) => {}
+            Notice::Inherited(stage) => self.elector.handle_points_inherited(now, stage),
             Notice::Action(action) => {
-                self.pending_actions.begin(action);
+                self.pending_actions.begin(now.local, action);
                 self.has_work = true;
             }
             Notice::Settled(id) => {
                 self.pending_actions.end(&id);
             }
         }
+    }
+
+    /// Spares the next [`Notice::Revised`] most of its work, if that is of the same revision.
+    pub fn handle_groundwork(&mut self, groundwork: Groundwork) {
+        self.groundwork = Some(groundwork);
     }
 
     /// The ceiling of a [`DriverEffect::SaveCeiling`] is on disk.
@@ -220,20 +254,26 @@ impl Driver {
     /// Does what is due.
     pub fn handle_timeout(&mut self, now: Now) {
         (self.has_work, self.now) = (false, now.local);
+        self.elector.handle_work(self.work(now.local));
         self.elector.handle_timeout(now);
         self.drain_elector();
+        let finished = self.elector.finished_stage(now);
+        if std::mem::replace(&mut self.finished_stage, finished) != finished {
+            self.request(Request::Finished(finished));
+        }
         let epoch = self.elector.leased_epoch(now.local);
         if let Some(epoch) = epoch {
             // Sections read each other, so all are brought up to date before any runs.
-            self.line.roster().gateway_ids().for_each(|id| self.follow(now.local, epoch, id));
-            self.line.roster().gateway_ids().for_each(|id| self.drive(now.local, id));
+            let sections = self.line.sections().filter(|&id| self.is_writers_turn(now.local, id));
+            let sections: Gateways = sections.collect();
+            sections.iter().for_each(|id| self.follow(now.local, epoch, id));
+            sections.iter().for_each(|id| self.drive(now.local, id));
         }
+        self.tasks.iter_mut().for_each(|task| (task.asked, task.relay) = (None, None));
         let packets = self.transfers.poll(now.local);
         self.effects.extend(packets.map(|(to, message)| DriverEffect::Send(to, message)));
         for action in self.pending_actions.due(now.local, epoch.is_some(), &self.line.timing) {
-            let gateway = self.line.actuators[action.actuator.index()].gateway;
-            self.effects
-                .push_back(DriverEffect::Send(gateway.into(), Message::Pursue(action, epoch)));
+            self.pursue(now.local, action, epoch);
         }
     }
 
@@ -249,9 +289,170 @@ impl Driver {
         work.chain(self.transfers.deadline()).fold(self.elector.deadline(), LocalTime::min)
     }
 
+    fn update(&mut self, updates: Vec<Update>) {
+        for update in updates {
+            self.tasks.iter_mut().for_each(|task| task.revisions.update(update));
+            self.journal.iter_mut().for_each(|journal| journal.update(update));
+            self.recorder.update(update);
+        }
+    }
+
+    /// Each gateway goes on with the revision that it runs, until its scans say otherwise.
+    fn revise(&mut self, now: Now, line: Arc<Line>, settings: Vec<Update>) {
+        self.elector.handle_revision(now, &line);
+        let given = self.groundwork.take().filter(|it| it.revision == line.revision.id());
+        let mut sections = given.unwrap_or_else(|| Groundwork::new(&self.line, &line)).sections;
+        let task_for = |section: GatewayId| match self.tasks.remove(section.index()) {
+            Some(mut task) if self.line.name_of(section) == line.name_of(section) => {
+                task.handle_revision(sections.remove(section.index()).expect("each has its logic"));
+                (section.index(), task)
+            }
+            _ => (section.index(), Task::new(line.clone(), section)),
+        };
+        self.tasks = line.sections().map(task_for).collect();
+        // A journal that its line has ceased to need still takes the last entries of the old revision.
+        let is_new = self.journal.is_none();
+        self.journal = self.journal.take().or_else(|| Journal::of(&line));
+        self.journal.iter_mut().for_each(|journal| journal.revise(&line));
+        self.recorder.revise(&line);
+        (self.line, self.has_work) = (line, true);
+        self.update(settings);
+        self.journal.iter_mut().filter(|_| is_new).for_each(Journal::resume);
+    }
+
+    /// An action whose actuator is gone can no longer be asked after.
+    fn pursue(&mut self, now: LocalTime, action: Action, epoch: Option<Epoch>) {
+        let behind = |line: &Line| {
+            Some(line.actuators[line.actuator_keyed(action.actuator)?.index()].gateway)
+        };
+        let gateway = behind(&self.line).or_else(|| {
+            let is_its = |&(at, task): &(usize, &Task)| {
+                behind(&task.revisions.running().line).is_some_and(|it| it.index() == at)
+            };
+            self.tasks.entries().find(is_its).map(|(at, _)| GatewayId(at as u8))
+        });
+        match gateway {
+            Some(section) => self.ask_after(now, section, action, epoch),
+            None if self.pending_actions.end(&action.id) => {
+                self.request(Request::Outcome(action.id, Outcome::Unknown));
+            }
+            None => {}
+        }
+    }
+
+    /// A gateway has had no answer from the holder, and tries this way.
+    fn handle_relayed_scan(&mut self, now: Now, from: NodeId, relayed: Relayed<Scan>) {
+        let (gateway, report, roster) = (relayed.gateway, relayed.body.report, self.line.roster());
+        let holder = report.quote.fence.owner();
+        match from {
+            NodeId::Gateway(sender)
+                if sender == gateway && holder != self.me && roster.has(holder) =>
+            {
+                self.handle_report(now, gateway, report);
+                self.send(holder, Message::RelayedScan(relayed));
+            }
+            NodeId::Copy(relay)
+                if roster.has(gateway) && relayed.is_from(gateway, self.elector.notary()) =>
+            {
+                self.handle_scan(now, gateway, relayed.body, Some(relay));
+            }
+            _ => {}
+        }
+    }
+
+    /// The gateways learn from this how late a holder can be, and will wait that long next time.
+    fn excuse_lateness(&mut self) {
+        let asked = self.tasks.iter().filter_map(|task| Some((task.writer, task.asked?)));
+        let excuse =
+            |(to, asked): (GatewayId, _)| DriverEffect::Send(to.into(), Message::TooLate(asked));
+        self.effects.extend(asked.map(excuse));
+    }
+
+    fn handle_scan(&mut self, now: Now, gateway: GatewayId, scan: Scan, relay: Option<CopyId>) {
+        if scan.sample.taken.boot() != scan.report.quote.stamp.boot() {
+            return;
+        }
+        self.handle_report(now, gateway, scan.report);
+        if self.elector.knows_life(gateway, scan.sample.taken.boot())
+            && let Some(turn) = self.elector.turn_of(now.local, &scan.report)
+        {
+            let task = self.task_of(gateway);
+            task.note_way(scan.report.quote.stamp, relay);
+            task.handle_scan(now.local, turn, scan);
+        }
+    }
+
     fn handle_report(&mut self, now: Now, gateway: GatewayId, report: Report) {
         self.elector.handle_report(now, gateway, report);
-        self.tasks[gateway.index()].handle_fence(report.quote.fence);
+        // A later fence at one gateway of a pair does not stop us from driving the other.
+        if report.pair.is_none() || self.elector.leased_epoch(now.local).is_none() {
+            self.task_of(gateway).handle_fence(report.quote.fence);
+        }
+        self.pending_actions.handle_report(now.local, &report);
+    }
+
+    fn task_of(&mut self, gateway: GatewayId) -> &mut Task {
+        &mut self.tasks[self.line.section_of(gateway).index()]
+    }
+
+    fn work(&self, now: LocalTime) -> Work {
+        let acting = self.pending_actions.actions().filter_map(|it| self.section_acting(it));
+        let lacking = self.line.sections().filter(|id| !self.tasks[id.index()].has_state());
+        let unrefreshed = self.elector.leased_epoch(now).filter(|&epoch| epoch > self.refreshed.0);
+        let awaits_settings = unrefreshed.is_some_and(|epoch| {
+            self.line.pairs().any(|pair| self.tasks[pair.first.index()].is_slow_to_begin(epoch))
+        });
+        Work { acting: acting.collect(), lacking: lacking.collect(), awaits_settings }
+    }
+
+    fn section_acting(&self, action: &Action) -> Option<GatewayId> {
+        Some(self.line.actuators[self.line.actuator_keyed(action.actuator)?.index()].gateway)
+    }
+
+    /// Whether a section's newest scan is from the gateway that we may command, in its present turn.
+    fn is_writers_turn(&self, now: LocalTime, section: GatewayId) -> bool {
+        let is_current = |(turn, report): (u32, &Report)| {
+            self.elector.turn_of(now, report) == Some(turn)
+                && self.elector.permit(now, report.quote.gateway).is_some()
+        };
+        self.line.partner(section).is_none()
+            || self.tasks[section.index()].turn().is_some_and(is_current)
+    }
+
+    /// Either gateway of a pair may have the action. If the one that has it is gone, we say how it ended.
+    fn ask_after(
+        &mut self,
+        now: LocalTime,
+        section: GatewayId,
+        action: Action,
+        epoch: Option<Epoch>,
+    ) {
+        let gateways = || std::iter::once(section).chain(self.line.partner(section));
+        let life = action.stamp.boot();
+        let heard = |gateway| self.elector.life_heard(now, gateway);
+        let owner = gateways().find(|&gateway| heard(gateway) == Some(life));
+        let is_dead = gateways().all(|gateway| heard(gateway).is_some());
+        let task = &self.tasks[section.index()];
+        let is_orphan =
+            owner.is_none() && gateways().count() > 1 && epoch.is_some() && task.has_replaced(life);
+        let ending = is_orphan.then(|| {
+            let guess = self.pending_actions.guess(now, &action.id, &self.line.timing);
+            guess.or(is_dead.then_some(Outcome::Unknown))
+        });
+        for to in gateways().filter(|&gateway| owner.is_none_or(|owner| owner == gateway)) {
+            let pursue = Message::Pursue(action.clone(), epoch);
+            self.effects.push_back(DriverEffect::Send(to.into(), pursue));
+        }
+        match ending.flatten() {
+            Some(Outcome::Cut { ran, .. }) => {
+                let orphan = Message::Orphan(action, ran);
+                self.effects.push_back(DriverEffect::Send(task.writer.into(), orphan));
+            }
+            Some(outcome) if self.pending_actions.end(&action.id) => {
+                self.request(Request::Outcome(action.id, outcome));
+            }
+            _ => {}
+        }
     }
 
     fn follow(&mut self, now: LocalTime, epoch: Epoch, gateway: GatewayId) {
@@ -262,14 +463,16 @@ impl Driver {
                 states.last().into_iter().for_each(|state| self.report(now, epoch, gateway, state));
             }
             Some(Followed::Lacks(id)) => {
-                self.effects.push_back(DriverEffect::Send(gateway.into(), Message::Want(id)));
+                let writer = self.tasks[gateway.index()].writer;
+                self.effects.push_back(DriverEffect::Send(writer.into(), Message::Want(id)));
             }
             None => {}
         }
     }
 
     fn drive(&mut self, now: LocalTime, gateway: GatewayId) {
-        let Some(certificate) = self.elector.permit(now, gateway) else { return };
+        let writer = self.tasks[gateway.index()].writer;
+        let Some(certificate) = self.elector.permit(now, writer) else { return };
         let (epoch, timing) = (certificate.body.epoch, &self.line.timing);
         if self.refreshed.0 < epoch && self.tasks.iter().any(|it| it.lacks_settings(epoch)) {
             return;
@@ -277,25 +480,32 @@ impl Driver {
         if self.tasks[gateway.index()].is_due(now, epoch, timing) {
             let context = self.context(now, epoch, gateway);
             let task = &mut self.tasks[gateway.index()];
-            let trace =
-                task.answer(now, timing, context, &mut self.transfers).filter(|_| self.is_traced);
+            let trace = task.answer(now, timing, context, &mut self.transfers, &mut self.recorder);
+            let trace = trace.filter(|_| self.is_traced);
             self.effects.extend(trace.map(|trace| DriverEffect::Trace(trace.into())));
         }
         let task = &mut self.tasks[gateway.index()];
         if !self.elector.network_is_quiet(now) {
-            task.remind(now, timing);
+            let voters = self.line.roster().copy_ids().filter(|&it| certificate.has(it.into()));
+            task.remind(now, timing, voters.filter(|&it| it != epoch.owner()).collect());
         }
-        if let Some(command) =
-            task.command(now, certificate, self.cause.filter(|_| !epoch.is_token()))
-        {
-            self.effects.push_back(DriverEffect::Send(gateway.into(), Message::Command(command)));
-        }
+        let cause = self.cause.filter(|_| !epoch.is_token());
+        let Some(mut command) = task.command(now, certificate, cause) else { return };
+        command.proof.permit = self.elector.give_write_permit(now, writer, command.proof.cycle);
+        let Some(relay) = task.relay else {
+            return self.send(writer, Message::Command(command));
+        };
+        let is_link_whole = task.asked.is_some();
+        // If only the scan's way is blocked, the straight way back is the quicker.
+        let relayed =
+            Message::RelayedCommand(Relayed::new(writer, command.clone(), self.elector.notary()));
+        self.send(writer, if is_link_whole { Message::Command(command) } else { relayed.clone() });
+        self.send(relay, relayed);
     }
 
     fn context(&self, now: LocalTime, epoch: Epoch, gateway: GatewayId) -> Context {
-        let remote = self.tasks[gateway.index()].section.remote_points();
-        let tell =
-            |(point, of): (_, GatewayId)| self.tasks[of.index()].tell(now, &self.line, point);
+        let remote = self.tasks[gateway.index()].section().remote_points();
+        let tell = |(point, of): (_, GatewayId)| self.tasks.get(of.index())?.tell(now, point);
         let (is_refreshed, since) = (self.refreshed.0 >= epoch, now - self.refreshed.1);
         let is_in_touch = self.in_touch_at.is_some_and(|at| now - at < IN_TOUCH_FOR);
         // By then a returning survivor has saved its writes, and no order can be carried out again.
@@ -312,8 +522,15 @@ impl Driver {
 
     /// Tells the point plane what a committed state shows, and what it has replied.
     fn report(&mut self, now: LocalTime, epoch: Epoch, gateway: GatewayId, committed: &Named) {
-        let Task { section, settings, reporter, .. } = &mut self.tasks[gateway.index()];
-        let replies = reporter.replies(now, section, settings, &committed.state);
+        let Task { revisions, reporter, .. } = &mut self.tasks[gateway.index()];
+        let Logic { section, settings, .. } = revisions.running();
+        let is_repeating = reporter.is_due_to_repeat(now);
+        let mut replies = reporter.replies(now, section, settings, &committed.state);
+        // A survivor saves nothing on a majority, so its batches begin no step.
+        if self.refreshed.0 == epoch && !epoch.is_token() {
+            let committed = (section, &*committed.state);
+            replies.extend(self.recorder.replies(committed, epoch, self.time_of_day, is_repeating));
+        }
         let is_inherited = epoch.is_token() && committed.made_at.is_none();
         let missed = is_inherited.then(|| settings.ahead(section, &committed.state).collect());
         if let Some(StateId { cycle, .. }) = committed.id.filter(|id| id.epoch == epoch) {
@@ -329,7 +546,7 @@ impl Driver {
     /// The journal's next entry is not known until the point plane has brought the last.
     fn note_alarms(&mut self, now: LocalTime, epoch: Epoch, gateway: GatewayId, committed: &Named) {
         let Some(journal) = &mut self.journal else { return };
-        journal.note(&self.tasks[gateway.index()].section, &committed.state, self.time_of_day);
+        journal.note(self.tasks[gateway.index()].section(), &committed.state, self.time_of_day);
         if self.refreshed.0 < epoch {
             return;
         }
@@ -360,6 +577,9 @@ impl Driver {
                 }
                 lease::Effect::Save(ceiling) => DriverEffect::SaveCeiling(ceiling),
                 lease::Effect::Event(event) => {
+                    if let Event::Lost(_, lease::Closure::Fenced) = event {
+                        self.excuse_lateness();
+                    }
                     self.tell_points(event);
                     DriverEffect::Event(event)
                 }
@@ -386,19 +606,20 @@ impl Driver {
     fn refresh(&mut self, epoch: Epoch) {
         if let Some(journal) = self.journal.as_mut().filter(|_| epoch > self.refreshed.0) {
             journal.begin(self.line.alarms.iter().map(|alarm| {
-                let Task { section, settings, .. } = &self.tasks[alarm.gateway.index()];
-                settings.alarm_state(section, alarm)
+                let Logic { section, settings, .. } =
+                    self.tasks[alarm.gateway.index()].revisions.newest();
+                (alarm.key, settings.alarm_state(section, alarm))
             }));
         }
+        self.recorder.begin(epoch);
         self.request(Request::Refresh(epoch));
+    }
+
+    fn send(&mut self, to: impl Into<NodeId>, message: Message) {
+        self.effects.push_back(DriverEffect::Send(to.into(), message));
     }
 
     fn request(&mut self, request: Request) {
         self.effects.push_back(DriverEffect::Points(request));
-    }
-
-    fn fits(&self, gateway: GatewayId, scan: &Scan) -> bool {
-        scan.sample.inputs.len() == self.line.gateways[gateway.index()].inputs.len()
-            && scan.sample.taken.boot() == scan.report.quote.stamp.boot()
     }
 }

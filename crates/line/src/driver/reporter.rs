@@ -15,13 +15,23 @@ pub(super) struct Reporter {
     shown: Vec<Option<f32>>,
     replied: Serial,
     repeats_at: LocalTime,
+    /// What the last revision computed. Those that this one does not are shown as bad.
+    earlier: Vec<PointId>,
 }
 
 impl Reporter {
+    /// For the revision after this one, which lays out its points anew.
+    pub fn after(section: &Section) -> Self {
+        let earlier = section.shown(&section.blank()).into_iter().map(|it| it.point);
+        Self { earlier: earlier.collect(), ..Self::default() }
+    }
+
     /// The computed points that have changed by more than their deadband. A bad one is NaN.
     pub fn changes(&mut self, section: &Section, state: &State) -> Vec<(PointId, f32)> {
         let (shown, is_first) = (section.shown(state), self.shown.is_empty());
         self.shown.resize(shown.len(), None);
+        let mut gone = std::mem::take(&mut self.earlier);
+        gone.retain(|&point| shown.iter().all(|it| it.point != point));
         let changes = shown.into_iter().zip(&mut self.shown).filter_map(|(now, last)| {
             let has_changed = match now.value.zip(*last) {
                 Some((value, last)) => (value - last).abs() > now.deadband,
@@ -32,7 +42,11 @@ impl Reporter {
                 (now.point, now.value.unwrap_or(f32::NAN))
             })
         });
-        changes.collect()
+        changes.chain(gone.into_iter().map(|point| (point, f32::NAN))).collect()
+    }
+
+    pub fn is_due_to_repeat(&self, now: LocalTime) -> bool {
+        now >= self.repeats_at
     }
 
     /// The replies that are new, and now and then all that are unsaved.
@@ -44,7 +58,7 @@ impl Reporter {
         state: &State,
     ) -> Vec<Reply> {
         let after = std::mem::replace(&mut self.replied, section.last_serial(state));
-        if now >= self.repeats_at {
+        if self.is_due_to_repeat(now) {
             self.repeats_at = now + REPEAT_AFTER;
             return settings.unsaved(section, state, Serial::default());
         }

@@ -15,6 +15,10 @@ const DATAGRAM_BYTES: usize = 1_100;
 const DATAGRAM_SETTINGS: usize = 64;
 /// What the transport carries as one message, less the rest of a command.
 const LARGEST_BYTES: usize = 48 * 1024;
+const _: () = assert!(
+    2 * baton_model::Program::MOST_PATCH_BYTES <= LARGEST_BYTES,
+    "half is for the other blocks"
+);
 
 #[derive(Debug, Default)]
 pub(super) enum Staging {
@@ -39,7 +43,10 @@ impl Staging {
         step: &Step,
         next: &State,
     ) -> bool {
-        let is_unusual = step.offers.len() > DATAGRAM_SETTINGS || base.is_none();
+        let is_unusual = base.is_none_or(|base| {
+            // A new block must not run on its initial values while its saved ones are on their way.
+            step.offers.len() > DATAGRAM_SETTINGS && !section.is_carried(base)
+        });
         let most = if is_unusual { DATAGRAM_BYTES } else { LARGEST_BYTES };
         let bytes =
             || base.map_or_else(|| next.since(&section.blank()), |it| next.since(it)).bytes();

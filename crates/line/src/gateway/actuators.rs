@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use baton_control::{ROUNDING, Readback, State};
-use baton_model::{Action, Cut, GatewayId, Line, LocalTime};
+use baton_model::{Action, ActuatorKey, Cut, GatewayId, Line, LocalTime};
 
 #[derive(Debug)]
 pub(super) struct Actuators {
@@ -12,6 +12,10 @@ pub(super) struct Actuators {
     each: Vec<Actuator>,
     safe_state: Vec<(usize, f32)>,
     hold: Duration,
+    /// A gateway with a partner moves nothing of its own accord, except to end an action.
+    is_paired: bool,
+    /// Whether it has no state of control's, and only watches what its partner does.
+    is_watching: bool,
     /// As of the last command.
     interlocked: Vec<u16>,
     /// Whether control has had its say in the open window.
@@ -27,6 +31,7 @@ pub(super) struct Actuators {
 
 #[derive(Debug)]
 struct Actuator {
+    key: ActuatorKey,
     takes_actions: bool,
     /// Where its device's watchdog would put it.
     safe: Option<f32>,
@@ -38,6 +43,8 @@ struct Actuator {
     /// state, ours or its device's.
     is_upset: bool,
     was_safe: bool,
+    /// Whether it was last found with all of its device's actuators in their safe state.
+    looks_safe: bool,
     is_lost: bool,
     was_found: bool,
 }
@@ -57,8 +64,26 @@ struct Running {
 #[derive(Debug)]
 pub(super) struct Ended {
     pub action: Action,
+    pub at: LocalTime,
     pub ran: Duration,
     pub cut: Option<Cut>,
+}
+
+impl Actuator {
+    fn new(config: &baton_model::Actuator, found: f32) -> Self {
+        Self {
+            key: config.key,
+            takes_actions: config.actions,
+            safe: config.safe,
+            commanded: config.fallback().filter(|_| config.actions).unwrap_or(found),
+            stays_safe: false,
+            is_upset: true,
+            was_safe: false,
+            looks_safe: false,
+            is_lost: false,
+            was_found: false,
+        }
+    }
 }
 
 impl Running {
@@ -72,20 +97,13 @@ impl Actuators {
     pub fn new(line: &Line, gateway: GatewayId, found: &[f32], now: LocalTime) -> Self {
         let configs = line.actuators_of(gateway);
         assert_eq!(found.len(), configs.len(), "the I/O has other actuators than the line");
-        let each = configs.iter().zip(found).map(|(config, &found)| Actuator {
-            takes_actions: config.actions,
-            safe: config.safe,
-            commanded: config.fallback().filter(|_| config.actions).unwrap_or(found),
-            stays_safe: false,
-            is_upset: true,
-            was_safe: false,
-            is_lost: false,
-            was_found: false,
-        });
+        let each = configs.iter().zip(found).map(|(config, &found)| Actuator::new(config, found));
         Self {
             each: each.collect(),
             safe_state: line.safe_state(gateway),
             hold: line.timing.hold,
+            is_paired: line.partner(gateway).is_some(),
+            is_watching: line.partner(gateway).is_some(),
             interlocked: Vec::new(),
             is_controlled: false,
             running: Vec::new(),
@@ -93,6 +111,35 @@ impl Actuators {
             hold_until: Some(now + line.timing.hold),
             upsets: 1,
         }
+    }
+
+    /// Changes to another revision. Returns the last moves, by the old positions: an actuator that
+    /// nobody will control any more goes to its safe state.
+    pub fn revise(&mut self, now: LocalTime, line: &Line, gateway: GatewayId) -> Vec<(usize, f32)> {
+        let configs = line.actuators_of(gateway);
+        let to_be = |it: &Actuator| configs.iter().position(|config| config.key == it.key);
+        let moved: Vec<_> = self.each.iter().map(to_be).collect();
+        let is_cut =
+            |running: &Running| moved[running.position].is_none_or(|at| !configs[at].actions);
+        let mut moves = self.end(now, Some(Cut::Revision), is_cut);
+        let is_ours_to_leave = |at: usize| moved[at].is_none() && !self.is_watching;
+        moves.extend(self.safe_state.iter().filter(|&&(at, _)| is_ours_to_leave(at)));
+
+        let fresh = configs.iter().map(|config| Actuator::new(config, config.rest));
+        let old = std::mem::replace(&mut self.each, fresh.collect());
+        for (at, old) in moved.iter().zip(old).filter_map(|(at, old)| Some(((*at)?, old))) {
+            let Actuator { takes_actions, safe, .. } = self.each[at];
+            self.each[at] = Actuator { takes_actions, safe, ..old };
+        }
+        let has_new = moved.iter().flatten().count() < configs.len();
+        self.upsets = self.upsets.wrapping_add(has_new.into());
+        self.running
+            .iter_mut()
+            .for_each(|it| it.position = moved[it.position].expect("it is not cut"));
+        // The new revision's interlocks have yet to be heard.
+        (self.interlocked, self.is_controlled) = (Vec::new(), false);
+        (self.safe_state, self.hold) = (line.safe_state(gateway), line.timing.hold);
+        moves
     }
 
     /// The outputs of a command's state, unless one is out of range.
@@ -119,6 +166,16 @@ impl Actuators {
 
     /// Where the actuators stand that something else has placed since the last command.
     pub fn readback(&self) -> Option<Readback> {
+        if self.is_watching {
+            let output = |it: &Actuator| {
+                if !it.takes_actions { it.commanded } else { f32::NAN }
+            };
+            let outputs = self.each.iter().map(output).collect();
+            return Some(Readback {
+                outputs,
+                safe: self.positions(|actuator| actuator.looks_safe),
+            });
+        }
         let output = |it: &Actuator| if it.is_upset { it.commanded } else { f32::NAN };
         self.each.iter().any(|it| it.is_upset || it.was_safe).then(|| Readback {
             outputs: self.each.iter().map(output).collect(),
@@ -137,11 +194,12 @@ impl Actuators {
         for (actuator, value) in self.each.iter_mut().zip(values) {
             actuator.stays_safe &= actuator.safe == Some(value);
             (actuator.commanded, actuator.is_upset, actuator.was_safe) = (value, false, false);
+            actuator.looks_safe = false;
         }
         let is_interlocked = |running: &Running| interlocked.contains(&(running.position as u16));
         let moves = self.end(now, Some(Cut::Interlock), is_interlocked);
         self.interlocked = interlocked;
-        self.is_controlled = true;
+        (self.is_controlled, self.is_watching) = (true, false);
         self.hold_until = Some(now + self.hold);
         moves
     }
@@ -155,14 +213,18 @@ impl Actuators {
     /// their safe state, that counts as ours would: motors must not start again unasked.
     pub fn find(&mut self, found: &[(usize, f32)]) {
         let has_tripped = self.watchdog_has_tripped(found);
+        let is_safe = |&(at, value): &(usize, f32)| self.each[at].safe.map(|it| is_near(value, it));
+        let looks_safe = found.iter().filter_map(is_safe).min() == Some(true);
         let mut is_upset = has_tripped;
         for &(position, value) in found {
             let actuator = &mut self.each[position];
-            let is_news = !actuator.was_found || !is_near(value, actuator.commanded);
+            let is_news =
+                self.is_watching || !actuator.was_found || !is_near(value, actuator.commanded);
             if is_news && !actuator.stays_safe && !actuator.takes_actions {
                 (actuator.commanded, actuator.is_upset, is_upset) = (value, true, true);
             }
             actuator.was_safe |= has_tripped;
+            actuator.looks_safe = looks_safe;
             (actuator.is_lost, actuator.was_found) = (false, true);
         }
         self.upsets = self.upsets.wrapping_add(is_upset.into());
@@ -175,9 +237,21 @@ impl Actuators {
 
     /// The moves for those that were found where they must not stay, such as a dose left running.
     pub fn corrections(&self, found: impl IntoIterator<Item = (usize, f32)>) -> Vec<(usize, f32)> {
-        let is_astray =
-            |&(at, value): &(usize, f32)| value != self.each[at].commanded && !self.is_running(at);
+        let is_astray = |&(at, value): &(usize, f32)| {
+            value != self.each[at].commanded && !self.is_running(at) && !self.is_paired
+        };
         found.into_iter().filter(is_astray).map(|(at, _)| (at, self.each[at].commanded)).collect()
+    }
+
+    /// Control has gone on elsewhere. When it comes back, it must be told where everything stands.
+    pub fn forget(&mut self) {
+        (self.is_watching, self.is_controlled) = (true, false);
+        self.upsets = self.upsets.wrapping_add(1);
+    }
+
+    /// Ends every action, and returns the moves back.
+    pub fn cut_actions(&mut self, now: LocalTime, why: Cut) -> Vec<(usize, f32)> {
+        self.end(now, Some(why), |_| true)
     }
 
     pub fn window_closed(&mut self) {
@@ -204,7 +278,9 @@ impl Actuators {
 
     /// Returns the moves back from the actions whose device is lost, or whose time is up.
     pub fn end_actions(&mut self, now: LocalTime) -> Vec<(usize, f32)> {
-        let lost = self.end(now, Some(Cut::DeviceLost), |running| running.is_lost);
+        let mut lost = self.end(now, Some(Cut::DeviceLost), |running| running.is_lost);
+        // The partner may have closed it, and must not be written over.
+        lost.retain(|_| !self.is_paired);
         [lost, self.end(now, None, |running| now >= running.until())].concat()
     }
 
@@ -212,17 +288,19 @@ impl Actuators {
         std::mem::take(&mut self.ended)
     }
 
-    /// Returns the moves to the safe state, if its time has just come.
+    /// Returns the moves to the safe state, if its time has just come. Behind a pair those are left
+    /// to the devices' watchdogs, and control is told that they have been made.
     pub fn fall_safe(&mut self, now: LocalTime) -> Option<Vec<(usize, f32)>> {
         self.hold_until.take_if(|until| now >= *until)?;
-        for &(position, value) in &self.safe_state {
+        let moves = if self.is_paired { Vec::new() } else { self.safe_state.clone() };
+        for &(position, value) in &moves {
             let actuator = &mut self.each[position];
             (actuator.commanded, actuator.stays_safe, actuator.is_upset) = (value, true, true);
         }
         self.each.iter_mut().for_each(|actuator| actuator.was_safe = true);
-        self.end(now, Some(Cut::SafeState), |_| true);
+        let ends = self.cut_actions(now, Cut::SafeState);
         (self.is_controlled, self.upsets) = (false, self.upsets.wrapping_add(1));
-        Some(self.safe_state.clone())
+        Some(if self.is_paired { ends } else { moves })
     }
 
     pub fn deadline(&self) -> Option<LocalTime> {
@@ -240,7 +318,7 @@ impl Actuators {
         let end = |Running { position, action, since, is_delivered, .. }| {
             let undelivered = (Duration::ZERO, cut.or(Some(Cut::DeviceLost)));
             let (ran, cut) = if is_delivered { (now - since, cut) } else { undelivered };
-            self.ended.push(Ended { action, ran, cut });
+            self.ended.push(Ended { action, at: now, ran, cut });
             (position, self.each[position].commanded)
         };
         over.map(end).collect()
@@ -281,7 +359,7 @@ fn is_near(one: f32, other: f32) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use baton_model::{ActionId, ActuatorId, BootId, Stamp};
+    use baton_model::{ActionId, BootId, Stamp};
 
     use super::*;
 
@@ -290,7 +368,7 @@ mod tests {
         let (line, now) = (baton_model::example(3), LocalTime::default());
         let duration = Duration::from_millis(20);
         let (id, stamp) = (ActionId("dose".into()), Stamp::new(BootId(1), now));
-        let dose = Action { id, actuator: ActuatorId(1), value: 80.0, duration, stamp };
+        let dose = Action { id, actuator: ActuatorKey(1), value: 80.0, duration, stamp };
         for (acknowledged, end) in
             [(80.0, (duration, None)), (0.0, (Duration::ZERO, Some(Cut::DeviceLost)))]
         {

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use baton_lease::Cause;
-use baton_model::{Epoch, LocalTime};
+use baton_model::{Epoch, LocalTime, RevisionId};
 use serde::{Deserialize, Serialize};
 
 /// As many as fit in one datagram.
@@ -25,6 +25,8 @@ pub struct HolderHistory {
     pub approximate: Option<Duration>,
     /// A loop that a fault has stopped, by its position among the line's.
     pub faulted: Option<u16>,
+    /// The revision that computed the last command.
+    pub revision: RevisionId,
 }
 
 /// One epoch at one gateway. `T` is a time on the gateway's clock, or in a message an age.
@@ -50,6 +52,7 @@ pub(super) struct HistoryKeeper {
     /// When we learned of it, and how long ago it was then.
     approximate: Option<(LocalTime, Duration)>,
     faulted: Option<u16>,
+    revision: RevisionId,
     /// When the copies were last told, unless there is news that should not wait.
     told_at: Option<LocalTime>,
 }
@@ -62,6 +65,7 @@ impl HistoryKeeper {
             late: None,
             approximate: None,
             faulted: None,
+            revision: RevisionId::default(),
             told_at: None,
         }
     }
@@ -87,10 +91,12 @@ impl HistoryKeeper {
         now: LocalTime,
         since_lost_s: Option<u16>,
         faulted: Option<u16>,
+        revision: RevisionId,
     ) {
         let told = since_lost_s.map(|seconds| (now, Duration::from_secs(seconds.into())));
         self.approximate = self.approximate.or(told);
-        if std::mem::replace(&mut self.faulted, faulted) != faulted {
+        if (self.faulted, self.revision) != (faulted, revision) {
+            (self.faulted, self.revision) = (faulted, revision);
             self.told_at = None;
         }
     }
@@ -117,6 +123,7 @@ impl HistoryKeeper {
             late: self.late.map(|(at, gap)| (now - at, gap)),
             approximate: self.approximate.map(|(at, ago)| ago + (now - at)),
             faulted: self.faulted,
+            revision: self.revision,
         })
     }
 }

@@ -15,9 +15,15 @@ pub struct Inputs {
 impl Inputs {
     /// Every reading is bad until it has been taken.
     pub fn new(line: &Line, gateway: GatewayId) -> Self {
-        let points = line.gateways[gateway.index()].inputs.clone();
+        let points = line.gateways[line.section_of(gateway).index()].inputs.clone();
         assert!(points.is_sorted(), "the configuration lists inputs by id");
         Self { readings: vec![f32::NAN; points.len()], points }
+    }
+
+    /// Changes to the inputs of another revision. Those that stay keep their readings.
+    pub fn revise(&mut self, line: &Line, gateway: GatewayId) {
+        let old = std::mem::replace(self, Self::new(line, gateway));
+        self.update(&Vec::from_iter(old.points.into_iter().zip(old.readings)));
     }
 
     /// Takes the readings that changed in a scan, and keeps those that control reads.

@@ -1,9 +1,9 @@
 //! Control's memory, which a gateway commits together with the outputs and does not read.
 
-use baton_control::State;
+use baton_control::{Carry, State};
 use baton_model::Stamp;
 
-use crate::transfer::Snapshot;
+use crate::transfer::{Parcel, Snapshot};
 use crate::{Computed, StateId};
 
 #[derive(Debug)]
@@ -16,16 +16,38 @@ pub(super) struct States {
     most_kept: usize,
     /// The last snapshot from a holder. Until a command refers to it, it changes nothing.
     staged: Option<(StateId, State)>,
+    /// The current state's digest, if it has been carried from another revision.
+    carried: Option<u32>,
 }
 
 impl States {
     /// A holder has at most `in_flight` steps that it has not heard of.
     pub fn new(blank: State, in_flight: usize) -> Self {
-        Self { blank, current: None, kept: Vec::new(), most_kept: in_flight + 3, staged: None }
+        Self {
+            blank,
+            current: None,
+            kept: Vec::new(),
+            most_kept: in_flight + 3,
+            staged: None,
+            carried: None,
+        }
     }
 
     pub fn current(&self) -> Option<StateId> {
         self.current
+    }
+
+    pub fn carried(&self) -> Option<u32> {
+        self.carried
+    }
+
+    /// Changes to another revision. No command of an earlier one can be committed from now on.
+    pub fn carry(&mut self, carry: &Carry, revision: u32) {
+        let last =
+            self.kept.pop().map(|(id, state)| (StateId { revision, ..id }, carry.apply(&state)));
+        (self.current, self.carried) =
+            last.as_ref().map(|(id, state)| (*id, state.digest())).unzip();
+        (self.blank, self.kept, self.staged) = (carry.blank(), Vec::from_iter(last), None);
     }
 
     /// The steps before its own that a command would commit, if it descends from the current state.
@@ -49,7 +71,13 @@ impl States {
         self.kept.retain(|&(kept, _)| Some(kept) >= base);
         self.kept.push((id, state));
         self.kept.drain(..self.kept.len().saturating_sub(self.most_kept));
-        self.current = Some(id);
+        (self.current, self.carried) = (Some(id), None);
+    }
+
+    /// From now on it is as if the gateway had restarted.
+    pub fn forget(&mut self) {
+        (self.current, self.kept, self.staged) = (None, Vec::new(), None);
+        self.carried = None;
     }
 
     pub fn stage(&mut self, Snapshot { id, patch }: Snapshot) {
@@ -57,9 +85,9 @@ impl States {
     }
 
     /// A state that we keep, for a holder that has none.
-    pub fn snapshot(&self, id: StateId) -> Option<impl FnOnce() -> Snapshot> {
+    pub fn snapshot(&self, id: StateId) -> Option<impl FnOnce() -> Parcel> {
         let state = self.get(Some(id))?;
-        Some(move || Snapshot { id, patch: state.since(&self.blank) })
+        Some(move || Parcel::State(Snapshot { id, patch: state.since(&self.blank) }))
     }
 
     fn get(&self, id: Option<StateId>) -> Option<&State> {

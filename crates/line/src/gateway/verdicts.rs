@@ -53,6 +53,15 @@ impl Verdicts {
         }
     }
 
+    pub fn boot(&self) -> BootId {
+        self.boot
+    }
+
+    /// What this life has decided of the action, or has found in the log.
+    pub fn known(&mut self, action: &Action) -> Option<Outcome> {
+        self.verdict(action).copied().or(self.inherited(action))
+    }
+
     pub fn decide(&mut self, now: LocalTime, action: &Action, outcome: Outcome) -> Outcome {
         assert_eq!(self.verdict(action), None, "decided one action twice");
         self.by_id.entry(action.id.clone()).or_default().push_back((action.stamp, outcome));
@@ -88,7 +97,7 @@ impl Verdicts {
 
 #[cfg(test)]
 mod tests {
-    use baton_model::ActuatorId;
+    use baton_model::ActuatorKey;
 
     use super::*;
 
@@ -97,7 +106,7 @@ mod tests {
         let (boot, now) = (BootId(1), LocalTime::default() + Duration::from_secs(1));
         let action = |n: usize| Action {
             id: ActionId(n.to_string()),
-            actuator: ActuatorId(0),
+            actuator: ActuatorKey(0),
             value: 100.0,
             duration: Duration::from_secs(1),
             stamp: Stamp::new(boot, now),

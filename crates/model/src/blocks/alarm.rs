@@ -9,6 +9,9 @@ use crate::{Condition, GatewayId, PointId};
 pub struct Alarm {
     /// Its tag.
     pub name: String,
+    /// Its number in every revision, by which the journal names it.
+    #[serde(skip)]
+    pub key: u16,
     /// What it tells the operator.
     #[serde(skip)]
     pub text: String,
@@ -19,6 +22,8 @@ pub struct Alarm {
     pub gateway: GatewayId,
     /// What raises it.
     pub when: Condition,
+    /// `.LIMIT`, written, if that compares with `>` or `<`: the number that it compares with.
+    pub limit: Option<PointId>,
     /// How far the point must come back before it clears, in the point's unit.
     pub deadband: f64,
     /// How long the condition must last to raise it.

@@ -36,6 +36,12 @@ impl Motor {
     pub const MAX_INTERLOCKS: usize = 32;
     /// The highest value of `.STATE`.
     pub const LAST_STATE: u8 = 5;
+    /// The names of the values of `.STATE`.
+    pub const STATES: [&str; Self::LAST_STATE as usize + 1] =
+        ["stopped", "running", "starting", "stopping", "blocked", "tripped"];
+    /// The names of the values of `.TRIP` that are no interlocks.
+    pub const TRIPS: [&str; 6] =
+        ["clear", "locked_out", "safe_state", "found_stopped", "not_running", "not_stopped"];
 }
 
 /// On/off control. Between the two thresholds nothing changes.
@@ -71,6 +77,9 @@ pub enum Command {
 }
 
 impl Command {
+    /// By value.
+    pub const NAMES: [&str; 3] = ["stop", "run", "auto"];
+
     /// The command that a point's value stands for.
     pub fn of(value: f64) -> Self {
         match value.round() as u8 {

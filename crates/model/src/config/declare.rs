@@ -1,31 +1,44 @@
 //! The first pass: every point and actuator gets its id.
 
+use super::conditions::Threshold;
 use super::error::{Checked, require};
 use super::families::{self, Family, Scale};
 use super::file::{self, Name, Number, Positive, Safe};
 use super::names::{self, Pattern};
+use super::programs::{self, Programs, batches};
 use super::scope::Unit;
-use crate::{Actuator, Alarm, Command, Journal, Line, Mode, Motor, PointKind};
+use crate::numbering::Run;
+use crate::{Actuator, ActuatorKey, Alarm, Command, Journal, Line, Mode, Motor, PointKind};
 
 /// A command for all of a gateway's actuators must fit in one message.
 const MAX_ACTUATORS: usize = 4_000;
 /// How far tuning may be moved online from what the file says, either way: a guard against slips.
 const TUNING_RANGE: f64 = 10.0;
-/// The largest whole number that a point holds exactly.
-const LARGEST_WHOLE: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
 
-pub fn declare(units: &[Unit<'_>], line: &mut Line) -> Checked<()> {
+pub fn declare(
+    units: &[Unit<'_>],
+    programs: &Programs,
+    given: &[Run],
+    line: &mut Line,
+) -> Checked<()> {
     let mut families = Vec::new();
     for unit in units {
         points(unit, &mut families)?;
     }
     for unit in units {
-        blocks(unit, &mut families)?;
+        blocks(unit, programs, &mut families)?;
     }
-    if let Some(alarm) = units.iter().find_map(|unit| unit.table.alarms.first()) {
-        families.extend(Journal::FAMILIES.map(|first| journal(&alarm.name, first)));
+    let alarms = units.iter().flat_map(|unit| &unit.table.alarms).map(|it| &it.name);
+    let programs = units.iter().flat_map(|unit| &unit.table.programs).map(|it| &it.name);
+    let batches = units.iter().filter(|it| it.table.makes_batches()).map(|it| &it.table.name);
+    let mut alarms = alarms.chain(programs).chain(batches);
+    if let Some(alarm) = alarms.next() {
+        families.extend(Journal::FAMILIES.map(|first| journal(alarm, first)));
     }
-    line.catalog = families::number(families)?;
+    for unit in units {
+        unit.table.alarms.iter().try_for_each(|table| limit(unit, table, &mut families))?;
+    }
+    line.catalog = families::number(families, given)?;
     for gateway in line.roster().gateway_ids() {
         let start = line.actuators.len() as u16;
         for unit in units.iter().filter(|unit| unit.gateway == gateway) {
@@ -67,6 +80,8 @@ fn actuators(unit: &Unit<'_>, table: &file::Actuator, line: &mut Line) -> Checke
         let (gateway, actions, rest) = (unit.gateway, table.actions, table.rest.0 as f32);
         line.actuators.push(Actuator {
             name,
+            key: ActuatorKey(0),
+            description: table.description.0.clone(),
             gateway,
             safe,
             actions,
@@ -86,8 +101,12 @@ fn points<'a>(unit: &Unit<'a>, families: &mut Vec<Family<'a>>) -> Checked<()> {
         families.push(Family { at, first, count, kind, scale, initial });
         Checked::Ok(())
     };
-    for file::Point { name, unit, span, initial } in &unit.table.points {
+    for file::Point { name, unit, span, initial, .. } in &unit.table.points {
         declare(name, PointKind::Written, Scale::new(name, unit, *span)?, *initial)?;
+    }
+    for file::Calculation { name, unit, span, .. } in &unit.table.calculations {
+        names::plain(name)?;
+        declare(name, PointKind::Computed, Scale::new(name, unit, *span)?, None)?;
     }
     let measured = PointKind::Measured(unit.gateway);
     for file::Sensor { name, unit, span, .. } in &unit.table.sensors {
@@ -96,13 +115,17 @@ fn points<'a>(unit: &Unit<'a>, families: &mut Vec<Family<'a>>) -> Checked<()> {
     Ok(())
 }
 
-fn blocks<'a>(unit: &Unit<'a>, families: &mut Vec<Family<'a>>) -> Checked<()> {
+fn blocks<'a>(unit: &Unit<'a>, programs: &Programs, families: &mut Vec<Family<'a>>) -> Checked<()> {
     for table in &unit.table.loops {
-        // A loop's points take their scale from its sensor, before any point has an id.
-        let sensor = |tag: &str| families.iter().find(|f| f.has_sensor(tag)).map(|f| f.scale);
-        let measured = unit.look_up(&table.pv, "sensor", sensor)?;
+        // A loop's points take their scale from its measurement, before any point has an id.
+        let scale =
+            |tag: &str| scale_of(tag, families).or(tag.ends_with(".OUT").then_some(Scale::PERCENT));
+        let measured = unit.look_up(&table.pv, "sensor or calculation", scale)?;
         let highest_mode = unit.table.highest_mode(table);
         Block::new(unit, &table.name, families)?.pid_loop(table, measured, highest_mode)?;
+    }
+    for table in &unit.table.calculations {
+        Block::new(unit, &table.name, families)?.calculation(table);
     }
     for table in &unit.table.motors {
         Block::new(unit, &table.actuator, families)?.motor(table);
@@ -110,11 +133,47 @@ fn blocks<'a>(unit: &Unit<'a>, families: &mut Vec<Family<'a>>) -> Checked<()> {
     for table in &unit.table.alarms {
         Block::new(unit, &table.name, families)?.alarm();
     }
+    for table in &unit.table.programs {
+        programs.declare(unit, table, families);
+        Block { at: &table.name, tag: programs::alarm_tag(&unit.tag(&table.name)), families }
+            .alarm();
+    }
+    if unit.table.makes_batches() {
+        batches::declare(unit, programs, families)?;
+        Block { at: &unit.table.name, tag: batches::held_tag(unit), families }.alarm();
+    }
     Ok(())
 }
 
+fn scale_of<'a>(tag: &str, families: &[Family<'a>]) -> Option<Scale<'a>> {
+    families.iter().find(|family| family.has(tag)).map(|family| family.scale)
+}
+
+/// An alarm may watch any point, so its limit is declared last. The second pass reports mistakes in it.
+fn limit<'a>(
+    unit: &Unit<'a>,
+    table: &'a file::Alarm,
+    families: &mut Vec<Family<'a>>,
+) -> Checked<()> {
+    let Some(threshold) = Threshold::of(table.when.get_ref()).filter(Threshold::is_adjustable)
+    else {
+        return Ok(());
+    };
+    let Threshold { watched, limit, .. } = threshold;
+    let scale = scale_of(&unit.tag(watched), families).or_else(|| scale_of(watched, families));
+    let scale = scale.filter(|it| (it.min..=it.max).contains(&limit)).unwrap_or(around(limit));
+    Block::new(unit, &table.name, families)?.written("LIMIT", scale, limit);
+    Ok(())
+}
+
+/// For a number that can be moved online, and may have either sign.
+fn around(value: f64) -> Scale<'static> {
+    let reach = if value == 0.0 { 1.0 } else { value.abs() } * TUNING_RANGE;
+    Scale { unit: "", min: -reach, max: reach }
+}
+
 fn journal<'a>(at: &'a Name, first: &str) -> Family<'a> {
-    let scale = Scale { unit: "", min: Journal::BLANK, max: LARGEST_WHOLE };
+    let scale = Scale { unit: "", min: Journal::BLANK, max: file::LARGEST_WHOLE };
     let (kind, count) = (PointKind::Written, Journal::LENGTH);
     Family { at, first: first.into(), count, kind, scale, initial: Journal::BLANK }
 }
@@ -145,8 +204,18 @@ impl<'a, 'b> Block<'a, 'b> {
         self.tuning("TI", "s", table.integral_s);
         self.tuning("TD", "s", table.derivative_s);
         self.tuning("RAMP", "/min", table.ramp_per_min);
-        if let Some(ratio) = &table.ratio {
-            self.written("RATIO", Scale::new(at, "", ratio.limits)?, ratio.initial.0);
+        if let Some(feedforward) = &table.feedforward {
+            self.written("FF", around(feedforward.gain.0), feedforward.gain.0);
+        }
+        if let Some(file::Ratio { of, initial, limits }) = &table.ratio {
+            let scale = Scale::new(at, "", *limits)?;
+            require!(
+                initial.is_some() != table.master.is_some(),
+                of,
+                "a ratio is set either by operators or by a master",
+                "give it `initial`, or give the loop `master`"
+            );
+            initial.iter().for_each(|initial| self.written("RATIO", scale, initial.0));
         }
         if table.latch {
             self.written("HELD", Scale::up_to(1), 0.0);
@@ -155,6 +224,15 @@ impl<'a, 'b> Block<'a, 'b> {
         self.computed("WSP", measured);
         self.computed("ACTUAL", Scale::up_to(Mode::Tracking.value()));
         Ok(())
+    }
+
+    fn calculation(mut self, table: &file::Calculation) {
+        self.tuning("LAG", "s", table.lag_s);
+        self.tuning("LEAD", "s", table.lead_s);
+        // Its memory is of a fixed size, so a wider range would cost it detail.
+        if let Some(Positive(delay)) = table.dead_time_s {
+            self.written("DELAY", Scale { unit: "s", min: 0.0, max: 2.0 * delay }, delay);
+        }
     }
 
     fn motor(mut self, table: &file::Motor) {

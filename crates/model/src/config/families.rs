@@ -1,8 +1,13 @@
 //! Points as they are declared, and their numbering into a catalog.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
+
 use super::error::{Checked, Mistake, require};
 use super::file::{Name, Number};
-use crate::{Catalog, Point, PointId, PointKind};
+use crate::catalog::{Piece, name_after, position_in, sort_key};
+use crate::numbering::Run;
+use crate::{Catalog, ForceSlot, Point, PointKind};
 
 const MAX_POINTS: u64 = 5_000_000;
 
@@ -17,9 +22,8 @@ pub struct Family<'a> {
 }
 
 impl Family<'_> {
-    pub fn has_sensor(&self, tag: &str) -> bool {
-        let measured = matches!(self.kind, PointKind::Measured(_));
-        measured && crate::catalog::position_in(&self.first, tag).is_some_and(|at| at < self.count)
+    pub fn has(&self, tag: &str) -> bool {
+        position_in(&self.first, tag).is_some_and(|at| at < self.count)
     }
 }
 
@@ -45,7 +49,8 @@ impl<'a> Scale<'a> {
     }
 }
 
-pub fn number(mut families: Vec<Family<'_>>) -> Checked<Catalog> {
+/// Gives each point the id that its name has had, or else the next of its kind.
+pub fn number(mut families: Vec<Family<'_>>, given: &[Run]) -> Checked<Catalog> {
     families.sort_by_key(|family| family.kind);
     let mut total = 0;
     for &Family { at, ref first, count, scale: Scale { min, max, .. }, initial, .. } in &families {
@@ -58,22 +63,102 @@ pub fn number(mut families: Vec<Family<'_>>) -> Checked<Catalog> {
             "start it from {min} to {max}"
         );
     }
-    let catalog = Catalog::of_families(families.iter().map(|family| {
-        let Family { kind, scale: Scale { unit, min, max }, initial, .. } = *family;
-        (Point { name: &family.first, kind, unit, min, max, initial }, family.count)
-    }));
-    match catalog.duplicate() {
-        Some(id) => Err(duplicate(&catalog, &families, id)),
-        None => Ok(catalog),
+    if let Some((family, name)) = duplicate(&families) {
+        return Err(Mistake::at(family.at, format!("two points are `{name}`"), "rename one"));
+    }
+    let mut ids = Ids::new(given);
+    let mut pieces = Vec::new();
+    for family in &families {
+        let (Family { at, kind, scale: Scale { unit, min, max }, initial, .. }, mut done) =
+            (family, 0);
+        while done < family.count {
+            let name = name_after(&family.first, done);
+            let taken = ids.take(*kind, &name, family.count - done);
+            done += taken.len() as u32;
+            let has_room = taken.end <= kind.first_id() + ForceSlot::FIRST_ID;
+            require!(has_room, at, "the line has had too many points", "reuse earlier names");
+            let point =
+                Point { unit, min: *min, max: *max, initial: *initial, ..Point::blank(*kind) };
+            pieces.push(Piece { ids: taken, name, point, is_retired: false });
+        }
+    }
+    pieces.sort_by_key(|piece| piece.ids.start);
+    pieces.extend(retired(given, &pieces));
+    pieces.sort_by_key(|piece| piece.ids.start);
+    Ok(Catalog::of_pieces(pieces))
+}
+
+type SortKey<'a> = (&'a str, usize, u32);
+
+/// The ids that earlier revisions have given to names, and those that are still free.
+struct Ids<'a> {
+    /// By kind, and by the [`sort_key`] of each run's first name.
+    given: BTreeMap<(PointKind, SortKey<'a>), Range<u32>>,
+    next: BTreeMap<PointKind, u32>,
+}
+
+impl<'a> Ids<'a> {
+    fn new(runs: &'a [Run]) -> Self {
+        let key = |run: &'a Run| (run.kind, sort_key(&run.first));
+        Self {
+            given: with_ids(runs).map(|(run, ids)| (key(run), ids)).collect(),
+            next: with_ids(runs).map(|(run, ids)| (run.kind, ids.end)).collect(),
+        }
+    }
+
+    /// Neighbouring ids for this name and those after it: at least one, and at most `most`.
+    fn take(&mut self, kind: PointKind, name: &str, most: u32) -> Range<u32> {
+        let (stem, width, number) = sort_key(name);
+        let key = |number| (kind, (stem, width, number));
+        if let Some((&(_, (.., first)), ids)) = self.given.range(key(0)..=key(number)).next_back()
+            && let Some(id) = ids.clone().nth((number - first) as usize)
+        {
+            return id..ids.end.min(id.saturating_add(most));
+        }
+        let later = self.given.range(key(number)..=key(u32::MAX)).next();
+        let count = later.map_or(most, |(&(_, (.., first)), _)| most.min(first - number)).max(1);
+        let next = self.next.entry(kind).or_insert(kind.first_id());
+        *next = next.saturating_add(count);
+        *next - count..*next
     }
 }
 
-fn duplicate(catalog: &Catalog, families: &[Family<'_>], id: PointId) -> Mistake {
-    let mut end = 0;
-    let family = families.iter().find(|family| {
-        end += family.count;
-        id.0 < end
+fn with_ids(runs: &[Run]) -> impl Iterator<Item = (&Run, Range<u32>)> {
+    runs.iter().scan(0, |end: &mut u32, run| {
+        let start = run.kind.first_id().max(*end);
+        *end = start.saturating_add(run.count);
+        Some((run, start..*end))
+    })
+}
+
+/// Whatever was given and is not among the `live` pieces, which are in the order of their ids.
+fn retired<'a>(given: &[Run], live: &[Piece<'a>]) -> Vec<Piece<'a>> {
+    let (mut live, mut retired) = (live.iter().map(|piece| &piece.ids).peekable(), Vec::new());
+    for (run, ids) in with_ids(given) {
+        let mut id = ids.start;
+        while id < ids.end {
+            if let Some(piece) = live.next_if(|piece| piece.start <= id) {
+                id = id.max(piece.end);
+                continue;
+            }
+            let end = live.peek().map_or(ids.end, |piece| piece.start.min(ids.end));
+            let point = Point::blank(run.kind);
+            let name = name_after(&run.first, id - ids.start);
+            retired.push(Piece { ids: id..end, name, point, is_retired: true });
+            id = end;
+        }
+    }
+    retired
+}
+
+/// The first family that has a name of an earlier one, and that name.
+fn duplicate<'a, 'b>(families: &'a [Family<'b>]) -> Option<(&'a Family<'b>, &'a str)> {
+    let mut by_name: Vec<_> = families.iter().enumerate().collect();
+    by_name.sort_by_key(|(_, family)| sort_key(&family.first));
+    let repeats = by_name.windows(2).filter_map(|pair| {
+        let ((one, earlier), (other, later)) = (pair[0], pair[1]);
+        let place = position_in(&earlier.first, &later.first)?;
+        (place < earlier.count).then_some((one.max(other), &*later.first))
     });
-    let problem = format!("two points are `{}`", catalog.point(id).name);
-    Mistake::at(family.expect("every id has a family").at, problem, "rename one")
+    repeats.min().map(|(at, name)| (&families[at], name))
 }

@@ -32,6 +32,13 @@ pub fn units<'a>(file: &'a file::File, line: &Line) -> Checked<Vec<Unit<'a>>> {
 
 pub fn gateway(line: &Line, name: &Name) -> Checked<GatewayId> {
     if let Some(NodeId::Gateway(gateway)) = line.node_named(name.get_ref()) {
+        let section = line.name_of(line.section_of(gateway));
+        require!(
+            section == name.get_ref(),
+            name,
+            "{name} has no devices of its own: it is the partner of {section}",
+            "write {section}"
+        );
         return Ok(gateway);
     }
     let known: Vec<_> = line.gateways.iter().map(|gateway| gateway.name.as_str()).collect();

@@ -34,10 +34,13 @@ pub fn resolve(units: &[Unit<'_>], line: &mut Line) -> Checked<()> {
 /// A forgotten `[[modbus]]` table must not turn a real gateway into one that makes its readings up.
 pub fn check_intended(file: &file::File, line: &Line) -> Checked<()> {
     let responses = &line.simulation.responses;
-    let is_all_simulated = file.modbus.is_empty() && !responses.is_empty();
-    for (node, gateway) in file.gateway.iter().zip(&line.gateways) {
+    let is_all_simulated =
+        line.gateways.iter().all(|it| it.devices.is_empty()) && !responses.is_empty();
+    for node in file.gateway.iter().filter(|node| node.partner_of.is_none()) {
+        let gateway = &line.gateways[super::scope::gateway(line, &node.name)?.index()];
         let has_responses = responses.iter().any(|r| gateway.sensors.contains(&r.sensor.0));
-        let is_unused = gateway.sensors.is_empty() && gateway.actuators.is_empty();
+        let is_unused = !gateway.sensors.clone().any(|id| line.catalog.has(crate::PointId(id)))
+            && gateway.actuators.is_empty();
         let is_intended = node.simulate || has_responses || is_all_simulated;
         let name = &node.name;
         require!(

@@ -1,10 +1,8 @@
 //! A copy's drive thread. Nothing here may block: no disk, no lock, not even a line of diagnostics.
 
-use std::os::fd::AsFd;
-
 use baton_files::disk::EpochSaver;
 use baton_lease::{self as lease, Elector};
-use baton_line::{Driver, DriverEffect, HolderHistory};
+use baton_line::{Driver, DriverEffect, Groundwork, HolderHistory};
 use baton_model::{GatewayId, Now, Update};
 use baton_os::clock::{SystemClock, time_of_day};
 use baton_os::systemd::Heartbeat;
@@ -12,7 +10,7 @@ use baton_os::threads::Waker;
 use baton_points::{Notice, Request};
 
 use crate::queue::{self, Merge};
-use crate::transport::Transport;
+use crate::transport::{Silences, Transport};
 
 /// An operator's order, to be run on the drive thread.
 pub type Order = Box<dyn FnOnce(&mut Elector, Now) -> Reply + Send>;
@@ -22,6 +20,7 @@ pub type Reply = Box<dyn FnOnce() + Send>;
 
 pub enum ToDrive {
     Notice(Notice),
+    Groundwork(Groundwork),
     Order(Order),
 }
 
@@ -37,11 +36,13 @@ pub enum FromDrive {
 pub struct View {
     pub lease: lease::Status,
     pub may_stop: bool,
+    pub silences: Silences,
 }
 
 impl View {
-    pub fn of(driver: &Driver, now: Now) -> Self {
-        Self { lease: driver.elector().status(now), may_stop: driver.elector().may_stop(now) }
+    pub fn of(driver: &Driver, transport: &Transport, now: Now) -> Self {
+        let (lease, may_stop) = (driver.elector().status(now), driver.elector().may_stop(now));
+        Self { lease, may_stop, silences: transport.silences(now.local) }
     }
 }
 
@@ -105,13 +106,13 @@ impl DriveThread {
             self.perform_effects(now);
 
             // Whoever gets a reply finds a view that already shows the order's effect.
-            self.outbox.post(FromDrive::View(View::of(&self.driver, now)));
+            self.outbox.post(FromDrive::View(View::of(&self.driver, &self.transport, now)));
             replies.into_iter().for_each(|reply| self.outbox.send(FromDrive::Reply(reply)));
             self.outbox.flush();
             self.heartbeat.beat();
 
             let patience = self.transport.patience(self.clock.now().local, self.driver.deadline());
-            self.waker.wait(self.transport.as_fd(), patience);
+            self.waker.wait(self.transport.sockets(), patience);
         }
     }
 
@@ -127,7 +128,13 @@ impl DriveThread {
         for input in self.inbox.drain() {
             let now = self.clock.now();
             match input {
-                ToDrive::Notice(notice) => self.driver.handle_notice(now, notice),
+                ToDrive::Notice(notice) => {
+                    if let Notice::Revised(line, _) = &notice {
+                        self.transport.handle_revision(line.clone());
+                    }
+                    self.driver.handle_notice(now, notice);
+                }
+                ToDrive::Groundwork(groundwork) => self.driver.handle_groundwork(groundwork),
                 ToDrive::Order(order) => replies.push(order(self.driver.elector_mut(), now)),
             }
         }

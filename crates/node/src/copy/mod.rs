@@ -1,11 +1,11 @@
 //! A copy's two planes, each on its thread, and the [`Service`] through which clients reach them.
 
-mod change_log;
 mod drive_thread;
 mod last_look;
 mod plant_directory;
 mod point_log;
 mod point_thread;
+mod records;
 mod report;
 mod service;
 mod start;
@@ -20,16 +20,15 @@ use baton_os::threads::{self, Waker};
 use baton_points::{FileDisk, Replica, Store};
 use baton_wire::Plane;
 
-use self::change_log::ChangeLog;
 use self::drive_thread::{DriveThread, View};
-use self::plant_directory::DirectoryFile;
 use self::point_log::PointLog;
 use self::point_thread::PointThread;
+use self::records::Recorder;
 pub use self::report::TurnedAway;
 use self::report::{Adapters, Metrics};
 pub use self::service::{Refusal, Service};
 use crate::access::Access;
-use crate::node::{Node, NodeOptions};
+use crate::node::{Node, NodeOptions, Reviser};
 use crate::queue;
 use crate::transport::{TrafficMetrics, Transport};
 
@@ -41,13 +40,15 @@ pub fn start(
     access: Access,
     options: &NodeOptions,
 ) -> Result<Service> {
-    let thread = start_planes(node, me, data)?;
-    let changes_dir = node.changes_dir(options);
-    let change_log = ChangeLog::start(changes_dir, thread.metrics.changes_lost.clone())?;
-    Ok(Service::new(thread, access, change_log, DirectoryFile::of(node)))
+    Ok(Service::new(start_planes(node, me, data, options)?, node, access))
 }
 
-fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
+fn start_planes(
+    node: &Node,
+    me: CopyId,
+    data: DataDir,
+    options: &NodeOptions,
+) -> Result<PointThread> {
     let traffic = TrafficMetrics::default();
     let lease_transport = Transport::bind(node, Plane::Lease, &traffic)?;
     let transport = Transport::bind(node, Plane::Points, &traffic)?;
@@ -62,7 +63,7 @@ fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
     let (boot, mut clock) = (BootId(random::number()), SystemClock::start());
     let now = clock.now();
     let driver = Driver::new(node.line.clone(), me, boot, ceiling, node.notary(), now);
-    let view = View::of(&driver, now);
+    let view = View::of(&driver, &lease_transport, now);
     let drive_thread = DriveThread {
         driver,
         transport: lease_transport,
@@ -73,14 +74,27 @@ fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
         inbox,
         outbox,
     };
-    let log = PointLog::start(store, drive_thread.ceiling_saver.forgotten(), waker.clone())?;
+    let log = PointLog::start(
+        store,
+        node.kept.clone(),
+        drive_thread.ceiling_saver.forgotten(),
+        waker.clone(),
+    )?;
     threads::spawn_urgent("drive", node.priority, move || {
         // This thread lasts as long as the process, and so must the lock.
         let _locked = data;
         drive_thread.run();
     })?;
+    let metrics = Metrics::new(node, &traffic);
+    let place = (node.changes_dir(options), u64::from(options.records_mib) << 20);
+    let (recorder, from_recorder) =
+        Recorder::start(node.name(), place, metrics.changes_lost.clone(), waker.clone())?;
     Ok(PointThread {
         line: node.line.clone(),
+        lines: node.lines.clone(),
+        reviser: Reviser::new(node, waker.clone()),
+        has_run: node.keep_revisions(),
+        awaited: Default::default(),
         me,
         replica: Replica::new(node.line.clone(), me, boot, random::number(), recovered, now),
         transport,
@@ -97,6 +111,12 @@ fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
         adapters: Adapters::new(&node.line),
         writes: Default::default(),
         actions: Default::default(),
-        metrics: Metrics::new(node, &traffic),
+        metrics,
+        recorder,
+        from_recorder,
+        acknowledgements: Default::default(),
+        actuators: Default::default(),
+        known_marks: Default::default(),
+        heard_at: now.local,
     })
 }

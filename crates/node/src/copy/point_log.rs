@@ -6,7 +6,7 @@ use std::io;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use baton_files::disk::Forgotten;
+use baton_files::disk::{Forgotten, KeptRevisions};
 use baton_os::threads::{self, Waker};
 use baton_points::{FileDisk, Save, Store};
 
@@ -35,6 +35,7 @@ impl PointLog {
     /// Starts the thread, which wakes `waker` after a save that has failed or is awaited.
     pub fn start(
         mut store: Store<FileDisk>,
+        kept: Arc<KeptRevisions>,
         old_ceiling: Forgotten,
         waker: Waker,
     ) -> io::Result<Self> {
@@ -46,7 +47,10 @@ impl PointLog {
                 if disk_is_old {
                     old_ceiling.wait();
                 }
-                let result = store.save(&save);
+                let mut later =
+                    save.line.iter().map(|line| &line.revision).filter(|it| it.id().number > 1);
+                let result =
+                    later.try_for_each(|it| kept.store(it)).and_then(|()| store.save(&save));
                 let has_failed = result.is_err();
                 if !has_failed {
                     acknowledgements.send();

@@ -1,29 +1,24 @@
 //! A gateway's log: one JSON object a line, handed to the kernel before the actuators move.
 
-use std::fs::File;
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
+use baton_files::log_files::{self, LogFile};
 use baton_line::{LoggedAction, Record};
-use baton_model::{BootId, Cut, Epoch, GatewayId, Line};
-use baton_os::clock::{self, host_time};
-use baton_os::{random, threads};
+use baton_model::{BootId, Cut, Epoch, GatewayId, Line, Roster};
+use baton_os::clock::host_time;
 use serde::{Deserialize, Serialize};
 
-use super::log_files;
 use super::logged_actions::{Carried, Unended};
-
-/// How much time one file covers.
-const ROTATE_AFTER: Duration = Duration::from_secs(300);
-/// A running line cannot be given another configuration, so it is always on its first.
-const REVISION: u64 = 1;
 
 /// The log of one life of a gateway. After an error it must not be used again.
 pub struct Log {
     dir: PathBuf,
+    /// The revision whose actuators the values are of, and the one that names the copies.
     line: Arc<Line>,
+    newest: Arc<Line>,
     me: GatewayId,
     boot: BootId,
     file: LogFile,
@@ -41,22 +36,55 @@ impl Log {
     ) -> io::Result<Self> {
         let (t, unended) = (host_time(), Unended::new(earlier));
         let file = LogFile::begin(&dir, t, Entry::start(&line, me, boot, unended.at(t)))?;
-        Ok(Self { dir, line, me, boot, file, unended })
+        Ok(Self { dir, newest: line.clone(), line, me, boot, file, unended })
     }
 
     /// Logs what was decided at `t`, on the host's clock.
     pub fn write(&mut self, t: Duration, record: &Record) -> io::Result<()> {
-        if t.saturating_sub(self.file.begun) >= ROTATE_AFTER {
+        if self.file.is_full(t) {
             let start = Entry::start(&self.line, self.me, self.boot, self.unended.at(t));
             self.file = LogFile::begin(&self.dir, t, start)?;
         }
         self.unended.note(t, self.boot, record);
-        self.file.append(t, Entry::of(record, &self.line))
+        self.file.append(t, Entry::of(record, &self.newest))
+    }
+
+    /// A holder may be a copy that only this revision has.
+    pub fn learn_names(&mut self, newest: Arc<Line>) {
+        self.newest = newest;
+    }
+
+    /// The values are of another revision's actuators from now on. If those differ, it names them again.
+    pub fn revise(&mut self, t: Duration, line: Arc<Line>) -> io::Result<()> {
+        let keys = |line: &Line| {
+            Vec::from_iter(line.actuators_of(line.section_of(self.me)).iter().map(|it| it.key))
+        };
+        let is_same = keys(&line) == keys(&self.line);
+        (self.line, self.newest) = (line.clone(), line);
+        let start = Entry::start(&self.line, self.me, self.boot, self.unended.at(t));
+        if is_same { Ok(()) } else { self.file.append(t, start) }
     }
 }
 
+/// The revision of the last computed command in the log, or 0.
+pub fn last_revision_obeyed(dir: &Path) -> u32 {
+    #[derive(Deserialize)]
+    struct Logged {
+        kind: String,
+        #[serde(default)]
+        revision: u32,
+    }
+    let obeyed = |text: &[u8]| {
+        let Logged { kind, revision } = serde_json::from_slice(text).ok()?;
+        (kind == "cycle").then_some(revision)
+    };
+    let last = log_files::read_backward(dir)
+        .find_map(|file| file.rsplit(|&b| b == b'\n').find_map(obeyed));
+    last.unwrap_or(0)
+}
+
 /// The epoch of the last command in the log, whichever life accepted it.
-pub fn last_epoch_obeyed(dir: &Path, line: &Line) -> Option<Epoch> {
+pub fn last_epoch_obeyed(dir: &Path) -> Option<Epoch> {
     #[derive(Deserialize)]
     struct Logged {
         kind: String,
@@ -64,61 +92,9 @@ pub fn last_epoch_obeyed(dir: &Path, line: &Line) -> Option<Epoch> {
     }
     let obeyed = |text: &[u8]| {
         let Logged { kind, epoch } = serde_json::from_slice(text).ok()?;
-        (matches!(&*kind, "cycle" | "hold") && line.roster().could_draw(epoch)).then_some(epoch)
+        (matches!(&*kind, "cycle" | "hold") && Roster::ANY.could_draw(epoch)).then_some(epoch)
     };
     log_files::read_backward(dir).find_map(|file| file.rsplit(|&b| b == b'\n').find_map(obeyed))
-}
-
-struct LogFile {
-    file: File,
-    begun: Duration,
-    length: u64,
-}
-
-impl LogFile {
-    fn begin(dir: &Path, t: Duration, start: Entry<'_>) -> io::Result<Self> {
-        let mut file = Self { file: log_files::create_next(dir)?, begun: t, length: 0 };
-        file.append(t, start)?;
-        tidy_in_background(dir.into());
-        Ok(file)
-    }
-
-    fn append(&mut self, t: Duration, entry: Entry<'_>) -> io::Result<()> {
-        let wall = humantime::format_rfc3339_micros(clock::wall());
-        let timed = Timed { t: t.as_nanos() as u64, wall: wall.to_string(), entry };
-        let mut text = serde_json::to_vec(&timed)?;
-        text.push(b'\n');
-        if let Err(error) = self.file.write_all(&text) {
-            // A full disk may have taken part of the line.
-            return self.file.set_len(self.length).and(Err(error));
-        }
-        self.length += text.len() as u64;
-        Ok(())
-    }
-}
-
-fn tidy_in_background(dir: PathBuf) {
-    static TIDYING: Mutex<()> = Mutex::new(());
-    let tidy = move || {
-        let Ok(_alone) = TIDYING.try_lock() else { return };
-        // Gateways that started together rotate together, and must not take every core at once.
-        let before_next_rotation = random::number() % (ROTATE_AFTER.as_millis() as u64 * 4 / 5);
-        std::thread::sleep(Duration::from_millis(before_next_rotation));
-
-        if let Err(error) = log_files::tidy(&dir, log_files::KEEP_BYTES) {
-            tracing::warn!("cannot compress or delete old logs in {}: {error}", dir.display());
-        }
-    };
-    // If there is no thread to be had now, the next rotation catches up.
-    drop(threads::spawn("log-tidy", tidy));
-}
-
-#[derive(Serialize)]
-struct Timed<'a> {
-    t: u64,
-    wall: String,
-    #[serde(flatten)]
-    entry: Entry<'a>,
 }
 
 #[derive(Serialize)]
@@ -136,7 +112,7 @@ enum Entry<'a> {
         epoch: Epoch,
         holder: &'a str,
         cycle: u64,
-        revision: u64,
+        revision: u32,
         #[serde(skip_serializing_if = "std::ops::Not::not")]
         approximate: bool,
         input_age_ms: f64,
@@ -187,7 +163,11 @@ impl<'a> Entry<'a> {
             gateway: line.name_of(me),
             // As text, because JSON's numbers are exact only below 2^53.
             boot: format!("{:016x}", boot.0),
-            actuators: line.actuators_of(me).iter().map(|actuator| &*actuator.name).collect(),
+            actuators: line
+                .actuators_of(line.section_of(me))
+                .iter()
+                .map(|actuator| &*actuator.name)
+                .collect(),
             running,
         }
     }
@@ -196,17 +176,16 @@ impl<'a> Entry<'a> {
         let owner = |epoch: Epoch| line.name_of(epoch.owner());
         let ms = |age: Duration| age.as_micros() as f64 / 1e3;
         match *record {
-            Record::Cycle { epoch, cycle, input_age, ref values, is_approximate: approximate } => {
+            Record::Cycle {
+                epoch,
+                cycle,
+                input_age,
+                ref values,
+                is_approximate: approximate,
+                revision,
+            } => {
                 let (holder, input_age_ms) = (owner(epoch), ms(input_age));
-                Self::Cycle {
-                    epoch,
-                    holder,
-                    cycle,
-                    revision: REVISION,
-                    approximate,
-                    input_age_ms,
-                    values,
-                }
+                Self::Cycle { epoch, holder, cycle, revision, approximate, input_age_ms, values }
             }
             Record::Hold { epoch, cycle, input_age, ref values } => Self::Hold {
                 epoch,
@@ -219,7 +198,7 @@ impl<'a> Entry<'a> {
                 epoch,
                 holder: owner(epoch),
                 id: &action.id.0,
-                actuator: &line.actuators[action.actuator.index()].name,
+                actuator: line.keys.actuators.name(action.actuator.0),
                 value: action.value,
                 duration_ms: action.duration.as_millis() as u64,
             },
@@ -244,6 +223,8 @@ impl<'a> Entry<'a> {
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
+
     use serde_json::{Value, json};
 
     use super::*;
@@ -261,7 +242,7 @@ mod tests {
         let start =
             |boot| Log::start(dir.path().into(), line.clone(), GatewayId(0), BootId(boot), &[]);
         let mut log = start(1).unwrap();
-        assert_eq!(last_epoch_obeyed(dir.path(), &line), None);
+        assert_eq!(last_epoch_obeyed(dir.path()), None);
 
         for epoch in [Epoch(8), Epoch(17)] {
             let cycle = Record::Cycle {
@@ -270,15 +251,18 @@ mod tests {
                 input_age: Duration::ZERO,
                 values: vec![],
                 is_approximate: false,
+                revision: 1,
             };
             log.write(host_time(), &cycle).unwrap();
         }
         let (epoch, why) = (Epoch(24), baton_lease::Rejection::BadCertificate);
         let rejected = Record::Rejected { epoch, holder: epoch.owner(), why, count: 1 };
         log.write(host_time(), &rejected).unwrap();
-        log.file.file.write_all(br#"{"kind":"cycle","epoch":3"#).unwrap();
+        let newest = std::fs::read_dir(&dir).unwrap().map(|file| file.unwrap().path()).max();
+        let mut newest = std::fs::File::options().append(true).open(newest.unwrap()).unwrap();
+        newest.write_all(br#"{"kind":"cycle","epoch":3"#).unwrap();
         start(2).unwrap();
-        assert_eq!(last_epoch_obeyed(dir.path(), &line), Some(Epoch(17)));
+        assert_eq!(last_epoch_obeyed(dir.path()), Some(Epoch(17)));
     }
 
     #[test]
@@ -292,7 +276,7 @@ mod tests {
 
         let logged = &files(&dir)[0][1];
         assert_eq!([&logged["kind"], &logged["holder"]], ["hold", "b"]);
-        assert_eq!(last_epoch_obeyed(dir.path(), &line), Some(Epoch(9)));
+        assert_eq!(last_epoch_obeyed(dir.path()), Some(Epoch(9)));
     }
 
     #[test]
@@ -301,10 +285,16 @@ mod tests {
         let start =
             |boot| Log::start(dir.path().into(), line.clone(), GatewayId(0), BootId(boot), &[]);
         let (input_age, values) = (Duration::from_micros(1500), vec![0.1, 100.0]);
-        let cycle =
-            Record::Cycle { epoch: Epoch(9), cycle: 4, input_age, values, is_approximate: false };
+        let cycle = Record::Cycle {
+            epoch: Epoch(9),
+            cycle: 4,
+            input_age,
+            values,
+            is_approximate: false,
+            revision: 1,
+        };
         let mut log = start(1).unwrap();
-        let later = host_time() + ROTATE_AFTER;
+        let later = host_time() + log_files::ROTATE_AFTER;
         log.write(later, &cycle).unwrap();
         start(2).unwrap();
 

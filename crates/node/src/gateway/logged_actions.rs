@@ -7,11 +7,10 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
+use baton_files::log_files;
 use baton_line::{LoggedAction, Record};
 use baton_model::{ActionId, BootId, Cut};
 use serde::{Deserialize, Serialize};
-
-use super::log_files;
 
 /// An action that had not ended when a file began.
 #[derive(Clone, Serialize, Deserialize)]
@@ -112,7 +111,7 @@ fn of_file(file: &[u8]) -> Option<Vec<LoggedAction>> {
 mod tests {
     use std::sync::Arc;
 
-    use baton_model::{Action, ActuatorId, Epoch, GatewayId, LocalTime, Stamp};
+    use baton_model::{Action, ActuatorKey, Epoch, GatewayId, LocalTime, Stamp};
 
     use super::*;
     use crate::gateway::log::Log;
@@ -127,7 +126,7 @@ mod tests {
                 .unwrap()
         };
         let (id, minutes) = (ActionId("dose".into()), |n: u64| Duration::from_secs(60 * n));
-        let (actuator, stamp) = (ActuatorId(1), Stamp::new(BootId(1), LocalTime::default()));
+        let (actuator, stamp) = (ActuatorKey(1), Stamp::new(BootId(1), LocalTime::default()));
         let action = Action { id: id.clone(), actuator, value: 80.0, duration: minutes(60), stamp };
         let (mut log, t) = (start(1), host_time());
         log.write(t, &Record::Action { epoch: Epoch(8), action }).unwrap();

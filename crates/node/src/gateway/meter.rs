@@ -47,6 +47,11 @@ impl Meter {
         }
     }
 
+    /// The time for which its partner writes is no gap.
+    pub fn stand_by(&mut self) {
+        self.last_command = None;
+    }
+
     /// The telemetry, if it is time to send it.
     pub fn report(&mut self, now: LocalTime, keys: Editions) -> Option<Telemetry> {
         (now >= self.report_due).then(|| {

@@ -2,15 +2,19 @@
 
 mod drive_thread;
 mod log;
-mod log_files;
 mod logged_actions;
 mod meter;
 mod point_thread;
+mod standing;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use anyhow::{Context, Result, bail};
-use baton_devices::Modbus;
+use baton_devices::Devices;
 use baton_files::disk::{EpochSaver, PositionsFile};
-use baton_model::{BootId, Epoch, GatewayId, Io, NodeId};
+use baton_line::Inputs;
+use baton_model::{BootId, Epoch, GatewayId, Io, Line, NodeId};
 use baton_os::clock::SystemClock;
 use baton_os::random;
 use baton_os::threads::{self, Waker};
@@ -23,7 +27,8 @@ pub use self::log::last_epoch_obeyed;
 pub use self::logged_actions::read as logged_actions;
 use self::meter::Meter;
 use self::point_thread::PointThread;
-use crate::node::{Node, NodeOptions};
+use self::standing::Standing;
+use crate::node::{Node, NodeOptions, Reviser};
 use crate::queue;
 use crate::transport::{TrafficMetrics, Transport};
 
@@ -41,26 +46,39 @@ pub fn start(node: Node, options: &NodeOptions) -> Result<PointThread> {
     let (drive_waker, waker) = (Waker::new()?, Waker::new()?);
     let (scans_in, scans) = queue::to(&waker);
     let (telemetry_in, telemetry) = queue::to(&waker);
+    let needs_room = Arc::<AtomicBool>::default();
     let positions = PositionsFile::start(&data.path, &node.line)?;
     let mut publisher = Publisher::new(node.line.clone(), me, BootId(random::number()));
     publisher.handle_recovered(&positions.load(), data.epoch_file.load() == Some(Epoch::NONE));
+    let standing = Standing::new(drive_waker.clone(), node.line.timing.lease);
     let point_thread = PointThread {
-        roster: node.line.roster(),
+        lines: node.lines.clone(),
+        reviser: Reviser::new(&node, waker.clone()),
+        drive_waker: drive_waker.clone(),
+        standing: standing.clone(),
         telemetry,
         publisher,
         positions,
         transport: Transport::bind(&node, Plane::Points, &traffic)?,
         scans,
+        needs_room: needs_room.clone(),
         waker,
     };
     let drive_thread = DriveThread {
         me,
-        io: open_io(&node, me, &drive_waker)?,
+        line: node.line.clone(),
+        inputs: Inputs::new(&node.line, me),
+        newest: node.line.clone(),
+        reviser: Reviser::new(&node, drive_waker.clone()),
+        has_run: node.keep_revisions(),
+        io: open_io(&node, &node.line, me, &drive_waker)?,
+        standing,
         transport: Transport::bind(&node, Plane::Lease, &traffic)?,
         clock: SystemClock::start(),
         fence_saver: EpochSaver::start(data.epoch_file.clone(), drive_waker.clone())?,
         waker: drive_waker,
         scans: scans_in,
+        needs_room,
         meter: Meter::new(&traffic),
         telemetry: telemetry_in,
         data,
@@ -71,12 +89,16 @@ pub fn start(node: Node, options: &NodeOptions) -> Result<PointThread> {
     Ok(point_thread)
 }
 
-fn open_io(node: &Node, me: GatewayId, drive_waker: &Waker) -> Result<Box<dyn Io + Send>> {
-    let line = &node.line;
-    Ok(if line.gateways[me.index()].devices.is_empty() {
+fn open_io(
+    node: &Node,
+    line: &Line,
+    me: GatewayId,
+    drive_waker: &Waker,
+) -> Result<Box<dyn Io + Send>> {
+    Ok(if line.gateways[line.section_of(me).index()].devices.is_empty() {
         // The same noise in every run, so that a run with a fault can be compared with one without.
         Box::new(Simulator::new(line, me, me.0.into()))
     } else {
-        Box::new(Modbus::start(line, me, drive_waker, node.priority)?)
+        Box::new(Devices::start(line, me, drive_waker, node.priority)?)
     })
 }

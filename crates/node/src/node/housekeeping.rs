@@ -45,12 +45,22 @@ impl Housekeeping {
         files: Vec<PathBuf>,
         load: impl Fn() -> Result<T> + Send + 'static,
     ) -> Result<Live<T>> {
-        let mut seen = stamps(&files);
+        self.watch_with(files, || (), load)
+    }
+
+    /// The same, and also whenever what `more` gives changes.
+    pub fn watch_with<T: Send + Sync + 'static, M: PartialEq + Send + 'static>(
+        &self,
+        files: Vec<PathBuf>,
+        more: impl Fn() -> M + Send + 'static,
+        load: impl Fn() -> Result<T> + Send + 'static,
+    ) -> Result<Live<T>> {
+        let mut seen = (stamps(&files), more());
         let live = Arc::new(ArcSwap::from_pointee(load()?));
         let ours = live.clone();
         let mut has_failed = false;
         self.add(move || {
-            let before = std::mem::replace(&mut seen, stamps(&files));
+            let before = std::mem::replace(&mut seen, (stamps(&files), more()));
             let has_changed = before != seen;
             if !has_changed && !has_failed {
                 return;
@@ -58,6 +68,7 @@ impl Housekeeping {
             let loaded = load().map(|loaded| ours.store(Arc::new(loaded)));
             has_failed = loaded.is_err();
             match loaded {
+                Ok(()) if before.0 == seen.0 && has_changed => {}
                 Ok(()) => tracing::info!(file = %files[0].display(), "took up a changed file"),
                 Err(error) if has_changed => tracing::error!("{error:#}; carrying on as before"),
                 Err(_) => {}

@@ -12,10 +12,14 @@ pub struct NodeOptions {
     /// Where its state is kept [default: DIR/data]
     #[arg(long, value_name = "PATH")]
     pub data: Option<PathBuf>,
-    /// Where a gateway's log is kept [default: DIR/log], or a copy's record of changes
+    /// Where a gateway's log is kept [default: DIR/log], or a copy's records
     /// [default: DIR/changes]
     #[arg(long, value_name = "PATH")]
     pub log: Option<PathBuf>,
+    /// The most that a copy keeps of its line's records
+    #[arg(long, value_name = "MIB", env = "BATON_RECORDS_MIB", default_value_t = 32)]
+    #[arg(value_parser = clap::value_parser!(u16).range(4..=1024))]
+    pub records_mib: u16,
     /// How to write diagnostics to standard error
     #[arg(long, value_enum, default_value_t, value_name = "FORMAT", env = "BATON_DIAGNOSTICS")]
     pub diagnostics: Diagnostics,

@@ -35,15 +35,20 @@ impl FloodFilter {
         nodes: impl Iterator<Item = SocketAddr>,
     ) -> io::Result<Self> {
         let sockets = sockets.into_iter().map(UdpSocket::try_clone).collect::<Result<_, _>>()?;
-        let drop_the_rest = instruction(KEEP_BYTES, 0, 0);
-        let filter = nodes.flat_map(keep_if_from).chain([drop_the_rest]).collect();
-        Ok(Self {
-            sockets,
-            filter,
-            rubbish: 0,
-            counted_until: LocalTime::default(),
-            raised_until: None,
-        })
+        let (counted_until, filter) = (LocalTime::default(), filter_for(nodes));
+        Ok(Self { sockets, filter, rubbish: 0, counted_until, raised_until: None })
+    }
+
+    /// These are the line's nodes from now on.
+    pub fn admit(&mut self, nodes: impl Iterator<Item = SocketAddr>) {
+        self.filter = filter_for(nodes);
+        if self.raised_until.is_some() {
+            self.attach();
+        }
+    }
+
+    fn attach(&self) {
+        self.sockets.iter().for_each(|s| drop(SockRef::from(s).attach_filter(&self.filter)));
     }
 
     pub fn handle_rubbish(&mut self, now: LocalTime) {
@@ -63,6 +68,11 @@ impl FloodFilter {
             self.sockets.iter().for_each(|socket| drop(SockRef::from(socket).detach_filter()));
         }
     }
+}
+
+fn filter_for(nodes: impl Iterator<Item = SocketAddr>) -> Vec<SockFilter> {
+    let drop_the_rest = instruction(KEEP_BYTES, 0, 0);
+    nodes.flat_map(keep_if_from).chain([drop_the_rest]).collect()
 }
 
 /// Classic BPF that keeps a datagram from `node`, and otherwise goes on to whatever follows it.

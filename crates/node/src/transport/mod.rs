@@ -1,47 +1,52 @@
-//! One plane's socket, and for the point plane a second, quiet one that wakes nobody.
+//! One plane's port, and for the point plane a second, quiet one that wakes nobody.
+//!
+//! Every datagram goes on each network that both ends are on, so nothing has to notice that one has failed.
 
 mod counters;
 mod flood_filter;
 mod payload;
+mod port;
 mod precedence;
+mod records;
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::UdpSocket;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use baton_model::{BootId, Line, LocalTime, NodeId};
-use baton_os::{random, retry};
-use baton_wire::{Datagram, Editions, Endpoint, Keyring, LinkState, MAX_DATAGRAM, Plane};
-use nix::sys::socket::{setsockopt, sockopt};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use baton_model::{BootId, Line, LocalTime, Network, NodeId, Sockets};
+use baton_os::random;
+use baton_wire::{
+    Datagram, Decode, Editions, Encode, Endpoint, Keyring, LinkState, MAX_DATAGRAM, Plane, Release,
+};
 
 pub use self::counters::{Traffic, TrafficMetrics};
 use self::flood_filter::FloodFilter;
-pub use self::payload::{Buckets, Payload, Telemetry};
+pub use self::payload::{Buckets, Payload, Positions, Telemetry};
+use self::port::Port;
+pub use self::records::{Acknowledgement, Holding, Lot, RecordsMessage, SegmentId};
 use crate::node::{Live, Node};
 
 /// The most datagrams read in one go, so that a flood cannot keep a thread from its timers.
 const MAX_DRAIN: usize = 512;
 
-/// Room for a burst while the thread is busy. The kernel may grant less, and charges only for use.
-const SOCKET_BUFFER: usize = 2 << 20;
+/// Nodes that are heard on one network alone, each with the network on which it is silent.
+pub type Silences = Vec<(NodeId, Network)>;
 
-/// A non-blocking socket on the node's own address, with the sessions of one plane.
+/// Non-blocking sockets on the node's own addresses, with the sessions of one plane.
 pub struct Transport {
-    socket: Arc<UdpSocket>,
+    port: Arc<Port>,
     /// Read whenever the thread is awake anyway.
-    quiet: Option<Arc<UdpSocket>>,
+    quiet: Option<Arc<Port>>,
     endpoint: Endpoint,
     keys: Live<Keyring>,
     keys_in_use: Arc<Keyring>,
     line: Arc<Line>,
     plane: Plane,
-    traffic: Arc<Traffic>,
+    traffic: Traffic,
     flood_filter: FloodFilter,
     heard: BTreeMap<NodeId, LocalTime>,
     is_drained: bool,
@@ -49,9 +54,11 @@ pub struct Transport {
 
 impl Transport {
     pub fn bind(node: &Node, plane: Plane, traffic: &TrafficMetrics) -> Result<Self> {
-        let socket = Arc::new(bind(address(&node.line, plane, node.id))?);
+        let bind = |address| Port::bind(address, traffic.of(plane)).map(Arc::new);
+        let port = bind(address(&node.line, plane, node.id))?;
         if plane == Plane::Lease
-            && let Err(error) = precedence::claim(&socket, node.dscp)
+            && let Err(error) =
+                port.sockets().try_for_each(|(_, it)| precedence::claim(it, node.dscp))
         {
             tracing::warn!("commands will queue behind other traffic, being unmarked: {error}");
         }
@@ -61,30 +68,42 @@ impl Transport {
         node.housekeeping.add(traffic.of(plane).drop_reporter());
         let (boot, keys) = (BootId(random::number()), node.keys.load_full());
         let nodes = node.line.roster().node_ids().map(|id| address(&node.line, plane, id));
-        let flood_filter = FloodFilter::new(quiet.iter().chain([&*socket]), nodes)?;
+        let sockets = quiet.iter().chain([&port]).flat_map(|port| port.sockets());
+        let flood_filter =
+            FloodFilter::new(sockets.map(|(_, it)| it), nodes.flat_map(Sockets::all))?;
+        let mut endpoint = Endpoint::new(&keys, plane, node.line.common_ground(), boot);
+        endpoint.handle_formats(node.line.formats);
         Ok(Self {
-            socket,
-            quiet: quiet.map(Arc::new),
-            endpoint: Endpoint::new(&keys, plane, node.line.fingerprint(), boot),
+            port,
+            quiet,
+            endpoint,
             keys: node.keys.clone(),
             keys_in_use: keys,
             line: node.line.clone(),
             plane,
-            traffic: Arc::new(traffic.of(plane)),
+            traffic: traffic.of(plane),
             flood_filter,
             heard: BTreeMap::new(),
             is_drained: true,
         })
     }
 
+    /// Takes up a revision's addresses and formats.
+    pub fn handle_revision(&mut self, line: Arc<Line>) {
+        let nodes = line.roster().node_ids().map(|id| address(&line, self.plane, id));
+        self.flood_filter.admit(nodes.flat_map(Sockets::all));
+        self.endpoint.handle_formats(line.formats);
+        self.line = line;
+    }
+
     /// Sends `message`, or loses it.
-    pub fn send(&mut self, now: LocalTime, to: NodeId, message: &impl Serialize) {
+    pub fn send(&mut self, now: LocalTime, to: NodeId, message: &impl Encode) {
         self.seal(now, to, message);
         self.flush();
     }
 
     /// Sends `message` to a node's quiet socket, where it lies until that node next wakes.
-    pub fn post(&mut self, now: LocalTime, to: NodeId, message: &impl Serialize) {
+    pub fn post(&mut self, now: LocalTime, to: NodeId, message: &impl Encode) {
         self.seal(now, to, message);
         self.flush_to(quiet_address);
     }
@@ -108,14 +127,13 @@ impl Transport {
             .for_each(|(to, message)| self.seal(now, to, &Payload::Points(message)));
         let datagrams = std::iter::from_fn(|| self.endpoint.poll_datagram());
         let addressed = |Datagram { to, bytes }| (address(&self.line, self.plane, to), bytes);
-        Prepared {
-            datagrams: datagrams.map(addressed).collect(),
-            socket: self.socket.clone(),
-            traffic: self.traffic.clone(),
-        }
+        Prepared { datagrams: datagrams.map(addressed).collect(), port: self.port.clone() }
     }
 
-    fn seal(&mut self, now: LocalTime, to: NodeId, message: &impl Serialize) {
+    fn seal(&mut self, now: LocalTime, to: NodeId, message: &impl Encode) {
+        if !self.is_on_the_line(to) {
+            return;
+        }
         // It would be our own bug, but not one for which every copy of a line should stop at once.
         if self.endpoint.send(now, to, message).is_err() {
             self.traffic.count_oversized();
@@ -123,7 +141,7 @@ impl Transport {
     }
 
     /// The messages that have arrived. It also keeps the sessions up, so call it at every wake-up.
-    pub fn drain<M: DeserializeOwned>(&mut self, now: LocalTime) -> Vec<(NodeId, M)> {
+    pub fn drain<M: Decode>(&mut self, now: LocalTime) -> Vec<(NodeId, M)> {
         if !Arc::ptr_eq(&self.keys.load(), &self.keys_in_use) {
             self.keys_in_use = self.keys.load_full();
             self.endpoint.handle_keys(&self.keys_in_use);
@@ -131,8 +149,9 @@ impl Transport {
         let mut messages = Vec::new();
         self.is_drained = true;
         // The quiet socket goes first, since what lies in it is the older.
-        for socket in [self.quiet.clone(), Some(self.socket.clone())].iter().flatten() {
-            self.is_drained &= self.read_until_empty(now, socket, &mut messages);
+        let ports = [self.quiet.clone(), Some(self.port.clone())];
+        for (network, socket) in ports.iter().flatten().flat_map(|port| port.sockets()) {
+            self.is_drained &= self.read_until_empty(now, network, socket, &mut messages);
         }
         self.endpoint.handle_timeout(now);
         self.flood_filter.handle_timeout(now);
@@ -141,9 +160,10 @@ impl Transport {
     }
 
     /// Returns false if it had to stop before the socket was empty.
-    fn read_until_empty<M: DeserializeOwned>(
+    fn read_until_empty<M: Decode>(
         &mut self,
         now: LocalTime,
+        network: Network,
         socket: &UdpSocket,
         messages: &mut Vec<(NodeId, M)>,
     ) -> bool {
@@ -151,7 +171,7 @@ impl Transport {
         let mut buffer = [0; MAX_DATAGRAM + 1];
         for _ in 0..MAX_DRAIN {
             match socket.recv(&mut buffer) {
-                Ok(length) => messages.extend(self.open(now, &mut buffer[..length])),
+                Ok(length) => messages.extend(self.open(now, network, &mut buffer[..length])),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return true,
                 Err(_) => {}
             }
@@ -159,20 +179,26 @@ impl Transport {
         false
     }
 
-    fn open<M: DeserializeOwned>(
+    fn open<M: Decode>(
         &mut self,
         now: LocalTime,
+        network: Network,
         bytes: &mut [u8],
     ) -> Option<(NodeId, M)> {
-        self.traffic.count_received(bytes.len());
-        let opened = self.endpoint.receive(now, bytes);
+        self.traffic.count_received(network, bytes.len());
+        let opened = self.endpoint.receive(now, network, bytes);
         if let Err(why) = opened {
             self.traffic.count_dropped(why);
             self.flood_filter.handle_rubbish(now);
         }
-        let (from, message) = opened.ok()??;
+        let (from, message) = opened.ok()?.filter(|&(from, _)| self.is_on_the_line(from))?;
         self.heard.insert(from, now);
         Some((from, message))
+    }
+
+    /// Our keys and our line are not replaced at quite the same moment, and an id can pass to another node.
+    fn is_on_the_line(&self, node: NodeId) -> bool {
+        self.line.has(node) && self.keys_in_use.name_of(node) == Some(self.line.name_of(node))
     }
 
     fn flush(&mut self) {
@@ -180,9 +206,11 @@ impl Transport {
         self.flush_to(|line, to| address(line, plane, to));
     }
 
-    fn flush_to(&mut self, address: impl Fn(&Line, NodeId) -> SocketAddr) {
+    fn flush_to(&mut self, address: impl Fn(&Line, NodeId) -> Sockets) {
         while let Some(Datagram { to, bytes }) = self.endpoint.poll_datagram() {
-            transmit(&self.socket, &self.traffic, address(&self.line, to), &bytes);
+            if self.line.has(to) {
+                self.port.send(address(&self.line, to), &bytes);
+            }
         }
     }
 
@@ -194,61 +222,56 @@ impl Transport {
         self.endpoint.deadline().map_or(deadline, |ours| ours.min(deadline)) - now
     }
 
+    /// What its thread waits on.
+    pub fn sockets(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
+        self.port.sockets().map(|(_, socket)| socket.as_fd())
+    }
+
+    /// Where a network that should bring us a node's datagrams does not.
+    pub fn silences(&self, now: LocalTime) -> Silences {
+        let is_shared = |&(node, network): &(NodeId, Network)| {
+            self.line.has(node)
+                && self.port.is_on(network)
+                && address(&self.line, self.plane, node).on(network).is_some()
+        };
+        self.endpoint.silences(now).filter(is_shared).collect()
+    }
+
+    pub fn release_of(&self, node: NodeId) -> Option<Release> {
+        self.endpoint.release_of(node)
+    }
+
     pub fn editions(&self) -> Editions {
         self.keys_in_use.editions()
     }
 
     /// Each other node, the state of our link, and when its last message came.
     pub fn links(&self) -> impl Iterator<Item = (NodeId, LinkState, Option<LocalTime>)> {
-        self.endpoint.links().map(|(node, state)| (node, state, self.heard.get(&node).copied()))
-    }
-}
-
-impl AsFd for Transport {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        self.socket.as_fd()
+        let links = self.endpoint.links().filter(|&(node, _)| self.is_on_the_line(node));
+        links.map(|(node, state)| (node, state, self.heard.get(&node).copied()))
     }
 }
 
 /// Sealed datagrams, and the means to send them.
 pub struct Prepared {
-    datagrams: Vec<(SocketAddr, Vec<u8>)>,
-    socket: Arc<UdpSocket>,
-    traffic: Arc<Traffic>,
+    datagrams: Vec<(Sockets, Vec<u8>)>,
+    port: Arc<Port>,
 }
 
 impl Prepared {
     pub fn send(self) {
-        for (to, bytes) in &self.datagrams {
-            transmit(&self.socket, &self.traffic, *to, bytes);
-        }
+        self.datagrams.iter().for_each(|(to, bytes)| self.port.send(*to, bytes));
     }
 }
 
-/// A firewall's refusal or a full buffer is a loss like any other.
-fn transmit(socket: &UdpSocket, traffic: &Traffic, to: SocketAddr, bytes: &[u8]) {
-    match socket.send_to(bytes, to) {
-        Ok(length) => traffic.count_sent(length),
-        Err(_) => traffic.count_unsent(),
-    }
-}
-
-fn bind(address: SocketAddr) -> Result<UdpSocket> {
-    let socket = retry::bind(address, UdpSocket::bind)?;
-    socket.set_nonblocking(true)?;
-    setsockopt(&socket, sockopt::RcvBuf, &SOCKET_BUFFER)?;
-    setsockopt(&socket, sockopt::SndBuf, &SOCKET_BUFFER)?;
-    Ok(socket)
-}
-
-fn quiet_address(line: &Line, node: NodeId) -> SocketAddr {
+fn quiet_address(line: &Line, node: NodeId) -> Sockets {
     match node {
         NodeId::Copy(copy) => line.copies[copy.index()].quiet,
         NodeId::Gateway(gateway) => line.gateways[gateway.index()].quiet,
     }
 }
 
-fn address(line: &Line, plane: Plane, node: NodeId) -> SocketAddr {
+fn address(line: &Line, plane: Plane, node: NodeId) -> Sockets {
     match (node, plane) {
         (NodeId::Copy(copy), Plane::Lease) => line.copies[copy.index()].lease,
         (NodeId::Copy(copy), Plane::Points) => line.copies[copy.index()].points,

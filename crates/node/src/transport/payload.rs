@@ -3,15 +3,19 @@
 use std::time::Duration;
 
 use baton_lease::Rejection;
-use baton_model::DeviceFault;
+use baton_model::{Actuator, ActuatorKey, DeviceFault, fingerprint};
 use baton_wire::{Dropped, Editions};
 use serde::{Deserialize, Serialize};
 use strum::EnumCount;
+
+use super::{Acknowledgement, RecordsMessage, Silences};
 
 #[derive(Serialize, Deserialize)]
 pub enum Payload {
     Points(baton_points::Message),
     Telemetry(Box<Telemetry>),
+    Records(RecordsMessage),
+    Acknowledgements(Vec<Acknowledgement>),
 }
 
 /// What a gateway says of itself. It serves no HTTP, so the copies publish this for it.
@@ -29,9 +33,47 @@ pub struct Telemetry {
     /// How often control has begun again here without its memory.
     pub approximate_starts: u64,
     pub dropped: [u64; Dropped::COUNT],
+    /// On either plane.
+    pub silences: Silences,
     /// Its own file decides these two, and a copy's may say otherwise.
     pub is_simulated: bool,
     pub faulty_devices: Vec<(String, DeviceFault)>,
+    pub positions: Positions,
+}
+
+/// Where a gateway's actuators stand.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Positions {
+    /// A digest of which actuators these are, which a revision may change.
+    keys: u32,
+    /// In hundredths of a percent, which take two bytes. More than 100% stands for a device that is out of reach.
+    each: Vec<u16>,
+}
+
+impl Positions {
+    const WHOLE: u16 = 10_000;
+
+    pub fn new(actuators: &[Actuator], outputs: &[f32], lost: &[u16]) -> Self {
+        let position = |(output, at): (&f32, u16)| match lost.contains(&at) || output.is_nan() {
+            true => Self::WHOLE + 1,
+            false => ((output * 100.0).round() as u16).min(Self::WHOLE),
+        };
+        Self {
+            keys: Self::digest(actuators),
+            each: outputs.iter().zip(0..).map(position).collect(),
+        }
+    }
+
+    /// Each one's, in percent. There are none if these are of other actuators.
+    pub fn of(&self, actuators: &[Actuator]) -> impl Iterator<Item = (ActuatorKey, Option<f64>)> {
+        let each = if self.keys == Self::digest(actuators) { &self.each[..] } else { &[] };
+        let percent = |&it: &u16| (it <= Self::WHOLE).then(|| f64::from(it) / 100.0);
+        actuators.iter().map(|actuator| actuator.key).zip(each.iter().map(percent))
+    }
+
+    fn digest(actuators: &[Actuator]) -> u32 {
+        fingerprint(&Vec::from_iter(actuators.iter().map(|actuator| actuator.key))) as u32
+    }
 }
 
 /// A histogram.

@@ -22,18 +22,21 @@ const XML_BODY: u8 = 2;
 const MOST_FIELDS: usize = 32 * MOST_NODES;
 
 /// The structures that a request may carry in an extension object. The library knows hundreds more,
-/// and one of those allocates whatever it is told to. Nor is `ElementOperand` here, with which
-/// a filter could make the library recurse.
+/// and one of those allocates whatever it is told to. With `ElementOperand` a filter could make
+/// the library recurse, so no where clause is passed on to it.
 const CARRIED: &[ObjectId] = &[
     ObjectId::AnonymousIdentityToken_Encoding_DefaultBinary,
     ObjectId::UserNameIdentityToken_Encoding_DefaultBinary,
     ObjectId::AdditionalParametersType_Encoding_DefaultBinary,
     ObjectId::DataChangeFilter_Encoding_DefaultBinary,
     ObjectId::EventFilter_Encoding_DefaultBinary,
+    ObjectId::ElementOperand_Encoding_DefaultBinary,
     ObjectId::LiteralOperand_Encoding_DefaultBinary,
     ObjectId::AttributeOperand_Encoding_DefaultBinary,
     ObjectId::SimpleAttributeOperand_Encoding_DefaultBinary,
     ObjectId::ReadRawModifiedDetails_Encoding_DefaultBinary,
+    // In the answers of the library, which we decode too.
+    ObjectId::EventFilterResult_Encoding_DefaultBinary,
 ];
 
 thread_local! {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
-use baton_model::{Action, ActionId, ActuatorId, Copies, CopyId, LocalTime, Outcome, Stamp};
+use baton_model::{Action, ActionId, ActuatorKey, Copies, CopyId, LocalTime, Outcome, Stamp};
 
 use super::context::Context;
 use super::tickets::Asker;
@@ -29,7 +29,7 @@ pub(super) struct Actions {
 /// What an action asks of an actuator.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Command {
-    pub actuator: ActuatorId,
+    pub actuator: ActuatorKey,
     pub value: f32,
     pub duration: Duration,
 }
@@ -102,8 +102,10 @@ impl Actions {
         stamp: Option<Stamp>,
     ) -> Result<Ticket, Error> {
         let Command { actuator, value, duration } = command;
+        // A repeat is answered, whatever a revision has since done to its actuator.
+        let takes_actions = cx.line.actuators.iter().any(|it| it.key == actuator && it.actions);
         let is_allowed = (1..=MAX_ACTION_ID).contains(&id.0.len())
-            && cx.line.actuators.get(actuator.index()).is_some_and(|actuator| actuator.actions)
+            && (takes_actions || self.ledger.get(&id).is_some_and(Entry::is_saved))
             && Action::is_in_range(value, duration);
         if !is_allowed {
             return Err(Error::BadAction);
@@ -200,7 +202,7 @@ impl Actions {
             return;
         };
         let we_count = cx.is_caught_up() && cx.log.has_synced(attempt.save);
-        if !cx.is_majority(attempt.agreed.len(), we_count) {
+        if !cx.is_majority(attempt.agreed, we_count) {
             return;
         }
         // An earlier proposal may be saved already, so it goes before any of our own.

@@ -4,7 +4,7 @@
 //! and all within one round, so they are recent, and come from lives that overlapped. Whatever was
 //! pending in them is written back, and all of it is synced here, before the standing changes.
 
-use baton_model::{CopyId, Restart};
+use baton_model::{Copies, CopyId, Restart};
 
 use super::context::Context;
 use super::pending::Pending;
@@ -70,7 +70,7 @@ impl CatchUp {
         match self.stage {
             // The first snapshot is large. After it, digests spare us most of the others.
             Stage::Fetching => may_fetch && !pulls.is_flowing(cx.now.local),
-            Stage::Merging(survey) => again || pulls.merged_from(peer, survey).is_none(),
+            Stage::Merging(survey) => again || !pulls.has_answered(peer, survey),
             Stage::WritingBack { .. } | Stage::Syncing { .. } => again,
             Stage::Done => false,
         }
@@ -168,11 +168,14 @@ impl Answers<'_> {
     /// The best grounds that the survey gives so far.
     fn basis(self, reports: &Reports) -> Option<Basis> {
         let Self { cx, pulls, survey } = self;
-        let sources = || cx.others().filter_map(|peer| pulls.merged_from(peer, survey));
-        let serving = sources().filter(|source| source.standing == Standing::Serving).count();
+        let sources = |test: fn(&Source) -> bool| -> Copies {
+            cx.others().filter(|&peer| pulls.merged_from(peer, survey).is_some_and(test)).collect()
+        };
+        let serving = sources(|source| source.standing == Standing::Serving);
         let is_sound = cx.log.label.loss().is_none();
-        let sound = cx.others().filter(|&peer| self.is_sound(peer) == Some(true)).count();
+        let sound = cx.others().filter(|&peer| self.is_sound(peer) == Some(true)).collect();
         let most_are_sound = cx.is_majority(sound, is_sound);
+        let all_sound = if is_sound { sound.with(cx.me) } else { sound };
         let lease = cx.line.timing.lease;
         let rest_are_silent_for = |span| {
             let silence = |peer: CopyId| pulls.silence(cx.now.local, peer);
@@ -181,12 +184,12 @@ impl Answers<'_> {
         // One that has spoken in this life has told us if our disk is old, and may be a holder that
         // has since died. The line cannot wait a whole lease more for that one.
         let rest_are_silent = cx.uptime() >= lease && rest_are_silent_for(lease / 3);
-        let is_seeded = cx.is_seed() || sources().any(|source| source.is_seed);
-        if serving >= cx.roster().witnesses() {
+        let is_seeded = cx.is_seed() || !sources(|source| source.is_seed).is_empty();
+        if cx.line.members.are_witnesses(serving) {
             Some(Basis::Witnesses)
-        } else if most_are_sound && self.unmerged().next().is_none() {
+        } else if cx.line.members.are_enough_disks(all_sound) && self.unmerged().next().is_none() {
             Some(Basis::ColdStart)
-        } else if is_seeded && rest_are_silent_for(lease) && cx.is_majority(sources().count(), true)
+        } else if is_seeded && rest_are_silent_for(lease) && cx.is_majority(sources(|_| true), true)
         {
             Some(Basis::Reseed)
         } else {
@@ -202,7 +205,7 @@ impl Answers<'_> {
         let is_sound = cx.log.label.loss().is_none();
         let unmerged: Vec<_> = self.unmerged().collect();
         let could_be_provisional = cx.line.restart == Restart::Provisional
-            && (is_sound && cx.is_majority(with(true).count(), true));
+            && (is_sound && cx.is_majority(with(true).collect(), true));
         if unmerged.is_empty() {
             let mut lost: Vec<_> = with(false).chain((!is_sound).then_some(cx.me)).collect();
             lost.sort();
@@ -216,7 +219,8 @@ impl Answers<'_> {
 
     fn unmerged(self) -> impl Iterator<Item = CopyId> {
         let Self { cx, pulls, survey } = self;
-        cx.others().filter(move |&peer| pulls.merged_from(peer, survey).is_none())
+        let voters = cx.others().filter(|&peer| cx.line.members.voters().contains(peer));
+        voters.filter(move |&peer| pulls.merged_from(peer, survey).is_none())
     }
 
     /// Whether a merged peer's disk is not known to have lost data. We may know that it is old

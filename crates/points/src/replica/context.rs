@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_model::{BootId, CopyId, Line, Now, Roster};
+use baton_model::{BootId, Copies, CopyId, Line, Now, Roster};
 
 use super::effects::Effects;
 use super::link::Link;
@@ -42,8 +42,8 @@ impl Context {
             now,
             standing: Standing::CatchingUp,
             token: None,
-            peers: Peers::new(line.roster(), now.local),
-            link: Link::new(line.roster(), boot),
+            peers: Peers::new(line.members, me, now.local),
+            link: Link::new(&line, boot),
             log,
             tickets: Tickets::default(),
             effects: Effects::default(),
@@ -60,9 +60,9 @@ impl Context {
         self.roster().copy_ids().filter(move |&copy| copy != me)
     }
 
-    /// Whether this many other copies make a majority, with ourselves if `and_us`.
-    pub fn is_majority(&self, others: usize, and_us: bool) -> bool {
-        others + usize::from(and_us) >= self.roster().majority()
+    /// Whether these other copies make a majority, with ourselves if `and_us`.
+    pub fn is_majority(&self, others: Copies, and_us: bool) -> bool {
+        self.line.members.is_majority(if and_us { others.with(self.me) } else { others })
     }
 
     pub fn is_caught_up(&self) -> bool {
@@ -105,6 +105,12 @@ impl Context {
     pub fn answer_write(&mut self, ticket: Ticket, answer: Result<Written, Error>) {
         if self.tickets.close(ticket) {
             self.effects.push(Effect::Written(ticket, answer));
+        }
+    }
+
+    pub fn answer_engineer(&mut self, ticket: Ticket, answer: Result<(), Error>) {
+        if self.tickets.close(ticket) {
+            self.effects.push(Effect::Activated(ticket, answer));
         }
     }
 

@@ -137,7 +137,7 @@ impl Held {
     pub fn announce_if_saved(&self, cx: &mut Context, holder: Option<CopyId>) -> bool {
         let Self { synced, save, ticket, ref batch, .. } = *self;
         let synced = synced.unwrap_or_default();
-        if !cx.is_majority(synced.len(), cx.log.has_synced(save)) {
+        if !cx.is_majority(synced, cx.log.has_synced(save)) {
             return false;
         }
         for peer in cx.others() {
@@ -210,9 +210,9 @@ impl Held {
         self.ticket
     }
 
-    /// How many others have synced it, if we have proposed it.
-    pub fn acknowledgements(&self) -> Option<usize> {
-        self.synced.map(|synced| synced.len())
+    /// The others that have synced it, if we have proposed it.
+    pub fn acknowledgements(&self) -> Option<Copies> {
+        self.synced
     }
 
     pub fn is_revocable(&self) -> bool {

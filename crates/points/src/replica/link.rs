@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use baton_model::{BootId, CopyId, LocalTime, NodeId, Roster};
+use baton_model::{BootId, CopyId, Line, LocalTime, NodeId, RevisionId};
 use baton_wire::{Packet, ReliableTransport};
 
 use crate::congestion::Congestion;
@@ -25,6 +25,8 @@ pub(super) enum Subject {
     Batch(Version),
     /// The answer to the pull of this number.
     Snapshot(u64),
+    /// With whether we run it.
+    Revision(RevisionId, bool),
 }
 
 #[derive(Clone, Debug)]
@@ -48,9 +50,9 @@ struct Withheld {
 }
 
 impl Link {
-    pub fn new(roster: Roster, boot: BootId) -> Self {
+    pub fn new(line: &Line, boot: BootId) -> Self {
         Self {
-            outbox: Outbox::new(roster, boot),
+            outbox: Outbox::new(line, boot),
             reliable: ReliableTransport::default(),
             withheld: VecDeque::new(),
             round_trip: RoundTrip::default(),
@@ -63,11 +65,22 @@ impl Link {
     /// Says whether this is a new life of the node, and if so drops all that was meant for the last.
     pub fn meet(&mut self, node: NodeId, life: BootId) -> bool {
         let is_new = self.outbox.meet(node, life);
-        if is_new && let NodeId::Copy(copy) = node {
+        if is_new {
             self.reliable.forget(node);
-            self.withheld.retain(|withheld| withheld.to != copy);
+            self.withheld.retain(|withheld| node != withheld.to.into());
         }
         is_new
+    }
+
+    /// Drops all that was meant for a node that has gone.
+    pub fn forget(&mut self, node: NodeId) {
+        self.outbox.forget(node);
+        self.reliable.forget(node);
+        self.withheld.retain(|withheld| node != withheld.to.into());
+    }
+
+    pub fn revise(&mut self, line: &Line) {
+        self.outbox.revise(line);
     }
 
     pub fn has_met(&self, copy: CopyId) -> bool {
@@ -131,10 +144,17 @@ impl Link {
         })
     }
 
-    pub fn send_large(&mut self, now: LocalTime, to: CopyId, subject: Subject, part: &Part) {
+    pub fn send_large(
+        &mut self,
+        now: LocalTime,
+        to: impl Into<NodeId>,
+        subject: Subject,
+        part: &Part,
+    ) {
+        let to = to.into();
         if self.outbox.has_met(to) {
             let encode = || postcard::to_stdvec(part).expect("our types encode");
-            self.reliable.send(now, to.into(), subject, encode);
+            self.reliable.send(now, to, subject, encode);
         }
     }
 
@@ -155,7 +175,7 @@ impl Link {
     pub fn take_packet(
         &mut self,
         now: LocalTime,
-        from: CopyId,
+        from: impl Into<NodeId>,
         packet: Packet,
     ) -> Option<postcard::Result<Part>> {
         self.reliable.handle_packet(now, from.into(), packet).map(|all| postcard::from_bytes(&all))

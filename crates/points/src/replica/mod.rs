@@ -12,20 +12,28 @@
 //! | [`pending`], [`held`] | batches that wait for a majority |
 //! | [`withdrawal`] | writes that failed |
 //! | [`actions`] | the ledger, and ballots for ids |
-//! | [`state`] | values, pending batches, withdrawals and actions, as one snapshot |
+//! | [`revisions`] | our vote on the next revision, and the texts of those proposed |
+//! | [`conditions`] | our vote on the last conditional write, and those that clients wait for |
+//! | [`majority_reads`] | clients that wait until their points are current |
+//! | [`state`] | values, pending batches, withdrawals, actions and votes, as one snapshot |
 //! | [`pulls`] | snapshots on their way, and what each peer's last one said |
 //! | [`streams`] | measured and computed values |
 //! | [`reports`] | what the gateways were told, and which have answered |
-//! | [`survivor`], [`catch_up`], [`opening`], [`quorum_read`] | how far each has come |
+//! | [`survivor`], [`catch_up`], [`opening`], [`quorum_read`], [`inheritance`] | how far each has come |
 //! | [`validator`] | how high a number is believed |
 
 mod actions;
+mod attempt;
 mod catch_up;
+mod conditions;
 mod context;
 mod effects;
 mod held;
+mod inheritance;
 mod large;
 mod link;
+mod majority_reads;
+mod members;
 mod opening;
 mod peers;
 mod pending;
@@ -35,6 +43,7 @@ mod quorum;
 mod quorum_read;
 mod reads;
 mod reports;
+mod revisions;
 mod routes;
 mod state;
 mod streams;
@@ -52,12 +61,16 @@ use std::time::Duration;
 use std::{io, iter};
 
 use baton_model::{
-    ActionId, ActuatorId, BootId, Copies, CopyId, Line, LocalTime, NodeId, Now, PointId, Stamp,
+    ActionId, ActuatorKey, BootId, Copies, CopyId, Line, LocalTime, NodeId, Now, PointId, Revision,
+    Stamp,
 };
 
 use self::actions::Command;
 use self::catch_up::CatchUp;
 use self::context::Context;
+use self::inheritance::Inheritance;
+pub use self::inheritance::NotYet;
+use self::majority_reads::MajorityReads;
 use self::opening::Opening;
 use self::pulls::Pulls;
 use self::queries::Queries;
@@ -73,7 +86,8 @@ use crate::log::Log;
 use crate::message::Message;
 use crate::record::{Record, STEP};
 use crate::{
-    Effect, Error, Event, Reading, Recovered, Request, Save, Standing, Status, Ticket, Waiting,
+    Effect, Error, Event, MAX_CONDITIONAL, Notice, Reading, Recovered, Request, Save, Standing,
+    Status, Ticket, Version, Waiting,
 };
 
 /// How often a replica sends heartbeats and looks over its work.
@@ -91,9 +105,13 @@ pub struct Replica {
     survivor: Survivor,
     catch_up: CatchUp,
     opening: Opening,
+    inheritance: Inheritance,
     quorum_read: QuorumRead,
+    majority_reads: MajorityReads,
     validator: Validator,
     next_tick: LocalTime,
+    /// By slot, the number of the revision that each node last said that it runs.
+    revisions_heard: [u32; NodeId::SLOTS],
 }
 
 impl Replica {
@@ -108,25 +126,29 @@ impl Replica {
     ) -> Self {
         let roster = line.roster();
         let streams = Streams::new(&line, now.local);
-        let values = Values::new(&line, streams.len());
-        let mut validator = Validator::new(roster, now.local);
-        let records = records.into_iter().map(|r| validator.with_room_above(&values, r));
+        let values = Values::new(&line);
+        let mut validator = Validator::new(now.local);
+        let records = records.into_iter().map(|r| validator.with_room_above(r));
         let records: Vec<_> = records.collect();
-        label.remembered.resize(roster.copies.into(), 0);
+        label.remembered.resize(roster.copy_slots().max(label.remembered.len()), 0);
         let mut replica = Self {
             cx: Context::new(line, me, boot, Log::new(label, values.registers().len()), now),
             state: State::new(values, seed),
-            queries: Queries::new(roster),
-            pulls: Pulls::new(roster, now.local),
+            queries: Queries::default(),
+            pulls: Pulls::new(roster.members.stage, now.local),
             streams,
             reports: Reports::new(roster),
             survivor: Survivor::default(),
             catch_up: CatchUp::default(),
             opening: Opening::new(now.local),
+            inheritance: Inheritance::default(),
             quorum_read: QuorumRead::default(),
+            majority_reads: MajorityReads::default(),
             validator,
             next_tick: now.local,
+            revisions_heard: [0; NodeId::SLOTS],
         };
+        replica.inheritance.begin(&replica.cx, &replica.pulls);
         catch_up::announce_loss(&mut replica.cx);
         replica.absorb(records);
         replica.state.withdrawals.set_aside_recovered(&replica.cx, &mut replica.state.pending);
@@ -154,13 +176,51 @@ impl Replica {
         self.queries.begin(cx, values, state.pending.weight(), quorum)
     }
 
+    /// The same, only if each of the `expected` points is at that version. Of all the writes that
+    /// name one version of a point and write it, at most one is saved.
+    pub fn handle_conditional_write(
+        &mut self,
+        now: Now,
+        values: Vec<(PointId, f64)>,
+        expected: Vec<(PointId, Version)>,
+        heard: &[Option<Stamp>],
+    ) -> Result<Ticket, Error> {
+        self.cx.now = now;
+        self.opening.check_answering(&self.cx)?;
+        if values.len().max(expected.len()) > MAX_CONDITIONAL {
+            return Err(Error::ConditionalSize);
+        }
+        let Self { cx, state, .. } = self;
+        let mut values = state.values.check(&cx.line, values)?;
+        state.values.stamp_orders(&mut values, heard);
+        let registers = state.values.registers();
+        let register = |(point, version)| {
+            Ok((registers.of_point(point).ok_or(Error::NotWritable(point))?, version))
+        };
+        let expected = expected.into_iter().map(register).collect::<Result<_, _>>()?;
+        let ticket = state.conditions.begin(cx, expected, values)?;
+        self.advance_clients();
+        Ok(ticket)
+    }
+
+    /// Brings these points up to every write that was saved before now. The answer is an [`Effect::Current`].
+    pub fn handle_majority_read(&mut self, now: Now, points: &[PointId]) -> Result<Ticket, Error> {
+        self.cx.now = now;
+        self.opening.check_answering(&self.cx)?;
+        let registers =
+            points.iter().filter_map(|&point| self.state.values.registers().of_point(point));
+        let ticket = self.majority_reads.begin(&mut self.cx, &self.pulls, registers.collect())?;
+        self.advance_clients();
+        Ok(ticket)
+    }
+
     /// Saves an action under its id, or finds the one that is saved. `stamp` is the newest from
     /// the actuator's gateway. The answer is an [`Effect::Acted`].
     pub fn handle_action(
         &mut self,
         now: Now,
         id: ActionId,
-        actuator: ActuatorId,
+        actuator: ActuatorKey,
         value: f32,
         duration: Duration,
         stamp: Option<Stamp>,
@@ -170,13 +230,75 @@ impl Replica {
         self.state.actions.begin(&mut self.cx, id, Command { actuator, value, duration }, stamp)
     }
 
-    /// Takes a message from another node of the line.
-    pub fn handle_message(&mut self, now: Now, from: NodeId, message: Message) {
+    /// Proposes a revision, whose signature and files have been checked, and whose parent is the one
+    /// that this copy runs. The answer is an [`Effect::Activated`].
+    pub fn handle_activate(&mut self, now: Now, revision: Revision) -> Result<Ticket, Error> {
         self.cx.now = now;
-        let is_known = from != self.cx.me.into() && self.cx.roster().node_ids().any(|n| n == from);
-        if !is_known || !message.parts.iter().all(|part| self.fits(part)) {
+        self.opening.check_answering(&self.cx)?;
+        if revision.id().number != self.cx.line.revision.id().number + 1 {
+            return Err(Error::Overtaken);
+        }
+        self.state.revisions.begin(&mut self.cx, revision)
+    }
+
+    /// The revision of an [`Effect::Check`] is sound.
+    pub fn handle_checked(&mut self, now: Now, revision: Revision) {
+        self.cx.now = now;
+        self.state.revisions.keep(&self.cx, revision);
+    }
+
+    /// The revision of an [`Effect::Adopt`] is sound. One that is not later than ours changes nothing.
+    pub fn handle_revision(&mut self, now: Now, line: Arc<Line>) {
+        if line.revision.id().number <= self.cx.line.revision.id().number {
+            return;
+        }
+        self.cx.now = now;
+        let old = std::mem::replace(&mut self.cx.line, line.clone());
+        let Self { cx, state, .. } = self;
+        self.streams.revise(&line, now.local);
+        self.reports.revise(line.roster());
+        state.revisions.settle(cx);
+        // Nothing more is acknowledged until the disk has the revision, and says what its ids stand for.
+        cx.log.rewrite();
+        let settings = state.values.revise(&line);
+        cx.effects.notify(Notice::Revised(line, settings));
+        self.follow_members(&old);
+        let Self { cx, state, .. } = self;
+        // Whoever hears us learns that there is something to fetch.
+        cx.roster().gateway_ids().for_each(|to| self.reports.report_to(cx, &state.values, to));
+        self.pulls.ask_afresh(cx, state);
+        self.cx.others().for_each(|peer| self.send_heartbeat(peer, true));
+        self.finish_refresh();
+        self.advance_catch_up();
+    }
+
+    /// The number of the revision that a node has, as last heard.
+    pub fn revision_of(&self, node: NodeId) -> Option<u32> {
+        let ours = (node == self.cx.me.into()).then(|| self.cx.line.revision.id().number);
+        ours.or(Some(self.revisions_heard[node.slot()]).filter(|&number| number > 0))
+    }
+
+    /// The line as this replica has it.
+    pub fn line(&self) -> &Arc<Line> {
+        &self.cx.line
+    }
+
+    /// Takes a message from another node of the line.
+    pub fn handle_message(&mut self, now: Now, from: NodeId, mut message: Message) {
+        self.cx.now = now;
+        let (theirs, ours) = (message.revision, self.cx.line.revision.id());
+        if theirs != ours {
+            // Another revision has other points and other gateways.
+            message.parts.retain(|part| self.fits(part));
+        }
+        let is_known = from != self.cx.me.into() && self.cx.roster().has(from);
+        if !is_known
+            || theirs.is_rival_of(ours)
+            || !message.parts.iter().all(|part| self.fits(part))
+        {
             return self.cx.effects.report(Event::Misfit(from));
         }
+        self.revisions_heard[from.slot()] = theirs.number;
         match from {
             NodeId::Copy(copy) if self.cx.peers.has_outlived(now.local, copy, message.from) => {
                 return;
@@ -184,6 +306,7 @@ impl Replica {
             NodeId::Copy(copy) => self.hear_copy(copy, message),
             NodeId::Gateway(gateway) => self.hear_gateway(gateway, message),
         }
+        self.state.revisions.hear(&mut self.cx, from, theirs);
         self.advance_catch_up();
     }
 
@@ -199,6 +322,7 @@ impl Replica {
             Request::Save(replies) => replies.into_iter().for_each(|reply| self.save_reply(reply)),
             Request::InUse(settings) => survivor.note_in_use(settings),
             Request::Outcome(id, outcome) => state.actions.take_outcome(cx, id, outcome),
+            Request::Finished(stage) => self.inheritance.note_finished(cx.me, stage),
             Request::Survive { epoch, reseed } => survivor.begin(cx, state, epoch, reseed),
             Request::StopSurviving => survivor.stop(cx),
         }
@@ -219,6 +343,7 @@ impl Replica {
         // Our own disk may complete some majorities.
         self.state.pending.proposed().into_iter().for_each(|version| self.finish_if_saved(version));
         self.state.actions.advance_attempts(&mut self.cx);
+        self.state.revisions.advance(&mut self.cx);
         self.survivor.finish_synced_writes(&mut self.cx, &mut self.state);
         self.advance_catch_up();
     }
@@ -231,7 +356,9 @@ impl Replica {
             || self.survivor.is_syncing()
             || self.cx.link.is_withholding()
             || !self.state.actions.is_idle()
-            || self.state.pending.has_any_synced_by(self.cx.roster().majority() - 1)
+            || !self.state.revisions.is_idle()
+            || !self.state.conditions.is_idle()
+            || self.state.pending.has_any_that_lacks_only_our_disk(&self.cx)
     }
 
     /// Call this at the [deadline](Self::deadline). An early call does no harm.
@@ -249,6 +376,8 @@ impl Replica {
             self.queries.retry(cx);
             state.pending.retry(cx, &mut state.values);
             state.actions.retry(cx);
+            state.revisions.retry(cx);
+            state.conditions.retry(cx, &state.values);
             self.pulls.retry(cx);
         }
         self.advance_catch_up();
@@ -265,6 +394,8 @@ impl Replica {
         if self.queries.is_idle()
             && self.state.pending.is_empty()
             && self.state.actions.is_idle()
+            && self.state.revisions.is_idle()
+            && self.state.conditions.is_idle()
             && self.pulls.is_idle()
         {
             // A wake-up costs more than a whole write, so work that is done leaves no timer.
@@ -292,7 +423,8 @@ impl Replica {
             }
             iter::from_fn(|| later.poll(cx.peers.restarts_seen())).collect()
         });
-        Some(Save { then_send, ..cx.log.begin(image) })
+        let line = image.is_some().then(|| cx.line.clone());
+        Some(Save { then_send, line, ..cx.log.begin(image) })
     }
 
     /// Begins a quorum read, in place of any that is under way.
@@ -305,6 +437,11 @@ impl Replica {
     /// Whether every write that was saved before the last [quorum read](Self::begin_quorum_read) began is shown.
     pub fn has_read_quorum(&self) -> bool {
         self.quorum_read.is_done(&self.state.pending)
+    }
+
+    /// Whether a queue stands in the network, or has only just gone.
+    pub fn is_swamped(&self) -> bool {
+        self.cx.link.congestion().had_queue()
     }
 
     /// How many batches have ceased to be pending in this life.

@@ -117,14 +117,18 @@ impl Opening {
     fn limit(&self, cx: &Context) -> Duration {
         let peers = cx.peers.public_standings(cx.now.local);
         let open = peers.filter(|&(_, standing)| standing > Standing::CatchingUp);
-        if cx.is_majority(open.count(), false) { LIMIT } else { LIMIT_WHEN_NEEDED }
+        if cx.is_majority(open.map(|(peer, _)| peer).collect(), false) {
+            LIMIT
+        } else {
+            LIMIT_WHEN_NEEDED
+        }
     }
 
     /// The share of each stream that may be fetched by now. Written points come first, and then all
     /// streams together, so that a slow one has the whole time.
     pub fn admitted_share(&self, cx: &Context, values: &Values) -> f64 {
         let written = values.registers().points();
-        let streamed = cx.line.catalog.len() as u32 - written;
+        let streamed = (cx.line.catalog.len() as u32).saturating_sub(written);
         f64::from(self.admitted_points(cx).saturating_sub(written)) / f64::from(streamed.max(1))
     }
 

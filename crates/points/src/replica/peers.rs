@@ -12,7 +12,7 @@
 
 use std::time::Duration;
 
-use baton_model::{BootId, CopyId, LocalTime, Roster};
+use baton_model::{BootId, Copies, CopyId, LocalTime, Members};
 
 use crate::Standing;
 use crate::message::{Echo, Heartbeat, Message};
@@ -33,7 +33,8 @@ const MOST_LIVES: usize = 8;
 pub(super) struct Peers {
     /// By [`CopyId`]. Our own place stays unmet.
     peers: Vec<Peer>,
-    majority: usize,
+    members: Members,
+    me: CopyId,
     started: LocalTime,
     restarts_seen: u64,
     round: u64,
@@ -86,9 +87,18 @@ impl Peer {
 }
 
 impl Peers {
-    pub fn new(roster: Roster, now: LocalTime) -> Self {
-        let peers = vec![Peer::default(); roster.copies.into()];
-        Self { peers, majority: roster.majority(), started: now, restarts_seen: 0, round: 0 }
+    pub fn new(members: Members, me: CopyId, now: LocalTime) -> Self {
+        let peers = vec![Peer::default(); CopyId::SLOTS];
+        Self { peers, members, me, started: now, restarts_seen: 0, round: 0 }
+    }
+
+    pub fn change_members(&mut self, members: Members) {
+        self.members = members;
+    }
+
+    /// A copy has gone.
+    pub fn forget(&mut self, copy: CopyId) {
+        self.peers[copy.index()] = Peer::default();
     }
 
     pub fn round(&self) -> u64 {
@@ -201,8 +211,11 @@ impl Peers {
 
     /// The latest time since which something has happened with enough peers to make a majority.
     fn last_with_majority(&self, last: impl Fn(&Peer) -> Option<LocalTime>) -> LocalTime {
-        let mut times: Vec<_> = self.peers.iter().filter_map(last).collect();
-        times.sort_unstable_by(|a, b| b.cmp(a));
-        times.get(self.majority - 2).copied().unwrap_or(self.started)
+        let last = |copy: CopyId| last(&self.peers[copy.index()]);
+        let mut peers: Vec<_> =
+            self.members.voters().iter().filter(|&it| last(it).is_some()).collect();
+        peers.sort_unstable_by_key(|&copy| std::cmp::Reverse(last(copy)));
+        let latest = self.members.complete(Copies::default().with(self.me), peers);
+        latest.and_then(|latest| latest.iter().filter_map(last).min()).unwrap_or(self.started)
     }
 }

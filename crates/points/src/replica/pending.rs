@@ -16,7 +16,7 @@ use super::quorum::Quorums;
 use super::values::Values;
 use crate::message::Part;
 use crate::record::Record;
-use crate::registers::Batch;
+use crate::registers::{Batch, Register};
 use crate::retry::RoundTrip;
 use crate::{Event, Ticket, Version, Written};
 
@@ -157,7 +157,7 @@ impl Pending {
 
     /// If a majority has synced a batch, tells the others, shows it, and answers its client.
     pub fn finish_if_saved(&mut self, cx: &mut Context, values: &mut Values, version: Version) {
-        if self.held[&version].announce_if_saved(cx, values.holder(&cx.line)) {
+        if self.held[&version].announce_if_saved(cx, values.holder()) {
             self.show_pending(cx, values, version);
         }
     }
@@ -285,7 +285,7 @@ impl Pending {
         self.held.values().map(Held::batch)
     }
 
-    fn holds(&self, version: Version) -> bool {
+    pub fn holds(&self, version: Version) -> bool {
         self.held.contains_key(&version)
     }
 
@@ -308,8 +308,15 @@ impl Pending {
         self.held.values().any(|held| held.arrival() <= arrivals)
     }
 
-    pub fn has_any_synced_by(&self, others: usize) -> bool {
-        self.held.values().any(|held| held.acknowledgements() >= Some(others))
+    pub fn has_any_that_lacks_only_our_disk(&self, cx: &Context) -> bool {
+        self.held.values().filter_map(Held::acknowledgements).any(|by| cx.is_majority(by, true))
+    }
+
+    /// Whether any of the first so many to arrive has a value for one of these, which are sorted.
+    pub fn has_any_for(&self, registers: &[Register], arrivals: u64) -> bool {
+        let mut batches =
+            self.held.values().filter(|held| held.arrival() <= arrivals).map(Held::batch);
+        batches.any(|batch| batch.values.iter().any(|(at, _)| registers.binary_search(at).is_ok()))
     }
 
     pub fn has_large(&self, version: Version) -> bool {

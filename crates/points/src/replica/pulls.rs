@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use baton_model::{CopyId, Epoch, LocalTime, Roster};
+use baton_model::{CopyId, Epoch, LocalTime, Stage};
 
 use super::TICK;
 use super::context::Context;
@@ -32,6 +32,7 @@ pub(super) struct Pulls {
     /// By [`CopyId`].
     peers: Vec<Progress>,
     begun: u64,
+    stage: Stage,
     refresh: Option<(Epoch, Survey)>,
     has_merged: bool,
 }
@@ -67,14 +68,20 @@ struct Transfer {
 }
 
 impl Pulls {
-    pub fn new(roster: Roster, now: LocalTime) -> Self {
-        let peers = vec![Progress { answered: now, ..Progress::default() }; roster.copies.into()];
-        Self { peers, begun: 0, refresh: None, has_merged: false }
+    pub fn new(stage: Stage, now: LocalTime) -> Self {
+        let peers = vec![Progress { answered: now, ..Progress::default() }; CopyId::SLOTS];
+        Self { peers, begun: 0, stage, refresh: None, has_merged: false }
     }
 
     /// A peer has restarted.
     pub fn forget(&mut self, now: LocalTime, peer: CopyId) {
         self.peers[peer.index()] = Progress { answered: now, ..Progress::default() };
+    }
+
+    /// A snapshot from now on must be of this stage to count. Those on their way are asked for again.
+    pub fn begin_stage(&mut self, stage: Stage) {
+        self.stage = stage;
+        self.peers.iter_mut().for_each(|peer| (peer.merged, peer.transfer) = (None, None));
     }
 
     pub fn is_idle(&self) -> bool {
@@ -104,20 +111,30 @@ impl Pulls {
         Survey { pulls_before: self.begun }
     }
 
-    /// A peer's part of a survey, if we have merged it.
+    /// Whether we have merged a peer's answer to a survey, be it one that counts or not.
+    pub fn has_answered(&self, peer: CopyId, survey: Survey) -> bool {
+        self.peers[peer.index()].merged.as_ref().is_some_and(|it| it.pull > survey.pulls_before)
+    }
+
+    /// A peer's part of a survey, if we have merged it. At an earlier stage it could still help to save
+    /// what we would never hear of, and at a later one it is not the witness that we take it for.
     pub fn merged_from(&self, peer: CopyId, survey: Survey) -> Option<&Source> {
         let source = self.peers[peer.index()].merged.as_ref()?;
-        (source.pull > survey.pulls_before).then_some(source)
+        (self.has_answered(peer, survey) && source.stage == self.stage).then_some(source)
     }
 
     pub fn has_caught_up_answer(&self, peer: CopyId, survey: Survey) -> bool {
         self.merged_from(peer, survey).is_some_and(|source| source.standing > Standing::CatchingUp)
     }
 
+    pub fn has_serving_answer(&self, peer: CopyId, survey: Survey) -> bool {
+        self.merged_from(peer, survey).is_some_and(|source| source.standing == Standing::Serving)
+    }
+
     /// Whether we hold every write that was saved before the survey began.
     pub fn has_surveyed_majority(&self, cx: &Context, survey: Survey) -> bool {
         let answers = cx.others().filter(|&peer| self.has_caught_up_answer(peer, survey));
-        cx.is_majority(answers.count(), cx.is_caught_up())
+        cx.is_majority(answers.collect(), cx.is_caught_up())
     }
 
     /// Says whether a refresh has begun. A token may begin just after a majority has elected us, and
@@ -181,9 +198,11 @@ impl Pulls {
         self.begun += 1;
         let Progress { cursor, open_cursor, .. } = self.peers[peer.index()];
         let all = Scope::All { open_since: open_cursor };
+        let may_be_inheriting = cx.line.members.are_changing() && scope >= Scope::Pending;
+        let needs_all = cx.standing < Standing::Serving || may_be_inheriting;
         let pull = Pull {
             number: self.begun,
-            scope: if cx.standing == Standing::Serving { scope } else { all },
+            scope: if needs_all { all } else { scope },
             since: cursor,
             digest: state.digest(),
             has: state.pending.large_batches(),
@@ -191,6 +210,15 @@ impl Pulls {
         let retry = cx.begin_retry(if self.refresh.is_some() { REFRESH_RETRY } else { PULL_RETRY });
         cx.link.send(peer, Part::Pull(pull.clone()));
         self.peers[peer.index()].transfer = Some(Transfer { pull, retry });
+    }
+
+    /// We have a later revision, for lack of which we may have had to drop the answers.
+    pub fn ask_afresh(&mut self, cx: &mut Context, state: &State) {
+        for peer in cx.others() {
+            if let Some(Transfer { pull, .. }) = &self.peers[peer.index()].transfer {
+                self.pull(cx, state, peer, pull.scope.min(Scope::Pending));
+            }
+        }
     }
 
     pub fn retry(&mut self, cx: &mut Context) {

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use baton_model::{Copies, CopyId, Roster};
+use baton_model::{Copies, CopyId};
 
 use super::context::Context;
 use super::tickets::Asker;
@@ -25,7 +25,7 @@ pub(super) struct Queries {
     /// Those to whom the latest query has yet to be sent.
     to_query: Option<Copies>,
     /// By [`CopyId`], the last of our queries that its present life has answered.
-    answered: Vec<u64>,
+    answered: [u64; CopyId::SLOTS],
     retry: Retry,
 }
 
@@ -45,10 +45,6 @@ pub(super) fn answer(cx: &mut Context, values: &Values, from: CopyId, query: u64
 }
 
 impl Queries {
-    pub fn new(roster: Roster) -> Self {
-        Self { answered: vec![0; roster.copies.into()], ..Self::default() }
-    }
-
     pub fn is_idle(&self) -> bool {
         self.waiting.is_empty()
     }
@@ -118,8 +114,8 @@ impl Queries {
 
     fn answered_by_majority(&self, cx: &Context) -> Option<u64> {
         let has_majority = |&query: &u64| {
-            let answers = self.answered.iter().filter(|&&answered| answered >= query).count();
-            cx.is_majority(answers, cx.is_caught_up())
+            let answers = cx.others().filter(|peer| self.answered[peer.index()] >= query);
+            cx.is_majority(answers.collect(), cx.is_caught_up())
         };
         self.answered.iter().copied().filter(has_majority).max()
     }
@@ -128,6 +124,14 @@ impl Queries {
     pub fn silent(&self, cx: &Context) -> Copies {
         let answered = self.answered_by_majority(cx);
         cx.others().filter(|peer| Some(self.answered[peer.index()]) < answered).collect()
+    }
+
+    /// No answer to an earlier query is to count.
+    pub fn ask_again(&mut self, cx: &mut Context) {
+        if !self.is_idle() {
+            self.begin_query(cx, cx.others().collect());
+            self.waiting.iter_mut().for_each(|write| write.query = self.query);
+        }
     }
 
     /// A peer has restarted.

@@ -28,14 +28,11 @@ impl Quorums {
     pub fn choose(&self, cx: &Context, silent: Copies) -> Copies {
         let able = cx.peers_in_reach().filter(|&(_, standing)| standing > Standing::CatchingUp);
         let mut able: Vec<_> = able.map(|(copy, _)| copy).collect();
-        let needed = cx.roster().majority() - 1;
-        if able.len() < needed || cx.log.error().is_some() {
-            return cx.others().collect();
-        }
         // Until one has proved quicker, each copy leans on those after it, which spreads the work.
         able.sort_by_key(|&copy| {
             (silent.contains(copy), Reverse(self.helped.get(&copy).copied()), copy < cx.me)
         });
-        able.into_iter().take(needed).collect()
+        let quorum = cx.line.members.complete(Copies::default().with(cx.me), able);
+        quorum.filter(|_| cx.log.error().is_none()).unwrap_or_else(|| cx.others().collect())
     }
 }

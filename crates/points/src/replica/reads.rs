@@ -15,7 +15,7 @@ use super::survivor::Survivor;
 use super::values::Values;
 use crate::registers::Register;
 use crate::stream::Sample;
-use crate::{Quality, Reading, Standing};
+use crate::{Quality, Reading, Standing, Version};
 
 /// A measured or computed value is stale once its source has missed this many cycles.
 const STALE_CYCLES: u32 = 10;
@@ -52,6 +52,7 @@ impl Reader<'_> {
 
     fn read_written(&self, register: Register, age: Duration, best: Quality) -> Reading {
         let (version, value) = self.values.registers().get(register);
+        let version = version.max(Version::initial_in(self.cx.line.revision.id()));
         let saved = if self.cx.is_caught_up() {
             Reading { value: Some(value), version: Some(version), quality: best, ..Reading::NONE }
         } else {

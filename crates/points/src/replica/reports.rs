@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_model::{GatewayId, LocalTime, Roster};
+use baton_model::{GatewayId, LocalTime, Roster, Slots};
 
 use super::TICK;
 use super::context::Context;
@@ -17,7 +17,7 @@ const REPORT_AGAIN: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug, Default)]
 pub(super) struct Reports {
     /// For each gateway that has told this life what positions it remembers, whether it vouches for us.
-    answers: Vec<Option<bool>>,
+    answers: Slots<Option<bool>>,
     at: LocalTime,
     position: u64,
     /// When the last save of a write began.
@@ -26,7 +26,11 @@ pub(super) struct Reports {
 
 impl Reports {
     pub fn new(roster: Roster) -> Self {
-        Self { answers: vec![None; roster.gateways.into()], ..Self::default() }
+        Self { answers: roster.per_gateway(|_| None), ..Self::default() }
+    }
+
+    pub fn revise(&mut self, roster: Roster) {
+        self.answers = roster.per_gateway(|id| self.answers.get(id.index()).copied().flatten());
     }
 
     /// A gateway has said what positions it remembers.
@@ -44,10 +48,10 @@ impl Reports {
 
     /// Those that have not answered, or cannot tell whether our disk is old.
     pub fn silent_gateways(&self) -> Vec<GatewayId> {
-        (0..)
-            .zip(&self.answers)
+        self.answers
+            .entries()
             .filter(|&(_, &answer)| answer != Some(true))
-            .map(|(id, _)| GatewayId(id))
+            .map(|(id, _)| GatewayId(id as u8))
             .collect()
     }
 
@@ -99,7 +103,7 @@ impl Reports {
     ) -> Part {
         Part::Report {
             remembered,
-            era: values.era_of(gateway.index()),
+            era: values.era_of(cx.line.section_of(gateway).index()),
             wants_answer: self.answers[gateway.index()].is_none(),
             is_caught_up: cx.is_caught_up(),
         }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use baton_model::{CopyId, Epoch, GatewayId, Reply};
 use baton_wire::Packet;
 
+use super::conditions::Parts;
 use super::state::State;
 use super::{Replica, queries, survivor, withdrawal};
 use crate::message::{Heartbeat, Message, Part, Scope, Snapshot};
@@ -33,21 +34,27 @@ impl Replica {
             self.begin_round();
             self.opening.begin_pacing(now);
             self.catch_up.restart_merging(&self.pulls);
+            self.inheritance.restart_merging(&self.pulls);
         }
-        for part in message.parts.into_iter().filter(|_| is_for_us) {
+        let are_we_behind = message.stage.supersedes(self.cx.line.members.stage);
+        let counts = |part: &Part| !(are_we_behind && part.is_vote());
+        for part in message.parts.into_iter().filter(|_| is_for_us).filter(counts) {
             self.take_from_copy(from, part);
         }
     }
 
     /// Every acknowledgement, promise and vote must be given again.
-    fn begin_round(&mut self) {
+    pub(super) fn begin_round(&mut self) {
         self.cx.peers.begin_round();
         self.state.pending.restart_proposals(&mut self.cx);
         self.state.actions.restart_attempts();
+        self.state.revisions.restart_attempt();
+        self.state.conditions.restart_attempt();
     }
 
     fn take_from_copy(&mut self, from: CopyId, part: Part) {
-        let (cx, State { values, pending, withdrawals, actions }) = (&mut self.cx, &mut self.state);
+        let (cx, State { values, pending, withdrawals, actions, revisions, conditions }) =
+            (&mut self.cx, &mut self.state);
         match part {
             // A write, in the order of its steps.
             Part::Query(query) => queries::answer(cx, values, from, query),
@@ -86,6 +93,10 @@ impl Replica {
             }
             Part::Decided { id, entry } => actions.learn_entry(cx, &id, &entry, Duration::ZERO),
 
+            Part::Revision(part) => revisions.take(cx, from.into(), part),
+            Part::Weigh { round, vote } => conditions.consider(cx, from, round, &vote),
+            Part::Weighed { round, vote } => conditions.take_answer(cx, from, round, &vote),
+
             Part::Receipt { stream, receipt } => {
                 self.streams.take_receipt(cx, from, stream, receipt);
             }
@@ -101,11 +112,16 @@ impl Replica {
     fn take_packet(&mut self, from: CopyId, packet: Packet) {
         let whole = self.cx.link.take_packet(self.cx.now.local, from, packet);
         self.pulls.note_packet(&self.cx, from);
+        self.state.revisions.note_piece(self.cx.now.local);
         match whole {
             None => {}
-            Some(Ok(part @ (Part::Propose { .. } | Part::Snapshot(_)))) if self.fits(&part) => {
+            Some(Ok(part @ (Part::Propose { .. } | Part::Snapshot(_) | Part::Revision(_))))
+                if self.fits(&part) =>
+            {
                 self.take_from_copy(from, part);
             }
+            // We ask again once we have its sender's revision.
+            Some(_) if self.revision_of(from.into()) > self.revision_of(self.cx.me.into()) => {}
             Some(_) => self.cx.effects.report(Event::Misfit(from.into())),
         }
     }
@@ -122,6 +138,15 @@ impl Replica {
                 Part::Remembered { positions, vouches } => {
                     self.remember(&positions);
                     self.reports.note_answer(from, vouches);
+                }
+                Part::Revision(part) => self.state.revisions.take(&mut self.cx, from.into(), part),
+                Part::Packet(packet) => {
+                    let Self { cx, state: State { revisions, .. }, .. } = self;
+                    revisions.note_piece(cx.now.local);
+                    let whole = cx.link.take_packet(cx.now.local, from, packet);
+                    if let Some(Ok(Part::Revision(part))) = whole {
+                        revisions.take(cx, from.into(), part);
+                    }
                 }
                 _ => self.cx.effects.report(Event::Misfit(from.into())),
             }
@@ -188,22 +213,25 @@ impl Replica {
 
 /// Heartbeats, snapshots and catching up.
 impl Replica {
-    fn send_heartbeat(&mut self, to: CopyId, wakes: bool) {
+    pub(super) fn send_heartbeat(&mut self, to: CopyId, wakes: bool) {
         let public_standing = self.opening.public_standing(&self.cx);
-        let part = Part::Heartbeat(self.state.heartbeat(&self.cx, to, public_standing));
+        let finished = self.inheritance.finished_by(self.cx.me);
+        let heartbeat = self.state.heartbeat(&self.cx, to, public_standing);
+        let part = Part::Heartbeat(Heartbeat { finished, ..heartbeat });
         if wakes { self.cx.link.greet(to, part) } else { self.cx.link.post(to, part) }
     }
 
     fn take_heartbeat(&mut self, from: CopyId, heartbeat: &Heartbeat) {
         self.state.values.raise_counter(heartbeat.counter);
         self.remember(&heartbeat.remembered);
+        self.inheritance.note_finished(from, heartbeat.finished);
         self.cx.peers.take_heartbeat(self.cx.now.local, from, heartbeat);
         self.pulls.converge(&mut self.cx, &self.state, from, heartbeat);
     }
 
     /// Pulls from the idle peers that some survey lacks. A peer's standing may improve, so on a
     /// tick, those whose answers have not been good enough are asked `again`.
-    fn pull_for_surveys(&mut self, again: bool) {
+    pub(super) fn pull_for_surveys(&mut self, again: bool) {
         let Self { cx, state, pulls, opening, .. } = self;
         let surveys = [
             pulls.refresh_survey(),
@@ -214,10 +242,13 @@ impl Replica {
         let may_fetch = opening.admitted_points(cx) >= state.values.registers().points();
         for peer in cx.others() {
             let lacks = |&survey| again && !pulls.has_caught_up_answer(peer, survey);
-            let is_unasked = |survey| pulls.merged_from(peer, survey).is_none();
+            let is_unasked = |survey| !pulls.has_answered(peer, survey);
             if !pulls.is_pulling_from(peer)
                 && (surveys.iter().flatten().any(lacks)
                     || opening.survey().is_some_and(is_unasked)
+                    || again && self.inheritance.wants(cx, pulls, peer)
+                    || self.majority_reads.wants(pulls, peer, again)
+                    || state.conditions.wants(pulls, peer, again)
                     || self.catch_up.wants(cx, pulls, peer, may_fetch, again))
             {
                 pulls.pull(cx, state, peer, Scope::Pending);
@@ -257,7 +288,11 @@ impl Replica {
         }
     }
 
-    fn finish_refresh(&mut self) {
+    /// A holder that starts a gateway from nothing must not take it back to an earlier revision.
+    pub(super) fn finish_refresh(&mut self) {
+        if self.state.revisions.is_behind() && !self.cx.is_surviving() {
+            return;
+        }
         if let Some(epoch) = self.pulls.poll_refreshed(&self.cx) {
             // Any of these may have been answered as saved, and there is no time to make sure.
             self.state.pending.tell_control(&mut self.cx, &mut self.state.values);
@@ -265,7 +300,19 @@ impl Replica {
         }
     }
 
+    /// Lets conditional writes and reads from a majority go on, after any input.
+    pub(super) fn advance_clients(&mut self) {
+        let Self { cx, state: State { values, pending, conditions, .. }, pulls, .. } = self;
+        if !conditions.is_idle() || !self.majority_reads.is_idle() {
+            conditions.advance(&mut Parts { cx, values, pending, pulls });
+            self.majority_reads.advance(cx, pending, pulls);
+            self.pull_for_surveys(false);
+        }
+    }
+
     pub(super) fn advance_catch_up(&mut self) {
+        self.advance_clients();
+        self.inheritance.advance(&mut self.cx, &self.pulls);
         let Self { cx, state, catch_up, pulls, .. } = self;
         if self.opening.public_standing(cx) == Standing::Serving {
             return;
@@ -276,7 +323,7 @@ impl Replica {
             }
             catch_up.begin_write_back(cx, &mut state.pending, basis);
         }
-        if catch_up.poll_caught_up(cx, &state.pending, pulls) {
+        if !state.revisions.is_behind() && catch_up.poll_caught_up(cx, &state.pending, pulls) {
             self.follow_standing();
         }
         self.advance_opening(false);
@@ -336,7 +383,7 @@ impl Replica {
 
     fn save_era(&mut self, stream: usize, era: u64) {
         let (cx, State { values, pending, .. }) = (&mut self.cx, &mut self.state);
-        if era > values.era_of(stream) && self.validator.believes_era(cx, values, stream, era) {
+        if era > values.era_of(stream) && self.validator.believes_era(cx, stream, era) {
             let batch = values.batch_of_era(stream, era);
             pending.write_back(cx, values, batch);
         }
@@ -345,7 +392,9 @@ impl Replica {
     /// A stream's values may be shown from the moment that its era is saved.
     fn hurry_saved_eras(&mut self) {
         for stream in self.state.values.take_saved_eras() {
-            self.send_receipt(stream, false);
+            if self.streams.has(stream) {
+                self.send_receipt(stream, false);
+            }
         }
     }
 
@@ -356,7 +405,7 @@ impl Replica {
 
     fn tick_streams(&mut self) {
         let are_receipts_due = self.streams.tick(&self.cx);
-        for stream in 0..self.streams.len() {
+        for stream in self.streams.indices() {
             if let Some(newest) = self.streams.computed_up_to(stream) {
                 self.hear_origin(stream, newest);
             }

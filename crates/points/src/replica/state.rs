@@ -5,8 +5,10 @@ use std::collections::BTreeMap;
 use baton_model::CopyId;
 
 use super::actions::Actions;
+use super::conditions::Conditions;
 use super::context::Context;
 use super::pending::Pending;
+use super::revisions::Revisions;
 use super::values::Values;
 use super::withdrawal::Withdrawals;
 use crate::Standing;
@@ -20,12 +22,21 @@ pub(super) struct State {
     pub pending: Pending,
     pub withdrawals: Withdrawals,
     pub actions: Actions,
+    pub revisions: Revisions,
+    pub conditions: Conditions,
 }
 
 impl State {
     pub fn new(values: Values, seed: u64) -> Self {
         let (pending, withdrawals) = Default::default();
-        Self { values, pending, withdrawals, actions: Actions::new(seed) }
+        Self {
+            values,
+            pending,
+            withdrawals,
+            actions: Actions::new(seed),
+            revisions: Revisions::new(!seed),
+            conditions: Conditions::new(seed ^ 1),
+        }
     }
 
     /// Takes one record of a disk or of a peer's snapshot.
@@ -41,6 +52,8 @@ impl State {
             Record::Saved(version) => self.pending.show_pending(cx, &mut self.values, version),
             Record::Unsaved(batch) => self.show_unsaved(cx, batch, false),
             Record::Action(id, entry, age) => self.actions.learn_entry(cx, &id, &entry, age),
+            Record::Condition(vote) => self.conditions.join(cx, &vote),
+            Record::Vote(vote, text) => self.revisions.take_record(cx, vote, text),
         }
     }
 
@@ -77,6 +90,7 @@ impl State {
             cursor: self.cursor(),
             digest: self.digest(),
             remembered: cx.log.label.remembered.clone(),
+            finished: None,
         }
     }
 
@@ -86,8 +100,10 @@ impl State {
             pull: pull.number,
             cursor: self.cursor(),
             standing: cx.standing,
+            stage: cx.line.members.stage,
             label: cx.log.label.clone(),
             is_seed: cx.is_seed(),
+            revision: cx.line.revision.id().number,
         };
         let since = if pull.digest == self.digest() { self.cursor() } else { pull.since };
         let mut shown = BTreeMap::<_, Vec<_>>::new();
@@ -136,6 +152,8 @@ impl State {
         let pending = self.pending.batches().filter(move |_| scope >= Scope::Pending);
         let open_since = if let Scope::All { open_since } = scope { open_since } else { u64::MAX };
         let actions = self.actions.ledger().records(cx.now.patient, since.actions, open_since);
-        shown.chain(pending.cloned().map(Record::Pending)).chain(actions)
+        let votes = [self.revisions.record(), self.conditions.record()];
+        let vote = votes.into_iter().flatten().filter(move |_| scope >= Scope::Pending);
+        shown.chain(pending.cloned().map(Record::Pending)).chain(actions).chain(vote)
     }
 }

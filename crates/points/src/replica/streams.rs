@@ -7,12 +7,13 @@
 
 use std::mem;
 
-use baton_model::{CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, PointId, PointKind};
+use baton_model::{CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, PointId, PointKind, Slots};
 
 use super::TICK;
 use super::context::Context;
 use super::values::Values;
 use crate::message::Part;
+use crate::publisher::publisher_of;
 use crate::stream::{
     Carousel, Delivery, Mark, Mirror, Page, RECEIPT_PERIOD, Receipt, Sample, Table,
 };
@@ -23,11 +24,13 @@ const SILENT_CYCLES: u32 = 4;
 /// Behind a queue we send only one receipt in so many, and so get that share of the budget.
 const CONGESTED_SHARE: u32 = 10;
 
+/// A gateway's sensors are the stream with its id, and what its cycles compute is this much further on.
+pub(super) const FIRST_COMPUTED: usize = GatewayId::SLOTS;
+
 /// First each gateway's sensors, then what each gateway's cycles compute.
 #[derive(Clone, Debug)]
 pub(super) struct Streams {
-    streams: Vec<Stream>,
-    gateways: usize,
+    streams: Slots<Stream>,
     /// Whether this life has caught up, so that no block is older than one shown in an earlier life.
     is_open: bool,
     ticks_since_receipts: u32,
@@ -58,22 +61,40 @@ impl Stream {
 
 impl Streams {
     pub fn new(line: &Line, now: LocalTime) -> Self {
-        let (measuring, computing) = line.display_shares();
-        let sensors = line.gateways.iter().map(|gateway| (gateway.sensors.clone(), measuring));
-        let computed = (line.catalog.range_of(PointKind::Computed), computing);
-        let streams = sensors.chain(line.gateways.iter().map(|_| computed.clone())).enumerate();
-        let streams = streams.map(|(index, (ids, rate))| Stream {
-            shown: Mirror::new(ids, now),
-            ours: None,
-            has_news: false,
-            carousels: vec![Carousel::new(index, rate, TICK); line.copies.len()],
-        });
-        let gateways = line.gateways.len();
-        Self { streams: streams.collect(), gateways, is_open: false, ticks_since_receipts: 0 }
+        let mut streams =
+            Self { streams: Slots::default(), is_open: false, ticks_since_receipts: 0 };
+        streams.revise(line, now);
+        streams
     }
 
-    pub fn len(&self) -> usize {
-        self.streams.len()
+    /// A stream that goes on keeps its values, since no revision moves a point's id.
+    pub fn revise(&mut self, line: &Line, now: LocalTime) {
+        let (measuring, computing) = line.display_shares();
+        let sensors = line.gateways.entries().map(|(at, it)| (at, it.sensors.clone(), measuring));
+        let ids = line.catalog.range_of(PointKind::Computed);
+        let computed =
+            line.gateways.entries().map(|(at, _)| (FIRST_COMPUTED + at, ids.clone(), computing));
+        let streams = sensors.chain(computed).map(|(index, ids, rate)| {
+            let mut stream = self.streams.remove(index).unwrap_or_else(|| Stream {
+                shown: Mirror::new(ids.clone(), now),
+                ours: None,
+                has_news: false,
+                carousels: Vec::new(),
+            });
+            stream.shown.table.grow(ids.end);
+            stream.ours.iter_mut().for_each(|(table, _)| table.grow(ids.end));
+            Carousel::fit(&mut stream.carousels, Carousel::new(index, rate, TICK));
+            (index, stream)
+        });
+        self.streams = streams.collect();
+    }
+
+    pub fn has(&self, stream: usize) -> bool {
+        self.streams.get(stream).is_some()
+    }
+
+    pub fn indices(&self) -> Vec<usize> {
+        self.streams.entries().map(|(index, _)| index).collect()
     }
 
     pub fn fits(&self, stream: usize, page: &Page) -> bool {
@@ -81,18 +102,18 @@ impl Streams {
     }
 
     pub fn missing_sensors(&self, values: &Values) -> usize {
-        let missing =
-            self.streams[..self.gateways].iter().enumerate().flat_map(|(index, stream)| {
-                let table = &stream.shown.table;
-                table.lacking(values.era_of(index), false).map(|block| table.points_in(block).len())
-            });
+        let sensors = self.streams.entries().filter(|&(index, _)| index < FIRST_COMPUTED);
+        let missing = sensors.flat_map(|(index, stream)| {
+            let table = &stream.shown.table;
+            table.lacking(values.era_of(index), false).map(|block| table.points_in(block).len())
+        });
         missing.sum()
     }
 
     /// Whether we have every sensor, and the computed points of any holder that we have heard.
     pub fn are_complete(&self, values: &Values) -> bool {
-        self.streams.iter().enumerate().all(|(index, Stream { shown, .. })| {
-            (index >= self.gateways && shown.era == 0)
+        self.streams.entries().all(|(index, Stream { shown, .. })| {
+            (index >= FIRST_COMPUTED && shown.era == 0)
                 || shown.table.lacking(values.era_of(index), false).next().is_none()
         })
     }
@@ -104,23 +125,24 @@ impl Streams {
     /// On first catching up, doubts what we took from an era that has proved to be old.
     pub fn open(&mut self, values: &Values) {
         if !mem::replace(&mut self.is_open, true) {
-            for (index, stream) in self.streams.iter_mut().enumerate() {
-                stream.shown.table.doubt_before(values.era_of(index));
+            for index in self.indices() {
+                self.streams[index].shown.table.doubt_before(values.era_of(index));
             }
         }
     }
 
     /// A measured or computed point's newest sample, and the stream that has it.
     pub fn get(&self, now: LocalTime, point: PointId) -> Option<(usize, Sample)> {
-        let samples = self.streams.iter().map(|stream| stream.shown.table.get(now, point));
-        let held = samples.enumerate().filter_map(|(index, sample)| Some((index, sample?)));
-        held.max_by_key(|(_, sample)| sample.version)
+        let sample = |stream: &Stream| stream.shown.table.get(now, point);
+        let held = self.streams.entries().filter_map(|(index, it)| Some((index, sample(it)?)));
+        // A block that has moved to another gateway leaves no number behind.
+        held.max_by_key(|(_, it)| (it.version.major, it.value.is_finite(), it.version))
     }
 
-    fn origin_of(&self, values: &Values, stream: usize) -> NodeId {
-        match stream < self.gateways {
-            true => GatewayId(stream as u8).into(),
-            false => Epoch(values.era_of(stream)).owner().into(),
+    fn origin_of(&self, line: &Line, stream: usize, era: u64) -> NodeId {
+        match stream < FIRST_COMPUTED {
+            true => publisher_of(line, GatewayId(stream as u8), era).into(),
+            false => Epoch(era).owner().into(),
         }
     }
 
@@ -134,7 +156,7 @@ impl Streams {
     ) -> Option<GatewayId> {
         if mark.era == values.era_of(index) {
             self.streams[index].shown.hear_era(cx.now.local, mark.era);
-        } else if let NodeId::Gateway(gateway) = self.origin_of(values, index) {
+        } else if let NodeId::Gateway(gateway) = self.origin_of(&cx.line, index, mark.era) {
             return (mark.tick > 0).then_some(gateway);
         }
         None
@@ -169,11 +191,12 @@ impl Streams {
             return;
         }
         let (now, era) = (cx.now.local, values.era_of(index));
-        let (origin, may_show) = (self.origin_of(values, index), may_show(cx, values, index, era));
+        let (origin, may_show) =
+            (self.origin_of(&cx.line, index, era), may_show(cx, values, index, era));
         let peers = cx.peers_in_reach().map(|(peer, _)| peer).filter(|_| self.is_open);
         let peers: Vec<_> = peers.collect();
         let silence = cx.line.timing.cycle.max(TICK) * SILENT_CYCLES;
-        let is_other = origin != cx.me.into() && cx.roster().node_ids().any(|n| n == origin);
+        let is_other = origin != cx.me.into() && cx.roster().has(origin);
         let shown = &mut self.streams[index].shown;
         if cx.link.congestion().is_near() {
             // A queue ends for every line at once, and they must not all hurry.
@@ -207,7 +230,7 @@ impl Streams {
         cycle: u64,
         values: &[(PointId, f32)],
     ) {
-        let stream = &mut self.streams[self.gateways + gateway.index()];
+        let Some(stream) = self.streams.get_mut(FIRST_COMPUTED + gateway.index()) else { return };
         stream.ours.take_if(|(_, newest)| newest.era < epoch.0);
         let empty = || (Table::new(cx.line.catalog.range_of(PointKind::Computed)), Mark::default());
         let (table, newest) = stream.ours.get_or_insert_with(empty);

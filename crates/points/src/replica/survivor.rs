@@ -120,8 +120,8 @@ impl Survivor {
 
     pub fn tick(&mut self, cx: &mut Context, state: &mut State, pulls: &Pulls) {
         state.values.unsaved_mut().drop_overwritten();
-        let back =
-            cx.peers_in_reach().filter(|&(_, standing)| standing > Standing::CatchingUp).count();
+        let back = cx.peers_in_reach().filter(|&(_, standing)| standing > Standing::CatchingUp);
+        let back = back.map(|(peer, _)| peer).collect();
         if state.values.unsaved().is_owed() && cx.is_majority(back, true) {
             self.survey.get_or_insert(pulls.survey_from_now());
         }

@@ -18,6 +18,8 @@ const MAX_OPEN: usize = 1_024;
 pub(super) enum Asker {
     Writer,
     Actor,
+    Engineer,
+    Reader,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -50,6 +52,8 @@ impl Tickets {
         let first = self.open.first_entry().filter(|first| first.get().1 <= now)?;
         Some(match first.remove_entry() {
             (ticket, (Asker::Actor, _)) => Effect::Acted(ticket, Err(Error::NoMajority)),
+            (ticket, (Asker::Engineer, _)) => Effect::Activated(ticket, Err(Error::NoMajority)),
+            (ticket, (Asker::Reader, _)) => Effect::Current(ticket, Err(Error::Unconfirmed)),
             (ticket, (Asker::Writer, _)) => Effect::Written(ticket, Err(Error::NoMajority)),
         })
     }

@@ -1,10 +1,10 @@
 //! Refuses a message that names what this line lacks, or a counter or an era that it cannot have
 //! reached. [`SanityLimit`] says why there is a limit.
 
-use baton_model::{Epoch, LocalTime, Roster, SanityLimit};
+use baton_model::{Epoch, LocalTime, SanityLimit};
 
 use super::context::Context;
-use super::streams::Streams;
+use super::streams::{FIRST_COMPUTED, Streams};
 use super::survivor::GENERATION_SHIFT as COUNTER_SHIFT;
 use super::values::Values;
 use crate::Version;
@@ -13,6 +13,7 @@ use crate::message::Part;
 use crate::publisher::GENERATION_SHIFT as INCARNATION_SHIFT;
 use crate::record::Record;
 use crate::registers::{Batch, Register};
+use crate::vote::Vote;
 
 /// Each kind of number has a token's generation in its high bits, as an epoch has.
 const EPOCH_SHIFT: u32 = Epoch::of_generation(1).0.trailing_zeros();
@@ -20,12 +21,11 @@ const EPOCH_SHIFT: u32 = Epoch::of_generation(1).0.trailing_zeros();
 #[derive(Clone, Debug)]
 pub(super) struct Validator {
     sanity_limit: SanityLimit,
-    gateways: usize,
 }
 
 impl Validator {
-    pub fn new(roster: Roster, now: LocalTime) -> Self {
-        Self { sanity_limit: SanityLimit::new(Epoch::NONE, now), gateways: roster.gateways.into() }
+    pub fn new(now: LocalTime) -> Self {
+        Self { sanity_limit: SanityLimit::new(Epoch::NONE, now) }
     }
 
     /// Whether every id in a part exists here, and every version can have been reached.
@@ -36,13 +36,18 @@ impl Validator {
             Part::Propose { batch, .. } | Part::Learn(batch) => self.batch_fits(cx, values, batch),
             Part::Snapshot(snapshot) => {
                 let mut batches = snapshot.shown.iter().chain(&snapshot.set_aside);
-                batches.all(|batch| self.batch_fits(cx, values, batch))
+                // Whoever merges a snapshot is taken to know all that its source did.
+                snapshot.source.revision <= cx.line.revision.id().number
+                    && batches.all(|batch| self.batch_fits(cx, values, batch))
                     && snapshot.records.iter().all(|record| self.record_fits(cx, values, record))
             }
             Part::Consider { entry, .. }
             | Part::Considered { entry, .. }
             | Part::Decided { entry, .. } => entry_fits(cx, entry),
-            Part::Receipt { stream, .. } | Part::Newest { stream, .. } => *stream < streams.len(),
+            Part::Weigh { vote, .. } | Part::Weighed { vote, .. } => {
+                self.vote_fits(cx, values, vote)
+            }
+            Part::Receipt { stream, .. } | Part::Newest { stream, .. } => streams.has(*stream),
             Part::Page { stream, delivery } => streams.fits(*stream, &delivery.page),
             _ => true,
         }
@@ -53,8 +58,16 @@ impl Validator {
             Record::Shown(register, version, _) => self.believes(cx, values, *register, *version),
             Record::Pending(batch) => self.batch_fits(cx, values, batch),
             Record::Action(_, entry, _) => entry_fits(cx, entry),
+            Record::Condition(vote) => self.vote_fits(cx, values, vote),
+            Record::Vote(..) => true,
             Record::Saved(_) | Record::Unsaved(_) => false,
         }
+    }
+
+    fn vote_fits(&mut self, cx: &Context, values: &Values, vote: &Vote<Batch>) -> bool {
+        self.believes_counter(cx, vote.promised.major)
+            && vote.number == 0
+            && vote.proposal().is_none_or(|batch| self.batch_fits(cx, values, batch))
     }
 
     pub fn batch_fits(&mut self, cx: &Context, values: &Values, batch: &Batch) -> bool {
@@ -65,8 +78,8 @@ impl Validator {
         self.sanity_limit.admits(cx.now.local, as_epoch(counter, COUNTER_SHIFT))
     }
 
-    pub fn believes_era(&mut self, cx: &Context, values: &Values, stream: usize, era: u64) -> bool {
-        let shift = self.shift_of(values, values.registers().of_stream(stream));
+    pub fn believes_era(&mut self, cx: &Context, stream: usize, era: u64) -> bool {
+        let shift = shift_of(Register::of_stream(stream));
         self.sanity_limit.admits(cx.now.local, as_epoch(era, shift))
     }
 
@@ -78,15 +91,13 @@ impl Validator {
         register: Register,
         version: Version,
     ) -> bool {
-        (register.0 as usize) < values.registers().len()
-            && self
-                .sanity_limit
-                .admits(cx.now.local, as_epoch(version.major, self.shift_of(values, register)))
+        values.registers().has(register)
+            && self.sanity_limit.admits(cx.now.local, as_epoch(version.major, shift_of(register)))
     }
 
     /// Takes a record from our own disk. Earlier releases believed anything, so it may have a version
     /// that leaves no room. That is moved to the middle of the range, to the same place at every copy.
-    pub fn with_room_above(&mut self, values: &Values, mut record: Record) -> Record {
+    pub fn with_room_above(&mut self, mut record: Record) -> Record {
         let (register, version) = match &mut record {
             Record::Shown(register, version, _) => (*register, version),
             Record::Pending(batch) | Record::Unsaved(batch) if !batch.values.is_empty() => {
@@ -94,7 +105,7 @@ impl Validator {
             }
             _ => return record,
         };
-        let shift = self.shift_of(values, register);
+        let shift = shift_of(register);
         if as_epoch(version.major, shift) >= Epoch::of_generation(Epoch::LAST_GENERATION) {
             let halfway = SanityLimit::HALFWAY.0 << (shift - EPOCH_SHIFT);
             version.major = halfway + version.major % (1 << shift);
@@ -102,18 +113,18 @@ impl Validator {
         self.sanity_limit.extend_to(as_epoch(version.major, shift));
         record
     }
+}
 
-    fn shift_of(&self, values: &Values, register: Register) -> u32 {
-        match values.registers().stream_of(register) {
-            None => COUNTER_SHIFT,
-            Some(stream) if stream < self.gateways => INCARNATION_SHIFT,
-            Some(_) => EPOCH_SHIFT,
-        }
+fn shift_of(register: Register) -> u32 {
+    match register.stream() {
+        None => COUNTER_SHIFT,
+        Some(stream) if stream < FIRST_COMPUTED => INCARNATION_SHIFT,
+        Some(_) => EPOCH_SHIFT,
     }
 }
 
 fn entry_fits(cx: &Context, entry: &Entry) -> bool {
-    entry.action().is_none_or(|action| action.actuator.index() < cx.line.actuators.len())
+    entry.action().is_none_or(|action| !cx.line.keys.actuators.name(action.actuator.0).is_empty())
 }
 
 fn as_epoch(number: u64, generation_shift: u32) -> Epoch {

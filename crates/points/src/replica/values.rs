@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use baton_model::{CopyId, Epoch, Issued, Line, PointId, Stamp, Update};
 
 use super::context::Context;
+use super::streams::FIRST_COMPUTED;
 use super::unsaved::Unsaved;
-use crate::registers::{Batch, Register, Registers};
+use crate::registers::{Batch, Register, Registers, STREAMS};
 use crate::{Error, MAX_BATCH, Version};
 
 #[derive(Clone, Debug)]
@@ -20,19 +21,29 @@ pub(super) struct Values {
     /// Streams whose era has been saved since we were last asked.
     saved_eras: Vec<usize>,
     /// Versions that control was told of before they were shown. It must never hear an older one.
-    ahead: BTreeMap<Register, Version>,
+    ahead: BTreeMap<Register, (Version, f64)>,
 }
 
 impl Values {
-    pub fn new(line: &Line, streams: usize) -> Self {
+    pub fn new(line: &Line) -> Self {
+        let mut registers = Registers::default();
+        registers.fit(line);
         Self {
-            registers: Registers::new(line, streams),
+            registers,
             unsaved: Unsaved::default(),
             counter: 0,
-            eras: vec![0; streams],
+            eras: vec![0; STREAMS],
             saved_eras: Vec::new(),
             ahead: BTreeMap::new(),
         }
+    }
+
+    /// Takes up a revision, and returns all that control has been told, for blocks that are new.
+    pub fn revise(&mut self, line: &Line) -> Vec<Update> {
+        self.registers.fit(line);
+        let ahead = self.ahead.iter().map(|(&at, &(version, value))| (at, version, value));
+        let told = self.registers.changed_since(0).chain(ahead);
+        told.filter_map(|(at, version, value)| self.update_of(at, version, value)).collect()
     }
 
     pub fn registers(&self) -> &Registers {
@@ -90,7 +101,7 @@ impl Values {
         }
         self.note_version(at, version);
         self.tell_control(cx, at, version, value);
-        if self.ahead.get(&at) == Some(&version) {
+        if self.ahead.get(&at).is_some_and(|&(told, _)| told == version) {
             self.ahead.remove(&at);
         }
         self.registers.raise(at, version, value);
@@ -99,7 +110,7 @@ impl Values {
         {
             cx.effects.report(conflict);
         }
-        self.saved_eras.extend(self.registers.stream_of(at));
+        self.saved_eras.extend(at.stream());
         true
     }
 
@@ -119,9 +130,9 @@ impl Values {
 
     /// Lets control use a value that may not be saved yet, unless it has had a later one.
     pub fn tell_control(&mut self, cx: &mut Context, at: Register, version: Version, value: f64) {
-        let told = self.ahead.get(&at).copied().unwrap_or(self.registers.get(at).0);
+        let (told, _) = self.ahead.get(&at).copied().unwrap_or(self.registers.get(at));
         if let Some(update) = self.update_of(at, version, value).filter(|_| version > told) {
-            self.ahead.insert(at, version);
+            self.ahead.insert(at, (version, value));
             cx.effects.tell_control(update);
         }
     }
@@ -131,7 +142,7 @@ impl Values {
         let setting = version.setting(value);
         let issued = |order| Update::Issued(order, setting.rank, Issued::of_value(value));
         let point = self.registers.point_of(at).map(|point| Update::Value(point, setting));
-        point.or_else(|| self.registers.order_of(at).map(issued))
+        point.or_else(|| at.order().map(issued))
     }
 
     pub fn counter(&self) -> u64 {
@@ -153,7 +164,7 @@ impl Values {
     }
 
     fn note_version(&mut self, register: Register, version: Version) {
-        match self.registers.stream_of(register) {
+        match register.stream() {
             Some(stream) => self.eras[stream] = self.eras[stream].max(version.major),
             None => self.raise_counter(version.major),
         }
@@ -164,12 +175,12 @@ impl Values {
     }
 
     pub fn is_era_saved(&self, stream: usize, era: u64) -> bool {
-        era <= self.registers.get(self.registers.of_stream(stream)).0.major
+        era <= self.registers.get(Register::of_stream(stream)).0.major
     }
 
     /// The batch that saves an era.
     pub fn batch_of_era(&self, stream: usize, era: u64) -> Batch {
-        let values = vec![(self.registers.of_stream(stream), 0.0)];
+        let values = vec![(Register::of_stream(stream), 0.0)];
         Batch { version: Version::of_era(era, stream), values }
     }
 
@@ -179,8 +190,8 @@ impl Values {
     }
 
     /// The copy whose computed values are the latest that we know of.
-    pub fn holder(&self, line: &Line) -> Option<CopyId> {
-        let eras = self.eras[line.gateways.len()..].iter().copied().map(Epoch);
+    pub fn holder(&self) -> Option<CopyId> {
+        let eras = self.eras[FIRST_COMPUTED..].iter().copied().map(Epoch);
         eras.max().filter(|&epoch| epoch > Epoch::NONE).map(Epoch::owner)
     }
 }

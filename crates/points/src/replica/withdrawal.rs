@@ -78,10 +78,14 @@ impl Withdrawals {
         });
     }
 
+    /// A copy has gone, and need be told nothing.
+    pub fn forget(&mut self, copy: CopyId) {
+        self.take_withdrawn(copy, &Vec::from_iter(self.untold.keys().copied()));
+    }
+
     /// Sets aside the clients' writes that our own disk had as pending.
     pub fn set_aside_recovered(&mut self, cx: &Context, pending: &mut Pending) {
-        let is_written =
-            |batch: &&Batch| cx.roster().copy_ids().any(|id| id == batch.version.writer());
+        let is_written = |batch: &&Batch| Copies::ALL.contains(batch.version.writer());
         let recovered: Vec<_> = pending.batches().filter(is_written).cloned().collect();
         for batch in recovered {
             pending.remove(batch.version);

@@ -10,16 +10,19 @@ mod names;
 
 use std::io;
 
-use baton_model::{CopyId, Line};
+use baton_model::{CopyId, Line, RevisionId};
 
 pub use self::disk::{Disk, FileDisk};
 pub use self::memory::MemoryDisk;
-use self::names::Names;
+pub(crate) use self::names::Names;
 use crate::record::{Label, Record};
 use crate::{Loss, Recovered, Save};
 
 /// Rises when a version of Baton writes what an older one cannot read. Older formats can be read.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
+
+/// Earlier formats number their registers densely, and name no revision.
+const FIRST_FORMAT_WITH_REVISIONS: u32 = 4;
 
 /// Files of earlier formats end with their last frame or seal, even if that is torn.
 const FIRST_FORMAT_WITH_ZEROS: u32 = 3;
@@ -52,6 +55,8 @@ pub enum OpenError {
 #[derive(Debug)]
 pub struct Store<D> {
     disk: D,
+    copy: CopyId,
+    revision: RevisionId,
     /// The first frame of every file that we write.
     heading: Vec<u8>,
     /// Where the next frame goes, while we know the file to be whole.
@@ -68,28 +73,38 @@ impl<D: Disk> Store<D> {
         }
         let save = Save {
             is_image: true,
+            line: None,
             label: Label::default(),
             records: Vec::new(),
             then_send: Vec::new(),
         };
-        Self::new(disk, &Names::of(line, copy)).save(&save)
+        Self::new(disk, line, copy).save(&save)
     }
 
     /// Reads what the disk holds, numbered by the line's present configuration.
     pub fn open(mut disk: D, line: &Line, copy: CopyId) -> Result<(Self, Recovered), OpenError> {
-        let names = Names::of(line, copy);
-        let recovered = recover(&disk.read()?, &names)?;
-        Ok((Self::new(disk, &names), recovered))
+        let recovered = recover(&disk.read()?, line, copy)?;
+        Ok((Self::new(disk, line, copy), recovered))
     }
 
-    fn new(disk: D, names: &Names) -> Self {
-        Self { disk, heading: frames::frame(0, &(FORMAT, names)), end: None, length: 0 }
+    fn new(disk: D, line: &Line, copy: CopyId) -> Self {
+        Self {
+            disk,
+            copy,
+            revision: line.revision.id(),
+            heading: heading(line, copy),
+            end: None,
+            length: 0,
+        }
     }
 
     /// Writes a save, and returns `Ok` only once it is synced.
     pub fn save(&mut self, save: &Save) -> io::Result<()> {
         let contents = (&save.label, &save.records);
         let end = self.end.take();
+        if let Some(line) = save.line.as_ref().filter(|line| line.revision.id() != self.revision) {
+            (self.heading, self.revision) = (heading(line, self.copy), line.revision.id());
+        }
         self.end = Some(if save.is_image {
             let image = frames::frame(self.heading.len(), &contents);
             let seal = frames::seal(self.heading.len() + image.len());
@@ -127,22 +142,31 @@ impl<D: Disk> Store<D> {
     }
 }
 
+fn heading(line: &Line, copy: CopyId) -> Vec<u8> {
+    frames::frame(0, &(FORMAT, Names::of(line, copy), line.revision.id().number))
+}
+
 fn with_spare(length: usize) -> usize {
     length + length / SPARE
 }
 
 /// Whatever precedes damage is still true, so it is kept for a survivor's sake.
-fn recover(file: &[u8], names: &Names) -> Result<Recovered, OpenError> {
+fn recover(file: &[u8], line: &Line, copy: CopyId) -> Result<Recovered, OpenError> {
     let lost = |loss, mut recovered: Recovered| {
         recovered.label.mark = Some(loss);
         Ok(recovered)
     };
     let mut recovered = Recovered::default();
     let mut reader = frames::Reader::new(file);
-    let Some((format, written_by)) = reader.frame().map(read_heading).transpose()?.flatten() else {
+    let Some((format, written_by, revision)) =
+        reader.frame().map(read_heading).transpose()?.flatten()
+    else {
         return lost(if file.is_empty() { Loss::Empty } else { Loss::Corrupt }, recovered);
     };
-    let renumbering = written_by.renumbering_to(names)?;
+    let is_dense = format < FIRST_FORMAT_WITH_REVISIONS;
+    let renumbering = written_by.renumbering_to(&Names::of(line, copy), is_dense)?;
+    // The node has lost the revision itself, and with it the ids of some of what was saved.
+    let is_ahead = revision > line.revision.id().number;
     let mut has_image = false;
     while let Some(payload) = reader.frame() {
         let contents = postcard::from_bytes::<(Label, Vec<Record>)>(payload).ok();
@@ -155,17 +179,20 @@ fn recover(file: &[u8], names: &Names) -> Result<Recovered, OpenError> {
         reader.skip_seal();
     }
     let is_cut_short = format >= FIRST_FORMAT_WITH_ZEROS && reader.is_cut_short();
-    if has_image && !is_cut_short && !reader.is_sealed_ahead() {
+    if has_image && !is_ahead && !is_cut_short && !reader.is_sealed_ahead() {
         Ok(recovered)
     } else {
         lost(Loss::Corrupt, recovered)
     }
 }
 
-fn read_heading(payload: &[u8]) -> Result<Option<(u32, Names)>, OpenError> {
+fn read_heading(payload: &[u8]) -> Result<Option<(u32, Names, u32)>, OpenError> {
     match postcard::take_from_bytes(payload) {
-        Ok((format @ 1..=FORMAT, names)) => {
-            Ok(postcard::from_bytes(names).ok().map(|names| (format, names)))
+        Ok((format @ 1..FIRST_FORMAT_WITH_REVISIONS, rest)) => {
+            Ok(postcard::from_bytes(rest).ok().map(|names| (format, names, 1)))
+        }
+        Ok((format @ FIRST_FORMAT_WITH_REVISIONS..=FORMAT, rest)) => {
+            Ok(postcard::from_bytes(rest).ok().map(|(names, revision)| (format, names, revision)))
         }
         Ok((other, _)) => Err(OpenError::Format(other)),
         Err(_) => Ok(None),
@@ -178,19 +205,21 @@ mod tests {
 
     #[test]
     fn a_file_from_before_the_zeros_is_sound_without_them() {
-        let names = Names::of(&baton_model::example(3), CopyId(0));
+        let line = baton_model::example(3);
+        let names = Names::of(&line, CopyId(0));
         let loss_in = |format: u32| {
             let mut file = frames::frame(0, &(format, &names));
             file.extend(frames::frame(file.len(), &(Label::default(), Vec::<Record>::new())));
             file.extend(frames::seal(file.len()));
-            recover(&file, &names).unwrap().loss()
+            recover(&file, &line, CopyId(0)).unwrap().loss()
         };
         assert_eq!([2, 3].map(loss_in), [None, Some(Loss::Corrupt)]);
     }
 
     #[test]
     fn a_file_from_before_the_zeros_may_end_anywhere_in_its_last_frame() {
-        let names = Names::of(&baton_model::example(3), CopyId(0));
+        let line = baton_model::example(3);
+        let names = Names::of(&line, CopyId(0));
         let mut file = frames::frame(0, &(FIRST_FORMAT_WITH_ZEROS - 1, &names));
         let mut save = || {
             let records = vec![Record::Saved(crate::Version::INITIAL)];
@@ -199,7 +228,11 @@ mod tests {
             file.len()
         };
         for length in save()..=save() {
-            assert_eq!(recover(&file[..length], &names).unwrap().loss(), None, "{length} bytes");
+            assert_eq!(
+                recover(&file[..length], &line, CopyId(0)).unwrap().loss(),
+                None,
+                "{length} bytes"
+            );
         }
     }
 
@@ -240,11 +273,13 @@ mod tests {
     #[test]
     fn a_loss_of_power_while_the_file_grows_is_not_taken_for_a_cut() {
         let line = baton_model::example(3);
-        let mut store = Store::new(Flickering::default(), &Names::of(&line, CopyId(0)));
+        let mut store = Store::new(Flickering::default(), &line, CopyId(0));
         for (nth, size) in [0, 1, 10_000, 1, 700, 700, 700, 700, 10_000].into_iter().enumerate() {
             let records = vec![Record::Saved(crate::Version::INITIAL); size];
             let (label, then_send) = (Label::default(), Vec::new());
-            store.save(&Save { is_image: nth == 0, label, records, then_send }).unwrap();
+            store
+                .save(&Save { is_image: nth == 0, line: None, label, records, then_send })
+                .unwrap();
         }
         for disk in store.disk.remains {
             assert_eq!(Store::open(disk, &line, CopyId(0)).unwrap().1.loss(), None);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_model::LocalTime;
+use baton_model::{CopyId, LocalTime};
 
 use super::{Delivery, Page, RECEIPT_PERIOD, Receipt, Table};
 use crate::message::Part;
@@ -19,6 +19,8 @@ pub(crate) struct Carousel {
     receipt: Receipt,
     /// The bytes that are paid for. A page is at least a block, and may leave a debt.
     credit: isize,
+    /// How much of that was left over by turns that were skipped.
+    skipped: isize,
     /// The block at which the next turn begins.
     next: usize,
     turns: u8,
@@ -30,7 +32,25 @@ impl Carousel {
         let bytes_in = |span: Duration| (span.as_secs_f64() * f64::from(rate)).ceil() as isize;
         let (bytes_per_receipt, bytes_per_turn) = (bytes_in(RECEIPT_PERIOD), bytes_in(period));
         let receipt = Receipt::default();
-        Self { stream, bytes_per_receipt, bytes_per_turn, receipt, credit: 0, next: 0, turns: 0 }
+        Self {
+            stream,
+            bytes_per_receipt,
+            bytes_per_turn,
+            receipt,
+            credit: 0,
+            skipped: 0,
+            next: 0,
+            turns: 0,
+        }
+    }
+
+    /// Has one for each copy, all at the rate of `model`.
+    pub fn fit(all: &mut Vec<Self>, model: Self) {
+        all.resize(CopyId::SLOTS, model.clone());
+        for it in all {
+            (it.bytes_per_receipt, it.bytes_per_turn) =
+                (model.bytes_per_receipt, model.bytes_per_turn);
+        }
     }
 
     pub fn is_relaying(&self) -> bool {
@@ -48,7 +68,15 @@ impl Carousel {
     }
 
     pub fn turn(&mut self, now: LocalTime, table: &Table) -> Vec<Part> {
-        self.spend(now, table, self.bytes_per_turn, None)
+        let extra = self.skipped.min(self.bytes_per_turn / 2);
+        self.skipped -= extra;
+        self.spend(now, table, self.bytes_per_turn + extra, None)
+    }
+
+    /// Leaves out a turn. The next ones make up for it, as far as the credit goes.
+    pub fn skip(&mut self) -> Vec<Part> {
+        self.skipped = self.credit.max(0).min(self.skipped + self.bytes_per_turn);
+        Vec::new()
     }
 
     fn spend(

@@ -133,6 +133,14 @@ impl Table {
         Self { ids, entries: vec![Entry::default(); len], blocks, recent: Vec::new() }
     }
 
+    /// Makes room for the ids before `end`. No page that had a value for them has been taken.
+    pub fn grow(&mut self, end: u32) {
+        self.ids.end = end.max(self.ids.end);
+        self.entries.reserve_exact(self.ids.len() - self.entries.len());
+        self.entries.resize(self.ids.len(), Entry::default());
+        self.blocks.resize(self.ids.len().div_ceil(BLOCK), Block::default());
+    }
+
     pub fn get(&self, now: LocalTime, point: PointId) -> Option<Sample> {
         let at = self.ids.contains(&point.0).then(|| (point.0 - self.ids.start) as usize)?;
         let (block, tick) = (&self.blocks[at / BLOCK], self.entries[at].tick());
@@ -153,6 +161,12 @@ impl Table {
         for &(point, value) in changed {
             assert!(self.ids.contains(&point.0), "{point:?} is not of this stream");
             let at = (point.0 - self.ids.start) as usize;
+            // After a revision, the I/O may tell of every reading again.
+            if self.entries[at].tick() > 0 && { self.entries[at].value }.to_bits()
+                == value.to_bits()
+            {
+                continue;
+            }
             self.entries[at] = Entry::new(mark.tick, value);
             self.blocks[at / BLOCK].changed = mark.tick;
             self.recent[at / BLOCK][0] |= 1 << (at % BLOCK);

@@ -122,7 +122,7 @@ impl<Subject: PartialEq> ReliableTransport<Subject> {
     }
 
     /// Stops sending the messages to a peer that are no longer wanted.
-    pub fn cancel(&mut self, to: NodeId, is_unwanted: impl Fn(&Subject) -> bool) {
+    pub fn cancel(&mut self, to: NodeId, is_unwanted: impl FnMut(&Subject) -> bool) {
         if let Some(outgoing) = self.outgoing.get_mut(&to) {
             outgoing.cancel(is_unwanted);
         }

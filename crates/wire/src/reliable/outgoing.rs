@@ -74,7 +74,7 @@ impl<Subject: PartialEq> Outgoing<Subject> {
         self.delivered.iter().any(|(delivered, _)| delivered == subject)
     }
 
-    pub fn cancel(&mut self, is_unwanted: impl Fn(&Subject) -> bool) {
+    pub fn cancel(&mut self, mut is_unwanted: impl FnMut(&Subject) -> bool) {
         self.messages.retain(|_, message| !is_unwanted(&message.subject));
     }
 

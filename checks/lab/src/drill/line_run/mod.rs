@@ -1,5 +1,6 @@
 //! One line's way through a drill, on a thread of its own.
 
+mod changes;
 mod expectations;
 
 use std::process::Command;
@@ -8,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use baton_admin::client::{LineClient, State, Status};
-use baton_admin::manifest::{Process, ProcessId};
+use baton_admin::manifest::{Manifest, Process, ProcessId};
 use baton_audit::{FaultKind, Time};
 use fastrand::Rng;
 use tokio::runtime::Runtime;
@@ -20,6 +21,7 @@ use super::roles::{Roles, Who};
 use super::{Grant, Step};
 use crate::clock;
 use crate::faults::{Far, Fault, Injected, NodeFault};
+use crate::log_tails::Latest;
 
 /// A line that has not got there after this long is stuck.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -72,8 +74,12 @@ impl<'a> LineRun<'a> {
     }
 
     pub fn follow_random(&mut self, until: Time) -> Result<()> {
+        if self.plant.drill.has_changes {
+            return self.follow_random_changes(until);
+        }
         let (copies, gateways) = self.nodes();
-        let mut episodes = Episodes::new(self.rng.fork(), copies.len(), gateways.len());
+        let mut episodes = Episodes::new(self.rng.fork(), copies.len(), gateways.len())
+            .with_pairs(self.roles.pair_count());
         while clock::now() < until {
             let mut episode = episodes.draw();
             episode.retain(|step| self.plant.has_network || !step.needs_sandbox());
@@ -97,6 +103,7 @@ impl<'a> LineRun<'a> {
                 }
             }
             Step::Handover(to) => self.hand_over(to)?,
+            Step::Apply(change) => self.change(change)?,
             Step::Grant(grant) => self.grant(grant)?,
             Step::Recover => self.recover()?,
             Step::Repeat { times, steps } => (0..*times).try_for_each(|_| self.follow(steps))?,
@@ -131,7 +138,11 @@ impl<'a> LineRun<'a> {
         let (began, earlier) = (clock::now(), self.in_force.len());
         for node in names {
             let fault = Fault::Node(ProcessId::new(self.line, &node), fault.clone());
-            self.in_force.push((node, injector.inject(&fault)?));
+            let injected = injector.inject(&fault);
+            // A change of copies that is under way may have removed it.
+            if injected.is_ok() || self.has(&node) {
+                self.in_force.push((node, injected?));
+            }
         }
         self.last_fault = (began, clock::now());
         let Some(lasting) = lasting else { return Ok(()) };
@@ -147,6 +158,11 @@ impl<'a> LineRun<'a> {
 
     fn recover(&mut self) -> Result<()> {
         self.heal(|_| true)?;
+        let present = Manifest {
+            processes: self.plant.rig.copies(self.line),
+            ..self.plant.rig.manifest().clone()
+        };
+        self.client = LineClient::new(&present, self.line);
         let ((copies, gateways), mut since) = (self.nodes(), clock::now());
         let (timing, mut last) = (self.plant.drill.plant.timing(), None);
         // A fault that was just healed may have left an election under way, which shows within a lease.
@@ -157,12 +173,14 @@ impl<'a> LineRun<'a> {
             }
             holder.filter(|_| clock::now() - since >= timing.usable_lease())
         };
-        let expected = "every copy serving and every gateway driven".into();
+        let expected = "every copy serving and every gateway driven, on one revision".into();
         let (holder, _) = self.wait_for(expected, POLL, settled)?;
         // The audit excuses a lost disk until the history shows its copy serving again.
         self.plant.load.wait_until_serving(self.line, PATIENCE)?;
         self.say(&format!("whole, and held by {holder}"));
-        self.roles = Roles::new(copies, gateways, &holder);
+        let last = self.writers().unwrap_or_default().into_iter().map(|latest| latest.gateway);
+        self.roles = Roles::new(copies, gateways, &holder)
+            .laid_out(&self.plant.rig.layouts[self.line], last);
         if !self.kept.0.is_empty() {
             self.check_points(&self.kept);
         }
@@ -175,14 +193,21 @@ impl<'a> LineRun<'a> {
     fn agreed_holder(&self, copies: &[String]) -> Option<(String, u64)> {
         let statuses = self.statuses(copies)?;
         let (holder, epoch) = (statuses[0].holder.clone()?, statuses[0].epoch);
+        let revision = statuses[0].revision;
         let agrees = |status: &Status| {
-            (status.state, status.epoch) == (State::Serving, epoch)
+            (status.state, status.epoch, status.revision) == (State::Serving, epoch, revision)
                 && status.holder.as_ref() == Some(&holder)
+                && status.pairs.iter().all(|pair| pair.spare_state.is_well())
         };
         let recently = clock::now() - self.plant.drill.plant.timing().max_input_age;
-        let mut latest = self.plant.log_tails.gateways(self.line).into_iter();
-        let obeyed = latest.all(|l| l.is_some_and(|l| l.epoch == epoch && l.t > recently));
+        let is_current =
+            |l: &Latest| l.epoch == epoch && l.revision.unwrap_or(1) == u64::from(revision);
+        let obeyed = self.writers()?.iter().all(|l| is_current(l) && l.t > recently);
         (obeyed && statuses.iter().all(agrees)).then_some((holder, epoch))
+    }
+
+    fn writers(&self) -> Option<Vec<Latest>> {
+        self.plant.log_tails.writers(self.line, &self.plant.rig.layouts[self.line])
     }
 
     fn hand_over(&mut self, to: &Who) -> Result<()> {
@@ -267,8 +292,12 @@ impl<'a> LineRun<'a> {
 
     fn nodes(&self) -> (Vec<String>, Vec<String>) {
         let (manifest, name) = (self.plant.rig.manifest(), |node: &Process| node.id.clone());
-        let copies = manifest.copies(self.line).map(name).collect();
+        let copies = self.plant.rig.copies(self.line).iter().map(name).collect();
         (copies, manifest.gateways(self.line).map(name).collect())
+    }
+
+    fn has(&self, node: &str) -> bool {
+        self.plant.rig.supervisor.process(&ProcessId::new(self.line, node)).is_some()
     }
 
     /// The first line speaks for all.

@@ -61,6 +61,7 @@ impl Story {
     /// The same, as the end of the story.
     fn darkest(mut self, gateways: &[NodeId]) -> Duration {
         let darkest = self.darkest_of(gateways);
+        assert!(std::env::var("EPISODE").is_err(), "{darkest:?}, as this trace shows");
         self.end();
         darkest
     }
@@ -387,5 +388,31 @@ fn a_candidate_that_has_just_lost_a_gateway_of_its_own_leaves_the_line_to_one_th
         story.part(&[story.next_after(story.owner())], &[G2]);
         let dark = story.darkest(&[G1, G2, G3, G4]);
         assert!(dark < ms(2_000), "seed {seed}: {dark:?}");
+    }
+}
+
+/// Each waits out a lease on a saturated network, and so comes nearest to the promised 2 s.
+#[test]
+#[ignore = "a measurement, which takes minutes"]
+fn survey_of_the_worst_episodes() {
+    let samples = std::env::var("SAMPLES").map_or(100_000, |it| it.parse().expect("a number"));
+    let episode = |seed| match seed % 4 {
+        0 => cut_and_dying_at_the_onset(seed / 4),
+        1 => cut_beside_a_deaf_gateway(Saturated, seed / 4),
+        lost => cut_from_gateways(Saturated, lost as usize - 1, true, seed / 4),
+    };
+    if let Ok(seed) = std::env::var("EPISODE") {
+        return println!("{:?}", episode(seed.parse().expect("a number")));
+    }
+    let gaps = over_seeds(samples, |seed| (seed, episode(seed)));
+    for kind in 0..4 {
+        let of_kind = gaps.iter().copied().filter(|(seed, _)| seed % 4 == kind);
+        let late: Vec<(u64, _)> = of_kind.clone().filter(|&(_, gap)| gap > ms(2_000)).collect();
+        let near = of_kind.clone().filter(|&(_, gap)| gap > ms(1_800)).count();
+        println!(
+            "{}; {near} over 1.8 s; {} late: {late:.2?}",
+            spread(of_kind.map(|(_, gap)| gap)),
+            late.len()
+        );
     }
 }

@@ -29,7 +29,7 @@ fn a_copy_that_was_dead_learns_the_cause_and_gap_of_the_takeover_that_it_missed(
 #[test]
 fn a_missed_cycle_is_late_and_no_takeover() {
     let mut story = Story::of(3, Wait);
-    story.part(&[A], &[G1]);
+    story.part(&[A, B, C], &[G1]);
     story.wait(220);
     story.reconnect();
     story.wait(5_100);

@@ -29,7 +29,7 @@ fn large(seed: u64) -> Story {
 }
 
 impl Story {
-    fn order(&mut self, at: NodeId, values: &[(&str, f64)]) -> baton_sim::CallId {
+    pub(super) fn order(&mut self, at: NodeId, values: &[(&str, f64)]) -> baton_sim::CallId {
         let batch: Vec<_> = values.iter().map(|&(name, it)| (self.world.point(name), it)).collect();
         self.world.write_values(copy(at), &batch)
     }
@@ -282,9 +282,9 @@ fn an_alarm_that_comes_and_goes_before_a_successor_has_the_journal_is_entered_in
     story.reconnect();
     story.wait(3_000);
     let line = story.world.line().clone();
-    let points: Vec<_> = (0..line.catalog.len() as u32).map(PointId).collect();
+    let points: Vec<_> = line.catalog.ids().collect();
     let readings = story.world.look(copy(B), &points).unwrap();
-    let read = |id: PointId| readings[id.index()].value;
+    let read = |id: PointId| readings[points.binary_search(&id).unwrap()].value;
     let rows = Panel::new(&line, read).journal().into_iter().rev();
     let states: Vec<_> = rows.filter(|row| row.name == "T1-TAH").map(|row| row.state).collect();
     assert_eq!(states, [AlarmState::Unacknowledged, AlarmState::Returned]);

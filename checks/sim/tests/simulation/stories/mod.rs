@@ -1,8 +1,10 @@
 //! Each story brings about one interleaving on purpose, and ends with the audit's verdict.
 
 mod bad_networks;
+mod batches;
 mod catching_up;
 mod clients;
+mod conditional_writes;
 mod dense_faults;
 mod detection_survey;
 mod devices;
@@ -10,29 +12,37 @@ mod displays;
 mod doses;
 mod early_votes;
 mod failed_writes;
+mod forces;
 mod forgetting;
+mod gap_survey;
 mod holder_histories;
 mod holders;
 mod ledger;
 mod lost_disks;
+mod members;
 mod memory;
 mod observing;
 mod old_images;
+mod on_time;
 mod outages;
+mod pairs;
 mod point_files;
 mod points;
+mod programs;
 mod pulls;
 mod pumps;
 mod recipes;
 mod restarting_standby;
 mod restarts;
 mod returning;
+mod revisions;
 mod settings;
 mod state_survey;
 mod stolen_keys;
 mod survivors;
 mod takeovers;
 mod tokens;
+mod two_networks;
 mod unsaved;
 mod writes;
 

@@ -24,7 +24,10 @@ impl Story {
     }
 
     /// When one gateway accepted computed commands, and in which epochs.
-    pub(super) fn commands(&self, at: NodeId) -> impl DoubleEndedIterator<Item = (Time, Epoch)> {
+    pub(super) fn commands(
+        &self,
+        at: NodeId,
+    ) -> impl DoubleEndedIterator<Item = (Time, Epoch)> + Clone {
         self.log().filter_map(move |(t, logger, record)| match record {
             Record::Cycle { epoch, .. } if *logger == gateway(at) => Some((*t, *epoch)),
             _ => None,
@@ -83,7 +86,9 @@ impl Story {
         assert_eq!(fall, None, "a gateway went back to an older epoch");
     }
 
-    fn log(&self) -> impl DoubleEndedIterator<Item = &(Time, GatewayId, Record)> {
+    pub(super) fn log(
+        &self,
+    ) -> impl DoubleEndedIterator<Item = &(Time, GatewayId, Record)> + Clone {
         self.world.history().log.iter().filter(|(t, ..)| *t >= self.since)
     }
 

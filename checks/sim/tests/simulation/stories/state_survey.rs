@@ -54,11 +54,16 @@ struct Run {
     violations: usize,
 }
 
-fn line(copies: u8, loops: Loops, seed: u64) -> Story {
+pub(super) fn with_300_loops(setup: Setup) -> Setup {
     // Fewer displayed sensors than a full line has, but as many changes, and so as much traffic.
     let sizes = Setup { displayed_sensors: 500, recipe_points: 3, ..Setup::full_line() };
     let blocks = Setup { more_loops: 71, has_more_meters: true, has_logic: true, ..sizes };
-    let mut story = Story::steady(Setup { copies, noise_percent: 0.25, ..blocks }, seed);
+    let Setup { copies, has_two_networks, .. } = setup;
+    Setup { copies, has_two_networks, noise_percent: 0.25, ..blocks }
+}
+
+fn line(copies: u8, loops: Loops, seed: u64) -> Story {
+    let mut story = Story::steady(with_300_loops(Setup { copies, ..Setup::default() }), seed);
     if loops != Loops::AsInTheFile {
         story.retune_everything(A, 60.1);
         story.wait(500);

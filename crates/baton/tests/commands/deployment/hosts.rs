@@ -44,7 +44,7 @@ impl Hosts {
     }
 
     pub fn cut_power(&mut self, host: u8) {
-        self.services.remove(UNITS[usize::from(host) - 1]);
+        self.services.retain(|unit, _| UNITS.get(usize::from(host) - 1) != Some(&unit.as_str()));
     }
 
     pub fn boot(&mut self, host: u8) {
@@ -98,6 +98,7 @@ impl Hosts {
             ["systemctl", "enable", "--now", unit] | ["systemctl", "start", unit] => {
                 self.start(root, unit);
             }
+            ["systemctl", "disable", "--now", unit] => drop(self.services.remove(unit).unwrap()),
             ["systemctl", "restart", unit] => {
                 let mut service = self.services.remove(unit).unwrap();
                 assert!(service.process.stop(Signal::SIGTERM).success());

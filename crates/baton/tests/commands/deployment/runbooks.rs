@@ -31,6 +31,34 @@ fn a_replaced_copy_can_stand_in_for_the_next_to_fail() {
 }
 
 #[test]
+fn a_copy_is_replaced_by_one_on_another_host() {
+    let runbook = runbook!("change-the-copies");
+    let (opening, rest) = runbook.split_once("## On the new host").unwrap();
+    let (on_the_host, afterwards) = rest.split_once("## Afterwards").unwrap();
+    let (edit, waits) = opening.split_once("$ baton apply plant --yes\n").unwrap();
+    let mut hosts = Hosts::deployed();
+    hosts.replace(6);
+    hosts.follow(edit);
+    let mut apply = hosts.site.spawn("apply plant --yes");
+    apply.wait_for(waits.split('…').nth(1).unwrap());
+    hosts.follow(on_the_host);
+    assert!(apply.wait().success(), "{}", apply.printed());
+    hosts.follow(afterwards);
+    hosts.cut_power(1);
+    hosts.site.ok("set T1-RCP1=1");
+    hosts.boot(1);
+    assert_recovered(hosts);
+}
+
+#[test]
+fn a_line_is_changed_and_changed_back_with_its_pump_running() {
+    let mut hosts = Hosts::deployed();
+    hosts.follow(runbook!("change-a-line"));
+    assert_eq!(hosts.site.value("T1-PUMP.STATE"), 1.0);
+    assert_recovered(hosts);
+}
+
+#[test]
 fn a_gateway_is_replaced() {
     let mut hosts = Hosts::deployed();
     hosts.replace(4);

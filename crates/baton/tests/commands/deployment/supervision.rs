@@ -124,11 +124,9 @@ fn an_adapter_at_work_does_nothing_that_its_unit_forbids_and_opens_no_file_of_a_
     let (root, trace) = (hosts.root(1), hosts.site.path("trace"));
     let adapters = format!("[opcua]\n[mqtt]\nbroker = 'mqtt://{}'\n", hosts.site.address(9));
     let share = format!("plant/hosts/{}/", hosts.site.address(1));
-    for plant in ["plant/", &share] {
-        let file = hosts.site.path(plant).join("lines/line-01/line.toml");
-        fs::write(&file, fs::read_to_string(&file).unwrap() + &adapters).unwrap();
-    }
-    hosts.site.ok("adapters");
+    let file = hosts.site.path("tank.toml");
+    fs::write(&file, fs::read_to_string(&file).unwrap() + &adapters).unwrap();
+    hosts.site.ok("apply plant tank.toml --yes");
     succeed(peer("rsync").arg("-r").arg(hosts.site.path(&share)).arg(root.join("etc/baton")));
     hosts.cut_power(1);
     hosts.boot(1);

@@ -83,11 +83,16 @@ impl Plant {
 
     /// A gateway's log so far.
     pub fn log(&self, gateway: &str) -> Vec<LogEvent> {
+        self.timed_log(gateway).into_iter().map(|record| record.event).collect()
+    }
+
+    /// The same, with times.
+    pub fn timed_log(&self, gateway: &str) -> Vec<LogRecord> {
         let dir = self.process(gateway).log.as_ref().unwrap();
         let text: String =
             files_under(dir).iter().map(|f| fs::read_to_string(f).unwrap()).collect();
         let whole = text.split_inclusive('\n').filter(|line| line.ends_with('\n'));
-        whole.map(|line| serde_json::from_str::<LogRecord>(line).unwrap().event).collect()
+        whole.map(|line| serde_json::from_str(line).unwrap()).collect()
     }
 
     /// The epoch and holder of every command that a gateway has accepted.
@@ -122,12 +127,17 @@ impl Plant {
     /// Runs `during` under twice the standard load, and checks that it costs no cycle, no takeover,
     /// no write and no promise.
     pub fn assert_undisturbed_by(&self, during: impl FnOnce()) {
+        self.assert_undisturbed_under(|_| during());
+    }
+
+    /// The same, for a test that must tell the clients of copies that come and go.
+    pub fn assert_undisturbed_under(&self, during: impl FnOnce(&Load)) {
         let (dir, workload) = (self.site.path("plant"), Workload::standard().with_actions());
         let manifest = self.supervisor.manifest();
         let load =
             Load::start(manifest, &dir, &Default::default(), workload.times(2.0), 1).unwrap();
         let from = baton_lab::clock::now();
-        during();
+        during(&load);
         let until = baton_lab::clock::now();
         load.settle().unwrap();
         for tally in load.finish().unwrap().values() {

@@ -177,6 +177,10 @@ impl Running {
 
     pub fn stop(&mut self, signal: Signal) -> ExitStatus {
         self.signal(signal);
+        self.wait()
+    }
+
+    pub fn wait(&mut self) -> ExitStatus {
         eventually(|| self.child.try_wait().unwrap().ok_or("an exit".into()))
     }
 }

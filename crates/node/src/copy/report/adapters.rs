@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_api::{AdapterKind, AdapterReport, AdapterStatus};
+use baton_api::{AdapterKind, AdapterListener, AdapterReport, AdapterStatus};
 use baton_model::{Line, LocalTime};
 
 /// An adapter reports five times a second, and waits two for an answer.
@@ -25,6 +25,15 @@ impl Adapters {
         )
     }
 
+    /// Keeps what is known of those that the line still has.
+    pub fn revise(&mut self, line: &Line) {
+        for known in std::mem::replace(self, Self::new(line)).0 {
+            if let Some(adapter) = self.0.iter_mut().find(|adapter| adapter.kind == known.kind) {
+                *adapter = known;
+            }
+        }
+    }
+
     pub fn hear(&mut self, now: LocalTime, kind: AdapterKind, mut report: AdapterReport) {
         let Some(adapter) = self.0.iter_mut().find(|adapter| adapter.kind == kind) else { return };
         let printable =
@@ -33,6 +42,15 @@ impl Adapters {
         let is_new = adapter.last.as_ref().is_none_or(|(_, last)| last.life != report.life);
         adapter.starts += u64::from(is_new);
         adapter.last = Some((now, report));
+    }
+
+    /// Only on loopback, so that an adapter cannot have its copy call on others.
+    pub fn listener_of(&self, now: LocalTime, kind: AdapterKind) -> Option<AdapterListener> {
+        let (at, report) = self.0.iter().find(|adapter| adapter.kind == kind)?.last.as_ref()?;
+        report
+            .listener
+            .clone()
+            .filter(|it| now - *at < SILENT_AFTER && it.socket.ip().is_loopback())
     }
 
     pub fn statuses(&self, now: LocalTime) -> Vec<AdapterStatus> {

@@ -3,9 +3,10 @@
 use baton_api::{Status, Wait};
 use baton_model::DeviceFault;
 
-/// Each faulty device's name, with what is wrong and what to do.
+/// Each faulty device's name, with what is wrong and what to do. A spare's troubles harm no device.
 pub fn troubles(status: &Status) -> impl Iterator<Item = (&str, Wait)> {
-    status.gateways.iter().flat_map(|gateway| {
+    let writers = status.gateways.iter().filter(|it| status.pair_with_spare(&it.name).is_none());
+    writers.flat_map(|gateway| {
         gateway.faulty_devices.iter().map(|(device, &fault)| {
             let (trouble, remedy) = explain(fault);
             let reason = format!("device {device} behind {} {trouble}", gateway.name);

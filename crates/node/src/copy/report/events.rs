@@ -7,7 +7,7 @@ use tracing::{error, info, warn};
 
 use super::metrics::Metrics;
 
-pub fn report_lease(event: lease::Event, metrics: &Metrics) {
+pub fn report_lease(event: lease::Event, line: &Line, metrics: &Metrics) {
     use lease::Event::*;
     match event {
         Recalled(epoch) => info!(%epoch, "learned the newest epoch, and votes from now on"),
@@ -18,6 +18,15 @@ pub fn report_lease(event: lease::Event, metrics: &Metrics) {
         Leased(epoch) => info!(%epoch, "holds the line"),
         Surviving { epoch, reseed } => warn!(%epoch, reseed, "drives alone, under a token"),
         TokenRefused(why) => warn!("a gateway refused the token: {why}"),
+        Switched(to, why) if line.roster().has(to) => {
+            metrics.count_switch(why.into());
+            info!(
+                why = <&str>::from(why),
+                "gateway {} writes in place of its partner",
+                line.name_of(to)
+            );
+        }
+        Switched(..) | StoodDown(_) => {}
         Lost(epoch, why) | WindowClosed(epoch, why) => {
             metrics.leases_lost.inc();
             info!(%epoch, ?why, "holds the line no more");

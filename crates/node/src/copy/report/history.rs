@@ -19,8 +19,28 @@ pub struct Lateness {
 }
 
 impl History {
-    pub fn hear(&mut self, now: LocalTime, gateway: GatewayId, history: HolderHistory) {
+    pub fn hear(
+        &mut self,
+        line: &Line,
+        now: LocalTime,
+        gateway: GatewayId,
+        history: HolderHistory,
+    ) {
+        // Only a pair's writer tells, so what its partner last said of the loops is out of date.
+        if let Some((old, _)) = line.partner(gateway).and_then(|partner| self.0.get_mut(&partner)) {
+            old.faulted = None;
+        }
         self.0.insert(gateway, (history, now));
+    }
+
+    /// Forgets the gateways that a revision has removed.
+    pub fn revise(&mut self, line: &Line) {
+        self.0.retain(|&gateway, _| line.roster().has(gateway));
+    }
+
+    /// The number of the revision that computed a gateway's last command.
+    pub fn revision_obeyed(&self, gateway: GatewayId) -> Option<u32> {
+        Some(self.0.get(&gateway)?.0.revision.number)
     }
 
     /// Newest first. `driving` is the epoch that drives now, if one does.
@@ -61,7 +81,8 @@ impl History {
 
     /// A loop that a fault has stopped, for each gateway that has any.
     pub fn faulted_loops<'a>(&self, line: &'a Line) -> impl Iterator<Item = &'a Loop> {
-        self.0.values().filter_map(|(history, _)| line.loops.get(usize::from(history.faulted?)))
+        let current = self.0.values().filter(|(history, _)| history.revision == line.revision.id());
+        current.filter_map(|(history, _)| line.loops.get(usize::from(history.faulted?)))
     }
 
     pub fn lateness(&self, now: LocalTime) -> impl Iterator<Item = Lateness> {

@@ -9,8 +9,8 @@ use baton_api::{Link, Overview, State, SystemAlarm};
 use baton_model::{Line, LocalTime, Loop, Priority};
 
 use super::adapters::troubles;
-use super::devices;
 use super::history::{History, Lateness};
+use super::{devices, networks, redundancy};
 
 /// A takeover is promised within this, and is no alarm.
 const STOPPED_AFTER_MS: u64 = 2_000;
@@ -26,6 +26,7 @@ pub fn all(line: &Line, seen: &Overview, history: &History, now: LocalTime) -> V
         stopped(seen),
         standing(seen),
         redundancy(line, seen),
+        changing(line),
         approximate(line, history, now),
         late.map(|late| late_cycle(line, &late)),
     ];
@@ -33,6 +34,14 @@ pub fn all(line: &Line, seen: &Overview, history: &History, now: LocalTime) -> V
     alarms.extend(devices::troubles(&seen.status).map(|(device, trouble)| {
         let text = format!("The {}", trouble.reason);
         alarm(&format!("DEVICE-{device}"), Priority::High, text, &trouble.remedy)
+    }));
+    alarms.extend(redundancy::troubles(&seen.status).map(|(spare, trouble)| {
+        let text = format!("Redundancy is lost: {}", trouble.reason);
+        alarm(&format!("SPARE-{spare}"), Priority::Medium, text, &trouble.remedy)
+    }));
+    alarms.extend(networks::troubles(&seen.status).map(|(number, trouble)| {
+        let text = format!("Redundancy is lost: {}", trouble.reason);
+        alarm(&format!("NETWORK-{number}"), Priority::Medium, text, &trouble.remedy)
     }));
     alarms.extend(adapters(seen));
     alarms.extend(history.faulted_loops(line).map(faulted));
@@ -64,6 +73,14 @@ fn standing(Overview { status, copies, .. }: &Overview) -> Option<SystemAlarm> {
     })
 }
 
+/// The command that takes the steps may have been cut short.
+fn changing(line: &Line) -> Option<SystemAlarm> {
+    (!line.is_final()).then(|| {
+        let remedy = "stop no copy; if no `baton apply` is running, apply the same file again";
+        alarm("CHANGING", Priority::Low, "A change of the copies is not finished", remedy)
+    })
+}
+
 fn redundancy(line: &Line, Overview { copies, spare, .. }: &Overview) -> Option<SystemAlarm> {
     let trouble = line.copies.iter().filter_map(|copy| match copies.get(&copy.name) {
         None => Some(format!("{} is silent", copy.name)),
@@ -86,8 +103,10 @@ fn gateways(Overview { status, .. }: &Overview) -> impl Iterator<Item = SystemAl
     status.gateways.iter().filter_map(move |gateway| {
         let name = &gateway.name;
         let trouble = match gateway.link {
+            _ if status.pair_with_spare(name).is_some() => return None,
             Link::Silent => "is silent",
             Link::OtherConfiguration => "runs another configuration",
+            Link::OtherRelease => "runs a release that this copy cannot talk to",
             Link::Up if any_is_driven && !status.driven.contains(name) => "takes no commands",
             Link::Up => return None,
         };
@@ -133,6 +152,12 @@ fn late_cycle(line: &Line, late: &Lateness) -> SystemAlarm {
     )
 }
 
-fn alarm(name: &str, priority: Priority, text: impl Into<String>, remedy: &str) -> SystemAlarm {
-    SystemAlarm { name: format!("SYS-{name}"), priority, text: text.into(), remedy: remedy.into() }
+pub(super) fn alarm(
+    name: &str,
+    priority: Priority,
+    text: impl Into<String>,
+    remedy: &str,
+) -> SystemAlarm {
+    let (name, text, remedy) = (format!("SYS-{name}"), text.into(), remedy.into());
+    SystemAlarm { name, priority, text, remedy, raised_ms_ago: 0, acknowledged_by: None }
 }

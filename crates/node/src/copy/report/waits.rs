@@ -5,8 +5,7 @@ use baton_lease::{self as lease, Awaited, GatewayView, Readiness};
 use baton_model::{Line, NodeId};
 use baton_points::{self as points, Waiting};
 
-use super::adapters;
-use super::devices;
+use super::{adapters, devices, networks, redundancy};
 
 const NOTHING: &str = "nothing; this passes by itself";
 const CHECK_DISK: &str = "if this lasts, check that its disk works and has room";
@@ -23,7 +22,7 @@ pub fn all(
     if status.runs_other_logic() {
         return vec![wait(
             "it runs another configuration than the gateways, so it will never drive",
-            "give it their line.toml and restart it; to change the logic, restart every node with the new file",
+            "give it their line.toml and restart it; to change the logic, use `baton apply`",
         )];
     }
     let stuck = is_stuck.then(|| wait("its drive thread is not running", "restart this copy"));
@@ -49,6 +48,8 @@ pub fn all(
         .flatten()
         .chain(for_neighbours(line, status, lease))
         .chain(devices::troubles(status).map(|(_, wait)| wait))
+        .chain(redundancy::troubles(status).map(|(_, wait)| wait))
+        .chain(networks::troubles(status).map(|(_, wait)| wait))
         .chain(adapters)
         .collect()
 }
@@ -143,17 +144,22 @@ fn for_majority(status: &Status, points: &points::Status, lease: &lease::Status)
 
 fn for_neighbours(line: &Line, status: &Status, lease: &lease::Status) -> Vec<Wait> {
     let different = status.peers.iter().chain(&status.gateways);
-    let different = different.filter(|node| node.link == Link::OtherConfiguration).map(|node| {
-        wait(
+    let different = different.filter_map(|node| match node.link {
+        Link::OtherConfiguration => Some(wait(
             format!("{} runs another configuration", node.name),
             "give every node of the line the same line.toml, and restart those that had another",
-        )
+        )),
+        Link::OtherRelease => Some(wait(
+            format!("{} runs a release that it cannot talk to", node.name),
+            "upgrade the older of the two; `baton upgrade status` shows each node's release",
+        )),
+        Link::Up | Link::Silent => None,
     });
     let is_driving = status.holder.as_ref() == Some(&status.copy);
     let gateways = status.gateways.iter().zip(&lease.gateways).filter_map(|(gateway, view)| {
         match view.filter(|_| gateway.link == Link::Up).and_then(|view| view.report.awaited) {
             Some(awaited) => Some(for_starting_gateway(line, &gateway.name, awaited)),
-            None => (is_driving && !status.driven.contains(&gateway.name)).then(|| {
+            None => (is_driving && !status.is_covered(&gateway.name)).then(|| {
                 wait(
                     format!("gateway {} takes no commands", gateway.name),
                     "if this lasts, check that it runs, is connected and has room for its log",
@@ -189,7 +195,8 @@ fn for_starting_gateway(line: &Line, gateway: &str, awaited: Awaited) -> Wait {
 
 /// What to do instead, unless this copy can see for itself that nobody drives any gateway.
 fn why_no_token(status: &Status, lease: &lease::Status) -> Option<String> {
-    if status.peers.iter().chain(&status.gateways).any(|n| n.link == Link::OtherConfiguration) {
+    let is_refused = |link| matches!(link, Link::OtherConfiguration | Link::OtherRelease);
+    if status.peers.iter().chain(&status.gateways).any(|node| is_refused(node.link)) {
         return Some("mend the configuration first; the others may be driving the line".into());
     }
     let may_be_driven = |view: &Option<GatewayView>| view.is_none_or(|v| v.report.idle.is_some());
@@ -241,6 +248,7 @@ mod tests {
     fn waits(state: State, readiness: Readiness) -> Vec<Wait> {
         let line = baton_model::example(3);
         let status = Status {
+            revision: 1,
             line: line.name.clone(),
             copy: "a".into(),
             state,
@@ -252,6 +260,12 @@ mod tests {
             gateways: Vec::new(),
             driven: Vec::new(),
             adapters: Vec::new(),
+            networks: Vec::new(),
+            pairs: Vec::new(),
+            machines: Vec::new(),
+            risks: Vec::new(),
+            release: None,
+            formats: None,
         };
         let points = points::Status {
             standing: Standing::Serving,
@@ -270,6 +284,7 @@ mod tests {
             actions: 0,
         };
         let lease = lease::Status {
+            writers: Default::default(),
             readiness,
             epoch: Epoch(status.epoch),
             holder: None,
@@ -277,7 +292,7 @@ mod tests {
             token_refusal: None,
             lease_left: None,
             present: Default::default(),
-            gateways: Vec::new(),
+            gateways: Default::default(),
         };
         all(&line, &status, &points, &lease, false)
     }

@@ -3,6 +3,7 @@
 use std::net::IpAddr;
 
 use baton_api::{AdapterAnswer, AdapterKind, AdapterReport, AdapterSettings};
+use baton_model::Line;
 
 use super::{Refusal, Service};
 use crate::access::Caller;
@@ -30,8 +31,13 @@ impl Service {
             copies: line.copies.iter().map(|copy| copy.name.clone()).collect(),
             opcua: copy.opcua,
             mqtt: line.mqtt.clone(),
+            history: line.history.clone(),
         };
-        Ok(AdapterAnswer { copy_state: thread.copy_state(now), settings, catalog: self.0.life })
+        Ok(AdapterAnswer {
+            copy_state: thread.copy_state(now),
+            settings,
+            catalog: self.edition_of(&line),
+        })
     }
 
     /// The address in a [`RELAYED_HEADER`](baton_api::RELAYED_HEADER), if our own adapter vouches for it.
@@ -39,6 +45,11 @@ impl Service {
         let (token, address) = header.split_once(' ')?;
         let adapter = self.access().authenticate(token, from)?;
         address.parse().ok().filter(|_| self.is_adapter(&adapter, AdapterKind::Opcua))
+    }
+
+    /// A number that is new whenever the catalog may be.
+    pub(super) fn edition_of(&self, line: &Line) -> u32 {
+        self.0.life.wrapping_add(line.revision.id().number)
     }
 
     fn is_adapter(&self, caller: &Caller, kind: AdapterKind) -> bool {

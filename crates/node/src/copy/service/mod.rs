@@ -1,31 +1,40 @@
 //! All that clients can ask of a copy, by name.
 
 mod adapters;
-mod backlog;
+mod batches;
+mod forces;
+mod history;
+mod observer;
 mod operator;
 mod orders;
 mod points;
+mod programs;
+mod records;
+mod revisions;
 mod roles;
+mod turnstile;
 mod watch;
 
-use std::os::fd::AsFd;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use baton_api::{Problem, Status};
+use baton_files::disk::KeptRevisions;
 use baton_model::{Line, Now};
 use baton_os::random;
 use baton_os::threads::AsyncWaiter;
+use baton_wire::Keyring;
 use http::StatusCode;
 use tokio::sync::Notify;
 
-use self::backlog::Backlog;
+use self::turnstile::Turnstile;
 use self::watch::Watchers;
 use super::TurnedAway;
-use super::change_log::ChangeLog;
 use super::point_thread::PointThread;
+use super::records::Recorder;
 use crate::access::Access;
 use crate::copy::plant_directory::DirectoryFile;
+use crate::node::{Live, Node};
 
 /// Why a request was not met, with the words for its client.
 #[derive(Debug)]
@@ -34,6 +43,10 @@ pub enum Refusal {
     Invalid(String),
     /// It does not fit the state of the line. Nothing has changed.
     Conflict(String),
+    /// It must wait for something that is under way. Nothing has changed.
+    NotYet(String),
+    /// It names a version that is not the newest. Nothing has changed.
+    Changed(String),
     /// The caller's role does not allow it. Nothing has changed.
     Forbidden(String),
     /// There is too much to do. Nothing has changed.
@@ -47,6 +60,8 @@ impl From<Refusal> for Problem {
         match refusal {
             Refusal::Invalid(detail) => Self::new(StatusCode::UNPROCESSABLE_ENTITY, detail),
             Refusal::Conflict(detail) => Self::new(StatusCode::CONFLICT, detail),
+            Refusal::NotYet(detail) => Self::new(StatusCode::TOO_EARLY, detail),
+            Refusal::Changed(detail) => Self::new(StatusCode::PRECONDITION_FAILED, detail),
             Refusal::Forbidden(detail) => Self::new(StatusCode::FORBIDDEN, detail),
             Refusal::Busy(detail) => Self::new(StatusCode::TOO_MANY_REQUESTS, detail),
             Refusal::Unavailable(detail) => Self::new(StatusCode::SERVICE_UNAVAILABLE, detail),
@@ -59,37 +74,35 @@ impl From<Refusal> for Problem {
 pub struct Service(Arc<Shared>);
 
 struct Shared {
-    line: Arc<Line>,
-    /// New at each start, and so whenever the catalog may be.
+    lines: Live<Line>,
+    kept: Arc<KeptRevisions>,
+    /// New at each start. With the revision, it changes whenever the catalog may.
     life: u32,
     access: Access,
-    change_log: ChangeLog,
+    keys: Live<Keyring>,
+    recorder: Recorder,
     directory: DirectoryFile,
     watchers: Watchers,
     /// Only one thread ever takes this lock, and never across an `await`.
     thread: Mutex<PointThread>,
     has_input: Notify,
-    backlog: Mutex<Backlog>,
+    turnstile: Turnstile,
 }
 
 impl Service {
-    pub(super) fn new(
-        thread: PointThread,
-        access: Access,
-        change_log: ChangeLog,
-        directory: DirectoryFile,
-    ) -> Self {
-        let line = thread.line.clone();
+    pub(super) fn new(thread: PointThread, node: &Node, access: Access) -> Self {
         Self(Arc::new(Shared {
-            line,
+            lines: node.lines.clone(),
+            kept: node.kept.clone(),
             life: random::number() as u32,
             access,
-            change_log,
-            directory,
+            keys: node.keys.clone(),
+            recorder: thread.recorder.clone(),
+            directory: DirectoryFile::of(node),
             watchers: Watchers::new(),
             thread: Mutex::new(thread),
             has_input: Notify::new(),
-            backlog: Mutex::default(),
+            turnstile: Turnstile::new(),
         }))
     }
 
@@ -98,7 +111,7 @@ impl Service {
     pub async fn keep_turning(self) -> anyhow::Result<()> {
         let mut waiter = {
             let thread = self.lock();
-            AsyncWaiter::new(thread.waker.clone(), thread.transport.as_fd())?
+            AsyncWaiter::new(thread.waker.clone(), thread.transport.sockets())?
         };
         loop {
             let patience = self.lock().turn();
@@ -110,9 +123,9 @@ impl Service {
         }
     }
 
-    /// The line's configuration.
-    pub fn line(&self) -> &Arc<Line> {
-        &self.0.line
+    /// The line's configuration. It may be another after any `await`.
+    pub fn line(&self) -> Arc<Line> {
+        self.0.lines.load_full()
     }
 
     /// Who may use it.
@@ -125,10 +138,18 @@ impl Service {
         &self.0.directory
     }
 
-    /// Whether to refuse a change that has `waited` to be read, because more come than we can take.
-    pub fn is_overloaded(&self, waited: Duration) -> bool {
-        let now = self.lock().clock.now().local;
-        self.0.backlog.lock().expect("a panic ends the process").sheds(now, waited)
+    /// Parses and makes a write whose body has this length when its turn comes, unless too many are waiting.
+    pub async fn in_turn<T>(
+        &self,
+        length: usize,
+        write: impl Future<Output = T>,
+    ) -> Result<T, Refusal> {
+        self.0.turnstile.pass(length, write).await.ok_or_else(|| {
+            self.count_refusal(TurnedAway::Overload);
+            Refusal::Busy(
+                "more writes are coming than this copy can take; nothing has changed".into(),
+            )
+        })
     }
 
     /// Counts a client that was turned away, for the metrics.

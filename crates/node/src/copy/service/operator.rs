@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use baton_api::{AlarmCount, Alarms, Faceplates, Overview, State, Tenure};
+use baton_api::{AlarmCount, Alarms, Faceplates, Graphic, Overview, State, SystemAlarm, Tenure};
 use baton_control::AlarmState;
 use baton_control::panel::Panel;
 use baton_model::{Line, Now, PointId, Priority};
@@ -21,9 +21,18 @@ type Reader<'a> = &'a dyn Fn(PointId) -> Option<f64>;
 impl Service {
     /// The line at a glance.
     pub fn overview(&self) -> Overview {
-        let line = self.line();
-        let process_alarms = self.at_panel(|panel| count_alarms(line, panel)).ok();
-        self.look(|thread, now| {
+        let line = &self.line();
+        let process_alarms = self.at_panel(line, |panel| count_alarms(line, panel)).ok();
+        Overview { forces: self.forces().unwrap_or_default(), ..self.overview_with(process_alarms) }
+    }
+
+    pub(super) fn system_alarms(&self) -> Vec<SystemAlarm> {
+        self.overview_with(None).system_alarms
+    }
+
+    fn overview_with(&self, process_alarms: Option<AlarmCount>) -> Overview {
+        let mut overview = self.look(|thread, now| {
+            let line = &thread.line;
             let (status, points) = (thread.status(now), thread.replica.status(now));
             let peers = points.peers.iter().filter_map(|&(copy, standing)| {
                 let peer = status.peers.iter().find(|peer| peer.name == line.name_of(copy))?;
@@ -33,14 +42,18 @@ impl Service {
             });
             let copies: BTreeMap<_, _> =
                 peers.chain([(status.copy.clone(), status.state)]).collect();
-            let voters = copies.values().filter(|&&state| state != State::CatchingUp).count();
+            let is_ready = |&copy: &_| {
+                copies.get(line.name_of(copy)).is_some_and(|&it| it != State::CatchingUp)
+            };
+            let voters = line.roster().copy_ids().filter(is_ready).collect();
             let is_catching_up = status.state == State::CatchingUp;
             let mut overview = Overview {
-                spare: voters as i64 - line.roster().majority() as i64,
+                spare: line.members.spare(voters),
                 fetched: is_catching_up
                     .then(|| (points.fetched as f64 / points.points as f64).min(1.0)),
                 latest: tenures(thread, now).into_iter().next(),
                 system_alarms: Vec::new(),
+                forces: Vec::new(),
                 status,
                 copies,
                 process_alarms,
@@ -48,7 +61,12 @@ impl Service {
             overview.system_alarms =
                 system_alarms::all(line, &overview, &thread.history, now.local);
             overview
-        })
+        });
+        let is_fair = overview.status.state != State::CatchingUp;
+        self.change(|thread, now| {
+            thread.acknowledgements.update(now.local, is_fair, &mut overview.system_alarms);
+        });
+        overview
     }
 
     /// Who has held the line.
@@ -56,26 +74,46 @@ impl Service {
         self.look(tenures)
     }
 
-    /// The alarms, and their journal.
-    pub fn alarms(&self) -> Result<Alarms<'_>, Refusal> {
-        self.at_panel(|panel| Alarms { alarms: panel.alarms(), journal: panel.journal() })
+    /// The alarms that are not normal, or `all`, and their journal.
+    pub fn alarms<'a>(&self, line: &'a Line, all: bool) -> Result<Alarms<'a>, Refusal> {
+        self.at_panel(line, |panel| {
+            let mut alarms = panel.alarms();
+            alarms.extend(all.then(|| panel.normal_alarms()).into_iter().flatten());
+            Alarms { alarms, journal: panel.journal() }
+        })
     }
 
     /// Of the blocks whose names begin with `prefix`.
-    pub fn faceplates(&self, prefix: &str) -> Result<Faceplates<'_>, Refusal> {
-        let loops = self.line().loops.iter().filter(|block| block.name.starts_with(prefix));
-        let motors = self.line().motors.iter().filter(|block| block.name.starts_with(prefix));
-        self.at_panel(|panel| Faceplates {
+    pub fn faceplates<'a>(&self, line: &'a Line, prefix: &str) -> Result<Faceplates<'a>, Refusal> {
+        let loops = line.loops.iter().filter(|block| block.name.starts_with(prefix));
+        let motors = line.motors.iter().filter(|block| block.name.starts_with(prefix));
+        self.at_panel(line, |panel| Faceplates {
             loops: loops.map(|block| panel.pid_loop(block)).collect(),
             motors: motors.map(|block| panel.motor(block)).collect(),
         })
     }
 
-    fn at_panel<'a, T>(&'a self, show: impl FnOnce(&Panel<'a, Reader>) -> T) -> Result<T, Refusal> {
+    /// The graphic of a unit, if it has one.
+    pub fn graphic<'a>(&self, line: &'a Line, unit: &str) -> Result<Option<Graphic<'a>>, Refusal> {
+        let graphic = line.graphics.iter().find(|it| it.unit == unit);
+        self.at_panel(line, |panel| {
+            let baton_model::Graphic { drawing, tags, points, actuators, .. } = graphic?;
+            let points = points.iter().map(|&id| panel.field(id));
+            let points = points.chain(actuators.iter().map(|&id| panel.actuator(id))).collect();
+            Some(Graphic { drawing, tags, points })
+        })
+    }
+
+    pub(super) fn at_panel<'a, T>(
+        &self,
+        line: &'a Line,
+        show: impl FnOnce(&Panel<'a, Reader>) -> T,
+    ) -> Result<T, Refusal> {
         let shown = self.look(|thread, now| {
             open_state(thread, now)?;
-            let read = |id| thread.replica.read(now, &[id]).ok()?.pop()?.latest();
-            Ok(show(&Panel::new(self.line(), &read)))
+            let marks = thread.marks(now);
+            let read = |id| thread.read(now, &[id], &marks).ok()?.pop()?.latest();
+            Ok(show(&Panel::new(line, &read)))
         });
         shown.map_err(|error| self.refusal(error))
     }

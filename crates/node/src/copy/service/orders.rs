@@ -2,15 +2,15 @@
 
 use std::time::Duration;
 
-use baton_api::{Link, State, Status, TokenDelivery, TokenRequest};
-use baton_lease::{Elector, HandoverError, Pass, PassError, TokenError};
-use baton_model::{CopyId, Epoch, NodeId, Now};
+use baton_api::{Link, Record, RecordKind, State, Status, TokenDelivery, TokenRequest};
+use baton_lease::{Elector, GatewayView, HandoverError, Pass, PassError, TokenError};
+use baton_model::{CopyId, Epoch, GatewayId, NodeId, Now};
 use baton_os::threads::Timer;
 use tokio::sync::oneshot;
 
+use super::roles::done;
 use super::{Refusal, Service};
 use crate::access::{Caller, Role};
-use crate::copy::change_log::{Change, Outcome};
 use crate::copy::drive_thread::{Order, ToDrive};
 use crate::copy::point_thread::PointThread;
 
@@ -26,12 +26,13 @@ impl Service {
             let words = format!("there is no copy {name:.80}; choose from {}", copies.join(", "));
             return Err(Refusal::Invalid(words));
         };
-        let (change, work) = (Change::Handover { to: name }, self.move_line(to));
-        self.on_behalf_of(caller, Role::Engineer, change, work, |_| Outcome::Done).await
+        let change = Record::about(RecordKind::Handover, name, format!("move the line to {name}"));
+        self.on_behalf_of(caller, Role::Engineer, change, self.move_line(to), done).await
     }
 
     async fn move_line(&self, to: CopyId) -> Result<Status, Refusal> {
-        let name = self.line().name_of(to);
+        let line = self.line();
+        let name = line.name_of(to);
         let timer = &mut new_timer()?;
         let ordered =
             self.order(timer, move |elector, now| elector.hand_over(now, Some(to))).await?;
@@ -45,6 +46,38 @@ impl Service {
         Some(self.status()).filter(holds).ok_or_else(|| {
             Refusal::Conflict(format!("{name} did not take the line; see `baton status` for why"))
         })
+    }
+
+    /// Makes the gateway of that name its pair's writer, and waits until it has obeyed a command.
+    pub async fn switch(&self, caller: &Caller, name: &str) -> Result<Status, Refusal> {
+        let line = self.line();
+        let mut paired = line.pairs().flat_map(|pair| pair.both());
+        let to = paired.find(|&gateway| line.name_of(gateway) == name).ok_or_else(|| {
+            Refusal::Invalid(format!("there is no gateway {name:.80} that has a partner"))
+        })?;
+        let change = Record::about(RecordKind::Switch, name, format!("make {name} the writer"));
+        self.on_behalf_of(caller, Role::Engineer, change, self.move_writer(to, name), done).await
+    }
+
+    async fn move_writer(&self, to: GatewayId, name: &str) -> Result<Status, Refusal> {
+        let (timer, timing) = (&mut new_timer()?, self.line().timing);
+        let writes = |thread: &PointThread, now| {
+            let is_commanded = |view: GatewayView| {
+                view.report.idle.is_some_and(|idle| idle + view.age < timing.cycle * 2)
+            };
+            thread.view.lease.writers.contains(to)
+                && thread.gateway(to, now).is_some_and(is_commanded)
+        };
+        for _ in 0..(timing.lease * 2).div_duration_f32(timing.retry) as u32 {
+            self.order(timer, move |elector, now| elector.prefer_writer(now, to)).await?;
+            timer.sleep(timing.retry).await;
+            if self.look(writes) {
+                return Ok(self.status());
+            }
+        }
+        Err(Refusal::Conflict(format!(
+            "{name} did not take over: it must be ready, and reach as many devices as its partner; see `baton status`"
+        )))
     }
 
     /// What the arbiter must see before it makes this copy the survivor.
@@ -67,9 +100,9 @@ impl Service {
         caller: &Caller,
         delivery: TokenDelivery,
     ) -> Result<Status, Refusal> {
-        let change = Change::ArbiterToken { epoch: delivery.token.terms.epoch.0 };
-        self.on_behalf_of(caller, Role::Engineer, change, self.survive(delivery), |_| Outcome::Done)
-            .await
+        let text = format!("a token to drive alone in epoch {}", delivery.token.terms.epoch);
+        let change = Record::saying(RecordKind::Arbiter, text);
+        self.on_behalf_of(caller, Role::Engineer, change, self.survive(delivery), done).await
     }
 
     async fn survive(&self, delivery: TokenDelivery) -> Result<Status, Refusal> {
@@ -97,11 +130,12 @@ impl Service {
 
     /// Takes a pass to its gateway, and waits until that has started.
     pub async fn deliver_pass(&self, caller: &Caller, pass: Pass) -> Result<Status, Refusal> {
-        let gateway = self.line().gateways.get(pass.terms.gateway.index());
+        let line = self.line();
+        let gateway = line.gateways.get(pass.terms.gateway.index());
         let gateway = gateway.ok_or_else(|| Refusal::Conflict(PassError::Forged.to_string()))?;
-        let change =
-            Change::ArbiterPass { gateway: &gateway.name, generation: pass.terms.generation };
-        self.on_behalf_of(caller, Role::Engineer, change, self.admit(pass), |_| Outcome::Done).await
+        let text = format!("a pass to start in generation {}", pass.terms.generation);
+        let change = Record::about(RecordKind::Arbiter, &gateway.name, text);
+        self.on_behalf_of(caller, Role::Engineer, change, self.admit(pass), done).await
     }
 
     async fn admit(&self, pass: Pass) -> Result<Status, Refusal> {
@@ -129,7 +163,8 @@ impl Service {
         {
             self.until(timer, |thread, _| thread.view.may_stop).await;
         }
-        self.0.change_log.close();
+        self.0.recorder.close();
+        self.lock().turn();
     }
 
     async fn order<T: Send + 'static>(
@@ -177,5 +212,5 @@ fn has_worked(token: Epoch, status: &Status) -> bool {
 
 fn all_heard_are_driven(status: &Status) -> bool {
     let mut heard = status.gateways.iter().filter(|gateway| gateway.link == Link::Up);
-    heard.all(|gateway| status.driven.contains(&gateway.name))
+    heard.all(|gateway| status.is_covered(&gateway.name))
 }

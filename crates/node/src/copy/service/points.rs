@@ -1,31 +1,49 @@
 //! Reads, writes and actions.
 
-use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use baton_api::{
-    ActionAnswer, ActionRequest, ActionState, ReadRequest, Reading, Readings, State, Written,
+    self as api, ActionAnswer, ActionRequest, ActionState, Changed, ReadRequest, Reading, Readings,
+    Record, RecordKind, State, WriteRequest, Written,
 };
-use baton_model::{ActionId, ActuatorId, Now, Outcome, PointId};
-use baton_points::{self as points, Acted, Error, MAX_ACTION_ID, Ticket};
+use baton_model::{ActionId, ActuatorKey, GatewayId, Now, Outcome, PointId};
+use baton_points::{self as points, Acted, Error, MAX_ACTION_ID, Ticket, Version};
 use tokio::sync::oneshot;
 
 use super::{Refusal, Service};
 use crate::access::{Caller, Role};
-use crate::copy::change_log::{self, Change};
 use crate::copy::point_thread::{PointThread, Waiters};
+use crate::copy::report::Actuators;
+
+/// An actuator that has the same name as a point goes by that name with this after it.
+pub(super) const ACTUATOR_SUFFIX: &str = ".POSITION";
+
+/// News of other copies' writes wakes nobody, so a write first reads it, unless that was done this lately.
+const HEARD_LATELY: Duration = Duration::from_millis(1);
 
 impl Service {
     /// Reads points by name.
     pub async fn read(&self, request: ReadRequest) -> Result<Readings, Refusal> {
-        let ReadRequest { points: mut names } = request;
+        let ReadRequest { points: mut names, majority } = request;
         // A name can be repeated many more times than the line has points.
         names.sort_unstable();
         names.dedup();
-        let ids: Vec<_> = names.iter().map(|name| self.find(name)).collect::<Result<_, _>>()?;
+        let ids: Vec<_> =
+            names.iter().map(|name| self.find_readable(name)).collect::<Result<_, _>>()?;
+        if majority {
+            self.await_majority(&ids).await.map_err(|error| self.refusal(error))?;
+        }
         let (state, readings) = self.sample(&ids).await?;
         let readings = readings.into_iter().map(Reading::from);
         Ok(Readings { state, points: names.into_iter().zip(readings).collect() })
+    }
+
+    pub(super) async fn await_majority(&self, points: &[PointId]) -> Result<(), Error> {
+        let answer = self.change(|thread, now| {
+            open_state(thread, now)?;
+            Ok(enlist(thread.replica.handle_majority_read(now, points)?, &mut thread.awaited))
+        });
+        wait_for(answer).await
     }
 
     /// The copy's state and the readings of these points, all at one moment.
@@ -34,50 +52,89 @@ impl Service {
         points: &[PointId],
     ) -> Result<(State, Vec<points::Reading>), Refusal> {
         self.await_last_look().await;
-        self.look(|thread, now| Ok((open_state(thread, now)?, thread.replica.read(now, points)?)))
-            .map_err(|error| self.refusal(error))
+        self.sample_now(points)
+    }
+
+    pub(super) fn sample_now(
+        &self,
+        points: &[PointId],
+    ) -> Result<(State, Vec<points::Reading>), Refusal> {
+        self.look(|thread, now| {
+            Ok((open_state(thread, now)?, thread.read(now, points, &thread.marks(now))?))
+        })
+        .map_err(|error| self.refusal(error))
     }
 
     /// Writes a batch, and waits until it is saved.
     pub async fn write(
         &self,
         caller: &Caller,
-        values: BTreeMap<String, f64>,
+        WriteRequest { points: values, only_if }: WriteRequest,
     ) -> Result<Written, Refusal> {
         let batch = values.iter().map(|(name, &value)| Ok((self.find(name)?, value)));
-        let batch: Vec<_> = batch.collect::<Result<_, Refusal>>()?;
+        let mut batch: Vec<_> = batch.collect::<Result<_, Refusal>>()?;
+        self.sign_orders(caller, &mut batch)?;
+        let expected = only_if.iter().map(|(name, version)| {
+            let version =
+                version.parse().map_err(|why| Refusal::Invalid(format!("{name:.80}: {why}")))?;
+            Ok((self.find(name)?, version))
+        });
+        let expected = expected.collect::<Result<_, Refusal>>()?;
         let roles = batch.iter().map(|&(point, _)| self.access().role_to_write(point));
         let needs = roles.fold(Role::Operator, Role::max);
-        let outcome = |written: &points::Written| match written.version.to_string() {
-            version if written.saved => change_log::Outcome::Saved { version },
-            version => change_log::Outcome::Unsaved { version },
+        let outcome = |written: &points::Written, record: &mut Record| {
+            record.version = Some(written.version.to_string());
+            if written.saved { api::Outcome::Saved } else { api::Outcome::Unsaved }
         };
-        let change = Change::Write { points: &values };
+        let changed =
+            |((name, &value), was): ((&String, _), _)| (name.clone(), Changed { was, value });
+        let points = values.iter().zip(self.values_before(&batch)).map(changed).collect();
+        let change = Record { kind: RecordKind::Write, points, ..Record::default() };
         let points::Written { version, saved } =
-            self.on_behalf_of(caller, needs, change, self.save(batch), outcome).await?;
+            self.on_behalf_of(caller, needs, change, self.save(batch, expected), outcome).await?;
         let version = version.to_string();
         let versions = values.into_keys().map(|name| (name, version.clone()));
         Ok(Written { saved, versions: versions.collect() })
     }
 
-    async fn save(&self, batch: Vec<(PointId, f64)>) -> Result<points::Written, Refusal> {
+    /// What the points of a batch have now.
+    fn values_before(&self, batch: &[(PointId, f64)]) -> Vec<Option<f64>> {
+        let ids: Vec<_> = batch.iter().map(|&(point, _)| point).collect();
+        let readings = self.change(|thread, now| {
+            if now.local - thread.heard_at > HEARD_LATELY {
+                thread.hear_nodes();
+            }
+            thread.replica.read(thread.clock.now(), &ids)
+        });
+        readings.map_or(vec![None; ids.len()], |all| all.iter().map(|it| it.latest()).collect())
+    }
+
+    pub(super) async fn save(
+        &self,
+        batch: Vec<(PointId, f64)>,
+        expected: Vec<(PointId, Version)>,
+    ) -> Result<points::Written, Refusal> {
         let (began, line) = (Instant::now(), self.line());
         let deadline = line.timing.on_another_clock(line.timing.action_deadline);
         let answer = self.change(|thread, now| {
             open_state(thread, now)?;
             let heard = |gateway| {
-                let view = thread.gateway(gateway, now).filter(|view| view.age < deadline)?;
+                let view = thread.writer(gateway, now).filter(|view| view.age < deadline)?;
                 Some(view.report.quote.stamp)
             };
-            let heard: Vec<_> = line.roster().gateway_ids().map(heard).collect();
+            let heard: Vec<_> = (0..GatewayId::SLOTS as u8).map(GatewayId).map(heard).collect();
             // Control would take these back. Anything else in the batch may be a stop, and must be saved.
             let is_late = |&(point, value): &_| {
                 line.gateway_ordered_by(point, value).is_some_and(|at| heard[at.index()].is_none())
             };
-            if !batch.is_empty() && heard.contains(&None) && batch.iter().all(is_late) {
+            if !batch.is_empty() && batch.iter().all(is_late) {
                 return Err(Error::OrderTooLate);
             }
-            Ok(enlist(thread.replica.handle_write(now, batch, &heard)?, &mut thread.writes))
+            let ticket = match expected.is_empty() {
+                true => thread.replica.handle_write(now, batch, &heard),
+                false => thread.replica.handle_conditional_write(now, batch, expected, &heard),
+            };
+            Ok(enlist(ticket?, &mut thread.writes))
         });
         let result = wait_for(answer).await;
         self.lock().metrics.count_write(&result, began.elapsed());
@@ -91,18 +148,25 @@ impl Service {
         id: &str,
         request: &ActionRequest,
     ) -> Result<ActionAnswer, Refusal> {
-        let actuator = self.line().actuator_named(&request.actuator);
-        let actuator = actuator.ok_or_else(|| unknown("actuator", &request.actuator))?;
-        let change = Change::Action { id: &id[..id.floor_char_boundary(MAX_ACTION_ID)], request };
-        let work = self.pursue(ActionId(id.into()), actuator, request);
-        let outcome = |&ActionAnswer { state, .. }: &_| change_log::Outcome::Answered { state };
+        let line = self.line();
+        let key = line.keys.actuators.names().position(|name| name == request.actuator);
+        let key = ActuatorKey(key.ok_or_else(|| unknown("actuator", &request.actuator))? as u16);
+        let ActionRequest { actuator, value, duration_ms } = request;
+        let short_id = &id[..id.floor_char_boundary(MAX_ACTION_ID)];
+        let text = format!("{value:?}% for {duration_ms} ms, as {short_id}");
+        let change = Record::about(RecordKind::Action, actuator, text);
+        let work = self.pursue(ActionId(id.into()), key, request);
+        let outcome = |ActionAnswer { state, .. }: &_, record: &mut Record| {
+            record.text.get_or_insert_default().push_str(&format!(": {state:?}").to_lowercase());
+            api::Outcome::Answered
+        };
         self.on_behalf_of(caller, Role::Operator, change, work, outcome).await
     }
 
     async fn pursue(
         &self,
         id: ActionId,
-        actuator: ActuatorId,
+        key: ActuatorKey,
         request: &ActionRequest,
     ) -> Result<ActionAnswer, Refusal> {
         let line = self.line();
@@ -110,17 +174,32 @@ impl Service {
         let answer = self.change(|thread, now| {
             open_state(thread, now)?;
             // Taken before the id is looked up. An old stamp would only make the action expire.
-            let gateway = thread.gateway(line.actuators[actuator.index()].gateway, now);
+            let actuator = line.actuators.iter().find(|actuator| actuator.key == key);
+            let gateway = actuator.and_then(|actuator| thread.writer(actuator.gateway, now));
             let heard = gateway.filter(|gateway| gateway.age < line.timing.lease);
             let stamp = heard.map(|gateway| gateway.report.quote.stamp);
-            let ticket = thread.replica.handle_action(now, id, actuator, value, duration, stamp)?;
+            let ticket = thread.replica.handle_action(now, id, key, value, duration, stamp)?;
             Ok(enlist(ticket, &mut thread.actions))
         });
         action_answer(wait_for(answer).await.map_err(|error| self.refusal(error))?)
     }
 
     pub(super) fn find(&self, name: &str) -> Result<PointId, Refusal> {
-        self.line().catalog.find(name).ok_or_else(|| unknown("point", name))
+        let line = self.line();
+        line.catalog.find(name).ok_or_else(|| match line.actuator_named(name) {
+            Some(_) => Refusal::Invalid(format!("{name} is an actuator, and cannot be written")),
+            None => unknown("point", name),
+        })
+    }
+
+    /// A point, or else an actuator.
+    pub(super) fn find_readable(&self, name: &str) -> Result<PointId, Refusal> {
+        let line = self.line();
+        let actuator = || {
+            let id = line.actuator_named(name.strip_suffix(ACTUATOR_SUFFIX).unwrap_or(name))?;
+            Some(Actuators::id_of(line.actuators[id.index()].key))
+        };
+        line.catalog.find(name).or_else(actuator).ok_or_else(|| unknown("point", name))
     }
 
     pub(super) fn refusal(&self, error: Error) -> Refusal {
@@ -130,15 +209,20 @@ impl Service {
                 Refusal::Invalid(format!("{}: {words}", self.line().catalog.point(id).name))
             }
             Error::OutOfRange(id) => {
-                let point = self.line().catalog.point(id);
+                let line = self.line();
+                let point = line.catalog.point(id);
                 Refusal::Invalid(format!("{}: {words}, {} to {}", point.name, point.min, point.max))
             }
-            Error::BatchSize | Error::BadAction => Refusal::Invalid(words),
-            Error::Conflict => Refusal::Conflict(words),
+            Error::Changed(id) => {
+                Refusal::Changed(format!("{}: {words}", self.line().catalog.point(id).name))
+            }
+            Error::ConditionalSize | Error::BatchSize | Error::BadAction => Refusal::Invalid(words),
+            Error::Conflict | Error::Overtaken => Refusal::Conflict(words),
             Error::Busy => Refusal::Busy(words),
             Error::CatchingUp
             | Error::Swamped
             | Error::NoMajority
+            | Error::Unconfirmed
             | Error::GatewayUnheard
             | Error::OrderTooLate => Refusal::Unavailable(words),
         }
@@ -150,15 +234,15 @@ pub(super) fn open_state(thread: &PointThread, now: Now) -> Result<State, Error>
     Some(thread.state(now)).filter(|&state| state != State::CatchingUp).ok_or(Error::CatchingUp)
 }
 
-type Answer<T> = oneshot::Receiver<Result<T, Error>>;
+pub(super) type Answer<T> = oneshot::Receiver<Result<T, Error>>;
 
-fn enlist<T>(ticket: Ticket, waiters: &mut Waiters<T>) -> Answer<T> {
+pub(super) fn enlist<T>(ticket: Ticket, waiters: &mut Waiters<T>) -> Answer<T> {
     let (waiter, answer) = oneshot::channel();
     waiters.insert(ticket, waiter);
     answer
 }
 
-async fn wait_for<T>(answer: Result<Answer<T>, Error>) -> Result<T, Error> {
+pub(super) async fn wait_for<T>(answer: Result<Answer<T>, Error>) -> Result<T, Error> {
     answer?.await.expect("every ticket is answered")
 }
 

@@ -3,6 +3,7 @@
 //! Nothing is queued for a watcher. When its connection has room, it is given whatever now differs
 //! from what it was last given. So a slow one misses values, and costs less than a quick one.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,6 +16,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
 
 use super::{Refusal, Service};
 use crate::access::Caller;
+use crate::copy::report::Actuators;
 
 /// All watchers look on this beat, and so share their wake-ups.
 const BEAT_MS: u64 = 100;
@@ -48,6 +50,8 @@ pub struct Watcher {
     looked_at: u64,
     spoke_at: u64,
     points: Vec<PointId>,
+    /// The names under which it asked for those that are actuators.
+    actuators: BTreeMap<PointId, String>,
     /// What it was last given of each point.
     given: Vec<Option<(Option<f64>, Quality)>>,
     _share: OwnedSemaphorePermit,
@@ -84,7 +88,7 @@ impl Service {
             return Err(Refusal::Invalid(format!("every_ms is {LONGEST_EVERY_MS} at most")));
         }
         let points: Vec<_> =
-            request.points.iter().map(|name| self.find(name)).collect::<Result<_, _>>()?;
+            request.points.iter().map(|name| self.find_readable(name)).collect::<Result<_, _>>()?;
         let period = (every_ms.div_ceil(BEAT_MS) as usize).max(points.len().div_ceil(SHARE)).max(1);
         let (watchers, cost) =
             (&self.0.watchers, (OVERHEAD + points.len() / period.min(CHEAPEST_PERIOD)) as u32);
@@ -97,7 +101,10 @@ impl Service {
         let beat = watchers.beat.subscribe();
         watchers.arrival.notify_one();
         let now = *beat.borrow();
+        let named =
+            points.iter().zip(&request.points).filter(|(id, _)| Actuators::key_of(**id).is_some());
         let mut watcher = Watcher {
+            actuators: named.map(|(&id, name)| (id, name.clone())).collect(),
             service: self.clone(),
             beat,
             period: period as u64,
@@ -136,12 +143,23 @@ impl Watcher {
     }
 
     async fn look(&mut self) -> Result<Readings, Refusal> {
-        let Self { service, points, given, .. } = self;
+        let Self { service, points, actuators, given, .. } = self;
         let (state, readings) = service.sample(points).await?;
+        let line = service.line();
+        let is_live = |&id: &PointId| match Actuators::key_of(id) {
+            Some(key) => line.actuator_keyed(key).is_some(),
+            None => line.catalog.has(id),
+        };
+        if !points.iter().all(is_live) {
+            return Err(Refusal::Invalid("a revision has removed a point of this watch".into()));
+        }
         let news = points.iter().zip(given).zip(readings).filter_map(|((&id, given), reading)| {
             let shown = (reading.latest(), reading.quality);
             let is_news = given.replace(shown) != Some(shown);
-            is_news.then(|| (service.line().catalog.point(id).name.to_owned(), reading.into()))
+            let name = || {
+                actuators.get(&id).cloned().unwrap_or_else(|| line.catalog.point(id).name.into())
+            };
+            is_news.then(|| (name(), reading.into()))
         });
         Ok(Readings { state, points: news.collect() })
     }

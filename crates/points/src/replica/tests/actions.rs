@@ -1,4 +1,4 @@
-use baton_model::{Action, ActionId, ActuatorId, Stamp};
+use baton_model::{Action, ActionId, ActuatorKey, Stamp};
 
 use super::*;
 use crate::ledger::Entry;
@@ -11,7 +11,7 @@ fn id() -> ActionId {
 
 fn dose(cx: &Context, value: f32) -> Action {
     let actuator = cx.line.actuators.iter().position(|actuator| actuator.actions).unwrap();
-    let (actuator, stamp) = (ActuatorId(actuator as _), Stamp::new(BootId(1), cx.now.local));
+    let (actuator, stamp) = (ActuatorKey(actuator as _), Stamp::new(BootId(1), cx.now.local));
     Action { id: id(), actuator, value, duration: ms(500), stamp }
 }
 

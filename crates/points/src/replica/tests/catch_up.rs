@@ -18,7 +18,8 @@ struct Starting {
 impl Starting {
     fn new() -> Self {
         let (cx, state) = starting_as(Standing::CatchingUp);
-        let (pulls, reports) = (Pulls::new(cx.roster(), cx.now.local), Reports::new(cx.roster()));
+        let (pulls, reports) =
+            (Pulls::new(Default::default(), cx.now.local), Reports::new(cx.roster()));
         let mut copy = Self { cx, state, pulls, reports, catch_up: CatchUp::default() };
         copy.reports.note_answer(GatewayId(0), true);
         assert_eq!(copy.merge(B, Standing::Serving), None);

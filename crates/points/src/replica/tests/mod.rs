@@ -41,7 +41,7 @@ const C: CopyId = CopyId(2);
 const POINT: Register = Register(0);
 
 /// Two gateways' sensors, and what their cycles compute.
-const STREAMS: usize = 4;
+const STREAMS: usize = crate::registers::STREAMS;
 
 fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
@@ -76,15 +76,17 @@ fn serving() -> (Context, State) {
 
 fn starting_as(standing: Standing) -> (Context, State) {
     let cx = context(standing);
-    let state = State::new(Values::new(&cx.line, STREAMS), 0);
+    let state = State::new(Values::new(&cx.line), 0);
     (cx, state)
 }
 
 fn message(life: u64, restarts_seen: u64) -> Message {
     Message {
+        stage: Default::default(),
         from: BootId(life),
         restarts_seen,
         to: Some(BootId(0)),
+        revision: baton_model::example(3).revision.id(),
         parts: vec![],
         is_quiet: false,
     }
@@ -92,6 +94,7 @@ fn message(life: u64, restarts_seen: u64) -> Message {
 
 fn heartbeat() -> Heartbeat {
     Heartbeat {
+        finished: None,
         standing: Standing::Serving,
         public_standing: Standing::Serving,
         hears_you: true,
@@ -158,11 +161,13 @@ fn ask(
     pulls.pull(cx, state, peer, Scope::Pending);
     let Some((_, Part::Pull(pull))) = sent(cx).pop() else { panic!("nothing was pulled") };
     Source {
+        stage: Default::default(),
         pull: pull.number,
         cursor: Cursor::default(),
         standing,
         label: label(),
         is_seed: false,
+        revision: 1,
     }
 }
 

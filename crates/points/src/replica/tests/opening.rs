@@ -7,7 +7,7 @@ use crate::replica::streams::Streams;
 fn without_sensors_a_copy_answers_once_they_have_stalled_and_it_has_asked_a_majority_again() {
     let (mut cx, state) = serving();
     let (mut opening, streams) = (Opening::new(cx.now.local), Streams::new(&cx.line, cx.now.local));
-    let mut pulls = Pulls::new(cx.roster(), cx.now.local);
+    let mut pulls = Pulls::new(Default::default(), cx.now.local);
     let mut advance = |cx: &mut Context, pulls: &Pulls| {
         opening.advance(cx, &state.values, pulls, &streams, false);
         opening.check_answering(cx)

@@ -7,7 +7,7 @@ use crate::replica::quorum_read::QuorumRead;
 
 fn start() -> (Context, State, Pulls) {
     let (cx, state) = serving();
-    let pulls = Pulls::new(cx.roster(), cx.now.local);
+    let pulls = Pulls::new(Default::default(), cx.now.local);
     (cx, state, pulls)
 }
 

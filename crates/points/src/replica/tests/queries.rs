@@ -13,7 +13,7 @@ fn begin(cx: &mut Context, queries: &mut Queries) -> u64 {
 #[test]
 fn a_write_takes_its_version_from_a_query_that_was_made_after_it_began() {
     let (mut cx, State { mut values, .. }) = serving();
-    let mut queries = Queries::new(cx.roster());
+    let mut queries = Queries::default();
     let (first, second) = (begin(&mut cx, &mut queries), begin(&mut cx, &mut queries));
     for (query, counter) in [(first, 41), (second, 99)] {
         let versioned = queries.take_counter(&mut cx, &mut values, B, query, counter);
@@ -26,7 +26,7 @@ fn a_write_takes_its_version_from_a_query_that_was_made_after_it_began() {
 #[test]
 fn everybody_is_asked_when_the_quorum_is_slow() {
     let mut cx = context(Standing::Serving);
-    let mut queries = Queries::new(cx.roster());
+    let mut queries = Queries::default();
     begin(&mut cx, &mut queries);
     wait(&mut cx, 100);
     queries.retry(&mut cx);
@@ -37,7 +37,7 @@ fn everybody_is_asked_when_the_quorum_is_slow() {
 #[test]
 fn a_write_is_refused_while_too_much_is_pending() {
     let mut cx = context(Standing::Serving);
-    let answer = Queries::new(cx.roster()).begin(&mut cx, vec![(POINT, 7.0)], 1 << 30, only(B));
+    let answer = Queries::default().begin(&mut cx, vec![(POINT, 7.0)], 1 << 30, only(B));
     assert_eq!(answer, Err(Error::Busy));
 }
 

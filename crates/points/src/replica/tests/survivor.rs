@@ -43,7 +43,7 @@ fn a_survivor_that_has_not_caught_up_gives_no_value() {
 #[test]
 fn unsaved_writes_are_proposed_only_after_a_majority_is_back_and_has_been_merged() {
     let (mut cx, mut state, mut survivor) = survive(Standing::Serving);
-    let mut pulls = Pulls::new(cx.roster(), cx.now.local);
+    let mut pulls = Pulls::new(Default::default(), cx.now.local);
     sync(&mut cx);
     survivor.finish_synced_writes(&mut cx, &mut state);
     survivor.tick(&mut cx, &mut state, &pulls);

@@ -83,7 +83,15 @@ fn writes_go_on_after_a_copy_has_claimed_the_highest_version() {
         for to in 0..2 {
             let parts = vec![Part::Learn(Batch { version, values: vec![(Register(0), 9.0)] })];
             let (from, to_life) = (BootId(2), Some(BootId(to as u64)));
-            let lie = Message { from, restarts_seen: 0, to: to_life, parts, is_quiet: false };
+            let lie = Message {
+                stage: Default::default(),
+                from,
+                restarts_seen: 0,
+                to: to_life,
+                revision: baton_model::example(3).revision.id(),
+                parts,
+                is_quiet: false,
+            };
             trio.copies[to].handle_message(trio.now, CopyId(2).into(), lie);
         }
         trio.run_for(2);

@@ -14,18 +14,19 @@ use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use strum::VariantArray;
 
+use crate::node::Live;
 use crate::transport::{Buckets, Telemetry};
 
 type Labels<'a> = [(&'a str, &'a str)];
 
 #[derive(Clone)]
 pub struct Gateways {
-    line: Arc<Line>,
+    line: Live<Line>,
     heard: Arc<Mutex<BTreeMap<NodeId, Telemetry>>>,
 }
 
 impl Gateways {
-    pub fn new(line: Arc<Line>) -> Self {
+    pub fn new(line: Live<Line>) -> Self {
         Self { line, heard: Arc::default() }
     }
 
@@ -48,10 +49,11 @@ impl Gateways {
         encode: impl Fn(&mut MetricEncoder<'_>, &str, &Telemetry) -> fmt::Result,
     ) -> fmt::Result {
         let mut family = encoder.encode_descriptor(name, help, None, kind)?;
-        let heard = self.heard();
-        heard.iter().try_for_each(|(&node, telemetry)| {
-            encode(&mut family, self.line.name_of(node), telemetry)
-        })
+        let (mut heard, line) = (self.heard(), self.line.load());
+        heard.retain(|&node, _| line.roster().has(node));
+        heard
+            .iter()
+            .try_for_each(|(&node, telemetry)| encode(&mut family, line.name_of(node), telemetry))
     }
 }
 

@@ -6,7 +6,7 @@ use std::fs;
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, UNIX_EPOCH};
 
-use baton_api::{AdapterKind, Link, State, Status};
+use baton_api::{AdapterKind, Link, NetworkStatus, State, Status};
 use baton_files::tls;
 use baton_lease::Cause;
 use baton_model::{Now, PointId};
@@ -69,6 +69,7 @@ pub struct Metrics {
     cycle_margin: Histogram,
     refusals: Vec<Counter>,
     elections: By<Counter>,
+    switches: By<Counter>,
     writes: Vec<Counter>,
     write_seconds: Histogram,
     state: By<Gauge>,
@@ -78,20 +79,26 @@ pub struct Metrics {
     waits: Gauge,
     heard: By<Gauge>,
     driven: By<Gauge>,
+    spare: By<Gauge>,
+    spare_broken: By<Gauge>,
+    risks: Gauge,
+    silent_links: By<Gauge>,
     adapter_down: By<Gauge>,
     adapter_troubled: By<Gauge>,
     adapter_starts: By<Counter>,
     key_edition: Gauge,
+    revision: By<Gauge>,
     sensor_lag: By<Seconds>,
     pending: Gauge,
     unsaved: Gauge,
+    forces: Gauge,
     disk_failing: Gauge,
 }
 
 impl Metrics {
     pub fn new(node: &Node, traffic: &TrafficMetrics) -> Self {
         let mut registry = Registry::with_prefix("baton");
-        let gateways = Gateways::new(node.line.clone());
+        let gateways = Gateways::new(node.lines.clone());
         registry.register_collector(Box::new(gateways.clone()));
         let r = &mut registry;
         traffic.register(r);
@@ -115,6 +122,7 @@ impl Metrics {
             cycle_margin,
             refusals: counters::<TurnedAway>(r, "refused_clients", "Clients turned away", "why"),
             elections,
+            switches: add(r, "switches", "Times that this copy has changed a pair's writer"),
             writes: counters::<WriteOutcome>(r, "writes", "Writes that were answered", "outcome"),
             write_seconds,
             state: add(r, "state", "1 for the state that this copy is in"),
@@ -123,7 +131,15 @@ impl Metrics {
             lease_left: add(r, "lease_margin_seconds", "What is left of this copy's lease"),
             waits: add(r, "waits", "How many things this copy's status says it waits for"),
             heard: add(r, "node_heard", "1 while this copy hears the node"),
-            driven: add(r, "gateway_driven", "1 while the gateway takes the holder's commands"),
+            driven: add(r, "gateway_driven", "1 while it, or its partner, takes commands"),
+            spare: add(r, "gateway_spare", "1 while the gateway is the idle one of a pair"),
+            spare_broken: add(r, "gateway_spare_broken", "1 while that spare could not take over"),
+            risks: add(
+                r,
+                "single_failures",
+                "How many machines or networks could alone stop output",
+            ),
+            silent_links: add(r, "network_silent_links", "Where only the other network carries"),
             adapter_down: add(
                 r,
                 "adapter_down",
@@ -136,9 +152,15 @@ impl Metrics {
             ),
             adapter_starts: add(r, "adapter_starts", "Times that an adapter has started"),
             key_edition: add(r, "key_edition", "The edition of keys with which this copy signs"),
+            revision: add(
+                r,
+                "revision",
+                "The revision that this copy runs, or that a gateway last said it ran",
+            ),
             sensor_lag: add(r, "sensor_lag_seconds", "The age of a gateway's readings here"),
             pending: add(r, "pending_writes", "Writes held here and not known to be saved"),
             unsaved: add(r, "unsaved_points", "Points written to this copy as a survivor"),
+            forces: add(r, "forces", "Forces and bypasses that stand"),
             disk_failing: add(r, "disk_failing", "1 while the point log takes no writes"),
             registry,
         }
@@ -179,6 +201,10 @@ impl Metrics {
         text
     }
 
+    pub fn count_switch(&self, why: &str) {
+        self.switches.get_or_create(&[("why", why.into())]).inc();
+    }
+
     fn show_status(&self, status: &Status) {
         let set = |gauges: &By<Gauge>, label, value: &str, is_so: bool| {
             gauges.get_or_create(&[(label, value.into())]).set(is_so.into());
@@ -186,11 +212,32 @@ impl Metrics {
         for &state in State::VARIANTS {
             set(&self.state, "state", state.into(), state == status.state);
         }
+        // A node that a revision has removed must not go on showing as silent.
+        [&self.heard, &self.driven, &self.revision].into_iter().for_each(Family::clear);
+        let gateways = status.gateways.iter().filter_map(|it| Some((&it.name, it.revision?)));
+        for (node, revision) in gateways.chain([(&status.copy, status.revision)]) {
+            self.revision.get_or_create(&[("node", node.clone())]).set(revision.into());
+        }
         for node in status.peers.iter().chain(&status.gateways) {
             set(&self.heard, "node", &node.name, node.link == Link::Up);
         }
         for gateway in &status.gateways {
-            set(&self.driven, "gateway", &gateway.name, status.driven.contains(&gateway.name));
+            set(&self.driven, "gateway", &gateway.name, status.is_covered(&gateway.name));
+            let spare = status.pair_with_spare(&gateway.name).map(|pair| pair.spare_state);
+            set(&self.spare, "gateway", &gateway.name, spare.is_some());
+            set(
+                &self.spare_broken,
+                "gateway",
+                &gateway.name,
+                spare.is_some_and(|it| !it.is_well()),
+            );
+        }
+        self.risks.set(status.risks.len() as i64);
+        // Like every series that an alert reads, it is there on any line.
+        set(&self.silent_links, "network", "1", false);
+        for NetworkStatus { network, silent } in &status.networks {
+            let labels = [("network", network.to_string())];
+            self.silent_links.get_or_create(&labels).set(silent.len() as i64);
         }
         for kind in AdapterKind::VARIANTS {
             let (adapter, name) =
@@ -215,11 +262,14 @@ impl Metrics {
         let points = thread.replica.status(now);
         self.pending.set(points.pending as i64);
         self.unsaved.set(points.unsaved as i64);
+        self.forces.set(thread.slots(now).iter().filter(|it| it.left.is_some()).count() as i64);
         self.disk_failing.set(points.disk_error.is_some().into());
         self.sensor_lag.clear();
         for gateway in &thread.line.gateways {
-            let ends = [gateway.sensors.clone().next(), gateway.sensors.clone().next_back()];
-            let ends: Vec<_> = ends.into_iter().flatten().map(PointId).collect();
+            let is_live = |&id: &PointId| thread.line.catalog.has(id);
+            let mut sensors = gateway.sensors.clone().map(PointId).filter(is_live);
+            let ends: Vec<_> =
+                [sensors.next(), sensors.next_back()].into_iter().flatten().collect();
             let readings = thread.replica.read(now, &ends).unwrap_or_default();
             if let Some(age) = readings.iter().filter_map(|reading| reading.age).max() {
                 let labels = [("gateway", gateway.name.clone())];

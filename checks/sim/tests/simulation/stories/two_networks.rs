@@ -1,0 +1,130 @@
+//! A line on two networks.
+//!
+//! `cargo test -p baton-sim what_a_second_network -- --ignored --nocapture` compares it with one.
+
+use baton_model::Network::{self, First, Second};
+use baton_points::Standing;
+
+use super::clients::small;
+use super::*;
+
+/// A cycle is on time up to this long after the last.
+const ON_TIME: Duration = ms(120);
+
+impl Story {
+    fn on_two_networks(copies: u8) -> Self {
+        let mut story =
+            Self::driven(Setup { has_two_networks: true, ..small(copies) }).once_serving();
+        story.forget();
+        story
+    }
+
+    fn spoil(&mut self, network: Network, fault: Fault) -> Vec<FaultId> {
+        self.inject(Fault::OnOneNetwork(network, fault.into()))
+    }
+}
+
+fn links(from: &[NodeId], to: &[NodeId]) -> Links {
+    Links { from: from.into(), to: to.into(), only: None }
+}
+
+#[test]
+fn whatever_befalls_one_network_every_cycle_is_on_time_and_every_write_is_saved() {
+    let all = [A, B, C, G1, G2];
+    let faults = [
+        Fault::Cut(links(&all, &all)),
+        Fault::Cut(links(&[A], &all)),
+        Fault::Cut(links(&all, &[A])),
+        Fault::Clog(links(&all, &all)),
+        Fault::Network(Conditions::SATURATED),
+        Fault::Network(Conditions::deep_queue(1_000.0)),
+    ];
+    for (network, fault) in
+        Network::BOTH.into_iter().flat_map(|on| faults.clone().map(|it| (on, it)))
+    {
+        let mut story = Story::on_two_networks(3);
+        let spoiled = story.spoil(network, fault.clone());
+        for copy in [A, B, C] {
+            let value = story.save(copy);
+            story.wait(2_000);
+            story.assert_that_all_show(value);
+        }
+        story.heal(spoiled);
+        story.wait(3_000);
+        assert!(story.gap() <= ON_TIME, "{network}, {fault:?}: {:?}", story.gap());
+        assert_eq!((story.elections(), story.holder()), (0, Some(A)), "{network}, {fault:?}");
+        story.end();
+    }
+}
+
+#[test]
+fn a_holder_that_is_mute_on_one_network_and_deaf_on_the_other_drives_on() {
+    let mut story = Story::on_two_networks(5);
+    let all = story.nodes();
+    story.spoil(First, Fault::Cut(links(&[A], &all)));
+    story.spoil(Second, Fault::Cut(links(&all, &[A])));
+    story.wait(5_000);
+    story.save(A);
+    assert!(story.gap() <= ON_TIME && story.elections() == 0);
+    story.end();
+}
+
+#[test]
+fn on_the_network_that_is_left_a_copy_catches_up_and_takes_over() {
+    for network in Network::BOTH {
+        let mut story = Story::on_two_networks(3);
+        let all = story.nodes();
+        story.spoil(network, Fault::Cut(links(&all, &all)));
+        let value = story.save(A);
+        story.restart_with(B, Damage::Empty);
+        story.expect(B, Standing::Serving);
+        story.wait(2_000);
+        story.assert_that_all_show(value);
+        story.inject(Fault::PowerCut(A));
+        assert!(story.darkest_of(&[G1, G2]) <= ms(2_000));
+        story.end();
+    }
+}
+
+#[test]
+fn output_stops_when_both_networks_fail() {
+    let mut story = Story::on_two_networks(3);
+    let all = story.nodes();
+    for network in Network::BOTH {
+        story.spoil(network, Fault::Cut(links(&all, &all)));
+    }
+    assert!(story.darkest_of(&[G1, G2]) >= ms(3_900));
+}
+
+#[test]
+#[ignore = "it measures, and asserts nothing"]
+fn what_a_second_network_is_worth_when_both_are_bad() {
+    let networks = [("lossy", Conditions::LOSSY), ("congested", Conditions::CONGESTED_LINKS)];
+    for ((name, conditions), has_two_networks) in
+        networks.into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let runs = over_seeds(300, |seed| {
+            let mut story =
+                Story::steady(Setup { has_two_networks, gateways: 4, ..Setup::default() }, seed);
+            story.inject(Fault::Network(conditions));
+            story.forget();
+            story.wait(60_000 + seed % 100);
+            let times = Vec::from_iter(story.commands(G1).map(|(t, _)| t));
+            let lost = times.windows(2).filter(|pair| pair[1] - pair[0] >= ms(200)).count();
+            let needless = story.elections();
+            story.inject(Fault::PowerCut(story.owner()));
+            story.wait(5_000);
+            story.since = *times.last().unwrap() - ms(100);
+            (lost, needless, story.gap())
+        });
+        let mut gaps = Vec::from_iter(runs.iter().map(|run| run.2.as_millis()));
+        gaps.sort();
+        let [lost, needless] = [|run: &(usize, usize, _)| run.0, |run: &(_, _, _)| run.1]
+            .map(|of| runs.iter().map(of).sum::<usize>());
+        println!(
+            "{name}, two networks {has_two_networks}: in 5 line-hours {lost} gaps of 200 ms at one gateway, \
+             {needless} needless takeovers; gap p50 {} p99 {} ms",
+            gaps[150], gaps[297]
+        );
+    }
+}

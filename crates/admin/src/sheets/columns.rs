@@ -1,0 +1,142 @@
+//! The two sheets, and how a cell stands for a key.
+
+use toml_edit::{Array, TableLike, Value};
+
+/// One row for each entry of some lists of the file.
+pub struct Sheet {
+    /// The headings that tell which entry a row is: its owner, its list and its name. The last is also a key.
+    pub(super) identity: [&'static str; 3],
+    /// The lists of the file whose tables own entries.
+    pub(super) owners: &'static [&'static str],
+    /// An owner's lists. A cell names one in the singular.
+    pub(super) lists: &'static [&'static str],
+    /// Each with its heading.
+    pub(super) columns: &'static [(&'static str, Column)],
+}
+
+/// Points, sensors and actuators.
+pub const TAGS: Sheet = Sheet {
+    identity: ["equipment", "kind", "name"],
+    owners: &["unit"],
+    lists: &["points", "sensors", "actuators"],
+    columns: &[
+        ("description", Column::Text("description")),
+        ("unit", Column::Text("unit")),
+        ("low", Column::End("span", 0)),
+        ("high", Column::End("span", 1)),
+        ("initial", Column::Plain("initial")),
+        ("states", Column::Words("states")),
+        ("safe", Column::Plain("safe")),
+        ("rest", Column::Plain("rest")),
+        ("actions", Column::Plain("actions")),
+        ("follows", Column::Text("follows")),
+    ],
+};
+
+/// The inputs and outputs of devices.
+pub const CHANNELS: Sheet = Sheet {
+    identity: ["device", "direction", "tag"],
+    owners: &["modbus", "ethernet_ip"],
+    lists: &["inputs", "outputs"],
+    columns: &[
+        ("table", Column::Text("table")),
+        ("address", Column::Plain("address")),
+        ("format", Column::Text("format")),
+        ("path", Column::Text("path")),
+        ("type", Column::Text("type")),
+        ("raw_low", Column::End("raw", 0)),
+        ("raw_high", Column::End("raw", 1)),
+    ],
+};
+
+/// Each has its key.
+#[derive(Clone, Copy)]
+pub(super) enum Column {
+    Text(&'static str),
+    /// A number, `true`, `false` or a word. The line's checks say whether it is the right one.
+    Plain(&'static str),
+    /// One number of a pair.
+    End(&'static str, usize),
+    /// A list, with spaces between.
+    Words(&'static str),
+}
+
+/// A spreadsheet takes a cell that begins with one of these for a formula, unless an apostrophe comes first.
+const FORMULA_SIGNS: [char; 5] = ['=', '+', '-', '@', '\''];
+
+pub(super) fn guard(text: &str) -> String {
+    if text.starts_with(FORMULA_SIGNS) { format!("'{text}") } else { text.into() }
+}
+
+pub(super) fn unguard(cell: &str) -> &str {
+    cell.strip_prefix('\'').filter(|rest| rest.starts_with(FORMULA_SIGNS)).unwrap_or(cell)
+}
+
+impl Column {
+    /// What an entry has in this column. It is empty for a key that is left out.
+    pub fn cell(self, entry: &dyn TableLike) -> String {
+        let value = entry.get(self.key()).and_then(|item| item.as_value());
+        let list = value.and_then(Value::as_array).into_iter().flatten();
+        match self {
+            Self::Text(_) | Self::Plain(_) => value.map(spell).unwrap_or_default(),
+            Self::End(_, at) => list.map(spell).nth(at).unwrap_or_default(),
+            Self::Words(_) => guard(&list.filter_map(Value::as_str).collect::<Vec<_>>().join(" ")),
+        }
+    }
+
+    /// Gives an entry this cell, and returns whether that changed it. What is the same keeps its spelling.
+    pub fn set(self, entry: &mut dyn TableLike, cell: &str, has_decimal_commas: bool) -> bool {
+        let text = unguard(cell);
+        let value = match self {
+            Self::Plain(_) | Self::End(..) => plain(text, has_decimal_commas),
+            Self::Text(_) | Self::Words(_) => text.into(),
+        };
+        if spell(&value) == self.cell(entry).trim() {
+            return false;
+        }
+        let new = match self {
+            Self::End(key, at) => with_end(entry.get(key).and_then(|it| it.as_array()), at, value),
+            _ if text.is_empty() => None,
+            Self::Words(_) => Some(Value::from_iter(text.split_whitespace())),
+            Self::Text(_) | Self::Plain(_) => Some(value),
+        };
+        match (new, entry.get_mut(self.key()).and_then(|it| it.as_value_mut())) {
+            // A comment after a value belongs to that value.
+            (Some(mut new), Some(old)) => {
+                *new.decor_mut() = old.decor().clone();
+                *old = new;
+            }
+            (Some(new), None) => drop(entry.insert(self.key(), new.into())),
+            (None, _) => drop(entry.remove(self.key())),
+        }
+        true
+    }
+
+    fn key(self) -> &'static str {
+        let (Self::Text(key) | Self::Plain(key) | Self::End(key, _) | Self::Words(key)) = self;
+        key
+    }
+}
+
+fn spell(value: &Value) -> String {
+    match value {
+        Value::String(text) => guard(text.value()),
+        Value::Integer(number) => number.value().to_string(),
+        Value::Float(number) => number.value().to_string(),
+        other => other.clone().decorated("", "").to_string(),
+    }
+}
+
+fn plain(cell: &str, has_decimal_commas: bool) -> Value {
+    let digits = if has_decimal_commas { cell.replace(',', ".") } else { cell.into() };
+    let number = digits.parse::<i64>().map(Value::from).or(digits.parse::<f64>().map(Value::from));
+    number.or(cell.to_lowercase().parse::<bool>().map(Value::from)).unwrap_or(cell.into())
+}
+
+/// An end that is missing is an empty text, which the line's checks refuse.
+fn with_end(pair: Option<&Array>, at: usize, value: Value) -> Option<Value> {
+    let mut pair = pair.filter(|it| it.len() == 2).cloned().unwrap_or(Array::from_iter(["", ""]));
+    pair.replace(at, value);
+    let has_any = pair.iter().any(|end| end.as_str() != Some(""));
+    has_any.then(|| pair.into())
+}
