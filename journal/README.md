@@ -2,6 +2,8 @@
 
 One entry for each key decision: the problem, the options with their numbers, the choice and the wrong guesses.
 
+Bugs have an index of their own: [Bugs, by symptom](bugs.md).
+
 The baseline, against which later figures are compared, is commit `c32ab63`. Three runs under the standard load, on 32 cores:
 
 | Baseline | Gap after a failure, ms | Cores | MiB | Saved write, p99, ms |

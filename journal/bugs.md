@@ -1,0 +1,17 @@
+# Bugs, by symptom
+
+One short entry for each bug: how it showed, its cause, its fix, its test and what the fix cost.
+Those that are still open are in the README's known issues.
+
+## A test fails now and then
+
+## Saved data is lost
+
+## Machinery moves when it should not
+
+## An epoch falls, or output is late
+
+## An answer is wrong
+
+## Security, crashes and hangs
+
