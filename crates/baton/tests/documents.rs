@@ -1,5 +1,6 @@
-//! Holds the documents to the tree: what they point at exists.
+//! Holds the documents to the tree: what they point at exists, and their lists are whole.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -101,4 +102,32 @@ fn every_path_that_a_guide_names_exists() {
         }
     }
     assert!(count > 0 && missing.is_empty(), "of {count}: {missing:#?}");
+}
+
+#[test]
+fn the_known_issues_are_those_whose_tests_are_expected_to_fail() {
+    let readme = prose_of(&root().join("README.md"));
+    let section = readme.split("\n## ").find(|it| it.starts_with("Known issues")).unwrap();
+    let rows = section.lines().filter_map(|row| row.strip_prefix("| `")?.split('`').next());
+    let listed: BTreeSet<_> = rows.map(String::from).collect();
+
+    let is_source = |path: &PathBuf| path.extension().is_some_and(|it| it == "rs");
+    let is_a_user =
+        |path: &PathBuf| !path.ends_with("known/src/lib.rs") && !path.ends_with(file!());
+    let mut tested = BTreeSet::new();
+    for path in paths_in(&["checks", "crates"]).into_iter().filter(is_source).filter(is_a_user) {
+        let source = fs::read_to_string(path).unwrap();
+        let calls = source.split("still_fails(").skip(1);
+        tested.extend(calls.filter_map(|call| call.split('"').nth(1)).map(String::from));
+    }
+    assert_eq!(listed, tested, "README.md's known issues, and the calls of `still_fails`");
+}
+
+#[test]
+fn every_entry_of_the_journal_is_in_an_index() {
+    let index = ["README.md", "bugs.md"].map(|name| prose_of(&root().join("journal").join(name)));
+    let names = pages_in(&["journal"]).map(|page| page.file_name().unwrap().display().to_string());
+    let is_indexed = |name: &String| index.iter().any(|page| page.contains(&format!("]({name}")));
+    let missing: Vec<_> = names.filter(|name| name != "README.md" && !is_indexed(name)).collect();
+    assert!(missing.is_empty(), "{missing:#?}");
 }

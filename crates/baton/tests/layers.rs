@@ -6,7 +6,7 @@ use std::process::Command;
 
 /// From the bottom up. A part may use only those in earlier rows.
 const LAYERS: &[&[&str]] = &[
-    &["audit", "modelcheck", "preload"],
+    &["audit", "known", "modelcheck", "preload"],
     &["model"],
     &["wire", "plant", "os"],
     &["lease", "points", "control", "devices"],
