@@ -5,6 +5,8 @@ Those that are still open are in the README's known issues.
 
 ## A test fails now and then
 
+- [The simulator's judge raises false alarms](the-judge-raises-false-alarms.md)
+
 ## Saved data is lost
 
 ## Machinery moves when it should not

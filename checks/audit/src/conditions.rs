@@ -86,6 +86,24 @@ impl<'a> Conditions<'a> {
         token.from + on_slowest_clock((token.until - token.from) + lease)
     }
 
+    /// When two leases have passed for a node that started then. What its clock lost by running too
+    /// slowly for the margin does not count.
+    pub fn two_leases_after(&self, run: &Run, node: &Name, start: Time) -> Time {
+        let mut faults: Vec<_> = self.faults.iter().filter(|fault| start < fault.until).collect();
+        faults.sort_by_key(|fault| fault.from);
+        faults.into_iter().fold(start + run.lease() * 2, |end, fault| match &fault.what {
+            FaultKind::ClockRate { node: of, percent }
+                if of == node && *percent < -DRIFT_PERCENT && fault.from < end =>
+            {
+                let (from, rate) = (fault.from.max(start), 1.0 + percent / 100.0);
+                let lasted = fault.until.min(run.until) - from;
+                let needed = Duration::try_from_secs_f64((end - from).as_secs_f64() / rate);
+                end + needed.map_or(lasted, |needed| needed.min(lasted)).mul_f64(1.0 - rate)
+            }
+            _ => end,
+        })
+    }
+
     /// The latest start of a node that surely came before `t`: no later than it really was.
     pub fn last_start(&self, node: &str, t: Time) -> Option<Time> {
         self.outages(node).filter(|outage| outage.until <= t).map(|outage| outage.surely().1).max()

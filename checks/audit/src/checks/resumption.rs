@@ -25,7 +25,8 @@ pub(super) fn check(
     let no_log = GatewayLog::default();
     for gateway in &run.gateways {
         let log = records.logs.get(gateway).unwrap_or(&no_log);
-        for silence in silences(log, run) {
+        for silence in silences(log, run, |start| conditions.two_leases_after(run, gateway, start))
+        {
             let Silence { from, until, .. } = silence;
             if let Some(start) = first_fair_chance(records, conditions, run, gateway, silence) {
                 verdicts.fail(Promise::G4, start + LIMIT, || {
@@ -55,21 +56,17 @@ struct Silence {
     is_first: bool,
 }
 
-/// The silences of over 2 s.
-fn silences(log: &GatewayLog, run: &Run) -> Vec<Silence> {
-    // A starting gateway is silent for a lease and then asks around.
+/// The silences of over 2 s. A starting gateway is silent for a lease and then asks around, so its
+/// first begins only when it should be `ready`.
+fn silences(log: &GatewayLog, run: &Run, ready: impl Fn(Time) -> Time) -> Vec<Silence> {
     let lives = log.lives();
     let mut silences = Vec::new();
     if lives.is_empty() {
-        silences.push(Silence {
-            from: run.from + run.lease() * 2,
-            until: run.until,
-            is_first: true,
-        });
+        silences.push(Silence { from: ready(run.from), until: run.until, is_first: true });
     }
     for (index, life) in lives.iter().enumerate() {
         let end = lives.get(index + 1).map_or(run.until, |next| next[0].t);
-        let mut last = life[0].t + run.lease() * 2;
+        let mut last = ready(life[0].t);
         let cycles = life.iter().filter(|record| record.is_cycle()).map(|record| record.t);
         for (number, until) in cycles.chain([end]).enumerate() {
             let from = std::mem::replace(&mut last, until);

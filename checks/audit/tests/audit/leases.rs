@@ -299,6 +299,19 @@ fn a_gateway_that_lost_its_disk_is_owed_output_once_it_reaches_every_node() {
 }
 
 #[test]
+fn a_starting_gateways_two_leases_do_not_run_while_its_clock_stands_still() {
+    let first_driven_at = |ms, stopped: &str| {
+        let mut story = Story::watched(9000);
+        story.drive_at("g1", "a", 1, 0..9000).drive_at("g2", "a", 1, ms..9000);
+        story.fault(0..1000, FaultKind::ClockRate { node: stopped.into(), percent: -100.0 });
+        story
+    };
+    first_driven_at(6000, "g2").keeps(G1);
+    first_driven_at(6100, "g2").breaks(&[G4]);
+    first_driven_at(6000, "g1").breaks(&[G4]);
+}
+
+#[test]
 fn a_faults_gap_is_that_of_the_worst_gateway() {
     let mut story = Story::watched(9000);
     story.drive("a", 1, 0..1000).fault(950..9000, FaultKind::Down("a".into()));

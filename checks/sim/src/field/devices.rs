@@ -121,7 +121,8 @@ impl Devices {
         })
     }
 
-    fn is_away(&self, position: usize) -> bool {
+    /// Whether a write to this position would be missed.
+    pub fn is_away(&self, position: usize) -> bool {
         let device = if position < PUMP { Device::Valves } else { Device::Pump };
         self.was_away[device as usize]
     }

@@ -13,6 +13,7 @@ use baton_points::Version;
 use super::calls::Exchange;
 use super::reference::Reference;
 use super::{Asked, CallId, Judge};
+use crate::field::Devices;
 use crate::setup::{MOTOR, PUMP, SPAN, STATION, Tank, VALVE};
 
 /// How far a takeover or an approximate start may move a loop's output, in percent of span.
@@ -59,6 +60,8 @@ pub(super) struct Control {
     stations: Vec<PointId>,
     setpoints: Vec<PointId>,
     accepted: Vec<Option<Accepted>>,
+    /// The last of those that reached the loop's valve, unless control has since begun again.
+    delivered: Vec<Option<Accepted>>,
     /// Each gateway's last computed outputs.
     outputs: Vec<Vec<f32>>,
     elected_at: BTreeMap<Epoch, Time>,
@@ -75,6 +78,7 @@ impl Control {
             stations: tanks.iter().map(|tank| tank.station).collect(),
             setpoints: tanks.iter().map(|tank| tank.setpoint).collect(),
             accepted: vec![None; tanks.len()],
+            delivered: vec![None; tanks.len()],
             outputs: vec![Vec::new(); tanks.len()],
             elected_at: BTreeMap::new(),
             uses: BTreeMap::new(),
@@ -128,13 +132,13 @@ impl Judge {
         self.check_remote_ages(t, gateway, id);
     }
 
-    /// `before` is where the devices stand before the record takes effect.
+    /// `devices` are as they stand before the record takes effect.
     pub(super) fn watch_outputs(
         &mut self,
         t: Time,
         gateway: GatewayId,
         record: &Record,
-        before: &[f32],
+        devices: &Devices,
     ) {
         let Record::Cycle {
             epoch, cycle, input_age, ref values, is_approximate: is_announced, ..
@@ -142,7 +146,9 @@ impl Judge {
         else {
             return;
         };
-        self.check_step_ages(t, gateway, StateId { epoch, cycle }, input_age);
+        let reach_back =
+            self.control.references[gateway.index()].reach_back(StateId { epoch, cycle });
+        self.check_step_age(t, StateId { epoch, cycle }, input_age + reach_back);
         let accepted = Accepted { t, epoch, station: station_value(values) };
         let last = self.control.accepted[gateway.index()].replace(accepted);
         let name = self.name(gateway);
@@ -168,9 +174,10 @@ impl Judge {
             let (got, expected) = (values[at], expected[at]);
             self.accuse(t, format!("G9: {name}'s output {at} is {got}, and not {expected}"));
         }
-        let bump = (values[VALVE] - before[VALVE]).abs();
-        if bump > self.most_bump(gateway, last.filter(|_| !is_approximate), accepted) {
-            self.accuse(t, format!("bump: epoch {epoch} moved {name}'s valve by {bump:.1}%"));
+        self.control.delivered[gateway.index()].take_if(|_| is_approximate);
+        if !devices.is_away(VALVE) {
+            let bump = (values[VALVE] - devices.known[VALVE]).abs();
+            self.check_bump(gateway, bump, accepted, reach_back);
         }
         if let Some(last) = last.filter(|_| !is_approximate) {
             self.check_station(t, gateway, last.station, accepted.station);
@@ -179,16 +186,28 @@ impl Judge {
         // One whose device was out of reach may have been running all along.
         if self.line.motors.len() > gateway.index()
             && was.get(MOTOR) == Some(&0.0)
-            && before[MOTOR] == 0.0
+            && devices.known[MOTOR] == 0.0
             && values[MOTOR] > 0.0
         {
             self.check_start(t, gateway);
         }
     }
 
-    /// The reference runs control's own code, and would share a bump that lay in it.
-    fn most_bump(&self, gateway: GatewayId, last: Option<Accepted>, next: Accepted) -> f32 {
-        let Some(last) = last else { return MOST_BUMP };
+    /// The reference runs control's own code, and would share a bump that lay in it. A takeover or a
+    /// start while the valve is out of reach is judged by the first command that does reach it.
+    fn check_bump(&mut self, gateway: GatewayId, bump: f32, next: Accepted, reach_back: Duration) {
+        let most = match self.control.delivered[gateway.index()].replace(next) {
+            Some(last) => self.most_bump(gateway, last, next),
+            // A first command also commits the steps of those that were lost before it.
+            None => MOST_BUMP + CREEP_PER_S * reach_back.as_secs_f32(),
+        };
+        if bump > most {
+            let (epoch, name) = (next.epoch, self.name(gateway));
+            self.accuse(next.t, format!("bump: epoch {epoch} moved {name}'s valve by {bump:.1}%"));
+        }
+    }
+
+    fn most_bump(&self, gateway: GatewayId, last: Accepted, next: Accepted) -> f32 {
         let setpoint = self.control.setpoints[gateway.index()];
         let retunes =
             |it: &Exchange| matches!(&it.asked, Asked::Write(points) if points.contains(&setpoint));
@@ -199,8 +218,7 @@ impl Judge {
     }
 
     /// G10. A step whose own command was lost is committed by a later one only while its scan is young.
-    fn check_step_ages(&mut self, t: Time, gateway: GatewayId, id: StateId, input_age: Duration) {
-        let age = input_age + self.control.references[gateway.index()].reach_back(id);
+    fn check_step_age(&mut self, t: Time, id: StateId, age: Duration) {
         if age > self.line.timing.max_input_age + STAMP_RESOLUTION {
             self.accuse(t, format!("G10: {id:?} committed a step whose scan was {age:?} old"));
         }

@@ -5,11 +5,12 @@ use baton_line::Record;
 use baton_model::{Action, BootId, Epoch, GatewayId};
 
 use super::Judge;
+use crate::field::Devices;
 
 impl Judge {
-    /// `outputs` are where the devices stand before the record takes effect.
-    pub fn logged(&mut self, t: Time, gateway: GatewayId, record: Record, outputs: &[f32]) {
-        self.watch_outputs(t, gateway, &record, outputs);
+    /// `devices` are as they stand before the record takes effect.
+    pub fn logged(&mut self, t: Time, gateway: GatewayId, record: Record, devices: &Devices) {
+        self.watch_outputs(t, gateway, &record, devices);
         match record {
             Record::Cycle { epoch, .. } | Record::Hold { epoch, .. } => {
                 self.lost_since_token.retain(|&token, _| epoch.is_token() || token > epoch);

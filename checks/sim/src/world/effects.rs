@@ -210,7 +210,7 @@ impl World {
                 self.hosts[at].action_log.note(decided, &record);
                 self.history.log.push((decided, gateway, record.clone()));
                 let field = self.hosts[at].field.as_ref().expect("every gateway has a field");
-                self.judge.logged(decided, gateway, record, &field.devices.known);
+                self.judge.logged(decided, gateway, record, &field.devices);
             }
         }
     }
