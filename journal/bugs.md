@@ -8,6 +8,7 @@ Those that are still open are in the README's known issues.
 - [The simulator's judge raises false alarms](the-judge-raises-false-alarms.md)
 
 ## Saved data is lost
+- [Going back to an earlier release erases saved writes](going-back-a-release-erases-writes.md)
 
 ## Machinery moves when it should not
 

@@ -11,6 +11,7 @@ mod names;
 use std::io;
 
 use baton_model::{CopyId, Line};
+use serde::de::DeserializeOwned;
 
 pub use self::disk::{Disk, FileDisk};
 pub use self::memory::MemoryDisk;
@@ -18,8 +19,9 @@ use self::names::Names;
 use crate::record::{Label, Record};
 use crate::{Loss, Recovered, Save};
 
-/// Rises when a version of Baton writes what an older one cannot read. Older formats can be read.
-const FORMAT: u32 = 3;
+/// Rises when a version of Baton writes what an older one cannot read, if only one more variant of an
+/// enum. Older formats can be read.
+const FORMAT: u32 = 4;
 
 /// Files of earlier formats end with their last frame or seal, even if that is torn.
 const FIRST_FORMAT_WITH_ZEROS: u32 = 3;
@@ -46,6 +48,12 @@ pub enum OpenError {
     /// Another version of Baton wrote it.
     #[error("the point log has format {0}, and this version of Baton reads formats up to {FORMAT}")]
     Format(u32),
+    /// A frame passes its checksum, so it is what was written, and yet it means nothing to us.
+    #[error(
+        "the point log is undamaged, but this version of Baton cannot read it; \
+         run the version that wrote it, or give this copy an empty data directory"
+    )]
+    Unreadable,
 }
 
 /// Performs a replica's saves.
@@ -139,16 +147,16 @@ fn recover(file: &[u8], names: &Names) -> Result<Recovered, OpenError> {
     };
     let mut recovered = Recovered::default();
     let mut reader = frames::Reader::new(file);
-    let Some((format, written_by)) = reader.frame().map(read_heading).transpose()?.flatten() else {
+    let Some((format, written_by)) = reader.frame().map(read_heading).transpose()? else {
         return lost(if file.is_empty() { Loss::Empty } else { Loss::Corrupt }, recovered);
     };
     let renumbering = written_by.renumbering_to(names)?;
     let mut has_image = false;
     while let Some(payload) = reader.frame() {
-        let contents = postcard::from_bytes::<(Label, Vec<Record>)>(payload).ok();
-        let Some((label, records)) = contents.filter(|(label, _)| label.is_possible()) else {
+        let (label, records) = decode::<(Label, Vec<Record>)>(payload)?;
+        if !label.is_possible() {
             return lost(Loss::Corrupt, recovered);
-        };
+        }
         recovered.label = label;
         recovered.records.extend(records.into_iter().filter_map(|r| renumbering.apply(r)));
         has_image = true;
@@ -162,13 +170,20 @@ fn recover(file: &[u8], names: &Names) -> Result<Recovered, OpenError> {
     }
 }
 
-fn read_heading(payload: &[u8]) -> Result<Option<(u32, Names)>, OpenError> {
+fn read_heading(payload: &[u8]) -> Result<(u32, Names), OpenError> {
     match postcard::take_from_bytes(payload) {
-        Ok((format @ 1..=FORMAT, names)) => {
-            Ok(postcard::from_bytes(names).ok().map(|names| (format, names)))
-        }
+        Ok((format @ 1..=FORMAT, names)) => Ok((format, decode(names)?)),
         Ok((other, _)) => Err(OpenError::Format(other)),
-        Err(_) => Ok(None),
+        Err(_) => Err(OpenError::Unreadable),
+    }
+}
+
+/// Decodes all of a payload whose checksum has passed. To take a failure for damage would let our
+/// first save replace a file that another version can read.
+fn decode<T: DeserializeOwned>(payload: &[u8]) -> Result<T, OpenError> {
+    match postcard::take_from_bytes(payload) {
+        Ok((contents, [])) => Ok(contents),
+        _ => Err(OpenError::Unreadable),
     }
 }
 
@@ -200,6 +215,22 @@ mod tests {
         };
         for length in save()..=save() {
             assert_eq!(recover(&file[..length], &names).unwrap().loss(), None, "{length} bytes");
+        }
+    }
+
+    #[test]
+    fn a_sound_frame_that_cannot_be_read_is_refused_and_not_taken_for_damage() {
+        let names = Names::of(&baton_model::example(3), CopyId(0));
+        let unknown_variant = 99_u8;
+        let heading = frames::frame(0, &(FORMAT, &names));
+        let with_image = |image: Vec<u8>| [heading.clone(), image].concat();
+        let no_records = Vec::<Record>::new();
+        for file in [
+            frames::frame(0, &(FORMAT, "line", "a", vec![unknown_variant])),
+            with_image(frames::frame(heading.len(), &(Label::default(), vec![unknown_variant]))),
+            with_image(frames::frame(heading.len(), &(Label::default(), no_records, "more"))),
+        ] {
+            assert!(matches!(recover(&file, &names), Err(OpenError::Unreadable)));
         }
     }
 
