@@ -10,6 +10,8 @@ Those that are still open are in the README's known issues.
 ## Saved data is lost
 - [Going back to an earlier release erases saved writes](going-back-a-release-erases-writes.md)
 
+- [A large write that waited at a frozen copy overwrote a newer one](large-write-outlasts-a-freeze.md)
+
 ## Machinery moves when it should not
 
 ## An epoch falls, or output is late

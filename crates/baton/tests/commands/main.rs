@@ -14,6 +14,7 @@ mod floods;
 mod guide;
 mod harness;
 mod hosts;
+mod late_writes;
 mod linking;
 mod modbus;
 mod monitoring;

@@ -10,9 +10,9 @@ use std::io::{self, IoSlice};
 use std::net::IpAddr;
 use std::os::fd::RawFd;
 use std::pin::Pin;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use baton_node::access::Caller;
@@ -20,6 +20,8 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::JoinHandle;
+
+use super::fresh::holds_stale_bytes;
 
 /// Age is counted in sweeps, which no step of a clock can hurry.
 pub const SWEEP_EVERY: Duration = Duration::from_secs(5);
@@ -38,11 +40,18 @@ pub struct Connection {
     owner: OnceLock<(Caller, OwnedSemaphorePermit)>,
     /// Only what we send counts as activity, so a request that trickles in buys no time.
     quiet_sweeps: AtomicU32,
+    is_late: AtomicBool,
 }
 
 impl Connection {
     pub fn new(from: IpAddr, socket: RawFd) -> Arc<Self> {
-        Arc::new(Self { from, socket, owner: OnceLock::new(), quiet_sweeps: AtomicU32::new(0) })
+        let (owner, quiet_sweeps, is_late) = Default::default();
+        Arc::new(Self { from, socket, owner, quiet_sweeps, is_late })
+    }
+
+    /// Whether anything has [lain in it for too long](super::fresh).
+    pub fn is_late(&self) -> bool {
+        self.is_late.load(Ordering::Relaxed)
     }
 
     /// Counts the connection as its first caller's, unless that one has too many.
@@ -174,7 +183,7 @@ impl Entry {
     }
 }
 
-/// A stream that tells its [`Connection`] whenever we get a byte into it.
+/// A stream that tells its [`Connection`] whenever we get a byte into it, or come late to read one.
 pub struct TrackedStream(pub TcpStream, pub Arc<Connection>);
 
 impl AsyncRead for TrackedStream {
@@ -183,6 +192,8 @@ impl AsyncRead for TrackedStream {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        ready!(self.0.poll_read_ready(context))?;
+        self.1.is_late.fetch_or(holds_stale_bytes(&self.0), Ordering::Relaxed);
         Pin::new(&mut self.0).poll_read(context, buffer)
     }
 }

@@ -2,8 +2,12 @@
 //!
 //! The kernel takes connections and requests for a copy that is frozen. By the time the copy wakes,
 //! the client has given up and written a newer value elsewhere, and the old one would overwrite it.
+//!
+//! Not all of a request need be in the socket by then. What did not fit in its buffer, or waited for
+//! a TLS handshake, arrives only on waking and looks new. So a connection in which anything has lain
+//! for too long is *late*: it takes no change, and is closed after its next answer.
 
-use std::os::fd::RawFd;
+use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +16,7 @@ use axum::http::StatusCode;
 use baton_api::Problem;
 use baton_node::copy::{Service, TurnedAway};
 use serde::de::DeserializeOwned;
+use tokio::net::TcpStream;
 
 use super::connections::Connection;
 use super::problem::{parse, read_body};
@@ -28,13 +33,11 @@ impl<T: DeserializeOwned> FromRequest<Service> for FreshBody<T> {
     type Rejection = Problem;
 
     async fn from_request(request: Request, service: &Service) -> Result<Self, Problem> {
-        let socket = request
-            .extensions()
-            .get::<Arc<Connection>>()
-            .expect("the listener tracks every connection")
-            .socket;
+        let connection = request.extensions().get::<Arc<Connection>>().cloned();
+        let connection = connection.expect("the listener tracks every connection");
         let bytes = read_body(request, service).await?;
-        let Some(waited) = client_has_waited(socket).filter(|&waited| waited < STALE_AFTER) else {
+        let is_fresh = |&waited: &Duration| waited < STALE_AFTER && !connection.is_late();
+        let Some(waited) = client_has_waited(connection.socket).filter(is_fresh) else {
             service.count_refusal(TurnedAway::Stale);
             let detail = "this copy was stalled and saw the request too late; nothing has changed";
             return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, detail));
@@ -47,6 +50,13 @@ impl<T: DeserializeOwned> FromRequest<Service> for FreshBody<T> {
         }
         parse(&bytes).map(Self)
     }
+}
+
+/// Whether what is about to be read has lain for too long. A read lets more in, so ask before it.
+pub fn holds_stale_bytes(stream: &TcpStream) -> bool {
+    // In this order, or bytes that end a long silence just now would pass for old ones.
+    rustix::io::ioctl_fionread(stream).is_ok_and(|unread| unread > 0)
+        && client_has_waited(stream.as_raw_fd()).is_some_and(|waited| waited >= STALE_AFTER)
 }
 
 /// How long ago the client last sent anything, unless it has hung up.

@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use axum::Router;
-use axum::http::StatusCode;
+use axum::http::header::CONNECTION;
+use axum::http::{HeaderValue, StatusCode};
 use baton_api::Problem;
 use baton_files::disk::read_secret;
 use baton_files::tls;
@@ -18,7 +19,7 @@ use baton_node::copy::{Service, TurnedAway};
 use baton_node::{Live, Node};
 use baton_os::retry;
 use baton_os::threads::Timer;
-use futures_util::StreamExt;
+use futures_util::{StreamExt, TryFutureExt};
 use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
@@ -171,7 +172,12 @@ async fn converse(
 ) {
     let answer = hyper::service::service_fn(|mut request| {
         request.extensions_mut().insert(connection.clone());
-        allow_other_origins(request, router.clone())
+        allow_other_origins(request, router.clone()).map_ok(|mut response| {
+            if connection.is_late() {
+                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
+            response
+        })
     });
     let mut http = http1::Builder::new();
     // Whatever goes wrong is the client's doing, and hyper has told it so if it could.
