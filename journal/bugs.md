@@ -20,3 +20,4 @@ Those that are still open are in the README's known issues.
 
 ## Security, crashes and hangs
 
+- [Connections with no token stopped a line](tls-strangers-stop-the-line.md)

@@ -7,6 +7,7 @@ mod bad_input;
 mod certificates;
 mod console;
 mod control;
+mod costly_connections;
 mod deployment;
 mod doses;
 mod first_line;

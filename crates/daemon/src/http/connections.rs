@@ -11,9 +11,9 @@ use std::net::IpAddr;
 use std::os::fd::RawFd;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, Weak};
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use baton_node::access::Caller;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -32,6 +32,30 @@ const IDLE_SWEEPS: u32 = 24;
 
 const MAX_STRANGERS: usize = 1024;
 
+/// A connection reads no more in one [turn](super::turns) once it has been reading for this long.
+const READING_PER_TURN: Duration = Duration::from_micros(250);
+/// Several times what a handshake and a request take.
+const COSTLY: Duration = Duration::from_millis(2);
+
+/// Whose work a connection's is. Each party gets as many turns as another.
+#[derive(PartialEq, Eq, Hash)]
+pub enum Party {
+    Token(String),
+    /// Those that have cost much are a party apart, so that a newcomer from their address passes them.
+    Strangers {
+        from: IpAddr,
+        are_costly: bool,
+    },
+}
+
+#[derive(Default)]
+struct Effort {
+    /// In all its turns so far.
+    spent: Duration,
+    /// In this turn.
+    first_read: Option<Instant>,
+}
+
 /// What is known of one connection.
 pub struct Connection {
     pub from: IpAddr,
@@ -41,12 +65,13 @@ pub struct Connection {
     /// Only what we send counts as activity, so a request that trickles in buys no time.
     quiet_sweeps: AtomicU32,
     is_late: AtomicBool,
+    effort: Mutex<Effort>,
 }
 
 impl Connection {
     pub fn new(from: IpAddr, socket: RawFd) -> Arc<Self> {
-        let (owner, quiet_sweeps, is_late) = Default::default();
-        Arc::new(Self { from, socket, owner, quiet_sweeps, is_late })
+        let (owner, quiet_sweeps, is_late, effort) = Default::default();
+        Arc::new(Self { from, socket, owner, quiet_sweeps, is_late, effort })
     }
 
     /// Whether anything has [lain in it for too long](super::fresh).
@@ -60,8 +85,34 @@ impl Connection {
             || caller.connect().is_some_and(|leave| self.owner.set((caller.clone(), leave)).is_ok())
     }
 
+    /// Its first caller, unless it is a stranger.
+    pub fn owner(&self) -> Option<&Caller> {
+        self.owner.get().map(|(caller, _)| caller)
+    }
+
+    pub fn party(&self) -> Party {
+        match self.owner() {
+            Some(owner) => Party::Token(owner.name().into()),
+            None => Party::Strangers { from: self.from, are_costly: self.effort().spent >= COSTLY },
+        }
+    }
+
+    pub fn end_turn(&self, took: Duration) {
+        let mut effort = self.effort();
+        *effort = Effort { spent: effort.spent + took, first_read: None };
+    }
+
+    fn may_read_in_this_turn(&self) -> bool {
+        let now = Instant::now();
+        now - *self.effort().first_read.get_or_insert(now) < READING_PER_TURN
+    }
+
+    fn effort(&self) -> MutexGuard<'_, Effort> {
+        self.effort.lock().expect("a panic ends the process")
+    }
+
     fn is_authenticated(&self) -> bool {
-        self.owner.get().is_some()
+        self.owner().is_some()
     }
 }
 
@@ -145,7 +196,7 @@ impl Connections {
         self.known.retain(|entry| {
             entry.stays_if(entry.connection.upgrade().is_some_and(|connection| {
                 connection.quiet_sweeps.fetch_add(1, Ordering::Relaxed) < IDLE_SWEEPS
-                    && connection.owner.get().is_some_and(|(caller, _)| is_valid(caller))
+                    && connection.owner().is_some_and(&is_valid)
             }))
         });
     }
@@ -184,6 +235,7 @@ impl Entry {
 }
 
 /// A stream that tells its [`Connection`] whenever we get a byte into it, or come late to read one.
+/// It also keeps its turns short.
 pub struct TrackedStream(pub TcpStream, pub Arc<Connection>);
 
 impl AsyncRead for TrackedStream {
@@ -193,6 +245,10 @@ impl AsyncRead for TrackedStream {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         ready!(self.0.poll_read_ready(context))?;
+        if !self.1.may_read_in_this_turn() {
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
         self.1.is_late.fetch_or(holds_stale_bytes(&self.0), Ordering::Relaxed);
         Pin::new(&mut self.0).poll_read(context, buffer)
     }

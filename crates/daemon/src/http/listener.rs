@@ -32,6 +32,7 @@ use super::connections::{Connection, Connections, SWEEP_EVERY, TrackedStream};
 use super::console::allow_other_origins;
 use super::patience::Patience;
 use super::problem::PROBLEM_JSON;
+use super::turns::Turns;
 
 const MAX_CONNECTIONS: usize = 16_384;
 /// Clients get at most this share of the files that we may open, so the disk never goes without.
@@ -80,7 +81,7 @@ impl Listener {
             timer.sleep(SWEEP_EVERY).await;
             Some(((), timer))
         }));
-        let mut patience = Patience::default();
+        let (mut patience, turns) = (Patience::default(), Turns::default());
         loop {
             let accepted = tokio::select! {
                 accepted = self.socket.accept() => accepted,
@@ -110,7 +111,8 @@ impl Listener {
                 router.clone(),
                 service.clone(),
             );
-            connections.add(&connection, tokio::spawn(visit));
+            connections
+                .add(&connection, tokio::spawn(turns.clone().take(connection.clone(), visit)));
             self.make_room(&mut connections, &mut patience, &mut pause, &service).await;
         }
     }

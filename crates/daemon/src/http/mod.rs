@@ -1,4 +1,5 @@
-//! The HTTP API. It runs on the point thread, so no client can delay a cycle.
+//! The HTTP API. It runs on the point thread, so no client can delay a cycle, and in [`turns`], so none
+//! can keep the replica waiting.
 
 mod catalog;
 mod connections;
@@ -12,6 +13,7 @@ mod patience;
 mod problem;
 mod routes;
 mod sign_in;
+mod turns;
 
 use axum::http::{Method, StatusCode, Uri};
 use axum::{Router, middleware};
