@@ -12,6 +12,8 @@ Those that are still open are in the README's known issues.
 
 - [A large write that waited at a frozen copy overwrote a newer one](large-write-outlasts-a-freeze.md)
 
+- [An OPC UA write that was given up overwrites one that was saved later](abandoned-opc-ua-write-lands-later.md)
+
 ## Machinery moves when it should not
 
 ## An epoch falls, or output is late

@@ -77,7 +77,7 @@ fn sealed(peer: &Peer, bytes: &[u8]) -> Result<()> {
 
 fn take_chunk(channel: &mut Channel, chunk: &[u8]) -> Result<()> {
     if let Some(message) = channel.handle_chunk(chunk)? {
-        messages::handle_of(&message.body)?;
+        messages::header_of(&message.body)?;
         // Some requests are encoded again, for the library.
         let again = messages::encode(&messages::decode::<RequestMessage>(&message.body)?)?;
         assert!(again.len() <= 8 * message.body.len(), "a few bytes have become many");

@@ -10,6 +10,9 @@ use crate::State;
 
 /// The header in which an adapter says whose request it relays: its own token, a space, and an address.
 pub const RELAYED_HEADER: &str = "baton-relayed";
+/// The header that says for how many more milliseconds somebody waits for a change. An adapter sends
+/// it, since its own clients give up without hanging up.
+pub const PATIENCE_HEADER: &str = "baton-patience-ms";
 /// The file in an adapter's directory that holds its [`AdapterCredentials`].
 pub const CREDENTIALS_FILE: &str = "adapter.json";
 

@@ -14,8 +14,7 @@ use tokio::sync::Semaphore;
 use tokio::task::AbortHandle;
 use tokio::time::sleep;
 
-use crate::connection;
-use crate::handshake::Handshake;
+use crate::connection::{self, Services};
 use crate::transport::chunk::MAX_MESSAGE;
 use crate::users::User;
 
@@ -39,6 +38,8 @@ pub struct Connections {
 pub struct Place {
     connections: Arc<Connections>,
     id: u64,
+    /// Where its client is.
+    pub from: IpAddr,
 }
 
 struct State {
@@ -49,7 +50,6 @@ struct State {
 }
 
 struct Entry {
-    from: IpAddr,
     task: AbortHandle,
     /// The library's id for its channel.
     channel: Option<u32>,
@@ -78,11 +78,11 @@ impl Connections {
         self: &Arc<Self>,
         first: (TcpStream, SocketAddr),
         listener: &TcpListener,
-        handshake: Arc<Handshake>,
+        services: Arc<Services>,
     ) {
-        self.admit(first, handshake.clone());
+        self.admit(first, services.clone());
         loop {
-            self.admit(accept(listener).await, handshake.clone());
+            self.admit(accept(listener).await, services.clone());
             if self.awake().push_out_a_stranger() {
                 sleep(CROWDED_PAUSE).await;
             }
@@ -111,32 +111,21 @@ impl Connections {
         entries.entry(id).and_modify(|entry| entry.known = Some((user, session)));
     }
 
-    /// Where the client of one of the library's channels is, unless it has gone.
-    pub fn address_of(&self, channel: u32) -> Option<IpAddr> {
-        self.awake().entries.values().find(|entry| entry.channel == Some(channel)).map(|v| v.from)
-    }
-
     /// The sessions of the known users that are connected. It must be asked often, as a sign of life.
     pub fn sessions(&self) -> Vec<u32> {
         self.awake().entries.values().filter_map(|entry| Some(entry.known.as_ref()?.1)).collect()
     }
 
-    fn admit(self: &Arc<Self>, (client, from): (TcpStream, SocketAddr), handshake: Arc<Handshake>) {
+    fn admit(self: &Arc<Self>, (client, from): (TcpStream, SocketAddr), services: Arc<Services>) {
         let mut state = self.awake();
         state.arrivals += 1;
         let (id, connections) = (state.arrivals, self.clone());
         let task = tokio::spawn(async move {
-            let place = Place { connections, id };
-            connection::serve(client, &place, &handshake).await;
+            let place = Place { connections, id, from: from.ip() };
+            connection::serve(client, &place, &services).await;
             place.connections.awake().entries.remove(&id);
         });
-        let entry = Entry {
-            from: from.ip(),
-            task: task.abort_handle(),
-            channel: None,
-            known: None,
-            unfinished: 0,
-        };
+        let entry = Entry { task: task.abort_handle(), channel: None, known: None, unfinished: 0 };
         state.entries.insert(id, entry);
     }
 

@@ -17,14 +17,17 @@ mod connection;
 mod connections;
 mod feeds;
 mod handshake;
+mod lateness;
 mod library;
 mod monitors;
 mod nodes;
 mod redundancy;
 mod settings;
+mod socket;
 mod tree;
 mod users;
 mod values;
+mod writes;
 
 use std::io::ErrorKind;
 use std::net::SocketAddr;
@@ -39,6 +42,7 @@ use tokio::net::TcpListener;
 use tokio::time::sleep;
 
 use self::certificates::Certificates;
+use self::connection::Services;
 use self::connections::Connections;
 use self::handshake::Handshake;
 use self::library::Upstream;
@@ -105,6 +109,8 @@ async fn serve_clients(
         .map_err(|error| anyhow!(error))?;
     redundancy::declare(&handle, &adapter.settings)?;
     let handshake = Handshake::new(adapter.clone(), config, certificates, upstream, handle.clone());
+    let nodes = handle.node_managers().get_of_type().context("our nodes are missing")?;
+    let services = Services { handshake, nodes, users: users.clone(), library: handle.clone() };
 
     let sampling = async {
         let mut ticks = ticks(TICK);
@@ -119,6 +125,6 @@ async fn serve_clients(
         result = server.run_with(inside) => result.map_err(|error| anyhow!(error)),
         () = sampling => Ok(()),
         () = users.keep_checking() => Ok(()),
-        () = connections.serve(first, listener, Arc::new(handshake)) => Ok(()),
+        () = connections.serve(first, listener, Arc::new(services)) => Ok(()),
     }
 }

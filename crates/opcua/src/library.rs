@@ -3,17 +3,15 @@
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 
-use bytes::{Bytes, BytesMut};
 use opcua::core::{RequestMessage, ResponseMessage};
 use opcua::crypto::{SecurityPolicy, random};
-use opcua::types::{MessageSecurityMode, OpenSecureChannelRequest, StatusCode};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use opcua::types::{MessageSecurityMode, OpenSecureChannelRequest};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
+use crate::socket::{CLOSED, Socket};
 use crate::transport::chunk::{self, Assembly, Fields, Hello, MAX_CHUNK, Message};
 use crate::transport::{Result, messages};
 
-const CLOSED: StatusCode = StatusCode::BadConnectionClosed;
 /// More than there can be connections.
 const BACKLOG: u32 = 512;
 
@@ -22,12 +20,6 @@ const BACKLOG: u32 = 512;
 pub struct Upstream {
     pub socket: SocketAddr,
     pub path: String,
-}
-
-/// A socket that carries chunks.
-pub struct Socket {
-    stream: TcpStream,
-    unread: BytesMut,
 }
 
 pub struct Library {
@@ -56,29 +48,6 @@ impl Upstream {
     }
 }
 
-impl Socket {
-    pub fn new(stream: TcpStream) -> Self {
-        // It fails only on a connection that has already ended.
-        drop(stream.set_nodelay(true));
-        Self { stream, unread: BytesMut::new() }
-    }
-
-    /// Nothing is lost if this is given up.
-    pub async fn next_chunk(&mut self) -> Result<Bytes> {
-        loop {
-            if let Some(chunk) = chunk::take(&mut self.unread)? {
-                return Ok(chunk);
-            }
-            let count = self.stream.read_buf(&mut self.unread).await;
-            count.ok().filter(|&count| count > 0).ok_or(CLOSED)?;
-        }
-    }
-
-    pub async fn send(&mut self, bytes: &[u8]) -> Result<()> {
-        self.stream.write_all(bytes).await.or(Err(CLOSED))
-    }
-}
-
 impl Library {
     /// Opens a channel that never needs renewing, for a client that takes what its `hello` says.
     pub async fn connect(upstream: &Upstream, hello: Hello) -> Result<Self> {
@@ -97,7 +66,7 @@ impl Library {
         let (security, numbers) = (security.concat(), [1_u32, 1].map(u32::to_le_bytes).concat());
         socket.send(&chunk::build(b"OPNF", &[0], &[security, numbers, request].concat())).await?;
 
-        let answer = socket.next_chunk().await?;
+        let (answer, _) = socket.next_chunk().await?;
         let mut fields = Fields::after_header(&answer)?;
         let _security = (fields.number()?, fields.string()?, fields.string()?, fields.string()?);
         let _numbers = (fields.number()?, fields.number()?);
@@ -120,7 +89,7 @@ impl Library {
     /// The next response. Nothing is lost if this is given up.
     pub async fn next(&mut self) -> Result<Message> {
         loop {
-            let chunk = self.socket.next_chunk().await?;
+            let (chunk, _) = self.socket.next_chunk().await?;
             let mut fields = Fields::after_header(&chunk)?;
             if chunk.starts_with(b"ERR") {
                 return Err(fields.number()?.into());

@@ -1,18 +1,18 @@
-//! The library's services on our nodes: browse, read, write and monitor.
+//! The library's services on our nodes: browse, read and monitor.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use baton_adapter::Adapter;
-use baton_api::{CopyState, Role, State};
+use baton_api::Role;
 use baton_model::PointId;
 use opcua::nodes::{DefaultTypeTree, TypeTree};
 use opcua::server::CreateMonitoredItem;
 use opcua::server::diagnostics::NamespaceMetadata;
 use opcua::server::node_manager::{
     AddReferenceResult, BrowseNode, BrowsePathItem, NodeManager, ParsedReadValueId, ReadNode,
-    RequestContext, ServerContext, WriteNode,
+    RequestContext, ServerContext,
 };
 use opcua::types::{
     AttributeId, DataValue, DateTime, NodeId, NumericRange, RelativePathElement, StatusCode,
@@ -35,7 +35,7 @@ const LEAST_POINTS: usize = 100;
 const MOST_REFERENCES: usize = 100_000;
 
 pub struct Nodes {
-    tree: Tree,
+    pub tree: Tree,
     users: Arc<Users>,
     monitors: Arc<Monitors>,
     in_hand: Semaphore,
@@ -65,7 +65,7 @@ impl Nodes {
         context: &RequestContext,
         points: usize,
     ) -> Result<(Arc<User>, SemaphorePermit<'_>), StatusCode> {
-        let user = self.users.of(context)?;
+        let user = self.users.of(&context.token)?;
         let permit = self.in_hand.try_acquire_many(points.max(LEAST_POINTS) as u32);
         Ok((user, permit.map_err(|_| StatusCode::BadServerTooBusy)?))
     }
@@ -88,27 +88,6 @@ impl Nodes {
             None => Shown::nothing(StatusCode::BadOutOfService, now),
         };
         Ok(points.iter().map(shown).collect())
-    }
-
-    async fn write_points(
-        &self,
-        context: &RequestContext,
-        user: &User,
-        batch: &[(String, f64)],
-    ) -> StatusCode {
-        let (adapter, _turn) = (&self.tree.adapter, user.calls.acquire().await);
-        // A copy's 503 does not say that nothing has changed, so one that would give it is not asked.
-        let is_open = |copy_state: Option<CopyState>| {
-            copy_state.is_some_and(|copy_state| copy_state.state != State::CatchingUp)
-        };
-        let is_open = is_open(adapter.copy_state()) || is_open(adapter.fresh_copy_state().await);
-        // A client that has gone may have written something newer elsewhere.
-        match self.users.address_of(context).filter(|_| is_open) {
-            Some(from) => {
-                values::status_of_write(&adapter.relay(user.copy.clone(), from).write(batch).await)
-            }
-            None => StatusCode::BadOutOfService,
-        }
     }
 
     fn asked(&self, role: Option<Role>, wanted: &ParsedReadValueId) -> Result<Asked, StatusCode> {
@@ -158,17 +137,6 @@ impl Nodes {
                 && fits((*kind).into())
         });
         found.map(|reference| reference.target)
-    }
-
-    fn to_write(&self, write: &WriteNode) -> Result<(String, f64), StatusCode> {
-        match self.tree.find(&write.value().node_id).ok_or(StatusCode::BadNodeIdUnknown)? {
-            node @ Node::Point(point) => {
-                let value =
-                    values::to_write(self.tree.adapter.catalog.point(point), write.value())?;
-                Ok((self.tree.name(node).1.to_owned(), value))
-            }
-            _ => Err(StatusCode::BadNotWritable),
-        }
     }
 }
 
@@ -253,30 +221,6 @@ impl NodeManager for Nodes {
         let (shown, now) = (self.read_points(&user, &points).await?, DateTime::now());
         for (read, shown) in live.into_iter().zip(shown) {
             read.set_result(shown.to_data_value(now, timestamps));
-        }
-        Ok(())
-    }
-
-    /// Each node has its own result, as the standard has it. Those that are in order make one batch.
-    async fn write(
-        &self,
-        context: &RequestContext,
-        writes: &mut [&mut WriteNode],
-    ) -> Result<(), StatusCode> {
-        let (user, _permit) = self.admit(context, writes.len())?;
-        let (mut batch, mut sound) = (Vec::new(), Vec::new());
-        for write in writes {
-            match self.to_write(write) {
-                Ok(value) => {
-                    batch.push(value);
-                    sound.push(write);
-                }
-                Err(status) => write.set_status(status),
-            }
-        }
-        if !batch.is_empty() {
-            let status = self.write_points(context, &user, &batch).await;
-            sound.into_iter().for_each(|write| write.set_status(status));
         }
         Ok(())
     }

@@ -3,7 +3,6 @@
 //! All that is asked of the copy for a session is asked with that token, so the copy decides.
 
 use std::collections::HashMap;
-use std::net::IpAddr;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -92,19 +91,14 @@ impl Users {
 
     /// Tells the table of connections whose connection this is.
     pub fn welcome(&self, context: &RequestContext) {
-        if let Ok(user) = self.of(context) {
+        if let Ok(user) = self.of(&context.token) {
             self.connections.recognise(channel(context), context.session_id, user);
         }
     }
 
     /// Whoever sent a request, if it has a token that still holds.
-    pub fn of(&self, context: &RequestContext) -> Result<Arc<User>, StatusCode> {
-        lock(&self.by_token).get(&context.token.0).cloned().ok_or(StatusCode::BadUserAccessDenied)
-    }
-
-    /// Where the sender of a request is, unless it has gone.
-    pub fn address_of(&self, context: &RequestContext) -> Option<IpAddr> {
-        self.connections.address_of(channel(context))
+    pub fn of(&self, token: &UserToken) -> Result<Arc<User>, StatusCode> {
+        lock(&self.by_token).get(&token.0).cloned().ok_or(StatusCode::BadUserAccessDenied)
     }
 
     /// Forgets the tokens that have been revoked, and closes their connections.

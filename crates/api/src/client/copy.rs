@@ -12,8 +12,8 @@ use serde_json::json;
 
 use super::Watch;
 use crate::{
-    ActionAnswer, ActionRequest, Catalog, Problem, RELAYED_HEADER, Readings, Status, WatchRequest,
-    Written, tls,
+    ActionAnswer, ActionRequest, Catalog, PATIENCE_HEADER, Problem, RELAYED_HEADER, Readings,
+    Status, WatchRequest, Written, tls,
 };
 
 /// Longer than any copy takes to give up on a majority.
@@ -91,6 +91,7 @@ pub struct CopyClient {
     token: String,
     timeout: Duration,
     relayed: Option<String>,
+    patience: Option<Duration>,
 }
 
 impl CopyClient {
@@ -106,7 +107,8 @@ impl CopyClient {
             .pool_idle_timeout(IDLE_TIMEOUT)
             .build()
             .expect("it loads nothing from the system");
-        Self { http, id, root, token: token.into(), timeout: DEFAULT_TIMEOUT, relayed: None }
+        let (token, timeout) = (token.into(), DEFAULT_TIMEOUT);
+        Self { http, id, root, token, timeout, relayed: None, patience: None }
     }
 
     /// The same client, giving up on each request after `timeout`.
@@ -119,6 +121,12 @@ impl CopyClient {
     #[must_use]
     pub fn relaying(self, adapter_token: &str, from: IpAddr) -> Self {
         Self { relayed: Some(format!("{adapter_token} {from}")), ..self }
+    }
+
+    /// The same client, whose changes the copy does not begin once `patience` has passed.
+    #[must_use]
+    pub fn with_patience(self, patience: Duration) -> Self {
+        Self { patience: Some(patience), ..self }
     }
 
     /// The copy's name on its line.
@@ -207,7 +215,10 @@ impl CopyClient {
 
     fn untimed(&self, method: Method, path: &str) -> RequestBuilder {
         let request = self.http.request(method, format!("{}{path}", self.root));
-        let request = request.bearer_auth(&self.token);
+        let mut request = request.bearer_auth(&self.token);
+        if let Some(patience) = self.patience {
+            request = request.header(PATIENCE_HEADER, patience.as_millis().to_string());
+        }
         self.relayed.iter().fold(request, |request, value| request.header(RELAYED_HEADER, value))
     }
 }

@@ -21,6 +21,7 @@ mod modbus;
 mod monitoring;
 mod nodes;
 mod opc_ua;
+mod opc_ua_abandoned;
 mod operate;
 mod reactor;
 mod rotation;

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use axum::extract::{FromRequest, Request};
 use axum::http::StatusCode;
-use baton_api::Problem;
+use baton_api::{PATIENCE_HEADER, Problem};
 use baton_node::copy::{Service, TurnedAway};
 use serde::de::DeserializeOwned;
 use tokio::net::TcpStream;
@@ -35,8 +35,9 @@ impl<T: DeserializeOwned> FromRequest<Service> for FreshBody<T> {
     async fn from_request(request: Request, service: &Service) -> Result<Self, Problem> {
         let connection = request.extensions().get::<Arc<Connection>>().cloned();
         let connection = connection.expect("the listener tracks every connection");
+        let limit = patience_of(&request).map_or(STALE_AFTER, |patience| patience.min(STALE_AFTER));
         let bytes = read_body(request, service).await?;
-        let is_fresh = |&waited: &Duration| waited < STALE_AFTER && !connection.is_late();
+        let is_fresh = |&waited: &Duration| waited < limit && !connection.is_late();
         let Some(waited) = client_has_waited(connection.socket).filter(is_fresh) else {
             service.count_refusal(TurnedAway::Stale);
             let detail = "this copy was stalled and saw the request too late; nothing has changed";
@@ -57,6 +58,10 @@ pub fn holds_stale_bytes(stream: &TcpStream) -> bool {
     // In this order, or bytes that end a long silence just now would pass for old ones.
     rustix::io::ioctl_fionread(stream).is_ok_and(|unread| unread > 0)
         && client_has_waited(stream.as_raw_fd()).is_some_and(|waited| waited >= STALE_AFTER)
+}
+
+fn patience_of(request: &Request) -> Option<Duration> {
+    request.headers().get(PATIENCE_HEADER)?.to_str().ok()?.parse().ok().map(Duration::from_millis)
 }
 
 /// How long ago the client last sent anything, unless it has hung up.

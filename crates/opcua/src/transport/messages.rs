@@ -9,8 +9,8 @@ use opcua::types::{
     StatusCode, TypeLoader, TypeLoaderCollection,
 };
 
-use super::Result;
 use super::chunk::MAX_MESSAGE;
+use super::{Result, require};
 
 /// The longest array, and so the most nodes in a request: a line of the usual size, and to spare.
 pub const MOST_NODES: usize = 65_535;
@@ -71,9 +71,15 @@ pub fn decode<M: Message>(body: &[u8]) -> Result<M> {
     })
 }
 
-/// What a client calls a request, even if the rest of it makes no sense.
-pub fn handle_of(body: &[u8]) -> Result<u32> {
-    guarded(body, |_, stream, context| Ok(RequestHeader::decode(stream, context)?.request_handle))
+/// A request's header, even if the rest of it makes no sense.
+pub fn header_of(body: &[u8]) -> Result<RequestHeader> {
+    guarded(body, |_, stream, context| Ok(RequestHeader::decode(stream, context)?))
+}
+
+/// The list of what a request asks for, which must be neither empty nor longer than `most`.
+pub(crate) fn operations<T>(asked: Option<Vec<T>>, most: usize) -> Result<Vec<T>> {
+    let asked = asked.filter(|asked| !asked.is_empty()).ok_or(StatusCode::BadNothingToDo)?;
+    require(asked.len() <= most, StatusCode::BadTooManyOperations).map(|()| asked)
 }
 
 fn guarded<T>(

@@ -1,0 +1,22 @@
+//! An OPC UA write that its client has given up never overwrites one that it has since saved elsewhere.
+
+use crate::harness::Plant;
+
+fn play(story: &str) {
+    Plant::start("--opcua").play("opc_ua_abandoned.py", story);
+}
+
+#[test]
+fn a_write_given_up_at_a_briefly_frozen_adapter_is_not_made_even_if_a_keep_alive_follows_it() {
+    play("frozen_adapter");
+}
+
+#[test]
+fn a_write_given_up_while_the_adapter_waits_for_its_copy_is_not_made() {
+    play("frozen_copy");
+}
+
+#[test]
+fn a_write_given_up_while_the_network_holds_it_is_not_made() {
+    play("held_on_its_way");
+}

@@ -1,0 +1,61 @@
+"""Stories of a hot-redundant SCADA client, which gives a write up without hanging up."""
+
+import asyncio
+
+import plant
+from opc_ua import BROKEN, SERVICE_LEVEL, connected, outcome, point, shows
+from plant import order
+
+# A little over the second for which a client is taken to wait.
+PATIENCE = 1.2
+
+
+async def fail_over(first, other, release, meanwhile=None):
+    """Writes 11 at a server that is held up, and 22 at another. Only then is the first released."""
+    second = await connected(other)
+    old = asyncio.create_task(outcome(point(first).write_value(11.0)))
+    await asyncio.sleep(PATIENCE)
+    await point(second).write_value(22.0)
+    if meanwhile:
+        await meanwhile()
+    release()
+    # A server that has been frozen for two seconds hangs up instead.
+    [result] = await asyncio.gather(old, return_exceptions=True)
+    assert result == "BadOutOfService" or isinstance(result, BROKEN), result
+    assert plant.value(other) == 22.0
+
+
+async def frozen_adapter():
+    first, reads = await connected("a"), []
+
+    async def keep_alive():
+        reads.append(asyncio.create_task(first.get_node(SERVICE_LEVEL).read_value()))
+        await asyncio.sleep(0.05)
+
+    order("pause", "a.opcua")
+    await fail_over(first, "b", lambda: order("resume", "a.opcua"), keep_alive)
+
+
+async def frozen_copy():
+    frozen, other = plant.others(plant.holder())
+    first = await connected(frozen)
+    order("pause", frozen)
+    await shows(first.get_node(SERVICE_LEVEL), 1)
+    await fail_over(first, other, lambda: order("resume", frozen))
+
+
+async def held_on_its_way():
+    """As when a link is cut, and TCP delivers the write once it has healed."""
+    first, held = await connected("a"), []
+    transport = first.uaclient.protocol.transport
+    write, transport.write = transport.write, held.append
+
+    def heal():
+        transport.write = write
+        write(b"".join(held))
+
+    await fail_over(first, "b", heal)
+    await point(first).write_value(33.0)
+
+
+plant.tell(globals())

@@ -1,0 +1,194 @@
+//! How long ago a client sent a request, which says whether it may have given that request up.
+//!
+//! An OPC UA client that gives up stays connected, so only the request's age can tell. Two things
+//! witness it, and the worse is believed. The socket shows how long the request lay on this host.
+//! The client's timestamps show how much longer than usual it was on its way. There is no I/O here.
+
+use std::time::{Duration, Instant};
+
+use opcua::types::DateTime;
+
+/// Less than any socket takes unread. A client that has sent more may have had to hold some back.
+const SMALLEST_WINDOW: usize = 32 << 10;
+/// For what a client has held back to begin to arrive, once there is room.
+const RESUMING: Duration = Duration::from_millis(100);
+/// Two clocks drift apart by less than this part of the time that passes.
+const DRIFT: f64 = 0.001;
+/// Delays that differ by less than this, in seconds, are the same delay.
+const JITTER: f64 = 0.2;
+/// What a cut has held up arrives together. A delay that stays the same for this long is a clock's step.
+const SETTLING: Duration = Duration::from_secs(2);
+/// A client's threads can send their timestamps out of order, but not by this many seconds.
+const REORDERING: f64 = 1.0;
+
+/// When the bytes that a socket gives next came, at the earliest: after it was last seen to be empty.
+///
+/// The kernel only knows when the *last* byte came, and a keep-alive may have followed the write.
+pub struct Arrivals {
+    not_before: Instant,
+    bytes_since: usize,
+    /// When a backlog was first seen to have ended.
+    drained: Option<Instant>,
+}
+
+/// A request whose chunks are arriving. A slow link is no fault, so its longest wait counts, not their sum.
+#[derive(Clone, Copy)]
+pub struct Upload {
+    began: Instant,
+    last_chunk: Instant,
+    longest_wait: Duration,
+}
+
+/// Compares a client's clock with itself, so it need not be right.
+#[derive(Default)]
+pub struct ClientClock {
+    /// A request that came as quickly as any.
+    prompt: Option<Sighting>,
+    /// The first of the requests that have since been equally late.
+    late: Option<Sighting>,
+    /// The latest request, and its delay.
+    last: Option<(Sighting, Duration)>,
+    has_fractions: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Sighting {
+    at: Instant,
+    stamp: DateTime,
+}
+
+impl Arrivals {
+    pub fn new(now: Instant) -> Self {
+        Self { not_before: now, bytes_since: 0, drained: None }
+    }
+
+    /// Says when these bytes came, at the earliest.
+    pub fn note_read(&mut self, bytes: usize) -> Instant {
+        self.bytes_since = self.bytes_since.saturating_add(bytes);
+        self.not_before
+    }
+
+    pub fn note_empty(&mut self, at: Instant) {
+        if self.bytes_since < SMALLEST_WINDOW {
+            *self = Self::new(at);
+        } else if at >= *self.drained.get_or_insert(at) + RESUMING {
+            *self = Self::new(self.drained.unwrap_or(at));
+        }
+    }
+}
+
+impl Upload {
+    /// Adds a chunk, which came no earlier than `came`, to those before it.
+    pub fn with_chunk(before: Option<Self>, came: Instant, now: Instant) -> Self {
+        let Self { began, last_chunk, longest_wait } =
+            before.unwrap_or(Self { began: now, last_chunk: came, longest_wait: Duration::ZERO });
+        Self { began, last_chunk: now, longest_wait: longest_wait.max(now - came.min(last_chunk)) }
+    }
+
+    /// When the client began to wait for the answer to this request, which bears `stamp`.
+    pub fn sent(self, clock: &mut ClientClock, stamp: DateTime) -> Option<Instant> {
+        self.last_chunk.checked_sub(self.longest_wait.max(clock.delay(self.began, stamp)))
+    }
+}
+
+impl ClientClock {
+    /// A clock that stands still, or counts only whole seconds, shows no delay.
+    fn delay(&mut self, at: Instant, stamp: DateTime) -> Duration {
+        self.has_fractions |= stamp.as_chrono().timestamp_subsec_nanos() > 0;
+        let this = Sighting { at, stamp };
+        match self.last {
+            _ if !self.has_fractions || stamp.is_null() => return Duration::ZERO,
+            Some((last, delay)) if last.stamp == stamp => return delay,
+            Some((last, _)) if this.stamped_after(last) < -REORDERING => self.prompt = None,
+            _ => {}
+        }
+        let delay = self.prompt.map_or(0.0, |prompt| this.later_than(prompt));
+        let delay = if delay <= 0.0 || self.has_settled(this, delay) {
+            (self.prompt, self.late) = (Some(this), None);
+            Duration::ZERO
+        } else {
+            Duration::from_secs_f64(delay)
+        };
+        self.last = Some((this, delay));
+        delay
+    }
+
+    fn has_settled(&mut self, this: Sighting, delay: f64) -> bool {
+        let first = self.late.filter(|&first| this.later_than(first).abs() < JITTER);
+        self.late = (delay >= JITTER).then(|| first.unwrap_or(this));
+        self.late.is_some_and(|first| this.at - first.at >= SETTLING)
+    }
+}
+
+impl Sighting {
+    /// In seconds, as is the next.
+    fn stamped_after(self, earlier: Self) -> f64 {
+        (self.stamp - earlier.stamp).as_seconds_f64()
+    }
+
+    /// How much longer it was on its way.
+    fn later_than(self, earlier: Self) -> f64 {
+        (self.at - earlier.at).as_secs_f64() * (1.0 - DRIFT) - self.stamped_after(earlier)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn ms(count: u64) -> Duration {
+        Duration::from_millis(count)
+    }
+
+    /// The delay of each request, in tenths of a second. They are given as milliseconds: ours, and the client's.
+    fn delays<const N: usize>(requests: [(u64, u64); N]) -> [u128; N] {
+        let (mut clock, start) = (ClientClock::default(), Instant::now());
+        let epoch = DateTime::ymd(2020, 1, 1).as_chrono();
+        requests.map(|(at, stamp)| {
+            (clock.delay(start + ms(at), (epoch + ms(stamp)).into()).as_millis() + 50) / 100
+        })
+    }
+
+    #[test]
+    fn a_socket_that_has_been_emptied_of_a_backlog_is_not_yet_believed() {
+        let start = Instant::now();
+        let mut arrivals = Arrivals::new(start);
+        arrivals.note_read(100);
+        arrivals.note_empty(start + ms(100));
+        assert_eq!(arrivals.note_read(SMALLEST_WINDOW), start + ms(100));
+        arrivals.note_empty(start + ms(3000));
+        assert_eq!(arrivals.note_read(100), start + ms(100));
+        arrivals.note_empty(start + ms(3100));
+        assert_eq!(arrivals.note_read(100), start + ms(3000));
+    }
+
+    #[test]
+    fn an_upload_is_as_old_as_its_longest_wait() {
+        let start = Instant::now();
+        let age = |chunks: &[(u64, u64)]| {
+            let add = |before, &(came, now): &(u64, u64)| {
+                Some(Upload::with_chunk(before, start + ms(came), start + ms(now)))
+            };
+            let upload = chunks.iter().fold(None, add).unwrap();
+            upload.last_chunk - upload.sent(&mut ClientClock::default(), DateTime::null()).unwrap()
+        };
+        assert_eq!(age(&[(0, 400), (400, 800), (800, 1200)]), ms(400), "a slow link");
+        assert_eq!(age(&[(0, 1600), (1600, 1601)]), ms(1600), "we were frozen");
+        assert_eq!(age(&[(0, 1), (3000, 3001)]), ms(3000), "the link was cut in the middle");
+    }
+
+    #[test]
+    fn requests_that_a_cut_held_up_are_late_by_their_clients_own_clock() {
+        let cut = [(1, 1), (4000, 1001), (4000, 1001), (4001, 2501), (4100, 4100)];
+        assert_eq!(delays(cut), [0, 30, 30, 15, 0]);
+    }
+
+    #[test]
+    fn a_clients_clock_may_step_stand_still_or_count_whole_seconds() {
+        assert_eq!(delays([(1, 9001), (100, 100), (200, 200)]), [0, 0, 0]);
+        assert_eq!(delays([(1, 1), (100, 9100), (200, 9200)]), [0, 0, 0]);
+        assert_eq!(delays([(1, 1), (5001, 2001), (6001, 3001), (7001, 4001)]), [0, 30, 30, 0]);
+        assert_eq!(delays([(1, 1), (5000, 1), (9000, 1)]), [0, 0, 0]);
+        assert_eq!(delays([(0, 0), (1990, 1000)]), [0, 0]);
+    }
+}

@@ -1,0 +1,60 @@
+//! A socket that carries chunks, and knows how long each may have lain in it.
+
+use std::time::Instant;
+
+use bytes::{Bytes, BytesMut};
+use opcua::types::StatusCode;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::lateness::Arrivals;
+use crate::transport::{Result, chunk};
+
+pub const CLOSED: StatusCode = StatusCode::BadConnectionClosed;
+
+pub struct Socket {
+    stream: TcpStream,
+    unread: BytesMut,
+    arrivals: Arrivals,
+    /// When the first and the last of the unread bytes came, at the earliest.
+    first_came: Instant,
+    last_came: Instant,
+}
+
+impl Socket {
+    pub fn new(stream: TcpStream) -> Self {
+        // It fails only on a connection that has already ended.
+        drop(stream.set_nodelay(true));
+        let (unread, now) = (BytesMut::new(), Instant::now());
+        Self { stream, unread, arrivals: Arrivals::new(now), first_came: now, last_came: now }
+    }
+
+    /// A chunk, and when it began to come, at the earliest. Nothing is lost if this is given up.
+    pub async fn next_chunk(&mut self) -> Result<(Bytes, Instant)> {
+        loop {
+            if let Some(chunk) = chunk::take(&mut self.unread)? {
+                return Ok((chunk, std::mem::replace(&mut self.first_came, self.last_came)));
+            }
+            let count = self.stream.read_buf(&mut self.unread).await;
+            let count = count.ok().filter(|&count| count > 0).ok_or(CLOSED)?;
+            self.last_came = self.arrivals.note_read(count);
+            if count == self.unread.len() {
+                self.first_came = self.last_came;
+            }
+            self.look();
+        }
+    }
+
+    pub async fn send(&mut self, bytes: &[u8]) -> Result<()> {
+        self.look();
+        self.stream.write_all(bytes).await.or(Err(CLOSED))
+    }
+
+    /// Notes that nothing waits to be read, if that is so. A chunk is taken to be as old as the last look.
+    pub fn look(&mut self) {
+        let now = Instant::now();
+        if rustix::io::ioctl_fionread(&self.stream) == Ok(0) {
+            self.arrivals.note_empty(now);
+        }
+    }
+}

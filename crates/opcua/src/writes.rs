@@ -1,0 +1,99 @@
+//! The Write service. A write is begun only while its client can be taken to wait for it.
+//!
+//! One that has given up may have saved a newer value at another copy, which ours would overwrite.
+
+use std::net::IpAddr;
+use std::time::{Duration, Instant};
+
+use baton_adapter::Adapter;
+use baton_api::{CopyState, MAX_BATCH, State};
+use opcua::server::node_manager::ParsedWriteValue;
+use opcua::types::{ResponseHeader, StatusCode, WriteRequest, WriteResponse, WriteValue};
+use tokio::time::timeout_at;
+
+use crate::transport::Result;
+use crate::transport::messages::operations;
+use crate::tree::{Node, Tree};
+use crate::users::User;
+use crate::values;
+
+/// How long a client is taken to wait, unless its request says less. A copy assumes the same.
+const CLIENTS_PATIENCE: Duration = Duration::from_secs(1);
+/// A request's age is known only to a tick, so a client that says less than this could never write.
+const LEAST_PATIENCE: Duration = Duration::from_millis(200);
+
+/// Who asks for a write.
+pub struct Writer<'a> {
+    pub user: &'a User,
+    pub from: IpAddr,
+    /// When it began to wait, unless that is longer ago than our clock can say.
+    pub since: Option<Instant>,
+}
+
+/// Each node has its own result, as the standard has it. Those that are in order make one batch.
+pub async fn write(
+    tree: &Tree,
+    writer: Writer<'_>,
+    request: WriteRequest,
+) -> Result<WriteResponse> {
+    let (mut batch, mut refusals) = (Vec::new(), Vec::new());
+    for write in operations(request.nodes_to_write, MAX_BATCH)? {
+        refusals.push(to_write(tree, write).map(|value| batch.push(value)).err());
+    }
+    let patience = patience(request.request_header.timeout_hint);
+    let saved = match batch.is_empty() {
+        true => None,
+        false => save(&tree.adapter, writer, patience, &batch).await,
+    };
+    let status = saved.unwrap_or(StatusCode::BadOutOfService);
+    Ok(WriteResponse {
+        response_header: ResponseHeader::new_good(&request.request_header),
+        results: Some(refusals.into_iter().map(|refusal| refusal.unwrap_or(status)).collect()),
+        diagnostic_infos: None,
+    })
+}
+
+fn patience(timeout_hint_ms: u32) -> Duration {
+    match timeout_hint_ms {
+        0 => CLIENTS_PATIENCE,
+        hint => Duration::from_millis(hint.into()).clamp(LEAST_PATIENCE, CLIENTS_PATIENCE),
+    }
+}
+
+fn to_write(tree: &Tree, write: WriteValue) -> Result<(String, f64)> {
+    let write = ParsedWriteValue::parse(write)?;
+    match tree.find(&write.node_id) {
+        Some(Node::Point(point)) => {
+            let point = tree.adapter.catalog.point(point);
+            Ok((point.name.clone(), values::to_write(point, &write)?))
+        }
+        None if write.node_id.namespace != 0 => Err(StatusCode::BadNodeIdUnknown),
+        _ => Err(StatusCode::BadNotWritable),
+    }
+}
+
+/// Gives nothing if the copy was not asked.
+async fn save(
+    adapter: &Adapter,
+    Writer { user, from, since }: Writer<'_>,
+    patience: Duration,
+    batch: &[(String, f64)],
+) -> Option<StatusCode> {
+    let deadline = since? + patience;
+    let turn = async {
+        let turn = user.calls.acquire().await;
+        is_open(adapter).await.then_some(turn)
+    };
+    let _turn = timeout_at(deadline.into(), turn).await.ok()??;
+    let left = deadline.checked_duration_since(Instant::now())?;
+    let copy = adapter.relay(user.copy.clone(), from).with_patience(left);
+    Some(values::status_of_write(&copy.write(batch).await))
+}
+
+/// A copy's 503 does not say that nothing has changed, so one that would give it is not asked.
+async fn is_open(adapter: &Adapter) -> bool {
+    let is_open = |copy_state: Option<CopyState>| {
+        copy_state.is_some_and(|copy_state| copy_state.state != State::CatchingUp)
+    };
+    is_open(adapter.copy_state()) || is_open(adapter.fresh_copy_state().await)
+}
