@@ -14,10 +14,15 @@ Those that are still open are in the README's known issues.
 
 - [An OPC UA write that was given up overwrites one that was saved later](abandoned-opc-ua-write-lands-later.md)
 
+- [A new plant never started on hosts that had run one of the same name](a-new-plant-never-started-on-used-hosts.md)
+- [Listing the copies in another order left the line dark](reordered-copies-left-the-line-dark.md)
+- [A node ran on a file that `baton check` refused, and the line had two holders](a-node-ran-on-a-refused-file.md)
 ## Machinery moves when it should not
 
 ## An epoch falls, or output is late
 
+- [`baton check` passed a plant that could not run](the-check-passed-a-plant-that-could-not-run.md)
+- [A changed address passed the check, and cut the commands off from the node](a-changed-address-cut-the-commands-off.md)
 ## An answer is wrong
 
 ## Security, crashes and hangs

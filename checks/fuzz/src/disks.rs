@@ -30,7 +30,7 @@ static GENUINE: LazyLock<Vec<Vec<u8>>> = LazyLock::new(|| {
 
 thread_local! {
     static DIR: TempDir = tempfile::tempdir().unwrap();
-    static POSITIONS: PositionsFile = DIR.with(|dir| PositionsFile::start(dir.path(), &LINE).unwrap());
+    static POSITIONS: PositionsFile = DIR.with(|dir| PositionsFile::start(dir.path(), &LINE, baton_model::GatewayId(0)).unwrap());
 }
 
 #[derive(arbitrary::Arbitrary)]
@@ -109,7 +109,7 @@ fn load_ceiling(dir: &TempDir, edits: &[Edit]) {
     let ceiling = EpochFile::new(dir.path(), &LINE, ME.into());
     for contents in with_and_without_checksum("example/a 00000000000000008192", edits) {
         fs::write(ceiling.path(), contents).unwrap();
-        drop(ceiling.other_owner());
+        drop(ceiling.check_owner());
         assert!(
             ceiling.load().is_none_or(|ceiling| ceiling.generation() <= Epoch::LAST_GENERATION)
         );

@@ -17,7 +17,7 @@ use crate::files;
 use crate::init::{is_split, share_dir};
 
 /// The manifest's name in a plant's directory.
-pub const FILE_NAME: &str = "processes.json";
+pub const FILE_NAME: &str = baton_files::layout::MANIFEST;
 
 /// A plant's processes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

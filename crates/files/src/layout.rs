@@ -18,6 +18,9 @@
 
 use std::path::{Path, PathBuf};
 
+/// The name of the list of a plant's processes.
+pub const MANIFEST: &str = "processes.json";
+
 /// The directory of a whole plant.
 #[derive(Clone, Debug)]
 pub struct PlantDir(PathBuf);
@@ -51,6 +54,11 @@ impl PlantDir {
     /// The list of every line's copies and their addresses.
     pub fn directory(&self) -> PathBuf {
         self.0.join("plant.json")
+    }
+
+    /// The list of its processes.
+    pub fn manifest(&self) -> PathBuf {
+        self.0.join(MANIFEST)
     }
 
     /// The directory that holds every line's.

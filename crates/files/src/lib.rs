@@ -4,6 +4,7 @@
 
 pub mod disk;
 pub mod layout;
+pub mod load;
 pub mod provision;
 pub mod sign_in;
 pub mod tls;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use baton_model::Line;
+use baton_model::{Founding, Identity, Line};
 use baton_os::random;
 use baton_wire::{ArbiterKey, NodeKey, PublicKey, PublicKeys};
 
@@ -49,6 +49,9 @@ pub fn new_api_token() -> String {
 /// This is the only moment at which a blank disk is known to have missed nothing. So it refuses to
 /// replace a key: a line that has run must never be made to look new.
 pub fn line(dir: &LineDir, line: &Line, arbiter: PublicKey, api_token: &str) -> Result<()> {
+    let identity = Identity(random::number());
+    let founding = Founding { name: line.name.clone(), identity, members: line.members() };
+    let line = &Line { identity: Some(identity), ..line.clone() };
     let mut nodes = BTreeMap::new();
     for node in line.roster().node_ids() {
         let (name, key) = (line.name_of(node), new_node_key());
@@ -56,7 +59,8 @@ pub fn line(dir: &LineDir, line: &Line, arbiter: PublicKey, api_token: &str) -> 
         DataDir::mark_as_member(&dir.node(name).data(), line, node)?;
         nodes.insert(name.to_owned(), key.public());
     }
-    create(&dir.public_keys(), &PublicKeys::first(arbiter, nodes).to_text(), PUBLIC)?;
+    let keys = PublicKeys { founding: Some(founding), ..PublicKeys::first(arbiter, nodes) };
+    create(&dir.public_keys(), &keys.to_text(), PUBLIC)?;
     let first = ("engineer".to_owned(), Grant::new(api_token, Role::Engineer, None));
     create(&dir.api_tokens(), &ApiTokens([first].into()).to_text(), PUBLIC)
 }

@@ -24,6 +24,8 @@ impl Line {
             loops,
             motors,
             alarms,
+            // Nodes of two lines have no keys in common.
+            identity: _,
             // It follows from the catalog.
             journal: _,
             // These decide how soon a copy drives, but not what it commands.

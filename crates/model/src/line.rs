@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::modbus::Device;
 use crate::{
-    ActuatorId, Alarm, Catalog, Condition, GatewayId, Journal, Loop, Motor, Mqtt, NodeId, OpcUa,
-    PointId, Roster, Simulation, Timing,
+    ActuatorId, Alarm, Catalog, Condition, GatewayId, Identity, Journal, Loop, Motor, Mqtt, NodeId,
+    OpcUa, PointId, Roster, Simulation, Timing,
 };
 
 /// Everything that the nodes of one line agree on.
@@ -16,6 +16,9 @@ use crate::{
 pub struct Line {
     /// Its name in the plant.
     pub name: String,
+    /// What tells it from others of that name. It comes from the line's keys, and not from its file.
+    /// A line that an earlier release made has none.
+    pub identity: Option<Identity>,
     /// Its timing.
     pub timing: Timing,
     /// How a successor ends the old lease.

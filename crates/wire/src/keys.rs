@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use baton_model::Founding;
 use ring::hmac;
 use ring::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use serde::{Deserialize, Serialize};
@@ -160,6 +161,8 @@ pub struct PublicKeys {
     pub arbiter: PublicKey,
     /// The line's nodes, by name.
     pub nodes: BTreeMap<String, NodePublic>,
+    /// The line that they belong to, in every edition. Earlier releases did not record it.
+    pub founding: Option<Founding>,
     /// During a rotation, the next edition or the last. Nodes trust it, and sign nothing with it.
     pub also: Option<Box<PublicKeys>>,
 }
@@ -176,7 +179,7 @@ pub struct Editions {
 impl PublicKeys {
     /// The keys of a new line.
     pub fn first(arbiter: PublicKey, nodes: BTreeMap<String, NodePublic>) -> Self {
-        Self { edition: 0, arbiter, nodes, also: None }
+        Self { edition: 0, arbiter, nodes, founding: None, also: None }
     }
 
     /// The editions that these are.

@@ -104,8 +104,8 @@ impl Credentials {
             nodes.insert(node.id.clone(), new.public());
         }
         let edition = old.edition + 1;
-        let new =
-            PublicKeys { edition, arbiter: arbiter.unwrap_or(old.arbiter), nodes, also: None };
+        let (arbiter, founding) = (arbiter.unwrap_or(old.arbiter), old.founding.clone());
+        let new = PublicKeys { edition, arbiter, nodes, founding, also: None };
         self.publish_keys(line, &PublicKeys { also: Some(new.into()), ..old })
     }
 

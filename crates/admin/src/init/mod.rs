@@ -1,6 +1,5 @@
 //! Writes a new plant: its configuration, keys, data directories and manifest.
 
-mod edits;
 mod options;
 mod placement;
 mod shares;
@@ -17,7 +16,6 @@ use baton_files::provision;
 use baton_model::{ConfigError, Line};
 use rayon::prelude::*;
 
-pub use self::edits::check_edit;
 pub use baton_model::{Restart, Takeover};
 pub use options::{Copies, PlantOptions};
 pub use placement::Hosts;
@@ -71,17 +69,17 @@ pub fn init_lines(dir: &Path, lines: &[LineFile], binary: &Path) -> Result<Manif
 
 /// Copies off loopback always speak TLS. With `all_tls`, the others do too.
 fn init_secured(dir: &Path, lines: &[LineFile], binary: &Path, all_tls: bool) -> Result<Manifest> {
-    check_apart(lines)?;
+    check_apart(lines.iter().map(|file| &file.line))?;
     let lines_dir = claim(dir)?;
     // The manifest is written last, so none of these disks has been used.
     write_plant(dir, lines, binary, all_tls).inspect_err(|_| drop(fs::remove_dir_all(lines_dir)))
 }
 
 /// Checks that lines can run side by side.
-pub fn check_apart(lines: &[LineFile]) -> Result<()> {
+pub fn check_apart<'a>(lines: impl IntoIterator<Item = &'a Line>) -> Result<()> {
     let mut names = BTreeSet::new();
     let mut sockets = BTreeMap::<SocketAddr, &str>::new();
-    for LineFile { line, .. } in lines {
+    for line in lines {
         let name = line.name.as_str();
         ensure!(names.insert(name), "two lines are called {name}: rename one");
         let of_copies = line.copies.iter().flat_map(|c| [c.http, c.lease, c.points, c.quiet]);

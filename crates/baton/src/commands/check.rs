@@ -1,13 +1,16 @@
 //! `baton check`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Result;
-use baton_admin::init::{self, LineFile};
-use baton_admin::manifest::Manifest;
-use baton_files::layout::PlantDir;
-use baton_model::Line;
+use baton_admin::init::{self, is_split};
+use baton_admin::manifest::{Manifest, Process};
+use baton_files::disk::DataDir;
+use baton_files::layout::{LineDir, PlantDir};
+use baton_files::load;
+use baton_model::{Line, NodeId};
+use baton_node::gateway::check_log_owner;
 use serde::Serialize;
 
 use crate::print::{self, Format};
@@ -49,11 +52,10 @@ pub fn run(Args { mut paths, format }: Args) -> Result<ExitCode> {
     }
     let (plants, files): (Vec<_>, Vec<_>) = paths.into_iter().partition(|path| path.is_dir());
     let mut report = Report::default();
-    report.check_together(&files);
+    report.add_together(files.iter().map(|path| check_file(path)));
     for dir in plants {
-        let (manifest, plant) = (Manifest::load(&dir)?, PlantDir::new(dir));
-        let files: Vec<_> = manifest.lines().iter().map(|name| plant.line(name).config()).collect();
-        report.check_together(&files);
+        let manifest = Manifest::load(&dir)?;
+        report.add_together(manifest.lines().iter().map(|line| check_line(&dir, &manifest, line)));
     }
 
     if format.json || !report.lines.is_empty() {
@@ -74,19 +76,61 @@ pub fn run(Args { mut paths, format }: Args) -> Result<ExitCode> {
     Ok(if report.errors.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
+/// A file outside a plant has no keys or disks to fit.
+fn check_file(path: &Path) -> Result<Line> {
+    let folder = path.parent().filter(|folder| *folder != "").unwrap_or(Path::new("."));
+    let dir = LineDir::new(folder);
+    let is_in_a_plant = dir.config().file_name() == path.file_name()
+        && (dir.public_keys().exists() || dir.api_tokens().exists());
+    if is_in_a_plant { check_directory(&dir, |_| false) } else { Ok(Line::load(path)?) }
+}
+
+/// Checks a line of a plant, and what its hosts' shares have of it.
+fn check_line(plant: &Path, manifest: &Manifest, name: &str) -> Result<Line> {
+    let nodes = manifest.nodes().filter(|node| node.line == name);
+    let runs_here =
+        |node: &Process| !is_split(plant) && (manifest.is_share() || node.address.is_loopback());
+    let is_needed = |id: &str| nodes.clone().any(|node| node.id == id && runs_here(node));
+    let line = check_directory(&PlantDir::new(plant).line(name), is_needed)?;
+    if is_split(plant) {
+        let shares = nodes.map(|node| node.line_dir(plant)).filter(|dir| dir.path().exists());
+        for share in shares {
+            check_directory(&share, |_| false)?;
+        }
+    }
+    Ok(line)
+}
+
+/// Loads all that the nodes would. A host has only its own nodes' directories, so one that is
+/// missing is a mistake only if it `is_needed`.
+fn check_directory(dir: &LineDir, is_needed: impl Fn(&str) -> bool) -> Result<Line> {
+    let line = load::line(dir)?;
+    for node in line.roster().node_ids() {
+        let name = line.name_of(node);
+        let own = dir.node(name);
+        if own.path().exists() || is_needed(name) {
+            load::check_node(dir, &line, node)?;
+            DataDir::check(&own.data(), &line, node)?;
+        }
+        if let NodeId::Gateway(gateway) = node {
+            check_log_owner(&own.log(), &line, gateway)?;
+        }
+    }
+    Ok(line)
+}
+
 impl Report {
-    /// Checks each file, and that their lines can run side by side.
-    fn check_together(&mut self, files: &[PathBuf]) {
+    /// Takes each line's verdict, and checks that those that pass can run side by side.
+    fn add_together(&mut self, verdicts: impl Iterator<Item = Result<Line>>) {
         let mut lines = Vec::new();
-        for path in files {
-            let fits = |file: LineFile| init::check_edit(path, &file.line).map(|()| file);
-            match LineFile::load(path).map_err(Into::into).and_then(fits) {
-                Ok(file) => lines.push(file),
-                Err(error) => self.errors.push(error.to_string()),
+        for verdict in verdicts {
+            match verdict {
+                Ok(line) => lines.push(line),
+                Err(error) => self.errors.push(format!("{error:#}")),
             }
         }
         match init::check_apart(&lines) {
-            Ok(()) => self.lines.extend(lines.iter().map(|file| Summary::of(&file.line))),
+            Ok(()) => self.lines.extend(lines.iter().map(Summary::of)),
             Err(error) => self.errors.push(error.to_string()),
         }
     }

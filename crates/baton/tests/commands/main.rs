@@ -23,6 +23,7 @@ mod nodes;
 mod opc_ua;
 mod opc_ua_abandoned;
 mod operate;
+mod own_files;
 mod reactor;
 mod rotation;
 mod shares;

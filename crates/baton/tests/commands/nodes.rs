@@ -167,7 +167,7 @@ fn check_refuses_an_edit_that_the_plant_could_not_start_on() {
     for (edited, complaint) in [
         (format!("{config}\n{}{}", copy("d", 100), copy("e", 101)), "d, e"),
         (config.replacen("\"line-01\"", "\"resin\"", 1), "made as line-01"),
-        (config.replacen(&site.address(1), "192.0.2.1", 1), "certificate"),
+        (config.replacen(&site.address(1), "192.0.2.1", 1), "`address` of a"),
     ] {
         fs::write(&path, edited).unwrap();
         site.fails("check plant", complaint);

@@ -8,7 +8,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use axum::Router;
 use axum::http::header::CONNECTION;
 use axum::http::{HeaderValue, StatusCode};
@@ -54,16 +54,11 @@ impl Listener {
     /// Listens with TLS if the copy has a certificate, which off loopback it must.
     pub fn open(node: &Node, address: SocketAddr) -> Result<Self> {
         let path = node.dir.certificate();
-        ensure!(
-            path.exists() || address.ip().is_loopback(),
-            "{address} is not on loopback, so it must speak TLS: put the copy's private key and \
-             certificate chain in {}, as `baton init` does",
-            path.display()
-        );
         let watch = |path: PathBuf| {
             node.housekeeping.watch(vec![path.clone()], move || read_secret(&path, tls::server))
         };
-        let tls = path.exists().then(|| watch(path)).transpose()?;
+        let has_tls = path.exists() || !address.ip().is_loopback();
+        let tls = has_tls.then(|| watch(path)).transpose()?;
         let socket = retry::bind(address, std::net::TcpListener::bind)?;
         socket.set_nonblocking(true)?;
         let (_, files) = getrlimit(Resource::RLIMIT_NOFILE)?;

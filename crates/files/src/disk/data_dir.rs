@@ -9,7 +9,7 @@ use baton_model::{Epoch, Line, NodeId};
 use baton_os::retry::once_released;
 use baton_points::{FileDisk, Store};
 
-use super::{EpochFile, sync_entry};
+use super::{EpochFile, positions_file, sync_entry};
 
 /// A node's data directory, which no other process can open while this exists.
 #[derive(Debug)]
@@ -45,12 +45,28 @@ impl DataDir {
             ),
             lock => lock.with_context(|| format!("cannot open the data directory {shown}"))?,
         };
-        let epoch_file = EpochFile::new(&path, line, node);
-        if let Some(owner) = epoch_file.other_owner() {
-            bail!("{shown} belongs to {owner}; give this node its own directory, or an empty one");
-        }
-        Ok(Self { path, epoch_file, _lock: lock })
+        check_small_files(&path, line, node)?;
+        Ok(Self { epoch_file: EpochFile::new(&path, line, node), path, _lock: lock })
     }
+
+    /// Says whether the node would refuse the directory, without taking it.
+    pub fn check(path: &Path, line: &Line, node: NodeId) -> Result<()> {
+        check_small_files(path, line, node)?;
+        if let NodeId::Copy(copy) = node {
+            Store::open(FileDisk::new(path), line, copy).with_context(|| cannot_use(path))?;
+        }
+        Ok(())
+    }
+}
+
+/// Any one of them may be all that is left of another's, so each is asked.
+fn check_small_files(path: &Path, line: &Line, node: NodeId) -> Result<()> {
+    EpochFile::new(path, line, node).check_owner().with_context(|| cannot_use(path))?;
+    positions_file::check_owner(path, line, node).with_context(|| cannot_use(path))
+}
+
+fn cannot_use(path: &Path) -> String {
+    format!("cannot use {}", path.display())
 }
 
 fn lock(path: &Path) -> io::Result<File> {
@@ -93,7 +109,7 @@ mod tests {
     fn another_nodes_directory_is_refused() {
         let (_root, path, line) = marked();
         for other in [CopyId(1).into(), GatewayId(0).into()] {
-            let error = DataDir::open(path.clone(), &line, other).unwrap_err().to_string();
+            let error = format!("{:#}", DataDir::open(path.clone(), &line, other).unwrap_err());
             assert!(error.contains(&format!("belongs to {}/a;", line.name)), "{error}");
         }
     }

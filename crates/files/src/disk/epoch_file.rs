@@ -3,18 +3,18 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use baton_model::{Epoch, Line, NodeId};
+use baton_model::{Epoch, Foreign, Line, NodeId, Owner};
 
 use super::checked;
 
 const CEILING: &str = "ceiling";
 const FENCE: &str = "fence";
 
-/// A file that holds one epoch, and the name of the node that it belongs to.
+/// A file that holds one epoch, and says whose it is.
 #[derive(Clone, Debug)]
 pub struct EpochFile {
     path: PathBuf,
-    owner: String,
+    owner: Owner,
 }
 
 impl EpochFile {
@@ -24,7 +24,7 @@ impl EpochFile {
             NodeId::Copy(_) => CEILING,
             NodeId::Gateway(_) => FENCE,
         };
-        Self { path: data.join(name), owner: format!("{}/{}", line.name, line.name_of(node)) }
+        Self { path: data.join(name), owner: Owner::of(line, node) }
     }
 
     /// Where it lies.
@@ -34,7 +34,7 @@ impl EpochFile {
 
     /// The saved epoch, or `None` if it has been lost.
     pub fn load(&self) -> Option<Epoch> {
-        read(&self.path).filter(|(owner, _)| *owner == self.owner).map(|(_, epoch)| epoch)
+        read(&self.path).filter(|(writer, _)| self.accept(writer).is_ok()).map(|(_, epoch)| epoch)
     }
 
     /// Replaces the epoch, and syncs it.
@@ -58,10 +58,14 @@ impl EpochFile {
         checked::remove(&self.path)
     }
 
-    /// Another node, of either kind, that keeps its epoch in the same directory.
-    pub fn other_owner(&self) -> Option<String> {
+    /// Checks that no other node, of either kind, keeps its epoch in the same directory.
+    pub fn check_owner(&self) -> Result<(), Foreign> {
         let found = [CEILING, FENCE].map(|name| read(&self.path.with_file_name(name)));
-        found.into_iter().flatten().map(|(owner, _)| owner).find(|owner| *owner != self.owner)
+        found.into_iter().flatten().try_for_each(|(writer, _)| self.accept(&writer))
+    }
+
+    fn accept(&self, writer: &str) -> Result<(), Foreign> {
+        self.owner.accept(&Owner::parse(writer)?)
     }
 }
 

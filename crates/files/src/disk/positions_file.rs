@@ -6,11 +6,13 @@ use std::sync::{Arc, Mutex};
 use std::thread::{self, Thread};
 use std::time::Duration;
 
-use baton_model::{CopyId, Line};
+use baton_model::{CopyId, Foreign, GatewayId, Line, NodeId, Owner};
 use baton_os::threads;
 use baton_points::KnownPositions;
 
 use super::checked;
+
+const NAME: &str = "positions";
 
 const RETRY: Duration = Duration::from_millis(250);
 
@@ -21,6 +23,7 @@ const HEARSAY: char = '~';
 /// A thread of its own does the saving, so that a disk that hangs holds up no reading.
 pub struct PositionsFile {
     path: PathBuf,
+    owner: Owner,
     copies: Vec<String>,
     unsaved: Arc<Unsaved>,
     saver: Thread,
@@ -30,12 +33,13 @@ type Unsaved = Mutex<Option<String>>;
 
 impl PositionsFile {
     /// The file in a gateway's data directory.
-    pub fn start(data: &Path, line: &Line) -> io::Result<Self> {
-        let (path, unsaved) = (data.join("positions"), Arc::<Unsaved>::default());
+    pub fn start(data: &Path, line: &Line, us: GatewayId) -> io::Result<Self> {
+        let (path, unsaved) = (data.join(NAME), Arc::<Unsaved>::default());
         let theirs = (path.clone(), unsaved.clone());
         let saver = threads::spawn("positions", move || keep_saving(&theirs.0, &theirs.1))?;
         let copies = line.copies.iter().map(|copy| copy.name.clone()).collect();
-        Ok(Self { path, copies, unsaved, saver: saver.thread().clone() })
+        let owner = Owner::of(line, us);
+        Ok(Self { path, owner, copies, unsaved, saver: saver.thread().clone() })
     }
 
     /// Each copy's position, which is zero if the file is missing or damaged, or does not name it.
@@ -59,13 +63,25 @@ impl PositionsFile {
         let entries = self.copies().zip(each).map(|((copy, name), at)| {
             format!("{name}{}{at:020}", if witnessed.contains(copy) { WITNESSED } else { HEARSAY })
         });
-        *self.unsaved.lock().expect("nobody panics") = Some(entries.collect::<Vec<_>>().join(" "));
+        let text = format!("{} {}", self.owner, entries.collect::<Vec<_>>().join(" "));
+        *self.unsaved.lock().expect("nobody panics") = Some(text);
         self.saver.unpark();
     }
 
     fn copies(&self) -> impl Iterator<Item = (CopyId, &String)> {
         (0..).map(CopyId).zip(&self.copies)
     }
+}
+
+/// Checks that the file in a data directory, if there is one, is this node's.
+pub(super) fn check_owner(data: &Path, line: &Line, us: NodeId) -> Result<(), Foreign> {
+    let Some(text) = checked::read(&data.join(NAME)) else { return Ok(()) };
+    let writer = match text.split(' ').next().filter(|word| !word.contains([WITNESSED, HEARSAY])) {
+        Some(word) => Owner::parse(word)?,
+        // Earlier releases began with the positions, and gave their lines no identity.
+        None => Owner::named(&line.name, line.name_of(us), None),
+    };
+    Owner::of(line, us).accept(&writer)
 }
 
 fn keep_saving(path: &Path, unsaved: &Unsaved) {
@@ -96,7 +112,7 @@ mod tests {
     fn a_save_is_tried_until_it_works_and_is_found_again_by_the_copies_names() {
         let (root, mut line) = (tempfile::tempdir().unwrap(), baton_model::example(4));
         let data = root.path().join("not there yet");
-        let file = PositionsFile::start(&data, &line).unwrap();
+        let file = PositionsFile::start(&data, &line, GatewayId(0)).unwrap();
         let known = |each: &[u64], witnessed: &[u8]| KnownPositions {
             each: each.into(),
             witnessed: witnessed.iter().copied().map(CopyId).collect(),
@@ -107,7 +123,7 @@ mod tests {
 
         std::fs::create_dir(&data).unwrap();
         line.copies.remove(0);
-        let shorter = PositionsFile::start(&data, &line).unwrap();
+        let shorter = PositionsFile::start(&data, &line, GatewayId(0)).unwrap();
         let is_saved = |_| {
             thread::sleep(RETRY);
             shorter.load() == known(&[2, 3, u64::MAX], &[1])

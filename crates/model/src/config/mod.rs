@@ -46,6 +46,7 @@ fn resolve(file: &file::File) -> Checked<Line> {
     let (copies, gateways) = nodes::resolve(file)?;
     let mut line = Line {
         name: names::plain(&file.name)?.to_owned(),
+        identity: None,
         timing: timing::resolve(&file.timing)?,
         takeover: file.takeover,
         restart: file.restart,

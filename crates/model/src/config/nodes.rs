@@ -30,10 +30,27 @@ pub fn resolve(file: &File) -> Checked<(Vec<CopyConfig>, Vec<GatewayConfig>)> {
         "the line has {gateways} gateways",
         "give it 1 to {MAX_GATEWAYS} [[gateway]] tables"
     );
+    check_one_family(file)?;
     let mut taken = Taken::default();
     let copies = file.copy.iter().map(|node| taken.copy(node, file)).collect::<Checked<_>>()?;
     let gateways = file.gateway.iter().map(|node| taken.gateway(node)).collect::<Checked<_>>()?;
     Ok((copies, gateways))
+}
+
+/// A node sends from its own address, so it cannot reach one of the other family.
+fn check_one_family(file: &File) -> Checked<()> {
+    let family = |node: &Node| if node.address.get_ref().is_ipv4() { "IPv4" } else { "IPv6" };
+    let (first, ours) = (&file.copy[0].name, family(&file.copy[0]));
+    for node in file.copy.iter().chain(&file.gateway) {
+        let (name, theirs) = (&node.name, family(node));
+        require!(
+            theirs == ours,
+            &node.address,
+            "{name} is on {theirs} and {first} on {ours}, so neither would hear the other",
+            "give {name} an {ours} `address`"
+        );
+    }
+    Ok(())
 }
 
 /// The names and sockets of the nodes so far.

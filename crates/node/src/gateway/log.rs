@@ -6,8 +6,9 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use anyhow::Context;
 use baton_line::{LoggedAction, Record};
-use baton_model::{BootId, Cut, Epoch, GatewayId, Line};
+use baton_model::{BootId, Cut, Epoch, GatewayId, Identity, Line, Owner};
 use baton_os::clock::{self, host_time};
 use baton_os::{random, threads};
 use serde::{Deserialize, Serialize};
@@ -53,6 +54,23 @@ impl Log {
         self.unended.note(t, self.boot, record);
         self.file.append(t, Entry::of(record, &self.line))
     }
+}
+
+/// Checks that the log is this gateway's. It is asked for epochs and doses, and its old files are
+/// deleted.
+pub fn check_log_owner(dir: &Path, line: &Line, me: GatewayId) -> anyhow::Result<()> {
+    #[derive(Deserialize)]
+    struct Start {
+        line: String,
+        gateway: String,
+        identity: Option<Identity>,
+    }
+    let writer_of = |file: Vec<u8>| {
+        let start: Start = serde_json::from_slice(file.split(|&b| b == b'\n').next()?).ok()?;
+        Some(Owner::named(&start.line, &start.gateway, start.identity))
+    };
+    let Some(writer) = log_files::read_backward(dir).find_map(writer_of) else { return Ok(()) };
+    Owner::of(line, me).accept(&writer).with_context(|| format!("cannot use {}", dir.display()))
 }
 
 /// The epoch of the last command in the log, whichever life accepted it.
@@ -126,6 +144,8 @@ struct Timed<'a> {
 enum Entry<'a> {
     Start {
         line: &'a str,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        identity: Option<Identity>,
         gateway: &'a str,
         boot: String,
         actuators: Vec<&'a str>,
@@ -184,6 +204,7 @@ impl<'a> Entry<'a> {
     fn start(line: &'a Line, me: GatewayId, boot: BootId, running: Vec<Carried>) -> Self {
         Self::Start {
             line: &line.name,
+            identity: line.identity,
             gateway: line.name_of(me),
             // As text, because JSON's numbers are exact only below 2^53.
             boot: format!("{:016x}", boot.0),

@@ -19,7 +19,7 @@ use baton_points::Publisher;
 use baton_wire::Plane;
 
 use self::drive_thread::DriveThread;
-pub use self::log::last_epoch_obeyed;
+pub use self::log::{check_log_owner, last_epoch_obeyed};
 pub use self::logged_actions::read as logged_actions;
 use self::meter::Meter;
 use self::point_thread::PointThread;
@@ -34,6 +34,7 @@ pub fn start(node: Node, options: &NodeOptions) -> Result<PointThread> {
     };
     let data = node.open_data(options)?;
     let log_dir = options.log.clone().unwrap_or_else(|| node.dir.log());
+    check_log_owner(&log_dir, &node.line, me)?;
     std::fs::create_dir_all(&log_dir)
         .with_context(|| format!("cannot create the log directory {}", log_dir.display()))?;
 
@@ -41,7 +42,7 @@ pub fn start(node: Node, options: &NodeOptions) -> Result<PointThread> {
     let (drive_waker, waker) = (Waker::new()?, Waker::new()?);
     let (scans_in, scans) = queue::to(&waker);
     let (telemetry_in, telemetry) = queue::to(&waker);
-    let positions = PositionsFile::start(&data.path, &node.line)?;
+    let positions = PositionsFile::start(&data.path, &node.line, me)?;
     let mut publisher = Publisher::new(node.line.clone(), me, BootId(random::number()));
     publisher.handle_recovered(&positions.load(), data.epoch_file.load() == Some(Epoch::NONE));
     let point_thread = PointThread {

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail};
 use baton_files::disk::DataDir;
 use baton_files::layout::{LineDir, NodeDir};
+use baton_files::load;
 use baton_lease::Notary;
 use baton_model::{Line, NodeId};
 use baton_os::systemd::Heartbeat;
@@ -49,15 +50,16 @@ impl Node {
             let dir = options.dir.display();
             format!("{dir} is not a node's directory; `baton init` makes PLANT/lines/LINE/NODE")
         })?;
-        let line = Arc::new(Line::load(line_dir.config())?);
+        let line = Arc::new(load::line(&line_dir)?);
         let Some(id) = line.node_named(&name) else {
             let names: Vec<_> = line.roster().node_ids().map(|node| line.name_of(node)).collect();
             bail!("{} has no node {name}; its nodes are {}", line.name, names.join(", "));
         };
+        load::check_node(&line_dir, &line, id)?;
         let (dir, housekeeping) = (line_dir.node(&name), Housekeeping::start()?);
-        let (public, secret, theirs) = (line_dir.public_keys(), dir.key(), line.clone());
-        let files = vec![public.clone(), secret.clone()];
-        let keys = housekeeping.watch(files, move || keys::load(&theirs, id, &secret, &public))?;
+        let (files, theirs) =
+            (vec![line_dir.public_keys(), dir.key()], (line_dir.clone(), line.clone()));
+        let keys = housekeeping.watch(files, move || load::keys(&theirs.0, &theirs.1, id))?;
         Ok(Self {
             id,
             line,

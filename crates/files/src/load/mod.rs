@@ -1,0 +1,59 @@
+//! Reads a line's files for a node that starts. `baton check` judges them by the same calls, so
+//! the two cannot disagree.
+
+mod edits;
+
+use anyhow::{Context, Result, ensure};
+use baton_model::{Line, NodeId};
+use baton_wire::{Keyring, NodeKey, PublicKeys};
+
+use crate::disk::{read_secret, read_text};
+use crate::layout::LineDir;
+use crate::tls;
+use crate::tokens::ApiTokens;
+
+/// The line in `dir`, provided that its file still fits what `baton init` made of it.
+pub fn line(dir: &LineDir) -> Result<Line> {
+    let line = Line::load(dir.config())?;
+    let keys = public_keys(dir)?;
+    edits::check(dir, &line, &keys)?;
+    Ok(Line { identity: keys.founding.map(|founding| founding.identity), ..line })
+}
+
+/// Checks all else that a node reads of its plant's directory when it starts.
+pub fn check_node(dir: &LineDir, line: &Line, node: NodeId) -> Result<()> {
+    keys(dir, line, node)?;
+    let NodeId::Copy(copy) = node else { return Ok(()) };
+    read_text(&dir.api_tokens(), ApiTokens::from_text)?;
+    let (path, address) =
+        (dir.node(line.name_of(node)).certificate(), line.copies[copy.index()].http);
+    ensure!(
+        path.exists() || address.ip().is_loopback(),
+        "{address} is not on loopback, so it must speak TLS: put the copy's private key and \
+         certificate chain in {}, as `baton init` does",
+        path.display()
+    );
+    path.exists().then(|| read_secret(&path, tls::server)).transpose().map(drop)
+}
+
+/// A node's keys. One that is running reads them again whenever they change.
+pub fn keys(dir: &LineDir, line: &Line, us: NodeId) -> Result<Keyring> {
+    let (secret, public) = (dir.node(line.name_of(us)).key(), dir.public_keys());
+    // A rotation writes a secret before its public half, so in this order none is missing.
+    let public_keys = public_keys(dir)?;
+    // With a new plant's keys, a running node would carry its epochs and values into that plant.
+    ensure!(
+        public_keys.founding.as_ref().map(|founding| founding.identity) == line.identity,
+        "{} is another plant's, which this node joins only if it is restarted",
+        public.display()
+    );
+    let secrets = read_secret(&secret, NodeKey::from_text)?;
+    let nodes = line.roster().node_ids().map(|node| (node, line.name_of(node)));
+    Keyring::new(us, secrets, nodes, &public_keys).with_context(|| {
+        format!("take {} and {} from the same `baton init`", secret.display(), public.display())
+    })
+}
+
+fn public_keys(dir: &LineDir) -> Result<PublicKeys> {
+    read_text(&dir.public_keys(), PublicKeys::from_text)
+}
