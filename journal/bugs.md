@@ -27,4 +27,5 @@ Those that are still open are in the README's known issues.
 
 ## Security, crashes and hangs
 
+- [One recorded greeting, repeated, passed the flood filter](replayed-greeting-flood.md)
 - [Connections with no token stopped a line](tls-strangers-stop-the-line.md)

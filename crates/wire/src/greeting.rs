@@ -49,7 +49,7 @@ pub(crate) struct Greeting {
 }
 
 /// Terms are written from the sender's point of view.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Step {
     /// I doubt that we share a session. This is the one that I have.
     Hello { challenge: Challenge, session: Option<Terms> },
@@ -59,11 +59,12 @@ pub(crate) enum Step {
     Agreed(Terms),
 }
 
-impl Greeting {
-    pub fn is_one(datagram: &[u8]) -> bool {
-        datagram[HEADER - 1] == MARK
-    }
+/// Whether a datagram claims to be a greeting. One that is authentic may still be a replay.
+pub fn is_greeting(datagram: &[u8]) -> bool {
+    datagram.get(HEADER - 1) == Some(&MARK)
+}
 
+impl Greeting {
     pub fn seal(&self, sender: NodeId, key: &hmac::Key) -> Vec<u8> {
         let header = [preamble(sender).as_slice(), &[MARK]].concat();
         let mut datagram = postcard::to_extend(self, header).expect("a greeting is plain data");

@@ -19,6 +19,7 @@ mod session;
 
 pub use dropped::Dropped;
 pub use endpoint::{Datagram, Endpoint, Plane, TooLarge};
+pub use greeting::is_greeting;
 pub use keyring::Keyring;
 pub use keys::{
     ArbiterKey, Editions, KeyError, NodeKey, NodePublic, PublicKey, PublicKeys, Signature,

@@ -15,7 +15,7 @@ use std::time::Duration;
 use baton_model::{BootId, LocalTime, NodeId};
 use ring::hmac;
 
-use crate::greeting::{Challenge, Greeting, Step, Terms};
+use crate::greeting::{Challenge, Greeting, Step, Terms, is_greeting};
 use crate::keyring::SharedSecrets;
 use crate::keys::derive;
 use crate::session::{Session, SessionKey};
@@ -26,6 +26,9 @@ const HELLO_EVERY: Duration = Duration::from_millis(500);
 
 /// How often traffic may make us greet a peer. It bounds what a forger can make us send.
 const HELLO_AT_MOST_EVERY: Duration = Duration::from_millis(20);
+
+/// A hello that comes again this soon after its answer is a replay: the peer itself waits twice as long.
+const ANSWER_LASTS: Duration = Duration::from_millis(10);
 
 /// What a node knows of its link with another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,6 +62,9 @@ pub(crate) struct Link {
     replaced: Option<(Terms, Session)>,
     state: LinkState,
     last_hello: Option<LocalTime>,
+    /// The hellos that have just been answered. Each is limited by itself, so that replays of old
+    /// ones cannot use up the answer that a restarted peer needs.
+    answered: Vec<(LocalTime, Step)>,
 }
 
 type Outbox = VecDeque<Datagram>;
@@ -75,6 +81,7 @@ impl Link {
             replaced: None,
             state: LinkState::Greeting,
             last_hello: None,
+            answered: Vec::new(),
         };
         link.handle_keys(shared);
         link
@@ -121,8 +128,11 @@ impl Link {
         datagram: &'a mut [u8],
         outbox: &mut Outbox,
     ) -> Result<Option<Cow<'a, [u8]>>, Dropped> {
-        if Greeting::is_one(datagram) {
+        if is_greeting(datagram) {
             let greeting = Greeting::open(datagram, &self.greeting_keys)?;
+            if self.was_just_answered(now, greeting.step) {
+                return Ok(None);
+            }
             return self.handle_greeting(greeting, outbox).map(|()| None);
         }
         let is_named = |(_, session): &(Terms, Session)| session.is_named_in(datagram);
@@ -140,6 +150,16 @@ impl Link {
             Err(_) => {}
         }
         opened
+    }
+
+    /// Only a hello needs this. Any other greeting is answered once at most, as it spends a challenge.
+    fn was_just_answered(&mut self, now: LocalTime, step: Step) -> bool {
+        self.answered.retain(|&(at, _)| now - at < ANSWER_LASTS);
+        let was_answered = self.answered.iter().any(|&(_, answered)| answered == step);
+        if !was_answered && matches!(step, Step::Hello { .. }) {
+            self.answered.push((now, step));
+        }
+        was_answered
     }
 
     fn handle_greeting(&mut self, greeting: Greeting, outbox: &mut Outbox) -> Result<(), Dropped> {

@@ -173,6 +173,24 @@ fn replayed_greetings_do_not_disturb_a_session() {
 }
 
 #[test]
+fn a_flood_of_one_greeting_is_answered_once_and_keeps_no_restarted_peer_waiting() {
+    let mut pair = Pair::connected();
+    let hello = pair.wiretap.iter().find(|datagram| datagram.to == A).unwrap().clone();
+    pair.restart(G, 7);
+    pair.wait(Duration::from_secs(1));
+    let fresh = pair.sent();
+    (0..1000).for_each(|_| drop(pair.deliver(&hello)));
+    assert_eq!(pair.sent().len(), 1);
+
+    let mut in_flight = fresh;
+    while !in_flight.is_empty() {
+        in_flight.iter().for_each(|datagram| drop(pair.deliver(datagram)));
+        in_flight = pair.sent();
+    }
+    assert!(pair.carries(A) && pair.carries(G));
+}
+
+#[test]
 fn no_altered_or_shortened_datagram_is_taken() {
     let mut pair = Pair::connected();
     let command = pair.seal(A, b"open the valve").remove(0);

@@ -25,6 +25,7 @@ mod opc_ua_abandoned;
 mod operate;
 mod own_files;
 mod reactor;
+mod replays;
 mod rotation;
 mod shares;
 mod slow_links;

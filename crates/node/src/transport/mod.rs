@@ -15,7 +15,9 @@ use std::time::Duration;
 use anyhow::Result;
 use baton_model::{BootId, Line, LocalTime, NodeId};
 use baton_os::{random, retry};
-use baton_wire::{Datagram, Editions, Endpoint, Keyring, LinkState, MAX_DATAGRAM, Plane};
+use baton_wire::{
+    Datagram, Editions, Endpoint, Keyring, LinkState, MAX_DATAGRAM, Plane, is_greeting,
+};
 use nix::sys::socket::{setsockopt, sockopt};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -168,6 +170,9 @@ impl Transport {
         let opened = self.endpoint.receive(now, bytes);
         if let Err(why) = opened {
             self.traffic.count_dropped(why);
+        }
+        // Anyone can repeat a greeting. The nodes' own are few, and pass the filter in any case.
+        if opened.is_err() || is_greeting(bytes) {
             self.flood_filter.handle_rubbish(now);
         }
         let (from, message) = opened.ok()??;
