@@ -27,5 +27,6 @@ Those that are still open are in the README's known issues.
 
 ## Security, crashes and hangs
 
+- [Hosts that were off kept a copy from the living](dead-hosts-fill-send-buffer.md)
 - [One recorded greeting, repeated, passed the flood filter](replayed-greeting-flood.md)
 - [Connections with no token stopped a line](tls-strangers-stop-the-line.md)

@@ -4,6 +4,7 @@ mod counters;
 mod flood_filter;
 mod payload;
 mod precedence;
+mod senders;
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
@@ -25,6 +26,7 @@ use serde::de::DeserializeOwned;
 pub use self::counters::{Traffic, TrafficMetrics};
 use self::flood_filter::FloodFilter;
 pub use self::payload::{Buckets, Payload, Telemetry};
+use self::senders::Senders;
 use crate::node::{Live, Node};
 
 /// The most datagrams read in one go, so that a flood cannot keep a thread from its timers.
@@ -38,6 +40,7 @@ pub struct Transport {
     socket: Arc<UdpSocket>,
     /// Read whenever the thread is awake anyway.
     quiet: Option<Arc<UdpSocket>>,
+    senders: Senders,
     endpoint: Endpoint,
     keys: Live<Keyring>,
     keys_in_use: Arc<Keyring>,
@@ -52,8 +55,10 @@ pub struct Transport {
 impl Transport {
     pub fn bind(node: &Node, plane: Plane, traffic: &TrafficMetrics) -> Result<Self> {
         let socket = Arc::new(bind(address(&node.line, plane, node.id))?);
+        let peers = node.line.roster().node_ids().filter(|&peer| peer != node.id);
+        let senders = senders::open(&socket, peers)?;
         if plane == Plane::Lease
-            && let Err(error) = precedence::claim(&socket, node.dscp)
+            && let Err(error) = senders.values().try_for_each(|it| precedence::claim(it, node.dscp))
         {
             tracing::warn!("commands will queue behind other traffic, being unmarked: {error}");
         }
@@ -67,6 +72,7 @@ impl Transport {
         Ok(Self {
             socket,
             quiet: quiet.map(Arc::new),
+            senders,
             endpoint: Endpoint::new(&keys, plane, node.line.fingerprint(), boot),
             keys: node.keys.clone(),
             keys_in_use: keys,
@@ -109,12 +115,10 @@ impl Transport {
             .into_iter()
             .for_each(|(to, message)| self.seal(now, to, &Payload::Points(message)));
         let datagrams = std::iter::from_fn(|| self.endpoint.poll_datagram());
-        let addressed = |Datagram { to, bytes }| (address(&self.line, self.plane, to), bytes);
-        Prepared {
-            datagrams: datagrams.map(addressed).collect(),
-            socket: self.socket.clone(),
-            traffic: self.traffic.clone(),
-        }
+        let addressed = |Datagram { to, bytes }| {
+            (self.senders[&to].clone(), address(&self.line, self.plane, to), bytes)
+        };
+        Prepared { datagrams: datagrams.map(addressed).collect(), traffic: self.traffic.clone() }
     }
 
     fn seal(&mut self, now: LocalTime, to: NodeId, message: &impl Serialize) {
@@ -187,7 +191,7 @@ impl Transport {
 
     fn flush_to(&mut self, address: impl Fn(&Line, NodeId) -> SocketAddr) {
         while let Some(Datagram { to, bytes }) = self.endpoint.poll_datagram() {
-            transmit(&self.socket, &self.traffic, address(&self.line, to), &bytes);
+            transmit(&self.senders[&to], &self.traffic, address(&self.line, to), &bytes);
         }
     }
 
@@ -217,15 +221,14 @@ impl AsFd for Transport {
 
 /// Sealed datagrams, and the means to send them.
 pub struct Prepared {
-    datagrams: Vec<(SocketAddr, Vec<u8>)>,
-    socket: Arc<UdpSocket>,
+    datagrams: Vec<(Arc<UdpSocket>, SocketAddr, Vec<u8>)>,
     traffic: Arc<Traffic>,
 }
 
 impl Prepared {
     pub fn send(self) {
-        for (to, bytes) in &self.datagrams {
-            transmit(&self.socket, &self.traffic, *to, bytes);
+        for (socket, to, bytes) in &self.datagrams {
+            transmit(socket, &self.traffic, *to, bytes);
         }
     }
 }
@@ -242,7 +245,6 @@ fn bind(address: SocketAddr) -> Result<UdpSocket> {
     let socket = retry::bind(address, UdpSocket::bind)?;
     socket.set_nonblocking(true)?;
     setsockopt(&socket, sockopt::RcvBuf, &SOCKET_BUFFER)?;
-    setsockopt(&socket, sockopt::SndBuf, &SOCKET_BUFFER)?;
     Ok(socket)
 }
 
