@@ -19,6 +19,13 @@ Those that are still open are in the README's known issues.
 - [A node ran on a file that `baton check` refused, and the line had two holders](a-node-ran-on-a-refused-file.md)
 ## Machinery moves when it should not
 
+- [A pump in automatic restarts by itself](a-pump-in-automatic-restarts-by-itself.md)
+- [A waiting start outlives its deadline](a-waiting-start-outlives-its-deadline.md)
+- [Going to manual moves the output](going-to-manual-moves-the-output.md)
+- [A reset starts a motor](a-reset-starts-a-motor.md)
+- [An older order undoes a lock-out](an-older-order-undoes-a-lock-out.md)
+- [A late order undoes a saved stop](a-late-order-undoes-a-saved-stop.md)
+
 ## An epoch falls, or output is late
 
 - [`baton check` passed a plant that could not run](the-check-passed-a-plant-that-could-not-run.md)

@@ -194,8 +194,8 @@ fn keepers(line: &Line) -> impl Iterator<Item = (PointId, GatewayId)> {
         own.into_iter().chain(points.held).map(|point| (point, behind(line, block.actuator)))
     });
     let motors = line.motors.iter().flat_map(|block| {
-        let own = [block.command, block.trip, block.state];
-        own.into_iter().chain(block.held).map(|point| (point, behind(line, block.actuator)))
+        let own = [block.command, block.trip, block.held, block.locked, block.state];
+        own.into_iter().chain(block.on).map(|point| (point, behind(line, block.actuator)))
     });
     let alarms = line.alarms.iter().flat_map(|block| {
         [block.active, block.acknowledged, block.shelve, block.shelved]

@@ -8,10 +8,10 @@
 //! No state and no input may make a step panic, since every holder in turn would take that step.
 
 mod alarm;
-mod hold;
 mod journal;
 mod layout;
 mod motor;
+mod order;
 pub mod panel;
 mod pid;
 mod pid_loop;

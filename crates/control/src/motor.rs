@@ -5,9 +5,9 @@ use serde::Serialize;
 use strum::VariantArray;
 use utoipa::ToSchema;
 
-use crate::hold::Hold;
 use crate::layout::{Layout, Slot, Source};
-use crate::scan::{Millis, Order, Scan};
+use crate::order::Halt;
+use crate::scan::{Millis, Scan};
 use crate::state::Cell;
 use crate::watch::{GRACE_S, Guards, Timer, Verdict, Watch};
 use crate::{Shown, State};
@@ -92,17 +92,20 @@ pub struct MotorBlock {
     interlocks: Guards,
     /// What shows that it runs, and how long that may disagree.
     feedback: Option<(Watch, f64)>,
-    command: Slot,
-    trip: Slot,
-    hold: Hold,
+    command: Halt,
+    trip: Halt,
+    /// `.ON`: what an approximate start knows of whether automatic control had it running.
+    on: Option<Slot>,
 
     /// It has none until the motor's device has been read once.
     state: Cell<Option<f32>>,
     unconfirmed: Timer,
     lost: Timer,
     bad_input: Timer,
-    /// When control last tripped it. An order from before that was not meant for this trip.
-    tripped_at: Cell<Millis>,
+    /// When the command was given that has yet to be carried out, if there is one.
+    ordered_at: Cell<Millis>,
+    /// Whether an approximate start found it off, and has had no reading to say if it should be.
+    is_unexplained: Cell<bool>,
 }
 
 impl MotorBlock {
@@ -116,30 +119,34 @@ impl MotorBlock {
             permissives: Guards::permissives(layout, &config.permissives),
             interlocks: Guards::interlocks(layout, &config.interlocks),
             feedback: confirmation.map(|it| (Watch::new(layout, &it.when), it.within_s)),
-            command: layout.slot(config.command),
-            trip: layout.slot(config.trip),
-            hold: Hold::new(layout, config.held),
+            command: Halt::new(layout, config.command, config.held),
+            trip: Halt::new(layout, config.trip, config.locked),
+            on: config.on.map(|point| layout.slot(point)),
             state: layout.kept(config.state),
             unconfirmed: Timer::new(layout),
             lost: Timer::new(layout),
             bad_input: Timer::new(layout),
-            tripped_at: layout.cell(),
+            ordered_at: layout.cell(),
+            is_unexplained: layout.cell(),
         }
     }
 
     /// To start and to reset are orders. To stop and to lock out hold whenever they arrive.
     pub fn take_orders(&self, scan: &mut Scan<'_>) {
-        // An old order to run needs no such care: the motor is found off, and trips.
-        let is_old = self.hold.is_inherited(scan) && scan.order(self.command, 0) != Order::Timely;
-        if is_old && self.command(scan) == Command::Auto {
-            scan.reply(self.command, Command::Stop.value());
+        let (command, trip) = (&self.command, &self.trip);
+        [command, trip].into_iter().for_each(|halt| halt.take_news(scan));
+        let lock_out = trip.is_news(scan).then(|| scan.setting(trip.mark));
+        let was_tripped = lock_out.is_some() || trip.point.value(scan.before) != 0.0;
+        if !self.is_tripped(scan) && trip.take_release(scan, lock_out) && was_tripped {
+            command.cutoff.move_to_write(scan, trip.point);
         }
-        let tripped_at = scan.get(self.tripped_at);
-        if self.command(scan) != Command::Stop {
-            scan.refuse_if_late(self.command, tripped_at);
+        if scan.is_new_life {
+            scan.set(self.ordered_at, 0);
         }
-        if Trip::of(scan.setting(self.trip)).is_none() {
-            scan.refuse_if_late(self.trip, tripped_at);
+        let stop = self.is_halted(scan).then_some(Command::Stop.value());
+        if self.command(scan) != Command::Stop && command.take_release(scan, stop) {
+            scan.set(self.ordered_at, scan.issued(command.point).unwrap_or_default());
+            scan.set(self.is_unexplained, false);
         }
     }
 
@@ -150,28 +157,30 @@ impl MotorBlock {
         if !is_known && upset.is_lost {
             // The gateway tells of the safe state only once.
             let cause = self.is_stopped_by_safe_state(scan).then_some(Trip::SafeState);
-            if self.latch(scan, cause) {
-                scan.reply(self.command, Command::Stop.value());
-            }
+            self.latch(scan, cause);
             return scan.drive(self.actuator, 0.0);
         }
-        let is_ordered = scan.order(self.command, 0) == Order::Timely;
         let was_left_on = !is_known || scan.before.get(self.actuator) >= 50.0;
         let was_on = was_left_on && scan.output(self.actuator) >= 50.0;
         let feedback = self.feedback.as_ref().and_then(|(it, _)| it.check(scan, 0.0, !was_on));
-        let is_found_off = was_left_on && !was_on && !is_ordered;
+        let is_found_off = self.is_found_off(scan, is_known, was_left_on && !was_on);
         let cause = self.cause_to_trip(scan, was_on, is_found_off, interlocks, feedback);
         let tripped = self.latch(scan, cause);
 
+        // A command that follows a stop is a start, even if no cycle came between them.
+        let runs_on = was_on && !self.is_halted(scan);
         // An order to run that cannot be obeyed now must not lie in wait, and start it later.
-        let refused = !was_on && (matches!(permissives, Verdict::Obstacle(_)) || is_long_lost);
-        if tripped || (refused && self.command(scan) == Command::Run) {
-            scan.reply(self.command, Command::Stop.value());
+        let is_refused = matches!(permissives, Verdict::Obstacle(_)) || is_long_lost;
+        if self.command(scan) == Command::Run && !runs_on && (is_refused || !self.is_ordered(scan))
+        {
+            scan.reply(self.command.point, Command::Stop.value());
         }
-        self.hold.note(scan, self.command(scan) == Command::Stop);
         let free = (interlocks, permissives) == (Verdict::Clear, Verdict::Clear) && !upset.is_lost;
-        let on = self.is_wanted(scan, was_on) && (was_on || free);
+        let on = self.is_wanted(scan, runs_on) && (runs_on || free);
         scan.drive(self.actuator, if on { 100.0 } else { 0.0 });
+        if on {
+            scan.set(self.ordered_at, 0);
+        }
 
         let state = match (on, feedback) {
             _ if tripped => MotorState::Tripped,
@@ -184,10 +193,36 @@ impl MotorBlock {
         scan.set(self.state, Some((state as u8).into()));
     }
 
+    /// Saves what an approximate start will need to know.
+    pub fn save_marks(&self, scan: &mut Scan<'_>) {
+        scan.reply(self.command.mark, u8::from(self.command(scan) == Command::Stop).into());
+        scan.reply(self.trip.mark, scan.setting(self.trip.point));
+        if let Some(on) = self.on.filter(|_| scan.get(self.state).is_some()) {
+            scan.reply(on, u8::from(scan.output(self.actuator) >= 50.0).into());
+        }
+    }
+
     /// What a motor is doing is not known while its device is out of reach.
     pub fn shown(&self, state: &State) -> Shown {
         let value = state.get(self.state).filter(|_| self.lost.since(state).is_none());
         Shown { point: self.point, value, deadband: 0.0 }
+    }
+
+    /// Whether it should be running, and something else has switched it off. `has_stopped` says that
+    /// it is off, though control did not leave it so, or does not know.
+    fn is_found_off(&self, scan: &mut Scan<'_>, is_known: bool, has_stopped: bool) -> bool {
+        let is_unordered = has_stopped && !is_known && !self.is_ordered(scan);
+        let is_missed = is_unordered || has_stopped && is_known && !self.is_halted(scan);
+        if self.command(scan) != Command::Auto {
+            return is_missed;
+        }
+        // In automatic it may have been idle. Its last start may not have been saved, so a reading
+        // that calls for it counts too.
+        let is_unexplained = scan.get(self.is_unexplained) || is_unordered && scan.is_approximate;
+        let toward_start = self.toward_start(scan);
+        scan.set(self.is_unexplained, is_unexplained && toward_start.is_none());
+        let was_running = is_known || self.on.is_some_and(|on| scan.setting(on) != 0.0);
+        is_missed && was_running || is_unexplained && toward_start >= Some(1.0)
     }
 
     fn cause_to_trip(
@@ -208,7 +243,7 @@ impl MotorBlock {
             (Command::Run | Command::Auto, Verdict::Obstacle(first)) => {
                 Some(Trip::Interlock(first))
             }
-            (Command::Run, _) if is_found_off => Some(Trip::FoundStopped),
+            (Command::Run | Command::Auto, _) if is_found_off => Some(Trip::FoundStopped),
             _ if disobeys => Some(if was_on { Trip::NotRunning } else { Trip::NotStopped }),
             _ => None,
         }
@@ -219,26 +254,50 @@ impl MotorBlock {
         was_safe && self.command(scan) != Command::Stop
     }
 
-    /// Records the cause unless an earlier one stands. Returns whether the motor is tripped.
+    /// Records the cause unless an earlier one stands, and stops a motor that is tripped. Returns
+    /// whether it is.
     fn latch(&self, scan: &mut Scan<'_>, cause: Option<Trip>) -> bool {
-        let earlier = Trip::of(scan.setting(self.trip));
-        if let (None, Some(cause)) = (earlier, cause) {
-            scan.reply(self.trip, cause.value());
-            scan.set(self.tripped_at, scan.now);
+        let was_tripped = self.trip.point.value(scan.before) != 0.0;
+        let is_locked_out = self.is_tripped(scan) && !was_tripped && !scan.is_start;
+        let cause = cause.filter(|_| !self.is_tripped(scan));
+        cause.into_iter().for_each(|cause| scan.reply(self.trip.point, cause.value()));
+        if cause.is_some() || is_locked_out {
+            [&self.command, &self.trip].into_iter().for_each(|it| it.cutoff.move_to_now(scan));
         }
-        earlier.or(cause).is_some()
+        if self.is_tripped(scan) {
+            scan.reply(self.command.point, Command::Stop.value());
+        }
+        self.is_tripped(scan)
+    }
+
+    fn is_tripped(&self, scan: &Scan<'_>) -> bool {
+        Trip::of(scan.setting(self.trip.point)).is_some()
+    }
+
+    /// Whether it has been stopped or locked out since the last step, whatever came after.
+    fn is_halted(&self, scan: &Scan<'_>) -> bool {
+        self.command.is_news(scan) || self.trip.is_news(scan)
+    }
+
+    /// Whether it has a command that may still start it.
+    fn is_ordered(&self, scan: &Scan<'_>) -> bool {
+        scan.now.saturating_sub(scan.get(self.ordered_at)) < scan.deadline()
     }
 
     fn command(&self, scan: &Scan<'_>) -> Command {
-        Command::of(scan.setting(self.command))
+        Command::of(scan.setting(self.command.point))
+    }
+
+    /// How far its reading has gone from the threshold that stops it, 0, to the one that starts it, 1.
+    fn toward_start(&self, scan: &Scan<'_>) -> Option<f64> {
+        let (sensor, OnOff { start, stop, .. }) = self.auto?;
+        Some((scan.read(sensor)? - stop) / (start - stop))
     }
 
     fn is_wanted(&self, scan: &mut Scan<'_>, was_on: bool) -> bool {
-        let Some((sensor, OnOff { start, stop, .. })) = self.auto else {
-            return self.command(scan) == Command::Run;
-        };
-        let toward_start = scan.read(sensor).map(|reading| (reading - stop) / (start - stop));
-        let is_blind = self.bad_input.has_lasted(scan, toward_start.is_none(), GRACE_S);
+        let toward_start = self.toward_start(scan);
+        let is_bad = self.auto.is_some() && toward_start.is_none();
+        let is_blind = self.bad_input.has_lasted(scan, is_bad, GRACE_S);
         match (self.command(scan), toward_start) {
             (Command::Auto, Some(toward)) => toward >= 1.0 || (was_on && toward > 0.0),
             (Command::Auto, None) => was_on && !is_blind,

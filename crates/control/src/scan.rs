@@ -1,6 +1,6 @@
 //! One step under way: what its blocks see, and what they decide.
 
-use baton_model::{GatewayId, Serial, Setting};
+use baton_model::{GatewayId, Rank, Serial, Setting, Timing};
 
 use crate::layout::{Slot, Source};
 use crate::state::{Cell, Word};
@@ -35,6 +35,7 @@ pub enum Order {
 pub struct Scan<'a> {
     pub step: &'a Step,
     pub gateway: GatewayId,
+    pub timing: Timing,
     /// The state after the last step.
     pub before: &'a State,
     pub next: Stepped,
@@ -43,6 +44,10 @@ pub struct Scan<'a> {
     pub elapsed_s: f64,
     /// Whether `before` is blank. All that is known of the past is then in the settings and the outputs.
     pub is_start: bool,
+    /// Whether the state, at its own start, took the place of one that was lost.
+    pub is_approximate: bool,
+    /// Whether the gateway has restarted since the last step.
+    pub is_new_life: bool,
     /// By position.
     pub upsets: Vec<Upset>,
     /// The settings that clients have written since the last step, and when, if that was in time.
@@ -90,12 +95,32 @@ impl Scan<'_> {
         }
     }
 
+    /// The place of a written point's value in the order of writes.
+    pub fn rank(&self, slot: Slot) -> Rank {
+        slot.get(&self.next.state).rank
+    }
+
+    /// Whether this step has taken a new version of the point.
+    pub fn is_written(&self, slot: Slot) -> bool {
+        self.written.iter().any(|(index, _)| *index == slot.index)
+    }
+
+    /// When that was issued, if it is known and within the deadline.
+    pub fn issued(&self, slot: Slot) -> Option<Millis> {
+        self.written.iter().find(|(index, _)| *index == slot.index)?.1
+    }
+
+    /// How long an order may wait to be carried out.
+    pub fn deadline(&self) -> Millis {
+        self.timing.action_deadline.as_millis() as Millis
+    }
+
     /// Whether a client has just written this point, and in time to answer an event at `event`.
     pub fn order(&self, slot: Slot, event: Millis) -> Order {
-        match self.written.iter().find(|(index, _)| *index == slot.index) {
-            Some(&(_, Some(issued))) if issued >= event => Order::Timely,
+        match self.issued(slot) {
+            Some(issued) if issued >= event => Order::Timely,
             // An old order in a blank state is no order, but a record of how things stood.
-            Some(_) if !self.is_start => Order::Late,
+            _ if self.is_written(slot) && !self.is_start => Order::Late,
             _ => Order::None,
         }
     }
@@ -107,6 +132,11 @@ impl Scan<'_> {
             self.put_back(slot);
         }
         order
+    }
+
+    /// Leaves a point as a client has just written it, but lets that be no order.
+    pub fn disregard(&mut self, slot: Slot) {
+        self.written.retain(|(index, _)| *index != slot.index);
     }
 
     /// Undoes whatever a client has just written to a point.

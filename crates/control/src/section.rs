@@ -129,6 +129,7 @@ impl Section {
         self.motors.iter().for_each(|block| block.run(&mut scan));
         self.loops.iter().for_each(|block| block.run(&mut scan));
         self.stations.iter().for_each(|block| block.run(&mut scan));
+        self.motors.iter().for_each(|block| block.save_marks(&mut scan));
         self.alarms.iter().for_each(|block| block.run(&mut scan));
         scan.next
     }
@@ -204,7 +205,8 @@ impl Section {
         let (Header { clock, number, life, .. }, sample) = (&self.header, &step.sample);
         let cycles = |count: u64| self.timing.cycle.saturating_mul(count.try_into().unwrap_or(!0));
         let is_start = before.get(*clock) == 0;
-        let elapsed = match before.get(*life) == sample.taken.boot().0 {
+        let is_same_life = before.get(*life) == sample.taken.boot().0;
+        let elapsed = match is_same_life {
             _ if is_start => self.timing.cycle,
             true => cycles(sample.number.saturating_sub(before.get(*number))),
             false => cycles(sample.number).max(step.downtime),
@@ -221,7 +223,10 @@ impl Section {
         Scan {
             step,
             gateway: self.gateway,
+            timing: self.timing,
             before,
+            is_approximate: state.get(self.header.lost_at) != 0,
+            is_new_life: !is_same_life,
             next: Stepped { state, interlocked: Vec::new(), faulted: Vec::new() },
             now,
             elapsed_s: elapsed.min(self.timing.cycle * LONGEST_STEP_CYCLES).as_secs_f64(),
@@ -264,9 +269,7 @@ impl Section {
         // Ages are measured on clocks that may be slow.
         let oldest = millis(self.timing.max_input_age * (100 - self.timing.drift_percent) / 100);
         // The stamps say when the scans were really taken, but only within one life of the gateway.
-        let Header { life, taken, .. } = self.header;
-        let is_same_life = scan.get(life) == scan.before.get(life);
-        let taken = scan.get(taken).saturating_add(CLOCK_START);
+        let taken = scan.get(self.header.taken).saturating_add(CLOCK_START);
         for ((.., mirror), remote) in self.mirrors.iter().zip(&scan.step.remote) {
             let kept_for = taken.saturating_sub(scan.get(mirror.read_at));
             let is_young = kept_for.saturating_add(millis(scan.step.sample_age)) < oldest;
@@ -275,7 +278,7 @@ impl Section {
                     scan.set(mirror.value, remote.value);
                     scan.set(mirror.read_at, taken.saturating_sub(millis(remote.age) + ROUNDED_MS));
                 }
-                None if is_same_life && is_young => {}
+                None if !scan.is_new_life && is_young => {}
                 None => scan.set(mirror.value, None),
             }
         }

@@ -136,12 +136,15 @@ impl Issued {
 }
 
 impl Line {
-    /// The points whose writes can be orders, with the gateway that carries each out, by id.
+    /// The points whose writes are dated, by id, each with the gateway that acts on it: those that can be
+    /// orders, and the [marks](crate::Motor::marks) that orders are judged against.
     pub fn orders(&self) -> Vec<(PointId, GatewayId)> {
         let behind = |actuator: crate::ActuatorId| self.actuators[actuator.index()].gateway;
         let loops =
             self.loops.iter().map(|b| ([b.points.mode, b.points.manual], behind(b.actuator)));
-        let motors = self.motors.iter().map(|b| ([b.command, b.trip], behind(b.actuator)));
+        let motors = self.motors.iter().flat_map(|b| {
+            [[b.command, b.held], [b.trip, b.locked]].map(|points| (points, behind(b.actuator)))
+        });
         let alarms = self.alarms.iter().map(|b| ([b.acknowledged, b.shelve], b.gateway));
         let blocks = loops.chain(motors).chain(alarms);
         let mut orders: Vec<_> =

@@ -254,9 +254,8 @@ impl Judge {
     /// A motor starts only on an order that was given within its deadline.
     fn check_start(&mut self, t: Time, gateway: GatewayId) {
         let timing = self.line.timing;
-        // It may wait two seconds more for a sensor in doubt, and then for its command to arrive.
-        let longest = timing
-            .on_another_clock(timing.action_deadline + crate::ms(2_000) + timing.max_input_age * 2);
+        // Its command then has to arrive.
+        let longest = timing.on_another_clock(timing.action_deadline + timing.max_input_age * 2);
         let command = self.line.motors[gateway.index()].command;
         let mut recent = self.exchanges.iter().rev().take_while(|asked| t - asked.begun <= longest);
         let is_order =

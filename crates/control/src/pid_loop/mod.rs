@@ -10,8 +10,8 @@ use baton_model::{LoopPoints, Mode, Target};
 
 use self::controller::{Controller, Fault};
 use self::setpoint::Setpoint;
-use crate::hold::Hold;
 use crate::layout::{Layout, Slot, Source};
+use crate::order::Cutoff;
 use crate::pid::Stuck;
 use crate::scan::{self, Millis, Order, Scan, Upset};
 use crate::split::Legs;
@@ -37,7 +37,8 @@ pub struct LoopBlock {
     measurement: Source,
     target_mode: Slot,
     manual: Slot,
-    hold: Hold,
+    /// `.HELD`, if it latches: whether only an order may let it move by itself again.
+    held: Option<Slot>,
     tracking: Guards,
     tracked_output: Option<f64>,
     setpoint: Setpoint,
@@ -51,6 +52,8 @@ pub struct LoopBlock {
     paused: Timer,
     /// When it was last put in manual by its latch, until an operator takes it out.
     latched_at: Cell<Millis>,
+    /// When it last latched, or was put in manual. A move from before that was not meant for now.
+    manual_since: Cutoff,
     /// Whether tracking placed the output, and nothing has been told to move it since.
     is_parked: Cell<bool>,
     is_lost: Cell<bool>,
@@ -78,7 +81,7 @@ impl LoopBlock {
             measurement: layout.source(config.pv),
             target_mode: layout.slot(config.points.mode),
             manual: layout.slot(config.points.manual),
-            hold: Hold::new(layout, config.points.held),
+            held: config.points.held.map(|point| layout.slot(point)),
             tracking: Guards::interlocks(layout, tracking.map_or(&[], |tracking| &tracking.when)),
             tracked_output: tracking.map(|tracking| tracking.output),
             setpoint: Setpoint::new(layout, config),
@@ -88,6 +91,7 @@ impl LoopBlock {
             bad_input: Timer::new(layout),
             paused: Timer::new(layout),
             latched_at: layout.cell(),
+            manual_since: Cutoff::new(layout),
             is_parked: layout.cell(),
             is_lost: layout.cell(),
             is_faulted: layout.cell(),
@@ -100,9 +104,11 @@ impl LoopBlock {
 
     /// A mode is a setting like any other, until the loop has latched. To leave manual is then an order.
     pub fn take_orders(&self, scan: &mut Scan<'_>) {
+        self.take_manual_mode(scan);
         // The latch may have been set while nothing could be saved, as when the power was failing.
         let is_in_doubt = self.latches && scan.is_start && !scan.step.sample.is_new;
-        let was_latched = self.hold.is_inherited(scan) || is_in_doubt && self.looks_latched(scan);
+        let is_held = scan.is_start && self.held.is_some_and(|held| scan.setting(held) != 0.0);
+        let was_latched = is_held || is_in_doubt && self.looks_latched(scan);
         if was_latched && scan.order(self.target_mode, 0) != Order::Timely {
             scan.reply(self.target_mode, Mode::Manual.value());
             scan.set(self.latched_at, LONG_AGO);
@@ -139,6 +145,18 @@ impl LoopBlock {
             deadband,
         }));
         self.inner().into_iter().for_each(|inner| inner.show(state, shown));
+    }
+
+    /// A loop that was not in manual obeys `.MAN` only from the write that puts it there.
+    fn take_manual_mode(&self, scan: &mut Scan<'_>) {
+        if !scan.is_start && self.mode(scan.before) == Mode::Manual {
+            return;
+        }
+        if Mode::of(scan.setting(self.target_mode)) != Mode::Manual {
+            scan.disregard(self.manual);
+        } else if scan.is_written(self.target_mode) {
+            self.manual_since.move_to_write(scan, self.target_mode);
+        }
     }
 
     /// Decides the actual mode, and whether the controller's memory still fits the output.
@@ -222,6 +240,7 @@ impl LoopBlock {
     fn latch(&self, scan: &mut Scan<'_>) {
         scan.reply(self.target_mode, Mode::Manual.value());
         scan.set(self.latched_at, scan.now);
+        self.manual_since.move_to_now(scan);
     }
 
     /// `outer` is the output of the loop above, if there is one.
@@ -240,14 +259,15 @@ impl LoopBlock {
         if scan.get(self.is_faulted) {
             scan.next.faulted.push(self.number);
         }
-        self.hold.note(scan, scan.get(self.latched_at) != 0);
+        let is_held = u8::from(scan.get(self.latched_at) != 0).into();
+        self.held.into_iter().for_each(|held| scan.reply(held, is_held));
         self.inner().into_iter().for_each(|inner| inner.compute(scan, scan.read(self.output)));
     }
 
     /// A write to `.MAN` is an order to move, and not a standing position: otherwise a change to
     /// manual would jump to whatever was written last week.
     fn manual_move(&self, scan: &mut Scan<'_>) -> Option<f64> {
-        (scan.order(self.manual, scan.get(self.latched_at)) == Order::Timely).then(|| {
+        (self.manual_since.judge(scan, self.manual) == Order::Timely).then(|| {
             self.controller.forget(scan);
             scan.setting(self.manual)
         })

@@ -5,6 +5,7 @@ mod generated;
 mod loops;
 mod memory;
 mod motors;
+mod orders;
 mod reactor;
 mod rig;
 mod strategies;

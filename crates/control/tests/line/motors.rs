@@ -31,7 +31,14 @@ fn a_pump_keeps_its_sump_between_the_thresholds_through_takeovers() {
     for _ in 0..3_000 {
         let before = rig.output("R01-P404");
         rig.restart();
-        rig.run(1.0);
+        rig.run(0.1);
+        // A start from nothing cannot tell this from a trip that was never saved.
+        let is_found_off = before == 0.0 && rig.get("R01-LT404") >= 70.0;
+        assert_eq!(rig.get("R01-P404.TRIP"), if is_found_off { 3.0 } else { 0.0 });
+        if is_found_off {
+            rig.set_together(&[("R01-P404.TRIP", 0.0), ("R01-P404.CMD", 2.0)], 0.0);
+        }
+        rig.run(0.9);
         if rig.output("R01-P404") != before {
             switches.push((rig.get("R01-LT404") / 2.0).round() * 2.0);
         }

@@ -27,11 +27,13 @@ pub struct Rig {
     pub remote_age: Duration,
     pub sections: Vec<Section>,
     cycles: u64,
+    /// For how long the gateways were down before their present lives.
+    downtime: Duration,
     counter: u64,
     epoch: Epoch,
     gateways: Vec<Gateway>,
     settings: Vec<Settings>,
-    journal: Journal,
+    journal: Option<Journal>,
     /// Each point's saved version, with when it was issued.
     saved: BTreeMap<PointId, (Setting, Option<Issued>)>,
     computed: BTreeMap<PointId, f32>,
@@ -66,7 +68,30 @@ impl Rig {
         Self::of(Line::parse("line.toml", &text).unwrap())
     }
 
+    /// A line of one unit, `T`, with these tables. Its sensors read 50 until they are forced.
+    pub fn unit(tables: &str) -> Self {
+        let node = |(kind, name), host| {
+            format!("[[{kind}]]\nname = '{name}'\naddress = '127.0.0.{host}'\n")
+        };
+        let nodes = [("copy", "a"), ("copy", "b"), ("copy", "c"), ("gateway", "g1")];
+        let nodes: String = nodes.into_iter().zip(1..).map(|(it, host)| node(it, host)).collect();
+        let text = format!(
+            "name = 'small'\n{nodes}simulate = true\n[[unit]]\nname = 'T'\ngateways = ['g1']\n\
+             sensors = [{{ name = 'S{{1..3}}', span = [0, 100] }}]\n{tables}"
+        );
+        let mut rig = Self::unstarted(Line::parse("line.toml", &text).unwrap());
+        ["T-S1", "T-S2", "T-S3"].into_iter().for_each(|sensor| rig.force(sensor, 50.0));
+        rig.run(1.0);
+        rig
+    }
+
     pub fn of(line: Line) -> Self {
+        let mut rig = Self::unstarted(line);
+        rig.run(1.0);
+        rig
+    }
+
+    fn unstarted(line: Line) -> Self {
         let ids = line.roster().gateway_ids();
         let gateway = |id: GatewayId| {
             let process = Simulator::new(&line, id, id.0.into());
@@ -81,11 +106,12 @@ impl Rig {
             remote_age: Duration::ZERO,
             sections: ids.clone().map(|id| Section::new(&line, id)).collect(),
             cycles: 0,
+            downtime: Duration::ZERO,
             counter: 0,
             epoch: Epoch::NONE,
             gateways: ids.map(gateway).collect(),
             settings: Vec::new(),
-            journal: Journal::of(&line).unwrap(),
+            journal: None,
             saved: BTreeMap::new(),
             computed: BTreeMap::new(),
             readings: vec![f32::NAN; line.catalog.len()],
@@ -93,7 +119,6 @@ impl Rig {
             line,
         };
         rig.restart();
-        rig.run(1.0);
         rig
     }
 
@@ -139,11 +164,26 @@ impl Rig {
 
     /// Saves a write that was issued this many seconds ago.
     pub fn write_issued(&mut self, id: PointId, value: f64, ago_s: f64) {
+        self.write_batch([(id, value)].into(), ago_s);
+    }
+
+    /// The same, for several points in one write.
+    pub fn set_together(&mut self, values: &[(&str, f64)], ago_s: f64) {
+        let batch = values.iter().map(|&(name, value)| (self.id(name), value));
+        self.write_batch(batch.collect(), ago_s);
+    }
+
+    fn write_batch(&mut self, mut batch: BTreeMap<PointId, f64>, ago_s: f64) {
+        let marks = self.line.motors.iter().flat_map(|it| it.marks(|id| batch.get(&id).copied()));
+        batch.extend(marks.collect::<Vec<_>>());
         self.counter += 1;
-        let setting = Setting { rank: Rank::new(self.counter, 0), value, ..Setting::default() };
+        let rank = Rank::new(self.counter, 0);
         // The rig's gateways share one clock, and restart together.
         let stamp = self.stamp(GatewayId(0), self.cycles - u64::from(cycles(ago_s)));
-        self.save(id, setting, Some(Issued::after(stamp)));
+        for (id, value) in batch {
+            let setting = Setting { rank, value, ..Setting::default() };
+            self.save(id, setting, Some(Issued::after(stamp)));
+        }
     }
 
     pub fn set(&mut self, name: &str, value: f64) {
@@ -165,6 +205,28 @@ impl Rig {
 
     pub fn output(&self, actuator: &str) -> f32 {
         self.outputs()[self.line.actuator_named(actuator).unwrap().index()]
+    }
+
+    /// Whether an actuator's device is out of reach from now on.
+    pub fn lose(&mut self, actuator: &str, is_lost: bool) {
+        let id = self.line.actuator_named(actuator).unwrap().0;
+        _ = if is_lost { self.lost.insert(id) } else { self.lost.remove(&id) };
+    }
+
+    /// The first gateway finds that something else has moved one of its actuators.
+    pub fn find(&mut self, actuator: &str, output: f32) {
+        let gateway = &mut self.gateways[0];
+        let mut outputs = gateway.process.outputs().to_vec();
+        outputs[self.line.actuator_named(actuator).unwrap().index()] = output;
+        gateway.process.write(&outputs);
+        (gateway.upsets, gateway.is_upset) = (gateway.upsets + 1, true);
+    }
+
+    /// Lets time pass with the gateways down, and then starts them under the same holder.
+    pub fn power_off_gateways(&mut self, seconds: f64) {
+        self.cycles += u64::from(cycles(seconds));
+        self.restart_gateways();
+        self.downtime = Duration::from_secs_f64(seconds);
     }
 
     pub fn run(&mut self, seconds: f64) {
@@ -191,13 +253,15 @@ impl Rig {
     pub fn take_over(&mut self) {
         self.epoch = self.epoch.next_for(CopyId(0));
         self.settings = self.sections.iter().map(Settings::new).collect();
-        self.journal = Journal::of(&self.line).unwrap();
+        self.journal = Journal::of(&self.line);
         self.saved.clone().into_iter().for_each(|(id, (it, issued))| self.tell(id, it, issued));
-        self.journal.begin(self.line.alarms.iter().map(|alarm| {
-            let at = alarm.gateway.index();
-            self.settings[at].alarm_state(&self.sections[at], alarm)
-        }));
-        self.journal.resume();
+        if let Some(journal) = &mut self.journal {
+            journal.begin(self.line.alarms.iter().map(|alarm| {
+                let at = alarm.gateway.index();
+                self.settings[at].alarm_state(&self.sections[at], alarm)
+            }));
+            journal.resume();
+        }
         self.computed.clear();
     }
 
@@ -215,6 +279,7 @@ impl Rig {
 
     /// The gateways restart under a holder that keeps its states.
     pub fn restart_gateways(&mut self) {
+        self.downtime = Duration::ZERO;
         for gateway in &mut self.gateways {
             (gateway.life, gateway.born, gateway.is_upset) = (gateway.life + 1, self.cycles, true);
             gateway.is_safe = false;
@@ -240,7 +305,7 @@ impl Rig {
     fn tell(&mut self, id: PointId, setting: Setting, issued: Option<Issued>) {
         let issued = issued.map(|issued| Update::Issued(id, setting.rank, issued));
         for update in [Update::Value(id, setting)].into_iter().chain(issued) {
-            self.journal.update(update);
+            self.journal.iter_mut().for_each(|journal| journal.update(update));
             for (settings, section) in self.settings.iter_mut().zip(&self.sections) {
                 settings.update(section, &self.line.catalog, update);
             }
@@ -261,8 +326,10 @@ impl Rig {
 
         let time = Duration::from_secs(1_800_000_000) + self.line.timing.cycle * self.cycles as u32;
         let mut replies = self.settings[at].unsaved(section, &next.state, Serial::default());
-        self.journal.note(section, &next.state, Some(time));
-        replies.extend(self.journal.enter(self.epoch));
+        if let Some(journal) = &mut self.journal {
+            journal.note(section, &next.state, Some(time));
+            replies.extend(journal.enter(self.epoch));
+        }
         self.last[at] = next;
         self.batches += usize::from(!replies.is_empty());
         replies.retain(|_| !self.loses_saves);
@@ -297,7 +364,7 @@ impl Rig {
                 is_new: gateway.life == 1,
             },
             sample_age: Duration::ZERO,
-            downtime: Duration::ZERO,
+            downtime: self.downtime,
             remote: section.remote_points().map(remote).collect(),
             offers: self.settings[at].offers(section, &self.last[at].state, false),
             is_confirmed: true,

@@ -67,7 +67,9 @@ impl Resolver<'_> {
                 .transpose()?,
             command: self.own(&name, "CMD"),
             trip: self.own(&name, "TRIP"),
-            held: table.auto.as_ref().map(|_| self.own(&name, "HELD")),
+            held: self.own(&name, "HELD"),
+            locked: self.own(&name, "LOCKED"),
+            on: table.auto.as_ref().map(|_| self.own(&name, "ON")),
             state: self.own(&name, "STATE"),
             name,
         };

@@ -161,13 +161,14 @@ impl<'a, 'b> Block<'a, 'b> {
         let highest = if table.auto.is_some() { Command::Auto } else { Command::Run };
         let command = table.command.unwrap_or(Command::Stop);
         self.written("CMD", Scale::up_to(highest.value()), command.value());
-        self.written(
-            "TRIP",
-            Scale::up_to(Motor::FIRST_INTERLOCK + Motor::MAX_INTERLOCKS as u8),
-            0.0,
-        );
+        let trips = Scale::up_to(Motor::FIRST_INTERLOCK + Motor::MAX_INTERLOCKS as u8);
+        self.written("TRIP", trips, 0.0);
+        self.written("LOCKED", trips, 0.0);
+        // Earlier releases kept it only for automatic motors. Any other may be running without it.
+        let is_held = command == Command::Stop && table.auto.is_some();
+        self.written("HELD", Scale::up_to(1), u8::from(is_held).into());
         if table.auto.is_some() {
-            self.written("HELD", Scale::up_to(1), u8::from(command == Command::Stop).into());
+            self.written("ON", Scale::up_to(1), 0.0);
         }
         self.computed("STATE", Scale::up_to(Motor::LAST_STATE));
     }

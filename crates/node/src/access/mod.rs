@@ -78,7 +78,9 @@ fn engineers_points(line: &Line) -> Vec<PointId> {
     let tuning = line.loops.iter().map(|control| control.points);
     let tuning = tuning.flat_map(|p| [Some(p.gain), p.integral, p.derivative, p.ramp]).flatten();
     let holds = line.loops.iter().map(|control| control.points.held);
-    let holds = holds.chain(line.motors.iter().map(|motor| motor.held)).flatten();
+    let holds =
+        holds.chain(line.motors.iter().flat_map(|it| [Some(it.held), Some(it.locked), it.on]));
+    let holds = holds.flatten();
     let alarms = line.alarms.iter().flat_map(|alarm| [alarm.active, alarm.shelved]);
     let journal = line.journal.iter().flat_map(|journal| journal.slots().flatten());
     let mut points: Vec<_> = tuning.chain(holds).chain(alarms).chain(journal).collect();

@@ -52,7 +52,8 @@ impl Values {
         self.unsaved.value_of(register).unwrap_or_else(|| self.registers.get(register))
     }
 
-    /// The registers that a write would set. If a point is named twice, its last value counts.
+    /// The registers that a write would set, with the marks of its stops and lock-outs. If a point is
+    /// named twice, its last value counts.
     pub fn check(
         &self,
         line: &Line,
@@ -70,6 +71,10 @@ impl Values {
             }
             checked.insert(register, value);
         }
+        let written = |point| checked.get(&self.registers.of_point(point)?).copied();
+        let marks = line.motors.iter().flat_map(|motor| motor.marks(written));
+        let marks = marks.filter_map(|(mark, value)| Some((self.registers.of_point(mark)?, value)));
+        checked.extend(marks.collect::<Vec<_>>());
         Ok(checked.into_iter().collect())
     }
 

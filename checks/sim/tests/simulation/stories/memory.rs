@@ -29,7 +29,7 @@ fn large(seed: u64) -> Story {
 }
 
 impl Story {
-    fn order(&mut self, at: NodeId, values: &[(&str, f64)]) -> baton_sim::CallId {
+    pub(super) fn order(&mut self, at: NodeId, values: &[(&str, f64)]) -> baton_sim::CallId {
         let batch: Vec<_> = values.iter().map(|&(name, it)| (self.world.point(name), it)).collect();
         self.world.write_values(copy(at), &batch)
     }

@@ -1,0 +1,31 @@
+//! What a copy saves with a stop, so that no later order can hide it from control.
+
+use baton_sim::MOTOR;
+
+use super::*;
+
+#[test]
+fn a_stop_that_is_saved_while_its_gateway_is_cut_off_outlasts_a_late_order() {
+    for (point, halt, order) in [("T1-M.CMD", 0.0, 1.0), ("T1-M.TRIP", 1.0, 0.0)] {
+        for restarted in [&[][..], &[A, B, C, G1]] {
+            let amendments = &[(r#""M", safe = 0"#, r#""M", safe = "hold""#)];
+            let setup = Setup { has_logic: true, amendments, ..Setup::default() };
+            let mut story = Story::steady(setup, 0);
+            story.world.set_sensor("T1-TE", 50.0);
+            story.order(A, &[("T1-M.CMD", 1.0)]);
+            story.within(500, |story| story.outputs(G1)[MOTOR] == 100.0);
+
+            story.part(&[A, B, C], &[G1]);
+            for (at, value) in [(B, halt), (C, order)] {
+                story.wait(500);
+                story.order(at, &[(point, value)]);
+            }
+            story.wait(8_000);
+            story.restart(restarted);
+            story.reconnect();
+            story.wait(6_000);
+            assert_eq!((story.outputs(G1)[MOTOR], story.value_at(B, point)), (0.0, Some(halt)));
+            story.end();
+        }
+    }
+}
