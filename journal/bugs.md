@@ -19,6 +19,7 @@ Those that are still open are in the README's known issues.
 - [A node ran on a file that `baton check` refused, and the line had two holders](a-node-ran-on-a-refused-file.md)
 ## Machinery moves when it should not
 
+- [An interlock trusts a block on a dead device](an-interlock-trusts-a-block-on-a-dead-device.md)
 - [A pump in automatic restarts by itself](a-pump-in-automatic-restarts-by-itself.md)
 - [A waiting start outlives its deadline](a-waiting-start-outlives-its-deadline.md)
 - [Going to manual moves the output](going-to-manual-moves-the-output.md)

@@ -125,7 +125,7 @@ impl AlarmBlock {
             scan.set(self.raised_at, scan.now);
         }
         if self.state(&scan.next.state) != self.state(scan.before) {
-            scan.set(self.watched, scan.read(self.when.source).map(|value| value as f32));
+            scan.set(self.watched, self.when.value(scan).map(|value| value as f32));
         }
     }
 

@@ -6,8 +6,8 @@ use std::ops::Range;
 
 use baton_model::{ActuatorId, GatewayId, Line, PointId, PointKind, Rank, Serial, Setting, Target};
 
-use crate::State;
 use crate::state::Cell;
+use crate::{State, scan};
 
 /// The most words of one loop that change in every cycle, apart from its actuators'.
 const BUSY_WORDS_OF_A_LOOP: usize = 6;
@@ -22,6 +22,15 @@ pub enum Source {
     /// A computed point of this section, or what it last learned of another section's point.
     Kept(Cell<Option<f32>>),
     Setting(Slot),
+}
+
+/// A point as a condition, another section or a display reads it. The block that computes it goes on
+/// from its last value while its device is lost, but nobody else may take that for the truth.
+#[derive(Clone, Copy, Debug)]
+pub struct Signal {
+    pub source: Source,
+    /// If the point says what an actuator is doing: whether its block can vouch for that.
+    pub is_sound: Option<Cell<bool>>,
 }
 
 /// A written point's version in the state. A line has thousands, and each is kept three times.
@@ -41,6 +50,14 @@ pub struct Slot {
 pub struct Mirror {
     pub value: Cell<Option<f32>>,
     pub read_at: Cell<u64>,
+}
+
+impl Signal {
+    /// Its value, if that is good.
+    pub fn read(self, state: &State, inputs: &[f32]) -> Option<f64> {
+        let is_sound = self.is_sound.is_none_or(|cell| state.get(cell));
+        scan::read(self.source, state, inputs).filter(|_| is_sound)
+    }
 }
 
 impl Slot {
@@ -79,7 +96,9 @@ pub struct Layout<'a> {
     keepers: BTreeMap<PointId, GatewayId>,
     busy: Range<u32>,
     pub words: u32,
-    pub sources: BTreeMap<PointId, Source>,
+    sources: BTreeMap<PointId, Source>,
+    /// The [`Signal::is_sound`] of each point that has one.
+    soundness: BTreeMap<PointId, Cell<bool>>,
     pub settings: Vec<(PointId, Slot)>,
     pub mirrors: Vec<(PointId, GatewayId, Mirror)>,
 }
@@ -96,10 +115,11 @@ impl<'a> Layout<'a> {
             words: busy.end,
             busy,
             sources: BTreeMap::new(),
+            soundness: BTreeMap::new(),
             settings: Vec::new(),
             mirrors: Vec::new(),
         };
-        for block in loops {
+        for block in loops.clone() {
             let output = match &block.target {
                 Target::Legs(legs) if matches!(legs[..], [leg] if leg.is_whole()) => {
                     Source::Output(layout.output(block.actuator))
@@ -110,6 +130,9 @@ impl<'a> Layout<'a> {
             let points = block.points;
             layout.sources.extend([(points.output, output), (points.working_setpoint, setpoint)]);
         }
+        let motors = line.motors.iter().filter(|block| behind(line, block.actuator) == gateway);
+        let doings = loops.map(|block| block.points.output).chain(motors.map(|block| block.state));
+        layout.soundness = doings.map(|point| (point, layout.cell())).collect();
         layout
     }
 
@@ -156,6 +179,23 @@ impl<'a> Layout<'a> {
         };
         self.sources.insert(point, source);
         source
+    }
+
+    pub fn signal(&mut self, point: PointId) -> Signal {
+        Signal { source: self.source(point), is_sound: self.soundness.get(&point).copied() }
+    }
+
+    /// Every point that has been asked for, by id.
+    pub fn signals(&self) -> impl Iterator<Item = (PointId, Signal)> {
+        let is_sound = |point| self.soundness.get(&point).copied();
+        self.sources
+            .iter()
+            .map(move |(&id, &source)| (id, Signal { source, is_sound: is_sound(id) }))
+    }
+
+    /// Where a block says whether it can vouch for its `.OUT` or its `.STATE`.
+    pub fn soundness(&self, point: PointId) -> Cell<bool> {
+        self.soundness[&point]
     }
 
     /// One of a block's own written points.

@@ -99,6 +99,8 @@ pub struct MotorBlock {
 
     /// It has none until the motor's device has been read once.
     state: Cell<Option<f32>>,
+    /// What a motor is doing is not known while its device is out of reach.
+    is_sound: Cell<bool>,
     unconfirmed: Timer,
     lost: Timer,
     bad_input: Timer,
@@ -123,6 +125,7 @@ impl MotorBlock {
             trip: Halt::new(layout, config.trip, config.locked),
             on: config.on.map(|point| layout.slot(point)),
             state: layout.kept(config.state),
+            is_sound: layout.soundness(config.state),
             unconfirmed: Timer::new(layout),
             lost: Timer::new(layout),
             bad_input: Timer::new(layout),
@@ -153,6 +156,7 @@ impl MotorBlock {
     pub fn run(&self, scan: &mut Scan<'_>) {
         let (upset, is_known) = (scan.upset(self.actuator), scan.get(self.state).is_some());
         let is_long_lost = self.lost.has_lasted(scan, upset.is_lost, GRACE_S);
+        scan.set(self.is_sound, !upset.is_lost);
         let (interlocks, permissives) = (self.interlocks.check(scan), self.permissives.check(scan));
         if !is_known && upset.is_lost {
             // The gateway tells of the safe state only once.
@@ -202,9 +206,8 @@ impl MotorBlock {
         }
     }
 
-    /// What a motor is doing is not known while its device is out of reach.
     pub fn shown(&self, state: &State) -> Shown {
-        let value = state.get(self.state).filter(|_| self.lost.since(state).is_none());
+        let value = state.get(self.state).filter(|_| state.get(self.is_sound));
         Shown { point: self.point, value, deadband: 0.0 }
     }
 

@@ -8,10 +8,10 @@ use baton_model::{
 };
 
 use crate::alarm::AlarmBlock;
-use crate::layout::{Layout, Mirror, Slot, Source, behind};
+use crate::layout::{Layout, Mirror, Signal, Slot, Source, behind};
 use crate::motor::MotorBlock;
 use crate::pid_loop::LoopBlock;
-use crate::scan::{self, Millis, Scan, Upset};
+use crate::scan::{Millis, Scan, Upset};
 use crate::state::Cell;
 use crate::station::Station;
 use crate::watch::Timer;
@@ -46,7 +46,7 @@ pub struct Section {
     rests: Vec<f32>,
     header: Header,
     /// By point.
-    sources: Box<[(PointId, Source)]>,
+    signals: Box<[(PointId, Signal)]>,
     pub(crate) settings: Box<[(PointId, Slot)]>,
     mirrors: Vec<(PointId, GatewayId, Mirror)>,
     /// These run in the order in which they stand here.
@@ -102,7 +102,7 @@ impl Section {
             stations: actuators.filter_map(|id| Station::of(layout, ActuatorId(id))).collect(),
             alarms: alarms.map(|(config, at)| AlarmBlock::new(layout, at, config)).collect(),
             words: layout.words as usize,
-            sources: layout.sources.iter().map(|(&point, &source)| (point, source)).collect(),
+            signals: layout.signals().collect(),
             settings: std::mem::take(&mut layout.settings).into(),
             mirrors: std::mem::take(&mut layout.mirrors),
         }
@@ -157,7 +157,7 @@ impl Section {
 
     /// The value in `state` of a point that it computes or uses, if that is good.
     pub fn read(&self, state: &State, point: PointId) -> Option<f64> {
-        scan::read(self.source_of(point)?, state, &[])
+        self.signal_of(point)?.read(state, &[])
     }
 
     /// Its computed points, always in the same order.
@@ -191,13 +191,13 @@ impl Section {
     }
 
     pub(crate) fn index_of(&self, point: PointId) -> Option<u32> {
-        let Source::Setting(slot) = self.source_of(point)? else { return None };
+        let Source::Setting(slot) = self.signal_of(point)?.source else { return None };
         Some(slot.index)
     }
 
-    fn source_of(&self, point: PointId) -> Option<Source> {
-        let at = self.sources.binary_search_by_key(&point, |&(point, _)| point).ok()?;
-        Some(self.sources[at].1)
+    fn signal_of(&self, point: PointId) -> Option<Signal> {
+        let at = self.signals.binary_search_by_key(&point, |&(point, _)| point).ok()?;
+        Some(self.signals[at].1)
     }
 
     /// Time is counted in the gateway's cycles, so a scan that was taken late adds no noise.

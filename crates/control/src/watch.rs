@@ -3,7 +3,7 @@
 use baton_model::Condition;
 
 use crate::State;
-use crate::layout::{Layout, Source};
+use crate::layout::{Layout, Signal};
 use crate::scan::{Millis, Scan};
 use crate::state::Cell;
 
@@ -46,19 +46,24 @@ impl Timer {
 #[derive(Debug)]
 pub struct Watch {
     condition: Condition,
-    pub source: Source,
+    signal: Signal,
     bad: Timer,
 }
 
 impl Watch {
     pub fn new(layout: &mut Layout<'_>, condition: &Condition) -> Self {
-        let source = layout.source(condition.point);
-        Self { condition: condition.clone(), source, bad: Timer::new(layout) }
+        let signal = layout.signal(condition.point);
+        Self { condition: condition.clone(), signal, bad: Timer::new(layout) }
+    }
+
+    /// The value of its point, if that is good.
+    pub fn value(&self, scan: &Scan<'_>) -> Option<f64> {
+        self.signal.read(&scan.next.state, &scan.step.sample.inputs)
     }
 
     /// Whether it holds. Without a good value that is unknown at first, and then it is `worst`.
     pub fn check(&self, scan: &mut Scan<'_>, deadband: f64, worst: bool) -> Option<bool> {
-        let value = scan.read(self.source);
+        let value = self.value(scan);
         let given_up = self.bad.has_lasted(scan, value.is_none(), GRACE_S);
         value.map(|value| self.condition.holds(value, deadband)).or(given_up.then_some(worst))
     }

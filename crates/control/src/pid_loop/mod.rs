@@ -56,7 +56,8 @@ pub struct LoopBlock {
     manual_since: Cutoff,
     /// Whether tracking placed the output, and nothing has been told to move it since.
     is_parked: Cell<bool>,
-    is_lost: Cell<bool>,
+    /// Whether the output means anything: its device is within reach, and no fault has stopped it.
+    is_sound: Cell<bool>,
     is_faulted: Cell<bool>,
 }
 
@@ -93,7 +94,7 @@ impl LoopBlock {
             latched_at: layout.cell(),
             manual_since: Cutoff::new(layout),
             is_parked: layout.cell(),
-            is_lost: layout.cell(),
+            is_sound: layout.soundness(config.points.output),
             is_faulted: layout.cell(),
             downstream: match &config.target {
                 Target::Legs(legs) => Downstream::Legs(Legs::new(layout, legs)),
@@ -129,8 +130,7 @@ impl LoopBlock {
     /// A value that someone chose is shown exactly, and one that moves by itself within a deadband.
     pub fn show(&self, state: &State, shown: &mut Vec<Shown>) {
         let (mode, points) = (self.mode(state), self.points);
-        let is_sound = !state.get(self.is_lost) && !state.get(self.is_faulted);
-        let output = scan::read(self.output, state, &[]).filter(|_| is_sound);
+        let output = scan::read(self.output, state, &[]).filter(|_| state.get(self.is_sound));
         let is_placed = matches!(mode, Mode::Manual | Mode::Tracking);
         let deadband = |is_chosen| if is_chosen { 0.0 } else { DEADBAND };
         let setpoint_deadband = deadband(mode == Mode::Auto) * self.span as f32 / 100.0;
@@ -168,7 +168,7 @@ impl LoopBlock {
         };
         let mode = self.actual_mode(scan, upset);
         scan.set(self.mode, Some(mode.value() as f32));
-        scan.set(self.is_lost, upset.is_lost && self.inner().is_none());
+        scan.set(self.is_sound, !upset.is_lost && !scan.get(self.is_faulted));
 
         let target = Mode::of(scan.setting(self.target_mode));
         let controls = matches!(mode, Mode::Auto | Mode::Cascade);
@@ -279,6 +279,7 @@ impl LoopBlock {
             self.latch(scan);
             scan.set(self.mode, Some(Mode::Manual.value() as f32));
             scan.set(self.is_faulted, true);
+            scan.set(self.is_sound, false);
         })
     }
 

@@ -1,6 +1,7 @@
 //! The program driving the simulated resin line, in virtual time.
 
 mod alarms;
+mod dead_devices;
 mod generated;
 mod loops;
 mod memory;
