@@ -19,6 +19,12 @@ Those that are still open are in the README's known issues.
 - [A node ran on a file that `baton check` refused, and the line had two holders](a-node-ran-on-a-refused-file.md)
 ## Machinery moves when it should not
 
+- [A pump that barely turned turns again after the safe state](a-pump-turns-again-after-the-safe-state.md)
+- [A held leg of a split range is slammed](a-held-leg-of-a-split-range-is-slammed.md)
+- [A held loop jumps after an outage](a-held-loop-jumps-after-an-outage.md)
+- [A ramp is skipped](a-ramp-is-skipped.md)
+- [An outer loop leaves its tracked output](an-outer-loop-leaves-its-tracked-output.md)
+- [A latch is lost with the state](a-latch-is-lost-with-the-state.md)
 - [An interlock trusts a block on a dead device](an-interlock-trusts-a-block-on-a-dead-device.md)
 - [A pump in automatic restarts by itself](a-pump-in-automatic-restarts-by-itself.md)
 - [A waiting start outlives its deadline](a-waiting-start-outlives-its-deadline.md)

@@ -5,6 +5,13 @@
 const DERIVATIVE_FILTER: f64 = 8.0;
 /// How many of its time constants that filter needs to come within 2% of a steady slope.
 const WARM_UP: f64 = 4.0;
+/// The time constant with which an output glides from where it was found to where it belongs.
+const GLIDE_S: f64 = 10.0;
+
+/// What is left of that distance after so long.
+pub(crate) fn glide(distance: f64, elapsed_s: f64) -> f64 {
+    distance * GLIDE_S / (GLIDE_S + elapsed_s)
+}
 
 /// A controller's tuning.
 #[derive(Clone, Copy, Debug, PartialEq)]

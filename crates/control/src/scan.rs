@@ -1,5 +1,7 @@
 //! One step under way: what its blocks see, and what they decide.
 
+use std::time::Duration;
+
 use baton_model::{GatewayId, Rank, Serial, Setting, Timing};
 
 use crate::layout::{Slot, Source};
@@ -40,7 +42,9 @@ pub struct Scan<'a> {
     pub before: &'a State,
     pub next: Stepped,
     pub now: Millis,
-    /// The time to integrate over.
+    /// The time since the last step.
+    pub gap: Duration,
+    /// As much of it as is integrated over.
     pub elapsed_s: f64,
     /// Whether `before` is blank. All that is known of the past is then in the settings and the outputs.
     pub is_start: bool,

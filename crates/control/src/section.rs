@@ -229,6 +229,7 @@ impl Section {
             is_new_life: !is_same_life,
             next: Stepped { state, interlocked: Vec::new(), faulted: Vec::new() },
             now,
+            gap: elapsed,
             elapsed_s: elapsed.min(self.timing.cycle * LONGEST_STEP_CYCLES).as_secs_f64(),
             is_start,
             upsets: vec![Upset::default(); self.rests.len()],
@@ -249,9 +250,11 @@ impl Section {
             let is_output = |output: &f32| (0.0..=100.0).contains(output);
             let left = Some(scan.get(cell)).filter(|left| is_output(left) && !scan.is_start);
             let found = readback.and_then(|back| back.outputs.get(usize::from(position)).copied());
-            let is_elsewhere =
-                |found: &f32| left.is_none_or(|left| (found - left).abs() > ROUNDING);
             let was_safe = readback.is_some_and(|back| back.safe.contains(&position));
+            // No move of the safe state's is too small to count.
+            let rounding = if was_safe { 0.0 } else { ROUNDING };
+            let is_elsewhere =
+                |found: &f32| left.is_none_or(|left| (found - left).abs() > rounding);
             let is_lost = sample.lost.contains(&position);
             // A restarted gateway does not know where a device stands that has yet to answer.
             let is_known = |_: &f32| !is_lost || was_safe || left.is_none();

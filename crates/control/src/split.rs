@@ -4,6 +4,7 @@ use baton_model::Leg;
 
 use crate::ROUNDING;
 use crate::layout::Layout;
+use crate::pid::glide;
 use crate::scan::{Scan, Upset};
 use crate::state::Cell;
 
@@ -16,26 +17,32 @@ pub struct Legs {
     each: Vec<(Leg, Cell<f32>)>,
     /// The safe positions of those that have one.
     safe: Vec<(Cell<f32>, f32)>,
+    /// How far each was found from where the output would put it, less what has glided away. One
+    /// leg's rack can fail alone, or its safe state differ, and then no output explains them all.
+    misfits: Vec<Cell<f32>>,
 }
 
 impl Legs {
-    pub fn new(layout: &Layout<'_>, legs: &[Leg]) -> Self {
+    pub fn new(layout: &mut Layout<'_>, legs: &[Leg]) -> Self {
         let each: Vec<_> = legs.iter().map(|&leg| (leg, layout.output(leg.actuator))).collect();
         let safe = |&(leg, cell): &(Leg, _)| {
             Some((cell, layout.line.actuators[leg.actuator.index()].safe?))
         };
-        Self { safe: each.iter().filter_map(safe).collect(), each }
+        let safe = each.iter().filter_map(safe).collect();
+        Self { safe, misfits: each.iter().map(|_| layout.cell()).collect(), each }
     }
 
     pub fn drive(&self, scan: &mut Scan<'_>, output: f64) {
-        self.each.iter().for_each(|(leg, actuator)| scan.drive(*actuator, position(leg, output)));
+        for ((leg, actuator), &cell) in self.each.iter().zip(&self.misfits) {
+            let misfit = f64::from(scan.get(cell));
+            scan.drive(*actuator, position(leg, output) + misfit);
+            scan.set(cell, significant(glide(misfit, scan.timing.cycle.as_secs_f64())));
+        }
     }
 
-    /// Whether they stand where this output would put them.
-    pub fn stand_at(&self, scan: &Scan<'_>, output: f64) -> bool {
-        self.each
-            .iter()
-            .all(|(leg, at)| (scan.get(*at) - position(leg, output) as f32).abs() <= ROUNDING)
+    /// Has the next output put every leg exactly in its place.
+    pub fn align(&self, scan: &mut Scan<'_>) {
+        self.misfits.iter().for_each(|&cell| scan.set(cell, 0.0));
     }
 
     /// Whether they stand where the safe state would move them.
@@ -54,9 +61,18 @@ impl Legs {
         })
     }
 
+    /// An output to go on from, at which no leg would move.
+    pub fn read_back(&self, scan: &mut Scan<'_>, last: Option<f64>) -> f64 {
+        let output = self.best_fit(scan, last);
+        for ((leg, actuator), &cell) in self.each.iter().zip(&self.misfits) {
+            scan.set(cell, significant(scan.output(*actuator) - position(leg, output)));
+        }
+        output
+    }
+
     /// The output that best explains where they stand. In a gap between them many outputs do, and then
     /// `last` is kept if it is one.
-    pub fn read_back(&self, scan: &Scan<'_>, last: Option<f64>) -> f64 {
+    fn best_fit(&self, scan: &Scan<'_>, last: Option<f64>) -> f64 {
         let stands = || self.each.iter().map(|(leg, actuator)| (leg, scan.output(*actuator)));
         let misfit = |output| stands().map(|(leg, at)| (position(leg, output) - at).abs()).sum();
         let implied = stands().map(|(leg, at)| leg.closed_at + stroke(leg) * at / 100.0);
@@ -67,6 +83,11 @@ impl Legs {
 
 fn position(leg: &Leg, output: f64) -> f64 {
     (100.0 * (output - leg.closed_at) / stroke(leg)).clamp(0.0, 100.0)
+}
+
+/// A misfit that ends at nothing stops changing, and so leaves the patches.
+fn significant(misfit: f64) -> f32 {
+    if misfit.abs() >= SAME_POSITION { misfit as f32 } else { 0.0 }
 }
 
 fn stroke(leg: &Leg) -> f64 {

@@ -9,12 +9,9 @@ use baton_model::Loop;
 
 use crate::State;
 use crate::layout::{Layout, Slot, Source};
-use crate::pid::{Memory, Pid, Stuck, Tuning};
+use crate::pid::{Memory, Pid, Stuck, Tuning, glide};
 use crate::scan::{Millis, Scan};
 use crate::state::{Cell, Fixed};
-
-/// The time constant of that glide.
-const GLIDE_S: f64 = 10.0;
 
 /// The controller's numbers make no sense any more, as after a reading of 1e30.
 #[derive(Clone, Copy, Debug)]
@@ -144,16 +141,19 @@ impl Controller {
 
     /// The controller as the last cycle left it, moved on by the feedforward and the glide.
     fn resume(&self, scan: &Scan<'_>, demand: &Demand, shift: f64) -> (Pid, f64) {
-        let offset = scan.get(self.offset).0 * GLIDE_S / (GLIDE_S + scan.elapsed_s);
+        let offset = glide(scan.get(self.offset).0, scan.elapsed_s);
         let derivative = self.derivative.as_ref();
         // What the measurement did during a pause is no slope of this one cycle.
         let last = derivative.filter(|_| !demand.was_paused).map(|it| scan.get(it.measurement));
+        let rise = last.map_or(0.0, |last| demand.measurement - f64::from(last));
+        // Nor is all that it did during a gap, of which only a part is counted.
+        let share = scan.elapsed_s / scan.gap.as_secs_f64().max(f64::MIN_POSITIVE);
         let memory = Memory {
             integral: scan.get(self.integral).0 + offset + shift,
             slope: derivative.map_or(0.0, |derivative| scan.get(derivative.slope).into()),
             age_s: scan.seconds_since(scan.get(self.in_step_since)),
             setpoint: demand.last_setpoint,
-            measurement: last.map_or(demand.measurement, f64::from),
+            measurement: demand.measurement - rise * share,
         };
         (Pid::resume(self.tuning(scan.before), memory), offset)
     }

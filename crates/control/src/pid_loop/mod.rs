@@ -56,6 +56,9 @@ pub struct LoopBlock {
     manual_since: Cutoff,
     /// Whether tracking placed the output, and nothing has been told to move it since.
     is_parked: Cell<bool>,
+    /// Whether an outage has latched it, and nothing has been told to move its output since. That
+    /// output is then only what was found, and no setpoint for an inner loop to work to.
+    is_suspended: Cell<bool>,
     /// Whether the output means anything: its device is within reach, and no fault has stopped it.
     is_sound: Cell<bool>,
     is_faulted: Cell<bool>,
@@ -94,6 +97,7 @@ impl LoopBlock {
             latched_at: layout.cell(),
             manual_since: Cutoff::new(layout),
             is_parked: layout.cell(),
+            is_suspended: layout.cell(),
             is_sound: layout.soundness(config.points.output),
             is_faulted: layout.cell(),
             downstream: match &config.target {
@@ -106,13 +110,10 @@ impl LoopBlock {
     /// A mode is a setting like any other, until the loop has latched. To leave manual is then an order.
     pub fn take_orders(&self, scan: &mut Scan<'_>) {
         self.take_manual_mode(scan);
-        // The latch may have been set while nothing could be saved, as when the power was failing.
-        let is_in_doubt = self.latches && scan.is_start && !scan.step.sample.is_new;
-        let is_held = scan.is_start && self.held.is_some_and(|held| scan.setting(held) != 0.0);
-        let was_latched = is_held || is_in_doubt && self.looks_latched(scan);
-        if was_latched && scan.order(self.target_mode, 0) != Order::Timely {
+        if self.may_have_lost_its_latch(scan) && scan.order(self.target_mode, 0) != Order::Timely {
             scan.reply(self.target_mode, Mode::Manual.value());
             scan.set(self.latched_at, LONG_AGO);
+            scan.set(self.is_suspended, true);
         }
         let latched_at = scan.get(self.latched_at);
         if latched_at != 0 && scan.refuse_if_late(self.target_mode, latched_at) == Order::Timely {
@@ -170,37 +171,76 @@ impl LoopBlock {
         scan.set(self.mode, Some(mode.value() as f32));
         scan.set(self.is_sound, !upset.is_lost && !scan.get(self.is_faulted));
 
+        self.keep_in_step(scan, mode, upset);
+        self.find_output(scan, mode, upset);
+        upset
+    }
+
+    /// A controller goes on from its memory only after a short pause, or the short gap of a takeover.
+    /// After anything else it starts again, from the output and the measurement as they then are.
+    fn keep_in_step(&self, scan: &mut Scan<'_>, mode: Mode, upset: Upset) {
         let target = Mode::of(scan.setting(self.target_mode));
         let controls = matches!(mode, Mode::Auto | Mode::Cascade);
         let is_long_pause = self.paused.has_lasted(scan, !controls, GRACE_S);
-        let is_adrift = self.inner().is_some_and(|inner| !inner.controller.is_in_step(scan));
+        let was_outage = upset.is_moved || upset.was_safe || scan.gap > scan.timing.hold;
         if target == Mode::Manual || target != Mode::of(self.target_mode.value(scan.before)) {
             self.controller.forget(scan);
-        } else if upset.is_moved || is_adrift || is_long_pause || mode == Mode::Tracking {
+        } else if was_outage || self.is_adrift(scan) || is_long_pause || mode == Mode::Tracking {
             self.controller.fall_out_of_step(scan);
         }
-        let is_in_step = self.controller.is_in_step(scan);
-        if let Some(measurement) = scan.read(self.measurement)
-            && (upset.is_moved || !controls && !is_in_step)
-        {
-            self.setpoint.follow(scan, measurement);
+        let was_idle = !controls || self.paused.since(scan.before).is_some();
+        if was_outage || was_idle && !self.controller.is_in_step(scan) {
+            self.follow_measurement(scan);
         }
-        if upset.was_safe {
-            scan.set(self.is_parked, false);
-        }
+    }
+
+    /// Brings the output into line with what lies downstream, unless tracking put it where it is.
+    fn find_output(&self, scan: &mut Scan<'_>, mode: Mode, upset: Upset) {
+        let is_parked = scan.get(self.is_parked);
         match &self.downstream {
-            Downstream::Legs(_) if upset.is_moved && scan.get(self.is_parked) => {
+            Downstream::Legs(_) if upset.is_moved && is_parked && !upset.was_safe => {
                 self.tracked_output.into_iter().for_each(|output| self.place(scan, output));
             }
-            Downstream::Legs(legs) if upset.is_moved => {
-                self.note_output(scan, legs.read_back(scan, scan.read(self.output)));
+            Downstream::Legs(legs) if upset.is_moved || upset.was_safe => {
+                scan.set(self.is_parked, false);
+                let output = legs.read_back(scan, scan.read(self.output));
+                self.note_output(scan, output);
             }
-            Downstream::Inner(inner) if is_adrift || mode == Mode::Initializing && !is_in_step => {
-                self.note_output(scan, inner.setpoint.percent(&scan.next.state));
+            Downstream::Legs(_) => {}
+            Downstream::Inner(_)
+                if is_parked && Mode::of(scan.setting(self.target_mode)) == Mode::Manual =>
+            {
+                // What tracking asked for must not undo the safe state.
+                scan.set(self.is_suspended, scan.get(self.is_suspended) || upset.was_safe);
             }
-            _ => {}
+            Downstream::Inner(inner) => {
+                let waits = mode == Mode::Initializing && !self.controller.is_in_step(scan);
+                if waits || self.is_adrift(scan) {
+                    scan.set(self.is_parked, false);
+                    self.note_output(scan, inner.setpoint.percent(&scan.next.state));
+                }
+            }
         }
-        upset
+    }
+
+    /// Whether it has an inner loop that will start again.
+    fn is_adrift(&self, scan: &Scan<'_>) -> bool {
+        self.inner().is_some_and(|inner| !inner.controller.is_in_step(scan))
+    }
+
+    fn follow_measurement(&self, scan: &mut Scan<'_>) {
+        let measurement = scan.read(self.measurement);
+        measurement.into_iter().for_each(|value| self.setpoint.follow(scan, value));
+    }
+
+    /// An inner loop in cascade has no setpoint while the loop above is suspended, and holds.
+    fn await_setpoint(&self, scan: &mut Scan<'_>) {
+        if self.mode(&scan.next.state) == Mode::Cascade {
+            scan.set(self.mode, Some(Mode::Initializing.value() as f32));
+            self.controller.fall_out_of_step(scan);
+            self.follow_measurement(scan);
+            self.inner().into_iter().for_each(|inner| inner.await_setpoint(scan));
+        }
     }
 
     fn actual_mode(&self, scan: &mut Scan<'_>, upset: Upset) -> Mode {
@@ -216,6 +256,7 @@ impl LoopBlock {
         // A sensor that stays bad does not latch it again, or no operator could move the output.
         if latched && (forced || was_safe || target != Mode::Manual) {
             self.latch(scan);
+            scan.set(self.is_suspended, scan.get(self.is_suspended) || was_safe);
         }
         let is_unheard = self.inner().is_some_and(|it| it.mode(&scan.next.state) != Mode::Cascade);
         match () {
@@ -226,15 +267,11 @@ impl LoopBlock {
         }
     }
 
-    /// Whether its actuators stand where tracking or the safe state would have left them.
-    fn looks_latched(&self, scan: &Scan<'_>) -> bool {
-        match &self.downstream {
-            Downstream::Inner(inner) => inner.looks_latched(scan),
-            Downstream::Legs(legs) => {
-                legs.stand_safe(scan)
-                    || self.tracked_output.is_some_and(|it| legs.stand_at(scan, it))
-            }
-        }
+    /// A latch can be set while nothing is saved, as when the power is failing, and it need leave no
+    /// trace in the plant. So only a loop that has never run starts from nothing unlatched.
+    fn may_have_lost_its_latch(&self, scan: &Scan<'_>) -> bool {
+        let has_run = |held| scan.is_approximate || scan.setting(held) != 0.0;
+        scan.is_start && self.held.is_some_and(has_run)
     }
 
     fn latch(&self, scan: &mut Scan<'_>) {
@@ -252,9 +289,17 @@ impl LoopBlock {
             Mode::Initializing => None,
             Mode::Tracking => self.tracked_output,
         };
-        if let Some(output) = moved {
-            self.place(scan, output);
+        match moved {
+            Some(output) if matches!(mode, Mode::Auto | Mode::Cascade) => self.steer(scan, output),
+            Some(output) => self.place(scan, output),
+            None => {}
+        }
+        if moved.is_some() {
             scan.set(self.is_parked, mode == Mode::Tracking);
+            scan.set(self.is_suspended, false);
+        }
+        if let Some(inner) = self.inner().filter(|_| scan.get(self.is_suspended)) {
+            inner.await_setpoint(scan);
         }
         if scan.get(self.is_faulted) {
             scan.next.faulted.push(self.number);
@@ -302,7 +347,15 @@ impl LoopBlock {
         Ok(output)
     }
 
+    /// For an output that someone has chosen: every leg goes straight to its place.
     fn place(&self, scan: &mut Scan<'_>, output: f64) {
+        if let Downstream::Legs(legs) = &self.downstream {
+            legs.align(scan);
+        }
+        self.steer(scan, output);
+    }
+
+    fn steer(&self, scan: &mut Scan<'_>, output: f64) {
         self.note_output(scan, output);
         if let Downstream::Legs(legs) = &self.downstream {
             legs.drive(scan, output);

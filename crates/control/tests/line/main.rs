@@ -7,6 +7,7 @@ mod loops;
 mod memory;
 mod motors;
 mod orders;
+mod outages;
 mod reactor;
 mod rig;
 mod strategies;

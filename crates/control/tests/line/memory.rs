@@ -142,7 +142,8 @@ fn a_valve_that_an_interlock_shut_is_not_opened_by_an_old_manual_move() {
 
 #[test]
 fn an_order_that_was_given_while_control_was_down_sets_nothing_going() {
-    for succeed in [Rig::restart_gateways, Rig::restart] {
+    let latching_mode = [(Rig::restart_gateways as fn(&mut Rig), 1.0), (Rig::restart, 0.0)];
+    for (succeed, mode) in latching_mode {
         let mut rig = Rig::new();
         rig.set("R01-P404.CMD", 0.0);
         rig.force("R01-LT404", 90.0);
@@ -162,12 +163,13 @@ fn an_order_that_was_given_while_control_was_down_sets_nothing_going() {
         rig.run(3.0);
         assert_eq!(seen(&rig), (0.0, 0.0, [false; 2]));
 
-        // Orders that were carried out are settings, and outlast control.
+        // Orders that were carried out are settings, and outlast control. But a loop that may
+        // have latched since waits for an operator, where it stands.
         give_orders(&mut rig);
         rig.run(3.0);
         succeed(&mut rig);
         rig.run(3.0);
-        assert_eq!(seen(&rig), (1.0, 2.0, [true; 2]));
+        assert_eq!(seen(&rig), (mode, 2.0, [true; 2]));
     }
 }
 
