@@ -19,6 +19,7 @@ Those that are still open are in the README's known issues.
 - [A node ran on a file that `baton check` refused, and the line had two holders](a-node-ran-on-a-refused-file.md)
 ## Machinery moves when it should not
 
+- [An old reading passes for fresh after a gateway starts](an-old-reading-passes-for-fresh.md)
 - [A pump that barely turned turns again after the safe state](a-pump-turns-again-after-the-safe-state.md)
 - [A held leg of a split range is slammed](a-held-leg-of-a-split-range-is-slammed.md)
 - [A held loop jumps after an outage](a-held-loop-jumps-after-an-outage.md)

@@ -21,6 +21,9 @@ const MOST_BUMP: f32 = 1.0;
 /// How fast the integral moves that output, with the flow ten percent below its setpoint.
 const CREEP_PER_S: f32 = 1.0;
 
+/// A reading is dated by what its gateway's clock has counted since a command, a lease ago at most.
+const DATED_FOR: Duration = Duration::from_millis(1_500);
+
 /// A stamp counts whole microseconds, and an input's age does not.
 const STAMP_RESOLUTION: Duration = Duration::from_micros(1);
 
@@ -234,7 +237,7 @@ impl Judge {
         };
         let old =
             references[gateway.index()].remote_readings(&self.line, id).into_iter().find(is_old);
-        if let Some((point, ..)) = old.filter(|_| self.clocks_have_kept_the_margin()) {
+        if let Some((point, ..)) = old.filter(|_| self.clocks_have_kept_the_margin(t, DATED_FOR)) {
             let name = self.line.catalog.point(point).name;
             self.accuse(t, format!("G10: {id:?} used an old reading of {name} as good"));
         }
@@ -260,13 +263,16 @@ impl Judge {
         let mut recent = self.exchanges.iter().rev().take_while(|asked| t - asked.begun <= longest);
         let is_order =
             |it: &Exchange| matches!(&it.asked, Asked::Write(points) if points.contains(&command));
-        if !recent.any(is_order) && self.clocks_have_kept_the_margin() {
+        if !recent.any(is_order) && self.clocks_have_kept_the_margin(t, longest) {
             self.accuse(t, format!("late order: {}'s motor started unasked", self.name(gateway)));
         }
     }
 
-    fn clocks_have_kept_the_margin(&self) -> bool {
-        self.records.faults.iter().all(|fault| match fault.what {
+    /// Whether they have throughout this span before `t`.
+    fn clocks_have_kept_the_margin(&self, t: Time, span: Duration) -> bool {
+        let mut recent =
+            self.records.faults.iter().filter(|it| it.until >= t || t - it.until <= span);
+        recent.all(|fault| match fault.what {
             FaultKind::ClockRate { percent, .. } => {
                 percent.abs() <= self.line.timing.drift_percent.into()
             }

@@ -1,7 +1,7 @@
 //! How long ago a gateway can have issued a stamp, on our own clock.
 //!
 //! When a scan arrived says nothing of that: it may have lain in a queue for ten seconds. But a gateway that
-//! shows our fence, or names our command, stamped that report after we had sent them.
+//! shows our epoch, or names our command, stamped that report after we had made them known.
 
 use std::time::Duration;
 
@@ -16,6 +16,14 @@ impl ClockBound {
     pub fn learn(&mut self, stamp: Stamp, earliest: LocalTime, timing: &Timing) {
         if self.earliest(stamp, timing).is_none_or(|known| known < earliest) {
             self.0 = Some((stamp, earliest));
+        }
+    }
+
+    /// `stamp` has arrived. If it cannot have been issued yet, a clock has been wrong, and what we
+    /// learned would go on making old readings look young.
+    pub fn check(&mut self, stamp: Stamp, now: LocalTime, timing: &Timing) {
+        if self.earliest(stamp, timing) > Some(now) {
+            self.0 = None;
         }
     }
 

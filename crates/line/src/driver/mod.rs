@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_control::{Journal, Step};
-use baton_lease::{self as lease, Cause, Elector, Event, Notary, Report};
+use baton_lease::{self as lease, Cause, Certificate, Elector, Event, Notary, Report};
 use baton_model::{BootId, CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, Reply};
 use baton_points::{Notice, Request, Standing};
 
@@ -76,8 +76,9 @@ pub struct Driver {
     journal_repeats_at: LocalTime,
     time_of_day: Option<Duration>,
     is_traced: bool,
-    /// When we first sent our newest fence.
-    fenced: (Epoch, LocalTime),
+    /// When we first made our newest epoch known. A starting gateway can learn it from the voters,
+    /// long before we send it as a fence.
+    announced: (Epoch, LocalTime),
     /// When we last did what was due. Whatever has yet to be sent leaves after that.
     now: LocalTime,
     /// The newest epoch for which the point plane has delivered every saved setting, and when it did.
@@ -110,7 +111,7 @@ impl Driver {
             journal_repeats_at: now.local,
             time_of_day: None,
             is_traced: false,
-            fenced: (Epoch::NONE, now.local),
+            announced: (Epoch::NONE, now.local),
             now: now.local,
             refreshed: (Epoch::NONE, now.local),
             in_touch_at: None,
@@ -156,7 +157,7 @@ impl Driver {
             (NodeId::Gateway(gateway), Message::Scan(scan)) if self.fits(gateway, &scan) => {
                 self.handle_report(now, gateway, scan.report);
                 if self.elector.knows_life(gateway, scan.sample.taken.boot()) {
-                    self.tasks[gateway.index()].handle_scan(now.local, scan);
+                    self.tasks[gateway.index()].handle_scan(now.local, scan, &self.line.timing);
                 }
             }
             (NodeId::Gateway(gateway), Message::Packet(life, packet)) => {
@@ -255,8 +256,8 @@ impl Driver {
     }
 
     fn follow(&mut self, now: LocalTime, epoch: Epoch, gateway: GatewayId) {
-        let fenced_at = (self.fenced.0 == epoch).then_some(self.fenced.1);
-        match self.tasks[gateway.index()].follow(epoch, fenced_at, &self.line.timing) {
+        let announced_at = (self.announced.0 == epoch).then_some(self.announced.1);
+        match self.tasks[gateway.index()].follow(epoch, announced_at, &self.line.timing) {
             Some(Followed::Committed(states)) => {
                 states.iter().for_each(|state| self.note_alarms(now, epoch, gateway, state));
                 states.last().into_iter().for_each(|state| self.report(now, epoch, gateway, state));
@@ -351,10 +352,11 @@ impl Driver {
         while let Some(effect) = self.elector.poll_effect() {
             let effect = match effect {
                 lease::Effect::Send(to, message) => {
-                    if let lease::Message::Fence(claim) = &message
-                        && claim.body > self.fenced.0
+                    if let lease::Message::Claim(epoch)
+                    | lease::Message::Fence(Certificate { body: epoch, .. }) = message
+                        && epoch > self.announced.0
                     {
-                        self.fenced = (claim.body, self.now);
+                        self.announced = (epoch, self.now);
                     }
                     DriverEffect::Send(to, Message::Lease(message))
                 }

@@ -105,7 +105,8 @@ impl Task {
         self.settings.update(&self.section, &line.catalog, update);
     }
 
-    pub fn handle_scan(&mut self, now: LocalTime, scan: Scan) {
+    pub fn handle_scan(&mut self, now: LocalTime, scan: Scan, timing: &Timing) {
+        self.clock_bound.check(scan.report.quote.stamp, now, timing);
         // Two scans can be sent in one instant, as a gateway wakes.
         let is_overtaken = |(newest, _): &(Scan, _)| {
             scan.report.quote.stamp.precedes(newest.report.quote.stamp)
@@ -125,11 +126,11 @@ impl Task {
         self.lineage.take_if(|lineage| lineage.epoch < fence);
     }
 
-    /// Brings our states into line with the newest scan. `fenced_at` is when we first sent this fence.
+    /// Brings our states into line with the newest scan. `announced_at` is when we first made this epoch known.
     pub fn follow(
         &mut self,
         epoch: Epoch,
-        fenced_at: Option<LocalTime>,
+        announced_at: Option<LocalTime>,
         timing: &Timing,
     ) -> Option<Followed> {
         // A scan from before our fence may name a state that the old holder has since replaced.
@@ -138,7 +139,7 @@ impl Task {
             return None;
         }
         let (report, named, stamp) = (scan.report, scan.state, scan.report.quote.stamp);
-        fenced_at.into_iter().for_each(|at| self.clock_bound.learn(stamp, at, timing));
+        announced_at.into_iter().for_each(|at| self.clock_bound.learn(stamp, at, timing));
         let is_ours =
             |lineage: &&mut Lineage| (lineage.epoch, lineage.life) == (epoch, stamp.boot());
         let Some(lineage) = self.lineage.as_mut().filter(is_ours) else {

@@ -49,7 +49,7 @@ impl Story {
         self.world.write_values(copy(at), &batch)
     }
 
-    fn is_approximate(&self, at: NodeId) -> bool {
+    pub(super) fn is_approximate(&self, at: NodeId) -> bool {
         let told = |node| self.world.history().histories.get(&(gateway(at), copy(node)));
         self.copies().into_iter().filter_map(told).any(|history| history.approximate.is_some())
     }

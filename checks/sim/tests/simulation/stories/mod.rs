@@ -18,6 +18,7 @@ mod lost_disks;
 mod memory;
 mod observing;
 mod old_images;
+mod old_readings;
 mod orders;
 mod outages;
 mod point_files;
