@@ -19,6 +19,7 @@ Those that are still open are in the README's known issues.
 - [A node ran on a file that `baton check` refused, and the line had two holders](a-node-ran-on-a-refused-file.md)
 ## Machinery moves when it should not
 
+- [A line's only gateway loses the state when it restarts](a-lone-gateway-loses-the-state.md)
 - [An old reading passes for fresh after a gateway starts](an-old-reading-passes-for-fresh.md)
 - [A pump that barely turned turns again after the safe state](a-pump-turns-again-after-the-safe-state.md)
 - [A held leg of a split range is slammed](a-held-leg-of-a-split-range-is-slammed.md)

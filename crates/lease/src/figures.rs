@@ -87,6 +87,8 @@ pub const CURRENT_CYCLES: u32 = 3;
 
 /// Each has this long before the next comes forward: the round trips of its pre-vote and its claim.
 pub const TURN_TIMEOUTS: u32 = 2;
+/// The others leave a last holder this long to resume. It may hear the gateways a scan after they do.
+pub const HEAD_START_CYCLES: u32 = 1;
 /// A copy that has missed so many renewals is absent, and has no turn.
 pub const ABSENT_RENEWALS: u32 = 3;
 /// A takeover's questions are repeated this often, since one loss must not cost a whole timeout.

@@ -33,6 +33,8 @@ pub(super) struct Heard {
     patiently_at: PatientTime,
     /// When it last showed that it hears us, by an echo, our fence or obeying us.
     heard_us_at: Option<LocalTime>,
+    /// Whether we knew an earlier life of it, and nobody has fenced or driven this one.
+    is_just_restarted: bool,
     complaints: u32,
     first_complaint_at: LocalTime,
 }
@@ -97,11 +99,15 @@ impl Detector {
         let obeyed_at = report.idle.map(|idle| now - idle).or(is_just_fenced.then_some(now));
         let obeyed_us_at = obeyed_at.filter(|_| report.quote.fence.owner() == self.me);
         let heard_us_at = last.and_then(|last| last.heard_us_at).max(obeyed_us_at);
+        let is_untouched = |last: Heard| !last.report.ready || !is_just_fenced;
+        let is_just_restarted = report.idle.is_none()
+            && last.map_or(slot.is_some(), |last| last.is_just_restarted && is_untouched(last));
         *slot = Some(Heard {
             report,
             at: now,
             patiently_at: patient,
             heard_us_at,
+            is_just_restarted,
             complaints,
             first_complaint_at,
         });
@@ -165,6 +171,11 @@ impl Detector {
 
     pub fn reach(&self, now: LocalTime) -> Gateways {
         self.those(now, |_| true)
+    }
+
+    /// Whether the line is vacant only because every gateway in reach has restarted.
+    pub fn have_all_restarted(&self, now: LocalTime) -> bool {
+        self.ready(now).all(|heard| heard.is_just_restarted)
     }
 
     /// The gateways in reach whose fence is below `epoch`.

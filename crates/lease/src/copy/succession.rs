@@ -123,6 +123,12 @@ impl Elector {
         if matches!(cause, Cause::Handover | Cause::Outranked) {
             return Duration::ZERO;
         }
+        // Gateways that have restarted have lost their states, which only their last holder has.
+        let only_holder_remembers = self.detector.have_all_restarted(now);
+        if only_holder_remembers && suspect.owner() == self.me {
+            return Duration::ZERO;
+        }
+        let head_start = self.out.timing.cycle * figures::HEAD_START_CYCLES;
         // A survivor goes first, because only it knows what was written to it.
         let holder_is_next = suspect == Epoch::NONE || suspect.is_token();
         let present = self.present(now);
@@ -134,7 +140,7 @@ impl Elector {
         } else {
             self.detector.response_timeout(now) * figures::TURN_TIMEOUTS
         };
-        turn * ahead.count() as u32
+        turn * ahead.count() as u32 + head_start * u32::from(only_holder_remembers)
     }
 
     /// The copies that vote for the holder, as far as we know.

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_control::State;
+use baton_lease::Report;
 use baton_model::{BootId, Epoch, LocalTime, Stamp};
 
 use crate::StateId;
@@ -26,6 +27,9 @@ pub(super) struct Lineage {
     /// It is good under this fence alone: under any other, another copy may have driven.
     pub epoch: Epoch,
     pub life: BootId,
+    /// But if a later life of the gateway has started under that fence, nobody drove in between. For as
+    /// long as that life holds no state, nobody has since, whoever has been elected.
+    heir: Option<BootId>,
     /// What the steps in flight start from, and whether the gateway has said that it holds that.
     anchor: Named,
     is_held: bool,
@@ -43,6 +47,7 @@ impl Lineage {
         Self {
             epoch,
             life,
+            heir: None,
             anchor,
             is_held: true,
             in_flight: Vec::new(),
@@ -55,7 +60,8 @@ impl Lineage {
     /// unless that too began from the blank one and may never have reached the devices.
     pub fn after_restart(last: Option<Self>, epoch: Epoch, life: BootId, blank: Named) -> Self {
         let is_first = last.is_none();
-        let last = last.filter(|last| last.epoch == epoch).filter(|last| !last.is_approximate);
+        let is_unbroken = |last: &Self| last.epoch == epoch || last.heir == Some(life);
+        let last = last.filter(is_unbroken).filter(|last| !last.is_approximate);
         let (anchor, is_approximate) = match last {
             Some(last) => (last.tip().clone(), false),
             None => (blank, true),
@@ -63,12 +69,22 @@ impl Lineage {
         Self {
             epoch,
             life,
+            heir: None,
             anchor,
             is_held: false,
             in_flight: Vec::new(),
             is_approximate,
             is_first,
         }
+    }
+
+    /// Takes any report of the gateway's. Returns whether this may still be of use.
+    pub fn outlasts(&mut self, report: &Report) -> bool {
+        let (fence, life) = (report.quote.fence, report.quote.stamp.boot());
+        if report.ready && fence == self.epoch && life != self.life {
+            self.heir = Some(life);
+        }
+        fence <= self.epoch || self.heir == Some(life)
     }
 
     /// The last state that we computed or learned.

@@ -252,7 +252,7 @@ impl Driver {
 
     fn handle_report(&mut self, now: Now, gateway: GatewayId, report: Report) {
         self.elector.handle_report(now, gateway, report);
-        self.tasks[gateway.index()].handle_fence(report.quote.fence);
+        self.tasks[gateway.index()].handle_report(&report);
     }
 
     fn follow(&mut self, now: LocalTime, epoch: Epoch, gateway: GatewayId) {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_control::{Aged, Section, Settings, Step, Stepped};
-use baton_lease::{Cause, Certificate, Lease, Proof};
+use baton_lease::{Cause, Certificate, Lease, Proof, Report};
 use baton_model::{BootId, Epoch, GatewayId, Line, LocalTime, PointId, Stamp, Timing, Update};
 
 use super::clock_bound::ClockBound;
@@ -122,8 +122,8 @@ impl Task {
     }
 
     /// Frees the states that a later fence has made useless.
-    pub fn handle_fence(&mut self, fence: Epoch) {
-        self.lineage.take_if(|lineage| lineage.epoch < fence);
+    pub fn handle_report(&mut self, report: &Report) {
+        self.lineage.take_if(|lineage| !lineage.outlasts(report));
     }
 
     /// Brings our states into line with the newest scan. `announced_at` is when we first made this epoch known.

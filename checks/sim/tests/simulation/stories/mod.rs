@@ -14,6 +14,7 @@ mod forgetting;
 mod holder_histories;
 mod holders;
 mod ledger;
+mod lone_gateways;
 mod lost_disks;
 mod memory;
 mod observing;

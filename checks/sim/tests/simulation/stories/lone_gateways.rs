@@ -1,0 +1,43 @@
+//! A holder that outlives all its gateways keeps their states, though its lease lapses.
+
+use super::*;
+
+#[test]
+fn the_last_holder_gives_a_restarted_line_of_gateways_their_states_back() {
+    for (gateways, down_ms) in [(&[G1][..], 0), (&[G1], 10_000), (&[G1, G2], 0)] {
+        for seed in 0..5 {
+            let setup =
+                Setup { gateways: gateways.len() as u8, has_logic: true, ..Setup::default() };
+            let mut story = Story::steady(setup, seed);
+            story.inject(Fault::Network(Conditions::HEALTHY));
+            for _ in 0..3 {
+                let down = story.kill(gateways);
+                story.wait(down_ms);
+                story.heal(down);
+                story.wait(5_000);
+                assert!(story.holder_at(G1).is_some() && !story.is_approximate(G1));
+            }
+            story.end();
+        }
+    }
+}
+
+#[test]
+fn a_holder_that_missed_a_successor_does_not_bring_back_its_old_state() {
+    let mut story = Story::steady(Setup { gateways: 1, has_logic: true, ..Setup::default() }, 0);
+    story.part(&[A], &[B, C, G1]);
+    story.wait(3_000);
+    assert_eq!(story.holder_at(G1), Some(B));
+    story.kill(&[B]);
+    story.inject(Fault::Cut(Links { from: vec![G1], to: vec![C], only: None }));
+    story.restart(&[G1]);
+    let cuts = story.world.faults().into_iter().filter(|(_, fault)| match fault {
+        Fault::Cut(links) => links.to != [C],
+        _ => false,
+    });
+    story.heal(cuts.map(|(id, _)| id).collect());
+    story.within(10_000, |story| story.holder_at(G1) == Some(A));
+    story.wait(500);
+    assert!(story.is_approximate(G1));
+    story.end();
+}

@@ -1,0 +1,16 @@
+# A line's only gateway loses the state when it restarts
+
+**Showed.** The only gateway restarted, and every copy kept running. The start was approximate: an alarm's delay of 600 s counted as over, and tripped
+a pump.
+
+**Cause.** The lease lapsed during the gateway's silence. A state was kept only within its epoch, and another copy won the next.
+
+**Fix.** When every gateway has just restarted, the last holder stands first. It keeps its states for a life of the gateway that started under its own
+fence and still holds none, since nobody else can then have driven. It has this head start once: a fence ends it, so a copy that cannot drive does not
+keep winning.
+
+**Test.** `the_last_holder_gives_a_restarted_line_of_gateways_their_states_back`, and
+`a_holder_that_missed_a_successor_does_not_bring_back_its_old_state` for the other side.
+
+**Cost.** If the holder has died too, its successor stands a cycle later. If the holder is slower than that to stand, the start is still approximate,
+and says so.
