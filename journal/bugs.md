@@ -8,6 +8,8 @@ Those that are still open are in the README's known issues.
 - [The simulator's judge raises false alarms](the-judge-raises-false-alarms.md)
 
 ## Saved data is lost
+- [A write that got no answer replaces a later saved one](an-unanswered-write-replaces-a-saved-one.md)
+- [A write whose client hung up replaces a later saved one](an-abandoned-write-replaces-a-saved-one.md)
 - [Going back to an earlier release erases saved writes](going-back-a-release-erases-writes.md)
 
 - [A large write that waited at a frozen copy overwrote a newer one](large-write-outlasts-a-freeze.md)

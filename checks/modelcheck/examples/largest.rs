@@ -8,6 +8,7 @@ use std::time::Instant;
 use baton_modelcheck::Budget::{AtMost, Unlimited};
 use baton_modelcheck::action::Actions;
 use baton_modelcheck::lease::Leases;
+use baton_modelcheck::order::Order;
 use baton_modelcheck::points::Points;
 use baton_modelcheck::token::Tokens;
 use baton_modelcheck::{Disks, Restart, Specification, explore};
@@ -65,6 +66,9 @@ fn main() -> ExitCode {
             Points { withdraws: true, proposals: 2, restarts: AtMost(2), ..POINTS },
         ),
         check("points-five-copies", Points { copies: 5, ..no_blackout }),
+        check("order-three-writes", Order { writes: 3, restarts: AtMost(0), ..Order::BASE }),
+        check("order-four-copies", Order { copies: 4, restarts: AtMost(1), ..Order::BASE }),
+        check("order-five-copies", Order { copies: 5, restarts: AtMost(0), ..Order::BASE }),
         check("action-three-ballots", Actions { ballots: 3, lost_disks: Unlimited, without: None }),
     ];
     if verdicts.contains(&Some(false)) || !verdicts.contains(&Some(true)) {

@@ -11,6 +11,7 @@ pub mod commit;
 pub mod drift;
 pub mod ending;
 pub mod lease;
+pub mod order;
 pub mod points;
 pub mod rollback;
 pub mod token;

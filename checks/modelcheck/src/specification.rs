@@ -52,7 +52,7 @@ pub enum Guarantee {
     SoundDiskIsTrusted,
     /// G6: reads from one copy never go backward, across its restarts too.
     ReadsNeverGoBack,
-    /// G7: a write begun after another was saved is later in the order.
+    /// G7: a write begun after another was saved, or was over in any other way, is later in the order.
     LaterWriteWins,
     /// G8: an action is accepted at most once.
     ActionRunsOnce,

@@ -32,6 +32,7 @@ pub(crate) enum Input {
     Token(Token),
     Pass(Box<Pass>),
     Write(CallId, Vec<(PointId, f64)>, Vec<Option<Stamp>>),
+    HangUp(CallId),
     Act(CallId, Dose, Option<Stamp>),
 }
 
@@ -120,6 +121,10 @@ impl Machine {
                 leaving_since.get_or_insert(now.local);
             }
             (Self::Driver { driver, .. }, input) => return feed_driver(driver, now, input),
+            (Self::Replica { replica, tickets }, Input::HangUp(call)) => {
+                let (&ticket, _) = tickets.iter().find(|&(_, &asked)| asked == call)?;
+                replica.handle_hang_up(now, ticket);
+            }
             (Self::Replica { replica, tickets }, input) => {
                 let (call, ticket) = feed_replica(replica, now, input)?;
                 match ticket {

@@ -97,6 +97,9 @@ pub enum Error {
     /// Too few copies synced it in time.
     #[error("no majority saved this in time; it may or may not take effect")]
     NoMajority,
+    /// Its client went away before it had a version.
+    #[error("the client gave up waiting; nothing was changed")]
+    Abandoned,
     /// The action is new, and cannot be given a deadline without its gateway's stamp.
     #[error("the actuator's gateway is not heard; the action was not started")]
     GatewayUnheard,

@@ -5,12 +5,17 @@ use std::mem;
 use baton_model::CopyId;
 
 use crate::record::{Label, Record, Save};
+use crate::version::COUNTER_STEP;
 
 /// The log is replaced by an image once it is this many times heavier.
 const GROWTH: usize = 8;
 
 /// How long a deferred record waits for another's sync before it gets its own.
 const DEFERRED_TICKS: u32 = 3;
+
+/// How far the ceiling is put above the counter. It is renewed when half is used, so on the busiest line
+/// every two seconds. Each start skips as much, which allows for sixteen million of them.
+const CEILING_LEAD: u64 = COUNTER_STEP << 16;
 
 /// A save's place in this life's sequence of saves.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,9 +36,9 @@ pub(crate) struct Log {
     least_room: usize,
     begun: SaveNumber,
     synced: SaveNumber,
-    /// The position of the save in flight.
-    in_flight: Option<u64>,
-    synced_position: u64,
+    /// The label of the save in flight.
+    in_flight: Option<Label>,
+    synced_label: Label,
     error: Option<String>,
     resting: bool,
 }
@@ -52,7 +57,7 @@ impl Log {
             begun: SaveNumber(0),
             synced: SaveNumber(0),
             in_flight: None,
-            synced_position: 0,
+            synced_label: Label::default(),
             error: None,
             resting: false,
         }
@@ -106,7 +111,20 @@ impl Log {
     }
 
     pub fn synced_position(&self) -> u64 {
-        self.synced_position
+        self.synced_label.position
+    }
+
+    /// Raises the ceiling well before a counter reaches it.
+    pub fn keep_ceiling_above(&mut self, counter: u64) {
+        if counter + CEILING_LEAD / 2 > self.label.counter_ceiling {
+            self.label.counter_ceiling = counter + CEILING_LEAD;
+            self.touch();
+        }
+    }
+
+    /// Whether our next life is sure to begin at or above this counter.
+    pub fn has_synced_ceiling(&self, counter: u64) -> bool {
+        counter <= self.synced_label.counter_ceiling
     }
 
     pub fn error(&self) -> Option<&str> {
@@ -135,7 +153,7 @@ impl Log {
         }
         self.begun = self.barrier();
         (self.dirty, self.deferred) = (false, None);
-        self.in_flight = Some(self.label.position);
+        self.in_flight = Some(self.label.clone());
         let appended = mem::take(&mut self.records);
         let is_image = image.is_some();
         Save {
@@ -149,9 +167,9 @@ impl Log {
     /// Ends the save in flight. After an error nobody can say what the file holds, even if a
     /// later sync succeeds, so the next save is an image.
     pub fn finish(&mut self, error: Option<String>) {
-        let position = self.in_flight.take().expect("a save was in flight");
+        let label = self.in_flight.take().expect("a save was in flight");
         if error.is_none() {
-            (self.synced, self.synced_position) = (self.begun, position);
+            (self.synced, self.synced_label) = (self.begun, label);
         } else {
             (self.dirty, self.room, self.resting) = (true, None, true);
             self.records.clear();
@@ -162,7 +180,7 @@ impl Log {
     /// Remembers of ourselves the position that we have synced.
     pub fn remember_ours(&mut self, me: CopyId) {
         let ours = &mut self.label.remembered[me.index()];
-        *ours = self.synced_position.max(*ours);
+        *ours = self.synced_label.position.max(*ours);
     }
 
     /// Lets a failed disk be tried again, and deferred records grow due.

@@ -38,9 +38,10 @@ pub(crate) enum Part {
     /// Between copies, on every tick.
     Heartbeat(Heartbeat),
 
-    /// What is your counter? The number is the asker's clock, so the answer times a round trip.
-    Query(u64),
-    /// From a copy that has caught up.
+    /// What is your counter? Then raise it to this one. `query` is the asker's clock, so the answer
+    /// times a round trip.
+    Query { query: u64, reserve: u64 },
+    /// What it was before, from a copy that has caught up.
     Counter { query: u64, counter: u64 },
     /// Sync this batch. A copy that is catching up acknowledges only write-backs.
     Propose { round: u64, batch: Batch, write_back: bool },
@@ -165,6 +166,7 @@ pub(crate) struct Source {
     pub cursor: Cursor,
     pub standing: Standing,
     pub label: Label,
+    pub counter: u64,
     /// Whether it is a survivor whose token allows reseeding.
     pub is_seed: bool,
 }

@@ -58,7 +58,12 @@ pub(crate) struct Label {
     pub position: u64,
     /// The highest position that each copy is known to have synced.
     pub remembered: Vec<u64>,
+    /// No counter above this has been reserved here, and the next life begins from it.
+    pub counter_ceiling: u64,
 }
+
+/// No counter this high is ever believed.
+const END_OF_COUNTERS: u64 = 1 << 62;
 
 /// One whole step of a log position.
 pub(crate) const STEP: u64 = 1 << 21;
@@ -78,6 +83,7 @@ impl Label {
     /// Whether a log can have come so far, and so has room to go on.
     pub fn is_possible(&self) -> bool {
         self.remembered.iter().chain([&self.position]).all(|&position| position < 1 << 63)
+            && self.counter_ceiling < END_OF_COUNTERS
     }
 
     /// The loss that has yet to be made good, if any.

@@ -5,6 +5,15 @@ use std::fmt;
 use baton_model::{BootId, CopyId, Rank, Serial, Setting};
 use serde::{Deserialize, Serialize};
 
+/// A majority's writes take counters that are this far apart, which leaves room for 2^40 of them below
+/// the [limit of belief](baton_model::SanityLimit).
+pub(crate) const COUNTER_STEP: u64 = 1 << 20;
+
+/// The first whole step above a counter.
+pub(crate) fn step_after(counter: u64) -> u64 {
+    (counter / COUNTER_STEP + 1) * COUNTER_STEP
+}
+
 /// An update's place in the order of one point. No part of it comes from a clock.
 ///
 /// Its text has a fixed width, so that versions sort bytewise as they do here.

@@ -58,6 +58,12 @@ impl World {
         call
     }
 
+    /// The client of a write at this copy stops waiting for its answer.
+    pub fn hang_up(&mut self, copy: CopyId, call: CallId) {
+        trace!(self, Story, Some(copy.into()), "call {}: hang up", call.0);
+        self.ask(copy, Plane::Points, Input::HangUp(call));
+    }
+
     /// Asks for dose number `number` at a gateway's pump. Asking again is a retry.
     pub fn dose(&mut self, copy: CopyId, gateway: GatewayId, number: u32) -> CallId {
         self.dose_for(copy, gateway, number, ms(20 + u64::from(number % 4) * 100))

@@ -1,5 +1,6 @@
 //! The commands, run as a user runs them, against real processes.
 
+mod abandoned_writes;
 mod access;
 mod adapters;
 mod arbiter;

@@ -47,6 +47,7 @@ impl PointThread {
     pub fn turn(&mut self) -> Duration {
         let payloads = self.transport.drain(self.clock.now().local);
         let now = self.clock.now();
+        self.drop_abandoned_writes(now);
         for (from, payload) in payloads {
             match payload {
                 Payload::Points(message) => self.replica.handle_message(now, from, message),
@@ -69,6 +70,14 @@ impl PointThread {
             return Duration::ZERO;
         }
         self.transport.patience(self.clock.now().local, self.replica.deadline())
+    }
+
+    /// A client that has gone may be writing a newer value elsewhere. This comes before any message that
+    /// could give its old write a version.
+    fn drop_abandoned_writes(&mut self, now: Now) {
+        for (ticket, _) in self.writes.extract_if(.., |_, waiter| waiter.is_closed()) {
+            self.replica.handle_hang_up(now, ticket);
+        }
     }
 
     /// Brings the view up to date, and returns the time. Whatever calls for a turn has woken us for it.

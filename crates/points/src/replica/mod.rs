@@ -8,7 +8,7 @@
 //! |---|---|
 //! | [`Context`] | the peers and rounds, the link to them, the log, tickets and effects |
 //! | [`values`] | the registers, a survivor's unsaved values, and what control was told |
-//! | [`queries`] | writes that wait for a version |
+//! | [`queries`] | writes that wait for their versions to be reserved |
 //! | [`pending`], [`held`] | batches that wait for a majority |
 //! | [`withdrawal`] | writes that failed |
 //! | [`actions`] | the ledger, and ballots for ids |
@@ -108,8 +108,9 @@ impl Replica {
     ) -> Self {
         let roster = line.roster();
         let streams = Streams::new(&line, now.local);
-        let values = Values::new(&line, streams.len());
-        let mut validator = Validator::new(roster, now.local);
+        let mut values = Values::new(&line, streams.len());
+        values.raise_counter(label.counter_ceiling);
+        let mut validator = Validator::new(roster, label.counter_ceiling, now.local);
         let records = records.into_iter().map(|r| validator.with_room_above(&values, r));
         let records: Vec<_> = records.collect();
         label.remembered.resize(roster.copies.into(), 0);
@@ -151,7 +152,14 @@ impl Replica {
             return self.survivor.write(cx, &mut state.values, values);
         }
         let quorum = state.pending.quorum(cx, Copies::default());
-        self.queries.begin(cx, values, state.pending.weight(), quorum)
+        self.queries.begin(cx, &mut state.values, values, state.pending.weight(), quorum)
+    }
+
+    /// The client of a write has gone, and may already be writing something newer elsewhere. If the
+    /// write has no version yet it never gets one. If it has, it goes on, and every later write outranks it.
+    pub fn handle_hang_up(&mut self, now: Now, ticket: Ticket) {
+        self.cx.now = now;
+        self.queries.abandon(&mut self.cx, ticket);
     }
 
     /// Saves an action under its id, or finds the one that is saved. `stamp` is the newest from
@@ -217,6 +225,7 @@ impl Replica {
         cx.log.remember_ours(cx.me);
         cx.link.release_synced(&cx.log);
         // Our own disk may complete some majorities.
+        self.propose_reserved();
         self.state.pending.proposed().into_iter().for_each(|version| self.finish_if_saved(version));
         self.state.actions.advance_attempts(&mut self.cx);
         self.survivor.finish_synced_writes(&mut self.cx, &mut self.state);
@@ -228,6 +237,7 @@ impl Replica {
     pub fn awaits_save(&self) -> bool {
         self.cx.log.is_dirty()
             || self.cx.standing < Standing::Serving
+            || !self.cx.log.has_synced_ceiling(self.state.values.counter())
             || self.survivor.is_syncing()
             || self.cx.link.is_withholding()
             || !self.state.actions.is_idle()
@@ -262,6 +272,7 @@ impl Replica {
     /// The next thing to do.
     pub fn poll_effect(&mut self) -> Option<Effect> {
         self.queries.flush(&mut self.cx);
+        self.cx.log.keep_ceiling_above(self.state.values.counter());
         if self.queries.is_idle()
             && self.state.pending.is_empty()
             && self.state.actions.is_idle()

@@ -46,7 +46,7 @@ impl Pending {
         if is_brisk { cx.others().collect() } else { self.quorums.choose(cx, silent) }
     }
 
-    /// Begins to save a write that has just been given its version.
+    /// Begins to save a write whose version has just been reserved.
     pub fn propose_write(
         &mut self,
         cx: &mut Context,
@@ -57,8 +57,11 @@ impl Pending {
     ) {
         let version = batch.version;
         self.hold(cx, values, batch);
-        let held = self.held.get_mut(&version).expect("a new version is above all that are shown");
-        held.propose_write(cx, ticket, quorum, self.syncs);
+        match self.held.get_mut(&version) {
+            Some(held) => held.propose_write(cx, ticket, quorum, self.syncs),
+            // A rival has been saved over all of it meanwhile.
+            None => cx.answer_write(ticket, Ok(Written { version, saved: true })),
+        }
     }
 
     /// Keeps a batch that may be saved, unless it adds nothing.

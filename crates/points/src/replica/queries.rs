@@ -1,4 +1,10 @@
-//! The first step of a write: learn a majority's counter, and give the write a version above it.
+//! The first step of a write: reserve, at a majority, a version that is above all their counters.
+//!
+//! Nothing is logged or proposed until then. Any later write meets that majority, and so outranks this
+//! one whether or not it was saved. The writer guesses from its own counter, and if an answer shows
+//! the guess too low it picks above that, which takes one more round trip.
+//!
+//! Counters are in memory, so a copy answers only up to a ceiling on its disk, and starts from that.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -19,7 +25,7 @@ const MAX_WEIGHT: usize = 8 * MAX_BATCH;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Queries {
-    waiting: VecDeque<Unversioned>,
+    waiting: VecDeque<Waiting>,
     weight: usize,
     query: u64,
     /// Those to whom the latest query has yet to be sent.
@@ -29,18 +35,35 @@ pub(super) struct Queries {
     retry: Retry,
 }
 
-/// A write that waits for answers to a query made after it began.
+/// A write whose version is not yet reserved.
 #[derive(Clone, Debug)]
-struct Unversioned {
+struct Waiting {
+    /// The first query that was made after it began. Its version must beat a majority's answers from then on.
+    first_query: u64,
+    /// The first that names its present version, in the present round.
     query: u64,
     ticket: Ticket,
     batch: Batch,
 }
 
 /// Answers a peer's query.
-pub(super) fn answer(cx: &mut Context, values: &Values, from: CopyId, query: u64) {
-    if cx.is_caught_up() {
-        cx.link.send(from, Part::Counter { query, counter: values.counter() });
+pub(super) fn answer(
+    cx: &mut Context,
+    values: &mut Values,
+    from: CopyId,
+    query: u64,
+    reserve: u64,
+) {
+    if !cx.is_caught_up() {
+        return;
+    }
+    let answer = Part::Counter { query, counter: values.counter() };
+    values.raise_counter(reserve);
+    if cx.log.has_synced_ceiling(reserve) {
+        cx.link.send(from, answer);
+    } else {
+        cx.log.keep_ceiling_above(reserve);
+        cx.link.send_once_synced(&cx.log, from, answer);
     }
 }
 
@@ -62,11 +85,12 @@ impl Queries {
     pub fn begin(
         &mut self,
         cx: &mut Context,
-        values: Vec<(Register, f64)>,
+        values: &mut Values,
+        written: Vec<(Register, f64)>,
         pending: usize,
         quorum: Copies,
     ) -> Result<Ticket, Error> {
-        let batch = Batch { version: Version::INITIAL, values };
+        let batch = Batch { version: Version::INITIAL, values: written };
         cx.link.check_for_queue()?;
         if !self.has_room_for(&batch, pending) {
             return Err(Error::Busy);
@@ -77,8 +101,18 @@ impl Queries {
         }
         self.begin_query(cx, self.to_query.unwrap_or(quorum));
         self.weight += batch.weight();
-        self.waiting.push_back(Unversioned { query: self.query, ticket, batch });
+        let (query, batch) = (self.query, Batch { version: values.next_version(cx), ..batch });
+        self.waiting.push_back(Waiting { first_query: query, query, ticket, batch });
         Ok(ticket)
+    }
+
+    /// Drops a write, if it is still here.
+    pub fn abandon(&mut self, cx: &mut Context, ticket: Ticket) {
+        let place = self.waiting.iter().position(|write| write.ticket == ticket);
+        if let Some(write) = place.and_then(|place| self.waiting.remove(place)) {
+            self.weight -= write.batch.weight();
+            cx.answer_write(ticket, Err(Error::Abandoned));
+        }
     }
 
     fn begin_query(&mut self, cx: &Context, peers: Copies) {
@@ -88,14 +122,15 @@ impl Queries {
 
     /// One query serves all the writes that began before it.
     pub fn flush(&mut self, cx: &mut Context) {
-        if let Some(peers) = self.to_query.take() {
+        if let Some((peers, last)) = self.to_query.take().zip(self.waiting.back()) {
+            let query = Part::Query { query: self.query, reserve: last.batch.version.major };
             for peer in cx.others().filter(|&peer| peers.contains(peer)) {
-                cx.link.send(peer, Part::Query(self.query));
+                cx.link.send(peer, query.clone());
             }
         }
     }
 
-    /// Takes an answer, and returns the writes that now have their versions.
+    /// Takes an answer.
     pub fn take_counter(
         &mut self,
         cx: &mut Context,
@@ -103,31 +138,67 @@ impl Queries {
         from: CopyId,
         query: u64,
         counter: u64,
-    ) -> Vec<(Batch, Ticket)> {
+    ) {
         values.raise_counter(counter);
         cx.link.sample_round_trip(cx.uptime().saturating_sub(Duration::from_micros(query)));
+        // Only a copy's first answer can outbid a write, and only until a majority has answered.
+        // Rivals could otherwise outbid each other for ever.
+        let settled = self.answered_by_majority(cx, cx.is_caught_up());
+        let settled = settled.unwrap_or(0).max(self.answered[from.index()]);
         self.answered[from.index()] = query.max(self.answered[from.index()]);
-        let (answered, mut versioned) = (self.answered_by_majority(cx), Vec::new());
-        while let Some(write) = self.pop_if(|first| Some(first.query) <= answered) {
-            let batch = Batch { version: values.next_version(cx), ..write.batch };
-            versioned.push((batch, write.ticket));
-            self.retry = cx.begin_retry(cx.link.round_trip().hedge());
+        let is_outbid = |write: &Waiting| {
+            (settled + 1..=query).contains(&write.first_query)
+                && counter >= write.batch.version.major
+        };
+        if let Some(first) = self.waiting.iter().position(is_outbid) {
+            self.pick_again(cx, values, first);
         }
-        versioned
     }
 
-    fn answered_by_majority(&self, cx: &Context) -> Option<u64> {
+    /// Those behind the `first` get new versions too, so that one copy's writes keep their order.
+    fn pick_again(&mut self, cx: &mut Context, values: &mut Values, first: usize) {
+        self.begin_query(cx, cx.others().collect());
+        self.retry = cx.begin_retry(cx.link.round_trip().timeout());
+        for write in self.waiting.range_mut(first..) {
+            (write.query, write.batch.version) = (self.query, values.next_version(cx));
+        }
+    }
+
+    /// The writes whose versions a majority has reserved.
+    pub fn take_reserved(&mut self, cx: &mut Context) -> Vec<(Batch, Ticket)> {
+        let mut reserved = Vec::new();
+        while self.waiting.front().is_some_and(|first| self.is_reserved(cx, first)) {
+            reserved.extend(self.pop_if(|_| true).map(|write| (write.batch, write.ticket)));
+            self.retry = cx.begin_retry(cx.link.round_trip().hedge());
+        }
+        reserved
+    }
+
+    fn is_reserved(&self, cx: &Context, write: &Waiting) -> bool {
+        let we_count = cx.is_caught_up() && cx.log.has_synced_ceiling(write.batch.version.major);
+        Some(write.query) <= self.answered_by_majority(cx, we_count)
+    }
+
+    fn answered_by_majority(&self, cx: &Context, we_count: bool) -> Option<u64> {
         let has_majority = |&query: &u64| {
             let answers = self.answered.iter().filter(|&&answered| answered >= query).count();
-            cx.is_majority(answers, cx.is_caught_up())
+            cx.is_majority(answers, we_count)
         };
         self.answered.iter().copied().filter(has_majority).max()
     }
 
     /// The peers that have not answered the last query that a majority has.
     pub fn silent(&self, cx: &Context) -> Copies {
-        let answered = self.answered_by_majority(cx);
+        let answered = self.answered_by_majority(cx, cx.is_caught_up());
         cx.others().filter(|peer| Some(self.answered[peer.index()]) < answered).collect()
+    }
+
+    /// A new round has begun, so a copy that has answered may since have lost its disk.
+    pub fn reserve_again(&mut self, cx: &Context) {
+        if !self.is_idle() {
+            self.begin_query(cx, cx.others().collect());
+            self.waiting.iter_mut().for_each(|write| write.query = self.query);
+        }
     }
 
     /// A peer has restarted.
@@ -145,7 +216,7 @@ impl Queries {
         }
     }
 
-    fn pop_if(&mut self, test: impl FnOnce(&mut Unversioned) -> bool) -> Option<Unversioned> {
+    fn pop_if(&mut self, test: impl FnOnce(&mut Waiting) -> bool) -> Option<Waiting> {
         self.waiting.pop_front_if(test).inspect(|first| self.weight -= first.batch.weight())
     }
 }

@@ -31,6 +31,7 @@ impl Replica {
         }
         if ends_round {
             self.begin_round();
+            self.queries.reserve_again(&self.cx);
             self.opening.begin_pacing(now);
             self.catch_up.restart_merging(&self.pulls);
         }
@@ -50,13 +51,10 @@ impl Replica {
         let (cx, State { values, pending, withdrawals, actions }) = (&mut self.cx, &mut self.state);
         match part {
             // A write, in the order of its steps.
-            Part::Query(query) => queries::answer(cx, values, from, query),
+            Part::Query { query, reserve } => queries::answer(cx, values, from, query, reserve),
             Part::Counter { query, counter } => {
-                let versioned = self.queries.take_counter(cx, values, from, query, counter);
-                let quorum = pending.quorum(cx, self.queries.silent(cx));
-                for (batch, ticket) in versioned {
-                    pending.propose_write(cx, values, batch, ticket, quorum);
-                }
+                self.queries.take_counter(cx, values, from, query, counter);
+                self.propose_reserved();
             }
             Part::Propose { round, batch, write_back } => {
                 pending.take_proposal(cx, values, from, round, batch, write_back);
@@ -159,6 +157,15 @@ impl Replica {
         self.pull_for_surveys(true);
         if self.cx.peers.is_in_touch(now) {
             self.cx.effects.push(Effect::Notice(Notice::InTouch));
+        }
+    }
+
+    pub(super) fn propose_reserved(&mut self) {
+        let (cx, State { values, pending, .. }) = (&mut self.cx, &mut self.state);
+        let reserved = self.queries.take_reserved(cx);
+        let quorum = pending.quorum(cx, self.queries.silent(cx));
+        for (batch, ticket) in reserved {
+            pending.propose_write(cx, values, batch, ticket, quorum);
         }
     }
 

@@ -87,6 +87,7 @@ impl State {
             cursor: self.cursor(),
             standing: cx.standing,
             label: cx.log.label.clone(),
+            counter: self.values.counter(),
             is_seed: cx.is_seed(),
         };
         let since = if pull.digest == self.digest() { self.cursor() } else { pull.since };
@@ -114,6 +115,7 @@ impl State {
         cx: &Context,
         Snapshot { source, shown, saved, records, set_aside }: Snapshot,
     ) -> (Source, impl Iterator<Item = Record> + use<>) {
+        self.values.raise_counter(source.counter);
         set_aside.into_iter().for_each(|batch| self.withdrawals.set_aside(cx, batch));
         // Its source showed each batch whole, or later values, so now we do too.
         shown.iter().for_each(|batch| self.pending.note_shown(batch));

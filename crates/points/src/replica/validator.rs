@@ -24,19 +24,24 @@ pub(super) struct Validator {
 }
 
 impl Validator {
-    pub fn new(roster: Roster, now: LocalTime) -> Self {
-        Self { sanity_limit: SanityLimit::new(Epoch::NONE, now), gateways: roster.gateways.into() }
+    /// `counter` is the one that we begin from.
+    pub fn new(roster: Roster, counter: u64, now: LocalTime) -> Self {
+        let sanity_limit = SanityLimit::new(as_epoch(counter, COUNTER_SHIFT), now);
+        Self { sanity_limit, gateways: roster.gateways.into() }
     }
 
     /// Whether every id in a part exists here, and every version can have been reached.
     pub fn fits(&mut self, cx: &Context, values: &Values, streams: &Streams, part: &Part) -> bool {
         match part {
             Part::Heartbeat(heartbeat) => self.believes_counter(cx, heartbeat.counter),
-            Part::Counter { counter, .. } => self.believes_counter(cx, *counter),
+            Part::Query { reserve: counter, .. } | Part::Counter { counter, .. } => {
+                self.believes_counter(cx, *counter)
+            }
             Part::Propose { batch, .. } | Part::Learn(batch) => self.batch_fits(cx, values, batch),
             Part::Snapshot(snapshot) => {
                 let mut batches = snapshot.shown.iter().chain(&snapshot.set_aside);
-                batches.all(|batch| self.batch_fits(cx, values, batch))
+                self.believes_counter(cx, snapshot.source.counter)
+                    && batches.all(|batch| self.batch_fits(cx, values, batch))
                     && snapshot.records.iter().all(|record| self.record_fits(cx, values, record))
             }
             Part::Consider { entry, .. }

@@ -7,13 +7,14 @@ use baton_model::{CopyId, Epoch, Issued, Line, PointId, Stamp, Update};
 use super::context::Context;
 use super::unsaved::Unsaved;
 use crate::registers::{Batch, Register, Registers};
+use crate::version::step_after;
 use crate::{Error, MAX_BATCH, Version};
 
 #[derive(Clone, Debug)]
 pub(super) struct Values {
     registers: Registers,
     unsaved: Unsaved,
-    /// At or above the counter of every write that we hold.
+    /// At or above the counter of every write that we hold, and every one that was reserved here.
     counter: u64,
     /// Each stream's highest era that we hold, saved or pending.
     eras: Vec<u64>,
@@ -148,7 +149,7 @@ impl Values {
     }
 
     pub fn next_version(&mut self, cx: &Context) -> Version {
-        self.counter += 1;
+        self.counter = step_after(self.counter);
         Version::written(self.counter, cx.me, cx.boot)
     }
 

@@ -11,6 +11,7 @@ mod names;
 use std::io;
 
 use baton_model::{CopyId, Line};
+use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 pub use self::disk::{Disk, FileDisk};
@@ -25,6 +26,9 @@ const FORMAT: u32 = 4;
 
 /// Files of earlier formats end with their last frame or seal, even if that is torn.
 const FIRST_FORMAT_WITH_ZEROS: u32 = 3;
+
+/// Labels of earlier formats end with the remembered positions.
+const FIRST_FORMAT_WITH_CEILING: u32 = 4;
 
 /// A file is made longer than it need be by one part in this many.
 const SPARE: usize = 8;
@@ -153,7 +157,7 @@ fn recover(file: &[u8], names: &Names) -> Result<Recovered, OpenError> {
     let renumbering = written_by.renumbering_to(names)?;
     let mut has_image = false;
     while let Some(payload) = reader.frame() {
-        let (label, records) = decode::<(Label, Vec<Record>)>(payload)?;
+        let (label, records) = read_save(format, payload)?;
         if !label.is_possible() {
             return lost(Loss::Corrupt, recovered);
         }
@@ -178,6 +182,17 @@ fn read_heading(payload: &[u8]) -> Result<(u32, Names), OpenError> {
     }
 }
 
+fn read_save(format: u32, payload: &[u8]) -> Result<(Label, Vec<Record>), OpenError> {
+    #[derive(Deserialize)]
+    struct EarlierLabel(Option<Loss>, u64, Vec<u64>);
+
+    if format >= FIRST_FORMAT_WITH_CEILING {
+        return decode(payload);
+    }
+    let (EarlierLabel(mark, position, remembered), records) = decode(payload)?;
+    Ok((Label { mark, position, remembered, ..Label::default() }, records))
+}
+
 /// Decodes all of a payload whose checksum has passed. To take a failure for damage would let our
 /// first save replace a file that another version can read.
 fn decode<T: DeserializeOwned>(payload: &[u8]) -> Result<T, OpenError> {
@@ -191,12 +206,15 @@ fn decode<T: DeserializeOwned>(payload: &[u8]) -> Result<T, OpenError> {
 mod tests {
     use super::*;
 
+    /// A blank label, as formats 1 to 3 have it.
+    const EARLIER_LABEL: (Option<Loss>, u64, &[u64]) = (None, 0, &[]);
+
     #[test]
     fn a_file_from_before_the_zeros_is_sound_without_them() {
         let names = Names::of(&baton_model::example(3), CopyId(0));
         let loss_in = |format: u32| {
             let mut file = frames::frame(0, &(format, &names));
-            file.extend(frames::frame(file.len(), &(Label::default(), Vec::<Record>::new())));
+            file.extend(frames::frame(file.len(), &(EARLIER_LABEL, Vec::<Record>::new())));
             file.extend(frames::seal(file.len()));
             recover(&file, &names).unwrap().loss()
         };
@@ -209,7 +227,7 @@ mod tests {
         let mut file = frames::frame(0, &(FIRST_FORMAT_WITH_ZEROS - 1, &names));
         let mut save = || {
             let records = vec![Record::Saved(crate::Version::INITIAL)];
-            file.extend(frames::frame(file.len(), &(Label::default(), records)));
+            file.extend(frames::frame(file.len(), &(EARLIER_LABEL, records)));
             file.extend(frames::seal(file.len()));
             file.len()
         };

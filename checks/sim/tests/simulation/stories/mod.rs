@@ -38,6 +38,7 @@ mod takeovers;
 mod tokens;
 mod unsaved;
 mod writes;
+mod writing_again;
 
 use std::time::Duration;
 

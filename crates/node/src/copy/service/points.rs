@@ -139,6 +139,7 @@ impl Service {
             Error::CatchingUp
             | Error::Swamped
             | Error::NoMajority
+            | Error::Abandoned
             | Error::GatewayUnheard
             | Error::OrderTooLate => Refusal::Unavailable(words),
         }

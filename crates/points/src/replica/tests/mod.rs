@@ -66,6 +66,7 @@ fn context(standing: Standing) -> Context {
     for peer in [B, C] {
         hear(&mut cx, peer);
     }
+    cx.log.keep_ceiling_above(0);
     sync(&mut cx);
     cx
 }
@@ -162,6 +163,7 @@ fn ask(
         cursor: Cursor::default(),
         standing,
         label: label(),
+        counter: 0,
         is_seed: false,
     }
 }

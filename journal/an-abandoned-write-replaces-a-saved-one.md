@@ -1,0 +1,13 @@
+# A write whose client hung up replaces a later saved one
+
+**Showed.** A copy was cut off for 0.8 s. A client wrote 90 there, hung up after 0.3 s, and saved 20 at another copy. Every copy and the valve ended at 90.
+
+**Cause.** The copy looked for the client only when the request arrived. It went on asking for a majority's counter, and then picked a version above the newer write's.
+
+**Fix.** Before it handles any message, the point thread drops each write whose client has gone and whose version is not yet reserved. One whose version
+[is reserved](an-unanswered-write-replaces-a-saved-one.md) goes on, since a majority may hold it, and the later write outranks it however long its proposal is delayed.
+
+**Test.** `a_write_that_was_given_up_at_a_cut_off_copy_does_not_replace_a_later_one`, `a_write_that_was_given_up_and_whose_proposal_is_delayed_does_not_replace_a_later_one`,
+and on real processes `a_write_whose_client_hung_up_is_not_saved_when_a_majority_answers_after_all`.
+
+**Cost.** A client that sends a write and closes its connection without waiting can no longer count on it.
