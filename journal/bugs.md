@@ -43,8 +43,19 @@ Those that are still open are in the README's known issues.
 - [A changed address passed the check, and cut the commands off from the node](a-changed-address-cut-the-commands-off.md)
 ## An answer is wrong
 
+- [After a hot failover an OPC UA client shows an old value as good](opc-ua-hot-failover-shows-an-old-value.md)
+- [Shortening an OPC UA item's queue drops its newest value](shorter-opc-ua-queue-drops-the-newest.md)
+- [An OPC UA item with sampling interval -1 sticks at a value that has gone](opc-ua-sampling-interval-minus-one-sticks.md)
+- [An OPC UA client that falls behind loses changes for good](opc-ua-backlog-loses-changes.md)
+- [A transferred OPC UA subscription goes deaf](transferred-opc-ua-subscription-goes-deaf.md)
+
 ## Security, crashes and hangs
 
 - [Hosts that were off kept a copy from the living](dead-hosts-fill-send-buffer.md)
 - [One recorded greeting, repeated, passed the flood filter](replayed-greeting-flood.md)
 - [Connections with no token stopped a line](tls-strangers-stop-the-line.md)
+- [A viewer's OPC UA reads get an operator's writes refused](opc-ua-viewer-crowds-out-writes.md)
+- [A viewer takes every monitored item, or every session](opc-ua-viewer-takes-every-item.md)
+- [An anonymous client's monitored items end the OPC UA adapter](anonymous-opc-ua-items-stop-the-server.md)
+- [One browse path stops the OPC UA server](one-browse-path-stops-the-opc-ua-server.md)
+- [An OPC UA client can grow its adapter until it restarts](opc-ua-client-grows-its-adapter.md)

@@ -15,6 +15,7 @@ use tokio::task::AbortHandle;
 use tokio::time::sleep;
 
 use crate::connection::{self, Services};
+use crate::shares::Share;
 use crate::transport::chunk::MAX_MESSAGE;
 use crate::users::User;
 
@@ -32,6 +33,7 @@ const ABANDONED_AFTER: Duration = Duration::from_secs(2);
 pub struct Connections {
     state: Mutex<State>,
     strangers_turn: Semaphore,
+    strangers_share: Arc<Share>,
 }
 
 /// One connection's entry in [`Connections`].
@@ -51,10 +53,8 @@ struct State {
 
 struct Entry {
     task: AbortHandle,
-    /// The library's id for its channel.
-    channel: Option<u32>,
-    /// Its user, and the id of that user's latest session.
-    known: Option<(Arc<User>, u32)>,
+    /// The user of its latest session to have shown a token.
+    known: Option<Arc<User>>,
     /// The bytes of the request that it is in the middle of.
     unfinished: usize,
 }
@@ -71,7 +71,8 @@ pub async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
 impl Connections {
     pub fn new() -> Self {
         let state = State { entries: BTreeMap::new(), arrivals: 0, last_awake: Instant::now() };
-        Self { state: Mutex::new(state), strangers_turn: Semaphore::new(1) }
+        let strangers_share = Arc::new(Share::of_strangers());
+        Self { state: Mutex::new(state), strangers_turn: Semaphore::new(1), strangers_share }
     }
 
     pub async fn serve(
@@ -91,29 +92,13 @@ impl Connections {
 
     /// Closes a user's connections.
     pub fn turn_out(&self, user: &Arc<User>) {
-        let is_theirs = |(known, _): &(Arc<User>, u32)| Arc::ptr_eq(known, user);
+        let is_theirs = |known: &Arc<User>| Arc::ptr_eq(known, user);
         self.awake().close_if(|entry| entry.known.as_ref().is_some_and(is_theirs));
     }
 
-    /// Notes that a channel is a known user's. If nobody makes way for it, it remains a stranger's.
-    pub fn recognise(&self, channel: u32, session: u32, user: Arc<User>) {
-        let entries = &mut self.awake().entries;
-        let entry = entries.iter().find(|(_, entry)| entry.channel == Some(channel));
-        let Some((&id, _)) = entry else { return };
-        let others = entries.iter().filter(|&(&other, _)| other != id);
-        let known: Vec<_> = others
-            .filter_map(|(&id, entry)| Some((id, Arc::as_ptr(&entry.known.as_ref()?.0))))
-            .collect();
-        if known.len() >= MOST_KNOWN {
-            let Some(surplus) = must_make_way(&known, Arc::as_ptr(&user)) else { return };
-            entries.remove(&surplus).inspect(|entry| entry.task.abort());
-        }
-        entries.entry(id).and_modify(|entry| entry.known = Some((user, session)));
-    }
-
-    /// The sessions of the known users that are connected. It must be asked often, as a sign of life.
-    pub fn sessions(&self) -> Vec<u32> {
-        self.awake().entries.values().filter_map(|entry| Some(entry.known.as_ref()?.1)).collect()
+    /// It must be called often, or we take ourselves to have been frozen.
+    pub fn note_awake(&self) {
+        drop(self.awake());
     }
 
     fn admit(self: &Arc<Self>, (client, from): (TcpStream, SocketAddr), services: Arc<Services>) {
@@ -125,7 +110,7 @@ impl Connections {
             connection::serve(client, &place, &services).await;
             place.connections.awake().entries.remove(&id);
         });
-        let entry = Entry { task: task.abort_handle(), channel: None, known: None, unfinished: 0 };
+        let entry = Entry { task: task.abort_handle(), known: None, unfinished: 0 };
         state.entries.insert(id, entry);
     }
 
@@ -146,8 +131,31 @@ impl Place {
         (self.id % u64::from(u32::MAX)) as u32 + 1
     }
 
+    pub fn user(&self) -> Option<Arc<User>> {
+        self.connections.awake().entries.get(&self.id)?.known.clone()
+    }
+
     pub fn is_known(&self) -> bool {
-        self.connections.awake().entries.get(&self.id).is_some_and(|entry| entry.known.is_some())
+        self.user().is_some()
+    }
+
+    /// Who pays for what is asked on it.
+    pub fn share(&self) -> Arc<Share> {
+        self.user().map_or_else(|| self.connections.strangers_share.clone(), |it| it.share.clone())
+    }
+
+    /// Notes that it is a known user's. If nobody makes way for it, it remains a stranger's.
+    pub fn recognise(&self, user: Arc<User>) {
+        let entries = &mut self.connections.awake().entries;
+        let others = entries.iter().filter(|&(&other, _)| other != self.id);
+        let known: Vec<_> = others
+            .filter_map(|(&id, entry)| Some((id, Arc::as_ptr(entry.known.as_ref()?))))
+            .collect();
+        if known.len() >= MOST_KNOWN {
+            let Some(surplus) = must_make_way(&known, Arc::as_ptr(&user)) else { return };
+            entries.remove(&surplus).inspect(|entry| entry.task.abort());
+        }
+        entries.entry(self.id).and_modify(|entry| entry.known = Some(user));
     }
 
     /// Strangers share one queue, so a known user waits for one chunk of theirs and not one of each.
@@ -161,16 +169,10 @@ impl Place {
         let entries = &mut self.connections.awake().entries;
         let Some(entry) = entries.get_mut(&self.id) else { return false };
         entry.unfinished = bytes;
-        let user_of = |entry: &Entry| entry.known.as_ref().map(|(user, _)| Arc::as_ptr(user));
+        let user_of = |entry: &Entry| entry.known.as_ref().map(Arc::as_ptr);
         let user = user_of(entry);
         let theirs = entries.values().filter(|entry| user_of(entry) == user);
         bytes == 0 || theirs.map(|entry| entry.unfinished).sum::<usize>() <= MOST_UNFINISHED
-    }
-
-    pub fn note_library_channel(&self, channel: u32) {
-        if let Some(entry) = self.connections.awake().entries.get_mut(&self.id) {
-            entry.channel = Some(channel);
-        }
     }
 }
 

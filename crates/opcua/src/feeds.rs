@@ -2,16 +2,16 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use baton_adapter::{Adapter, lock};
 use baton_api::WatchRequest;
-use baton_api::client::Error;
+use baton_api::client::{Error, LONGEST_SILENCE};
 use baton_model::PointId;
 use opcua::types::{DateTime, StatusCode};
 use tokio::sync::watch;
 use tokio::task::AbortHandle;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{sleep, sleep_until};
 
 use crate::TICK;
 use crate::users::User;
@@ -22,15 +22,15 @@ const KEPT_PER_POINT: Duration = Duration::from_micros(40);
 
 /// One watch, which is begun anew whenever other points are wanted.
 pub struct Feed {
-    pub user: Arc<User>,
     pub latest: Arc<Mutex<Latest>>,
     /// The points, and the round in which they were asked for.
     wanted: watch::Sender<(u64, BTreeSet<PointId>)>,
     task: AbortHandle,
 }
 
-#[derive(Default)]
 pub struct Latest {
+    /// When the copy last spoke. Between two watches nothing else notices that it has stopped.
+    heard: Instant,
     round: u64,
     points: HashMap<PointId, Shown>,
     failure: Option<StatusCode>,
@@ -38,9 +38,10 @@ pub struct Latest {
 
 impl Feed {
     pub fn new(adapter: Arc<Adapter>, user: Arc<User>) -> Self {
-        let (latest, (wanted, theirs)) = (Arc::default(), watch::channel(Default::default()));
-        let task = tokio::spawn(keep_watching(adapter, user.clone(), theirs, Arc::clone(&latest)));
-        Self { user, latest, wanted, task: task.abort_handle() }
+        let latest = Arc::new(Mutex::new(Latest::new(0)));
+        let (wanted, theirs) = watch::channel(Default::default());
+        let task = tokio::spawn(keep_watching(adapter, user, theirs, latest.clone()));
+        Self { latest, wanted, task: task.abort_handle() }
     }
 
     /// Each round must be later than the last.
@@ -56,10 +57,20 @@ impl Drop for Feed {
 }
 
 impl Latest {
+    fn new(round: u64) -> Self {
+        Self { heard: Instant::now(), round, points: HashMap::new(), failure: None }
+    }
+
+    fn note(&mut self, news: impl Iterator<Item = (PointId, Shown)>) {
+        self.heard = Instant::now();
+        self.points.extend(news);
+    }
+
     /// News for an item that had its first value before `round`. An older watch's could be older.
-    pub fn since(&self, round: u64, point: PointId, now: DateTime) -> Option<Shown> {
-        match self.failure {
-            Some(status) => Some(Shown::nothing(status, now)),
+    pub fn since(&self, round: u64, point: PointId, now: Instant, time: DateTime) -> Option<Shown> {
+        let is_silent = now > self.heard + LONGEST_SILENCE;
+        match self.failure.or(is_silent.then_some(StatusCode::BadOutOfService)) {
+            Some(status) => Some(Shown::nothing(status, time)),
             None => self.points.get(&point).copied().filter(|_| self.round >= round),
         }
     }
@@ -92,16 +103,16 @@ async fn watch(
     let request = WatchRequest { points, every_ms: Some(TICK.as_millis() as u64) };
     let mut watch = user.patiently(|| user.copy.watch(&request)).await?;
     let mut news = watch.next().await?;
-    *lock(latest) = Latest { round, ..Latest::default() };
+    *lock(latest) = Latest::new(round);
     loop {
         let now = DateTime::now();
         let shown = |(name, reading): (String, _)| {
             Some((adapter.catalog.find(&name)?, Shown::new(&reading, now)))
         };
-        lock(latest).points.extend(news.points.into_iter().filter_map(shown));
+        lock(latest).note(news.points.into_iter().filter_map(shown));
         tokio::select! {
             next = watch.next() => news = next?,
-            _ = async { (sleep_until(may_end).await, wanted.changed().await) } => return Ok(()),
+            _ = async { (sleep_until(may_end.into()).await, wanted.changed().await) } => return Ok(()),
         }
     }
 }

@@ -3,29 +3,29 @@
 //! The library sees only channels in the clear. So all that ties a session to an application and
 //! its key is checked here, and the library is left to know the session's user.
 
-use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
+use std::time::Instant;
 
 use baton_adapter::{Adapter, lock};
 use baton_model::OpcUa;
 use opcua::core::{RequestMessage, ResponseMessage};
-use opcua::crypto::{create_signature_data, random, verify_signature_data};
+use opcua::crypto::{create_signature_data, verify_signature_data};
 use opcua::server::ServerHandle;
 use opcua::types::{
-    ActivateSessionRequest, ByteString, CreateSessionRequest, EndpointDescription,
-    FindServersRequest, FindServersResponse, GetEndpointsRequest, GetEndpointsResponse, NodeId,
-    ResponseHeader, SignatureData, StatusCode, UAString,
+    ActivateSessionRequest, AnonymousIdentityToken, CloseSessionRequest, CreateSessionRequest,
+    EndpointDescription, ExtensionObject, FindServersRequest, FindServersResponse,
+    GetEndpointsRequest, GetEndpointsResponse, NodeId, RequestHeader, ResponseHeader,
+    SignatureData, StatusCode, UAString, UserNameIdentityToken,
 };
 use tokio::sync::Semaphore;
 
 use crate::certificates::Certificates;
+use crate::connections::Place;
 use crate::library::Upstream;
-use crate::settings::{self, MOST_SESSIONS};
+use crate::sessions::{NONCE_BYTES, Origin, Session, Sessions};
 use crate::transport::{Identity, Peer, Result, leaf_of, require};
-use crate::{redundancy, users};
-
-/// The least that the standard allows for a session.
-const NONCE_BYTES: usize = 32;
+use crate::users::{self, ANONYMOUS_POLICY, User, Users};
+use crate::{redundancy, settings};
 
 pub struct Handshake {
     pub upstream: Upstream,
@@ -33,18 +33,25 @@ pub struct Handshake {
     config: OpcUa,
     certificates: Arc<Certificates>,
     library: ServerHandle,
-    /// By their secret token.
-    sessions: Mutex<HashMap<NodeId, Session>>,
+    users: Arc<Users>,
+    pub sessions: Mutex<Sessions>,
     /// Turns at RSA, one at a time for strangers and one for known users. So strangers can keep one
     /// core busy, but neither the thread that serves nor a signed-in client's renewal waits for them.
     turns: [Arc<Semaphore>; 2],
 }
 
-#[derive(Clone)]
-struct Session {
-    peer: Option<Peer>,
-    /// What the client must sign to activate it next.
-    nonce: ByteString,
+/// The connection on which a request came.
+pub struct Client<'a> {
+    pub place: &'a Place,
+    pub peer: Option<Peer>,
+}
+
+/// The library, on the client's own connection to it.
+pub trait Ask {
+    fn ask(
+        &mut self,
+        request: RequestMessage,
+    ) -> impl Future<Output = Result<ResponseMessage>> + Send;
 }
 
 impl Handshake {
@@ -54,10 +61,12 @@ impl Handshake {
         certificates: Certificates,
         upstream: Upstream,
         library: ServerHandle,
+        users: Arc<Users>,
     ) -> Self {
         let (certificates, turns) =
             (Arc::new(certificates), [1, 1].map(Semaphore::new).map(Arc::new));
-        Self { upstream, adapter, config, certificates, library, sessions: Mutex::default(), turns }
+        let sessions = Mutex::default();
+        Self { upstream, adapter, config, certificates, library, users, sessions, turns }
     }
 
     /// Does slow work on another thread. The turn lasts until it is done, even if its client has gone.
@@ -87,55 +96,92 @@ impl Handshake {
         FindServersResponse { response_header, servers: Some(servers) }.into()
     }
 
+    /// The library is told nothing that it would keep, such as the client's description.
     pub async fn create_session(
         &self,
-        peer: Option<Peer>,
-        is_known: bool,
-        mut request: CreateSessionRequest,
-        ask: impl AsyncFnOnce(RequestMessage) -> Result<ResponseMessage>,
+        client: Client<'_>,
+        request: CreateSessionRequest,
+        library: &mut impl Ask,
     ) -> Result<ResponseMessage> {
-        let is_allowed = peer.is_some() || settings::has_plain_endpoint(self.config);
+        let is_allowed = client.peer.is_some() || settings::has_plain_endpoint(self.config);
         require(is_allowed, StatusCode::BadSecurityModeRejected)?;
-        let signature = match peer.clone() {
-            Some(peer) => self.vet(peer, is_known, &request).await?,
+        let signature = match client.peer.clone() {
+            Some(peer) => self.vet(peer, client.place.is_known(), &request).await?,
             None => SignatureData::null(),
         };
-        let url = std::mem::replace(&mut request.endpoint_url, self.upstream.url().into());
-        let mut response = ask(request.into()).await?;
-        if let ResponseMessage::CreateSession(created) = &mut response {
-            created.server_signature = signature;
-            created.server_certificate = self.certificates.identity.certificate.as_byte_string();
-            created.server_endpoints = Some(self.endpoints(&url));
-            created.server_nonce = self.challenge(created.authentication_token.clone(), peer);
+        let bare = CreateSessionRequest {
+            request_header: request.request_header,
+            endpoint_url: self.upstream.url().into(),
+            requested_session_timeout: request.requested_session_timeout,
+            ..Default::default()
+        };
+        let mut created = match library.ask(bare.into()).await? {
+            ResponseMessage::CreateSession(created) => created,
+            refusal => return Ok(refusal),
+        };
+        let token = created.authentication_token.clone();
+        library.ask(closable(&token).into()).await?;
+        let surplus = lock(&self.sessions).make_room(Instant::now());
+        created.server_nonce = lock(&self.sessions).create(
+            token,
+            client.origin(),
+            client.place.user(),
+            Instant::now(),
+        );
+        if let Some(surplus) = surplus {
+            let request_header = header(&surplus);
+            library
+                .ask(CloseSessionRequest { request_header, delete_subscriptions: false }.into())
+                .await?;
         }
-        Ok(response)
+        created.server_signature = signature;
+        created.server_certificate = self.certificates.identity.certificate.as_byte_string();
+        created.server_endpoints = Some(self.endpoints(&request.endpoint_url));
+        Ok(ResponseMessage::CreateSession(created))
     }
 
+    /// Gives the session as it was and as it is, too.
     pub async fn activate_session(
         &self,
-        peer: Option<Peer>,
-        mut request: ActivateSessionRequest,
-        ask: impl AsyncFnOnce(RequestMessage) -> Result<ResponseMessage>,
-    ) -> Result<ResponseMessage> {
+        client: Client<'_>,
+        request: ActivateSessionRequest,
+        library: &mut impl Ask,
+    ) -> Result<([Session; 2], ResponseMessage)> {
         let token = request.request_header.authentication_token.clone();
-        let session = lock(&self.sessions).get(&token).cloned();
-        let session = session.ok_or(StatusCode::BadSessionIdInvalid)?;
-        let is_same = Peer::is_same(session.peer.as_ref(), peer.as_ref());
-        require(is_same, StatusCode::BadSecurityChecksFailed)?;
-        if let Some(Peer { policy, certificate, .. }) = &peer {
-            let (ours, nonce) = (&self.certificates.identity.certificate, session.nonce.as_ref());
-            verify_signature_data(&request.client_signature, *policy, certificate, ours, nonce)
+        let nonce = lock(&self.sessions).challenge(&token, &client.origin())?;
+        if let Some(Peer { policy, certificate, .. }) = &client.peer {
+            let (signature, ours) =
+                (&request.client_signature, &self.certificates.identity.certificate);
+            let verify =
+                || verify_signature_data(signature, *policy, certificate, ours, nonce.as_ref());
+            client
+                .place
+                .share()
+                .spend(verify)
                 .or(Err(StatusCode::BadApplicationSignatureInvalid))?;
         }
-        users::check_identity(&request.user_identity_token, peer.is_none())?;
-        request.user_token_signature = SignatureData::null();
-        let mut response = ask(request.into()).await?;
-        if let ResponseMessage::ActivateSession(activated) = &mut response {
-            activated.server_nonce = self.challenge(token, peer);
-            // A client that has just moved here reads the level next, and chooses by it.
-            redundancy::show_level(&self.library, self.adapter.fresh_copy_state().await);
-        }
-        Ok(response)
+        users::check_identity(&request.user_identity_token, client.peer.is_none())?;
+        let bare = ActivateSessionRequest {
+            request_header: request.request_header,
+            user_identity_token: without_name(request.user_identity_token),
+            ..Default::default()
+        };
+        let mut activated = match library.ask(bare.into()).await? {
+            ResponseMessage::ActivateSession(activated) => activated,
+            refusal => return Err(refusal.response_header().service_result),
+        };
+        // A client that has just moved here reads the level next, and chooses by it.
+        redundancy::show_level(&self.library, self.adapter.fresh_copy_state().await);
+        let (user, now) = (self.user_of(&token)?, Instant::now());
+        let (change, nonce) = lock(&self.sessions).activate(&token, client.origin(), user, now)?;
+        activated.server_nonce = nonce;
+        Ok((change, ResponseMessage::ActivateSession(activated)))
+    }
+
+    fn user_of(&self, token: &NodeId) -> Result<Option<Arc<User>>> {
+        let session = self.library.session_manager().read().find_by_token(token);
+        let user = session.and_then(|session| session.read().user_token().cloned());
+        self.users.of(&user.ok_or(StatusCode::BadSessionIdInvalid)?)
     }
 
     /// Decides whether to trust the channel's application, and then shows it that we have our key.
@@ -157,17 +203,6 @@ impl Handshake {
         self.with_key(is_known, vet).await
     }
 
-    /// Gives a session its next nonce. The library does not say when one ends, so it is asked.
-    fn challenge(&self, token: NodeId, peer: Option<Peer>) -> ByteString {
-        let (mut sessions, nonce) = (lock(&self.sessions), random::byte_string(NONCE_BYTES));
-        if sessions.len() >= 2 * MOST_SESSIONS {
-            let living = self.library.session_manager().read();
-            sessions.retain(|token, _| living.find_by_token(token).is_some());
-        }
-        sessions.insert(token, Session { peer, nonce: nonce.clone() });
-        nonce
-    }
-
     /// Under the very URL that the client used, since some look for it letter by letter.
     fn endpoints(&self, asked: &UAString) -> Vec<EndpointDescription> {
         let is_ours = asked.as_ref().starts_with("opc.tcp://");
@@ -179,6 +214,40 @@ impl Handshake {
         };
         settings::endpoints(self.config, &common).collect()
     }
+}
+
+impl Client<'_> {
+    fn origin(&self) -> Origin {
+        let application = self.peer.as_ref().map(Peer::application);
+        Origin { channel: self.place.channel_id(), application }
+    }
+}
+
+/// For a request of our own to the library, in a client's session.
+pub fn header(token: &NodeId) -> RequestHeader {
+    RequestHeader { authentication_token: token.clone(), ..Default::default() }
+}
+
+/// The library lets another connection close a session only once it is active, so we make it so there.
+fn closable(token: &NodeId) -> ActivateSessionRequest {
+    let anonymous = AnonymousIdentityToken { policy_id: ANONYMOUS_POLICY.into() };
+    let user_identity_token = ExtensionObject::from_message(anonymous);
+    ActivateSessionRequest {
+        request_header: header(token),
+        user_identity_token,
+        ..Default::default()
+    }
+}
+
+/// The library wants some name, and keeps it however long it is.
+fn without_name(identity: ExtensionObject) -> ExtensionObject {
+    let nameless = identity.inner_as::<UserNameIdentityToken>().map(|named| {
+        ExtensionObject::from_message(UserNameIdentityToken {
+            user_name: "-".into(),
+            ..named.clone()
+        })
+    });
+    nameless.unwrap_or(identity)
 }
 
 /// An empty filter lets everything through.

@@ -1,9 +1,10 @@
 //! An OPC UA server for the points of one copy. `docs/opc-ua.md` is its manual.
 //!
 //! ```text
-//! client ── connections ── connection ── library ── nodes ── the copy's HTTP API
-//!           how many       transport,   sessions,   ours, with
-//!                          handshake    services    the client's token
+//! client ── connections ── connection ─┬─ library ── nodes ─┬─ the copy's HTTP API,
+//!           how many       transport,  │  browse, read      │  with the client's token
+//!                          handshake,  ├─ writes ───────────┤
+//!                          shares      └─ subscriptions ────┘
 //! ```
 //!
 //! The library never meets a stranger's bytes. It listens on loopback, at a path that only this
@@ -19,23 +20,26 @@ mod feeds;
 mod handshake;
 mod lateness;
 mod library;
-mod monitors;
 mod nodes;
 mod redundancy;
+mod sessions;
 mod settings;
+mod shares;
 mod socket;
+mod subscriptions;
 mod tree;
 mod users;
 mod values;
+mod weights;
 mod writes;
 
 use std::io::ErrorKind;
 use std::net::SocketAddr;
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
-use baton_adapter::{Adapter, ticks};
+use baton_adapter::{Adapter, lock, ticks};
 use baton_model::OpcUa;
 use opcua::server::node_manager::ServerContext;
 use tokio::net::TcpListener;
@@ -46,8 +50,8 @@ use self::connection::Services;
 use self::connections::Connections;
 use self::handshake::Handshake;
 use self::library::Upstream;
-use self::monitors::Monitors;
 use self::nodes::Nodes;
+use self::subscriptions::Subscriptions;
 use self::users::Users;
 
 /// How often subscribers are given what has changed, and the service level is set.
@@ -96,28 +100,36 @@ async fn serve_clients(
 
     let inside = library::listen()?;
     let upstream = Upstream::new(inside.local_addr()?);
-    let (connections, monitors) =
-        (Arc::new(Connections::new()), Arc::new(Monitors::new(adapter.clone())));
+    let connections = Arc::new(Connections::new());
     let users = Arc::new(Users::new(adapter.clone(), connections.clone()));
-    let nodes = (adapter.clone(), users.clone(), monitors.clone());
+    let nodes = (adapter.clone(), users.clone());
     let (server, handle) = settings::of(&adapter.settings, &upstream, &certificates)
         .with_authenticator(users.clone())
-        .with_node_manager(move |context: ServerContext| {
-            Nodes::new(&context, nodes.0, nodes.1, nodes.2)
-        })
+        .with_node_manager(move |context: ServerContext| Nodes::new(&context, nodes.0, nodes.1))
         .build()
         .map_err(|error| anyhow!(error))?;
     redundancy::declare(&handle, &adapter.settings)?;
-    let handshake = Handshake::new(adapter.clone(), config, certificates, upstream, handle.clone());
-    let nodes = handle.node_managers().get_of_type().context("our nodes are missing")?;
-    let services = Services { handshake, nodes, users: users.clone(), library: handle.clone() };
+    let services = Arc::new(Services {
+        handshake: Handshake::new(
+            adapter.clone(),
+            config,
+            certificates,
+            upstream,
+            handle.clone(),
+            users.clone(),
+        ),
+        nodes: handle.node_managers().get_of_type().context("our nodes are missing")?,
+        subscriptions: Mutex::new(Subscriptions::new(adapter.clone())),
+        library: handle.clone(),
+    });
 
     let sampling = async {
         let mut ticks = ticks(TICK);
-        for turn in (0..=u32::MAX).cycle() {
+        loop {
             ticks.tick().await;
+            connections.note_awake();
             redundancy::show_level(&handle, adapter.copy_state());
-            monitors.sample(handle.subscriptions(), &connections.sessions(), turn);
+            lock(&services.subscriptions).sample(redundancy::level_shown(&handle), Instant::now());
         }
     };
     tokio::select! {
@@ -125,6 +137,6 @@ async fn serve_clients(
         result = server.run_with(inside) => result.map_err(|error| anyhow!(error)),
         () = sampling => Ok(()),
         () = users.keep_checking() => Ok(()),
-        () = connections.serve(first, listener, Arc::new(services)) => Ok(()),
+        () = connections.serve(first, listener, services.clone()) => Ok(()),
     }
 }

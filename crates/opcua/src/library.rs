@@ -9,7 +9,7 @@ use opcua::types::{MessageSecurityMode, OpenSecureChannelRequest};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::socket::{CLOSED, Socket};
-use crate::transport::chunk::{self, Assembly, Fields, Hello, MAX_CHUNK, Message};
+use crate::transport::chunk::{self, Assembly, Fields, Hello, MAX_CHUNK, MAX_MESSAGE, Message};
 use crate::transport::{Result, messages};
 
 /// More than there can be connections.
@@ -24,7 +24,7 @@ pub struct Upstream {
 
 pub struct Library {
     socket: Socket,
-    pub channel: u32,
+    channel: u32,
     token: u32,
     sent: u32,
     assembly: Assembly,
@@ -49,10 +49,10 @@ impl Upstream {
 }
 
 impl Library {
-    /// Opens a channel that never needs renewing, for a client that takes what its `hello` says.
-    pub async fn connect(upstream: &Upstream, hello: Hello) -> Result<Self> {
+    /// Opens a channel that never needs renewing.
+    pub async fn connect(upstream: &Upstream) -> Result<Self> {
         let mut socket = Socket::new(TcpStream::connect(upstream.socket).await.or(Err(CLOSED))?);
-        let sizes = [0, MAX_CHUNK, MAX_CHUNK, hello.max_message, 0].map(|size| size as u32);
+        let sizes = [0, MAX_CHUNK, MAX_CHUNK, MAX_MESSAGE, 0].map(|size| size as u32);
         let url = chunk::string(upstream.url().as_bytes());
         socket.send(&chunk::build(b"HELF", &sizes, &url)).await?;
         socket.next_chunk().await?;
@@ -77,13 +77,15 @@ impl Library {
         Ok(Self { socket, channel, token, sent: 1, assembly: Assembly::default() })
     }
 
-    pub async fn send(&mut self, request: &Message) -> Result<()> {
-        for (kind, piece) in Hello::AMPLE.cut(&request.body) {
+    /// Gives the id that the response will bear. It is ours, since a client may use one twice.
+    pub async fn send(&mut self, request: &[u8]) -> Result<u32> {
+        let id = self.sent.wrapping_add(1);
+        for (kind, piece) in Hello::AMPLE.cut(request) {
             self.sent = self.sent.wrapping_add(1);
-            let numbers = [self.channel, self.token, self.sent, request.request_id];
+            let numbers = [self.channel, self.token, self.sent, id];
             self.socket.send(&chunk::build(kind, &numbers, piece)).await?;
         }
-        Ok(())
+        Ok(id)
     }
 
     /// The next response. Nothing is lost if this is given up.

@@ -1,4 +1,4 @@
-//! The library's services on our nodes: browse, read and monitor.
+//! The library's services on our nodes: browse and read.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -8,7 +8,6 @@ use baton_adapter::Adapter;
 use baton_api::Role;
 use baton_model::PointId;
 use opcua::nodes::{DefaultTypeTree, TypeTree};
-use opcua::server::CreateMonitoredItem;
 use opcua::server::diagnostics::NamespaceMetadata;
 use opcua::server::node_manager::{
     AddReferenceResult, BrowseNode, BrowsePathItem, NodeManager, ParsedReadValueId, ReadNode,
@@ -18,27 +17,19 @@ use opcua::types::{
     AttributeId, DataValue, DateTime, NodeId, NumericRange, RelativePathElement, StatusCode,
     TimestampsToReturn,
 };
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::task::yield_now;
 
 use crate::attributes;
-use crate::monitors::Monitors;
-use crate::transport::messages::MOST_NODES;
 use crate::tree::{Node, Reference, Tree};
 use crate::users::{User, Users};
 use crate::values::{self, Shown};
 
-/// The points that requests may have in hand at once. The library queues any number of requests.
-const POINTS_IN_HAND: usize = 4 * MOST_NODES;
-/// What the smallest request counts as.
-const LEAST_POINTS: usize = 100;
 /// The references in one answer to Browse. Continuation points lead to the rest.
-const MOST_REFERENCES: usize = 100_000;
+pub const MOST_REFERENCES: usize = 65_535;
 
 pub struct Nodes {
     pub tree: Tree,
     users: Arc<Users>,
-    monitors: Arc<Monitors>,
-    in_hand: Semaphore,
 }
 
 /// What a client wants to know of a node.
@@ -48,26 +39,11 @@ enum Asked {
 }
 
 impl Nodes {
-    pub fn new(
-        context: &ServerContext,
-        adapter: Arc<Adapter>,
-        users: Arc<Users>,
-        monitors: Arc<Monitors>,
-    ) -> Self {
+    pub fn new(context: &ServerContext, adapter: Arc<Adapter>, users: Arc<Users>) -> Self {
         let uri = namespace_uri(&adapter);
         let namespace = context.type_tree.write().namespaces_mut().add_namespace(&uri);
         let tree = Tree::new(adapter, namespace);
-        Self { tree, users, monitors, in_hand: Semaphore::new(POINTS_IN_HAND) }
-    }
-
-    fn admit(
-        &self,
-        context: &RequestContext,
-        points: usize,
-    ) -> Result<(Arc<User>, SemaphorePermit<'_>), StatusCode> {
-        let user = self.users.of(&context.token)?;
-        let permit = self.in_hand.try_acquire_many(points.max(LEAST_POINTS) as u32);
-        Ok((user, permit.map_err(|_| StatusCode::BadServerTooBusy)?))
+        Self { tree, users }
     }
 
     /// What the copy shows this user of each point, all at one moment.
@@ -130,7 +106,7 @@ impl Nodes {
                 || kind == step.reference_type_id
                 || step.include_subtypes && types.is_subtype_of(&kind, &step.reference_type_id)
         };
-        let mut references = self.tree.references(from);
+        let mut references = self.tree.references_towards(from, name.1);
         let found = references.find(|Reference { kind, is_forward, target }| {
             *is_forward != step.is_inverse
                 && self.tree.name(*target) == name
@@ -150,9 +126,7 @@ impl NodeManager for Nodes {
         "points"
     }
 
-    /// The library asks this whenever a session is activated, and has no other way to tell us.
-    fn namespaces_for_user(&self, context: &RequestContext) -> Vec<NamespaceMetadata> {
-        self.users.welcome(context);
+    fn namespaces_for_user(&self, _: &RequestContext) -> Vec<NamespaceMetadata> {
         vec![NamespaceMetadata {
             namespace_uri: namespace_uri(&self.tree.adapter),
             namespace_index: self.tree.namespace,
@@ -167,11 +141,13 @@ impl NodeManager for Nodes {
         context: &RequestContext,
         nodes: &mut [BrowseNode],
     ) -> Result<(), StatusCode> {
-        let (types, room) = (context.type_tree.read(), MOST_REFERENCES / nodes.len().max(1));
+        let room = MOST_REFERENCES / nodes.len().max(1);
         for browsing in nodes {
             if let Some(node) = self.tree.find(browsing.node_id()) {
                 browsing.set_status(StatusCode::Good);
-                self.browse_one(browsing, node, &*types, room);
+                self.browse_one(browsing, node, &*context.type_tree.read(), room);
+                // A filter that lets nothing through still goes over every point of a folder.
+                yield_now().await;
             }
         }
         Ok(())
@@ -203,9 +179,8 @@ impl NodeManager for Nodes {
         reads: &mut [&mut ReadNode],
     ) -> Result<(), StatusCode> {
         // An anonymous session may read names and types, as it may browse them.
-        let admitted = (!context.token.is_anonymous()).then(|| self.admit(context, reads.len()));
-        let admitted = admitted.transpose()?;
-        let role = admitted.as_ref().map(|(user, _)| user.role);
+        let user = self.users.of(&context.token)?;
+        let role = user.as_ref().map(|user| user.role);
         let (mut points, mut live) = (Vec::new(), Vec::new());
         for read in reads {
             match self.asked(role, read.node()) {
@@ -217,35 +192,11 @@ impl NodeManager for Nodes {
                 Err(status) => read.set_error(status),
             }
         }
-        let Some((user, _permit)) = admitted else { return Ok(()) };
+        let Some(user) = user else { return Ok(()) };
         let (shown, now) = (self.read_points(&user, &points).await?, DateTime::now());
         for (read, shown) in live.into_iter().zip(shown) {
             read.set_result(shown.to_data_value(now, timestamps));
         }
-        Ok(())
-    }
-
-    async fn create_monitored_items(
-        &self,
-        context: &RequestContext,
-        items: &mut [&mut CreateMonitoredItem],
-    ) -> Result<(), StatusCode> {
-        let (user, _permit) = self.admit(context, items.len())?;
-        let mut live = Vec::new();
-        for item in items {
-            match self.asked(Some(user.role), item.item_to_monitor()) {
-                Ok(Asked::Live(point)) => live.push((point, &mut **item)),
-                Ok(Asked::Fixed(value)) => {
-                    item.set_initial_value(value);
-                    item.set_status(StatusCode::Good);
-                }
-                Err(status) => item.set_status(status),
-            }
-        }
-        let points: Vec<_> = live.iter().map(|&(point, _)| point).collect();
-        let first = live.into_iter().zip(self.read_points(&user, &points).await?);
-        let wanted = first.map(|((point, item), shown)| (point, shown, item));
-        self.monitors.add(user, context.session_id, wanted);
         Ok(())
     }
 }

@@ -1,5 +1,7 @@
 //! Hot redundancy: each copy names the others, and says how good a choice it is.
 
+use std::sync::atomic::Ordering;
+
 use anyhow::{Context, Result};
 use baton_api::{AdapterSettings, CopyState, State};
 use opcua::server::ServerHandle;
@@ -37,6 +39,10 @@ pub fn declare(server: &ServerHandle, adapter: &AdapterSettings) -> Result<()> {
 /// There is no state while the copy does not answer.
 pub fn show_level(server: &ServerHandle, copy_state: Option<CopyState>) {
     server.set_service_level(copy_state.map_or(NO_DATA, level));
+}
+
+pub fn level_shown(server: &ServerHandle) -> u8 {
+    server.info().service_level.load(Ordering::Relaxed)
 }
 
 fn level(copy_state: CopyState) -> u8 {

@@ -5,7 +5,6 @@ use baton_model::OpcUa;
 use opcua::crypto::SecurityPolicy;
 use opcua::server::{
     ANONYMOUS_USER_TOKEN_ID, Limits, OperationalLimits, ServerBuilder, ServerEndpoint,
-    SubscriptionLimits,
 };
 use opcua::types::{
     ApplicationDescription, ApplicationType, BuildInfo, EndpointDescription, MessageSecurityMode,
@@ -14,14 +13,17 @@ use opcua::types::{
 
 use crate::certificates::Certificates;
 use crate::library::Upstream;
+use crate::sessions::{LONGEST_TIMEOUT, MOST_SESSIONS};
+use crate::subscriptions::MOST_SUBSCRIPTIONS;
 use crate::transport::POLICIES;
 use crate::transport::chunk::MAX_MESSAGE;
 use crate::transport::messages::MOST_NODES;
 use crate::users;
+use crate::weights::MOST_REFERENCES_OF_A_NODE;
 
 const PRODUCT_URI: &str = "urn:baton";
-/// A session outlives its connection by up to a minute, and an idle one is small.
-pub const MOST_SESSIONS: usize = 4096;
+/// Of each session. A client that is refused one browses fewer nodes at once.
+const MOST_CONTINUATION_POINTS: usize = 256;
 
 /// What the library is told. It has no key, and one endpoint, which is for us.
 pub fn of(
@@ -44,6 +46,7 @@ pub fn of(
         .discovery_urls(adapter.opcua.iter().map(OpcUa::url).collect())
         .pki_dir(&certificates.clients)
         .max_secure_channel_token_lifetime_ms(u32::MAX)
+        .max_session_timeout_ms(LONGEST_TIMEOUT.as_millis() as u64)
         .limits(limits())
         .add_endpoint("inside", endpoint)
 }
@@ -97,23 +100,17 @@ fn limits() -> Limits {
         max_array_length: MOST_NODES,
         max_message_size: MAX_MESSAGE,
         max_chunk_count: 0,
-        max_sessions: MOST_SESSIONS,
-        subscriptions: SubscriptionLimits {
-            max_subscriptions_per_session: 100,
-            max_monitored_items_per_sub: MOST_NODES,
-            max_monitored_item_queue_size: 100,
-            // The library drops a publication that is too large, and the oldest of too many.
-            max_notifications_per_publish: 1000,
-            max_queued_notifications: 200,
-            ..SubscriptionLimits::default()
-        },
+        // We make room before it is full, but one that we were cut off from making is its alone.
+        max_sessions: 2 * MOST_SESSIONS,
+        max_browse_continuation_points: MOST_CONTINUATION_POINTS,
         operational: OperationalLimits {
             max_nodes_per_read: MOST_NODES,
             max_nodes_per_write: MAX_BATCH,
             max_nodes_per_register_nodes: MOST_NODES,
             max_monitored_items_per_call: MOST_NODES,
             max_nodes_per_translate_browse_paths_to_node_ids: 1000,
-            max_subscriptions_per_call: 100,
+            max_subscriptions_per_call: MOST_SUBSCRIPTIONS,
+            max_references_per_browse_node: MOST_REFERENCES_OF_A_NODE,
             ..OperationalLimits::default()
         },
         ..Limits::default()

@@ -127,12 +127,38 @@ impl Tree {
 
     /// The references that we know of at a node, always in the same order.
     pub fn references(&self, node: Node) -> impl Iterator<Item = Reference> + Send {
+        self.references_with(node, (0..).map_while(move |at| self.child(node, at)))
+    }
+
+    /// The same, without going through a folder for the one child that may have this name.
+    pub fn references_towards(&self, node: Node, name: &str) -> impl Iterator<Item = Reference> {
+        let children = match node {
+            Node::Line => [self.folder_named(name), None],
+            Node::Folder(_) => [self.adapter.catalog.find(name).map(Node::Point), None],
+            _ => [0, 1].map(|at| self.child(node, at)),
+        };
+        let is_ours = move |&child: &Node| self.parent(child) == Some(node);
+        self.references_with(node, children.into_iter().flatten().filter(is_ours))
+    }
+
+    pub fn count_children(&self, node: Node) -> usize {
+        match node {
+            Node::Line => self.folders.len(),
+            Node::Folder(folder) => self.folders[folder].1.len(),
+            _ => (0..).map_while(|at| self.child(node, at)).count(),
+        }
+    }
+
+    fn references_with(
+        &self,
+        node: Node,
+        children: impl Iterator<Item = Node> + Send,
+    ) -> impl Iterator<Item = Reference> + Send {
         let forward = |kind, target| Reference { kind, is_forward: true, target };
         let typed = node.type_definition().filter(|_| node != Node::Objects);
         let typed = typed.map(|target| forward(ReferenceTypeId::HasTypeDefinition, target));
         let parent = self.parent(node);
         let parent = parent.map(|target| Reference { kind: node.tie(), is_forward: false, target });
-        let children = (0..).map_while(move |at| self.child(node, at));
         typed
             .into_iter()
             .chain(parent)

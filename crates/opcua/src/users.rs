@@ -3,6 +3,7 @@
 //! All that is asked of the copy for a session is asked with that token, so the copy decides.
 
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -13,7 +14,6 @@ use baton_api::{Identity, Role};
 use opcua::crypto::SecurityPolicy;
 use opcua::server::ServerEndpoint;
 use opcua::server::authenticator::{AuthManager, Password, UserToken};
-use opcua::server::node_manager::RequestContext;
 use opcua::types::{
     Error, ExtensionObject, StatusCode, UserNameIdentityToken, UserTokenPolicy, UserTokenType,
 };
@@ -22,12 +22,13 @@ use tokio::time::sleep;
 
 use crate::TICK;
 use crate::connections::Connections;
+use crate::shares::Share;
 use crate::transport::{self, require};
 use crate::values::status_of_error;
 
 /// The names under which the library knows the two ways to sign in.
 const PASSWORD_POLICY: &str = "userpass_none";
-const ANONYMOUS_POLICY: &str = "anonymous";
+pub const ANONYMOUS_POLICY: &str = "anonymous";
 /// How often the copy is asked whether each token still holds.
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 /// With a token that is over its rate. Clients seldom wait longer than five seconds.
@@ -47,6 +48,8 @@ pub struct User {
     pub role: Role,
     pub copy: CopyClient,
     pub calls: Semaphore,
+    pub share: Arc<Share>,
+    is_revoked: AtomicBool,
 }
 
 /// The ways to sign in. A password needs no encryption of its own, since the channel has it.
@@ -67,7 +70,21 @@ pub fn check_identity(identity: &ExtensionObject, allows_anonymous: bool) -> tra
     require(has_password || allows_anonymous, StatusCode::BadIdentityTokenRejected)
 }
 
+/// Whether two sessions have one token, or are both anonymous.
+pub fn are_same(one: &Option<Arc<User>>, other: &Option<Arc<User>>) -> bool {
+    one.as_ref().map(Arc::as_ptr) == other.as_ref().map(Arc::as_ptr)
+}
+
 impl User {
+    pub fn new(role: Role, copy: CopyClient) -> Self {
+        let (calls, share) = (Semaphore::new(CALLS_AT_ONCE), Arc::new(Share::of_a_user()));
+        Self { role, copy, calls, share, is_revoked: AtomicBool::new(false) }
+    }
+
+    pub fn is_revoked(&self) -> bool {
+        self.is_revoked.load(Ordering::Relaxed)
+    }
+
     /// Repeats for a while a call that the token's rate turns away. OPC UA clients would not.
     pub async fn patiently<T, F>(&self, call: impl Fn() -> F) -> Result<T, CopyError>
     where
@@ -89,16 +106,11 @@ impl Users {
         Self { adapter, connections, by_token: Mutex::default() }
     }
 
-    /// Tells the table of connections whose connection this is.
-    pub fn welcome(&self, context: &RequestContext) {
-        if let Ok(user) = self.of(&context.token) {
-            self.connections.recognise(channel(context), context.session_id, user);
-        }
-    }
-
-    /// Whoever sent a request, if it has a token that still holds.
-    pub fn of(&self, token: &UserToken) -> Result<Arc<User>, StatusCode> {
-        lock(&self.by_token).get(&token.0).cloned().ok_or(StatusCode::BadUserAccessDenied)
+    /// Whoever the library knows by `token`, which must still hold. Nobody, if it is anonymous.
+    pub fn of(&self, token: &UserToken) -> Result<Option<Arc<User>>, StatusCode> {
+        let user = lock(&self.by_token).get(&token.0).cloned();
+        require(user.is_some() || token.is_anonymous(), StatusCode::BadUserAccessDenied)
+            .map(|()| user)
     }
 
     /// Forgets the tokens that have been revoked, and closes their connections.
@@ -111,6 +123,7 @@ impl Users {
                 let answer = user.copy.get::<Identity>("/v1/me").await;
                 if matches!(answer, Err(CopyError::Refused { status: 401, .. })) {
                     lock(&self.by_token).remove(&token);
+                    user.is_revoked.store(true, Ordering::Relaxed);
                     self.connections.turn_out(&user);
                 }
             }
@@ -138,7 +151,7 @@ impl AuthManager for Users {
             let copy = self.adapter.copy_for(token);
             let identity = copy.get::<Identity>("/v1/me").await;
             let role = identity.map_err(|error| refusal(status_of_error(&error)))?.role;
-            let user = Arc::new(User { role, copy, calls: Semaphore::new(CALLS_AT_ONCE) });
+            let user = Arc::new(User::new(role, copy));
             lock(&self.by_token).entry(token.into()).or_insert(user);
         }
         Ok(UserToken(token.into()))
@@ -147,8 +160,4 @@ impl AuthManager for Users {
     fn user_token_policies(&self, _: &ServerEndpoint) -> Vec<UserTokenPolicy> {
         policies(true)
     }
-}
-
-fn channel(context: &RequestContext) -> u32 {
-    context.session.read().secure_channel_id()
 }

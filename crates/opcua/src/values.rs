@@ -30,10 +30,6 @@ impl Shown {
         Self { value: None, status, source_time: now }
     }
 
-    pub fn says_the_same_as(self, other: Self) -> bool {
-        (self.value, self.status) == (other.value, other.status)
-    }
-
     pub fn to_data_value(self, now: DateTime, timestamps: TimestampsToReturn) -> DataValue {
         use TimestampsToReturn::{Both, Server, Source};
         DataValue {
@@ -55,6 +51,14 @@ fn status_of(reading: &Reading) -> StatusCode {
         Quality::Bad if reading.version.is_some() => StatusCode::BadSensorFailure,
         Quality::Bad => StatusCode::BadWaitingForInitialData,
     }
+}
+
+/// Whether a read's status is about the value, and not a refusal to give one.
+pub fn is_a_reading(status: StatusCode) -> bool {
+    use StatusCode as Status;
+    !status.is_bad()
+        || [Status::BadSensorFailure, Status::BadWaitingForInitialData, Status::BadOutOfService]
+            .contains(&status)
 }
 
 /// The number that a client wants in a point, if it may go there. Its timestamps are ignored.

@@ -5,4 +5,4 @@ mod watch;
 
 pub use copy::{CopyClient, Endpoint, Error};
 pub use reqwest::Method;
-pub use watch::Watch;
+pub use watch::{LONGEST_SILENCE, Watch};

@@ -10,7 +10,7 @@ use super::copy::parse;
 use crate::Readings;
 
 /// A copy speaks every second, so one that is silent for this long is frozen or cut off.
-const LONGEST_SILENCE: Duration = Duration::from_millis(2500);
+pub const LONGEST_SILENCE: Duration = Duration::from_millis(2500);
 
 /// A stream of changes from one copy.
 #[derive(Debug)]

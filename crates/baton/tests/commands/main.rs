@@ -23,6 +23,8 @@ mod monitoring;
 mod nodes;
 mod opc_ua;
 mod opc_ua_abandoned;
+mod opc_ua_shares;
+mod opc_ua_subscriptions;
 mod operate;
 mod own_files;
 mod reactor;

@@ -1,7 +1,7 @@
 //! The chunks that open and renew a channel, which take RSA: milliseconds for each block (6.7.4).
 
 use opcua::core::RequestMessage;
-use opcua::crypto::{KeySize, PrivateKey, PublicKey, SecurityPolicy, X509};
+use opcua::crypto::{KeySize, PrivateKey, PublicKey, SecurityPolicy, Thumbprint, X509};
 use opcua::types::{OpenSecureChannelRequest, StatusCode};
 
 use super::chunk::{self, Fields};
@@ -37,6 +37,10 @@ pub struct Peer {
     pub certificate: X509,
     key: PublicKey,
 }
+
+/// What tells one [`Peer`] from another, in a few bytes.
+#[derive(PartialEq)]
+pub struct Application(SecurityPolicy, Thumbprint);
 
 /// A request to open or renew a channel.
 pub struct Opening {
@@ -126,10 +130,9 @@ impl Peer {
         Ok(Self { policy, certificate, key })
     }
 
-    /// Whether it is the same application, speaking in the same way.
-    pub fn is_same(one: Option<&Self>, other: Option<&Self>) -> bool {
-        let facts = |peer: &Self| (peer.policy, peer.certificate.as_byte_string());
-        one.map(facts) == other.map(facts)
+    /// Who it is, and how it speaks.
+    pub fn application(&self) -> Application {
+        Application(self.policy, self.certificate.thumbprint())
     }
 }
 

@@ -144,7 +144,8 @@ impl Channel {
         let is_open = self.received.is_some();
         let is_renewal = request.request_type == SecurityTokenRequestType::Renew;
         require(is_open == is_renewal, StatusCode::BadRequestTypeInvalid)?;
-        let is_same = *channel == self.id && Peer::is_same(self.peer(), peer.as_ref());
+        let [before, now] = [self.peer(), peer.as_ref()].map(|peer| peer.map(Peer::application));
+        let is_same = *channel == self.id && before == now;
         require(!is_open || is_same, StatusCode::BadSecurityChecksFailed)?;
         let has_nonce = request.client_nonce.len() == NONCE_BYTES;
         require(peer.is_none() || has_nonce, StatusCode::BadNonceInvalid)?;

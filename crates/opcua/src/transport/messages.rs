@@ -6,7 +6,7 @@ use opcua::core::Message;
 use opcua::types::{
     BinaryDecodable, BinaryEncodable, Context, ContextOwned, DecodingOptions, DynEncodable,
     EncodingResult, Error, GeneratedTypeLoader, NamespaceMap, NodeId, ObjectId, RequestHeader,
-    StatusCode, TypeLoader, TypeLoaderCollection,
+    StatusCode, TypeLoader, TypeLoaderCollection, Variant,
 };
 
 use super::chunk::MAX_MESSAGE;
@@ -102,6 +102,11 @@ pub fn encode(message: &impl Message) -> Result<Vec<u8>> {
         message.encode(&mut body, &context)?;
         Ok(body)
     })
+}
+
+/// The bytes of a value, encoded.
+pub(crate) fn size_of(value: &Variant) -> usize {
+    CONTEXT.with(|context| value.byte_len(&context.context()))
 }
 
 impl Read for Guarded<'_> {

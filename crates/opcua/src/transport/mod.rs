@@ -13,7 +13,7 @@ mod symmetric;
 
 use opcua::types::StatusCode;
 
-pub use self::asymmetric::{Identity, Opening, POLICIES, Peer, leaf_of};
+pub use self::asymmetric::{Application, Identity, Opening, POLICIES, Peer, leaf_of};
 pub use self::channel::Channel;
 
 /// An error is what the client is told before its connection is closed.

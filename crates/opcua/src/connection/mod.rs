@@ -1,18 +1,26 @@
 //! One client's connection: its secure channel on one side, and the library on the other.
 
+mod publishing;
+mod requests;
+
+use std::collections::HashMap;
 use std::convert::Infallible;
 use std::future::pending;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use baton_adapter::ticks;
-use opcua::core::{RequestMessage, ResponseMessage};
+use opcua::core::ResponseMessage;
 use opcua::server::ServerHandle;
-use opcua::types::{RequestHeader, ServiceFault, StatusCode, UnregisterNodesRequest};
+use opcua::types::{ServiceFault, StatusCode, WriteResponse};
 use tokio::net::TcpStream;
+use tokio::runtime::Handle;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::JoinSet;
 use tokio::time::{Interval, timeout, timeout_at};
 
+use self::publishing::PublishQueue;
+use self::requests::{Relayed, Request};
 use crate::TICK;
 use crate::connections::Place;
 use crate::handshake::Handshake;
@@ -20,20 +28,21 @@ use crate::lateness::{ClientClock, Upload};
 use crate::library::Library;
 use crate::nodes::Nodes;
 use crate::socket::Socket;
+use crate::subscriptions::Subscriptions;
 use crate::transport::chunk::{self, Hello, Message};
 use crate::transport::{Channel, Result, messages, require};
-use crate::users::{User, Users};
-use crate::writes::{self, Writer};
 
 const TIME_FOR_HELLO: Duration = Duration::from_secs(30);
 /// For our last words to reach a client.
 const PARTING: Duration = Duration::from_secs(1);
+/// Longer than the library takes over any request.
+const DRAINING: Duration = Duration::from_secs(10);
 
 /// What all connections are served by.
 pub struct Services {
     pub handshake: Handshake,
     pub nodes: Arc<Nodes>,
-    pub users: Arc<Users>,
+    pub subscriptions: Mutex<Subscriptions>,
     pub library: ServerHandle,
 }
 
@@ -49,8 +58,11 @@ struct Connection<'a> {
     clock: ClientClock,
     /// The request that has yet to end.
     upload: Option<Upload>,
-    /// The requests that wait for the copy. They end with the connection, and the copy sees that.
-    waiting: JoinSet<(Caller, Result<ResponseMessage>)>,
+    /// By the id that the library knows them by.
+    relayed: HashMap<u32, Relayed>,
+    /// They end with the connection, and the copy sees that.
+    writes: JoinSet<(Caller, Result<WriteResponse>, OwnedSemaphorePermit)>,
+    publishes: PublishQueue,
 }
 
 /// What pairs a response with its request.
@@ -84,7 +96,9 @@ async fn converse(client: &mut Socket, place: &Place, services: &Services) -> Re
         ticks: ticks(TICK),
         clock: ClientClock::default(),
         upload: None,
-        waiting: JoinSet::new(),
+        relayed: HashMap::new(),
+        writes: JoinSet::new(),
+        publishes: PublishQueue::default(),
     };
     loop {
         let deadline = connection.channel.deadline().into();
@@ -110,12 +124,14 @@ impl Connection<'_> {
                 let (chunk, came) = chunk?;
                 self.handle_chunk(chunk.into(), came).await
             }
-            Some(Ok((caller, answer))) = self.waiting.join_next() => self.reply(caller, answer).await,
+            response = response => self.handle_response(response?).await,
+            Some(Ok((caller, answer, _room))) = self.writes.join_next() => {
+                self.reply(caller, answer.map(Into::into)).await
+            }
             _ = self.ticks.tick() => {
                 self.client.look();
-                Ok(())
+                self.publish().await
             }
-            response = response => self.send(&response?).await,
         }
     }
 
@@ -125,11 +141,13 @@ impl Connection<'_> {
         if !is_known {
             self.place.wait_as_a_stranger().await;
         }
+        let share = self.place.share();
+        share.wait_for_turn().await;
         match &chunk[..3] {
             b"OPN" => self.open(chunk, is_known).await,
             b"CLO" => Err(StatusCode::BadConnectionClosed),
             _ => {
-                let request = self.channel.handle_chunk(&chunk)?;
+                let request = share.spend(|| self.channel.handle_chunk(&chunk))?;
                 let has_room = self.place.keep_unfinished(self.channel.unfinished());
                 require(has_room, StatusCode::BadTcpNotEnoughResources)?;
                 let upload = Upload::with_chunk(self.upload, came, Instant::now());
@@ -153,91 +171,48 @@ impl Connection<'_> {
     }
 
     async fn handle_request(&mut self, message: Message, upload: Upload) -> Result<()> {
-        let header = messages::header_of(&message.body)?;
+        let header = self.place.share().spend(|| messages::header_of(&message.body))?;
         let caller = Caller { request_id: message.request_id, handle: header.request_handle };
         let sent = upload.sent(&mut self.clock, header.timestamp);
-        match self.answer(caller, &message, sent).await.transpose() {
+        match self.answer(Request { caller, body: &message.body, sent }).await.transpose() {
             None => Ok(()),
             Some(Err(StatusCode::BadConnectionClosed)) => Err(StatusCode::BadConnectionClosed),
             Some(answer) => self.reply(caller, answer).await,
         }
     }
 
-    /// Gives nothing for a request that will be answered later.
-    async fn answer(
-        &mut self,
-        caller: Caller,
-        message: &Message,
-        sent: Option<Instant>,
-    ) -> Result<Option<ResponseMessage>> {
-        let (handshake, peer) = (&self.services.handshake, self.channel.peer().cloned());
-        let (request_id, is_known) = (caller.request_id, self.place.is_known());
-        let ask = async |request| self.ask(request_id, request).await;
-        Ok(Some(match messages::decode(&message.body)? {
-            RequestMessage::GetEndpoints(request) => handshake.get_endpoints(&request),
-            RequestMessage::FindServers(request) => handshake.find_servers(&request),
-            RequestMessage::CreateSession(request) => {
-                handshake.create_session(peer, is_known, *request, ask).await?
-            }
-            RequestMessage::ActivateSession(request) => {
-                handshake.activate_session(peer, *request, ask).await?
-            }
-            RequestMessage::Write(request) => {
-                let user = self.user_of(request_id, &request.request_header).await?;
-                let (nodes, from) = (self.services.nodes.clone(), self.place.from);
-                self.waiting.spawn(async move {
-                    let writer = Writer { user: &user, from, since: sent };
-                    (caller, writes::write(&nodes.tree, writer, *request).await.map(Into::into))
-                });
-                return Ok(None);
-            }
-            RequestMessage::OpenSecureChannel(_) | RequestMessage::CloseSecureChannel(_) => {
-                return Err(StatusCode::BadServiceUnsupported);
-            }
-            _ => {
-                self.library.as_mut().ok_or(StatusCode::BadSessionIdInvalid)?.send(message).await?;
-                return Ok(None);
-            }
-        }))
-    }
-
-    /// Whose session a request belongs to. The library keeps the sessions, so it is given a request
-    /// with nothing to do: it checks the session, and counts it as used.
-    async fn user_of(&mut self, request_id: u32, header: &RequestHeader) -> Result<Arc<User>> {
-        let empty = UnregisterNodesRequest { request_header: header.clone(), ..Default::default() };
-        let verdict = self.ask(request_id, empty.into()).await?.response_header().service_result;
-        require(verdict == StatusCode::BadNothingToDo, verdict)?;
-        let sessions = self.services.library.session_manager().read();
-        let session = sessions.find_by_token(&header.authentication_token);
-        let token = session.and_then(|session| session.read().user_token().cloned());
-        self.services.users.of(&token.ok_or(StatusCode::BadSessionIdInvalid)?)
-    }
-
-    /// Puts a request to the library and waits for its answer, passing on those to earlier requests.
-    async fn ask(&mut self, request_id: u32, request: RequestMessage) -> Result<ResponseMessage> {
-        let library = match self.library.take() {
-            Some(library) => library,
-            None => Library::connect(&self.services.handshake.upstream, self.hello).await?,
-        };
-        self.place.note_library_channel(library.channel);
-        let library = self.library.insert(library);
-        library.send(&Message { request_id, body: messages::encode(&request)? }).await?;
-        loop {
-            let response = library.next().await?;
-            if response.request_id == request_id {
-                return messages::decode(&response.body);
-            }
-            self.client.send(&self.channel.send(Instant::now(), &response)?).await?;
-        }
-    }
-
     async fn reply(&mut self, caller: Caller, answer: Result<ResponseMessage>) -> Result<()> {
         let response = answer.unwrap_or_else(|why| ServiceFault::new(caller.handle, why).into());
-        let body = messages::encode(&response)?;
-        self.send(&Message { request_id: caller.request_id, body }).await
+        self.send(caller, self.place.share().spend(|| messages::encode(&response))?).await
     }
 
-    async fn send(&mut self, response: &Message) -> Result<()> {
-        self.client.send(&self.channel.send(Instant::now(), response)?).await
+    async fn send(
+        &mut self,
+        Caller { request_id, handle }: Caller,
+        mut body: Vec<u8>,
+    ) -> Result<()> {
+        if body.len() > self.hello.max_message {
+            let fault = ServiceFault::new(handle, StatusCode::BadResponseTooLarge);
+            body = messages::encode(&ResponseMessage::from(fault))?;
+        }
+        let seal = || self.channel.send(Instant::now(), &Message { request_id, body });
+        self.client.send(&self.place.share().spend(seal)?).await
+    }
+}
+
+/// The library works on after a client has gone, so hanging up must not give it its room back.
+impl Drop for Connection<'_> {
+    fn drop(&mut self) {
+        let (Some(mut library), Ok(runtime)) = (self.library.take(), Handle::try_current()) else {
+            return;
+        };
+        let mut relayed = std::mem::take(&mut self.relayed);
+        runtime.spawn(timeout(DRAINING, async move {
+            while !relayed.is_empty()
+                && let Ok(response) = library.next().await
+            {
+                relayed.remove(&response.request_id);
+            }
+        }));
     }
 }

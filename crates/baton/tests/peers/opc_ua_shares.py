@@ -1,0 +1,128 @@
+"""Stories of a viewer or an anonymous client who asks for all that it can, beside an operator who must not notice."""
+
+import asyncio
+import struct
+
+from asyncua import ua
+from asyncua.ua.ua_binary import struct_from_binary, struct_to_binary
+
+import plant
+from opc_ua import Screen, connected, outcome, point
+from opc_ua_subscriptions import REPORTING, Bare, Display, request_of, value_of
+from plant import RECIPE, eventually
+
+NAMESPACES, BINARY_SCHEMA, PROPERTY_TYPE = 2255, 7617, 68
+
+
+async def sign_in(role):
+    token = plant.baton(f"token add {role} --role {role}")
+
+    async def is_taken():
+        return await outcome(connected("a", token)) == "Good"
+
+    await eventually(is_taken)
+    return await connected("a", token)
+
+
+async def is_served(operator):
+    screen = await Screen().watch(operator, [point(operator)])
+    await point(operator).write_value(42.0)
+    await screen.shows(RECIPE, 42.0)
+    assert plant.http("a", "/v1/status")["adapters"][0]["starts"] == 1
+
+
+def repeating(session, request, last, count):
+    """Encodes a request that ends in a list of `last` alone, as if the list had it so many times."""
+    request.RequestHeader.AuthenticationToken = session.secret
+    one = struct_to_binary(last)
+    return struct_to_binary(request).removesuffix(struct.pack("<i", 1) + one) + struct.pack("<i", count) + one * count
+
+
+def send(session, body):
+    protocol = session.protocol
+    protocol._request_id += 1
+    answer = protocol._callbackmap[protocol._request_id] = asyncio.Future()
+    protocol.transport.write(protocol._connection.message_to_binary(body, request_id=protocol._request_id))
+    return answer
+
+
+async def takes_items_until_refused(session, node, at_once, rounds):
+    item = ua.MonitoredItemCreateRequest(value_of(node), REPORTING, Display.wishes(0))
+    for _ in range(rounds):
+        request = request_of(ua.CreateMonitoredItemsRequest, SubscriptionId=await session.subscribe(), ItemsToCreate=[item])
+        await send(session, repeating(session, request, item, at_once))
+        answer = await send(session, repeating(session, request, item, 1))
+        if struct_from_binary(ua.CreateMonitoredItemsResponse, answer).Results[0].StatusCode.name == "BadTooManyMonitoredItems":
+            return
+    raise AssertionError("it was never refused")
+
+
+async def reads():
+    """Thousands at a time, without waiting for their answers."""
+    viewer, operator = Bare(await sign_in("viewer")), await sign_in("operator")
+    read = repeating(viewer, request_of(ua.ReadRequest, NodesToRead=[value_of(RECIPE)]), value_of(RECIPE), 1)
+    for value in range(10):
+        for _ in range(1000):
+            send(viewer, read)
+        await asyncio.sleep(0.1)
+        await point(operator).write_value(value)
+    await is_served(operator)
+
+
+async def items():
+    viewer, operator = Bare(await sign_in("viewer")), await sign_in("operator")
+    await takes_items_until_refused(viewer, RECIPE, at_once=50_000, rounds=10)
+    await is_served(operator)
+
+
+async def anonymous_items():
+    anonymous, operator = Bare(await connected("a", token=None)), await sign_in("operator")
+    await takes_items_until_refused(anonymous, NAMESPACES, at_once=1000, rounds=20)
+    await is_served(operator)
+
+
+async def sessions():
+    viewer, operator = Bare(await sign_in("viewer")), await sign_in("operator")
+    for _ in range(42):
+        await asyncio.gather(*(outcome(Bare(viewer.client, ua.NodeId()).create_another()) for _ in range(100)))
+    await is_served(operator)
+    await is_served(await connected("a"))
+
+
+async def browse_paths():
+    viewer, operator = Bare(await sign_in("viewer")), await sign_in("operator")
+
+    def translate(start, steps, count=1):
+        path = ua.BrowsePath(start, ua.RelativePath(steps))
+        return viewer.call(ua.TranslateBrowsePathsToNodeIdsRequest, BrowsePaths=[path] * count)
+
+    def step(name, is_inverse=False):
+        return ua.RelativePathElement(ua.NodeId(), is_inverse, True, name)
+
+    there_and_back = [step(ua.QualifiedName(RECIPE, 2)), step(ua.QualifiedName("R01", 2), is_inverse=True)]
+    folder = ua.NodeId("/R01", 2)
+    [found] = (await translate(folder, there_and_back)).Results[0].Targets
+    assert found.TargetId.Identifier == "/R01"
+    assert await outcome(translate(folder, there_and_back * 1000)) == "BadQueryTooComplex"
+    to_any_name = [step(ua.QualifiedName(), is_inverse=True)]
+    assert await outcome(translate(ua.NodeId(PROPERTY_TYPE), to_any_name, 200)) == "BadTooManyOperations"
+    await is_served(operator)
+
+
+async def large_standard_nodes():
+    """A few bytes ask for a value of 100 kB, or for thousands of references that the server must then keep."""
+    viewer, operator = Bare(await sign_in("viewer")), await sign_in("operator")
+
+    def read(count):
+        return outcome(viewer.call(ua.ReadRequest, NodesToRead=[value_of(BINARY_SCHEMA)] * count))
+
+    def browse(count):
+        inverse = ua.BrowseDescription(ua.NodeId(PROPERTY_TYPE), ua.BrowseDirection.Inverse)
+        return outcome(viewer.call(ua.BrowseRequest, RequestedMaxReferencesPerNode=1, NodesToBrowse=[inverse] * count))
+
+    assert await browse(200) == await read(1000) == "BadTooManyOperations"
+    assert [await browse(10) for _ in range(20)][::19] == ["Good", "BadNoContinuationPoints"]
+    await is_served(operator)
+
+
+plant.tell(globals())

@@ -1,0 +1,179 @@
+//! Subscriptions, and the services on them.
+//!
+//! The library has these too. But it takes a value once and can then lose it in half a dozen ways,
+//! with the client showing an old one as `Good`; it has no shares; and it never frees some of what it keeps.
+
+mod audience;
+mod item;
+mod item_services;
+mod services;
+mod subscription;
+#[cfg(test)]
+mod tests;
+mod usage;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use baton_adapter::{Adapter, lock};
+use opcua::types::{DataValue, DateTime, ServerStatusDataType, StatusCode, Variant};
+
+use self::audience::Audience;
+pub use self::audience::MOST_SUBSCRIPTIONS;
+use self::item::{Item, Source};
+pub use self::item_services::NewItems;
+use self::usage::Usage;
+use crate::TICK;
+use crate::feeds::{Feed, Latest};
+use crate::sessions::Session;
+use crate::transport::messages;
+use crate::users::{self, User};
+
+/// For sampling, publishing, and between keep-alives.
+const LONGEST_INTERVAL: Duration = Duration::from_secs(3600);
+/// The encoded bytes of a value that takes as much memory as a point's.
+const BYTES_OF_A_WEIGHT: usize = 16;
+
+pub struct Subscriptions {
+    adapter: Arc<Adapter>,
+    subscribers: Vec<Subscriber>,
+    last_subscription: u32,
+    last_item: u32,
+}
+
+/// One user, or everyone who is anonymous.
+struct Subscriber {
+    user: Option<Arc<User>>,
+    audience: Audience,
+    /// While it has an item on a point.
+    feed: Option<Feed>,
+}
+
+impl Subscriptions {
+    pub fn new(adapter: Arc<Adapter>) -> Self {
+        Self { adapter, subscribers: Vec::new(), last_subscription: 0, last_item: 0 }
+    }
+
+    /// Gives every item its newest value.
+    pub fn sample(&mut self, service_level: u8, now: Instant) {
+        self.subscribers.retain(|it| {
+            !it.audience.is_empty() && it.user.as_ref().is_none_or(|user| !user.is_revoked())
+        });
+        for subscriber in &mut self.subscribers {
+            subscriber.follow_items(&self.adapter);
+            let latest = subscriber.feed.as_ref().map(|feed| lock(&feed.latest));
+            let news =
+                News { latest: latest.as_deref(), service_level, now, time: DateTime::now() };
+            subscriber.audience.sample(now, |item| news.refresh(item));
+        }
+    }
+
+    /// A session that has signed in as another keeps its subscriptions, if that user has room for them.
+    pub fn change_user(&mut self, before: &Session, after: &Session, now: Instant) {
+        if users::are_same(&before.user, &after.user) {
+            return;
+        }
+        for id in self.audience(before).ids_of(before.id) {
+            let Some(moved) = self.audience(before).remove(id) else { continue };
+            let fits = after.user.is_some() && moved.usage().fits_in(self.room(after));
+            let audience = self.audience(after);
+            if fits && audience.has_room() {
+                audience.insert(id, moved, now);
+            } else {
+                audience.give_notice(
+                    id,
+                    (after.id, moved.sequence),
+                    StatusCode::BadUserAccessDenied,
+                );
+            }
+        }
+    }
+
+    pub fn delete_all(&mut self, session: &Session) {
+        let audience = self.audience(session);
+        audience.ids_of(session.id).into_iter().for_each(|id| drop(audience.remove(id)));
+    }
+
+    fn audience(&mut self, session: &Session) -> &mut Audience {
+        let at = self.subscribers.iter().position(|it| users::are_same(&it.user, &session.user));
+        let at = at.unwrap_or_else(|| {
+            let user = session.user.clone();
+            self.subscribers.push(Subscriber { user, audience: Audience::default(), feed: None });
+            self.subscribers.len() - 1
+        });
+        &mut self.subscribers[at].audience
+    }
+
+    /// What a session's user may still take.
+    fn room(&mut self, session: &Session) -> Usage {
+        let others = self.subscribers.iter().filter(|it| !users::are_same(&it.user, &session.user));
+        let others = others.map(|other| other.audience.usage());
+        let limit = match session.user {
+            Some(_) => Usage::limit(self.adapter.catalog.ids().len(), others),
+            None => usage::ANONYMOUS,
+        };
+        limit.beyond(self.audience(session).usage())
+    }
+}
+
+impl Subscriber {
+    fn follow_items(&mut self, adapter: &Arc<Adapter>) {
+        let (Some((round, points)), Some(user)) = (self.audience.begin_round(), &self.user) else {
+            return;
+        };
+        if points.is_empty() {
+            self.feed = None;
+        } else {
+            let new = || Feed::new(adapter.clone(), user.clone());
+            self.feed.get_or_insert_with(new).want(round, points);
+        }
+    }
+}
+
+/// All that changes, at one sample.
+struct News<'a> {
+    latest: Option<&'a Latest>,
+    service_level: u8,
+    now: Instant,
+    time: DateTime,
+}
+
+impl News<'_> {
+    fn refresh(&self, item: &mut Item) {
+        let newest = match item.source {
+            Source::Point { id, round } => {
+                let shown = self.latest.and_then(|it| it.since(round, id, self.now, self.time));
+                let Some(shown) = shown else { return };
+                shown.to_data_value(self.time, opcua::types::TimestampsToReturn::Both)
+            }
+            Source::ServiceLevel => DataValue::new_at(self.service_level, self.time),
+            Source::Clock => DataValue::new_at(self.with_time(&item.newest), self.time),
+            Source::Fixed | Source::Events => return,
+        };
+        item.newest = newest;
+    }
+
+    fn with_time(&self, before: &DataValue) -> Variant {
+        let status = match &before.value {
+            Some(Variant::ExtensionObject(status)) => status.inner_as::<ServerStatusDataType>(),
+            _ => None,
+        };
+        status.map_or(self.time.into(), |status| {
+            ServerStatusDataType { current_time: self.time, ..status.clone() }.into()
+        })
+    }
+}
+
+/// We look once a tick, so a time counts as come at the tick that is nearest to it.
+fn has_come(time: Instant, now: Instant) -> bool {
+    now + TICK / 2 >= time
+}
+
+fn revise_interval(asked_ms: f64) -> Duration {
+    Duration::from_millis(asked_ms as u64).clamp(TICK, LONGEST_INTERVAL)
+}
+
+/// How many points' worth of memory a value takes.
+fn weight_of(value: &DataValue) -> usize {
+    1 + value.value.as_ref().map_or(0, messages::size_of) / BYTES_OF_A_WEIGHT
+}

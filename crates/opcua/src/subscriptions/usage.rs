@@ -1,0 +1,68 @@
+//! How much memory one user's monitored items may take.
+//!
+//! Each token has room of its own for a whole line. Beyond that it borrows from a pool, first come first served.
+
+use std::iter::Sum;
+use std::ops::{AddAssign, SubAssign};
+
+use super::item::Item;
+use crate::transport::messages::MOST_NODES;
+
+/// An item takes about 350 bytes, and a further place in its queue about 80.
+const COMMON: Usage = Usage { items: 200_000, places: 1_000_000 };
+/// For all anonymous sessions together, which have only the server's own state to watch.
+pub const ANONYMOUS: Usage = Usage { items: 4096, places: 4096 };
+
+#[derive(Clone, Copy, Default)]
+pub struct Usage {
+    items: usize,
+    /// In queues, after the first of each.
+    places: usize,
+}
+
+impl Usage {
+    pub fn of(item: &Item) -> Self {
+        Self::of_queue(item.weight, item.settings().queue_size)
+    }
+
+    pub fn of_queue(weight: usize, queue_size: usize) -> Self {
+        Self { items: weight, places: weight * (queue_size - 1) }
+    }
+
+    /// All that a token may have, on a line of so many points and while the others have what they have.
+    pub fn limit(points: usize, others: impl Iterator<Item = Self>) -> Self {
+        let mut own = Self { items: points.max(MOST_NODES), places: MOST_NODES };
+        let borrowed = others.map(|other| other.beyond(own)).sum();
+        own += COMMON.beyond(borrowed);
+        own
+    }
+
+    pub fn beyond(self, other: Self) -> Self {
+        let items = self.items.saturating_sub(other.items);
+        Self { items, places: self.places.saturating_sub(other.places) }
+    }
+
+    pub fn fits_in(self, room: Self) -> bool {
+        self.items <= room.items && self.places <= room.places
+    }
+}
+
+impl AddAssign for Usage {
+    fn add_assign(&mut self, other: Self) {
+        (self.items, self.places) = (self.items + other.items, self.places + other.places);
+    }
+}
+
+impl SubAssign for Usage {
+    fn sub_assign(&mut self, other: Self) {
+        *self = self.beyond(other);
+    }
+}
+
+impl Sum for Usage {
+    fn sum<I: Iterator<Item = Self>>(usages: I) -> Self {
+        let mut sum = Self::default();
+        usages.for_each(|usage| sum += usage);
+        sum
+    }
+}
