@@ -19,6 +19,8 @@ Those that are still open are in the README's known issues.
 - [A new plant never started on hosts that had run one of the same name](a-new-plant-never-started-on-used-hosts.md)
 - [Listing the copies in another order left the line dark](reordered-copies-left-the-line-dark.md)
 - [A node ran on a file that `baton check` refused, and the line had two holders](a-node-ran-on-a-refused-file.md)
+- [A long message never arrived among short ones](a-long-message-never-arrived.md)
+- [Large batches starved catching up, and then control](large-batches-starved-catching-up.md)
 ## Machinery moves when it should not
 
 - [A line's only gateway loses the state when it restarts](a-lone-gateway-loses-the-state.md)
@@ -41,6 +43,7 @@ Those that are still open are in the README's known issues.
 
 - [`baton check` passed a plant that could not run](the-check-passed-a-plant-that-could-not-run.md)
 - [A changed address passed the check, and cut the commands off from the node](a-changed-address-cut-the-commands-off.md)
+- [Recipes that a blackout interrupted kept the line dark](interrupted-recipes-kept-the-line-dark.md)
 ## An answer is wrong
 
 - [After a hot failover an OPC UA client shows an old value as good](opc-ua-hot-failover-shows-an-old-value.md)
@@ -49,6 +52,13 @@ Those that are still open are in the README's known issues.
 - [An OPC UA client that falls behind loses changes for good](opc-ua-backlog-loses-changes.md)
 - [A transferred OPC UA subscription goes deaf](transferred-opc-ua-subscription-goes-deaf.md)
 
+- [An id that was used again answered `done`, and nothing ran](a-reused-id-answered-done.md)
+- [A line was `healthy` though a copy lacked saved writes](healthy-with-a-stale-copy.md)
+- [A line was `healthy` though its disks hung](healthy-when-disks-hung.md)
+- [A line was `healthy` though its disks were full](healthy-when-nothing-could-be-saved.md)
+- [A line was `healthy` with a copy cut off](healthy-with-a-copy-cut-off.md)
+- [A copy that woke from a stall read `good`](a-woken-copy-read-good.md)
+- [An old value read `good`](an-old-value-read-good.md)
 ## Security, crashes and hangs
 
 - [Hosts that were off kept a copy from the living](dead-hosts-fill-send-buffer.md)

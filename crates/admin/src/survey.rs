@@ -30,7 +30,7 @@ pub struct LineSurvey {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Health {
-    /// Every copy is serving and has its adapters, every gateway is driven, and no device is faulty.
+    /// Every copy is serving and finds nothing amiss, every gateway is driven, and no device is faulty.
     Healthy,
     /// It is driven, but something is missing.
     Degraded,
@@ -124,7 +124,7 @@ impl LineSurvey {
         let gateways: Vec<_> = gateways.collect();
 
         let content = statuses().filter(|s| s.state == State::Serving && s.holder == holder);
-        let content = content.filter(|s| s.adapters.iter().all(|adapter| adapter.up));
+        let content = content.filter(|s| !finds_the_line_amiss(s));
         let whole = content.count() == copies.len() && gateways.iter().all(GatewaySurvey::is_well);
         let health = match (&holder, holders_own.map(|status| status.state)) {
             _ if statuses().next().is_none() => Health::Unreachable,
@@ -171,6 +171,13 @@ impl GatewaySurvey {
     }
 }
 
+/// An adapter that runs and reports trouble, such as a broker that is away, has a wait of its own. That is
+/// no fault of the line's.
+fn finds_the_line_amiss(status: &Status) -> bool {
+    let troubled = status.adapters.iter().filter(|it| it.up && it.trouble.is_some());
+    status.waiting.len() > troubled.count()
+}
+
 /// This machine's processes, by their command lines as the kernel gives them.
 fn local_processes() -> BTreeMap<String, u32> {
     let process = |entry: fs::DirEntry| {
@@ -178,4 +185,35 @@ fn local_processes() -> BTreeMap<String, u32> {
         Some((fs::read_to_string(entry.path().join("cmdline")).ok()?, pid))
     };
     fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(process).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    /// The health of a line whose copies all serve and agree on the holder, and whose copy c says this.
+    fn health_when_c_waits_for(waiting: serde_json::Value) -> Health {
+        let copy = |id: &str| {
+            let status = json!({
+                "line": "l", "copy": id, "state": "serving", "epoch": 8, "holder": "a",
+                "keys": {"used": 0}, "peers": [], "gateways": [], "driven": ["g1"],
+                "waiting": if id == "c" { waiting.clone() } else { json!([]) },
+            });
+            let status = Some(serde_json::from_value(status).unwrap());
+            CopySurvey { id: id.into(), pid: None, status, error: None }
+        };
+        LineSurvey::new("l", ["a", "b", "c"].map(copy).into(), [("g1".into(), None)].into_iter())
+            .health
+    }
+
+    #[test]
+    fn a_line_is_healthy_only_if_no_copy_finds_anything_amiss() {
+        assert_eq!(health_when_c_waits_for(json!([])), Health::Healthy);
+        for reason in ["it is cut off from a majority", "its disk takes no writes"] {
+            let waiting = json!([{"reason": reason, "remedy": ""}]);
+            assert_eq!(health_when_c_waits_for(waiting), Health::Degraded);
+        }
+    }
 }

@@ -106,6 +106,24 @@ struct Kept {
     entry: Entry,
     change: u64,
     expires: PatientTime,
+    /// Only the disk of a starting copy says so. Its time stood still there, and it may be long forgotten.
+    is_recovered: bool,
+}
+
+impl Kept {
+    /// A recovered entry differs from a running copy's, so that a snapshot brings that, with its age.
+    fn hash_at(&self, id: &ActionId) -> u64 {
+        self.entry.hash_at(id).rotate_left(self.is_recovered.into())
+    }
+}
+
+/// Who says that an entry is so, and how old.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Origin {
+    /// A running copy.
+    Running,
+    /// What a starting copy found, on its own disk or another's.
+    Recovered,
 }
 
 /// Every id that this copy remembers.
@@ -140,19 +158,40 @@ impl Ledger {
         id: &ActionId,
         theirs: &Entry,
         age: Duration,
+        origin: Origin,
     ) -> Option<Entry> {
-        let ours = self.get(id);
-        let entry = ours.map_or_else(|| theirs.clone(), |ours| ours.join(theirs));
-        if ours == Some(&entry) || age >= ACTION_RETENTION {
+        let ours = self.entries.get(id);
+        let entry = ours.map_or_else(|| theirs.clone(), |ours| ours.entry.join(theirs));
+        let was_recovered = ours.is_none_or(|ours| ours.is_recovered);
+        let is_recovered = was_recovered && origin == Origin::Recovered;
+        let is_known = |ours: &Kept| ours.entry == entry && ours.is_recovered == is_recovered;
+        if ours.is_some_and(is_known) || age >= ACTION_RETENTION {
             return None;
         }
-        self.digest ^= ours.map_or(0, |ours| ours.hash_at(id)) ^ entry.hash_at(id);
-        self.changes += 1;
         let expires =
             now + (ACTION_RETENTION - if entry == *theirs { age } else { Duration::ZERO });
-        self.entries
-            .insert(id.clone(), Kept { entry: entry.clone(), change: self.changes, expires });
+        self.insert(id.clone(), Kept { entry: entry.clone(), change: 0, expires, is_recovered });
         Some(entry)
+    }
+
+    fn insert(&mut self, id: ActionId, kept: Kept) {
+        self.changes += 1;
+        self.digest ^= self.entries.get(&id).map_or(0, |old| old.hash_at(&id)) ^ kept.hash_at(&id);
+        self.entries.insert(id, Kept { change: self.changes, ..kept });
+    }
+
+    /// No witnesses vouch that what was recovered is forgotten, so it counts like the rest.
+    pub fn take_up_recovered(&mut self) {
+        let recovered = self.entries.iter().filter(|(_, kept)| kept.is_recovered);
+        let recovered: Vec<_> = recovered.map(|(id, kept)| (id.clone(), kept.clone())).collect();
+        for (id, kept) in recovered {
+            self.insert(id, Kept { is_recovered: false, ..kept });
+        }
+    }
+
+    /// Forgets what was recovered and no witness has, and returns those that were still being pursued.
+    pub fn discard_recovered(&mut self) -> Vec<ActionId> {
+        self.forget(|kept| kept.is_recovered)
     }
 
     /// Forgets old ids, and returns those that were still being pursued.
@@ -161,9 +200,13 @@ impl Ledger {
             return Vec::new();
         }
         self.next_sweep = now + Duration::from_secs(60);
+        self.forget(|kept| kept.expires <= now)
+    }
+
+    fn forget(&mut self, is_due: impl Fn(&Kept) -> bool) -> Vec<ActionId> {
         let mut abandoned = Vec::new();
-        for (id, kept) in self.entries.extract_if(.., |_, kept| kept.expires <= now) {
-            self.digest ^= kept.entry.hash_at(&id);
+        for (id, kept) in self.entries.extract_if(.., |_, kept| is_due(kept)) {
+            self.digest ^= kept.hash_at(&id);
             abandoned.extend(kept.entry.to_pursue().map(|_| id));
         }
         abandoned
@@ -179,14 +222,17 @@ impl Ledger {
     }
 
     /// The saved entries that changed after one count of changes, and the open ones after another.
+    /// Only a starting copy asks for open ones, and only it gets recovered ones.
     pub fn records(
         &self,
         now: PatientTime,
         saved_since: u64,
-        open_since: u64,
+        open_since: Option<u64>,
     ) -> impl Iterator<Item = Record> {
+        let (is_starting, open_since) = (open_since.is_some(), open_since.unwrap_or(u64::MAX));
         let wanted = move |kept: &Kept| {
-            kept.change > if kept.entry.is_saved() { saved_since } else { open_since }
+            let since = if kept.entry.is_saved() { saved_since } else { open_since };
+            kept.change > since && (is_starting || !kept.is_recovered)
         };
         let worth_a_look = if saved_since.min(open_since) < self.changes { self.len() } else { 0 };
         let entries = self.entries.iter().take(worth_a_look).filter(move |(_, kept)| wanted(kept));

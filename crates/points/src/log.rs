@@ -17,6 +17,9 @@ const DEFERRED_TICKS: u32 = 3;
 /// every two seconds. Each start skips as much, which allows for sixteen million of them.
 const CEILING_LEAD: u64 = COUNTER_STEP << 16;
 
+/// A save that has taken so many ticks has left too little time for a write that waits for it.
+const STALLED_TICKS: u32 = 10;
+
 /// A save's place in this life's sequence of saves.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct SaveNumber(u64);
@@ -39,6 +42,7 @@ pub(crate) struct Log {
     /// The label of the save in flight.
     in_flight: Option<Label>,
     synced_label: Label,
+    ticks_in_flight: u32,
     error: Option<String>,
     resting: bool,
 }
@@ -58,6 +62,7 @@ impl Log {
             synced: SaveNumber(0),
             in_flight: None,
             synced_label: Label::default(),
+            ticks_in_flight: 0,
             error: None,
             resting: false,
         }
@@ -131,6 +136,11 @@ impl Log {
         self.error.as_deref()
     }
 
+    /// Whether the disk seems to hang.
+    pub fn is_stalled(&self) -> bool {
+        self.in_flight.is_some() && self.ticks_in_flight > STALLED_TICKS
+    }
+
     /// Whether something waits for a save that has not begun.
     pub fn is_dirty(&self) -> bool {
         self.dirty
@@ -153,7 +163,7 @@ impl Log {
         }
         self.begun = self.barrier();
         (self.dirty, self.deferred) = (false, None);
-        self.in_flight = Some(self.label.clone());
+        (self.in_flight, self.ticks_in_flight) = (Some(self.label.clone()), 0);
         let appended = mem::take(&mut self.records);
         let is_image = image.is_some();
         Save {
@@ -188,5 +198,6 @@ impl Log {
         self.deferred = self.deferred.map(|ticks| ticks.saturating_sub(1));
         self.dirty |= self.deferred == Some(0);
         self.resting = false;
+        self.ticks_in_flight = self.ticks_in_flight.saturating_add(1);
     }
 }

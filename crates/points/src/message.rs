@@ -1,5 +1,7 @@
 //! What travels on the point plane.
 
+use std::time::Duration;
+
 use baton_model::{ActionId, BootId};
 use baton_wire::Packet;
 use serde::{Deserialize, Serialize};
@@ -104,6 +106,8 @@ pub(crate) struct Heartbeat {
     pub counter: u64,
     pub cursor: Cursor,
     pub digest: u64,
+    /// For how long a batch that it holds may have been saved without its knowing, once it has caught up.
+    pub doubt: Option<Duration>,
     pub remembered: Vec<u64>,
 }
 
@@ -113,6 +117,13 @@ pub(crate) struct Echo {
     pub sent_ms: u64,
     /// How long the other copy kept it before sending it back.
     pub held_ms: u64,
+}
+
+impl Echo {
+    /// The time that the two heartbeats spent on their way, for a life that has run for `uptime`.
+    pub fn round_trip(self, uptime: Duration) -> Duration {
+        uptime.saturating_sub(Duration::from_millis(self.sent_ms.saturating_add(self.held_ms)))
+    }
 }
 
 /// How many changes one life of a copy has made to what it knows to be saved.
@@ -143,6 +154,8 @@ pub(crate) struct Pull {
     pub digest: u64,
     /// Large batches that the asker holds or shows.
     pub has: Vec<Version>,
+    /// Large batches that it has set aside. It still needs their values, if they are saved.
+    pub has_set_aside: Vec<Version>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -165,6 +178,8 @@ pub(crate) struct Source {
     pub pull: u64,
     pub cursor: Cursor,
     pub standing: Standing,
+    /// As in a [`Heartbeat`].
+    pub doubt: Option<Duration>,
     pub label: Label,
     pub counter: u64,
     /// Whether it is a survivor whose token allows reseeding.

@@ -24,12 +24,16 @@ pub struct Status {
     pub cut_off: bool,
     /// How long ago it was last level with a majority.
     pub age: Duration,
+    /// Whether it may lack a write that was saved over a second ago.
+    pub is_stale: bool,
     /// The other copies that it hears, and their standing.
     pub peers: Vec<(CopyId, Standing)>,
     /// Why its disk does not count, if it has lost data.
     pub loss: Option<Loss>,
     /// Why its disk refuses writes, if it does.
     pub disk_error: Option<String>,
+    /// Whether a sync has been under way for over a second.
+    pub is_disk_stalled: bool,
     /// Its synced log position.
     pub position: u64,
     /// Batches that it holds and does not know to be saved.

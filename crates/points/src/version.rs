@@ -40,6 +40,11 @@ impl Version {
         CopyId(self.author)
     }
 
+    /// Whether this life of its writer took the write.
+    pub(crate) fn is_from(self, life: BootId) -> bool {
+        self.minor == life.0
+    }
+
     pub(crate) fn of_reply(rank: Rank, Serial(serial): Serial) -> Self {
         Self { major: rank.counter(), author: Rank::CONTROL, minor: serial }
     }

@@ -165,3 +165,27 @@ fn the_pieces_of_a_senders_two_lives_are_not_mixed() {
     network.run_ms(1_000);
     assert!(network.arrived == [(B, second)]);
 }
+
+/// Nothing is lost. In each round trip of 10 ms, four short messages join the queue.
+#[test]
+fn a_long_message_arrives_however_many_short_ones_overtake_it() {
+    const LONG: usize = 400_000;
+    let (from, to) = (A, B);
+    let [mut sender, mut receiver] = [(); 2].map(|()| ReliableTransport::<u32>::default());
+    let mut now = LocalTime::default();
+    sender.send(now, to, 0, || vec![0; LONG]);
+    let has_arrived = (1..3_000).any(|trip| {
+        (0..4).for_each(|nth| sender.send(now, to, trip * 4 + nth, || vec![1; 1_100]));
+        let pieces: Vec<_> = std::iter::from_fn(|| sender.poll_packet(now)).collect();
+        now = now + Duration::from_millis(10);
+        let whole = pieces.into_iter().filter_map(|(_, it)| receiver.handle_packet(now, from, it));
+        let longest = whole.map(|message| message.len()).max();
+        while let Some((_, receipt)) = receiver.poll_packet(now) {
+            sender.handle_packet(now, to, receipt);
+        }
+        sender.handle_timeout(now);
+        receiver.handle_timeout(now);
+        longest == Some(LONG)
+    });
+    assert!(has_arrived);
+}

@@ -15,6 +15,7 @@ mod first_line;
 mod floods;
 mod guide;
 mod harness;
+mod health;
 mod hosts;
 mod late_writes;
 mod linking;

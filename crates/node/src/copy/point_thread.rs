@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_model::{CopyId, Line, LocalTime, Now};
+use baton_lease::Status;
+use baton_model::{CopyId, Line, LocalTime, NodeId, Now};
 use baton_os::clock::SystemClock;
 use baton_os::threads::Waker;
 use baton_points::{Acted, Effect, Error, Notice, Replica, Request, Ticket, Written};
@@ -18,6 +19,9 @@ use super::start::Start;
 use crate::queue;
 use crate::transport::{Payload, Transport};
 
+/// A turn comes at least once a tick. After four without one, the thread has been stalled.
+const LONGEST_IN_SOCKET: Duration = Duration::from_millis(400);
+
 /// The clients that wait for an answer. The replica bounds their number.
 pub type Waiters<T> = BTreeMap<Ticket, oneshot::Sender<Result<T, Error>>>;
 
@@ -26,6 +30,8 @@ pub struct PointThread {
     pub me: CopyId,
     pub replica: Replica,
     pub transport: Transport,
+    /// When the sockets were last read.
+    pub read_at: LocalTime,
     pub clock: SystemClock,
     pub waker: Waker,
     pub log: PointLog,
@@ -33,6 +39,8 @@ pub struct PointThread {
     pub from_drive: queue::Receiver<FromDrive>,
     pub view: View,
     pub viewed_at: LocalTime,
+    /// When the view last gave no reason to think that the holder goes without our vote.
+    pub counted_at: LocalTime,
     pub start: Start,
     pub last_look: LastLook,
     pub history: History,
@@ -45,8 +53,7 @@ pub struct PointThread {
 impl PointThread {
     /// Takes every waiting input, does all that follows, and says how long nothing more is due.
     pub fn turn(&mut self) -> Duration {
-        let payloads = self.transport.drain(self.clock.now().local);
-        let now = self.clock.now();
+        let (now, payloads) = self.receive();
         self.drop_abandoned_writes(now);
         for (from, payload) in payloads {
             match payload {
@@ -80,6 +87,20 @@ impl PointThread {
         }
     }
 
+    /// The messages that have arrived, and the time. Nothing says when one did, so after a stall all that
+    /// lay in the sockets is thrown away, or it would pass for new. Any message may be lost.
+    fn receive(&mut self) -> (Now, Vec<(NodeId, Payload)>) {
+        let began = self.clock.now().local;
+        let mut payloads = self.transport.drain(began);
+        let now = self.clock.now();
+        if now.local - std::mem::replace(&mut self.read_at, began) >= LONGEST_IN_SOCKET {
+            payloads.clear();
+            self.transport.discard_waiting();
+            self.read_at = now.local;
+        }
+        (now, payloads)
+    }
+
     /// Brings the view up to date, and returns the time. Whatever calls for a turn has woken us for it.
     pub fn hear_drive_thread(&mut self) -> Now {
         let now = self.clock.now();
@@ -99,6 +120,10 @@ impl PointThread {
                 }
                 FromDrive::View(view) => {
                     self.start.note_lease(&view.lease.readiness);
+                    let Status { holder, epoch, present, .. } = view.lease;
+                    if holder.is_none() || epoch.is_token() || present.contains(self.me) {
+                        self.counted_at = now.local;
+                    }
                     (self.view, self.viewed_at) = (view, now.local);
                 }
                 FromDrive::Reply(reply) => reply(),

@@ -35,6 +35,9 @@ const MAX_DRAIN: usize = 512;
 /// Room for a burst while the thread is busy. The kernel may grant less, and charges only for use.
 const SOCKET_BUFFER: usize = 2 << 20;
 
+/// The kernel doubles the buffer, and charges over 256 bytes for the shortest datagram.
+const MOST_IN_SOCKET: usize = 2 * SOCKET_BUFFER / 256;
+
 /// A non-blocking socket on the node's own address, with the sessions of one plane.
 pub struct Transport {
     socket: Arc<UdpSocket>,
@@ -144,6 +147,13 @@ impl Transport {
         self.flood_filter.handle_timeout(now);
         self.flush();
         messages
+    }
+
+    /// Throws away whatever lies in the sockets.
+    pub fn discard_waiting(&self) {
+        for socket in self.quiet.iter().chain([&self.socket]) {
+            _ = (0..MOST_IN_SOCKET).try_for_each(|_| socket.recv(&mut [0]).map(drop));
+        }
     }
 
     /// Returns false if it had to stop before the socket was empty.

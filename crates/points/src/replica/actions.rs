@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
-use baton_model::{Action, ActionId, ActuatorId, Copies, CopyId, LocalTime, Outcome, Stamp};
+use baton_model::{
+    Action, ActionId, ActuatorId, Copies, CopyId, LocalTime, Outcome, PatientTime, Stamp,
+};
 
 use super::context::Context;
 use super::tickets::Asker;
-use crate::ledger::{ACTION_RETENTION, Entry, Ledger};
+use crate::ledger::{ACTION_RETENTION, Entry, Ledger, Origin};
 use crate::log::SaveNumber;
 use crate::message::Part;
 use crate::record::Record;
@@ -18,12 +20,17 @@ use crate::{Acted, Error, MAX_ACTION_ID, Notice, Ticket, Version};
 /// How long a client waits for a saved action's outcome before it is told "pending".
 const WAIT_FOR_OUTCOME: Duration = Duration::from_secs(1);
 
+/// An id does not age on a disk. A blackout therefore lengthens its time by up to this much.
+const SAVE_AGES_EVERY: Duration = Duration::from_secs(5 * 60);
+
 #[derive(Clone, Debug)]
 pub(super) struct Actions {
     ledger: Ledger,
     clients: BTreeMap<ActionId, Vec<Client>>,
     attempts: BTreeMap<ActionId, Attempt>,
     rng: fastrand::Rng,
+    /// When the disk last got the ids' ages.
+    ages_saved: PatientTime,
 }
 
 /// What an action asks of an actuator.
@@ -81,8 +88,8 @@ impl Attempt {
 
 impl Actions {
     pub fn new(seed: u64) -> Self {
-        let (ledger, clients, attempts) = Default::default();
-        Self { ledger, clients, attempts, rng: fastrand::Rng::with_seed(seed) }
+        let (ledger, clients, attempts, ages_saved) = Default::default();
+        Self { ledger, clients, attempts, ages_saved, rng: fastrand::Rng::with_seed(seed) }
     }
 
     pub fn ledger(&self) -> &Ledger {
@@ -143,7 +150,7 @@ impl Actions {
     ) {
         let is_proposing = action.is_some();
         let proposal = action.map(|action| (ballot, action));
-        self.learn_entry(cx, id, &Entry::Open { promised: ballot, proposal }, Duration::ZERO);
+        self.learn_entry(cx, id, &Entry::Open { promised: ballot, proposal });
         let (save, retry) = (cx.log.barrier(), cx.begin_retry(cx.link.round_trip().timeout()));
         let attempt = Attempt { ballot, is_proposing, agreed: Copies::default(), save, retry };
         self.attempts.insert(id.clone(), attempt);
@@ -164,7 +171,7 @@ impl Actions {
         id: ActionId,
         entry: &Entry,
     ) {
-        self.learn_entry(cx, &id, entry, Duration::ZERO);
+        self.learn_entry(cx, &id, entry);
         if let Some(entry) = self.ledger.get(&id).filter(|_| cx.is_caught_up()) {
             let entry = Box::new(entry.clone());
             cx.link.send_once_synced(&cx.log, from, Part::Considered { round, id, entry });
@@ -179,7 +186,7 @@ impl Actions {
         id: &ActionId,
         entry: &Entry,
     ) {
-        self.learn_entry(cx, id, entry, Duration::ZERO);
+        self.learn_entry(cx, id, entry);
         if let Some(attempt) = self.attempts.get_mut(id)
             && round == cx.peers.round()
             && attempt.is_granted_by(entry)
@@ -232,13 +239,25 @@ impl Actions {
     fn decide(&mut self, cx: &mut Context, action: Action, outcome: Option<Outcome>) {
         let id = action.id.clone();
         let entry = Box::new(Entry::Saved { action, outcome });
-        self.learn_entry(cx, &id, &entry, Duration::ZERO);
+        self.learn_entry(cx, &id, &entry);
         cx.broadcast(&Part::Decided { id, entry });
     }
 
-    pub fn learn_entry(&mut self, cx: &mut Context, id: &ActionId, theirs: &Entry, age: Duration) {
+    /// Takes what a running copy has just said.
+    pub fn learn_entry(&mut self, cx: &mut Context, id: &ActionId, theirs: &Entry) {
+        self.take_record(cx, id, theirs, Duration::ZERO, Origin::Running);
+    }
+
+    pub fn take_record(
+        &mut self,
+        cx: &mut Context,
+        id: &ActionId,
+        theirs: &Entry,
+        age: Duration,
+        origin: Origin,
+    ) {
         let was_pursued = self.ledger.get(id).and_then(Entry::to_pursue).is_some();
-        let Some(entry) = self.ledger.join(cx.now.patient, id, theirs, age) else { return };
+        let Some(entry) = self.ledger.join(cx.now.patient, id, theirs, age, origin) else { return };
         match entry.to_pursue() {
             Some(action) => cx.effects.notify(Notice::Action(action.clone())),
             None if was_pursued => cx.effects.notify(Notice::Settled(id.clone())),
@@ -302,6 +321,27 @@ impl Actions {
     pub fn sweep_ledger(&mut self, cx: &mut Context) {
         for id in self.ledger.sweep(cx.now.patient) {
             cx.effects.notify(Notice::Settled(id));
+        }
+        if self.ledger.len() == 0 {
+            self.ages_saved = cx.now.patient;
+        } else if cx.now.patient - self.ages_saved >= SAVE_AGES_EVERY {
+            self.ages_saved = cx.now.patient;
+            cx.log.rewrite();
+        }
+    }
+
+    pub fn take_up_recovered(&mut self) {
+        self.ledger.take_up_recovered();
+    }
+
+    /// Forgets those that were not taken up. Witnesses have every id that is still remembered.
+    pub fn discard_recovered(&mut self, cx: &mut Context) {
+        let before = self.ledger.len();
+        for id in self.ledger.discard_recovered() {
+            cx.effects.notify(Notice::Settled(id));
+        }
+        if self.ledger.len() < before {
+            cx.log.rewrite();
         }
     }
 }

@@ -58,6 +58,11 @@ impl CatchUp {
         self.stage = Stage::Merging(pulls.survey_from_now());
     }
 
+    /// Whether we have yet to find grounds for a better standing.
+    pub fn is_gathering(&self) -> bool {
+        matches!(self.stage, Stage::Fetching | Stage::Merging(_))
+    }
+
     /// Whether to pull from an idle peer. Until we `may_fetch`, the catch-up rate forbids it.
     pub fn wants(
         &self,

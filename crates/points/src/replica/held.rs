@@ -28,6 +28,7 @@ const WRITER_SILENCE: Duration = TICK.saturating_mul(3);
 pub(super) struct Held {
     batch: Batch,
     arrival: u64,
+    arrived_at: LocalTime,
     /// The save that puts it on our own disk.
     save: SaveNumber,
     /// The others that have synced it, as of this round. `None` until we propose it.
@@ -57,6 +58,7 @@ impl Held {
         Self {
             batch,
             arrival,
+            arrived_at: cx.now.local,
             save: cx.log.barrier(),
             synced: None,
             ticket: None,
@@ -203,6 +205,12 @@ impl Held {
 
     pub fn arrival(&self) -> u64 {
         self.arrival
+    }
+
+    /// Since when it may have been called saved with our help, and without our knowing. Its writer knows.
+    pub fn in_doubt_since(&self, cx: &Context) -> Option<LocalTime> {
+        let unanswered = cx.peers.last_known_unanswered(self.batch.version);
+        self.ticket.is_none().then(|| unanswered.unwrap_or_default().max(self.arrived_at))
     }
 
     /// Its client's, if we are its writer.

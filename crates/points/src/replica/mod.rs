@@ -69,6 +69,7 @@ use self::streams::Streams;
 use self::survivor::Survivor;
 use self::validator::Validator;
 use self::values::Values;
+use crate::ledger::Origin;
 use crate::log::Log;
 use crate::message::Message;
 use crate::record::{Record, STEP};
@@ -129,7 +130,7 @@ impl Replica {
             next_tick: now.local,
         };
         catch_up::announce_loss(&mut replica.cx);
-        replica.absorb(records);
+        replica.absorb(records, Origin::Recovered);
         replica.state.withdrawals.set_aside_recovered(&replica.cx, &mut replica.state.pending);
         replica
     }
@@ -327,7 +328,8 @@ impl Replica {
     pub fn read(&self, now: Now, points: &[PointId]) -> Result<Vec<Reading>, Error> {
         let Self { cx, state, survivor, streams, .. } = self;
         self.opening.check_answering(cx)?;
-        Ok(Reader { cx, values: &state.values, survivor, streams }.read(now, points))
+        let written_age = state.written_age(cx, now.local);
+        Ok(Reader { cx, values: &state.values, survivor, streams, written_age }.read(now, points))
     }
 
     /// How far the points can be trusted, and what this copy waits for.
@@ -344,10 +346,12 @@ impl Replica {
             fetched: opening.fetched_points(cx, &state.values, pulls, &self.streams),
             points: cx.line.catalog.len(),
             cut_off: cx.peers.is_cut_off(now.local),
-            age: cx.peers.written_age(now.local),
+            age: cx.peers.level_age(now.local),
+            is_stale: state.written_age(cx, now.local) >= reads::STALE_AFTER,
             peers: cx.peers.public_standings(cx.now.local).collect(),
             loss: cx.log.label.loss(),
             disk_error: cx.log.error().map(str::to_owned),
+            is_disk_stalled: cx.log.is_stalled(),
             position: cx.log.synced_position() / STEP,
             pending: state.pending.batches().len(),
             unsaved: state.values.unsaved().points(),

@@ -14,8 +14,8 @@ use std::time::Duration;
 
 use baton_model::{BootId, CopyId, LocalTime, Roster};
 
-use crate::Standing;
 use crate::message::{Echo, Heartbeat, Message};
+use crate::{Standing, Version};
 
 /// How long a copy goes unheard before it counts as out of reach.
 pub(super) const OUT_OF_REACH: Duration = Duration::from_secs(1);
@@ -55,6 +55,10 @@ struct Peer {
     public_standing: Standing,
     /// When we last knew that we held everything that it shows.
     level: Option<LocalTime>,
+    /// We show all that it showed at this time. It is no later than its message left, however late that came.
+    shown: Option<LocalTime>,
+    /// We show every write that it helped to save before this time.
+    current: Option<LocalTime>,
     /// When we sent the newest heartbeat that it has echoed.
     alive_at: Option<LocalTime>,
     /// The lives that we have met, this one last.
@@ -74,9 +78,7 @@ impl Peer {
     fn time(&mut self, now: LocalTime, uptime: Duration, heartbeat: &Heartbeat) {
         if self.to_echo.is_none_or(|(newest, _)| heartbeat.sent_ms >= newest) {
             self.to_echo = Some((heartbeat.sent_ms, now));
-            let round_trip = heartbeat.echo.map(|Echo { sent_ms, held_ms }| {
-                uptime.saturating_sub(Duration::from_millis(sent_ms.saturating_add(held_ms)))
-            });
+            let round_trip = heartbeat.echo.map(|echo| echo.round_trip(uptime));
             self.round_trips = [self.round_trips[1], round_trip];
             let sent =
                 |echo: Echo| now - uptime.saturating_sub(Duration::from_millis(echo.sent_ms));
@@ -156,6 +158,25 @@ impl Peers {
         self.peers[peer.index()].level = Some(now);
     }
 
+    /// The earliest at which a heartbeat can have been sent, by our own clock.
+    pub fn date_of(&self, now: LocalTime, heartbeat: &Heartbeat) -> Option<LocalTime> {
+        Some(now - heartbeat.echo?.round_trip(self.uptime(now)))
+    }
+
+    /// We show everything that this peer showed at some time after `date`. `doubt` is what it said then of
+    /// its [pending batches](super::pending::Pending::doubt), if it had caught up.
+    pub fn note_shown(&mut self, peer: CopyId, date: LocalTime, doubt: Option<Duration>) {
+        let peer = &mut self.peers[peer.index()];
+        peer.shown = peer.shown.max(Some(date));
+        peer.current = peer.current.max(doubt.map(|doubt| date - doubt));
+    }
+
+    /// A time at which a batch's writer had yet to call it saved, given that we do not show it.
+    pub fn last_known_unanswered(&self, version: Version) -> Option<LocalTime> {
+        let writer = self.peers.get(version.writer().index())?;
+        writer.shown.filter(|_| writer.lives.last().is_some_and(|&life| version.is_from(life)))
+    }
+
     pub fn has_lagged(&self, now: LocalTime, peer: CopyId, lag: Duration) -> bool {
         self.peers[peer.index()].level.is_none_or(|level| now - level >= lag)
     }
@@ -183,9 +204,20 @@ impl Peers {
         peers.filter(move |(_, peer)| peer.heard.is_some_and(|heard| now - heard < OUT_OF_REACH))
     }
 
-    /// How long ago we were level with a majority. To hear them again is not yet to be current.
-    pub fn written_age(&self, now: LocalTime) -> Duration {
-        now - self.last_with_majority(|peer| peer.level)
+    /// How long ago we were level with a majority. To hear them again is not yet to be level, and a copy
+    /// that is catching up vouches for nothing.
+    pub fn level_age(&self, now: LocalTime) -> Duration {
+        let level = |peer: &Peer| peer.level.filter(|_| peer.standing > Standing::CatchingUp);
+        now - self.last_with_majority(level)
+    }
+
+    /// We show every write that was saved longer ago than this, since some copy of any majority helped
+    /// to save it. `our_doubt` is of our own pending batches, if we have caught up.
+    pub fn written_age(&self, now: LocalTime, our_doubt: Option<Duration>) -> Duration {
+        let theirs = self.peers.iter().filter_map(|peer| Some(now - peer.current?));
+        let mut ages: Vec<_> = theirs.chain(our_doubt).collect();
+        ages.sort_unstable();
+        ages.get(self.majority - 1).copied().unwrap_or(self.uptime(now))
     }
 
     pub fn is_cut_off(&self, now: LocalTime) -> bool {
@@ -196,7 +228,7 @@ impl Peers {
     /// is heard may still be failing to fetch.
     pub fn is_in_touch(&self, now: LocalTime) -> bool {
         now - self.last_with_majority(|peer| peer.heard_us) < OUT_OF_REACH
-            && self.written_age(now) < LONGEST_LAG
+            && self.level_age(now) < LONGEST_LAG
     }
 
     /// The latest time since which something has happened with enough peers to make a majority.

@@ -6,8 +6,9 @@
 //! its writer [withdraws](super::withdrawal) it.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use baton_model::{Copies, CopyId};
+use baton_model::{Copies, CopyId, LocalTime};
 
 use super::context::Context;
 use super::held::Held;
@@ -30,6 +31,8 @@ pub(super) struct Pending {
     /// How many batches have become pending in this life.
     arrivals: u64,
     weight: usize,
+    /// How many large batches have ceased to be pending without being shown.
+    dropped_large: u64,
     /// From a proposal to its quorum's acknowledgement, so its sync included.
     syncs: RoundTrip,
     quorums: Quorums,
@@ -167,7 +170,7 @@ impl Pending {
 
     /// A batch that we hold is saved.
     pub fn show_pending(&mut self, cx: &mut Context, values: &mut Values, version: Version) {
-        let Some(held) = self.remove(version) else { return };
+        let Some(held) = self.take(version) else { return };
         cx.log.note(Record::Saved(version));
         self.show_batch(cx, values, held.batch());
         if let Some(ticket) = held.ticket() {
@@ -261,7 +264,12 @@ impl Pending {
         self.held.entry(version).and_modify(Held::make_irrevocable);
     }
 
+    /// Lets go of a batch that is not saved.
     pub fn remove(&mut self, version: Version) -> Option<Held> {
+        self.take(version).inspect(|held| self.dropped_large += u64::from(held.batch().is_large()))
+    }
+
+    fn take(&mut self, version: Version) -> Option<Held> {
         self.held.remove(&version).inspect(|held| self.weight -= held.batch().weight())
     }
 
@@ -286,6 +294,13 @@ impl Pending {
 
     pub fn batches(&self) -> impl ExactSizeIterator<Item = &Batch> {
         self.held.values().map(Held::batch)
+    }
+
+    /// For how long some batch may have been saved without our showing it. A copy that has not caught up
+    /// cannot say.
+    pub fn doubt(&self, cx: &Context, now: LocalTime) -> Option<Duration> {
+        let since = self.held.values().filter_map(|held| held.in_doubt_since(cx)).min();
+        cx.is_caught_up().then(|| now - since.unwrap_or(now))
     }
 
     fn holds(&self, version: Version) -> bool {
@@ -313,6 +328,10 @@ impl Pending {
 
     pub fn has_any_synced_by(&self, others: usize) -> bool {
         self.held.values().any(|held| held.acknowledgements() >= Some(others))
+    }
+
+    pub fn dropped_large(&self) -> u64 {
+        self.dropped_large
     }
 
     pub fn has_large(&self, version: Version) -> bool {

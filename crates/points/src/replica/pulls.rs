@@ -63,6 +63,9 @@ struct Progress {
 #[derive(Clone, Debug)]
 struct Transfer {
     pull: Pull,
+    asked: LocalTime,
+    /// How many large batches we had let go when we asked.
+    dropped_large: u64,
     retry: Retry,
 }
 
@@ -156,6 +159,9 @@ impl Pulls {
         }
         if theirs.cursor <= peer.cursor {
             cx.peers.note_level(cx.now.local, from);
+            if let Some(date) = cx.peers.date_of(cx.now.local, theirs) {
+                cx.peers.note_shown(from, date, theirs.doubt);
+            }
         } else if cx.peers.has_lagged(cx.now.local, from, lag)
             && cx.standing == Standing::Serving
             && peer.transfer.is_none()
@@ -187,10 +193,12 @@ impl Pulls {
             since: cursor,
             digest: state.digest(),
             has: state.pending.large_batches(),
+            has_set_aside: state.withdrawals.large_batches(),
         };
         let retry = cx.begin_retry(if self.refresh.is_some() { REFRESH_RETRY } else { PULL_RETRY });
         cx.link.send(peer, Part::Pull(pull.clone()));
-        self.peers[peer.index()].transfer = Some(Transfer { pull, retry });
+        let (asked, dropped_large) = (cx.now.local, state.pending.dropped_large());
+        self.peers[peer.index()].transfer = Some(Transfer { pull, asked, dropped_large, retry });
     }
 
     pub fn retry(&mut self, cx: &mut Context) {
@@ -231,6 +239,7 @@ impl Pulls {
     }
 
     /// If a snapshot is the one that we await and may be merged, ends its pull and returns its scope.
+    /// The caller must then merge it at once.
     pub fn accept(
         &mut self,
         cx: &mut Context,
@@ -239,12 +248,15 @@ impl Pulls {
         source: &Source,
     ) -> Option<Scope> {
         let is_answered = |transfer: &mut Transfer| transfer.pull.number == source.pull;
-        let Transfer { pull, .. } = self.peers[from.index()].transfer.take_if(is_answered)?;
-        if !pull.has.iter().all(|&version| state.pending.has_large(version)) {
-            // The snapshot leaves out a batch that we have let go since we asked.
+        let Transfer { pull, asked, dropped_large, .. } =
+            self.peers[from.index()].transfer.take_if(is_answered)?;
+        let has_all = pull.has.iter().all(|&version| state.pending.has_large(version));
+        if !has_all && state.pending.dropped_large() > dropped_large {
+            // The snapshot may leave out a batch that we have let go. Any other that we named is shown.
             self.pull(cx, state, from, pull.scope.min(Scope::Pending));
             return None;
         }
+        cx.peers.note_shown(from, asked, source.doubt);
         Some(pull.scope)
     }
 

@@ -9,13 +9,15 @@ use std::time::Duration;
 use baton_model::{Now, PointId};
 
 use super::context::Context;
-use super::peers::OUT_OF_REACH;
 use super::streams::Streams;
 use super::survivor::Survivor;
 use super::values::Values;
 use crate::registers::Register;
 use crate::stream::Sample;
 use crate::{Quality, Reading, Standing};
+
+/// A copy that may have missed a write which was saved this long ago calls its values stale.
+pub(super) const STALE_AFTER: Duration = Duration::from_secs(1);
 
 /// A measured or computed value is stale once its source has missed this many cycles.
 const STALE_CYCLES: u32 = 10;
@@ -26,28 +28,35 @@ pub(super) struct Reader<'a> {
     pub values: &'a Values,
     pub survivor: &'a Survivor,
     pub streams: &'a Streams,
+    /// See [`State::written_age`](super::state::State::written_age).
+    pub written_age: Duration,
 }
 
 impl Reader<'_> {
     pub fn read(&self, now: Now, points: &[PointId]) -> Vec<Reading> {
-        let (written_age, is_surviving) =
-            (self.cx.peers.written_age(now.local), self.cx.is_surviving());
+        let level_age = self.cx.peers.level_age(now.local);
         // A survivor is cut off by definition, and hears its gateways as well as ever.
-        let (best_written, best_streamed) = match self.cx.standing {
-            _ if is_surviving => (Quality::Unconfirmed, Quality::Good),
-            _ if written_age >= OUT_OF_REACH => (Quality::Stale, Quality::Stale),
-            Standing::Serving => (Quality::Good, Quality::Good),
-            _ => (Quality::Unconfirmed, Quality::Unconfirmed),
+        let (best_written, best_streamed) = match self.cx.is_surviving() {
+            true => (Quality::Unconfirmed, Quality::Good),
+            false => (self.best_at(self.written_age), self.best_at(level_age)),
         };
         let read = |&point: &PointId| match self.values.registers().of_point(point) {
             Some(register) => self.with_in_use(
                 point,
                 register,
-                self.read_written(register, written_age, best_written),
+                self.read_written(register, self.written_age, best_written),
             ),
             None => self.read_streamed(now, point, best_streamed),
         };
         points.iter().map(read).collect()
+    }
+
+    fn best_at(&self, age: Duration) -> Quality {
+        match self.cx.standing {
+            _ if age >= STALE_AFTER => Quality::Stale,
+            Standing::Serving => Quality::Good,
+            _ => Quality::Unconfirmed,
+        }
     }
 
     fn read_written(&self, register: Register, age: Duration, best: Quality) -> Reading {

@@ -1,12 +1,11 @@
 //! Where each message goes, and what follows in other parts from what one part returns.
 
-use std::time::Duration;
-
 use baton_model::{CopyId, Epoch, GatewayId, Reply};
 use baton_wire::Packet;
 
 use super::state::State;
 use super::{Replica, queries, survivor, withdrawal};
+use crate::ledger::Origin;
 use crate::message::{Heartbeat, Message, Part, Scope, Snapshot};
 use crate::record::Record;
 use crate::registers::Batch;
@@ -82,7 +81,7 @@ impl Replica {
             Part::Considered { round, id, entry } => {
                 actions.take_vote(cx, from, round, &id, &entry);
             }
-            Part::Decided { id, entry } => actions.learn_entry(cx, &id, &entry, Duration::ZERO),
+            Part::Decided { id, entry } => actions.learn_entry(cx, &id, &entry),
 
             Part::Receipt { stream, receipt } => {
                 self.streams.take_receipt(cx, from, stream, receipt);
@@ -206,6 +205,10 @@ impl Replica {
         self.remember(&heartbeat.remembered);
         self.cx.peers.take_heartbeat(self.cx.now.local, from, heartbeat);
         self.pulls.converge(&mut self.cx, &self.state, from, heartbeat);
+        if heartbeat.echo.is_none() && heartbeat.standing > Standing::CatchingUp {
+            // It has not heard us lately, and its values are stale until it has an echo to date ours by.
+            self.send_heartbeat(from, true);
+        }
     }
 
     /// Pulls from the idle peers that some survey lacks. A peer's standing may improve, so on a
@@ -236,7 +239,9 @@ impl Replica {
         let scope = self.pulls.accept(&mut self.cx, &self.state, from, &snapshot.source);
         let Some(scope) = scope else { return };
         let (source, records) = self.state.unpack(&self.cx, snapshot);
-        self.absorb(records);
+        let are_both_starting =
+            source.standing == Standing::CatchingUp && self.catch_up.is_gathering();
+        self.absorb(records, if are_both_starting { Origin::Recovered } else { Origin::Running });
         self.remember(&source.label.remembered);
         if !self.pulls.has_merged() {
             self.opening.note_progress(self.cx.now.local);
@@ -249,9 +254,12 @@ impl Replica {
 
     /// Takes the records of a disk or of a peer's snapshot, all at once, so that no reader sees a
     /// part of a batch.
-    pub(super) fn absorb(&mut self, records: impl IntoIterator<Item = Record>) {
+    pub(super) fn absorb(&mut self, records: impl IntoIterator<Item = Record>, origin: Origin) {
         for record in records {
-            self.state.apply(&mut self.cx, record);
+            match origin {
+                Origin::Running => self.state.apply(&mut self.cx, record),
+                Origin::Recovered => self.state.recover(&mut self.cx, record),
+            }
             self.hurry_saved_eras();
         }
         self.state.pending.drop_covered(&mut self.cx, &mut self.state.values);
@@ -281,6 +289,7 @@ impl Replica {
             if basis != Basis::Witnesses {
                 state.take_up_set_aside(cx);
             }
+            state.actions.discard_recovered(cx);
             catch_up.begin_write_back(cx, &mut state.pending, basis);
         }
         if catch_up.poll_caught_up(cx, &state.pending, pulls) {

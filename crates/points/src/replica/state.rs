@@ -1,8 +1,9 @@
 //! The parts whose data is replicated, taken together: as records, as a snapshot, and as a digest.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use baton_model::CopyId;
+use baton_model::{CopyId, LocalTime};
 
 use super::actions::Actions;
 use super::context::Context;
@@ -10,6 +11,7 @@ use super::pending::Pending;
 use super::values::Values;
 use super::withdrawal::Withdrawals;
 use crate::Standing;
+use crate::ledger::Origin;
 use crate::message::{Cursor, Heartbeat, Pull, Scope, Snapshot, Source};
 use crate::record::Record;
 use crate::registers::Batch;
@@ -28,7 +30,17 @@ impl State {
         Self { values, pending, withdrawals, actions: Actions::new(seed) }
     }
 
-    /// Takes one record of a disk or of a peer's snapshot.
+    /// Takes one record of a starting copy's disk, ours or a peer's.
+    pub fn recover(&mut self, cx: &mut Context, record: Record) {
+        match record {
+            Record::Action(id, entry, age) => {
+                self.actions.take_record(cx, &id, &entry, age, Origin::Recovered);
+            }
+            other => self.apply(cx, other),
+        }
+    }
+
+    /// Takes one record of a peer's snapshot.
     pub fn apply(&mut self, cx: &mut Context, record: Record) {
         match record {
             Record::Shown(register, version, value) => {
@@ -40,7 +52,9 @@ impl State {
             Record::Pending(batch) => self.pending.hold(cx, &mut self.values, batch),
             Record::Saved(version) => self.pending.show_pending(cx, &mut self.values, version),
             Record::Unsaved(batch) => self.show_unsaved(cx, batch, false),
-            Record::Action(id, entry, age) => self.actions.learn_entry(cx, &id, &entry, age),
+            Record::Action(id, entry, age) => {
+                self.actions.take_record(cx, &id, &entry, age, Origin::Running)
+            }
         }
     }
 
@@ -55,6 +69,7 @@ impl State {
         for batch in self.withdrawals.take_set_aside() {
             self.pending.hold(cx, &mut self.values, batch);
         }
+        self.actions.take_up_recovered();
     }
 
     pub fn cursor(&self) -> Cursor {
@@ -64,6 +79,11 @@ impl State {
 
     pub fn digest(&self) -> u64 {
         self.values.registers().digest() ^ self.actions.ledger().digest()
+    }
+
+    /// We show every write that was saved longer ago than this.
+    pub fn written_age(&self, cx: &Context, now: LocalTime) -> Duration {
+        cx.peers.written_age(now, self.pending.doubt(cx, now))
     }
 
     pub fn heartbeat(&self, cx: &Context, to: CopyId, public_standing: Standing) -> Heartbeat {
@@ -76,6 +96,7 @@ impl State {
             counter: self.values.counter(),
             cursor: self.cursor(),
             digest: self.digest(),
+            doubt: self.pending.doubt(cx, cx.now.local),
             remembered: cx.log.label.remembered.clone(),
         }
     }
@@ -86,6 +107,7 @@ impl State {
             pull: pull.number,
             cursor: self.cursor(),
             standing: cx.standing,
+            doubt: self.pending.doubt(cx, cx.now.local),
             label: cx.log.label.clone(),
             counter: self.values.counter(),
             is_seed: cx.is_seed(),
@@ -105,7 +127,8 @@ impl State {
         let saved = pull.has.iter().copied().filter(|has| shown.remove(has).is_some()).collect();
         let shown = shown.into_iter().map(|(version, values)| Batch { version, values }).collect();
         let is_starting = matches!(pull.scope, Scope::All { .. });
-        let set_aside = self.withdrawals.batches().filter(|_| is_starting).cloned().collect();
+        let is_news = |batch: &&Batch| is_starting && !pull.has_set_aside.contains(&batch.version);
+        let set_aside = self.withdrawals.batches().filter(is_news).cloned().collect();
         Snapshot { source, shown, saved, records, set_aside }
     }
 
@@ -136,7 +159,8 @@ impl State {
         let changed = self.values.registers().changed_since(since.values);
         let shown = changed.map(|(at, version, value)| Record::Shown(at, version, value));
         let pending = self.pending.batches().filter(move |_| scope >= Scope::Pending);
-        let open_since = if let Scope::All { open_since } = scope { open_since } else { u64::MAX };
+        let open_since =
+            if let Scope::All { open_since } = scope { Some(open_since) } else { None };
         let actions = self.actions.ledger().records(cx.now.patient, since.actions, open_since);
         shown.chain(pending.cloned().map(Record::Pending)).chain(actions)
     }

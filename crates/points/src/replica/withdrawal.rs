@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use baton_model::{Copies, CopyId};
 
 use super::context::Context;
+use super::large::REMEMBERED;
 use super::link::Subject;
 use super::pending::Pending;
 use super::values::Values;
@@ -38,6 +39,12 @@ impl Withdrawals {
     /// Those that are set aside.
     pub fn batches(&self) -> impl Iterator<Item = &Batch> {
         self.set_aside.values()
+    }
+
+    /// Some of the large ones, which a snapshot need not bring.
+    pub fn large_batches(&self) -> Vec<Version> {
+        let large = self.batches().filter(|batch| batch.is_large());
+        large.map(|batch| batch.version).take(REMEMBERED).collect()
     }
 
     pub fn take_set_aside(&mut self) -> impl Iterator<Item = Batch> + use<> {

@@ -57,10 +57,16 @@ impl Incoming {
         Some(std::mem::take(&mut message.pieces).into_values().flatten().collect())
     }
 
-    /// The oldest goes. It is most likely whole, and otherwise lost.
+    /// The oldest whole one goes, since it could at worst arrive again. One that is still arriving would
+    /// never be whole: its sender repeats no piece that has had a receipt.
     fn make_room_for(&mut self, message: u64) {
-        if self.messages.len() >= 2 * MAX_MESSAGES && !self.messages.contains_key(&message) {
-            self.pieces -= self.messages.pop_first().map_or(0, |(_, oldest)| oldest.pieces.len());
+        if self.messages.len() < 2 * MAX_MESSAGES || self.messages.contains_key(&message) {
+            return;
+        }
+        let whole = self.messages.iter().find(|(_, it)| it.is_whole());
+        let least_alive = || self.messages.iter().min_by_key(|(_, it)| it.heard);
+        if let Some((&id, _)) = whole.or_else(least_alive) {
+            self.pieces -= self.messages.remove(&id).map_or(0, |gone| gone.pieces.len());
         }
     }
 

@@ -8,7 +8,7 @@ use baton_model::{GatewayId, NodeId, Now};
 use baton_points::{self as points, Standing};
 use baton_wire::LinkState;
 
-use super::waits;
+use super::waits::{self, DriveTroubles};
 use crate::copy::point_thread::PointThread;
 use crate::copy::start::Start;
 
@@ -67,7 +67,10 @@ impl PointThread {
             };
             list.push(self.neighbour(node, link, silence));
         }
-        status.waiting = waits::all(line, &status, &points, &self.view.lease, is_stuck);
+        // A new holder learns who votes for it from one renewal, and says so with the next.
+        let is_uncounted = self.viewed_at - self.counted_at > line.timing.renew * 2;
+        let drive = DriveTroubles { is_stuck, is_uncounted };
+        status.waiting = waits::all(line, &status, &points, &self.view.lease, drive);
         status
     }
 

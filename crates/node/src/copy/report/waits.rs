@@ -11,13 +11,21 @@ use super::devices;
 const NOTHING: &str = "nothing; this passes by itself";
 const CHECK_DISK: &str = "if this lasts, check that its disk works and has room";
 
+/// What only the passing of time shows of the side that drives.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DriveTroubles {
+    pub is_stuck: bool,
+    /// Whether a majority's holder has gone without this copy's vote for some renewals.
+    pub is_uncounted: bool,
+}
+
 /// Everything that is amiss, the copy's own troubles first.
 pub fn all(
     line: &Line,
     status: &Status,
     points: &points::Status,
     lease: &lease::Status,
-    is_stuck: bool,
+    drive: DriveTroubles,
 ) -> Vec<Wait> {
     // Whatever else it lacks follows from this, and the usual remedies would do harm.
     if status.runs_other_logic() {
@@ -26,10 +34,9 @@ pub fn all(
             "give it their line.toml and restart it; to change the logic, restart every node with the new file",
         )];
     }
-    let stuck = is_stuck.then(|| wait("its drive thread is not running", "restart this copy"));
-    let disk = points.disk_error.as_ref().map(|error| {
-        wait(format!("its disk takes no writes: {error}"), "make room on the disk, or replace it")
-    });
+    let stuck =
+        drive.is_stuck.then(|| wait("its drive thread is not running", "restart this copy"));
+    let disk = for_disk(points);
     let catching_up =
         points.waiting.as_ref().map(|waiting| for_points(line, status, points, lease, waiting));
     let starting = for_vote(line, status, lease);
@@ -47,10 +54,44 @@ pub fn all(
         adapters::troubles(&status.adapters).map(|(_, reason, remedy)| wait(reason, remedy));
     own.into_iter()
         .flatten()
+        .chain(for_serving(status, points, drive.is_uncounted))
         .chain(for_neighbours(line, status, lease))
         .chain(devices::troubles(status).map(|(_, wait)| wait))
         .chain(adapters)
         .collect()
+}
+
+fn for_disk(points: &points::Status) -> Option<Wait> {
+    let stalled = || wait("its disk has not finished a sync for over a second", CHECK_DISK);
+    let failed = points.disk_error.as_ref().map(|error| {
+        wait(format!("its disk takes no writes: {error}"), "make room on the disk, or replace it")
+    });
+    failed.or_else(|| points.is_disk_stalled.then(stalled))
+}
+
+/// A copy goes on saying `serving` when it has fallen out of step, and then it is no standby to rely on.
+fn for_serving(status: &Status, points: &points::Status, is_uncounted: bool) -> Vec<Wait> {
+    if status.state != State::Serving || points.cut_off {
+        return Vec::new();
+    }
+    let stale = points.is_stale.then(|| {
+        wait(
+            "it may lack saved writes, so its values are stale",
+            "if this lasts, check the copies' disks, and that datagrams of full size pass both ways",
+        )
+    });
+    let uncounted = is_uncounted.then(|| {
+        wait(
+            "the holder does not count its vote",
+            "if this lasts, check that the copies reach each other's lease ports, both ways",
+        )
+    });
+    let silent = status.peers.iter().chain(&status.gateways).filter(|it| it.link == Link::Silent);
+    let silent: Vec<_> = silent.map(|node| node.name.as_str()).collect();
+    let unheard = (!silent.is_empty()).then(|| {
+        wait(format!("it does not hear {}", silent.join(", ")), "start or reconnect them")
+    });
+    [stale, uncounted, unheard].into_iter().flatten().collect()
 }
 
 fn for_points(
@@ -239,6 +280,14 @@ mod tests {
 
     /// The waits of copy a, which hears the others and whose points once caught up.
     fn waits(state: State, readiness: Readiness) -> Vec<Wait> {
+        waits_after(state, readiness, |_, _| {})
+    }
+
+    fn waits_after(
+        state: State,
+        readiness: Readiness,
+        mishap: impl FnOnce(&mut points::Status, &mut DriveTroubles),
+    ) -> Vec<Wait> {
         let line = baton_model::example(3);
         let status = Status {
             line: line.name.clone(),
@@ -253,7 +302,7 @@ mod tests {
             driven: Vec::new(),
             adapters: Vec::new(),
         };
-        let points = points::Status {
+        let mut points = points::Status {
             standing: Standing::Serving,
             surviving: false,
             waiting: None,
@@ -261,9 +310,11 @@ mod tests {
             points: 0,
             cut_off: false,
             age: Duration::from_secs(5),
+            is_stale: false,
             peers: Vec::new(),
             loss: None,
             disk_error: None,
+            is_disk_stalled: false,
             position: 0,
             pending: 0,
             unsaved: 0,
@@ -279,7 +330,21 @@ mod tests {
             present: Default::default(),
             gateways: Vec::new(),
         };
-        all(&line, &status, &points, &lease, false)
+        let mut drive = DriveTroubles::default();
+        mishap(&mut points, &mut drive);
+        all(&line, &status, &points, &lease, drive)
+    }
+
+    #[test]
+    fn a_serving_copy_that_lacks_saved_writes_says_so() {
+        let waits = waits_after(State::Serving, Readiness::Voting, |it, _| it.is_stale = true);
+        assert!(waits.iter().any(|wait| wait.reason.contains("may lack saved writes")));
+    }
+
+    #[test]
+    fn a_serving_copy_whose_votes_do_not_arrive_says_so() {
+        let waits = waits_after(State::Serving, Readiness::Voting, |_, it| it.is_uncounted = true);
+        assert!(waits.iter().any(|wait| wait.remedy.contains("lease ports")));
     }
 
     #[test]

@@ -101,6 +101,7 @@ fn heartbeat() -> Heartbeat {
         counter: 0,
         cursor: Cursor::default(),
         digest: 0,
+        doubt: Some(Duration::ZERO),
         remembered: vec![0; 3],
     }
 }
@@ -159,6 +160,7 @@ fn ask(
     pulls.pull(cx, state, peer, Scope::Pending);
     let Some((_, Part::Pull(pull))) = sent(cx).pop() else { panic!("nothing was pulled") };
     Source {
+        doubt: None,
         pull: pull.number,
         cursor: Cursor::default(),
         standing,

@@ -17,7 +17,8 @@ fn survive(standing: Standing) -> (Context, State, Survivor) {
 
 fn read(cx: &Context, state: &State, survivor: &Survivor) -> Reading {
     let streams = &Streams::new(&cx.line, cx.now.local);
-    Reader { cx, values: &state.values, survivor, streams }.read(cx.now, &[PointId(0)])[0]
+    Reader { written_age: cx.uptime(), cx, values: &state.values, survivor, streams }
+        .read(cx.now, &[PointId(0)])[0]
 }
 
 #[test]

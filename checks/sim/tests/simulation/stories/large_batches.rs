@@ -1,0 +1,96 @@
+//! No run of batches that are too large for a datagram starves catching up, or control.
+
+use baton_points::{Quality, Standing};
+use baton_sim::CallId;
+
+use super::*;
+
+const FIVE_MS_APART: Conditions = Conditions { latency: ms(5), ..Conditions::HEALTHY };
+/// Just too many values for a datagram.
+const BATCH: usize = 100;
+const CLIENTS: usize = 32;
+
+/// A line whose clients each begin a batch as soon as their last is saved.
+struct Storm {
+    story: Story,
+    at: &'static [NodeId],
+    calls: [Option<CallId>; CLIENTS],
+    begun: usize,
+}
+
+impl Storm {
+    /// Every written point has a value first, so a whole snapshot is long.
+    fn at(at: &'static [NodeId], setup: Setup) -> Self {
+        let mut story = Story::driven(Setup { encodes: false, ..setup });
+        for points in story.world.writable_points().chunks(4_000) {
+            assert!(story.write(A, points).1.is_ok());
+        }
+        story.inject(Fault::Network(FIVE_MS_APART));
+        let mut storm = Self { story, at, calls: [None; CLIENTS], begun: 0 };
+        storm.lasts(2_000, |_| false);
+        storm
+    }
+
+    /// Writes until a condition holds, and says whether it came to.
+    fn lasts(&mut self, millis: u64, mut until: impl FnMut(&mut Story) -> bool) -> bool {
+        let recipe = self.story.world.writable_points().split_off(4);
+        (0..millis).any(|_| {
+            let world = &mut self.story.world;
+            for (call, &at) in self.calls.iter_mut().zip(self.at.iter().cycle()) {
+                if call.is_none_or(|call| world.answer(call).is_some()) {
+                    self.begun += 1;
+                    *call = Some(world.write(copy(at), &recipe[self.begun % 9 * BATCH..][..BATCH]));
+                }
+            }
+            self.story.wait(1);
+            until(&mut self.story)
+        })
+    }
+}
+
+fn with_recipes() -> Setup {
+    Setup { recipe_points: 500, ..Setup::default() }
+}
+
+#[test]
+fn every_copy_stays_current_under_a_storm_of_large_batches() {
+    let is_stale =
+        |story: &mut Story| [A, B, C].iter().any(|&it| story.shown(it).1 != Quality::Good);
+    assert!(!Storm::at(&[A, B, C], with_recipes()).lasts(5_000, is_stale));
+}
+
+#[test]
+fn a_restarted_copy_serves_under_a_storm_of_large_batches() {
+    let mut storm = Storm::at(&[A, B], with_recipes());
+    storm.story.restart(&[C]);
+    assert!(storm.lasts(5_000, |story| story.status(C).standing == Standing::Serving));
+}
+
+#[test]
+fn an_empty_disk_refills_under_a_storm_of_large_batches() {
+    let setup = Setup { gateways: 4, recipe_points: 9_999, ..Setup::default() };
+    let mut storm = Storm::at(&[A, B], setup);
+    storm.story.restart_with(C, Damage::Empty);
+    assert!(storm.lasts(15_000, |story| story.status(C).standing == Standing::Serving));
+}
+
+#[test]
+fn recipes_that_a_blackout_interrupts_do_not_keep_the_line_dark() {
+    let darkness = over_seeds(24, |seed| {
+        let setup = Setup { copies: 5, recipe_points: 1_199, encodes: false, ..Setup::default() };
+        let mut story = Story::seeded(setup, seed);
+        story.wait(3_000);
+        story.inject(Fault::Network(Conditions::congested(230_000.0)));
+        story.wait(3_000);
+        let recipe = story.world.writable_points();
+        story.copies().into_iter().for_each(|at| _ = story.world.write(copy(at), &recipe));
+        story.wait(300);
+        story.restart(&story.nodes());
+        let started = story.world.now();
+        story.wait(300);
+        story.within(20_000, |story| [G1, G2].iter().all(|&at| story.holder_at(at).is_some()));
+        story.world.now() - started
+    });
+    // Starting gateways get two leases, and then the promised 2 s begin.
+    assert!(darkness.iter().all(|&dark| dark < ms(5_000)), "{darkness:?}");
+}

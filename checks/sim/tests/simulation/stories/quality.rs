@@ -1,0 +1,76 @@
+//! A written point that reads `good` shows every write that was saved over a second ago.
+
+use baton_model::Restart;
+use baton_points::Quality;
+
+use super::clients::*;
+use super::*;
+
+impl Story {
+    /// Lets a second and a tick pass, and then looks for five more.
+    #[track_caller]
+    fn assert_never_good_without(&mut self, node: NodeId, saved: f64) {
+        self.wait(1_100);
+        for _ in 0..100 {
+            let (value, quality) = self.shown(node);
+            assert!(value == saved || quality == Quality::Stale, "{value} is {quality:?}");
+            self.wait(50);
+        }
+    }
+}
+
+#[test]
+fn a_peer_that_is_catching_up_does_not_make_an_old_value_good() {
+    for damage in [None, Some(Damage::Empty)] {
+        let mut story = Story::serving(Setup { restart: Restart::Strict, ..small(3) });
+        story.part(&[C], &[A, B]);
+        story.wait(2_000);
+        let saved = story.save(A);
+        story.inject_at(&[A, B], Fault::PowerCut);
+        damage.into_iter().for_each(|damage| story.world.damage(B, damage));
+        story.reconnect();
+        story.start(&[B]);
+        story.assert_never_good_without(C, saved);
+    }
+}
+
+#[test]
+fn a_saved_write_that_nobody_can_finish_leaves_its_point_stale_at_every_copy() {
+    for reader in [B, C] {
+        let mut story = Story::serving(small(3));
+        story.inject(Fault::DiskFull(C));
+        story.cut(&[A], &[C]);
+        let write = story.world.write(copy(A), &[story.recipe(0)]);
+        while story.until(Path::PointSaveBegun) != B {}
+        story.cut(&[A], &[B]);
+        assert!(story.await_answer(write).saved().is_some());
+        story.inject(Fault::PowerCut(A));
+        story.assert_never_good_without(reader, write.value());
+    }
+}
+
+#[test]
+fn heartbeats_that_come_late_do_not_make_an_old_value_good() {
+    let mut story = Story::serving(small(3));
+    let clog = story.clog(&[A, B], &[C]);
+    story.wait(500);
+    let cut = story.cut(&[A, B], &[C]);
+    let saved = story.save(A);
+    story.wait(3_000);
+    story.inject_at(&[A, B], Fault::PowerCut);
+    story.heal([cut, clog].concat());
+    story.wait(150);
+    let (value, quality) = story.shown(C);
+    assert!(value == saved || quality == Quality::Stale, "{value} is {quality:?}");
+}
+
+#[test]
+fn a_write_that_is_slow_to_be_saved_leaves_every_copy_good() {
+    let mut story = Story::serving(small(3));
+    story.inject_at(&[A, B, C], Fault::DiskFull);
+    story.world.write(copy(A), &[story.recipe(0)]);
+    for _ in 0..60 {
+        story.wait(50);
+        assert_eq!([A, B, C].map(|node| story.shown(node).1), [Quality::Good; 3]);
+    }
+}

@@ -1,0 +1,69 @@
+//! `healthy` and `good` are said only when they are true.
+
+use std::fs;
+use std::thread::sleep;
+use std::time::Duration;
+
+use nix::sys::ptrace;
+use nix::sys::wait::{WaitPidFlag, waitpid};
+use nix::unistd::Pid;
+
+use crate::harness::{Plant, RECIPE, block_on, eventually, id};
+
+/// One thread of a node, which stands still until this is dropped.
+struct Held(Pid);
+
+impl Held {
+    fn new(plant: &Plant, node: &str, name: &str) -> Self {
+        let tasks = format!("/proc/{}/task", plant.supervisor.pid(&id(node)).unwrap());
+        let is_named = |task: &fs::DirEntry| {
+            fs::read_to_string(task.path().join("comm")).is_ok_and(|it| it.trim() == name)
+        };
+        let task = fs::read_dir(tasks).unwrap().flatten().find(is_named).unwrap();
+        let thread = Pid::from_raw(task.file_name().to_str().unwrap().parse().unwrap());
+        ptrace::seize(thread, ptrace::Options::empty()).unwrap();
+        ptrace::interrupt(thread).unwrap();
+        waitpid(thread, Some(WaitPidFlag::__WALL)).unwrap();
+        Self(thread)
+    }
+}
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        _ = ptrace::detach(self.0, None);
+    }
+}
+
+#[test]
+fn a_line_whose_disks_hang_is_degraded_and_says_why() {
+    let plant = Plant::start("");
+    let held = ["a", "b", "c"].map(|copy| Held::new(&plant, copy, "point-log"));
+    block_on(plant.client("a").write(&[(RECIPE, 5.0)])).unwrap_err();
+    eventually(|| {
+        let status = plant.site.status().to_string();
+        let is_told = status.contains("degraded") && status.contains("not finished a sync");
+        is_told.then_some(()).ok_or(status)
+    });
+    drop(held);
+    plant.site.wait_for_health("healthy");
+}
+
+#[test]
+fn a_copy_that_wakes_does_not_take_what_lay_in_its_sockets_for_news() {
+    const SENSOR: &str = "R01-FT101";
+    let plant = Plant::start("");
+    plant.supervisor.pause(&id("c")).unwrap();
+    sleep(Duration::from_millis(500));
+    let others = ["a", "b", "g1", "g2"];
+    others.iter().for_each(|node| plant.supervisor.pause(&id(node)).unwrap());
+    sleep(Duration::from_secs(3));
+    plant.supervisor.resume(&id("c")).unwrap();
+    for _ in 0..10 {
+        let read = block_on(plant.client("c").read(&[RECIPE, SENSOR])).unwrap();
+        for (name, reading) in read.points {
+            assert!(reading.age_ms >= Some(2_500), "{name}: {reading:?}");
+        }
+        sleep(Duration::from_millis(50));
+    }
+    others.iter().for_each(|node| plant.supervisor.resume(&id(node)).unwrap());
+}
