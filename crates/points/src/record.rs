@@ -25,6 +25,14 @@ pub(crate) enum Record {
 }
 
 impl Record {
+    pub fn batch(&self) -> Option<&Batch> {
+        if let Self::Pending(batch) | Self::Unsaved(batch) = self { Some(batch) } else { None }
+    }
+
+    pub fn batch_mut(&mut self) -> Option<&mut Batch> {
+        if let Self::Pending(batch) | Self::Unsaved(batch) = self { Some(batch) } else { None }
+    }
+
     /// Roughly its size, in values.
     pub fn weight(&self) -> usize {
         match self {

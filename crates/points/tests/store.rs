@@ -13,7 +13,7 @@ fn only_init_makes_a_disk_a_member_and_only_of_one_copy() {
     assert_eq!(Store::open(disk(), &line, A).unwrap().1.loss(), Some(Loss::Empty));
     Store::init(disk(), &line, A).unwrap();
     assert_eq!(Store::open(disk(), &line, A).unwrap().1.loss(), None);
-    assert!(matches!(Store::open(disk(), &line, B), Err(OpenError::Foreign { .. })));
+    assert!(matches!(Store::open(disk(), &line, B), Err(OpenError::Foreign(_))));
     assert!(Store::init(disk(), &line, A).is_err());
 }
 

@@ -3,6 +3,8 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use baton_files::disk::DataDir;
+use baton_model::{CopyId, Line};
 use baton_wire::PublicKeys;
 
 use crate::harness::{Plant, SMALL, Site, copy_tree, eventually, files_under};
@@ -186,9 +188,13 @@ fn any_file_that_an_earlier_plant_of_the_same_name_has_left_is_refused() {
     site.ok(&format!("init plant {SMALL} {}", site.base()));
     fs::rename(site.path("earlier/output"), site.path("plant/output")).unwrap();
 
-    for (node, left) in
-        [("c", "data/ceiling"), ("g1", "data/fence"), ("g1", "data/positions"), ("g1", "log")]
-    {
+    for (node, left) in [
+        ("c", "data/points.log"),
+        ("c", "data/ceiling"),
+        ("g1", "data/fence"),
+        ("g1", "data/positions"),
+        ("g1", "log"),
+    ] {
         let ours = site.path(&format!("{LINE}/{node}"));
         copy_tree(&ours, &site.path("sound"));
         copy_tree(&site.path(&format!("earlier/lines/line-01/{node}/{left}")), &ours.join(left));
@@ -210,4 +216,19 @@ fn a_running_node_does_not_take_up_the_keys_of_a_new_plant() {
         fs::rename(theirs, site.path(&format!("{LINE}/{file}"))).unwrap();
     }
     copy.wait_for("is another plant's");
+}
+
+#[test]
+fn two_plants_that_were_made_without_an_identity_refuse_each_others_disks() {
+    let site = made();
+    edit_keys(&site, |keys| keys.founding = None);
+    for node in site.manifest().nodes() {
+        fs::remove_dir_all(&node.data).unwrap();
+    }
+    let another_plants = Line::load(site.path(&format!("{LINE}/line.toml"))).unwrap();
+    let data = site.path(&format!("{LINE}/c/data"));
+    DataDir::mark_as_member(&data, &another_plants, CopyId(2).into()).unwrap();
+    baton_known::still_fails("old-plants-have-no-identity", "it runs", || {
+        assert_refused(&site, "c", "of another plant");
+    });
 }

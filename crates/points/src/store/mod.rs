@@ -1,22 +1,26 @@
 //! A copy's points on disk: one checksummed file, appended to and now and then replaced whole.
 //!
-//! The file is a frame of [`Names`], a frame with an image of the whole state, and then one frame
+//! The file is a frame with a [`Heading`], a frame with an image of the whole state, and then one frame
 //! for each later save. It ends in zeros, by which we know that its end has not been cut off.
 
 mod disk;
+#[cfg(test)]
+mod edits_tests;
 mod frames;
+mod heading;
 mod memory;
 mod names;
+mod retired;
 
 use std::io;
 
-use baton_model::{CopyId, Line};
+use baton_model::{CopyId, Foreign, Line};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 pub use self::disk::{Disk, FileDisk};
+use self::heading::Heading;
 pub use self::memory::MemoryDisk;
-use self::names::Names;
 use crate::record::{Label, Record};
 use crate::{Loss, Recovered, Save};
 
@@ -39,16 +43,9 @@ pub enum OpenError {
     /// It could not be read.
     #[error("cannot read the point log: {0}")]
     Io(#[from] io::Error),
-    /// It is another node's.
-    #[error(
-        "the point log belongs to copy {copy} of {line}; give this copy its own data directory"
-    )]
-    Foreign {
-        /// The owner's line.
-        line: String,
-        /// The owner.
-        copy: String,
-    },
+    /// It is another node's, or another plant's.
+    #[error(transparent)]
+    Foreign(#[from] Foreign),
     /// Another version of Baton wrote it.
     #[error("the point log has format {0}, and this version of Baton reads formats up to {FORMAT}")]
     Format(u32),
@@ -84,18 +81,18 @@ impl<D: Disk> Store<D> {
             records: Vec::new(),
             then_send: Vec::new(),
         };
-        Self::new(disk, &Names::of(line, copy)).save(&save)
+        Self::new(disk, &Heading::of(line, copy)).save(&save)
     }
 
     /// Reads what the disk holds, numbered by the line's present configuration.
     pub fn open(mut disk: D, line: &Line, copy: CopyId) -> Result<(Self, Recovered), OpenError> {
-        let names = Names::of(line, copy);
-        let recovered = recover(&disk.read()?, &names)?;
-        Ok((Self::new(disk, &names), recovered))
+        let mut heading = Heading::of(line, copy);
+        let recovered = recover(&disk.read()?, &mut heading)?;
+        Ok((Self::new(disk, &heading), recovered))
     }
 
-    fn new(disk: D, names: &Names) -> Self {
-        Self { disk, heading: frames::frame(0, &(FORMAT, names)), end: None, length: 0 }
+    fn new(disk: D, heading: &Heading) -> Self {
+        Self { disk, heading: frames::frame(0, &(FORMAT, heading)), end: None, length: 0 }
     }
 
     /// Writes a save, and returns `Ok` only once it is synced.
@@ -143,18 +140,26 @@ fn with_spare(length: usize) -> usize {
     length + length / SPARE
 }
 
-/// Whatever precedes damage is still true, so it is kept for a survivor's sake.
-fn recover(file: &[u8], names: &Names) -> Result<Recovered, OpenError> {
-    let lost = |loss, mut recovered: Recovered| {
-        recovered.label.mark = Some(loss);
-        Ok(recovered)
-    };
-    let mut recovered = Recovered::default();
+/// `ours` takes over whatever the configuration has no place for.
+fn recover(file: &[u8], ours: &mut Heading) -> Result<Recovered, OpenError> {
     let mut reader = frames::Reader::new(file);
-    let Some((format, written_by)) = reader.frame().map(read_heading).transpose()? else {
-        return lost(if file.is_empty() { Loss::Empty } else { Loss::Corrupt }, recovered);
+    let Some((format, found)) = reader.frame().map(read_heading).transpose()? else {
+        let loss = if file.is_empty() { Loss::Empty } else { Loss::Corrupt };
+        return lost(loss, Recovered::default());
     };
-    let renumbering = written_by.renumbering_to(names)?;
+    ours.accept(&found)?;
+    let recovered = read_saves(format, reader)?;
+    Ok(Recovered { records: ours.take_over(found, recovered.records), ..recovered })
+}
+
+fn lost(loss: Loss, mut recovered: Recovered) -> Result<Recovered, OpenError> {
+    recovered.label.mark = Some(loss);
+    Ok(recovered)
+}
+
+/// Whatever precedes damage is still true, so it is kept for a survivor's sake.
+fn read_saves(format: u32, mut reader: frames::Reader<'_>) -> Result<Recovered, OpenError> {
+    let mut recovered = Recovered::default();
     let mut has_image = false;
     while let Some(payload) = reader.frame() {
         let (label, records) = read_save(format, payload)?;
@@ -162,7 +167,7 @@ fn recover(file: &[u8], names: &Names) -> Result<Recovered, OpenError> {
             return lost(Loss::Corrupt, recovered);
         }
         recovered.label = label;
-        recovered.records.extend(records.into_iter().filter_map(|r| renumbering.apply(r)));
+        recovered.records.extend(records);
         has_image = true;
         reader.skip_seal();
     }
@@ -174,9 +179,9 @@ fn recover(file: &[u8], names: &Names) -> Result<Recovered, OpenError> {
     }
 }
 
-fn read_heading(payload: &[u8]) -> Result<(u32, Names), OpenError> {
+fn read_heading(payload: &[u8]) -> Result<(u32, Heading), OpenError> {
     match postcard::take_from_bytes(payload) {
-        Ok((format @ 1..=FORMAT, names)) => Ok((format, decode(names)?)),
+        Ok((format @ 1..=FORMAT, rest)) => Ok((format, Heading::read(format, rest)?)),
         Ok((other, _)) => Err(OpenError::Format(other)),
         Err(_) => Err(OpenError::Unreadable),
     }
@@ -209,22 +214,29 @@ mod tests {
     /// A blank label, as formats 1 to 3 have it.
     const EARLIER_LABEL: (Option<Loss>, u64, &[u64]) = (None, 0, &[]);
 
+    fn heading() -> Heading {
+        Heading::of(&baton_model::example(3), CopyId(0))
+    }
+
+    /// The first frame, as formats 1 to 3 have it.
+    fn earlier_heading(format: u32) -> Vec<u8> {
+        frames::frame(0, &(format, baton_model::example(3).name, "a", heading().names))
+    }
+
     #[test]
     fn a_file_from_before_the_zeros_is_sound_without_them() {
-        let names = Names::of(&baton_model::example(3), CopyId(0));
         let loss_in = |format: u32| {
-            let mut file = frames::frame(0, &(format, &names));
+            let mut file = earlier_heading(format);
             file.extend(frames::frame(file.len(), &(EARLIER_LABEL, Vec::<Record>::new())));
             file.extend(frames::seal(file.len()));
-            recover(&file, &names).unwrap().loss()
+            recover(&file, &mut heading()).unwrap().loss()
         };
         assert_eq!([2, 3].map(loss_in), [None, Some(Loss::Corrupt)]);
     }
 
     #[test]
     fn a_file_from_before_the_zeros_may_end_anywhere_in_its_last_frame() {
-        let names = Names::of(&baton_model::example(3), CopyId(0));
-        let mut file = frames::frame(0, &(FIRST_FORMAT_WITH_ZEROS - 1, &names));
+        let mut file = earlier_heading(FIRST_FORMAT_WITH_ZEROS - 1);
         let mut save = || {
             let records = vec![Record::Saved(crate::Version::INITIAL)];
             file.extend(frames::frame(file.len(), &(EARLIER_LABEL, records)));
@@ -232,23 +244,26 @@ mod tests {
             file.len()
         };
         for length in save()..=save() {
-            assert_eq!(recover(&file[..length], &names).unwrap().loss(), None, "{length} bytes");
+            assert_eq!(
+                recover(&file[..length], &mut heading()).unwrap().loss(),
+                None,
+                "{length} bytes"
+            );
         }
     }
 
     #[test]
     fn a_sound_frame_that_cannot_be_read_is_refused_and_not_taken_for_damage() {
-        let names = Names::of(&baton_model::example(3), CopyId(0));
         let unknown_variant = 99_u8;
-        let heading = frames::frame(0, &(FORMAT, &names));
-        let with_image = |image: Vec<u8>| [heading.clone(), image].concat();
+        let first = frames::frame(0, &(FORMAT, heading()));
+        let with_image = |image: Vec<u8>| [first.clone(), image].concat();
         let no_records = Vec::<Record>::new();
         for file in [
             frames::frame(0, &(FORMAT, "line", "a", vec![unknown_variant])),
-            with_image(frames::frame(heading.len(), &(Label::default(), vec![unknown_variant]))),
-            with_image(frames::frame(heading.len(), &(Label::default(), no_records, "more"))),
+            with_image(frames::frame(first.len(), &(Label::default(), vec![unknown_variant]))),
+            with_image(frames::frame(first.len(), &(Label::default(), no_records, "more"))),
         ] {
-            assert!(matches!(recover(&file, &names), Err(OpenError::Unreadable)));
+            assert!(matches!(recover(&file, &mut heading()), Err(OpenError::Unreadable)));
         }
     }
 
@@ -289,7 +304,7 @@ mod tests {
     #[test]
     fn a_loss_of_power_while_the_file_grows_is_not_taken_for_a_cut() {
         let line = baton_model::example(3);
-        let mut store = Store::new(Flickering::default(), &Names::of(&line, CopyId(0)));
+        let mut store = Store::new(Flickering::default(), &heading());
         for (nth, size) in [0, 1, 10_000, 1, 700, 700, 700, 700, 10_000].into_iter().enumerate() {
             let records = vec![Record::Saved(crate::Version::INITIAL); size];
             let (label, then_send) = (Label::default(), Vec::new());

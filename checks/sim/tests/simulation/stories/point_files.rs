@@ -97,7 +97,8 @@ fn values_follow_their_names_when_points_are_added_and_removed() {
     let mut story = Story::serving(with_points(400));
     let [kept, removed] = ["T2-RCP0001", "T2-RCP0199"].map(|name| story.world.point(name));
     story.write(A, &[kept, removed]).1.unwrap();
-    for writable in [300, 600] {
+    // A point that is added again has the value that was saved before it was removed.
+    for (writable, names) in [(300, &["T2-RCP0001"][..]), (600, &["T2-RCP0001", "T2-RCP0199"])] {
         story.blackout();
         let files = [A, B, C].map(|node| (copy(node), story.world.point_file(copy(node))));
         story = Story::cold(with_points(writable));
@@ -108,7 +109,7 @@ fn values_follow_their_names_when_points_are_added_and_removed() {
 
         let mut written = story.world.writable_points();
         written.retain(|&point| story.read(B, point).unwrap().value != Some(0.0));
-        assert_eq!(written, [story.world.point("T2-RCP0001")]);
-        assert_ne!(written, [kept]);
+        assert_eq!(written, Vec::from_iter(names.iter().map(|name| story.world.point(name))));
+        assert_ne!(written[0], kept);
     }
 }
