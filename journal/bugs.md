@@ -10,6 +10,8 @@ Those that are still open are in the README's known issues.
 ## Saved data is lost
 - [A write that got no answer replaces a later saved one](an-unanswered-write-replaces-a-saved-one.md)
 - [A write whose client hung up replaces a later saved one](an-abandoned-write-replaces-a-saved-one.md)
+- [A backup missed the survivor's writes](a-backup-missed-the-survivors-writes.md)
+- [A backup came from a copy that was cut off](a-backup-came-from-a-cut-off-copy.md)
 - [One start on a wrong file dropped saved values](a-wrong-file-dropped-saved-values.md)
 - [An earlier plant's disk replaced saved values](an-earlier-plants-disk-replaced-saved-values.md)
 - [Going back to an earlier release erases saved writes](going-back-a-release-erases-writes.md)

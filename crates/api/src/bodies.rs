@@ -205,6 +205,9 @@ pub struct ReadRequest {
     /// The names of the points.
     #[schema(example = json!(["R01-RCP001", "R01-FT101"]))]
     pub points: Vec<String>,
+    /// Whether to ask a majority first, so that no write that is saved by now can be missing.
+    #[serde(default)]
+    pub confirm: bool,
 }
 
 /// The answer to a read.

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use baton_admin::client::{CatalogPoint, Kind, LineClient};
+use baton_admin::client::{CatalogPoint, CopyClient, Kind};
 use serde::{Deserialize, Serialize};
 
 use crate::points;
@@ -37,9 +37,10 @@ pub fn purpose(point: &CatalogPoint) -> Option<Purpose> {
     })
 }
 
-/// The settings that control uses, leaving out any that are only last known.
-pub async fn read(line: &LineClient, names: &[&str]) -> Result<BTreeMap<String, f64>> {
-    let readings = points::read(line, names).await?;
+/// The settings that control uses, leaving out any that are only last known. `copy` is the line's
+/// [current one](baton_admin::client::LineClient::current_copy).
+pub async fn read(copy: &CopyClient, names: &[&str]) -> Result<BTreeMap<String, f64>> {
+    let readings = points::read(copy, names).await?;
     points::warn_unless_serving(readings.state);
     Ok(readings
         .points

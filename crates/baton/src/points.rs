@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, anyhow};
-use baton_admin::client::{Catalog, CatalogPoint, LineClient, Quality, Reading, Readings, State};
+use baton_admin::client::{
+    Catalog, CatalogPoint, CopyClient, Error, Quality, Reading, Readings, State,
+};
 use wildmatch::WildMatch;
 
 use crate::print::{self, DOUBTFUL, styled};
@@ -42,10 +44,11 @@ fn no_such_point(catalog: &Catalog, wanted: &str) -> anyhow::Error {
     }
 }
 
-pub async fn read(line: &LineClient, names: &[&str]) -> Result<Readings> {
+/// Reads from one copy, since what another shows has not been confirmed with it.
+pub async fn read(copy: &CopyClient, names: &[&str]) -> Result<Readings, Error> {
     let mut all = Readings { state: State::Serving, points: Default::default() };
     for names in names.chunks(POINTS_PER_READ) {
-        let Readings { state, points } = line.any(async |copy| copy.read(names).await).await?;
+        let Readings { state, points } = copy.read(names).await?;
         all.points.extend(points);
         if state != State::Serving {
             all.state = state;

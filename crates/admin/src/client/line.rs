@@ -64,7 +64,8 @@ impl LineClient {
         self.any(async |copy| copy.catalog().await).await
     }
 
-    /// Picks the copy to try first: the quickest to say that all is well, or else the least troubled.
+    /// Picks the copy to try first: the quickest to say that all is well, or else a survivor, which
+    /// has writes that no other copy does, or else the least troubled.
     ///
     /// A request sent blindly to a frozen copy would wait in its socket, and take effect when it woke.
     pub async fn choose_copy(&self) {
@@ -73,15 +74,43 @@ impl LineClient {
         let mut best = None;
         while let Some((at, answer)) = answers.next().await {
             let Ok(Status { state, holder, waiting, .. }) = answer else { continue };
-            let merit = Some((state != State::CatchingUp, holder.is_some(), waiting.is_empty()));
+            let signs = (state != State::CatchingUp, holder.is_some(), waiting.is_empty());
+            let is_well = signs == (true, true, true);
+            let merit = Some((is_well, state == State::Survivor, signs));
             if merit > best {
                 best = merit;
                 self.current.store(at, Ordering::Relaxed);
             }
-            if merit == Some((true, true, true)) {
+            if is_well {
                 return;
             }
         }
+    }
+
+    /// Moves to a copy that now shows every saved write, as a majority has just confirmed. Only if
+    /// there is none does a survivor do, which may lack what a majority has saved beyond a cut.
+    pub async fn current_copy(&self) -> Result<&CopyClient> {
+        let ask = async |(at, copy): (usize, &CopyClient)| (at, copy.read_confirmed(&[]).await);
+        let mut answers: FuturesUnordered<_> = self.copies.iter().enumerate().map(ask).collect();
+        let (mut best, mut failures) = (None, String::new());
+        while let Some((at, answer)) = answers.next().await {
+            match answer.map(|readings| readings.state) {
+                Ok(State::Serving) => return Ok(self.move_to(at)),
+                Ok(state) => best = best.max(Some((state != State::Survivor, at))),
+                Err(error) => failures += &format!("\n  {}: {error}", self.copies[at].id()),
+            }
+        }
+        best.map(|(_, at)| self.move_to(at)).with_context(|| {
+            format!(
+                "no copy of {} is sure of its values; `baton status` says more{failures}",
+                self.name
+            )
+        })
+    }
+
+    fn move_to(&self, at: usize) -> &CopyClient {
+        self.current.store(at, Ordering::Relaxed);
+        &self.copies[at]
     }
 
     /// Puts a request to one copy after another, until one answers or finds fault with it.

@@ -61,6 +61,8 @@ impl Error {
 #[derive(Serialize)]
 struct Read<'a> {
     points: Vec<&'a str>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    confirm: bool,
 }
 
 /// The same for a write.
@@ -147,7 +149,12 @@ impl CopyClient {
     /// Reads points by name.
     pub async fn read(&self, names: &[impl AsRef<str>]) -> Result<Readings, Error> {
         let points = names.iter().map(AsRef::as_ref).collect();
-        self.call(Method::POST, "/v1/read", &Read { points }).await
+        self.call(Method::POST, "/v1/read", &Read { points, confirm: false }).await
+    }
+
+    /// The same, once the copy shows every write that is saved. Only a survivor answers without that.
+    pub async fn read_confirmed(&self, names: &[&str]) -> Result<Readings, Error> {
+        self.call(Method::POST, "/v1/read", &Read { points: names.into(), confirm: true }).await
     }
 
     /// Begins to watch points. The timeout covers only that beginning.

@@ -26,11 +26,12 @@ pub struct Args {
 pub fn run(Args { file, target, format }: Args) -> Result<ExitCode> {
     let backup = block_on(async {
         let line = target.connect().await?;
-        let catalog = line.catalog().await?;
+        let copy = line.current_copy().await?;
+        let catalog = copy.catalog().await?;
         let is_kept = |point: &&_| backup::purpose(point).is_some_and(|it| it != Purpose::Record);
         let names: Vec<_> = catalog.points.iter().filter(is_kept).map(|it| &*it.name).collect();
         let taken = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
-        let points = backup::read(&line, &names).await?;
+        let points = backup::read(copy, &names).await?;
         if let Some(name) = names.iter().find(|&&name| !points.contains_key(name)) {
             bail!(
                 "the survivor has restarted, and does not know the saved value of {name}: \

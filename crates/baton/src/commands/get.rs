@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use baton_admin::client::{Catalog, LineClient, Quality, Readings};
+use baton_admin::client::{Catalog, LineClient, Quality, Reading, Readings};
 
 use crate::print::{self, Format};
 use crate::target::Target;
@@ -35,6 +35,20 @@ pub fn run(args: Args) -> Result<ExitCode> {
     })
 }
 
+/// An operator whose line has no majority still needs to see it, but nothing is then called good.
+async fn read(line: &LineClient, names: &[&str]) -> Result<Readings> {
+    if let Ok(copy) = line.current_copy().await
+        && let Ok(readings) = points::read(copy, names).await
+    {
+        return Ok(readings);
+    }
+    let mut readings = line.any(async |copy| points::read(copy, names).await).await?;
+    print::warning("no majority has confirmed these values, so they may be old");
+    let is_trusted = |it: &&mut Reading| matches!(it.quality, Quality::Good | Quality::Unconfirmed);
+    readings.points.values_mut().filter(is_trusted).for_each(|it| it.quality = Quality::Stale);
+    Ok(readings)
+}
+
 async fn read_points(
     line: &LineClient,
     catalog: &Catalog,
@@ -42,7 +56,7 @@ async fn read_points(
 ) -> Result<(Readings, String)> {
     let selected = points::select(catalog, patterns)?;
     let names: Vec<_> = selected.iter().map(|point| point.name.as_str()).collect();
-    let readings = points::read(line, &names).await?;
+    let readings = read(line, &names).await?;
     let rows = selected.iter().filter_map(|point| {
         let reading = readings.points.get(&point.name)?;
         let value = points::value(reading, &point.unit);
@@ -56,7 +70,7 @@ async fn read_points(
 
 async fn read_loops(line: &LineClient, catalog: &Catalog) -> Result<(Readings, String)> {
     let names: Vec<_> = catalog.loops.iter().flat_map(|l| [l.pv.as_str(), l.sp.as_str()]).collect();
-    let readings = points::read(line, &names).await?;
+    let readings = read(line, &names).await?;
     let units: BTreeMap<_, _> = catalog.points.iter().map(|p| (&p.name, &p.unit)).collect();
     let cells = |name: &String| {
         let reading = readings.points.get(name)?;

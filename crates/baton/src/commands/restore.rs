@@ -50,9 +50,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
             ours == theirs,
             "this backup is of {theirs}; to give it to {ours}, edit its `line`"
         );
-        let catalog = line.catalog().await?;
+        let copy = line.current_copy().await?;
+        let catalog = copy.catalog().await?;
         let names = choose(&args, &backup, &catalog)?;
-        let present = backup::read(&line, &names).await?;
+        let present = backup::read(copy, &names).await?;
         let change =
             |point| Change { point, from: present.get(point).copied(), to: backup.points[point] };
         let changes: Vec<_> =

@@ -4,6 +4,7 @@ mod abandoned_writes;
 mod access;
 mod adapters;
 mod arbiter;
+mod backups;
 mod bad_input;
 mod certificates;
 mod console;

@@ -2,6 +2,7 @@
 
 mod adapters;
 mod backlog;
+mod confirm;
 mod operator;
 mod orders;
 mod points;
@@ -20,6 +21,7 @@ use http::StatusCode;
 use tokio::sync::Notify;
 
 use self::backlog::Backlog;
+use self::confirm::QuorumReads;
 use self::watch::Watchers;
 use super::TurnedAway;
 use super::change_log::ChangeLog;
@@ -70,6 +72,7 @@ struct Shared {
     thread: Mutex<PointThread>,
     has_input: Notify,
     backlog: Mutex<Backlog>,
+    quorum_reads: QuorumReads,
 }
 
 impl Service {
@@ -90,6 +93,7 @@ impl Service {
             thread: Mutex::new(thread),
             has_input: Notify::new(),
             backlog: Mutex::default(),
+            quorum_reads: QuorumReads::default(),
         }))
     }
 

@@ -18,11 +18,14 @@ use crate::copy::point_thread::{PointThread, Waiters};
 impl Service {
     /// Reads points by name.
     pub async fn read(&self, request: ReadRequest) -> Result<Readings, Refusal> {
-        let ReadRequest { points: mut names } = request;
+        let ReadRequest { points: mut names, confirm } = request;
         // A name can be repeated many more times than the line has points.
         names.sort_unstable();
         names.dedup();
         let ids: Vec<_> = names.iter().map(|name| self.find(name)).collect::<Result<_, _>>()?;
+        if confirm {
+            self.confirm().await?;
+        }
         let (state, readings) = self.sample(&ids).await?;
         let readings = readings.into_iter().map(Reading::from);
         Ok(Readings { state, points: names.into_iter().zip(readings).collect() })

@@ -1,0 +1,69 @@
+//! `backup`, `restore` and `get` go by every saved value, or say that they cannot.
+
+use std::fs;
+
+use baton_admin::manifest::Manifest;
+use serde_json::Value;
+
+use crate::harness::{Plant, RECIPE, Site, block_on, eventually, id};
+
+fn backed_up(site: &Site, flags: &str) -> Value {
+    site.ok(&format!("backup backup.json {flags}"));
+    let file: Value = serde_json::from_slice(&fs::read(site.path("backup.json")).unwrap()).unwrap();
+    file["points"][RECIPE].clone()
+}
+
+fn save(plant: &Plant, copy: &str, value: f64) {
+    eventually(|| {
+        block_on(plant.client(copy).write(&[(RECIPE, value)])).map_err(|e| e.to_string())
+    });
+}
+
+#[test]
+fn a_copy_without_a_majority_gives_no_backup_and_the_last_good_one_is_left_alone() {
+    let plant = Plant::start("");
+    save(&plant, "a", 10.0);
+    assert_eq!(backed_up(&plant.site, ""), 10.0);
+    let good = fs::read(plant.site.path("backup.json")).unwrap();
+
+    // To c, a cut looks just the same, and it has had no time to notice.
+    plant.kill(&["a", "b"]);
+    plant.site.fails("backup backup.json", "may be old");
+    assert_eq!(fs::read(plant.site.path("backup.json")).unwrap(), good);
+    plant.site.fails("restore backup.json", "may be old");
+    assert_eq!(plant.site.json(&format!("get {RECIPE}"))["points"][RECIPE]["quality"], "stale");
+}
+
+#[test]
+fn a_backup_from_a_copy_that_took_no_part_in_a_write_has_it_a_moment_later() {
+    let plant = Plant::start("");
+    let mut only_c = plant.site.manifest();
+    only_c.processes.retain(|process| process.id == "c");
+    Manifest::save(&only_c, &plant.site.path("far")).unwrap();
+
+    for value in (1..=10).map(f64::from) {
+        plant.supervisor.pause(&id("c")).unwrap();
+        save(&plant, "a", value);
+        plant.supervisor.resume(&id("c")).unwrap();
+        // It may refuse, if it has been still for long enough to think itself cut off.
+        let read = eventually(|| {
+            block_on(plant.client("c").read_confirmed(&[RECIPE])).map_err(|e| e.to_string())
+        });
+        assert_eq!(read.points[RECIPE].value, Some(value));
+    }
+    save(&plant, "b", 70.0);
+    assert_eq!(backed_up(&plant.site, "--plant far"), 70.0);
+}
+
+#[test]
+fn under_a_token_the_commands_read_from_the_survivor_and_not_from_its_companion() {
+    let plant = Plant::start("--copies 5");
+    plant.kill(&["a", "b", "c"]);
+    plant.site.ok("arbiter grant plant --survivor e --yes");
+    plant.wait_for_command("g1", "e");
+    plant.site.ok(&format!("set {RECIPE}=70"));
+    for _ in 0..10 {
+        assert_eq!(backed_up(&plant.site, ""), 70.0);
+        assert_eq!(plant.site.json(&format!("get {RECIPE}"))["state"], "survivor");
+    }
+}
