@@ -43,6 +43,7 @@ Those that are still open are in the README's known issues.
 - [An older order undoes a lock-out](an-older-order-undoes-a-lock-out.md)
 - [A late order undoes a saved stop](a-late-order-undoes-a-saved-stop.md)
 
+- [Two lines drove one device](two-lines-drove-one-device.md)
 ## An epoch falls, or output is late
 
 - [`baton check` passed a plant that could not run](the-check-passed-a-plant-that-could-not-run.md)

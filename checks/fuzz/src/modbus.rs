@@ -43,6 +43,7 @@ static DEVICE: LazyLock<Device> = LazyLock::new(|| {
         name: "rack".into(),
         address: ([127, 0, 0, 1], 502).into(),
         unit_id: 1,
+        network: None,
         timeout: Duration::from_secs(60),
         heartbeat: None,
         inputs: (0..).map(PointId).zip(inputs.map(channel)).collect(),

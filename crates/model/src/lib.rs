@@ -18,6 +18,7 @@ mod owner;
 mod sanity_limit;
 mod sets;
 mod setting;
+mod shared_devices;
 mod simulation;
 mod time;
 mod timing;
@@ -29,7 +30,7 @@ pub use blocks::{
     LoopPoints, Mode, Motor, OnOff, Priority, Remote, Target, Tracking,
 };
 pub use catalog::{Catalog, Point, PointKind};
-pub use config::{ConfigError, example};
+pub use config::{ConfigError, device_addresses, example};
 pub use epoch::Epoch;
 pub use founding::{Founding, Member};
 pub use ids::{ActuatorId, BootId, CopyId, GatewayId, NodeId, PointId, Roster};
@@ -39,6 +40,7 @@ pub use owner::{Foreign, Identity, Owner};
 pub use sanity_limit::SanityLimit;
 pub use sets::{Copies, Gateways};
 pub use setting::{Issued, Rank, Reply, Serial, Setting, Update};
+pub use shared_devices::SharedDevice;
 pub use simulation::{Influence, Reactor, Response, Simulation};
 pub use time::{Clock, Deadline, LocalTime, Now, PatientTime, Stamp};
 pub use timing::Timing;

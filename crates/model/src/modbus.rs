@@ -16,6 +16,8 @@ pub struct Device {
     pub address: SocketAddr,
     /// The unit identifier in each request.
     pub unit_id: u8,
+    /// The network on which its address is unique, if the plant has several.
+    pub network: Option<String>,
     /// How long it has to answer a request.
     pub timeout: Duration,
     /// A holding register that is given a new number at every scan, for the device's watchdog.

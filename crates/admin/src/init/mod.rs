@@ -4,7 +4,7 @@ mod options;
 mod placement;
 mod shares;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -77,11 +77,14 @@ fn init_secured(dir: &Path, lines: &[LineFile], binary: &Path, all_tls: bool) ->
 
 /// Checks that lines can run side by side.
 pub fn check_apart<'a>(lines: impl IntoIterator<Item = &'a Line>) -> Result<()> {
-    let mut names = BTreeSet::new();
+    let mut earlier = Vec::<&Line>::new();
     let mut sockets = BTreeMap::<SocketAddr, &str>::new();
     for line in lines {
         let name = line.name.as_str();
-        ensure!(names.insert(name), "two lines are called {name}: rename one");
+        ensure!(
+            earlier.iter().all(|it| it.name != name),
+            "two lines are called {name}: rename one"
+        );
         let of_copies = line.copies.iter().flat_map(|c| [c.http, c.lease, c.points, c.quiet]);
         let of_copies = of_copies.chain(line.copies.iter().filter_map(|c| Some(c.opcua?.socket)));
         for socket in
@@ -91,6 +94,10 @@ pub fn check_apart<'a>(lines: impl IntoIterator<Item = &'a Line>) -> Result<()> 
                 bail!("{other} and {name} both use {socket}: give one another address or port");
             }
         }
+        for gateway in line.roster().gateway_ids() {
+            earlier.iter().try_for_each(|other| line.check_devices_apart(gateway, other))?;
+        }
+        earlier.push(line);
     }
     Ok(())
 }

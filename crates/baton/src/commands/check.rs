@@ -82,7 +82,12 @@ fn check_file(path: &Path) -> Result<Line> {
     let dir = LineDir::new(folder);
     let is_in_a_plant = dir.config().file_name() == path.file_name()
         && (dir.public_keys().exists() || dir.api_tokens().exists());
-    if is_in_a_plant { check_directory(&dir, |_| false) } else { Ok(Line::load(path)?) }
+    if !is_in_a_plant {
+        return Ok(Line::load(path)?);
+    }
+    let line = check_directory(&dir, |_| false)?;
+    line.roster().gateway_ids().try_for_each(|it| load::check_devices(&dir, &line, it))?;
+    Ok(line)
 }
 
 /// Checks a line of a plant, and what its hosts' shares have of it.

@@ -232,3 +232,33 @@ fn two_plants_that_were_made_without_an_identity_refuse_each_others_disks() {
         assert_refused(&site, "c", "of another plant");
     });
 }
+
+#[test]
+fn two_lines_on_one_device_are_refused_when_they_are_made_and_when_one_is_edited() {
+    let site = Site::new();
+    let file = |line: u8, device: u8| {
+        let node = |name, host| {
+            format!("{{ name = '{name}', address = '{}' }}", site.address(10 * line + host))
+        };
+        let (copies, gateway) =
+            ([node("a", 1), node("b", 2), node("c", 3)].join(","), node("g1", 4));
+        format!(
+            "name = 'line-0{line}'\ncopy = [{copies}]\ngateway = [{gateway}]
+             unit = [{{ name = 'U', gateways = ['g1'], actuators = [{{ name = 'V', safe = 0 }}] }}]
+             [[modbus]]\nname = 'rack'\ngateway = 'g1'\naddress = '{}'
+             outputs = [{{ tag = 'U-V', table = 'holding', address = 0 }}]",
+            site.address(device)
+        )
+    };
+    let complaint = "two holders would drive it";
+    fs::write(site.path("one.toml"), file(1, 100)).unwrap();
+    fs::write(site.path("two.toml"), file(2, 100)).unwrap();
+    site.fails("check one.toml two.toml", complaint);
+    site.fails("init plant --from one.toml two.toml", complaint);
+
+    fs::write(site.path("one.toml"), file(1, 101)).unwrap();
+    site.ok("init plant --from one.toml two.toml");
+    fs::write(site.path(&format!("{LINE}/line.toml")), file(1, 100)).unwrap();
+    assert_refused(&site, "g1", complaint);
+    site.fails(&format!("check {LINE}/line.toml"), complaint);
+}

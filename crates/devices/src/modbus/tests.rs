@@ -25,6 +25,7 @@ fn gateway(timeout: Duration) -> (Modbus, TcpListener) {
         name: "rack".into(),
         address: listener.local_addr().unwrap(),
         unit_id: 1,
+        network: None,
         timeout,
         heartbeat: None,
         inputs: Vec::new(),

@@ -3,8 +3,10 @@
 
 mod edits;
 
+use std::fs;
+
 use anyhow::{Context, Result, ensure};
-use baton_model::{Line, NodeId};
+use baton_model::{GatewayId, Line, NodeId, device_addresses};
 use baton_wire::{Keyring, NodeKey, PublicKeys};
 
 use crate::disk::{read_secret, read_text};
@@ -34,6 +36,24 @@ pub fn check_node(dir: &LineDir, line: &Line, node: NodeId) -> Result<()> {
         path.display()
     );
     path.exists().then(|| read_secret(&path, tls::server)).transpose().map(drop)
+}
+
+/// Checks that none of the other lines in the plant's directory has a device of this gateway's. A
+/// host's share has only some of them, and `baton check` compares them all.
+pub fn check_devices(dir: &LineDir, line: &Line, gateway: GatewayId) -> Result<()> {
+    let ours = &line.gateways[gateway.index()].devices;
+    if ours.is_empty() {
+        return Ok(());
+    }
+    let may_clash = |text: &String| {
+        device_addresses(text).iter().any(|&address| ours.iter().any(|it| it.address == address))
+    };
+    let lines = fs::read_dir(dir.plant().lines()).into_iter().flatten().flatten();
+    let texts = lines.filter_map(|it| fs::read_to_string(LineDir::new(it.path()).config()).ok());
+    // No node starts on a file that does not parse.
+    let others = texts.filter(may_clash).filter_map(|text| Line::parse("", &text).ok());
+    let mut others = others.filter(|other| other.name != line.name);
+    Ok(others.try_for_each(|other| line.check_devices_apart(gateway, &other))?)
 }
 
 /// A node's keys. One that is running reads them again whenever they change.

@@ -1,8 +1,11 @@
 //! Modbus devices, and the channel of each sensor and actuator.
 
 use std::collections::BTreeSet;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
+use std::num::NonZeroU16;
 use std::time::Duration;
+
+use serde::Deserialize;
 
 use super::error::{Checked, Mistake, require};
 use super::file::{self, File, Name};
@@ -27,6 +30,26 @@ pub fn resolve(file: &File, line: &mut Line) -> Checked<()> {
     Ok(())
 }
 
+/// Where the devices in the text of a line's file listen, at a fraction of the work of checking it.
+pub fn device_addresses(text: &str) -> Vec<SocketAddr> {
+    #[derive(Default, Deserialize)]
+    struct Devices {
+        modbus: Vec<Server>,
+    }
+    #[derive(Deserialize)]
+    struct Server {
+        address: IpAddr,
+        port: Option<NonZeroU16>,
+    }
+    let Devices { modbus } = toml::from_str(text).unwrap_or_default();
+    modbus.into_iter().map(|Server { address, port }| socket(address, port)).collect()
+}
+
+/// An IPv4 address can be written as an IPv6 one, and is still the same device.
+fn socket(address: IpAddr, port: Option<NonZeroU16>) -> SocketAddr {
+    SocketAddr::new(address.to_canonical(), port.map_or(PORT, u16::from))
+}
+
 /// What the devices so far have claimed.
 #[derive(Default)]
 struct Taken {
@@ -41,7 +64,7 @@ impl Taken {
     fn device(&mut self, table: &file::Device, gateway: GatewayId, line: &Line) -> Checked<Device> {
         let (at, name) = (&table.name, names::plain(&table.name)?);
         require!(self.names.insert(name.into()), at, "two devices are `{name}`", "rename one");
-        let address = SocketAddr::new(table.address, table.port.map_or(PORT, u16::from));
+        let address = socket(table.address, table.port);
         let unit_id = table.unit_id.unwrap_or(UNIT_ID);
         require!(
             self.servers.insert((address, unit_id)),
@@ -53,6 +76,7 @@ impl Taken {
             name: name.into(),
             address,
             unit_id,
+            network: table.network.clone(),
             timeout: timeout(table, &line.timing)?,
             heartbeat: table.heartbeat,
             inputs: self.inputs(table, gateway, line)?,

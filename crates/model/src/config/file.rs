@@ -86,6 +86,7 @@ tables! {
         address: IpAddr,
         port: Option<NonZeroU16>,
         unit_id: Option<u8>,
+        network: Option<String>,
         timeout_ms: Option<NonZeroU32>,
         #[serde(default)] word_order: WordOrder,
         heartbeat: Option<u16>,

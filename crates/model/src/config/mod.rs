@@ -20,6 +20,7 @@ mod timing;
 use std::fmt::Write;
 use std::path::Path;
 
+pub use devices::device_addresses;
 pub use error::ConfigError;
 use error::{Checked, Mistake};
 

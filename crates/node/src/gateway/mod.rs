@@ -10,6 +10,7 @@ mod point_thread;
 use anyhow::{Context, Result, bail};
 use baton_devices::Modbus;
 use baton_files::disk::{EpochSaver, PositionsFile};
+use baton_files::load;
 use baton_model::{BootId, Epoch, GatewayId, Io, NodeId};
 use baton_os::clock::SystemClock;
 use baton_os::random;
@@ -32,6 +33,7 @@ pub fn start(node: Node, options: &NodeOptions) -> Result<PointThread> {
     let NodeId::Gateway(me) = node.id else {
         bail!("{} is a copy; start it with `baton copy`", node.name());
     };
+    load::check_devices(&node.line_dir, &node.line, me)?;
     let data = node.open_data(options)?;
     let log_dir = options.log.clone().unwrap_or_else(|| node.dir.log());
     check_log_owner(&log_dir, &node.line, me)?;

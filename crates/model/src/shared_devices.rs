@@ -1,0 +1,81 @@
+//! Two lines on one device.
+//!
+//! Each line has a holder of its own, and neither one's fence stops the other. Even a line that only
+//! reads would feed the watchdog that guards the other's outputs.
+
+use std::net::{IpAddr, SocketAddr};
+
+use crate::modbus::Device;
+use crate::{GatewayId, Line};
+
+/// Modbus TCP gives these to the server itself, which then usually answers to any other id too.
+const ANY_UNIT: [u8; 2] = [0, 255];
+
+/// Why two lines cannot run side by side.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "{ours} and {theirs} are both unit {unit_id} at {address}, so two holders would drive it; give \
+     one its own `address`, `port` or `unit_id`, or, if their gateways reach different devices \
+     there, give each another `network`, such as the name of its line"
+)]
+pub struct SharedDevice {
+    ours: String,
+    theirs: String,
+    address: SocketAddr,
+    unit_id: u8,
+}
+
+/// A device, and the host from which it is reached.
+#[derive(Clone, Copy)]
+struct Reached<'a> {
+    device: &'a Device,
+    from: IpAddr,
+}
+
+impl Line {
+    /// Checks that `other` has none of the devices behind one of our gateways, unless both only read it.
+    pub fn check_devices_apart(
+        &self,
+        gateway: GatewayId,
+        other: &Self,
+    ) -> Result<(), SharedDevice> {
+        let mut all_theirs = other.roster().gateway_ids().flat_map(|it| other.reached_from(it));
+        let clash = all_theirs.find_map(|theirs| {
+            let ours = self.reached_from(gateway).find(|ours| ours.clashes_with(theirs))?;
+            Some((ours.device, theirs.device))
+        });
+        let Some((ours, theirs)) = clash else { return Ok(()) };
+        Err(SharedDevice {
+            ours: format!("{} of {}", ours.name, self.name),
+            theirs: format!("{} of {}", theirs.name, other.name),
+            address: ours.address,
+            unit_id: ours.unit_id,
+        })
+    }
+
+    fn reached_from(&self, gateway: GatewayId) -> impl Iterator<Item = Reached<'_>> {
+        let gateway = &self.gateways[gateway.index()];
+        gateway.devices.iter().map(|device| Reached { device, from: gateway.lease.ip() })
+    }
+}
+
+impl Reached<'_> {
+    fn clashes_with(self, other: Self) -> bool {
+        let (ours, theirs) = (self.device, other.device);
+        let is_one_unit = ours.unit_id == theirs.unit_id
+            || [ours, theirs].iter().any(|device| ANY_UNIT.contains(&device.unit_id));
+        let is_written = |device: &Device| !device.outputs.is_empty() || device.heartbeat.is_some();
+        ours.address == theirs.address
+            && is_one_unit
+            && (is_written(ours) || is_written(theirs))
+            && !self.is_on_another_network_than(other)
+    }
+
+    /// One host reaches one device at an address, whatever the files say.
+    fn is_on_another_network_than(self, other: Self) -> bool {
+        let networks = self.device.network.as_ref().zip(other.device.network.as_ref());
+        let is_on_own_host = self.device.address.ip().is_loopback() && !self.from.is_loopback();
+        self.from != other.from
+            && (is_on_own_host || networks.is_some_and(|(ours, theirs)| ours != theirs))
+    }
+}
