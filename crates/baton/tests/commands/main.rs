@@ -31,6 +31,7 @@ mod operate;
 mod own_files;
 mod reactor;
 mod replays;
+mod revocation;
 mod rotation;
 mod shares;
 mod slow_links;

@@ -11,7 +11,7 @@ use std::net::IpAddr;
 use std::os::fd::RawFd;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, Weak};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
@@ -61,7 +61,8 @@ pub struct Connection {
     pub from: IpAddr,
     /// Open for as long as one of its requests is being answered.
     pub socket: RawFd,
-    owner: OnceLock<(Caller, OwnedSemaphorePermit)>,
+    /// Its latest caller, whose answer it carries. A proxy or a browser may use it for several in turn.
+    owner: Mutex<Option<(Caller, OwnedSemaphorePermit)>>,
     /// Only what we send counts as activity, so a request that trickles in buys no time.
     quiet_sweeps: AtomicU32,
     is_late: AtomicBool,
@@ -79,41 +80,48 @@ impl Connection {
         self.is_late.load(Ordering::Relaxed)
     }
 
-    /// Counts the connection as its first caller's, unless that one has too many.
+    /// Counts the connection as this caller's from now on, unless that one has too many.
     pub fn authenticate(&self, caller: &Caller) -> bool {
-        self.is_authenticated()
-            || caller.connect().is_some_and(|leave| self.owner.set((caller.clone(), leave)).is_ok())
+        let mut owner = lock(&self.owner);
+        let kept = owner.take_if(|(earlier, _)| earlier.shares_with(caller));
+        let Some(leave) = kept.map(|(_, leave)| leave).or_else(|| caller.connect()) else {
+            return false;
+        };
+        *owner = Some((caller.clone(), leave));
+        true
     }
 
-    /// Its first caller, unless it is a stranger.
-    pub fn owner(&self) -> Option<&Caller> {
-        self.owner.get().map(|(caller, _)| caller)
+    /// Its latest caller, unless it is a stranger.
+    pub fn owner(&self) -> Option<Caller> {
+        lock(&self.owner).as_ref().map(|(caller, _)| caller.clone())
     }
 
     pub fn party(&self) -> Party {
         match self.owner() {
             Some(owner) => Party::Token(owner.name().into()),
-            None => Party::Strangers { from: self.from, are_costly: self.effort().spent >= COSTLY },
+            None => {
+                Party::Strangers { from: self.from, are_costly: lock(&self.effort).spent >= COSTLY }
+            }
         }
     }
 
     pub fn end_turn(&self, took: Duration) {
-        let mut effort = self.effort();
+        let mut effort = lock(&self.effort);
         *effort = Effort { spent: effort.spent + took, first_read: None };
     }
 
     fn may_read_in_this_turn(&self) -> bool {
         let now = Instant::now();
-        now - *self.effort().first_read.get_or_insert(now) < READING_PER_TURN
-    }
-
-    fn effort(&self) -> MutexGuard<'_, Effort> {
-        self.effort.lock().expect("a panic ends the process")
+        now - *lock(&self.effort).first_read.get_or_insert(now) < READING_PER_TURN
     }
 
     fn is_authenticated(&self) -> bool {
-        self.owner().is_some()
+        lock(&self.owner).is_some()
     }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic ends the process")
 }
 
 struct Entry {
@@ -196,7 +204,7 @@ impl Connections {
         self.known.retain(|entry| {
             entry.stays_if(entry.connection.upgrade().is_some_and(|connection| {
                 connection.quiet_sweeps.fetch_add(1, Ordering::Relaxed) < IDLE_SWEEPS
-                    && connection.owner().is_some_and(&is_valid)
+                    && connection.owner().is_some_and(|owner| is_valid(&owner))
             }))
         });
     }
@@ -319,6 +327,17 @@ mod tests {
         assert_eq!(connections.push_out_strangers().await, 2);
         let closed: Vec<_> = (0..tasks.len()).filter(|&at| tasks[at].is_finished()).collect();
         assert_eq!(closed, [2, 3]);
+    }
+
+    #[test]
+    fn a_connection_is_its_latest_callers_and_counts_against_that_one_alone() {
+        let [ann, bob] = [Role::Viewer, Role::Operator].map(Caller::example);
+        let count_free =
+            |caller: &Caller| Vec::from_iter(std::iter::from_fn(|| caller.connect())).len();
+        let (all, connection) = (count_free(&ann), Connection::new([127, 0, 0, 1].into(), -1));
+        assert!([&bob, &ann, &ann].into_iter().all(|caller| connection.authenticate(caller)));
+        assert_eq!(connection.owner().unwrap().name(), ann.name());
+        assert_eq!([&ann, &bob].map(count_free), [all - 1, all]);
     }
 
     #[tokio::test]

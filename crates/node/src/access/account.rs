@@ -71,6 +71,11 @@ impl Caller {
         self.account.grant.role
     }
 
+    /// Whether the two use the same shares.
+    pub fn shares_with(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.account, &other.account)
+    }
+
     /// Whether its rate is limited.
     pub fn has_rate(&self) -> bool {
         self.account.allowance.is_some()

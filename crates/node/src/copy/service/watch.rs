@@ -42,6 +42,7 @@ pub(super) struct Watchers {
 /// One client's watch.
 pub struct Watcher {
     service: Service,
+    caller: Caller,
     beat: watch::Receiver<u64>,
     /// In beats, as are the next two.
     period: u64,
@@ -99,6 +100,7 @@ impl Service {
         let now = *beat.borrow();
         let mut watcher = Watcher {
             service: self.clone(),
+            caller: caller.clone(),
             beat,
             period: period as u64,
             looked_at: now,
@@ -113,10 +115,13 @@ impl Service {
 
 impl Watcher {
     /// Waits for the points whose value or quality has changed. After a second there may be none.
-    /// It fails once the copy answers no reads.
+    /// It fails once the copy answers no reads, or the token is revoked or has expired.
     pub async fn next(&mut self) -> Result<Readings, Refusal> {
         loop {
             self.beat.changed().await.expect("we hold the service, which holds the beat");
+            if self.service.access().role_of(&self.caller).is_none() {
+                return Err(Refusal::Forbidden("the token has expired or been revoked".into()));
+            }
             let beat = *self.beat.borrow();
             let must_speak = beat - self.spoke_at >= LONGEST_SILENCE;
             // By multiples, so that watchers with one period look in the same wake-up.

@@ -1,0 +1,37 @@
+//! A token that is revoked ends everywhere, and takes no other with it.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
+
+use crate::harness::{Plant, RECIPE, block_on};
+
+/// The lines of a watch, begun on a connection that another token has used.
+fn watch_after(plant: &Plant, first: &str, watcher: &str) -> impl Iterator<Item = String> + use<> {
+    let (mut stream, body) =
+        (TcpStream::connect(plant.socket("a")).unwrap(), format!(r#"{{"points": ["{RECIPE}"]}}"#));
+    let head = format!("authorization: Bearer {watcher}\r\ncontent-length: {}", body.len());
+    write!(stream, "GET /v1/me HTTP/1.1\r\nauthorization: Bearer {first}\r\n\r\n").unwrap();
+    write!(stream, "POST /v1/watch HTTP/1.1\r\n{head}\r\n\r\n{body}").unwrap();
+    let mut lines = BufReader::new(stream).lines().map_while(Result::ok);
+    assert!(lines.any(|line| line.starts_with("data:")));
+    lines
+}
+
+#[test]
+fn a_watch_ends_with_its_own_token_whoever_used_its_connection_before() {
+    let plant = Plant::start("");
+    let [ann, bob] =
+        ["ann", "bob"].map(|name| plant.site.ok(&format!("token add {name} --role viewer")));
+    let anns = watch_after(&plant, bob.trim(), ann.trim());
+    let bobs = watch_after(&plant, ann.trim(), bob.trim());
+    plant.site.ok("token revoke ann");
+
+    let shows = |mut lines, value: f64| {
+        assert!(block_on(plant.client("a").write(&[(RECIPE, value)])).unwrap().saved);
+        let wanted = format!(r#""value":{value}"#);
+        Iterator::any(&mut lines, |line: String| line.contains(&wanted))
+    };
+    assert!(!shows(anns, 73.25), "ann saw what was written after her token was revoked");
+    // Her connection has now been closed, and so his would have been.
+    assert!(shows(bobs, 74.25));
+}
