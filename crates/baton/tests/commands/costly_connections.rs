@@ -3,10 +3,9 @@
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio_rustls::rustls::{ClientConnection, StreamOwned};
 
-use crate::harness::{Plant, RECIPE, Site, block_on};
+use crate::harness::{Plant, RECIPE, Site, allow_many_files, block_on};
 
 /// Nearly as many as a viewer may have.
 const CONNECTIONS_EACH: usize = 250;
@@ -48,8 +47,7 @@ fn key_updates(tls: &mut ClientConnection) -> Vec<u8> {
 
 /// Gives copy a several seconds of work at once, while every write needs it for a majority.
 fn assert_writes_are_saved_beside(plant: &Plant, tokens: &[Option<&str>]) {
-    let files = getrlimit(Resource::Nofile);
-    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).unwrap();
+    allow_many_files();
     let operator = plant.client_as("a", "ann --role operator");
     plant.kill(&["b"]);
     let tokens = tokens.repeat(CONNECTIONS_EACH);

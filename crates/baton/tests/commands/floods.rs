@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use baton_model::Line;
 use tokio::net::TcpSocket;
 
-use crate::harness::{Plant, Site, block_on};
+use crate::harness::{Plant, Site, allow_many_files, block_on};
 
 const LASTS: Duration = Duration::from_secs(5);
 
@@ -119,6 +119,29 @@ fn ask_from_afar(from: SocketAddr, to: SocketAddr, token: &str) -> io::Result<St
     let headers = format!("authorization: Bearer {token}\r\nconnection: close\r\n");
     stream.write_all(format!("GET /v1/status HTTP/1.1\r\n{headers}\r\n").as_bytes())?;
     io::read_to_string(stream)
+}
+
+#[test]
+fn a_viewer_who_shows_its_token_amid_silent_connections_keeps_no_operator_out() {
+    let plant = Plant::start_at(Site::alone(), "");
+    let (to, token) = (plant.socket("a").parse().unwrap(), plant.site.manifest().token);
+    let from = SocketAddr::new(plant.site.address(200).parse().unwrap(), 0);
+    let viewer = plant.site.ok("token add greedy --role viewer");
+    let show = format!("GET /v1/me HTTP/1.1\r\nauthorization: Bearer {}\r\n\r\n", viewer.trim());
+    allow_many_files();
+    let connect = || TcpStream::connect_timeout(&to, Duration::from_millis(10));
+    // Over the limit on strangers, by fewer than the kernel's queue holds.
+    let mut held: Vec<_> = std::iter::repeat_with(connect).flatten().take(1124).collect();
+    let answer = thread::scope(|scope| {
+        let operator = scope.spawn(|| ask_from_afar(from, to, &token));
+        for turn in (0..).take_while(|_| !operator.is_finished()) {
+            drop(held.get(turn).map(|mut stream| stream.write_all(show.as_bytes())));
+            held.extend(connect());
+            thread::sleep(Duration::from_millis(100));
+        }
+        operator.join().unwrap()
+    });
+    assert!(answer.as_ref().is_ok_and(|it| it.starts_with("HTTP/1.1 200")), "{answer:?}");
 }
 
 #[test]

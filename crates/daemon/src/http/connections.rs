@@ -114,10 +114,6 @@ impl Connection {
         let now = Instant::now();
         now - *lock(&self.effort).first_read.get_or_insert(now) < READING_PER_TURN
     }
-
-    fn is_authenticated(&self) -> bool {
-        lock(&self.owner).is_some()
-    }
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -137,6 +133,7 @@ pub struct Connections {
     /// The oldest first.
     strangers: VecDeque<Entry>,
     known: Vec<Entry>,
+    unlimited: u64,
 }
 
 impl Connections {
@@ -167,10 +164,10 @@ impl Connections {
         self.strangers.len() >= MAX_STRANGERS
     }
 
-    /// How many connections have shown a token. One that has closed may count until the next sweep.
-    pub fn count_known(&mut self) -> usize {
+    /// How many connections have so far been seen to show a token that has no rate.
+    pub fn count_unlimited(&mut self) -> u64 {
         self.sort_strangers();
-        self.known.len()
+        self.unlimited
     }
 
     /// Closes an eighth of the strangers, the oldest of the busiest addresses, and says how many.
@@ -224,10 +221,13 @@ impl Connections {
 
     fn sort_strangers(&mut self) {
         for entry in std::mem::take(&mut self.strangers) {
-            match entry.connection.upgrade() {
-                Some(connection) if connection.is_authenticated() => self.known.push(entry),
-                Some(_) => self.strangers.push_back(entry),
-                None => {}
+            let Some(connection) = entry.connection.upgrade() else { continue };
+            match connection.owner() {
+                Some(owner) => {
+                    self.unlimited += u64::from(!owner.has_rate());
+                    self.known.push(entry);
+                }
+                None => self.strangers.push_back(entry),
             }
         }
     }

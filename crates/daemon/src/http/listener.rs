@@ -121,9 +121,9 @@ impl Listener {
         service: &Service,
     ) {
         while self.is_crowded(connections) && patience.is_left() {
-            let known = connections.count_known();
+            let unlimited = connections.count_unlimited();
             pause.sleep(CROWDED_PAUSE).await;
-            if connections.count_known() == known {
+            if connections.count_unlimited() == unlimited {
                 patience.handle_wasted_pause();
             }
         }

@@ -2,8 +2,11 @@
 //!
 //! Clients that arrive together need a moment to show their tokens. But while we wait the kernel's
 //! queue fills, and it then drops newcomers, whoever they are. So a flood is waited for only once.
+//!
+//! Only a token without a rate may have so many connections, so only such a one buys more time. Any
+//! other could keep newcomers waiting for ever, by showing itself now and then amid a silent crowd.
 
-/// A second's worth of pauses in which nobody shows a token.
+/// A second's worth of pauses in which nobody shows such a token.
 const MOST_WASTED_PAUSES: u32 = 8;
 
 #[derive(Default)]

@@ -12,6 +12,7 @@ use baton_admin::manifest::ProcessId;
 use baton_admin::supervisor::die_with_parent;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 pub use self::plant::Plant;
 pub use self::site::{Running, Site};
@@ -53,6 +54,12 @@ pub fn eventually<T>(mut attempt: impl FnMut() -> Result<T, String>) -> T {
 
 pub fn block_on<T>(future: impl Future<Output = T>) -> T {
     tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(future)
+}
+
+/// Lets the tests hold more connections than the usual limit on open files.
+pub fn allow_many_files() {
+    let files = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).unwrap();
 }
 
 pub fn send(signal: Signal, pid: u32) {
