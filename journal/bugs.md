@@ -66,6 +66,7 @@ Those that are still open are in the README's known issues.
 - [An old value read `good`](an-old-value-read-good.md)
 ## Security, crashes and hangs
 
+- [A change to one token gave every other its shares anew](token-change-resets-every-share.md)
 - [A viewer kept every new client out](viewer-shuts-the-door.md)
 - [A revoked token's watch went on](revoked-watch-goes-on.md)
 - [Hosts that were off kept a copy from the living](dead-hosts-fill-send-buffer.md)

@@ -148,6 +148,8 @@ fn a_token_is_held_to_its_rate_and_its_connections_and_others_are_not() {
     let mut held: Vec<_> = (0..256).map(|_| eventually(admitted)).collect();
     assert!(admitted().unwrap_err().starts_with("HTTP/1.1 429"));
     assert!(ask(&plant.site.manifest().token).1.starts_with("HTTP/1.1 200"));
+    plant.client_as("a", "someone-else --role viewer");
+    assert!(admitted().is_err(), "another's new token has given this one a second share");
     held.pop();
     eventually(admitted);
 }

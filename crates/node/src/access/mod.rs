@@ -22,9 +22,11 @@ pub use self::account::{Caller, MAX_BODY};
 use self::sign_in::SignIn;
 use crate::node::{Live, Node};
 
+type Accounts = BTreeMap<Digest, Arc<Account>>;
+
 /// The tokens that a copy accepts at this moment.
 pub struct Access {
-    accounts: Live<BTreeMap<Digest, Arc<Account>>>,
+    accounts: Live<Accounts>,
     /// Takes the console's one-time codes.
     pub sign_in: SignIn,
     /// Sorted.
@@ -34,11 +36,10 @@ pub struct Access {
 impl Access {
     /// Reads the line's tokens, now and whenever their file changes.
     pub fn watch(node: &Node, changes_dir: &Path) -> Result<Self> {
-        let path = node.line_dir.api_tokens();
+        let (path, mut last) = (node.line_dir.api_tokens(), Accounts::new());
         let accounts = node.housekeeping.watch(vec![path.clone()], move || {
-            let ApiTokens(grants) = read_text(&path, ApiTokens::from_text)?;
-            let accounts = grants.into_iter().map(|(name, grant)| Account::new(name, grant));
-            Ok(accounts.map(|account| (account.grant.sha256, Arc::new(account))).collect())
+            last = accounts(read_text(&path, ApiTokens::from_text)?, &last);
+            Ok(last.clone())
         })?;
         let sign_in = SignIn::new(node, changes_dir)?;
         Ok(Self { accounts, sign_in, engineers_points: engineers_points(&node.line) })
@@ -71,6 +72,15 @@ impl Access {
         let account = self.accounts.load().get(digest)?.clone();
         account.grant.expires.is_none_or(|expires| clock::wall() < expires).then_some(account)
     }
+}
+
+/// A token that has not changed keeps its account, and so what it has used of its shares.
+fn accounts(ApiTokens(grants): ApiTokens, earlier: &Accounts) -> Accounts {
+    let account = |(name, grant): (String, Grant)| {
+        let kept = earlier.get(&grant.sha256).filter(|old| old.name == name && old.grant == grant);
+        (grant.sha256, kept.cloned().unwrap_or_else(|| Account::new(name, grant).into()))
+    };
+    grants.into_iter().map(account).collect()
 }
 
 /// Tuning, and the points in which control keeps its own records.

@@ -43,7 +43,7 @@ impl Housekeeping {
     pub fn watch<T: Send + Sync + 'static>(
         &self,
         files: Vec<PathBuf>,
-        load: impl Fn() -> Result<T> + Send + 'static,
+        mut load: impl FnMut() -> Result<T> + Send + 'static,
     ) -> Result<Live<T>> {
         let mut seen = stamps(&files);
         let live = Arc::new(ArcSwap::from_pointee(load()?));
