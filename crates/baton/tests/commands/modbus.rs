@@ -135,8 +135,10 @@ fn a_dead_gateway_starves_the_devices_watchdog_and_the_pump_then_stays_off() {
     let before = writes(&device, "pump").len();
     plant.restart(&["g1"]);
     wait_for_writes(&device, 10);
+    // A trip is shown only once it is saved, which takes as long as the disks do.
+    let shown = || plant.site.value("T1-PUMP.TRIP").as_f64().and_then(Trip::of);
+    assert_eq!(eventually(|| shown().ok_or("a trip".into())), Trip::SafeState);
     assert!(writes(&device, "pump")[before..].iter().all(|is_on| is_on == false));
-    assert_eq!(Trip::of(plant.site.value("T1-PUMP.TRIP").as_f64().unwrap()), Some(Trip::SafeState));
 }
 
 #[test]
