@@ -5,6 +5,7 @@ Those that are still open are in the README's known issues.
 
 ## A test fails now and then
 
+- [The test of a dead gateway's pump fails on a slow disk](pump-test-fails-on-a-slow-disk.md)
 - [The simulator's judge raises false alarms](the-judge-raises-false-alarms.md)
 
 ## Saved data is lost
@@ -44,6 +45,21 @@ Those that are still open are in the README's known issues.
 - [A late order undoes a saved stop](a-late-order-undoes-a-saved-stop.md)
 
 - [Two lines drove one device](two-lines-drove-one-device.md)
+- [A pump restarts when a Modbus bridge stops answering with exceptions](pump-restarts-behind-a-bridge.md)
+- [A pump restarts after its gateway has stalled](pump-restarts-after-a-stall.md)
+- [A pump restarts when its gateway returns just before the watchdog trips](pump-restarts-after-a-reconnection.md)
+- [A dose opens its valve again after the watchdog has closed it](dose-opens-twice.md)
+- [A valve that its watchdog closed is reopened with no command](stale-correction-reopens-a-valve.md)
+- [One lost Modbus request undoes a manual move](one-lost-request-undoes-a-manual-move.md)
+- [A dose runs on while one input request goes unanswered](dose-runs-on-behind-one-dead-read.md)
+- [A gateway that keeps crashing keeps its outputs where they were](crash-loop-feeds-the-watchdog.md)
+- [Commands are accepted but never reach the device](accepted-commands-never-leave.md)
+- [Machinery restarts when a full log disk has room again](machinery-restarts-after-a-full-log.md)
+- [A dose runs again after a blackout and a reseed](dose-runs-again-after-a-reseed.md)
+- [A dose starts on an interlock that is out of date](dose-on-a-stale-interlock.md)
+- [An old Modbus reading is used as good](old-modbus-reading-used-as-good.md)
+- [A watchdog that stops a barely turning pump goes unnoticed](watchdog-is-missed-at-a-small-output.md)
+- [The simulated plant obeys a command whose lease has run out](simulated-plant-obeys-after-its-lease.md)
 ## An epoch falls, or output is late
 
 - [`baton check` passed a plant that could not run](the-check-passed-a-plant-that-could-not-run.md)
@@ -64,6 +80,12 @@ Those that are still open are in the README's known issues.
 - [A line was `healthy` with a copy cut off](healthy-with-a-copy-cut-off.md)
 - [A copy that woke from a stall read `good`](a-woken-copy-read-good.md)
 - [An old value read `good`](an-old-value-read-good.md)
+- [A dose that its device never ended is done](endless-dose-is-done.md)
+- [A dose that ran for too long is done](dose-overruns-and-is-done.md)
+- [A dose that the watchdog ended during a stall is done](dose-through-a-stall-is-done.md)
+- [A line whose device ignores writes is healthy](unanswered-writes-look-healthy.md)
+- [A long dose turns unknown while it runs](running-dose-turns-unknown.md)
+- [The guide says that a watchdog trips more motors than it does](watchdog-trips-only-its-own-motors.md)
 ## Security, crashes and hangs
 
 - [A change to one token gave every other its shares anew](token-change-resets-every-share.md)

@@ -93,6 +93,7 @@ impl Thread {
         let now = self.clock.advance(readings);
         self.stepped = (t, now);
         if let (Machine::Gateway { gateway, .. }, Some(field)) = (&mut self.machine, &field) {
+            gateway.handle_moves(now, |position| Some(field.devices.last_moves[position]));
             gateway.handle_settled(now, !field.devices.is_stalled);
         }
         for input in self.unread.drain(..).chain(self.inbox.drain(..)) {
@@ -169,9 +170,10 @@ impl Machine {
                 }
                 let field = field.filter(|_| gateway.scan_is_due(now));
                 let changed = field.map(|field| {
-                    let (changed, findings) = field.scan();
+                    let (changed, findings) = field.scan(now.local);
                     inputs.update(&changed);
-                    findings.into_iter().for_each(|finding| gateway.handle_finding(finding));
+                    inputs.oldest = Some(now.local - field.sensors.lag);
+                    findings.into_iter().for_each(|finding| gateway.handle_finding(now, finding));
                     gateway.handle_scan(now, t - Time(0), inputs);
                     changed
                 });

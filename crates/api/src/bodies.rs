@@ -106,7 +106,7 @@ pub struct Neighbour {
     /// Whether it is a gateway that last said it simulates its devices.
     #[serde(default)]
     pub simulated: bool,
-    /// A gateway's devices that are `silent`, or `refuses_writes` or `refuses_reads`, by name.
+    /// A gateway's devices that are `silent`, or `refuses_writes`, `refuses_reads` or `misses_commands`, by name.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     #[schema(value_type = BTreeMap<String, String>)]
     pub faulty_devices: BTreeMap<String, baton_model::DeviceFault>,
@@ -327,7 +327,7 @@ pub struct ActionAnswer {
     /// With `cut`: for how long the gateway is sure to have held it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ran_ms: Option<u64>,
-    /// With `cut`: `interlock`, `safe_state`, `device_lost` or `gateway_restart`.
+    /// With `cut`: `interlock`, `safe_state`, `device_lost`, `gateway_restart` or `late`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub why: Option<baton_model::Cut>,

@@ -28,7 +28,7 @@ pub use alarm::AlarmState;
 pub use journal::Journal;
 pub use motor::{MotorState, Trip};
 pub use pid::{Pid, Stuck, Tuning};
-pub use section::{ROUNDING, Section, Shown};
+pub use section::{Section, Shown};
 pub use settings::{Offer, Settings};
 pub use state::{Patch, State};
 pub use step::{Aged, Readback, Sample, Step, Stepped};

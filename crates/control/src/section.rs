@@ -4,7 +4,8 @@ use std::marker::PhantomData;
 use std::time::Duration;
 
 use baton_model::{
-    ActuatorId, BootId, GatewayId, Line, LocalTime, PointId, Remote, Serial, Stamp, Timing,
+    ActuatorId, BootId, GatewayId, Line, LocalTime, PointId, ROUNDING, Remote, Serial, Stamp,
+    Timing,
 };
 
 use crate::alarm::AlarmBlock;
@@ -23,8 +24,6 @@ const LONGEST_STEP_CYCLES: u32 = 5;
 const CLOCK_START: Millis = 2 * 24 * 3_600_000;
 /// What an age and a stamp can lose together by being cut to milliseconds.
 const ROUNDED_MS: Millis = 2;
-/// Two outputs this close, in percent, are the same but for a device's rounding.
-pub const ROUNDING: f32 = 0.5;
 
 /// A computed point's value, and the least change of it that is worth showing.
 #[derive(Clone, Copy, Debug, PartialEq)]

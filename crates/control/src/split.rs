@@ -1,8 +1,7 @@
 //! From a loop's output to the positions of its actuators, and back.
 
-use baton_model::Leg;
+use baton_model::{Leg, ROUNDING};
 
-use crate::ROUNDING;
 use crate::layout::Layout;
 use crate::pid::glide;
 use crate::scan::{Scan, Upset};

@@ -14,5 +14,7 @@ mod message;
 mod transfer;
 
 pub use driver::{Driver, DriverEffect, Trace};
-pub use gateway::{Gateway, GatewayEffect, HolderHistory, Inputs, LoggedAction, Record, Tenure};
+pub use gateway::{
+    Gateway, GatewayEffect, HolderHistory, Inputs, LoggedAction, MOST_REMEMBERED, Record, Tenure,
+};
 pub use message::{Command, Computed, Message, Scan, StateId};

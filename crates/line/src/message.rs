@@ -1,5 +1,7 @@
 //! Everything that travels on the lease plane's socket.
 
+use std::time::Duration;
+
 use baton_control::{Patch, Sample};
 use baton_lease::{Cause, Proof, Report};
 use baton_model::{Action, ActionId, BootId, Epoch, Outcome, Stamp};
@@ -41,10 +43,19 @@ pub struct Scan {
     pub report: Report,
     /// What it read.
     pub sample: Sample,
+    /// How old the oldest good reading already was when the sample was taken.
+    pub input_lag: Duration,
     /// Whether the command for it is still owed.
     pub awaits_command: bool,
     /// The state of the last command that this life of the gateway has obeyed.
     pub state: Option<StateId>,
+}
+
+impl Scan {
+    /// When its oldest good reading was taken.
+    pub fn read(&self) -> Stamp {
+        self.sample.taken.earlier_by(self.input_lag)
+    }
 }
 
 /// Names a section's state by the command that brought it. A later state has a higher name.
@@ -80,8 +91,10 @@ impl Command {
 pub struct Computed {
     /// The state that the holder last knew the gateway to hold. This one descends from it.
     pub origin: Option<StateId>,
-    /// The steps in between: each one's number in the epoch, and the stamp of its scan.
+    /// The steps in between: each one's number in the epoch, and [when its inputs were read](Scan::read).
     pub by_way_of: Vec<(u64, Stamp)>,
+    /// The [`Scan::input_lag`] of its own scan.
+    pub input_lag: Duration,
     /// What `patch` applies to. `None` is the blank state.
     pub base: Option<StateId>,
     /// The changes.

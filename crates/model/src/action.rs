@@ -40,7 +40,7 @@ impl Action {
 /// What a gateway says of an action. Disks hold these by number, so a new one goes last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Outcome {
-    /// It ran for its whole time.
+    /// Its device was switched on and off on time.
     Done,
     /// Its deadline passed first. It never ran and never will.
     Expired,
@@ -50,9 +50,9 @@ pub enum Outcome {
     Unknown,
     /// The gateway accepted it, and has yet to say how it ended.
     Running,
-    /// It was ended early.
+    /// It was ended early or late, or its end was not seen.
     Cut {
-        /// For how long the gateway is sure to have held it.
+        /// For how long the gateway saw it held. With [`Cut::Late`], the longest that it can have run.
         ran: Duration,
         /// What ended it.
         why: Cut,
@@ -68,7 +68,7 @@ impl Outcome {
     }
 }
 
-/// What ended an action early.
+/// Why an action did not run for just its time. Disks hold these by number, so a new one goes last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Cut {
@@ -80,4 +80,6 @@ pub enum Cut {
     SafeState,
     /// One of its actuator's interlocks came to hold.
     Interlock,
+    /// Its end reached the device late, because the gateway stalled or the device was slow.
+    Late,
 }

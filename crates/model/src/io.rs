@@ -4,6 +4,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Deadline, PointId};
 
+/// Two outputs this close, in percent, are the same but for a device's rounding.
+pub const ROUNDING: f32 = 0.5;
+/// An output this close to its safe value stands at it: one step of a converter of ten bits. It is
+/// finer than [`ROUNDING`], since a pump that barely turns has not stopped.
+const SAFE_WITHIN: f32 = 0.1;
+
 /// A gateway's sensors and actuators: the simulated plant, or real I/O.
 ///
 /// The gateway calls these on the thread that accepts commands, so none of them may block. The
@@ -13,6 +19,11 @@ pub trait Io {
     /// Takes the readings of a new cycle, and appends those that changed since the last scan.
     /// The first scan appends them all. A reading of bad quality is NaN.
     fn scan(&mut self, changed: &mut Vec<(PointId, f32)>);
+
+    /// When the oldest good reading that control uses was taken, if that was before the last scan.
+    fn oldest_reading(&self) -> Option<Deadline> {
+        None
+    }
 
     /// Where the actuators stand, in percent of span, by position.
     fn outputs(&self) -> &[f32];
@@ -31,9 +42,9 @@ pub trait Io {
         self.write(&outputs);
     }
 
-    /// Whether this is the last value that the device has acknowledged for the actuator at `position`.
-    fn has_delivered(&self, _position: usize, _value: f32) -> bool {
-        true
+    /// The last move of the actuator at `position` that its device has confirmed, if it says.
+    fn last_move(&self, _position: usize) -> Option<Move<Deadline>> {
+        None
     }
 
     /// Whether nothing more of the holder's writes can be sent to a device.
@@ -58,10 +69,12 @@ pub trait Io {
 pub enum DeviceFault {
     /// It does not answer, or never has.
     Silent,
-    /// It refuses to take an output, or the heartbeat.
+    /// It refuses or ignores the writes of an output, or of the heartbeat.
     RefusesWrites,
     /// It refuses to give an input.
     RefusesReads,
+    /// Commands come with too little of their lease left for a write to it.
+    MissesCommands,
 }
 
 /// News of one device's actuators.
@@ -70,5 +83,33 @@ pub enum Finding {
     /// Those at these positions are out of reach, or their device refuses to move them.
     Lost(Vec<usize>),
     /// They are in reach, and this is where they stand.
-    Found(Vec<(usize, f32)>),
+    Found(Vec<Found>),
+}
+
+/// An actuator, as its device has it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Found {
+    /// Which one.
+    pub position: usize,
+    /// Where it stands.
+    pub value: f32,
+    /// Whether anything but the gateway's orders may have put it there. If not, and it is not
+    /// where it was commanded to be, then the command never arrived.
+    pub has_moved: bool,
+}
+
+/// An actuator's arrival at a value, and the times between which that happened.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Move<T> {
+    /// Where it has stood since.
+    pub value: f32,
+    /// When it was last known to stand where it did before.
+    pub earliest: T,
+    /// When it was first known to stand here.
+    pub latest: T,
+}
+
+/// Whether an output stands at its safe value.
+pub fn stands_safe(value: f32, safe: f32) -> bool {
+    (value - safe).abs() <= SAFE_WITHIN
 }

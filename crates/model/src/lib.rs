@@ -34,7 +34,7 @@ pub use config::{ConfigError, device_addresses, example};
 pub use epoch::Epoch;
 pub use founding::{Founding, Member};
 pub use ids::{ActuatorId, BootId, CopyId, GatewayId, NodeId, PointId, Roster};
-pub use io::{DeviceFault, Finding, Io};
+pub use io::{DeviceFault, Finding, Found, Io, Move, ROUNDING, stands_safe};
 pub use line::{Actuator, CopyConfig, GatewayConfig, Line, Restart, Takeover};
 pub use owner::{Foreign, Identity, Owner};
 pub use sanity_limit::SanityLimit;

@@ -95,6 +95,11 @@ impl Clock {
     pub fn deadline(&self, time: LocalTime) -> Deadline {
         Deadline(self.last.map(|reading| reading + (time - self.now.local)))
     }
+
+    /// This clock's time at a moment that another thread has noted.
+    pub fn time_of(&self, moment: Deadline) -> LocalTime {
+        self.now.local + moment.left(self.last) - moment.overdue(self.last)
+    }
 }
 
 /// A [`LocalTime`] in terms of the system's two clocks, so that it means the same on every thread
@@ -106,6 +111,11 @@ impl Deadline {
     /// How long is left, given the two clocks' present readings.
     pub fn left(self, readings: [Duration; 2]) -> Duration {
         self.0[0].saturating_sub(readings[0]).min(self.0[1].saturating_sub(readings[1]))
+    }
+
+    /// How long ago it came, given the same.
+    pub fn overdue(self, readings: [Duration; 2]) -> Duration {
+        readings[0].saturating_sub(self.0[0]).max(readings[1].saturating_sub(self.0[1]))
     }
 }
 
@@ -142,6 +152,12 @@ impl Stamp {
     pub fn since(self, earlier: Self) -> Option<Duration> {
         let micros = self.micros.saturating_sub(earlier.micros);
         (self.boot == earlier.boot).then_some(Duration::from_micros(micros))
+    }
+
+    /// The stamp of a moment that was `span` before this one.
+    pub fn earlier_by(self, span: Duration) -> Self {
+        let span = span.as_micros().try_into().unwrap_or(u64::MAX);
+        Self { micros: self.micros.saturating_sub(span), ..self }
     }
 
     /// The earliest stamp after this one.

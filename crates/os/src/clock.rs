@@ -26,6 +26,11 @@ impl SystemClock {
     pub fn deadline(&self, time: LocalTime) -> Deadline {
         self.0.deadline(time)
     }
+
+    /// Its time at a [`moment`] that another thread has noted.
+    pub fn time_of(&self, moment: Deadline) -> LocalTime {
+        self.0.time_of(moment)
+    }
 }
 
 /// The deadline that is `span` from now.
@@ -36,6 +41,16 @@ pub fn deadline_in(span: Duration) -> Deadline {
 /// How long there is until `deadline`.
 pub fn left_until(deadline: Deadline) -> Duration {
     deadline.left(readings())
+}
+
+/// The present, in a form that means the same on every thread.
+pub fn moment() -> Deadline {
+    deadline_in(Duration::ZERO)
+}
+
+/// How long ago a [`moment`] was. It counts through a stall, and through a suspend.
+pub fn since(moment: Deadline) -> Duration {
+    moment.overdue(readings())
 }
 
 fn readings() -> [Duration; 2] {

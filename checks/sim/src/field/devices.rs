@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use baton_model::{Finding, GatewayId, Line, LocalTime};
+use baton_model::{Finding, Found, GatewayId, Line, LocalTime, Move};
 
 use crate::setup::PUMP;
 
@@ -24,6 +24,8 @@ pub(crate) struct Devices {
     pub outputs: Vec<f32>,
     /// Where the gateway last put them or found them.
     pub known: Vec<f32>,
+    /// The last that the gateway has seen of each. That of a device which it has never reached is NaN.
+    pub last_moves: Vec<Move<LocalTime>>,
     /// Until when the holder's writes may leave, on the gateway's clock.
     pub permit: Option<LocalTime>,
     /// Whether a write is in flight and unanswered. The holder's later ones never leave.
@@ -44,6 +46,7 @@ impl Devices {
         let outputs: Vec<_> = actuators.iter().map(|actuator| actuator.rest).collect();
         Self {
             known: outputs.clone(),
+            last_moves: outputs.iter().map(|&value| moved(value, LocalTime::default())).collect(),
             outputs,
             permit: None,
             is_stalled: false,
@@ -72,34 +75,35 @@ impl Devices {
     }
 
     /// Moves the actuators for the holder. A device that is away misses it.
-    pub fn write(&mut self, outputs: Vec<f32>) {
+    pub fn write(&mut self, now: LocalTime, outputs: Vec<f32>) {
         if self.is_stalled {
             return;
         }
         for (position, &value) in outputs.iter().enumerate() {
             if !self.is_away(position) {
-                self.outputs[position] = value;
+                self.put(now, position, value);
             }
         }
         self.known = outputs;
     }
 
-    pub fn retreat(&mut self, moves: Vec<(usize, f32)>) {
+    pub fn retreat(&mut self, now: LocalTime, moves: Vec<(usize, f32)>) {
         for (position, value) in moves {
             self.known[position] = value;
             if self.is_away(position) {
                 self.retreats.push((position, value));
             } else {
-                self.outputs[position] = value;
+                self.put(now, position, value);
             }
         }
     }
 
     /// A device that has returned is read back, and then given the retreats that waited for it.
-    pub fn scan(&mut self) -> Vec<Finding> {
-        let findings = Device::BOTH.into_iter().filter_map(|device| self.look_at(device)).collect();
+    pub fn scan(&mut self, now: LocalTime) -> Vec<Finding> {
+        let findings =
+            Device::BOTH.into_iter().filter_map(|device| self.look_at(now, device)).collect();
         let waiting = std::mem::take(&mut self.retreats);
-        self.retreat(waiting);
+        self.retreat(now, waiting);
         findings
     }
 
@@ -107,18 +111,35 @@ impl Devices {
         (self.permit, self.is_known_lost) = (None, [false; 2]);
         self.known.clone_from(&self.outputs);
         self.retreats.clear();
+        for position in 0..self.outputs.len() {
+            let value = if self.is_away(position) { f32::NAN } else { self.outputs[position] };
+            self.last_moves[position] = moved(value, LocalTime::default());
+        }
     }
 
-    fn look_at(&mut self, device: Device) -> Option<Finding> {
+    fn put(&mut self, now: LocalTime, position: usize, value: f32) {
+        self.outputs[position] = value;
+        if self.last_moves[position].value != value {
+            self.last_moves[position] = moved(value, now);
+        }
+    }
+
+    fn read_back(&mut self, now: LocalTime, position: usize) -> Found {
+        let value = self.outputs[position];
+        let has_moved = self.last_moves[position].value != value;
+        self.known[position] = value;
+        self.put(now, position, value);
+        Found { position, value, has_moved }
+    }
+
+    fn look_at(&mut self, now: LocalTime, device: Device) -> Option<Finding> {
         let (at, positions) = (device as usize, self.positions(device));
         let was_known_lost = std::mem::replace(&mut self.is_known_lost[at], self.is_lost[at]);
         if self.is_lost[at] {
             return (!was_known_lost).then(|| Finding::Lost(positions.collect()));
         }
-        std::mem::take(&mut self.was_away[at]).then(|| {
-            self.known[positions.clone()].copy_from_slice(&self.outputs[positions.clone()]);
-            Finding::Found(positions.map(|position| (position, self.outputs[position])).collect())
-        })
+        std::mem::take(&mut self.was_away[at])
+            .then(|| Finding::Found(positions.map(|at| self.read_back(now, at)).collect()))
     }
 
     /// Whether a write to this position would be missed.
@@ -133,4 +154,8 @@ impl Devices {
             Device::Pump => PUMP..self.outputs.len(),
         }
     }
+}
+
+fn moved(value: f32, at: LocalTime) -> Move<LocalTime> {
+    Move { value, earliest: at, latest: at }
 }

@@ -3,7 +3,7 @@
 mod devices;
 mod sensors;
 
-use baton_model::{Finding, PointId};
+use baton_model::{Finding, LocalTime, PointId};
 
 pub use self::devices::Device;
 pub(crate) use self::devices::Devices;
@@ -16,8 +16,8 @@ pub(crate) struct Field {
 
 impl Field {
     /// The readings that changed, and the devices that were lost or found, since the last scan.
-    pub fn scan(&mut self) -> (Vec<(PointId, f32)>, Vec<Finding>) {
-        (self.sensors.scan(self.devices.is_lost(Device::Valves)), self.devices.scan())
+    pub fn scan(&mut self, now: LocalTime) -> (Vec<(PointId, f32)>, Vec<Finding>) {
+        (self.sensors.scan(self.devices.is_lost(Device::Valves)), self.devices.scan(now))
     }
 
     /// A new process knows nothing of what the last one was told.

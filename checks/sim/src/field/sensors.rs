@@ -1,6 +1,7 @@
 //! What one gateway's sensors read.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use baton_model::PointId;
 use fastrand::Rng;
@@ -20,6 +21,8 @@ pub(crate) struct Sensors {
     /// Those that only operators look at, with their readings.
     displayed: Vec<(PointId, f32)>,
     pub changes_per_scan: usize,
+    /// How old the readings already are when they are scanned.
+    pub lag: Duration,
     /// In the present life of the gateway.
     scans: u32,
     /// Its own, so that noise changes nothing else that is left to chance.
@@ -37,6 +40,7 @@ impl Sensors {
             noise: setup.noise_percent,
             displayed: tank.displayed.iter().map(|&point| (point, 0.0)).collect(),
             changes_per_scan: setup.changes_per_scan,
+            lag: Duration::ZERO,
             scans: 0,
             rng: Rng::with_seed(seed),
         }

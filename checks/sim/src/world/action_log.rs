@@ -11,29 +11,32 @@ use baton_model::ActionId;
 pub(super) struct ActionLog {
     /// Each with the time at which it began, while the life that accepted it lasts.
     actions: BTreeMap<ActionId, (LoggedAction, Option<Time>)>,
+    /// When this life last logged anything.
+    last_record: Option<Time>,
 }
 
 impl ActionLog {
     pub fn note(&mut self, t: Time, record: &Record) {
+        let passed = t - self.last_record.replace(t).unwrap_or(t);
         for (action, since) in self.actions.values_mut() {
             action.ran = since.map_or(action.ran, |since| t - since);
+            action.ended_ago = action.ended_ago.map(|ago| ago + passed);
         }
         if let Record::Action { action, .. } = record {
             let (boot, id, ran) = (action.stamp.boot(), action.id.clone(), Duration::ZERO);
-            let logged = LoggedAction { boot, id, ran, has_ended: false, cut: None };
+            let logged = LoggedAction { boot, id, ran, ended_ago: None, cut: None };
             self.actions.insert(action.id.clone(), (logged, Some(t)));
         } else if let Record::ActionEnded { id, ran, cut } = record
             && let Some((action, since)) = self.actions.get_mut(id)
         {
-            (action.has_ended, action.ran, action.cut, *since) = (true, *ran, *cut, None);
+            (action.ran, action.cut, *since) = (*ran, *cut, None);
+            action.ended_ago = Some(Duration::ZERO);
         }
     }
 
-    /// As in a real node, only those that have not ended are carried into the new life's file.
     pub fn begin_life(&mut self) -> Vec<LoggedAction> {
-        let found = self.actions.values().map(|(action, _)| action.clone()).collect();
-        self.actions.retain(|_, (action, _)| !action.has_ended);
+        self.last_record = None;
         self.actions.values_mut().for_each(|(_, since)| *since = None);
-        found
+        self.actions.values().map(|(action, _)| action.clone()).collect()
     }
 }

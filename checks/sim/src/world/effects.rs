@@ -12,7 +12,7 @@ use super::host::Process;
 use super::{Event, World, trace};
 use crate::network::up_to;
 use crate::thread::{Input, Machine, Output};
-use crate::{Path, Plane, ms};
+use crate::{PUMP, Path, Plane, ms};
 
 /// How often a sync that hangs or fails is looked at again.
 const SYNC_RETRY: Duration = ms(20);
@@ -179,8 +179,20 @@ impl World {
                 self.send(at, to, Plane::Lease, message, Input::Lease);
             }
             GatewayEffect::SaveFence(fence) => self.save_epoch(at, fence),
-            GatewayEffect::Move(outputs) => self.field(gateway).devices.write(outputs),
-            GatewayEffect::Retreat(moves) => self.field(gateway).devices.retreat(moves),
+            GatewayEffect::Move(outputs) => {
+                let now = self.hosts[at].drive_time(self.now);
+                self.field(gateway).devices.write(now, outputs);
+            }
+            GatewayEffect::Retreat(moves) => {
+                let now = self.hosts[at].drive_time(self.now);
+                let devices = &mut self.field(gateway).devices;
+                let pump = devices.outputs[PUMP];
+                devices.retreat(now, moves);
+                // As real I/O does, so that the dose has its verdict at once.
+                if devices.outputs[PUMP] != pump {
+                    self.wake_after(at, Plane::Lease, Duration::ZERO);
+                }
+            }
             GatewayEffect::Permit(until) => self.field(gateway).devices.permit = until,
             GatewayEffect::Ready(fence) => {
                 trace!(self, Story, Some(node), "is ready, with fence {fence}");
@@ -207,7 +219,7 @@ impl World {
                         others.filter(|&other| self.hosts[self.position(other)].is_up_to_date());
                     self.judge.check_windows(self.now, gateway, *epoch, &awake.collect::<Vec<_>>());
                 }
-                self.hosts[at].action_log.note(decided, &record);
+                self.hosts[at].note_logged(decided, &record);
                 self.history.log.push((decided, gateway, record.clone()));
                 let field = self.hosts[at].field.as_ref().expect("every gateway has a field");
                 self.judge.logged(decided, gateway, record, &field.devices);

@@ -81,7 +81,8 @@ impl World {
     /// A gateway's log is gone, so its next life knows of no action.
     pub fn lose_log(&mut self, gateway: GatewayId) {
         let at = self.position(gateway);
-        (self.hosts[at].logged, self.hosts[at].action_log) = Default::default();
+        let host = &mut self.hosts[at];
+        (host.logged, host.action_log, host.safe_at) = Default::default();
     }
 
     /// The ceiling or fence that is on a node's disk.

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use baton_audit::Time;
 use baton_lease::{Elector, Signer};
-use baton_line::{Driver, Gateway, Inputs};
-use baton_model::{BootId, Epoch, Line, NodeId, Now};
+use baton_line::{Driver, Gateway, Inputs, Record};
+use baton_model::{BootId, Epoch, Line, LocalTime, NodeId, Now};
 use baton_points::{Publisher, Replica, Standing};
 use fastrand::Rng;
 
@@ -29,6 +29,8 @@ pub(super) struct Host {
     /// The last epoch in a gateway's log, if a story has it keep one from life to life.
     pub logged: Option<Epoch>,
     pub action_log: ActionLog,
+    /// By a gateway's log: when the safe state is due, if a life has begun or it has come since the last command.
+    pub safe_at: Option<Time>,
     pub faults: HostFaults,
     pub process: Option<Process>,
     pub spins: [u32; 2],
@@ -73,6 +75,7 @@ impl Host {
             field,
             logged: None,
             action_log: ActionLog::default(),
+            safe_at: None,
             faults: HostFaults::default(),
             process: None,
             spins: [0; 2],
@@ -102,7 +105,9 @@ impl Host {
                 self.action_log
                     .begin_life()
                     .into_iter()
-                    .for_each(|a| gateway.handle_logged_action(a));
+                    .for_each(|a| gateway.handle_logged_action(now, a));
+                let safe_at = *self.safe_at.get_or_insert(t + line.timing.hold);
+                gateway.handle_uncommanded(line.timing.hold - (safe_at.max(t) - t));
                 let mut publisher = Publisher::new(line.clone(), me, boot);
                 publisher.handle_recovered(&self.disk.positions, epoch == Some(Epoch::NONE));
                 [
@@ -115,6 +120,16 @@ impl Host {
         let standing = [Standing::CatchingUp; 2];
         self.process = Some(Process { boot, threads, standing });
         boot
+    }
+
+    /// Keeps what a gateway's next life would learn from this record.
+    pub fn note_logged(&mut self, t: Time, record: &Record) {
+        self.action_log.note(t, record);
+        match record {
+            Record::Cycle { .. } => self.safe_at = None,
+            Record::SafeState => self.safe_at = Some(t),
+            _ => {}
+        }
     }
 
     pub fn boot(&self) -> Option<BootId> {
@@ -136,6 +151,12 @@ impl Host {
 
     pub fn thread(&mut self, plane: Plane) -> Option<&mut Thread> {
         self.process.as_mut().map(|process| &mut process.threads[plane as usize])
+    }
+
+    /// What the lease plane's clock would read now. Its thread may have stalled since its last step.
+    pub fn drive_time(&self, t: Time) -> LocalTime {
+        let process = self.process.as_ref().expect("only a running gateway moves its devices");
+        process.threads[Plane::Lease as usize].clock.clone().advance(self.clock.read(t)).local
     }
 
     /// Gives a thread its step. Returns how long it may then sleep, on its own clock.

@@ -33,6 +33,11 @@ impl World {
         }
     }
 
+    /// From now on, a gateway's readings are this old when it scans them, as a slow device's are.
+    pub fn set_reading_lag(&mut self, gateway: GatewayId, lag: std::time::Duration) {
+        self.field(gateway).sensors.lag = lag;
+    }
+
     /// Where a gateway's actuators stand: the loop's valve, the hand station's, and the pump.
     pub fn outputs(&mut self, gateway: GatewayId) -> &[f32] {
         &self.field(gateway).devices.outputs

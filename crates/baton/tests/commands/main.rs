@@ -11,6 +11,7 @@ mod console;
 mod control;
 mod costly_connections;
 mod deployment;
+mod devices;
 mod doses;
 mod first_line;
 mod floods;

@@ -23,13 +23,13 @@ fn wait_for_status(plant: &Plant, copy: &str, is_so: impl Fn(&Status) -> bool) -
 }
 
 /// Restarts a node from a shell that runs `script` first.
-fn restart_after(plant: &Plant, node: &str, script: &str) {
+pub fn restart_after(plant: &Plant, node: &str, script: &str) {
     let wrapper = ["sh", "-c", &format!(r#"{script}; exec "$0" "$@""#)].map(Into::into).into();
     plant.supervisor.set_launch(&id(node), Launch { wrapper, ..Launch::default() });
     plant.restart(&[node]);
 }
 
-fn run(command: &str) {
+pub fn run(command: &str) {
     assert!(Command::new("sh").args(["-c", command]).status().unwrap().success(), "{command}");
 }
 

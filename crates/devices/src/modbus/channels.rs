@@ -64,6 +64,11 @@ pub fn checked((channel, value): (&Channel, f32)) -> f32 {
     if (low - slack..=high + slack).contains(&value.into()) { value } else { f32::NAN }
 }
 
+/// What an output reads back as, once it has been given `value`.
+pub fn rounded(channel: &Channel, value: f32) -> f32 {
+    decode(channel, &encode(channel, value).collect::<Vec<_>>())
+}
+
 fn decode(channel: &Channel, words: &[u16]) -> f32 {
     let both = || {
         let [high, low] = in_order(channel, [words[0], words[1]]);

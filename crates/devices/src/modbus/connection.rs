@@ -21,6 +21,14 @@ pub struct Connection {
     client: Option<Context>,
     timeout: Duration,
     timer: Timer,
+    /// Whether the device itself has answered since this was last cleared.
+    pub has_answered: bool,
+}
+
+/// Whether a bridge has answered for a device that it cannot reach.
+pub fn is_from_bridge<T>(answer: &Answer<T>) -> bool {
+    use ExceptionCode::{GatewayPathUnavailable, GatewayTargetDevice};
+    matches!(answer, Err(GatewayPathUnavailable | GatewayTargetDevice))
 }
 
 /// What a connection runs over.
@@ -58,7 +66,7 @@ impl Connection {
 
     fn over(stream: impl Stream, device: &Device, timer: Timer) -> Self {
         let client = Some(tcp::attach_slave(stream, Slave(device.unit_id)));
-        Self { client, timeout: device.timeout, timer }
+        Self { client, timeout: device.timeout, timer, has_answered: false }
     }
 
     /// Gives one word for each address, be it a register or a bit.
@@ -107,6 +115,7 @@ impl Connection {
             () = self.timer.sleep(self.timeout) => bail!("no answer came in {:?}", self.timeout),
         };
         self.client = Some(client);
+        self.has_answered |= !is_from_bridge(&answer);
         Ok(answer)
     }
 }

@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use baton_model::modbus::Device;
-use baton_model::{Deadline, DeviceFault};
+use baton_model::{Deadline, DeviceFault, Move};
 use baton_os::threads::Waker;
+
+use super::channels;
 
 /// What the gateway wants of a device.
 #[derive(Clone, Default)]
@@ -19,8 +21,14 @@ pub struct Orders {
     /// The holder's latest command, unless it has been withdrawn.
     pub command: Option<Command>,
     /// The gateway's own moves, by position. They overrule the command, so they are the later word.
-    pub retreats: BTreeMap<usize, f32>,
-    pub retreats_ordered: u64,
+    pub retreats: BTreeMap<usize, Retreat>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Retreat {
+    /// A later one has a higher number.
+    pub number: u64,
+    pub value: f32,
 }
 
 #[derive(Clone)]
@@ -29,30 +37,42 @@ pub struct Command {
     /// For all the gateway's actuators.
     pub outputs: Arc<[f32]>,
     pub until: Deadline,
-    /// It goes over this connection or not at all: on the next, the outputs may stand elsewhere.
-    pub connection: u64,
+    /// The last read-back of which the gateway had heard. After another, the command is void.
+    pub read_back: u64,
 }
 
-/// What a connected device last said.
+/// What the link knows of its device's outputs.
 pub struct Report {
-    pub connection: u64,
-    /// Its outputs, as they stood when the connection was made.
-    pub found: Arc<[f32]>,
-    pub readings: Vec<f32>,
-    pub fresh_until: Deadline,
-    /// The positions of the outputs whose last write it refused.
-    pub refused: Vec<usize>,
+    /// How often they have been read back.
+    pub read_backs: u64,
+    /// By position, once they are known.
+    pub outputs: BTreeMap<usize, Output>,
+    /// The positions of those that commands do not reach.
+    pub lost: Vec<usize>,
     pub fault: Option<DeviceFault>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Output {
+    pub last_move: Move<Deadline>,
+    /// The read-back that last showed it to have been moved by anything but the gateway's orders.
+    pub upset_at: u64,
+}
+
+/// The answer to one request for inputs.
+pub struct Readings {
+    pub values: Vec<f32>,
+    pub asked_at: Deadline,
 }
 
 pub struct Mailbox {
     orders: ArcSwap<Orders>,
-    report: ArcSwapOption<Report>,
+    report: ArcSwap<Report>,
+    /// For each block of inputs, so that a slow device's first readings do not wait for its last.
+    pub readings: Vec<ArcSwapOption<Readings>>,
     is_writing: AtomicBool,
     /// The last command that the link has taken. It never takes one twice.
     taken: AtomicU64,
-    /// The bits of the last value that the device has acknowledged for each of its positions.
-    acknowledged: BTreeMap<usize, AtomicU32>,
     pub link_waker: Waker,
     drive_waker: Waker,
 }
@@ -62,13 +82,18 @@ pub struct Writing(Arc<Mailbox>);
 
 impl Mailbox {
     pub fn new(device: &Device, drive_waker: Waker) -> io::Result<Self> {
-        let nothing_yet = |&(position, _): &_| (position, f32::NAN.to_bits().into());
+        let unheard = Report {
+            read_backs: 0,
+            outputs: BTreeMap::new(),
+            lost: device.outputs.iter().map(|&(position, _)| position).collect(),
+            fault: Some(DeviceFault::Silent),
+        };
         Ok(Self {
             orders: ArcSwap::default(),
-            report: ArcSwapOption::empty(),
+            report: ArcSwap::from_pointee(unheard),
+            readings: channels::blocks(&device.inputs).map(|_| ArcSwapOption::empty()).collect(),
             is_writing: AtomicBool::new(false),
             taken: AtomicU64::new(0),
-            acknowledged: device.outputs.iter().map(nothing_yet).collect(),
             link_waker: Waker::new()?,
             drive_waker,
         })
@@ -83,20 +108,16 @@ impl Mailbox {
         self.orders.load_full()
     }
 
-    pub fn file(&self, report: Option<Report>) {
-        self.report.store(report.map(Arc::new));
+    pub fn file(&self, report: Report) {
+        self.report.store(Arc::new(report));
     }
 
-    pub fn report(&self) -> Option<Arc<Report>> {
+    pub fn report(&self) -> Arc<Report> {
         self.report.load_full()
     }
 
-    pub fn note_acknowledged(&self, position: usize, value: f32) {
-        self.acknowledged[&position].store(value.to_bits(), SeqCst);
-    }
-
-    pub fn has_acknowledged(&self, position: usize, value: f32) -> bool {
-        self.acknowledged.get(&position).is_some_and(|bits| bits.load(SeqCst) == value.to_bits())
+    pub fn wake_drive_thread(&self) {
+        self.drive_waker.wake();
     }
 
     /// The drive thread withdraws a command and then looks at the flag. The link raises the flag

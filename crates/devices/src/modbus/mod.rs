@@ -5,6 +5,7 @@
 
 mod channels;
 mod connection;
+mod knowledge;
 mod link;
 mod mailbox;
 mod refusals;
@@ -16,40 +17,47 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_model::modbus::Device;
-use baton_model::{Deadline, DeviceFault, Finding, GatewayId, Io, Line, PointId};
-use baton_os::clock::{deadline_in, left_until};
+use baton_model::{Deadline, DeviceFault, Finding, Found, GatewayId, Io, Line, Move, PointId};
+use baton_os::clock::{deadline_in, since};
 use baton_os::threads::{self, Waker};
 
 pub use self::connection::read_device;
 use self::link::Link;
-use self::mailbox::{Command, Mailbox, Orders, Report};
+use self::mailbox::{Command, Mailbox, Orders, Output, Report, Retreat};
+
+/// The share of `max_input_age_ms` for which a reading is good. The rest is for the way to the
+/// holder and back, or a device that falls silent would get its whole gateway's commands rejected.
+const GOOD_FOR: f32 = 0.8;
 
 /// A gateway's devices, as its drive thread sees them.
 pub struct Modbus {
     devices: Vec<Remote>,
     outputs: Vec<f32>,
     permit: Option<Deadline>,
-    commands: u64,
+    /// The number of the last command or retreat.
+    last_order: u64,
     cycle: Duration,
+    good_for: Duration,
     has_scanned: bool,
     findings: Vec<Finding>,
 }
 
 struct Remote {
-    config: Device,
+    config: Arc<Device>,
     mailbox: Arc<Mailbox>,
     orders: Orders,
-    /// The connection of which the gateway last had news.
-    connection: Option<u64>,
-    /// What the last scan made of each input.
+    /// What the last scan was told of the outputs, and what it made of each input.
+    report: Arc<Report>,
     readings: Vec<f32>,
-    /// The positions that it was refusing at the last scan, and what was amiss then.
-    refused: Vec<usize>,
-    fault: Option<DeviceFault>,
+    /// For each block of inputs, whether control uses any.
+    is_used: Vec<bool>,
+    /// When the oldest of those was asked for that the last scan found good.
+    oldest_reading: Option<Deadline>,
 }
 
 impl Modbus {
-    /// `drive_waker` is woken when a write that outlasted its permit has ended.
+    /// `drive_waker` is woken when a write that outlasted its permit has ended, and when an
+    /// actuator that takes actions has moved.
     pub fn start(
         line: &Line,
         gateway: GatewayId,
@@ -57,21 +65,13 @@ impl Modbus {
         priority: Option<u8>,
     ) -> io::Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+        let (ours, actuators) = (&line.gateways[gateway.index()], line.actuators_of(gateway));
         let mut devices = Vec::new();
-        for config in &line.gateways[gateway.index()].devices {
+        for config in ours.devices.iter().cloned().map(Arc::new) {
             let _timers_are_its_own = runtime.enter();
-            let mailbox = Arc::new(Mailbox::new(config, drive_waker.clone())?);
-            runtime.spawn(Link::new(config.clone(), line.timing, mailbox.clone())?.run());
-            let (config, readings) = (config.clone(), vec![f32::NAN; config.inputs.len()]);
-            devices.push(Remote {
-                config,
-                mailbox,
-                orders: Orders::default(),
-                connection: None,
-                readings,
-                refused: Vec::new(),
-                fault: Some(DeviceFault::Silent),
-            });
+            let mailbox = Arc::new(Mailbox::new(&config, drive_waker.clone())?);
+            devices.push(Remote::new(config.clone(), mailbox.clone(), &ours.inputs));
+            runtime.spawn(Link::new(config, actuators, line.timing, mailbox)?.run());
         }
         threads::spawn_urgent("modbus", priority, move || {
             runtime.block_on(std::future::pending())
@@ -79,10 +79,11 @@ impl Modbus {
         Ok(Self {
             findings: Vec::new(),
             devices,
-            outputs: line.actuators_of(gateway).iter().map(|actuator| actuator.rest).collect(),
+            outputs: actuators.iter().map(|actuator| actuator.rest).collect(),
             permit: None,
-            commands: 0,
+            last_order: 0,
             cycle: line.timing.cycle,
+            good_for: line.timing.max_input_age.mul_f32(GOOD_FOR),
             has_scanned: false,
         })
     }
@@ -93,38 +94,35 @@ impl Io for Modbus {
         self.findings.clear();
         let is_first = !std::mem::replace(&mut self.has_scanned, true);
         for device in &mut self.devices {
-            let report = device.mailbox.report();
-            device.read(report.as_deref(), is_first, changed);
-            for finding in device.findings(report.as_deref(), &self.outputs) {
-                if let Finding::Found(found) = &finding {
-                    for (position, value) in found {
-                        self.outputs[*position] =
-                            *device.orders.retreats.get(position).unwrap_or(value);
-                    }
-                }
-                self.findings.push(finding);
+            self.findings.extend(device.take_report());
+            device.read(self.good_for, is_first, changed);
+            for (&position, output) in &device.report.outputs {
+                self.outputs[position] = output.last_move.value;
             }
             device.orders.next_scan = Some(deadline_in(self.cycle));
             device.mailbox.order(&device.orders);
         }
     }
 
-    /// A device that has not been found yet is presumed to be at rest.
+    fn oldest_reading(&self) -> Option<Deadline> {
+        self.devices.iter().filter_map(|device| device.oldest_reading).max_by_key(|&at| since(at))
+    }
+
+    /// As of the last scan. A device that has not been found yet is presumed to be at rest.
     fn outputs(&self) -> &[f32] {
         &self.outputs
     }
 
     fn write(&mut self, outputs: &[f32]) {
         let Some(until) = self.permit else { return };
-        self.outputs.copy_from_slice(outputs);
-        self.commands += 1;
-        let (number, outputs) = (self.commands, Arc::<[f32]>::from(outputs));
-        for Remote { mailbox, orders, connection, .. } in &mut self.devices {
+        self.last_order += 1;
+        let (number, outputs) = (self.last_order, Arc::<[f32]>::from(outputs));
+        for Remote { mailbox, orders, report, .. } in &mut self.devices {
             // The command may be withdrawn, and a retreat that it agrees with must not go with it.
-            orders.retreats.retain(|&position, value| outputs[position] == *value);
-            let command =
-                |connection| Command { number, outputs: outputs.clone(), until, connection };
-            orders.command = connection.map(command);
+            orders.retreats.retain(|&position, retreat| outputs[position] == retreat.value);
+            let (outputs, read_back) = (outputs.clone(), report.read_backs);
+            orders.command =
+                (read_back > 0).then_some(Command { number, outputs, until, read_back });
             mailbox.order(orders);
         }
     }
@@ -138,16 +136,19 @@ impl Io for Modbus {
     }
 
     fn retreat(&mut self, moves: &[(usize, f32)]) {
-        moves.iter().for_each(|&(position, value)| self.outputs[position] = value);
-        for Remote { mailbox, orders, .. } in &mut self.devices {
-            orders.retreats.extend(moves.iter().copied());
-            orders.retreats_ordered += 1;
+        self.last_order += 1;
+        let number = self.last_order;
+        for Remote { config, mailbox, orders, .. } in &mut self.devices {
+            let its_own =
+                moves.iter().filter(|(at, _)| config.outputs.iter().any(|it| it.0 == *at));
+            orders.retreats.extend(its_own.map(|&(at, value)| (at, Retreat { number, value })));
             mailbox.order(orders);
         }
     }
 
-    fn has_delivered(&self, position: usize, value: f32) -> bool {
-        self.devices.iter().any(|device| device.mailbox.has_acknowledged(position, value))
+    fn last_move(&self, position: usize) -> Option<Move<Deadline>> {
+        let of = |device: &Remote| Some(device.mailbox.report().outputs.get(&position)?.last_move);
+        self.devices.iter().find_map(of)
     }
 
     fn is_settled(&self) -> bool {
@@ -159,41 +160,56 @@ impl Io for Modbus {
     }
 
     fn faults(&self) -> Vec<(String, DeviceFault)> {
-        self.devices.iter().filter_map(|d| d.fault.map(|f| (d.config.name.clone(), f))).collect()
+        let fault = |device: &Remote| Some((device.config.name.clone(), device.report.fault?));
+        self.devices.iter().filter_map(fault).collect()
     }
 }
 
 impl Remote {
-    /// Losses are told at every scan, since the gateway may have begun a life that has not heard.
-    fn findings(&mut self, report: Option<&Report>, outputs: &[f32]) -> Vec<Finding> {
-        let connection = report.map(|report| report.connection);
-        let is_news = std::mem::replace(&mut self.connection, connection) != connection;
-        let positions = self.config.outputs.iter().map(|&(position, _)| position);
-        self.fault = report.map_or(Some(DeviceFault::Silent), |report| report.fault);
-        let Some(report) = report else { return vec![Finding::Lost(positions.collect())] };
-
-        let mut relented = std::mem::replace(&mut self.refused, report.refused.clone());
-        relented.retain(|position| !self.refused.contains(position));
-        let mut findings = Vec::new();
-        if is_news {
-            findings.push(Finding::Found(positions.zip(report.found.iter().copied()).collect()));
-        } else if !relented.is_empty() {
-            // It has just taken a write, so they stand where they were last told to.
-            findings.push(Finding::Found(relented.iter().map(|&at| (at, outputs[at])).collect()));
+    /// `used` are the sensors that control reads, in order.
+    fn new(config: Arc<Device>, mailbox: Arc<Mailbox>, used: &[PointId]) -> Self {
+        let is_used = |(point, _): &(PointId, _)| used.binary_search(point).is_ok();
+        Self {
+            orders: Orders::default(),
+            report: mailbox.report(),
+            readings: vec![f32::NAN; config.inputs.len()],
+            is_used: channels::blocks(&config.inputs)
+                .map(|block| block.channels.iter().any(is_used))
+                .collect(),
+            oldest_reading: None,
+            config,
+            mailbox,
         }
-        findings.extend((!self.refused.is_empty()).then(|| Finding::Lost(self.refused.clone())));
-        findings
     }
 
-    fn read(&mut self, report: Option<&Report>, all: bool, changed: &mut Vec<(PointId, f32)>) {
-        let report = report.filter(|report| !left_until(report.fresh_until).is_zero());
-        for (at, (&(point, _), last)) in
-            self.config.inputs.iter().zip(&mut self.readings).enumerate()
-        {
-            let reading = report.map_or(f32::NAN, |report| report.readings[at]);
-            if std::mem::replace(last, reading).to_bits() != reading.to_bits() || all {
-                changed.push((point, reading));
+    /// Losses are told at every scan, since the gateway may have begun a life that has not heard.
+    fn take_report(&mut self) -> Vec<Finding> {
+        let before = std::mem::replace(&mut self.report, self.mailbox.report());
+        let Report { read_backs, outputs, lost, .. } = &*self.report;
+        let is_news =
+            *read_backs != before.read_backs || before.lost.iter().any(|at| !lost.contains(at));
+        let found = |(&position, output): (_, &Output)| Found {
+            position,
+            value: output.last_move.value,
+            has_moved: output.upset_at > before.read_backs,
+        };
+        let found = is_news.then(|| Finding::Found(outputs.iter().map(found).collect()));
+        found.into_iter().chain((!lost.is_empty()).then(|| Finding::Lost(lost.clone()))).collect()
+    }
+
+    fn read(&mut self, good_for: Duration, all: bool, changed: &mut Vec<(PointId, f32)>) {
+        let (mut last, mut used) = (self.readings.iter_mut(), Vec::new());
+        for (at, block) in channels::blocks(&self.config.inputs).enumerate() {
+            let answer = self.mailbox.readings[at].load_full();
+            let answer = answer.filter(|answer| since(answer.asked_at) <= good_for);
+            used.extend(answer.as_ref().filter(|_| self.is_used[at]).map(|it| it.asked_at));
+            for (n, (&(point, _), last)) in block.channels.iter().zip(&mut last).enumerate() {
+                let reading = answer.as_ref().map_or(f32::NAN, |answer| answer.values[n]);
+                if std::mem::replace(last, reading).to_bits() != reading.to_bits() || all {
+                    changed.push((point, reading));
+                }
             }
         }
+        self.oldest_reading = used.into_iter().max_by_key(|&asked_at| since(asked_at));
     }
 }

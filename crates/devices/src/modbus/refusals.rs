@@ -1,63 +1,81 @@
-//! What a device answers, but will not do.
+//! What a device will not do.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+use std::fmt::Display;
 
 use baton_model::DeviceFault;
-use baton_model::modbus::{Channel, Device, Table};
+use baton_model::modbus::{Channel, Table};
 
 use super::channels::Block;
 use super::connection::Answer;
 
-type Addresses = BTreeSet<(Table, u16)>;
+/// A write that goes unanswered this often in a row is as good as refused. Once may be the network.
+const REFUSED: u32 = 2;
 
-/// The addresses whose last request was refused. A new connection is no reason to hope otherwise.
+/// How often in a row a request for each address has failed. A refusal counts as [`REFUSED`].
+type Failures = BTreeMap<(Table, u16), u32>;
+
+/// The addresses whose last request failed. A new connection is no reason to hope otherwise.
 pub struct Refusals {
     device: String,
-    reads: Addresses,
-    writes: Addresses,
+    reads: Failures,
+    writes: Failures,
 }
 
 impl Refusals {
     pub fn new(device: String) -> Self {
-        Self { device, reads: Addresses::new(), writes: Addresses::new() }
+        Self { device, reads: Failures::new(), writes: Failures::new() }
     }
 
-    pub fn note_read<T, A>(&mut self, block: &Block<'_, T>, answer: Answer<A>) -> Option<A> {
-        note(&mut self.reads, (&self.device, "read"), block, answer)
+    pub fn note_read<T, A>(&mut self, block: &Block<'_, T>, answer: &Answer<A>) {
+        match answer {
+            Ok(_) => forget(&mut self.reads, block),
+            Err(why) => count(&mut self.reads, (&self.device, "read"), block, REFUSED, why),
+        }
     }
 
-    pub fn note_write<T>(&mut self, block: &Block<'_, T>, answer: Answer<()>) {
-        note(&mut self.writes, (&self.device, "write"), block, answer);
+    pub fn note_write<T>(&mut self, block: &Block<'_, T>, result: &anyhow::Result<Answer<()>>) {
+        let (writes, what) = (&mut self.writes, (&*self.device, "write"));
+        match result {
+            Ok(Ok(())) => forget(writes, block),
+            Ok(Err(why)) => count(writes, what, block, REFUSED, why),
+            Err(why) => count(writes, what, block, 1, why.root_cause()),
+        }
     }
 
-    /// The positions of the outputs that it will not take.
-    pub fn outputs(&self, device: &Device) -> Vec<usize> {
-        let is_refused =
-            |(_, at): &&(usize, Channel)| self.writes.contains(&(at.table, at.address));
-        device.outputs.iter().filter(is_refused).map(|&(position, _)| position).collect()
+    /// How badly the writes of an output have been failing.
+    pub fn failures(&self, output: &Channel) -> u32 {
+        self.writes.get(&(output.table, output.address)).copied().unwrap_or(0)
+    }
+
+    pub fn is_refused(&self, output: &Channel) -> bool {
+        self.failures(output) >= REFUSED
     }
 
     pub fn fault(&self) -> Option<DeviceFault> {
-        let writes = (!self.writes.is_empty()).then_some(DeviceFault::RefusesWrites);
-        writes.or((!self.reads.is_empty()).then_some(DeviceFault::RefusesReads))
+        let refuses = |failures: &Failures| failures.values().any(|&count| count >= REFUSED);
+        let writes = refuses(&self.writes).then_some(DeviceFault::RefusesWrites);
+        writes.or(refuses(&self.reads).then_some(DeviceFault::RefusesReads))
     }
 }
 
 /// A refusal is told of once, until the device has relented.
-fn note<T, A>(
-    refused: &mut Addresses,
+fn count<T>(
+    failures: &mut Failures,
     (device, verb): (&str, &str),
     block: &Block<'_, T>,
-    answer: Answer<A>,
-) -> Option<A> {
-    let addresses = (block.table, block.first)..=(block.table, block.first + (block.count - 1));
-    if let Err(why) = &answer {
-        if !refused.contains(addresses.start()) {
-            tracing::error!("device {device} will not {verb} {block}: {why}");
-        }
-        refused.extend((0..block.count).map(|offset| (block.table, block.first + offset)));
-    } else {
-        refused.extract_if(addresses, |_| true).for_each(drop);
+    weight: u32,
+    why: impl Display,
+) {
+    let before = failures.get(&(block.table, block.first)).copied().unwrap_or(0);
+    let after = before.saturating_add(weight);
+    if before < REFUSED && after >= REFUSED {
+        tracing::error!("device {device} will not {verb} {block}: {why}");
     }
-    answer.ok()
+    failures.extend((0..block.count).map(|offset| ((block.table, block.first + offset), after)));
+}
+
+fn forget<T>(failures: &mut Failures, block: &Block<'_, T>) {
+    let addresses = (block.table, block.first)..=(block.table, block.first + (block.count - 1));
+    failures.extract_if(addresses, |_, _| true).for_each(drop);
 }

@@ -5,6 +5,7 @@ use std::net::{TcpListener, TcpStream};
 use std::thread;
 
 use baton_model::modbus::{Channel, Format, Table, WordOrder};
+use baton_os::clock::left_until;
 
 use super::*;
 
@@ -16,6 +17,10 @@ const AMPLE: Duration = Duration::from_secs(60);
 
 /// The example's first gateway, with its valve in register 0 and its dosing pump in register 10.
 fn gateway(timeout: Duration) -> (Modbus, TcpListener) {
+    amended(timeout, |_| {})
+}
+
+fn amended(timeout: Duration, amend: impl FnOnce(&mut Line)) -> (Modbus, TcpListener) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let (format, word_order, span) = (Format::U16, WordOrder::HighFirst, [0.0, 100.0]);
     let at =
@@ -32,6 +37,7 @@ fn gateway(timeout: Duration) -> (Modbus, TcpListener) {
         outputs: vec![(0, at(0)), (1, at(10))],
     });
     line.timing.cycle = AMPLE;
+    amend(&mut line);
     (Modbus::start(&line, GatewayId(0), &Waker::new().unwrap(), None).unwrap(), listener)
 }
 
@@ -43,16 +49,50 @@ fn connected(timeout: Duration) -> (Modbus, TcpStream) {
 
 /// Takes a connection, and lets the gateway find the valve where it stands.
 fn accept(io: &mut Modbus, listener: &TcpListener, valve: u8) -> TcpStream {
+    io.scan(&mut Vec::new());
     let mut device = listener.accept().unwrap().0;
     for value in [valve, 0] {
         let request = request(&mut device);
         answer(&mut device, &request, &[READ_HOLDING, 2, 0, value]);
     }
+    let found = until_found(io);
+    assert_eq!((found[0].value, found[1].value), (valve.into(), 0.0));
+    device
+}
+
+fn until_found(io: &mut Modbus) -> Vec<Found> {
+    let mut all = Vec::new();
     until(|| {
         io.scan(&mut Vec::new());
-        io.take_findings().contains(&Finding::Found(vec![(0, valve.into()), (1, 0.0)]))
+        if let Some(Finding::Found(found)) = io.take_findings().first() {
+            all.clone_from(found);
+        }
+        !all.is_empty()
     });
-    device
+    all
+}
+
+/// Plays a sound device with these registers, for as long as the test lasts.
+fn serve(listener: TcpListener, mut registers: [u8; 11]) {
+    thread::spawn(move || {
+        for mut device in listener.incoming().flatten() {
+            let mut bytes = [0; 260];
+            while device.read(&mut bytes).is_ok_and(|length| length > 0) {
+                let register = &mut registers[usize::from(bytes[9])];
+                let body = if bytes[7] == WRITE_HOLDING {
+                    *register = bytes[14];
+                    bytes[7..12].to_vec()
+                } else {
+                    vec![READ_HOLDING, 2, 0, *register]
+                };
+                _ = device.write_all(&frame(&bytes, &body));
+            }
+        }
+    });
+}
+
+fn stands_at(io: &Modbus, position: usize, value: f32) -> bool {
+    io.last_move(position).is_some_and(|last| last.value == value)
 }
 
 fn request(device: &mut TcpStream) -> Vec<u8> {
@@ -62,8 +102,11 @@ fn request(device: &mut TcpStream) -> Vec<u8> {
 }
 
 fn answer(device: &mut TcpStream, request: &[u8], body: &[u8]) {
-    let header = [request[0], request[1], 0, 0, 0, body.len() as u8 + 1, request[6]];
-    device.write_all(&[&header, body].concat()).unwrap();
+    device.write_all(&frame(request, body)).unwrap();
+}
+
+fn frame(request: &[u8], body: &[u8]) -> Vec<u8> {
+    [&[request[0], request[1], 0, 0, 0, body.len() as u8 + 1, request[6]], body].concat()
 }
 
 /// Takes a write, and gives its register and value with a way to answer it.
@@ -110,21 +153,22 @@ fn a_write_that_could_outlast_its_window_never_leaves() {
 
 #[test]
 fn a_value_is_delivered_only_once_its_device_has_acknowledged_it() {
-    let (mut io, mut device) = connected(AMPLE);
+    let (mut io, _device) = connected(AMPLE);
     io.permit(Some(deadline_in(AMPLE / 2)));
     io.write(&[40.0, 80.0]);
     until(|| io.is_settled());
-    assert!(!io.has_delivered(1, 80.0), "it never left");
+    assert!(!stands_at(&io, 1, 80.0), "it never left");
 
-    io.permit(Some(deadline_in(AMPLE * 2)));
     for is_refused in [true, false] {
+        let (mut io, mut device) = connected(AMPLE);
+        io.permit(Some(deadline_in(AMPLE * 2)));
         io.write(&[40.0, 80.0]);
         written(&mut device).1(&mut device);
         let dose = request(&mut device);
-        assert!(!io.has_delivered(1, 80.0), "it has no answer yet");
+        assert!(!stands_at(&io, 1, 80.0), "it has no answer yet");
         answer(&mut device, &dose, if is_refused { &REFUSAL } else { &dose[7..12] });
         until(|| io.is_settled());
-        assert_eq!(io.has_delivered(1, 80.0), !is_refused);
+        assert_eq!(stands_at(&io, 1, 80.0), !is_refused);
     }
 }
 
@@ -139,17 +183,18 @@ fn an_unanswered_write_is_settled_by_resetting_its_connection() {
 }
 
 #[test]
-fn a_write_that_lands_after_its_timeout_is_found_and_the_safe_state_still_follows() {
+fn the_safe_state_follows_a_write_that_lands_after_its_timeout() {
     let (mut io, listener) = gateway(Duration::from_secs(1));
     let mut device = accept(&mut io, &listener, 37);
     io.permit(Some(deadline_in(AMPLE)));
     io.write(&[40.0, 0.0]);
-    let ((_, late), _never) = written(&mut device);
+    assert_eq!(written(&mut device).0, (0, 40));
     io.permit(None);
     io.retreat(&[(0, 0.0)]);
     until(|| io.is_settled());
 
-    let mut device = accept(&mut io, &listener, late);
+    io.scan(&mut Vec::new());
+    let mut device = listener.accept().unwrap().0;
     assert_eq!(written(&mut device).0, (0, 0));
 }
 
@@ -207,4 +252,44 @@ fn a_device_that_has_never_answered_is_silent_and_its_outputs_are_lost() {
     io.scan(&mut Vec::new());
     assert_eq!(io.take_findings(), [Finding::Lost(vec![0, 1])]);
     assert_eq!(io.faults(), [("rack".into(), DeviceFault::Silent)]);
+}
+
+#[test]
+fn a_device_that_every_command_reaches_too_late_is_faulty_and_goes_to_its_safe_state() {
+    let timeout = Duration::from_millis(500);
+    let (mut io, listener) = amended(timeout, |line| {
+        (line.timing.cycle, line.timing.hold) = (timeout / 50, timeout / 5);
+    });
+    serve(listener, [37; 11]);
+    until_found(&mut io);
+    let command_until = |io: &mut Modbus, lease, holds: &dyn Fn(&Modbus) -> bool| {
+        until(|| {
+            io.scan(&mut Vec::new());
+            io.permit(Some(deadline_in(lease)));
+            io.write(&[40.0, 0.0]);
+            holds(io)
+        });
+    };
+    let is_upset = |finding: &Finding| match finding {
+        Finding::Found(found) => found[0] == Found { position: 0, value: 0.0, has_moved: true },
+        Finding::Lost(_) => false,
+    };
+    command_until(&mut io, timeout / 2, &|io| io.findings.iter().any(is_upset));
+    assert_eq!(io.faults(), [("rack".into(), DeviceFault::MissesCommands)]);
+    command_until(&mut io, AMPLE, &|io| io.faults().is_empty() && stands_at(io, 0, 40.0));
+}
+
+#[test]
+fn a_scan_says_how_old_the_readings_are_that_control_uses() {
+    let (mut io, listener) = amended(AMPLE, |line| {
+        let gateway = &mut line.gateways[0];
+        let rack = &mut gateway.devices[0];
+        rack.inputs = vec![(gateway.inputs[0], rack.outputs[0].1)];
+        line.timing.max_input_age = AMPLE * 2;
+    });
+    serve(listener, [37; 11]);
+    until_found(&mut io);
+    let taken = io.oldest_reading().unwrap();
+    io.scan(&mut Vec::new());
+    assert_eq!(io.oldest_reading(), Some(taken), "it is no younger for being scanned again");
 }

@@ -33,7 +33,7 @@ pub(super) struct Lineage {
     /// What the steps in flight start from, and whether the gateway has said that it holds that.
     anchor: Named,
     is_held: bool,
-    /// Each with its scan's stamp.
+    /// Each with the stamp of its scan's oldest reading.
     in_flight: Vec<(Named, Stamp)>,
     /// Whether it began from the blank state, and the gateway has yet to commit any of it.
     pub is_approximate: bool,
@@ -97,7 +97,7 @@ impl Lineage {
         self.is_held.then_some(&self.anchor)
     }
 
-    /// Each step in flight: its command's number, and its scan's stamp.
+    /// Each step in flight: its command's number, and the stamp of its oldest reading.
     pub fn in_flight(&self) -> Vec<(u64, Stamp)> {
         self.in_flight.iter().filter_map(|(step, scan)| Some((step.id?.cycle, *scan))).collect()
     }

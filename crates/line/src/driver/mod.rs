@@ -27,6 +27,10 @@ const IN_TOUCH_FOR: Duration = Duration::from_secs(1);
 
 /// Something that a driver needs done.
 #[derive(Clone, Debug, PartialEq)]
+#[allow(
+    clippy::large_enum_variant,
+    reason = "most effects are messages, and none is kept for long"
+)]
 pub enum DriverEffect {
     /// Send a message, or lose it.
     Send(NodeId, Message),

@@ -165,8 +165,9 @@ impl Task {
     pub fn tell(&self, now: LocalTime, line: &Line, point: PointId) -> Option<Aged> {
         let age_of = |stamp| self.clock_bound.age(now, stamp, &line.timing);
         if let Ok(position) = line.gateways[self.gateway.index()].inputs.binary_search(&point) {
-            let sample = &self.scan.as_ref()?.0.sample;
-            return Some(Aged { value: Some(sample.inputs[position]), age: age_of(sample.taken)? });
+            let (scan, _) = self.scan.as_ref()?;
+            let value = Some(scan.sample.inputs[position]);
+            return Some(Aged { value, age: age_of(scan.read())? });
         }
         let Named { state, made_at, .. } = self.lineage.as_ref()?.committed()?;
         let age = made_at.map(|at| now - at).or_else(|| age_of(self.section.scanned(state)))?;
@@ -198,7 +199,7 @@ impl Task {
         transfers: &mut Transfers,
     ) -> Option<Trace> {
         let (epoch, scan) = (context.epoch, self.scan.as_ref()?.0.sample.taken);
-        let is_refreshed = context.is_refreshed;
+        let (input_lag, is_refreshed) = (self.scan.as_ref()?.0.input_lag, context.is_refreshed);
         let Some((step, stepped)) = self.take_step(now, timing, context, transfers) else {
             self.hold(epoch, scan);
             return None;
@@ -215,6 +216,7 @@ impl Task {
         let computed = Computed {
             origin: origin.and_then(|origin| origin.id),
             by_way_of: lineage.in_flight(),
+            input_lag,
             base,
             patch: stepped.state.since(&state.unwrap_or_else(|| self.section.blank().into())),
             upsets: step.sample.upsets,
@@ -223,7 +225,8 @@ impl Task {
             interlocked: stepped.interlocked,
             faulted: stepped.faulted.first().copied(),
         };
-        lineage.push(Named { id: Some(id), state: stepped.state.into(), made_at: Some(now) }, scan);
+        let read = scan.earlier_by(input_lag);
+        lineage.push(Named { id: Some(id), state: stepped.state.into(), made_at: Some(now) }, read);
         self.last = Some(Answer { id, scan, computed: Some(computed), holds: 0 });
         self.is_answered = false;
         Some(Trace { gateway: self.gateway, id, parent, step, is_refreshed })

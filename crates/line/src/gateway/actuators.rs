@@ -3,22 +3,24 @@
 
 use std::time::Duration;
 
-use baton_control::{ROUNDING, Readback, State};
-use baton_model::{Action, Cut, GatewayId, Line, LocalTime};
+use baton_control::{Readback, State};
+use baton_model::{
+    Action, Cut, Found, GatewayId, Line, LocalTime, Move, ROUNDING, Timing, stands_safe,
+};
+
+use super::dose::{Dose, Ended};
 
 #[derive(Debug)]
 pub(super) struct Actuators {
     /// By position.
     each: Vec<Actuator>,
     safe_state: Vec<(usize, f32)>,
-    hold: Duration,
+    timing: Timing,
     /// As of the last command.
     interlocked: Vec<u16>,
-    /// Whether control has had its say in the open window.
-    is_controlled: bool,
-    running: Vec<Running>,
-    /// The actions that have ended since the gateway last asked.
-    ended: Vec<Ended>,
+    /// If control has had its say in the open window: when the inputs of its last command were read.
+    controlled_from: Option<LocalTime>,
+    doses: Vec<Dose>,
     /// When the safe state comes, unless a command does first.
     hold_until: Option<LocalTime>,
     /// How often something other than control has placed an actuator, the start included.
@@ -28,10 +30,12 @@ pub(super) struct Actuators {
 #[derive(Debug)]
 struct Actuator {
     takes_actions: bool,
+    has_interlocks: bool,
     /// Where its device's watchdog would put it.
     safe: Option<f32>,
-    /// Where it stands, apart from any action.
+    /// Where it stands, apart from any action, and when a command last changed that.
     commanded: f32,
+    commanded_at: LocalTime,
     /// Whether it went to the safe state, and no command has moved it since.
     stays_safe: bool,
     /// Since the last command: whether something else has placed it, and whether that was the safe
@@ -39,32 +43,6 @@ struct Actuator {
     is_upset: bool,
     was_safe: bool,
     is_lost: bool,
-    was_found: bool,
-}
-
-#[derive(Debug)]
-struct Running {
-    position: usize,
-    action: Action,
-    since: LocalTime,
-    /// Whether its device has been out of reach, or was found elsewhere.
-    is_lost: bool,
-    /// Whether its device has acknowledged its value. A write can be withdrawn, or outlast a short action.
-    is_delivered: bool,
-}
-
-/// An action that has just ended, early or not.
-#[derive(Debug)]
-pub(super) struct Ended {
-    pub action: Action,
-    pub ran: Duration,
-    pub cut: Option<Cut>,
-}
-
-impl Running {
-    fn until(&self) -> LocalTime {
-        self.since + self.action.duration
-    }
 }
 
 impl Actuators {
@@ -74,25 +52,36 @@ impl Actuators {
         assert_eq!(found.len(), configs.len(), "the I/O has other actuators than the line");
         let each = configs.iter().zip(found).map(|(config, &found)| Actuator {
             takes_actions: config.actions,
+            has_interlocks: !config.interlocks.is_empty(),
             safe: config.safe,
             commanded: config.fallback().filter(|_| config.actions).unwrap_or(found),
+            commanded_at: now,
             stays_safe: false,
             is_upset: true,
             was_safe: false,
             is_lost: false,
-            was_found: false,
         });
         Self {
             each: each.collect(),
             safe_state: line.safe_state(gateway),
-            hold: line.timing.hold,
+            timing: line.timing,
             interlocked: Vec::new(),
-            is_controlled: false,
-            running: Vec::new(),
-            ended: Vec::new(),
+            controlled_from: None,
+            doses: Vec::new(),
             hold_until: Some(now + line.timing.hold),
             upsets: 1,
         }
+    }
+
+    /// The moves that end any dose of an earlier life. They must not wait for a device to be found.
+    pub fn first_moves(&self) -> Vec<(usize, f32)> {
+        let dosed = self.each.iter().enumerate().filter(|(_, it)| it.takes_actions);
+        dosed.map(|(position, it)| (position, it.commanded)).collect()
+    }
+
+    /// Earlier lives have used up so much of the wait for a command.
+    pub fn shorten_hold(&mut self, by: Duration) {
+        self.hold_until = self.hold_until.map(|until| until - by);
     }
 
     /// The outputs of a command's state, unless one is out of range.
@@ -113,7 +102,7 @@ impl Actuators {
     /// What the devices should be given.
     pub fn outputs(&self) -> Vec<f32> {
         let mut outputs = self.commanded();
-        self.running.iter().for_each(|running| outputs[running.position] = running.action.value);
+        self.held_doses().for_each(|dose| outputs[dose.position] = dose.action.value);
         outputs
     }
 
@@ -126,90 +115,101 @@ impl Actuators {
         })
     }
 
-    /// Returns the moves back from the actions that it cuts short. Nothing else would end them if
-    /// the command were withdrawn before it had left.
+    /// `read_at` is when its inputs were read. Returns the moves back from the actions that it cuts
+    /// short. Nothing else would end them if the command were withdrawn before it had left.
     pub fn command(
         &mut self,
         now: LocalTime,
+        read_at: LocalTime,
         values: Vec<f32>,
         interlocked: Vec<u16>,
     ) -> Vec<(usize, f32)> {
         for (actuator, value) in self.each.iter_mut().zip(values) {
+            if actuator.commanded != value {
+                actuator.commanded_at = now;
+            }
             actuator.stays_safe &= actuator.safe == Some(value);
             (actuator.commanded, actuator.is_upset, actuator.was_safe) = (value, false, false);
         }
-        let is_interlocked = |running: &Running| interlocked.contains(&(running.position as u16));
+        let is_interlocked = |dose: &Dose| interlocked.contains(&(dose.position as u16));
         let moves = self.end(now, Some(Cut::Interlock), is_interlocked);
         self.interlocked = interlocked;
-        self.is_controlled = true;
-        self.hold_until = Some(now + self.hold);
+        self.controlled_from = Some(read_at);
+        self.hold_until = Some(now + self.timing.hold);
         moves
     }
 
     pub fn lose(&mut self, positions: &[usize]) {
         positions.iter().for_each(|&position| self.each[position].is_lost = true);
-        self.running.iter_mut().for_each(|r| r.is_lost |= positions.contains(&r.position));
+        self.doses.iter_mut().for_each(|dose| dose.is_lost |= positions.contains(&dose.position));
     }
 
-    /// Control is to go on from where a device has its actuators, if that is not where it left them. If its watchdog has put them in
-    /// their safe state, that counts as ours would: motors must not start again unasked.
-    pub fn find(&mut self, found: &[(usize, f32)]) {
+    /// Control is to go on from where a device has its actuators, if something else has moved them. If its
+    /// watchdog has put them in their safe state, that counts as ours would: motors must not start again unasked.
+    ///
+    /// Returns the moves for those that must not stay where they are, such as a dose left running.
+    pub fn find(&mut self, now: LocalTime, found: &[Found]) -> Vec<(usize, f32)> {
         let has_tripped = self.watchdog_has_tripped(found);
         let mut is_upset = has_tripped;
-        for &(position, value) in found {
+        for &Found { position, value, has_moved } in found {
             let actuator = &mut self.each[position];
-            let is_news = !actuator.was_found || !is_near(value, actuator.commanded);
-            if is_news && !actuator.stays_safe && !actuator.takes_actions {
+            // A command that never arrived is given again, but not once an order would be too old.
+            let is_overdue = now - actuator.commanded_at >= self.timing.action_deadline
+                && (value - actuator.commanded).abs() > ROUNDING;
+            let safe = actuator.safe.filter(|_| has_tripped);
+            if !actuator.is_pinned() && (has_moved || is_overdue || safe.is_some()) {
                 (actuator.commanded, actuator.is_upset, is_upset) = (value, true, true);
             }
+            actuator.commanded = safe.unwrap_or(actuator.commanded);
             actuator.was_safe |= has_tripped;
-            (actuator.is_lost, actuator.was_found) = (false, true);
+            actuator.is_lost = false;
+        }
+        for dose in &mut self.doses {
+            dose.is_lost |= found.iter().any(|it| it.position == dose.position && it.has_moved);
         }
         self.upsets = self.upsets.wrapping_add(is_upset.into());
-        for Running { position, action, is_lost, .. } in &mut self.running {
-            *is_lost |=
-                found.iter().any(|&(at, value)| at == *position && !is_near(value, action.value));
-        }
-        self.is_controlled &= !is_upset;
-    }
-
-    /// The moves for those that were found where they must not stay, such as a dose left running.
-    pub fn corrections(&self, found: impl IntoIterator<Item = (usize, f32)>) -> Vec<(usize, f32)> {
-        let is_astray =
-            |&(at, value): &(usize, f32)| value != self.each[at].commanded && !self.is_running(at);
-        found.into_iter().filter(is_astray).map(|(at, _)| (at, self.each[at].commanded)).collect()
+        self.controlled_from.take_if(|_| is_upset);
+        found.iter().filter_map(|found| self.correction(found)).collect()
     }
 
     pub fn window_closed(&mut self) {
-        self.is_controlled = false;
+        self.controlled_from = None;
     }
 
-    /// Whether an action may start at `position`, or `None` while the interlocks are unknown.
-    pub fn is_free(&self, position: usize) -> Option<bool> {
+    /// Whether an action may start at `position`, or `None` while its interlocks are unknown or old.
+    pub fn is_free(&self, now: LocalTime, position: usize) -> Option<bool> {
+        let actuator = &self.each[position];
+        let is_old = now - self.controlled_from? > self.timing.max_input_age;
         let is_interlocked = self.interlocked.contains(&(position as u16));
-        let is_free = !is_interlocked && !self.is_running(position) && !self.each[position].is_lost;
-        self.is_controlled.then_some(is_free)
+        let is_busy = self.doses.iter().any(|dose| dose.position == position);
+        let is_free = !is_interlocked && !is_busy && !actuator.is_lost;
+        (!(is_free && is_old && actuator.has_interlocks)).then_some(is_free)
     }
 
     pub fn start_action(&mut self, now: LocalTime, position: usize, action: Action) {
-        let (is_lost, is_delivered) = (false, true);
-        self.running.push(Running { position, action, since: now, is_lost, is_delivered });
+        self.doses.push(Dose::new(now, position, action));
     }
 
-    pub fn note_deliveries(&mut self, has_delivered: impl Fn(usize, f32) -> bool) {
-        for running in &mut self.running {
-            running.is_delivered = has_delivered(running.position, running.action.value);
+    pub fn note_moves(&mut self, last_move: impl Fn(usize) -> Option<Move<LocalTime>>) {
+        for dose in &mut self.doses {
+            let rest = self.each[dose.position].commanded;
+            last_move(dose.position).into_iter().for_each(|last| dose.note(last, rest));
         }
     }
 
-    /// Returns the moves back from the actions whose device is lost, or whose time is up.
+    /// Returns the moves back from the actions whose device is lost, or whose time is up. After a
+    /// stall, one that was to outlast the hold is left for the safe state, which was due first.
     pub fn end_actions(&mut self, now: LocalTime) -> Vec<(usize, f32)> {
-        let lost = self.end(now, Some(Cut::DeviceLost), |running| running.is_lost);
-        [lost, self.end(now, None, |running| now >= running.until())].concat()
+        let due = self.hold_until.map_or(now, |until| until.min(now));
+        let broken = self.end(now, Some(Cut::DeviceLost), Dose::is_broken);
+        [broken, self.end(now, None, |dose| dose.until().is_some_and(|until| until <= due))]
+            .concat()
     }
 
-    pub fn take_ended(&mut self) -> Vec<Ended> {
-        std::mem::take(&mut self.ended)
+    /// The only way for an action to leave, so that none ends untold.
+    pub fn take_ended(&mut self, now: LocalTime) -> Vec<Ended> {
+        let over = self.doses.extract_if(.., |dose| dose.verdict(now).is_some());
+        over.filter_map(|dose| dose.verdict(now)).collect()
     }
 
     /// Returns the moves to the safe state, if its time has just come.
@@ -221,29 +221,34 @@ impl Actuators {
         }
         self.each.iter_mut().for_each(|actuator| actuator.was_safe = true);
         self.end(now, Some(Cut::SafeState), |_| true);
-        (self.is_controlled, self.upsets) = (false, self.upsets.wrapping_add(1));
+        (self.controlled_from, self.upsets) = (None, self.upsets.wrapping_add(1));
         Some(self.safe_state.clone())
     }
 
     pub fn deadline(&self) -> Option<LocalTime> {
-        self.running.iter().map(Running::until).chain(self.hold_until).min()
+        self.doses.iter().filter_map(Dose::until).chain(self.hold_until).min()
     }
 
-    /// The only way for an action to end, so that none ends untold. Returns the moves back.
+    /// Orders the actuators of some doses back, and returns those moves.
     fn end(
         &mut self,
         now: LocalTime,
         cut: Option<Cut>,
-        is_over: impl Fn(&Running) -> bool,
+        is_over: impl Fn(&Dose) -> bool,
     ) -> Vec<(usize, f32)> {
-        let over = self.running.extract_if(.., |running| is_over(running));
-        let end = |Running { position, action, since, is_delivered, .. }| {
-            let undelivered = (Duration::ZERO, cut.or(Some(Cut::DeviceLost)));
-            let (ran, cut) = if is_delivered { (now - since, cut) } else { undelivered };
-            self.ended.push(Ended { action, ran, cut });
-            (position, self.each[position].commanded)
+        let end = |dose: &mut Dose| {
+            dose.end(now, cut);
+            (dose.position, self.each[dose.position].commanded)
         };
-        over.map(end).collect()
+        self.doses.iter_mut().filter(|dose| dose.is_held() && is_over(dose)).map(end).collect()
+    }
+
+    /// An ordinary position is never corrected: a retreat is repeated, and would outlive its reason.
+    fn correction(&self, &Found { position, value, .. }: &Found) -> Option<(usize, f32)> {
+        let actuator = &self.each[position];
+        let is_dosing = self.held_doses().any(|dose| dose.position == position);
+        let is_astray = actuator.is_pinned() && !is_dosing && value != actuator.commanded;
+        is_astray.then_some((position, actuator.commanded))
     }
 
     fn positions(&self, test: impl Fn(&Actuator) -> bool) -> Vec<u16> {
@@ -254,68 +259,24 @@ impl Actuators {
         self.each.iter().map(|actuator| actuator.commanded).collect()
     }
 
-    fn is_running(&self, position: usize) -> bool {
-        self.running.iter().any(|action| action.position == position)
+    fn held_doses(&self) -> impl Iterator<Item = &Dose> {
+        self.doses.iter().filter(|dose| dose.is_held())
     }
 
     /// Whether a device has all its actuators in their safe state, where we did not leave them.
-    fn watchdog_has_tripped(&self, found: &[(usize, f32)]) -> bool {
-        let mut any_has_moved = false;
-        for &(position, value) in found {
-            let Actuator { safe: Some(safe), commanded, was_found, .. } = self.each[position]
-            else {
-                continue;
-            };
-            if !is_near(value, safe) {
-                return false;
-            }
-            any_has_moved |= !was_found || !is_near(commanded, safe);
-        }
-        any_has_moved
+    fn watchdog_has_tripped(&self, found: &[Found]) -> bool {
+        let mut guarded = found.iter().filter_map(|it| Some((it, self.each[it.position].safe?)));
+        guarded.clone().any(|(found, _)| found.has_moved)
+            && guarded.all(|(found, safe)| stands_safe(found.value, safe))
     }
 }
 
-fn is_near(one: f32, other: f32) -> bool {
-    (one - other).abs() <= ROUNDING
+impl Actuator {
+    /// Whether it goes back to its place when it is found elsewhere, instead of staying there.
+    fn is_pinned(&self) -> bool {
+        self.takes_actions || self.stays_safe
+    }
 }
 
 #[cfg(test)]
-mod tests {
-    use baton_model::{ActionId, ActuatorId, BootId, Stamp};
-
-    use super::*;
-
-    #[test]
-    fn a_dose_is_done_only_if_its_device_has_acknowledged_it() {
-        let (line, now) = (baton_model::example(3), LocalTime::default());
-        let duration = Duration::from_millis(20);
-        let (id, stamp) = (ActionId("dose".into()), Stamp::new(BootId(1), now));
-        let dose = Action { id, actuator: ActuatorId(1), value: 80.0, duration, stamp };
-        for (acknowledged, end) in
-            [(80.0, (duration, None)), (0.0, (Duration::ZERO, Some(Cut::DeviceLost)))]
-        {
-            let mut actuators = Actuators::new(&line, GatewayId(0), &[0.0, 0.0], now);
-            actuators.start_action(now, 1, dose.clone());
-            actuators.note_deliveries(|position, value| (position, value) == (1, acknowledged));
-            assert_eq!(actuators.end_actions(now + duration), [(1, 0.0)]);
-            let Ended { ran, cut, .. } = actuators.take_ended()[0];
-            assert_eq!((ran, cut), end);
-        }
-    }
-
-    #[test]
-    fn a_device_that_comes_back_as_it_was_left_upsets_nothing() {
-        let (line, now) = (baton_model::example(3), LocalTime::default());
-        let mut actuators = Actuators::new(&line, GatewayId(0), &[0.0, 0.0], now);
-        actuators.find(&[(0, 50.0)]);
-        actuators.command(now, vec![61.0, 0.0], Vec::new());
-        let upsets = actuators.upsets();
-        actuators.lose(&[0]);
-        actuators.find(&[(0, 61.2)]);
-        assert_eq!((actuators.upsets(), actuators.readback()), (upsets, None));
-
-        actuators.find(&[(0, 0.0)]);
-        assert_eq!(actuators.upsets(), upsets + 1);
-        assert_eq!(actuators.readback().unwrap().safe, [0]);
-    }
-}
+mod tests;

@@ -1,6 +1,6 @@
 //! The part of a gateway's readings that goes to the holder.
 
-use baton_model::{GatewayId, Line, PointId};
+use baton_model::{GatewayId, Line, LocalTime, PointId};
 
 /// The latest reading of each sensor that control reads.
 ///
@@ -10,6 +10,8 @@ use baton_model::{GatewayId, Line, PointId};
 pub struct Inputs {
     points: Vec<PointId>,
     pub(super) readings: Vec<f32>,
+    /// When the oldest good one was taken, if the I/O reads ahead of the scan.
+    pub oldest: Option<LocalTime>,
 }
 
 impl Inputs {
@@ -17,7 +19,7 @@ impl Inputs {
     pub fn new(line: &Line, gateway: GatewayId) -> Self {
         let points = line.gateways[gateway.index()].inputs.clone();
         assert!(points.is_sorted(), "the configuration lists inputs by id");
-        Self { readings: vec![f32::NAN; points.len()], points }
+        Self { readings: vec![f32::NAN; points.len()], points, oldest: None }
     }
 
     /// Takes the readings that changed in a scan, and keeps those that control reads.

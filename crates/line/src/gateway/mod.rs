@@ -1,6 +1,7 @@
 //! A gateway: it scans, and lets only the holder move its actuators.
 
 mod actuators;
+mod dose;
 mod history;
 mod inputs;
 mod record;
@@ -15,11 +16,13 @@ use std::time::Duration;
 use baton_control::{Sample, Section};
 use baton_lease::{self as lease, Admission, Audience, Gate, Notary, Quote, Rejection, Report};
 use baton_model::{
-    Action, ActionId, BootId, CopyId, Cut, Epoch, Finding, GatewayId, Line, LocalTime, NodeId, Now,
-    Outcome, Stamp,
+    Action, ActionId, BootId, CopyId, Cut, Epoch, Finding, GatewayId, Line, LocalTime, Move,
+    NodeId, Now, Outcome, Stamp,
 };
+use baton_points::ACTION_RETENTION;
 
-use self::actuators::{Actuators, Ended};
+use self::actuators::Actuators;
+use self::dose::Ended;
 use self::history::HistoryKeeper;
 pub use self::history::{HolderHistory, Tenure};
 pub use self::inputs::Inputs;
@@ -27,12 +30,17 @@ use self::record::Rejections;
 pub use self::record::{LoggedAction, Record};
 use self::scan_timer::ScanTimer;
 use self::states::States;
+pub use self::verdicts::MOST_REMEMBERED;
 use self::verdicts::Verdicts;
 use crate::transfer::Transfers;
 use crate::{Command, Message, Scan, StateId};
 
 /// Something that a gateway needs done. The order matters: a record is logged before its move.
 #[derive(Clone, Debug, PartialEq)]
+#[allow(
+    clippy::large_enum_variant,
+    reason = "most effects are messages, and none is kept for long"
+)]
 pub enum GatewayEffect {
     /// Send a message, or lose it.
     Send(NodeId, Message),
@@ -59,6 +67,7 @@ pub struct Gateway {
     /// When the latest scan was taken, and what it read. It is sent until its command comes.
     scanned: Option<Stamp>,
     inputs: Vec<f32>,
+    input_lag: Duration,
     /// Whether its disk and its log show no life in which it was driven.
     is_blank: bool,
     states: States,
@@ -83,13 +92,14 @@ impl Gateway {
     ) -> Self {
         let in_flight = line.timing.max_input_age.div_duration_f64(line.timing.cycle) as usize;
         let actuators = Actuators::new(&line, me, outputs, now.local);
-        let moves = actuators.corrections(outputs.iter().copied().enumerate());
+        let moves = actuators.first_moves();
         let mut gateway = Self {
             me,
             gate: Gate::new(&line, me, boot, fence, notary, now),
             scan_timer: ScanTimer::new(&line, now.local),
             scanned: None,
             inputs: Vec::new(),
+            input_lag: Duration::ZERO,
             is_blank: fence == Some(Epoch::NONE),
             states: States::new(Section::new(&line, me).blank(), in_flight),
             transfers: Transfers::new(boot),
@@ -100,7 +110,7 @@ impl Gateway {
             effects: VecDeque::new(),
             line,
         };
-        gateway.retreat(moves);
+        gateway.retreat(now.local, moves);
         gateway
     }
 
@@ -111,13 +121,20 @@ impl Gateway {
     }
 
     /// An earlier life's log shows this action. If it shows no end, the restart has ended it.
-    pub fn handle_logged_action(&mut self, logged: LoggedAction) {
-        let LoggedAction { boot, id, ran, has_ended, cut } = logged;
-        let cut = if has_ended { cut } else { Some(Cut::GatewayRestart) };
-        self.verdicts.inherit(boot, id.clone(), ending(ran, cut));
-        if !has_ended {
+    pub fn handle_logged_action(&mut self, now: Now, logged: LoggedAction) {
+        let LoggedAction { boot, id, ran, ended_ago, cut } = logged;
+        let cut = if ended_ago.is_some() { cut } else { Some(Cut::GatewayRestart) };
+        let taken_for = ACTION_RETENTION.saturating_sub(ended_ago.unwrap_or_default());
+        self.verdicts.inherit(boot, id.clone(), ending(ran, cut), now.local + taken_for);
+        if ended_ago.is_none() {
             self.effects.push_front(GatewayEffect::Log(Record::ActionEnded { id, ran, cut }));
         }
+    }
+
+    /// Earlier lives have already waited this long for a command, so the safe state comes that much
+    /// sooner. Otherwise a gateway that kept restarting would feed its devices' watchdogs for ever.
+    pub fn handle_uncommanded(&mut self, span: Duration) {
+        self.actuators.shorten_hold(span);
     }
 
     /// Whether it is time to scan the I/O and call [`Self::handle_scan`].
@@ -128,6 +145,7 @@ impl Gateway {
     /// Takes a scan. `wall` is the time since 1970, and only sets the phase.
     pub fn handle_scan(&mut self, now: Now, wall: Duration, inputs: &Inputs) {
         self.inputs.clone_from(&inputs.readings);
+        self.input_lag = inputs.oldest.map(|at| now.local - at).unwrap_or_default();
         self.scan_timer.tick(now.local, wall, !self.gate.is_silent(now));
         self.scanned = Some(self.gate.handle_scan(now));
         self.catch_up(now.local);
@@ -192,19 +210,20 @@ impl Gateway {
         self.drain_gate();
     }
 
-    /// Takes the I/O's word on which values have reached their devices, by position. Unless they
-    /// always have, call this before every other input.
-    pub fn handle_deliveries(&mut self, has_delivered: impl Fn(usize, f32) -> bool) {
-        self.actuators.note_deliveries(has_delivered);
+    /// Takes the I/O's word on each actuator's last move, by position. Call this before every other
+    /// input, and when an actuator that takes actions has moved.
+    pub fn handle_moves(&mut self, now: Now, last_move: impl Fn(usize) -> Option<Move<LocalTime>>) {
+        self.actuators.note_moves(last_move);
+        self.report_ended_actions(now.local);
     }
 
     /// Takes news of a device, just before the scan that brought it.
-    pub fn handle_finding(&mut self, finding: Finding) {
+    pub fn handle_finding(&mut self, now: Now, finding: Finding) {
         match finding {
             Finding::Lost(positions) => self.actuators.lose(&positions),
             Finding::Found(found) => {
-                self.actuators.find(&found);
-                self.retreat(self.actuators.corrections(found));
+                let moves = self.actuators.find(now.local, &found);
+                self.retreat(now.local, moves);
             }
         }
     }
@@ -235,14 +254,9 @@ impl Gateway {
     }
 
     fn handle_command(&mut self, now: Now, from: CopyId, mut command: Command) {
-        let id @ StateId { epoch, .. } = command.id();
-        // A command is as old as the oldest step that it would commit.
-        let skipped = command.computed.as_ref().and_then(|it| self.states.skipped(id, it)?.first());
-        let (now_stamp, oldest) =
-            (self.gate.report(now.local).quote.stamp, self.line.timing.max_input_age);
-        if let Some(&(_, scan)) = skipped.filter(|(_, scan)| now_stamp.since(*scan) > Some(oldest))
-        {
-            command.proof.scan = scan;
+        let epoch = command.id().epoch;
+        if let Some(stale) = self.stale_reading(now.local, &command) {
+            command.proof.scan = stale;
         }
         let admission = self.gate.admit(now, from, &command.proof);
         self.drain_gate();
@@ -258,6 +272,16 @@ impl Gateway {
                 }
             }
         }
+    }
+
+    /// A command is as old as the oldest reading behind any step that it would commit.
+    fn stale_reading(&self, now: LocalTime, command: &Command) -> Option<Stamp> {
+        let computed = command.computed.as_ref()?;
+        let skipped = self.states.skipped(command.id(), computed).unwrap_or_default();
+        let now = self.gate.report(now).quote.stamp;
+        let own = command.proof.scan.earlier_by(computed.input_lag);
+        let mut readings = skipped.iter().map(|&(_, read)| read).chain([own]);
+        readings.find(|&read| now.since(read) > Some(self.line.timing.max_input_age))
     }
 
     /// Commits the outputs and the state together, or neither.
@@ -280,10 +304,11 @@ impl Gateway {
         self.history_keeper.obeyed(now, epoch, cause);
         let since_lost_s = if is_approximate { Some(0) } else { computed.since_lost_s };
         self.history_keeper.note_control(now, since_lost_s, computed.faulted);
-        let moves = self.actuators.command(now, outputs, computed.interlocked);
+        let read_at = now - input_age - computed.input_lag;
+        let moves = self.actuators.command(now, read_at, outputs, computed.interlocked);
         let values = self.actuators.outputs();
         self.log_and_move(Record::Cycle { epoch, cycle, input_age, values, is_approximate });
-        self.retreat(moves);
+        self.retreat(now, moves);
     }
 
     /// Sends a state to the owner of the fence.
@@ -320,7 +345,7 @@ impl Gateway {
         }
         let epoch = epoch.filter(|&epoch| self.gate.is_open_to(now, from, epoch));
         self.drain_gate();
-        let (Some(epoch), Some(is_free)) = (epoch, self.actuators.is_free(position)) else {
+        let (Some(epoch), Some(is_free)) = (epoch, self.actuators.is_free(now, position)) else {
             return;
         };
         let is_fit = self.line.actuators[action.actuator.index()].actions
@@ -340,12 +365,12 @@ impl Gateway {
         }
     }
 
-    /// Logs and tells the ends of actions. This comes before the moves that end them.
-    fn report_ended_actions(&mut self) {
-        for Ended { action, ran, cut } in self.actuators.take_ended() {
+    /// Logs and tells the verdicts that have been reached.
+    fn report_ended_actions(&mut self, now: LocalTime) {
+        for Ended { action, ran, cut } in self.actuators.take_ended(now) {
             let (id, outcome) = (action.id.clone(), ending(ran, cut));
             self.effects.push_back(GatewayEffect::Log(Record::ActionEnded { id, ran, cut }));
-            self.verdicts.end(&action, outcome);
+            self.verdicts.end(now, &action, outcome);
             self.tell_outcome(&action.id, outcome);
         }
     }
@@ -355,10 +380,10 @@ impl Gateway {
         self.gate.expire(now);
         self.drain_gate();
         let moves = self.actuators.end_actions(now);
-        self.retreat(moves);
+        self.retreat(now, moves);
         if let Some(moves) = self.actuators.fall_safe(now) {
             self.effects.push_back(GatewayEffect::Log(Record::SafeState));
-            self.retreat(moves);
+            self.retreat(now, moves);
         }
         self.effects.extend(self.rejections.sums(now).map(GatewayEffect::Log));
     }
@@ -398,6 +423,7 @@ impl Gateway {
                 readback: self.actuators.readback(),
                 is_new: self.is_new(now),
             },
+            input_lag: self.input_lag,
             awaits_command: self.gate.awaits_command(),
             state: self.states.current(),
         })
@@ -425,14 +451,13 @@ impl Gateway {
 
     fn log_and_move(&mut self, record: Record) {
         self.effects.push_back(GatewayEffect::Log(record));
-        self.report_ended_actions();
         self.effects.push_back(GatewayEffect::Permit(self.gate.open_until()));
         self.effects.push_back(GatewayEffect::Move(self.actuators.outputs()));
     }
 
     /// Only these actuators move: the others' values may be a command that never left.
-    fn retreat(&mut self, moves: Vec<(usize, f32)>) {
-        self.report_ended_actions();
+    fn retreat(&mut self, now: LocalTime, moves: Vec<(usize, f32)>) {
+        self.report_ended_actions(now);
         self.effects.extend((!moves.is_empty()).then_some(GatewayEffect::Retreat(moves)));
     }
 

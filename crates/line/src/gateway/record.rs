@@ -17,7 +17,7 @@ pub enum Record {
     Hold { epoch: Epoch, cycle: u64, input_age: Duration, values: Vec<f32> },
     /// An accepted one-shot action.
     Action { epoch: Epoch, action: Action },
-    /// The end of an action, early or not.
+    /// The end of an action, on time or not.
     ActionEnded { id: ActionId, ran: Duration, cut: Option<Cut> },
     /// The end of a window.
     WindowClosed { epoch: Epoch, why: Closure },
@@ -36,9 +36,9 @@ pub struct LoggedAction {
     pub id: ActionId,
     /// Until its end, or else until that life's last record.
     pub ran: Duration,
-    /// Whether its end was logged.
-    pub has_ended: bool,
-    /// What ended it early, by that record.
+    /// If its end was logged: for how long the gateway has run since.
+    pub ended_ago: Option<Duration>,
+    /// Why it was cut, by that record.
     pub cut: Option<Cut>,
 }
 

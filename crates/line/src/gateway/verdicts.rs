@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use baton_model::{Action, ActionId, BootId, LocalTime, Outcome, Stamp};
 
-/// Beyond this many the oldest are forgotten, and anything that could be one of them is unknown.
-const MOST_REMEMBERED: usize = 16_384;
+/// Beyond this many that have ended, the oldest are forgotten, and anything that could be one of them is unknown.
+pub const MOST_REMEMBERED: usize = 16_384;
 
 #[derive(Debug)]
 pub(super) struct Verdicts {
@@ -16,9 +16,18 @@ pub(super) struct Verdicts {
     /// Oldest first. An id comes with a second stamp when the copies have forgotten its first.
     by_id: BTreeMap<ActionId, VecDeque<(Stamp, Outcome)>>,
     /// What the log says of the last actions of earlier lives.
-    earlier: Vec<(BootId, ActionId, Outcome)>,
-    in_order: VecDeque<(ActionId, LocalTime)>,
+    earlier: BTreeMap<ActionId, Inherited>,
+    /// The final verdicts, and when each became so. One that is running is never forgotten.
+    in_order: VecDeque<(ActionId, Stamp, LocalTime)>,
     forgotten_up_to: Option<LocalTime>,
+}
+
+#[derive(Debug)]
+struct Inherited {
+    boot: BootId,
+    outcome: Outcome,
+    /// Until then its id starts nothing, even if the copies have forgotten it, as after a reseed.
+    taken_until: LocalTime,
 }
 
 impl Verdicts {
@@ -27,14 +36,20 @@ impl Verdicts {
             boot,
             deadline,
             by_id: BTreeMap::new(),
-            earlier: Vec::new(),
+            earlier: BTreeMap::new(),
             in_order: VecDeque::new(),
             forgotten_up_to: None,
         }
     }
 
-    pub fn inherit(&mut self, boot: BootId, id: ActionId, outcome: Outcome) {
-        self.earlier.push((boot, id, outcome));
+    pub fn inherit(
+        &mut self,
+        boot: BootId,
+        id: ActionId,
+        outcome: Outcome,
+        taken_until: LocalTime,
+    ) {
+        self.earlier.insert(id, Inherited { boot, outcome, taken_until });
     }
 
     /// What has become of the action, or `None` if it has not run and still may.
@@ -45,7 +60,7 @@ impl Verdicts {
         let age = action.stamp.age(self.boot, now);
         match age.filter(|&age| self.forgotten_up_to.is_none_or(|then| age < now - then)) {
             None => Some(self.inherited(action).unwrap_or(Outcome::Unknown)),
-            Some(_) if self.by_id.contains_key(&action.id) => {
+            Some(_) if self.is_taken(now, &action.id) => {
                 Some(self.decide(now, action, Outcome::Reused))
             }
             Some(age) if age >= self.deadline => Some(self.decide(now, action, Outcome::Expired)),
@@ -56,22 +71,31 @@ impl Verdicts {
     pub fn decide(&mut self, now: LocalTime, action: &Action, outcome: Outcome) -> Outcome {
         assert_eq!(self.verdict(action), None, "decided one action twice");
         self.by_id.entry(action.id.clone()).or_default().push_back((action.stamp, outcome));
-        self.in_order.push_back((action.id.clone(), now));
-        if self.in_order.len() > MOST_REMEMBERED
-            && let Some((id, decided_at)) = self.in_order.pop_front()
-        {
-            let mut uses = self.by_id.remove(&id).unwrap_or_default();
-            uses.pop_front();
-            self.by_id.extend((!uses.is_empty()).then_some((id, uses)));
-            self.forgotten_up_to = Some(decided_at);
+        if outcome.is_final() {
+            self.remember_for_a_while(now, action);
         }
         outcome
     }
 
-    pub fn end(&mut self, action: &Action, outcome: Outcome) {
-        if let Some(verdict) = self.verdict(action) {
-            *verdict = outcome;
+    pub fn end(&mut self, now: LocalTime, action: &Action, outcome: Outcome) {
+        *self.verdict(action).expect("a running action is never forgotten") = outcome;
+        self.remember_for_a_while(now, action);
+    }
+
+    fn remember_for_a_while(&mut self, now: LocalTime, action: &Action) {
+        self.in_order.push_back((action.id.clone(), action.stamp, now));
+        if self.in_order.len() > MOST_REMEMBERED
+            && let Some((id, stamp, final_at)) = self.in_order.pop_front()
+        {
+            let mut uses = self.by_id.remove(&id).unwrap_or_default();
+            uses.retain(|&(used, _)| used != stamp);
+            self.by_id.extend((!uses.is_empty()).then_some((id, uses)));
+            self.forgotten_up_to = Some(final_at);
         }
+    }
+
+    fn is_taken(&self, now: LocalTime, id: &ActionId) -> bool {
+        self.by_id.contains_key(id) || self.earlier.get(id).is_some_and(|it| now < it.taken_until)
     }
 
     fn verdict(&mut self, action: &Action) -> Option<&mut Outcome> {
@@ -80,9 +104,8 @@ impl Verdicts {
     }
 
     fn inherited(&self, action: &Action) -> Option<Outcome> {
-        let mut earlier = self.earlier.iter();
-        let found = earlier.find(|(boot, id, _)| (*boot, id) == (action.stamp.boot(), &action.id));
-        found.map(|&(.., outcome)| outcome)
+        let earlier = self.earlier.get(&action.id)?;
+        (earlier.boot == action.stamp.boot()).then_some(earlier.outcome)
     }
 }
 
@@ -92,22 +115,52 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_forgotten_action_is_unknown_even_before_its_deadline() {
-        let (boot, now) = (BootId(1), LocalTime::default() + Duration::from_secs(1));
-        let action = |n: usize| Action {
+    const BOOT: BootId = BootId(1);
+
+    fn at(seconds: u64) -> LocalTime {
+        LocalTime::default() + Duration::from_secs(seconds)
+    }
+
+    fn action(n: usize, asked_at: LocalTime) -> Action {
+        Action {
             id: ActionId(n.to_string()),
             actuator: ActuatorId(0),
             value: 100.0,
             duration: Duration::from_secs(1),
-            stamp: Stamp::new(boot, now),
-        };
-        let mut verdicts = Verdicts::new(boot, Duration::from_secs(5));
-        for n in 0..=MOST_REMEMBERED {
-            assert_eq!(verdicts.outcome(now, &action(n)), None);
-            verdicts.decide(now, &action(n), Outcome::Done);
+            stamp: Stamp::new(BOOT, asked_at),
         }
-        assert_eq!(verdicts.outcome(now, &action(0)), Some(Outcome::Unknown));
-        assert_eq!(verdicts.outcome(now, &action(1)), Some(Outcome::Done));
+    }
+
+    #[test]
+    fn a_forgotten_action_is_unknown_even_before_its_deadline() {
+        let (now, mut verdicts) = (at(1), Verdicts::new(BOOT, Duration::from_secs(5)));
+        for n in 0..=MOST_REMEMBERED {
+            assert_eq!(verdicts.outcome(now, &action(n, now)), None);
+            verdicts.decide(now, &action(n, now), Outcome::Done);
+        }
+        assert_eq!(verdicts.outcome(now, &action(0, now)), Some(Outcome::Unknown));
+        assert_eq!(verdicts.outcome(now, &action(1, now)), Some(Outcome::Done));
+    }
+
+    #[test]
+    fn a_running_action_is_remembered_however_many_are_decided_meanwhile() {
+        let (long, mut verdicts) = (action(0, at(1)), Verdicts::new(BOOT, Duration::from_secs(5)));
+        verdicts.decide(at(1), &long, Outcome::Running);
+        for n in 1..=2 * MOST_REMEMBERED {
+            verdicts.decide(at(2), &action(n, at(2)), Outcome::Refused);
+        }
+        assert_eq!(verdicts.outcome(at(3), &long), Some(Outcome::Running));
+        verdicts.end(at(3), &long, Outcome::Done);
+        verdicts.decide(at(4), &action(usize::MAX, at(4)), Outcome::Refused);
+        assert_eq!(verdicts.outcome(at(4), &long), Some(Outcome::Done));
+    }
+
+    #[test]
+    fn the_id_of_an_earlier_lifes_action_starts_nothing_until_its_time_is_over() {
+        for (now, outcome) in [(at(59), Some(Outcome::Reused)), (at(60), None)] {
+            let mut verdicts = Verdicts::new(BOOT, Duration::from_secs(5));
+            verdicts.inherit(BootId(9), action(0, now).id, Outcome::Done, at(60));
+            assert_eq!(verdicts.outcome(now, &action(0, now)), outcome);
+        }
     }
 }

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use baton_files::disk::{DataDir, EpochSaver};
 use baton_line::{Gateway, GatewayEffect, Inputs};
-use baton_model::{BootId, GatewayId, Io, Now};
+use baton_model::{BootId, GatewayId, Io, Move, Now};
 use baton_os::clock::{SystemClock, host_time, time_of_day};
 use baton_os::random;
 use baton_os::threads::Waker;
@@ -16,6 +16,7 @@ use super::log::{self, Log};
 use super::logged_actions;
 use super::meter::Meter;
 use super::point_thread::Changed;
+use super::uncommanded::uncommanded_for;
 use crate::node::Node;
 use crate::queue;
 use crate::transport::{Telemetry, Transport};
@@ -44,12 +45,12 @@ struct Life {
 impl DriveThread {
     /// A command that cannot be logged must not move anything, and the machine that accepted it
     /// must not go on as if it had. So a failure of the log ends this life of the gateway, just as a
-    /// crash would. The next begins, with a new boot id, when the log can be written again.
+    /// crash would. The next begins, with a new boot id and in the safe state, when the log can be written again.
     pub fn run(mut self) {
         let mut inputs = Inputs::new(&self.node.line, self.me);
         let mut is_failing = false;
         loop {
-            let Err(error) = self.begin_life().and_then(|mut life| {
+            let Err(error) = self.begin_life(is_failing).and_then(|mut life| {
                 is_failing = false;
                 self.live(&mut life, &mut inputs)
             });
@@ -59,18 +60,20 @@ impl DriveThread {
                      take no commands until there is room",
                     self.log_dir.display()
                 );
-                self.io.permit(None);
-                self.io.retreat(&self.node.line.safe_state(self.me));
             }
+            self.io.permit(None);
+            self.io.retreat(&self.node.line.safe_state(self.me));
             std::thread::sleep(self.node.line.timing.cycle);
             let changed = self.read_sensors(&mut inputs);
             self.publish(changed);
         }
     }
 
-    fn begin_life(&mut self) -> io::Result<Life> {
+    fn begin_life(&mut self, is_safe: bool) -> io::Result<Life> {
         let (line, boot) = (self.node.line.clone(), BootId(random::number()));
         let actions = logged_actions::read(&self.log_dir);
+        let hold = line.timing.hold;
+        let uncommanded = if is_safe { hold } else { uncommanded_for(&self.log_dir, hold) };
         let log = Log::start(self.log_dir.clone(), line.clone(), self.me, boot, &actions)?;
         let fence = self.data.epoch_file.load();
         tracing::info!(fence = fence.map(|fence| fence.0), "gateway {} starts", self.node.name());
@@ -79,7 +82,8 @@ impl DriveThread {
         if let Some(epoch) = log::last_epoch_obeyed(&self.log_dir, &self.node.line) {
             gateway.handle_logged(epoch);
         }
-        actions.into_iter().for_each(|action| gateway.handle_logged_action(action));
+        actions.into_iter().for_each(|action| gateway.handle_logged_action(now, action));
+        gateway.handle_uncommanded(uncommanded);
         Ok(Life { gateway, log })
     }
 
@@ -93,9 +97,11 @@ impl DriveThread {
             }
             if life.gateway.scan_is_due(self.clock.now()) {
                 let changed = self.read_sensors(inputs);
-                self.io.take_findings().into_iter().for_each(|f| life.gateway.handle_finding(f));
-                let wall = time_of_day();
-                self.decide(life, |gateway, now| gateway.handle_scan(now, wall, inputs))?;
+                let (findings, wall) = (self.io.take_findings(), time_of_day());
+                self.decide(life, |gateway, now| {
+                    findings.into_iter().for_each(|finding| gateway.handle_finding(now, finding));
+                    gateway.handle_scan(now, wall, inputs);
+                })?;
                 self.publish(changed);
             }
             // The I/O may have settled, if only because a closing window withdrew its writes.
@@ -112,7 +118,11 @@ impl DriveThread {
     fn decide(&mut self, life: &mut Life, input: impl FnOnce(&mut Gateway, Now)) -> io::Result<()> {
         // In this order, a stall between the two cannot make a timely command look late.
         let (t, now) = (host_time(), self.clock.now());
-        life.gateway.handle_deliveries(|position, value| self.io.has_delivered(position, value));
+        life.gateway.handle_moves(now, |position| {
+            let Move { value, earliest, latest } = self.io.last_move(position)?;
+            let [earliest, latest] = [earliest, latest].map(|at| self.clock.time_of(at));
+            Some(Move { value, earliest, latest })
+        });
         life.gateway.handle_settled(now, self.io.is_settled());
         input(&mut life.gateway, now);
         while let Some(effect) = life.gateway.poll_effect() {
@@ -138,6 +148,7 @@ impl DriveThread {
         let mut changed = Vec::new();
         self.io.scan(&mut changed);
         inputs.update(&changed);
+        inputs.oldest = self.io.oldest_reading().map(|at| self.clock.time_of(at));
         changed
     }
 

@@ -14,7 +14,7 @@ use baton_os::{random, threads};
 use serde::{Deserialize, Serialize};
 
 use super::log_files;
-use super::logged_actions::{Carried, Unended};
+use super::logged_actions::{Recent, Summary};
 
 /// How much time one file covers.
 const ROTATE_AFTER: Duration = Duration::from_secs(300);
@@ -28,7 +28,7 @@ pub struct Log {
     me: GatewayId,
     boot: BootId,
     file: LogFile,
-    unended: Unended,
+    recent: Recent,
 }
 
 impl Log {
@@ -40,18 +40,19 @@ impl Log {
         boot: BootId,
         earlier: &[LoggedAction],
     ) -> io::Result<Self> {
-        let (t, unended) = (host_time(), Unended::new(earlier));
-        let file = LogFile::begin(&dir, t, Entry::start(&line, me, boot, unended.at(t)))?;
-        Ok(Self { dir, line, me, boot, file, unended })
+        let t = host_time();
+        let mut recent = Recent::new(t, boot, earlier);
+        let file = LogFile::begin(&dir, t, Entry::start(&line, me, boot, recent.summary(t)))?;
+        Ok(Self { dir, line, me, boot, file, recent })
     }
 
     /// Logs what was decided at `t`, on the host's clock.
     pub fn write(&mut self, t: Duration, record: &Record) -> io::Result<()> {
         if t.saturating_sub(self.file.begun) >= ROTATE_AFTER {
-            let start = Entry::start(&self.line, self.me, self.boot, self.unended.at(t));
+            let start = Entry::start(&self.line, self.me, self.boot, self.recent.summary(t));
             self.file = LogFile::begin(&self.dir, t, start)?;
         }
-        self.unended.note(t, self.boot, record);
+        self.recent.note(t, record);
         self.file.append(t, Entry::of(record, &self.line))
     }
 }
@@ -149,8 +150,8 @@ enum Entry<'a> {
         gateway: &'a str,
         boot: String,
         actuators: Vec<&'a str>,
-        #[serde(skip_serializing_if = "Vec::is_empty")]
-        running: Vec<Carried>,
+        #[serde(flatten)]
+        actions: Summary,
     },
     Cycle {
         epoch: Epoch,
@@ -201,7 +202,7 @@ enum Entry<'a> {
 }
 
 impl<'a> Entry<'a> {
-    fn start(line: &'a Line, me: GatewayId, boot: BootId, running: Vec<Carried>) -> Self {
+    fn start(line: &'a Line, me: GatewayId, boot: BootId, actions: Summary) -> Self {
         Self::Start {
             line: &line.name,
             identity: line.identity,
@@ -209,7 +210,7 @@ impl<'a> Entry<'a> {
             // As text, because JSON's numbers are exact only below 2^53.
             boot: format!("{:016x}", boot.0),
             actuators: line.actuators_of(me).iter().map(|actuator| &*actuator.name).collect(),
-            running,
+            actions,
         }
     }
 

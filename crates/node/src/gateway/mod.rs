@@ -6,6 +6,8 @@ mod log_files;
 mod logged_actions;
 mod meter;
 mod point_thread;
+mod simulated;
+mod uncommanded;
 
 use anyhow::{Context, Result, bail};
 use baton_devices::Modbus;
@@ -15,7 +17,6 @@ use baton_model::{BootId, Epoch, GatewayId, Io, NodeId};
 use baton_os::clock::SystemClock;
 use baton_os::random;
 use baton_os::threads::{self, Waker};
-use baton_plant::Simulator;
 use baton_points::Publisher;
 use baton_wire::Plane;
 
@@ -24,6 +25,7 @@ pub use self::log::{check_log_owner, last_epoch_obeyed};
 pub use self::logged_actions::read as logged_actions;
 use self::meter::Meter;
 use self::point_thread::PointThread;
+use self::simulated::Simulated;
 use crate::node::{Node, NodeOptions};
 use crate::queue;
 use crate::transport::{TrafficMetrics, Transport};
@@ -77,8 +79,7 @@ pub fn start(node: Node, options: &NodeOptions) -> Result<PointThread> {
 fn open_io(node: &Node, me: GatewayId, drive_waker: &Waker) -> Result<Box<dyn Io + Send>> {
     let line = &node.line;
     Ok(if line.gateways[me.index()].devices.is_empty() {
-        // The same noise in every run, so that a run with a fault can be compared with one without.
-        Box::new(Simulator::new(line, me, me.0.into()))
+        Box::new(Simulated::new(line, me, drive_waker.clone()))
     } else {
         Box::new(Modbus::start(line, me, drive_waker, node.priority)?)
     })

@@ -21,6 +21,7 @@ mod memory;
 mod observing;
 mod old_ids;
 mod old_images;
+mod old_inputs;
 mod old_readings;
 mod orders;
 mod outages;

@@ -146,3 +146,37 @@ fn a_dose_whose_device_is_lost_or_found_at_rest_is_cut_and_stays_off() {
         story.end();
     }
 }
+
+#[test]
+fn a_dose_that_is_asked_for_again_after_a_blackout_and_a_reseed_does_not_run_again() {
+    let mut story = Story::of(3, Fence);
+    story.part(&[C], &[A, B, G1, G2]);
+    story.begin_dose();
+    story.wait(2_000);
+    story.blackout();
+    [A, B].into_iter().for_each(|node| story.world.damage(node, Damage::Empty));
+    story.reconnect();
+    story.start_all();
+    story.wait(2_000);
+    story.survive(C, true);
+    story.wait(10_000);
+    assert_eq!(story.doses_and_outcome(1), (1, Some(Outcome::Reused)));
+    assert_eq!(story.doses_and_outcome(2), (2, Some(Outcome::Running)));
+    story.end();
+}
+
+#[test]
+fn a_dose_that_a_stalled_gateway_ends_late_is_cut_with_its_true_time() {
+    for stall in [2_000, 5_000] {
+        let mut story = Story::of(3, Fence);
+        story.begin_dose();
+        let stalled = story.inject(Fault::Stall(G1, Some(Plane::Lease)));
+        story.wait(stall);
+        story.heal(stalled);
+        story.wait(2_000);
+        let (_, outcome) = story.doses_and_outcome(1);
+        let Some(Outcome::Cut { ran, why: Cut::Late }) = outcome else { panic!("{outcome:?}") };
+        assert_eq!(ran.as_millis(), stall.into());
+        story.end();
+    }
+}

@@ -17,7 +17,7 @@ impl Story {
     }
 
     /// Waits for any lease to end, gives a copy a token, and runs until that has taken effect.
-    fn survive(&mut self, survivor: NodeId, reseed: bool) {
+    pub(super) fn survive(&mut self, survivor: NodeId, reseed: bool) {
         self.wait(2_000);
         let terms = self.world.petition(copy(survivor), ms(60_000), reseed).unwrap();
         let token = self.world.grant(terms);

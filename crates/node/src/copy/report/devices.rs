@@ -24,6 +24,10 @@ fn explain(fault: DeviceFault) -> (&'static str, &'static str) {
             "refuses writes, so its actuators may not be where control wants them",
             "check that it allows remote writes; the gateway's diagnostics name the addresses",
         ),
+        DeviceFault::MissesCommands => (
+            "gets no commands, since they come too late in their lease to be written in time",
+            "mend the slow network between the nodes, or lower the device's timeout_ms",
+        ),
         DeviceFault::RefusesReads => (
             "refuses reads, so some of its sensors are bad",
             "compare its map with line.toml; the gateway's diagnostics name the addresses",

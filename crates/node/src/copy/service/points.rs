@@ -181,7 +181,7 @@ fn action_answer(Acted { outcome, is_repeat }: Acted) -> Result<ActionAnswer, Re
         Some(Outcome::Refused) => just(ActionState::Refused),
         Some(Outcome::Unknown) => just(ActionState::Unknown),
         Some(Outcome::Reused) => {
-            let words = "this id was used over an hour ago, and nothing has run now; use a new id";
+            let words = "this id has been used before, and nothing has run now; use a new id";
             return Err(Refusal::Conflict(words.into()));
         }
     })

@@ -1,0 +1,48 @@
+//! G10: an input's age counts from when it was read, wherever it is used.
+
+use super::*;
+
+#[test]
+fn no_dose_starts_on_an_interlock_that_was_last_read_too_long_ago() {
+    let amendments = &[("actions = true", "actions = true, interlocks = ['FT > 90']")];
+    let mut story = Story::steady(Setup { amendments, ..Setup::default() }, 0);
+    story.wait_until_after_a_command(10);
+    // G1 still hears the holder, and its window stays open.
+    story.cut(&[G1], &[A, B, C, G2]);
+    story.world.set_sensor("T1-FT", 95.0);
+    story.wait(550);
+    story.dose_at(A, 1);
+    story.wait(1_000);
+    assert_eq!((story.times(Path::ActionRun), story.pump()), (0, 0.0));
+    story.end();
+}
+
+#[test]
+fn no_command_is_obeyed_whose_readings_and_journey_together_are_too_old() {
+    for (lag, is_driven) in [(300, true), (400, false)] {
+        let mut story = Story::steady(Setup::default(), 0);
+        story.inject(Fault::Network(Conditions { latency: ms(75), ..QUIET }));
+        story.wait(3_000);
+        story.world.set_reading_lag(gateway(G1), ms(lag));
+        story.wait(1_000);
+        assert_eq!(story.epoch_at(G1).is_some(), is_driven, "readings {lag} ms old");
+        story.end();
+    }
+}
+
+#[test]
+fn a_slow_devices_reading_is_no_younger_behind_another_gateway() {
+    let amendments = &[(r#"pv = "FT""#, r#"pv = "T1-FT""#)];
+    let mut story = Story::driven(Setup { amendments, ..Setup::default() });
+    story.world.set_reading_lag(gateway(G1), ms(300));
+    let creeps = |story: &mut Story| {
+        let before = story.outputs(G2)[VALVE];
+        story.wait(500);
+        story.outputs(G2)[VALVE] > before
+    };
+    assert!(creeps(&mut story));
+    story.kill(&[G1]);
+    story.wait(200);
+    assert!(!creeps(&mut story), "G2's loop has used a reading over 500 ms old");
+    story.end();
+}

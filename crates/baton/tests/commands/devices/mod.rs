@@ -1,0 +1,130 @@
+//! What a device does when things fail, judged at the device.
+
+mod doses;
+mod doubt;
+mod rack;
+mod watchdogs;
+
+use std::fs;
+use std::time::Duration;
+
+use baton_control::Trip;
+
+use self::rack::{DOSE, FLOW, HEARTBEAT, PRESSURE, PUMP, Rack, Reply, VALVE};
+use crate::harness::{Plant, Site, eventually, id};
+
+/// A line with a valve in manual, a pump and a dosing pump, all on one rack.
+struct Rig {
+    plant: Plant,
+    rack: Rack,
+}
+
+impl Rig {
+    fn idle() -> Self {
+        let site = Site::new();
+        let [a, b, c, g1, address] = [1, 2, 3, 4, 5].map(|host| site.address(host));
+        let (rack, port) = Rack::start(&address);
+        let channel = |tag, table, address| {
+            format!(
+                "{{ tag = 'T-{tag}', table = '{table}', address = {address}, raw = [0, 10000] }}"
+            )
+        };
+        let inputs = [("FT", FLOW), ("PT", PRESSURE)].map(|(tag, at)| channel(tag, "input", at));
+        let outputs = [("FV", VALVE), ("PUMP", PUMP), ("DOSE", DOSE)]
+            .map(|(tag, at)| channel(tag, "holding", at));
+        let [inputs, outputs] = [inputs.join(", "), outputs.join(", ")];
+        let file = format!(
+            r#"name = "line-01"
+            copy = [{{ name = "a", address = "{a}" }}, {{ name = "b", address = "{b}" }}, {{ name = "c", address = "{c}" }}]
+            gateway = [{{ name = "g1", address = "{g1}" }}]
+            [[unit]]
+            name = "T"
+            gateways = ["g1"]
+            sensors = [{{ name = "FT", span = [0, 100] }}, {{ name = "PT", span = [0, 100] }}]
+            actuators = [{{ name = "FV", safe = 0 }}, {{ name = "PUMP", safe = 0 }}, {{ name = "DOSE", safe = 0, actions = true }}]
+            loops = [{{ name = "FIC", pv = "FT", actuator = "FV", setpoint = 50, gain = 1, mode = "manual" }}]
+            motors = [{{ actuator = "PUMP" }}]
+            [[modbus]]
+            name = "rack"
+            gateway = "g1"
+            address = "{address}"
+            port = {port}
+            heartbeat = {HEARTBEAT}
+            inputs = [{inputs}]
+            outputs = [{outputs}]"#
+        );
+        fs::write(site.path("rack.toml"), file).unwrap();
+        site.ok("init plant --from rack.toml");
+        let rig = Self { plant: Plant::run(site), rack };
+        rig.wait_for_cycles(3);
+        rig
+    }
+
+    fn pumping() -> Self {
+        let rig = Self::idle();
+        rig.start_pump();
+        rig
+    }
+
+    fn start_pump(&self) {
+        self.plant.site.ok("set T-PUMP.TRIP=0 T-PUMP.CMD=1");
+        self.wait_for_output(PUMP, 10_000);
+    }
+
+    #[track_caller]
+    fn wait_for_output(&self, output: usize, wanted: u16) {
+        eventually(|| {
+            let value = self.rack.state().registers[output];
+            (value == wanted)
+                .then_some(())
+                .ok_or(format!("{output} to go from {value} to {wanted}"))
+        });
+    }
+
+    fn wait_for_cycles(&self, more: usize) {
+        let wanted = self.plant.cycles("g1").len() + more;
+        eventually(|| {
+            (self.plant.cycles("g1").len() >= wanted).then_some(()).ok_or("cycles".into())
+        });
+    }
+
+    /// Arms the watchdog, and waits for it.
+    #[track_caller]
+    fn wait_for_watchdog(&self, time: Duration) {
+        self.rack.state().watchdog = time;
+        eventually(|| (self.rack.state().trips > 0).then_some(()).ok_or("the watchdog".into()));
+        self.rack.state().watchdog = Duration::MAX;
+    }
+
+    /// Freezes the gateway, if possible between two requests, so that its connection lasts.
+    fn stall(&self, during: impl FnOnce()) {
+        let (tell, told) = std::sync::mpsc::channel();
+        self.rack.reply(move |request| {
+            _ = request.moves().then(|| tell.send(()));
+            Reply::Serve
+        });
+        told.recv().unwrap();
+        std::thread::sleep(Duration::from_millis(20));
+        self.plant.supervisor.pause(&id("g1")).unwrap();
+        during();
+        self.plant.supervisor.resume(&id("g1")).unwrap();
+    }
+
+    /// The pump has run once and been stopped. Control comes back, trips it and leaves it off.
+    #[track_caller]
+    fn assert_that_the_pump_trips(&self) {
+        eventually(|| {
+            assert_eq!(self.rack.openings(PUMP), 1, "the pump has started by itself");
+            self.plant.site.value("T-PUMP.TRIP").as_f64().and_then(Trip::of).ok_or("a trip".into())
+        });
+        self.plant.site.wait_for_health("healthy");
+        self.wait_for_cycles(5);
+        assert_eq!((self.rack.openings(PUMP), self.rack.state().registers[PUMP]), (1, 0));
+    }
+}
+
+/// The quickest watchdog that the guide allows.
+const WATCHDOG: Duration = Duration::from_secs(1);
+/// Exception codes.
+const BUSY: u8 = 6;
+const BRIDGE_GOT_NO_ANSWER: u8 = 11;

@@ -1,0 +1,188 @@
+//! Where a device's outputs stand, and whether that is still known.
+//!
+//! A device stands where it was put only for as long as its watchdog cannot have tripped and every
+//! write has been acknowledged. A new connection, a failed write and a pause in the feeding all end
+//! that, and then nothing but a read-back brings it back. Nothing else in the link decides this.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_model::modbus::{Channel, Device};
+use baton_model::{Deadline, Move, ROUNDING, stands_safe};
+use baton_os::clock::{moment, since};
+
+use super::channels::rounded;
+use super::mailbox::Output;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Certainty {
+    Doubt,
+    /// They are being read back, and nothing has gone wrong since that began.
+    Reading,
+    Sure,
+}
+
+pub struct Knowledge {
+    /// The longest pause in the feeding after which the outputs are taken to stand as they did.
+    longest_pause: Duration,
+    /// No watchdog is taken to be quicker than this.
+    quickest_watchdog: Duration,
+    /// By position: each output's channel, and where the watchdog would put it.
+    channels: BTreeMap<usize, (Channel, Option<f32>)>,
+    certainty: Certainty,
+    /// When the last request left that is known to have fed the watchdog.
+    fed_at: Option<Deadline>,
+    /// When the outputs were last known to stand as `outputs` has them.
+    seen_at: Deadline,
+    pub outputs: BTreeMap<usize, Output>,
+    /// The values of failed writes, which may have been applied all the same.
+    attempted: BTreeMap<usize, f32>,
+    pub read_backs: u64,
+}
+
+impl Knowledge {
+    /// `feed_within` is how long the link may leave the watchdog unfed before it begins another request.
+    pub fn new(
+        device: &Device,
+        safe: impl Fn(usize) -> Option<f32>,
+        feed_within: Duration,
+    ) -> Self {
+        Self {
+            longest_pause: feed_within + device.timeout,
+            quickest_watchdog: feed_within + device.timeout * 2,
+            channels: device
+                .outputs
+                .iter()
+                .map(|&(at, channel)| (at, (channel, safe(at))))
+                .collect(),
+            certainty: Certainty::Doubt,
+            fed_at: None,
+            seen_at: moment(),
+            outputs: BTreeMap::new(),
+            attempted: BTreeMap::new(),
+            read_backs: 0,
+        }
+    }
+
+    /// Whether the outputs still stand where they were put. Ask just before each write.
+    pub fn is_sure(&mut self) -> bool {
+        self.look_at_the_clock() == Certainty::Sure
+    }
+
+    /// Whether the watchdog has been fed without a pause since the last read-back began.
+    pub fn is_unbroken(&mut self) -> bool {
+        self.look_at_the_clock() != Certainty::Doubt
+    }
+
+    pub fn unfed_for(&self) -> Duration {
+        self.fed_at.map_or(Duration::MAX, since)
+    }
+
+    /// Whether the watchdog has been fed so lately that it cannot trip now.
+    pub fn is_fed(&self) -> bool {
+        self.unfed_for() <= self.longest_pause
+    }
+
+    pub fn value(&self, position: usize) -> Option<f32> {
+        self.outputs.get(&position).map(|output| output.last_move.value)
+    }
+
+    pub fn safe(&self, position: usize) -> Option<f32> {
+        self.channels[&position].1
+    }
+
+    pub fn doubt(&mut self) {
+        self.certainty = Certainty::Doubt;
+    }
+
+    /// A request is about to leave. Gives the time, and first notes any pause that it ends.
+    pub fn begin_request(&mut self) -> Deadline {
+        let sent = moment();
+        self.look_at_the_clock();
+        sent
+    }
+
+    pub fn note_fed(&mut self, sent: Deadline) {
+        self.fed_at = Some(sent);
+        if self.certainty == Certainty::Sure {
+            self.seen_at = sent;
+        }
+    }
+
+    /// The device has acknowledged a write. If that was `blind`, the output may have moved before it.
+    pub fn note_written(&mut self, position: usize, value: f32, sent: Deadline, is_blind: bool) {
+        self.attempted.remove(&position);
+        if self.value(position) != Some(value) {
+            self.note_move(position, value, if is_blind { self.seen_at } else { sent });
+        }
+    }
+
+    pub fn note_failed(&mut self, position: usize, value: f32) {
+        self.attempted.insert(position, value);
+    }
+
+    /// The next read-back is to tell the gateway that this output has moved without its orders.
+    pub fn note_upset(&mut self, position: usize) {
+        self.outputs.entry(position).and_modify(|it| it.upset_at = self.read_backs + 1);
+    }
+
+    pub fn begin_read_back(&mut self) -> Deadline {
+        self.certainty = Certainty::Reading;
+        moment()
+    }
+
+    /// Takes every output as the device has it, from a read-back that began at `began`.
+    pub fn note_read_back(&mut self, found: &[(usize, f32)], began: Deadline) {
+        let may_have_tripped = since(self.seen_at) > self.quickest_watchdog
+            && found.iter().all(|&(at, value)| self.safe(at).is_none() || self.is_safe(at, value));
+        for &(at, found) in found {
+            let attempted = self.attempted.remove(&at).filter(|&it| Some(it) != self.value(at));
+            let explains = |value: &f32| self.explains(at, *value, found);
+            // A write may have started a motor, and the watchdog have stopped it again.
+            let may_be_undone = may_have_tripped && self.safe(at).is_some() && attempted.is_some();
+            if let Some(value) = attempted.filter(explains) {
+                self.note_move(at, value, self.seen_at);
+            } else if self.value(at).filter(explains).is_none() || may_be_undone {
+                let value = self.safe(at).filter(|_| self.is_safe(at, found)).unwrap_or(found);
+                self.note_move(at, value, self.seen_at);
+                self.note_upset(at);
+            }
+        }
+        self.seen_at = began;
+    }
+
+    /// Trusts the last read-back, unless something has gone wrong since it began.
+    pub fn end_read_back(&mut self) -> bool {
+        if self.look_at_the_clock() == Certainty::Reading {
+            self.certainty = Certainty::Sure;
+            self.read_backs += 1;
+        }
+        self.certainty == Certainty::Sure
+    }
+
+    fn look_at_the_clock(&mut self) -> Certainty {
+        if !self.is_fed() {
+            self.doubt();
+        }
+        self.certainty
+    }
+
+    fn note_move(&mut self, position: usize, value: f32, earliest: Deadline) {
+        // Nobody has seen where it stood before.
+        let upset_at = self.outputs.get(&position).map_or(self.read_backs + 1, |it| it.upset_at);
+        let last_move = Move { value, earliest, latest: moment() };
+        self.outputs.insert(position, Output { last_move, upset_at });
+    }
+
+    /// Whether a device that was given `value` could read it back as `found`.
+    fn explains(&self, position: usize, value: f32, found: f32) -> bool {
+        let given = rounded(&self.channels[&position].0, value);
+        let has_stopped = self.is_safe(position, found) && !self.is_safe(position, given);
+        (found - given).abs() <= ROUNDING && !has_stopped
+    }
+
+    fn is_safe(&self, position: usize, found: f32) -> bool {
+        let (channel, safe) = &self.channels[&position];
+        safe.is_some_and(|safe| stands_safe(found, rounded(channel, safe)))
+    }
+}

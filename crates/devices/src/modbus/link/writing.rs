@@ -1,0 +1,141 @@
+//! The two things that move a device's outputs: the holder's commands, and retreats.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use baton_model::modbus::Channel;
+use baton_os::clock::{left_until, moment, since};
+
+use super::Link;
+use crate::modbus::channels::{self, Block};
+use crate::modbus::connection::Connection;
+
+/// A lease that merely runs out costs a timeout's worth of commands. This many cycles more is a fault.
+const MOST_MISSED_CYCLES: u32 = 2;
+
+impl Link {
+    /// Each request leaves only if its whole timeout fits in the permit. So by the time a window has
+    /// expired, each of its writes has been answered or its connection has been reset.
+    pub(super) async fn write_command(&mut self, connection: &mut Connection) -> Result<()> {
+        let Some(_writing) = self.mailbox.take_command() else { return Ok(()) };
+        let device = self.device.clone();
+        for block in self.soundest_first(&device.outputs) {
+            self.write_retreats(connection).await?;
+            self.feed_if_due(connection).await?;
+            // A later command takes over from here, so that a slow device's last block is not starved.
+            let orders = self.mailbox.orders();
+            let Some(command) = &orders.command else { return Ok(()) };
+            if command.read_back != self.knowledge.read_backs || !self.knowledge.is_sure() {
+                return Ok(());
+            }
+            if left_until(command.until) <= device.timeout {
+                self.note_dropped();
+                return Ok(());
+            }
+            let value_at = |at| orders.retreats.get(&at).map_or(command.outputs[at], |it| it.value);
+            let result = self.write_outputs(connection, &block, value_at, false).await;
+            self.owe_refused_stops(&block, value_at);
+            result?;
+        }
+        (self.has_commanded, self.dropping_since, self.misses_commands) = (true, None, false);
+        Ok(())
+    }
+
+    /// Makes the retreats that have been ordered, unless the outputs must be read back first.
+    pub(super) async fn write_retreats(&mut self, connection: &mut Connection) -> Result<()> {
+        self.take_retreats();
+        if self.knowledge.is_unbroken() {
+            self.write_owed(connection).await?;
+        }
+        Ok(())
+    }
+
+    /// While no commands come it repeats them, since a write that timed out could undo one by landing late.
+    pub(super) async fn repeat_retreats(&mut self, connection: &mut Connection) -> Result<()> {
+        if std::mem::take(&mut self.has_commanded) || !self.knowledge.is_sure() {
+            return Ok(());
+        }
+        let orders = self.mailbox.orders();
+        let retreats = orders.retreats.iter().map(|(&at, retreat)| (at, retreat.value));
+        // If the output has been found elsewhere since, it is for the gateway to say where it goes.
+        let standing = retreats.filter(|&(at, value)| self.knowledge.value(at) == Some(value));
+        self.write_some(connection, &standing.collect(), false).await
+    }
+
+    pub(super) fn take_retreats(&mut self) {
+        let (orders, taken) = (self.mailbox.orders(), self.last_retreat);
+        for (&position, retreat) in orders.retreats.iter().filter(|(_, it)| it.number > taken) {
+            self.owed.insert(position, retreat.value);
+            self.last_retreat = self.last_retreat.max(retreat.number);
+        }
+    }
+
+    /// Returns whether the device has now taken every retreat.
+    pub(super) async fn write_owed(&mut self, connection: &mut Connection) -> Result<bool> {
+        self.take_retreats();
+        self.write_some(connection, &self.owed.clone(), false).await?;
+        Ok(self.owed.is_empty())
+    }
+
+    /// The same without a read-back. The watchdog may have tripped, so only safe values are written.
+    pub(super) async fn write_owed_blindly(&mut self, connection: &mut Connection) -> Result<bool> {
+        let safe =
+            self.owed.iter().map(|(&at, &value)| (at, self.knowledge.safe(at).unwrap_or(value)));
+        self.write_some(connection, &safe.collect(), true).await?;
+        Ok(self.owed.is_empty())
+    }
+
+    /// The link's own requests have kept the device's watchdog from tripping, so it does that job.
+    pub(super) fn stand_in_for_the_watchdog(&mut self) {
+        let mut unsafe_outputs = self.fallbacks.clone();
+        unsafe_outputs.retain(|&position, value| self.knowledge.value(position) != Some(*value));
+        if unsafe_outputs.is_empty() {
+            return;
+        }
+        let name = &self.device.name;
+        tracing::error!("no command reaches device {name}, so its outputs go to their safe state");
+        unsafe_outputs.keys().for_each(|&position| self.knowledge.note_upset(position));
+        self.owed.append(&mut unsafe_outputs);
+        self.knowledge.doubt();
+    }
+
+    async fn write_some(
+        &mut self,
+        connection: &mut Connection,
+        values: &BTreeMap<usize, f32>,
+        is_blind: bool,
+    ) -> Result<()> {
+        let mut outputs = self.device.outputs.clone();
+        outputs.retain(|(position, _)| values.contains_key(position));
+        for block in self.soundest_first(&outputs) {
+            if self.write_outputs(connection, &block, |at| values[&at], is_blind).await? {
+                block.channels.iter().for_each(|(position, _)| _ = self.owed.remove(position));
+            }
+        }
+        Ok(())
+    }
+
+    /// A write that fails ends the run of them, and must not keep the others from ever being tried.
+    fn soundest_first<'a>(&self, outputs: &'a [(usize, Channel)]) -> Vec<Block<'a, usize>> {
+        let mut blocks: Vec<_> = channels::blocks(outputs).collect();
+        blocks.sort_by_key(|block| self.refusals.failures(&block.channels[0].1));
+        blocks
+    }
+
+    /// A stop that the device will not take becomes a retreat, so that its watchdog gets to make it.
+    fn owe_refused_stops(&mut self, block: &Block<'_, usize>, value_at: impl Fn(usize) -> f32) {
+        for &(at, channel) in block.channels {
+            let wanted = Some(value_at(at));
+            let is_stop = wanted == self.knowledge.safe(at) && wanted != self.knowledge.value(at);
+            if is_stop && self.refusals.is_refused(&channel) {
+                self.owed.insert(at, value_at(at));
+            }
+        }
+    }
+
+    fn note_dropped(&mut self) {
+        let began = *self.dropping_since.get_or_insert_with(moment);
+        let longest = self.device.timeout + self.timing.cycle * MOST_MISSED_CYCLES;
+        self.misses_commands |= since(began) > longest;
+    }
+}

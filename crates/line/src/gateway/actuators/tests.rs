@@ -1,0 +1,106 @@
+//! The example's first gateway: a valve at position 0 and a dosing pump at 1, both safe at 0.
+
+use baton_model::{ActionId, ActuatorId, BootId, Stamp};
+
+use super::*;
+
+fn at(millis: u64) -> LocalTime {
+    LocalTime::default() + Duration::from_millis(millis)
+}
+
+fn valve(value: f32, has_moved: bool) -> [Found; 1] {
+    [Found { position: 0, value, has_moved }]
+}
+
+/// Control has had its valve at `value` since time 0.
+fn driven(value: f32) -> Actuators {
+    let mut actuators = Actuators::new(&baton_model::example(3), GatewayId(0), &[50.0, 0.0], at(0));
+    actuators.command(at(0), at(0), vec![value, 0.0], Vec::new());
+    actuators
+}
+
+/// A dose of 80% is accepted at time 0.
+fn dosing(millis: u64) -> Actuators {
+    let (id, stamp) = (ActionId("dose".into()), Stamp::new(BootId(1), at(0)));
+    let duration = Duration::from_millis(millis);
+    let mut actuators = driven(50.0);
+    let dose = Action { id, actuator: ActuatorId(1), value: 80.0, duration, stamp };
+    actuators.start_action(at(0), 1, dose);
+    actuators
+}
+
+impl Actuators {
+    fn pump_moved(&mut self, value: f32, earliest: u64, latest: u64) {
+        self.note_moves(|_| Some(Move { value, earliest: at(earliest), latest: at(latest) }));
+    }
+
+    fn verdict(&mut self, now: u64) -> Option<(u128, Option<Cut>)> {
+        self.take_ended(at(now)).pop().map(|ended| (ended.ran.as_millis(), ended.cut))
+    }
+}
+
+#[test]
+fn a_dose_is_done_only_if_its_device_has_acknowledged_it() {
+    let mut actuators = dosing(20);
+    actuators.pump_moved(0.0, 0, 0);
+    assert_eq!(actuators.end_actions(at(20)), [(1, 0.0)]);
+    assert_eq!(actuators.verdict(20), Some((0, Some(Cut::DeviceLost))));
+}
+
+#[test]
+fn a_dose_is_timed_from_its_opening_and_judged_by_its_closing() {
+    for (closed, verdict) in [
+        ((1_300, 1_340), (1_040, None)),
+        ((1_300, 1_600), (1_300, Some(Cut::Late))),
+        ((700, 1_340), (360, Some(Cut::DeviceLost))),
+    ] {
+        let mut actuators = dosing(1_000);
+        actuators.pump_moved(80.0, 300, 340);
+        assert_eq!(actuators.end_actions(at(1_299)), []);
+        assert_eq!(actuators.end_actions(at(1_300)), [(1, 0.0)]);
+        assert_eq!((actuators.verdict(1_300), actuators.is_free(at(0), 1)), (None, Some(false)));
+        actuators.pump_moved(0.0, closed.0, closed.1);
+        assert_eq!(actuators.verdict(closed.1), Some(verdict));
+    }
+}
+
+#[test]
+fn a_dose_that_was_to_outlast_the_hold_is_cut_by_the_safe_state_however_late_that_comes() {
+    let mut actuators = dosing(10_000);
+    actuators.pump_moved(80.0, 0, 0);
+    assert_eq!(actuators.end_actions(at(11_000)), []);
+    actuators.fall_safe(at(11_000)).unwrap();
+    actuators.pump_moved(0.0, 500, 11_010);
+    assert_eq!(actuators.verdict(11_010), Some((500, Some(Cut::SafeState))));
+}
+
+#[test]
+fn a_device_that_comes_back_as_it_was_left_upsets_nothing() {
+    let mut actuators = driven(61.0);
+    let upsets = actuators.upsets();
+    actuators.lose(&[0]);
+    assert_eq!(actuators.find(at(60_000), &valve(61.2, false)), []);
+    assert_eq!((actuators.upsets(), actuators.readback()), (upsets, None));
+
+    actuators.find(at(60_000), &valve(0.0, true));
+    assert_eq!(actuators.upsets(), upsets + 1);
+    assert_eq!(actuators.readback().unwrap().safe, [0]);
+}
+
+#[test]
+fn a_command_that_never_arrived_stands_only_for_as_long_as_an_order_would() {
+    for (now, output) in [(4_999, 80.0), (5_000, 50.0)] {
+        let mut actuators = driven(80.0);
+        actuators.find(at(now), &valve(50.0, false));
+        assert_eq!(actuators.outputs()[0], output);
+    }
+}
+
+#[test]
+fn a_pump_that_barely_turns_is_told_from_one_that_its_watchdog_has_stopped() {
+    for (found, safe) in [(0.45, vec![]), (0.0, vec![0])] {
+        let mut actuators = driven(0.45);
+        actuators.find(at(100), &valve(found, true));
+        assert_eq!((actuators.outputs()[0], actuators.readback().unwrap().safe), (found, safe));
+    }
+}

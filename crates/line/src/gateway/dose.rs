@@ -1,0 +1,117 @@
+//! One accepted action, from its acceptance to its verdict.
+//!
+//! Its time counts from the write that opened it, and the verdict waits for the write that closes
+//! it. So `done` speaks of the device, and not of the gateway's intentions.
+
+use std::time::Duration;
+
+use baton_model::{Action, Cut, LocalTime, Move};
+
+/// How much longer or shorter than asked a dose may have run and be `done`. Two requests to a
+/// slow device take as long, and it bounds the error whatever the line's cycle.
+const ON_TIME: Duration = Duration::from_millis(200);
+/// An opening that has not reached the device after this long is given up, as is one that is late
+/// by the dose's whole time. It is room for one lost request or one takeover.
+const OPEN_WITHIN: Duration = Duration::from_secs(1);
+
+#[derive(Debug)]
+pub(super) struct Dose {
+    pub position: usize,
+    pub action: Action,
+    accepted_at: LocalTime,
+    opened: Option<Move<LocalTime>>,
+    ending: Option<Ending>,
+    closed: Option<Move<LocalTime>>,
+    /// Whether its device has been out of reach, or was found elsewhere.
+    pub is_lost: bool,
+}
+
+/// The gateway has ordered the actuator back.
+#[derive(Clone, Copy, Debug)]
+struct Ending {
+    at: LocalTime,
+    cut: Option<Cut>,
+}
+
+/// An action that has just ended, on time or not.
+#[derive(Debug)]
+pub(super) struct Ended {
+    pub action: Action,
+    pub ran: Duration,
+    pub cut: Option<Cut>,
+}
+
+impl Dose {
+    pub fn new(now: LocalTime, position: usize, action: Action) -> Self {
+        let (opened, ending, closed) = (None, None, None);
+        Self { position, action, accepted_at: now, opened, ending, closed, is_lost: false }
+    }
+
+    /// Whether the actuator is still to be held at the action's value.
+    pub fn is_held(&self) -> bool {
+        self.ending.is_none()
+    }
+
+    /// When to order the actuator back, unless that has been done.
+    pub fn until(&self) -> Option<LocalTime> {
+        let given_up_at = self.accepted_at + self.action.duration.min(OPEN_WITHIN);
+        let until = self.opened.map_or(given_up_at, |it| it.earliest + self.action.duration);
+        self.is_held().then_some(until)
+    }
+
+    /// Whether something other than the gateway has ended it, or may have.
+    pub fn is_broken(&self) -> bool {
+        self.is_lost || self.closed.is_some()
+    }
+
+    /// Takes the actuator's last move. `rest` is where it belongs when the dose is over.
+    pub fn note(&mut self, last: Move<LocalTime>, rest: f32) {
+        // An actuator that already stood there has made no move.
+        let not_before = |time: LocalTime| Move {
+            earliest: last.earliest.max(time),
+            latest: last.latest.max(time),
+            ..last
+        };
+        let is_open = last.value == self.action.value;
+        self.closed = self.closed.or(match (self.opened, self.ending) {
+            (Some(_), _) if !is_open => Some(last),
+            (Some(_), Some(ending)) if last.value == rest => Some(not_before(ending.at)),
+            _ => None,
+        });
+        if is_open && self.is_held() {
+            self.opened.get_or_insert(not_before(self.accepted_at));
+        }
+    }
+
+    pub fn end(&mut self, now: LocalTime, cut: Option<Cut>) {
+        self.ending = Some(Ending { at: now, cut });
+    }
+
+    /// The last word, once the device has closed or there is no hope of seeing that.
+    pub fn verdict(&self, now: LocalTime) -> Option<Ended> {
+        let ending = self.ending?;
+        let (ran, cut) = match (self.opened, self.closed) {
+            (None, _) => (Duration::ZERO, ending.cut.or(Some(Cut::DeviceLost))),
+            (Some(opened), Some(closed)) => self.judge(opened, closed, ending),
+            (Some(opened), None) if self.is_lost => (now - opened.earliest, Some(Cut::DeviceLost)),
+            (Some(_), None) => return None,
+        };
+        Some(Ended { action: self.action.clone(), ran, cut })
+    }
+
+    fn judge(
+        &self,
+        opened: Move<LocalTime>,
+        closed: Move<LocalTime>,
+        ending: Ending,
+    ) -> (Duration, Option<Cut>) {
+        let least = closed.earliest - opened.latest;
+        let most = closed.latest.max(ending.at) - opened.earliest;
+        match ending.cut {
+            Some(cut) => (least, Some(cut)),
+            None if least + ON_TIME < self.action.duration => (least, Some(Cut::DeviceLost)),
+            None if most > self.action.duration + ON_TIME => (most, Some(Cut::Late)),
+            None => (most, None),
+        }
+    }
+}

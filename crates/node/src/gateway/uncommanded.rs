@@ -1,0 +1,79 @@
+//! What a gateway's log tells its next life about how long the outputs have been left to hold.
+
+use std::path::Path;
+use std::time::Duration;
+
+use baton_os::clock::{self, host_time};
+use serde::Deserialize;
+
+use super::log_files;
+
+#[derive(Deserialize)]
+struct Logged {
+    t: u64,
+    wall: String,
+    kind: String,
+}
+
+/// How long ago a life began that has been followed by no computed command, or `hold` if the
+/// outputs have gone to their safe state since the last. After an ordinary stop it is zero.
+pub fn uncommanded_for(dir: &Path, hold: Duration) -> Duration {
+    let mut span = Duration::ZERO;
+    for file in log_files::read_backward(dir) {
+        let lines = file.rsplit(|&byte| byte == b'\n');
+        for record in lines.filter_map(|text| serde_json::from_slice::<Logged>(text).ok()) {
+            match &*record.kind {
+                "cycle" => return span,
+                "safe_state" => span = hold,
+                "start" => span = span.max(record.age()),
+                _ => {}
+            }
+            if span >= hold {
+                return hold;
+            }
+        }
+    }
+    span
+}
+
+impl Logged {
+    /// The host's clock begins again when the host does, and the wall clock can be set. Either
+    /// could hide a long wait, so the one that shows the longer is believed: that errs to safety.
+    fn age(&self) -> Duration {
+        let wall = humantime::parse_rfc3339(&self.wall).ok();
+        let by_wall = wall.and_then(|wall| clock::wall().duration_since(wall).ok());
+        host_time().abs_diff(Duration::from_nanos(self.t)).max(by_wall.unwrap_or_default())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use super::*;
+
+    const MINUTE: Duration = Duration::from_secs(60);
+    const HOLD: Duration = Duration::from_secs(3600);
+
+    /// Each life is its records' kinds, and how many minutes ago it was. Gives whole minutes.
+    fn after(lives: &[(&[&str], u32)]) -> u64 {
+        let dir = tempfile::tempdir().unwrap();
+        for &(kinds, ago) in lives {
+            let mut file = log_files::create_next(dir.path()).unwrap();
+            let wall = humantime::format_rfc3339(clock::wall() - MINUTE * ago);
+            for kind in kinds {
+                let t = host_time().as_nanos();
+                writeln!(file, r#"{{"t":{t},"wall":"{wall}","kind":"{kind}"}}"#).unwrap();
+            }
+        }
+        uncommanded_for(dir.path(), HOLD).as_secs() / 60
+    }
+
+    #[test]
+    fn lives_that_obeyed_no_command_use_up_one_hold_between_them() {
+        let driven = (&["start", "safe_state", "cycle", "window_closed"][..], 50);
+        assert_eq!(after(&[driven]), 0);
+        assert_eq!(after(&[driven, (&["start", "hold"], 40), (&["start"], 20)]), 40);
+        assert_eq!(after(&[(&["start", "cycle", "safe_state", "hold"], 0)]), 60);
+    }
+}

@@ -1,0 +1,14 @@
+# A dose runs again after a blackout and a reseed
+
+**Showed.** The line was reseeded from a copy that had missed a dose. The client repeated its request, and the dose ran again.
+
+**Cause.** A gateway refused a reused id only within one life.
+
+**Fix.** Each log file's `start` lists the actions that ended in the last 75 minutes of running, up to 16,384, and a new life refuses their ids with
+409. It does not give the old outcome, since it cannot tell a repeat from a reuse that the copies have rightly forgotten. The audit no longer excuses
+a second run.
+
+**Test.** `a_dose_that_is_asked_for_again_after_a_blackout_and_a_reseed_does_not_run_again`,
+`a_dose_that_has_ended_is_found_behind_later_files_and_lives_for_75_minutes_of_running`, `a_reseed_is_no_excuse_for_running_an_action_again`.
+
+**Cost.** A new field in the log, of about 90 bytes for each action. The log is not synced, so a power cut can still lose its last actions.
