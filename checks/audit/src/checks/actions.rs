@@ -31,7 +31,8 @@ struct Story<'a> {
 pub(super) fn check(records: &Records, verdicts: &mut Verdicts<'_>) {
     for (id, story) in stories(records) {
         for (index, again) in story.acceptances.iter().enumerate() {
-            verdicts.test(Promise::G8, again.t, index == 0, || {
+            // The gateway's own log forbids a second run, whatever has become of the copies' disks.
+            verdicts.insist(Promise::G8, again.t, index == 0, || {
                 let first = &story.acceptances[0];
                 format!("{} ran {id}, as {} did at {}", again.gateway, first.gateway, first.t)
             });

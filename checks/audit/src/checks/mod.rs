@@ -57,6 +57,15 @@ impl<'a> Verdicts<'a> {
         if self.conditions.excuse(promise, t) {
             return self.excuse(promise);
         }
+        self.accuse(promise, t, evidence);
+    }
+
+    /// For a part of a promise that no fault excuses.
+    fn insist(&mut self, promise: Promise, t: Time, kept: bool, evidence: impl FnOnce() -> String) {
+        if kept { self.pass(promise) } else { self.accuse(promise, t, evidence) }
+    }
+
+    fn accuse(&mut self, promise: Promise, t: Time, evidence: impl FnOnce() -> String) {
         let verdict = &mut self.by_promise[promise as usize];
         verdict.checked += 1;
         verdict.broken += 1;

@@ -2,7 +2,7 @@
 
 use baton_audit::ActionAnswer::*;
 use baton_audit::Promise::G8;
-use baton_audit::{Action, ActionAnswer, LogEvent, Record};
+use baton_audit::{Action, ActionAnswer, FaultKind, LogEvent, Record};
 
 use crate::story::{Story, call};
 
@@ -86,4 +86,12 @@ fn a_client_is_told_how_its_action_ended() {
     ended(&cut, Cut { ran_ms: 8 }).breaks(&[G8]);
     ended(&done, Cut { ran_ms: 4 }).breaks(&[G8]);
     line().ask(100, Some(Done)).run(150, 50.0).breaks(&[G8]);
+}
+
+#[test]
+fn a_reseed_is_no_excuse_for_running_an_action_again() {
+    let mut story = line();
+    let reseed = FaultKind::Token { survivor: "a".into(), without: vec![], reseed: true };
+    story.ask(100, Some(Running)).run(150, 50.0).fault(1000..2000, reseed).keeps(G8);
+    story.run(3000, 50.0).breaks(&[G8]);
 }
