@@ -72,6 +72,7 @@ Those that are still open are in the README's known issues.
 - [An OPC UA item with sampling interval -1 sticks at a value that has gone](opc-ua-sampling-interval-minus-one-sticks.md)
 - [An OPC UA client that falls behind loses changes for good](opc-ua-backlog-loses-changes.md)
 - [A transferred OPC UA subscription goes deaf](transferred-opc-ua-subscription-goes-deaf.md)
+- [A command that fails exits with 0 if its reader has gone](failure-exits-0-on-a-closed-pipe.md)
 
 - [An id that was used again answered `done`, and nothing ran](a-reused-id-answered-done.md)
 - [A line was `healthy` though a copy lacked saved writes](healthy-with-a-stale-copy.md)
@@ -99,3 +100,6 @@ Those that are still open are in the README's known issues.
 - [An anonymous client's monitored items end the OPC UA adapter](anonymous-opc-ua-items-stop-the-server.md)
 - [One browse path stops the OPC UA server](one-browse-path-stops-the-opc-ua-server.md)
 - [An OPC UA client can grow its adapter until it restarts](opc-ua-client-grows-its-adapter.md)
+- [`baton up` dies of its output, or hangs on it](up-dies-or-hangs-on-its-output.md)
+- [A node or an adapter cannot end while nobody reads its diagnostics](sigterm-hangs-on-stalled-diagnostics.md)
+- [`baton up --respawn` gives a node up after one failed start](up-gives-up-respawning.md)

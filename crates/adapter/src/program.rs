@@ -1,7 +1,7 @@
 //! An adapter's process, from its start to its exit.
 
 use std::convert::Infallible;
-use std::io::{self, Write};
+use std::io;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::process::ExitCode;
@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use baton_api::AdapterKind;
+use baton_os::output::{Spool, abort_on_panic, last_words};
 use clap::{CommandFactory, FromArgMatches};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
@@ -27,8 +28,6 @@ const FEED_EVERY: Duration = Duration::from_millis(500);
 const PARTING: Duration = Duration::from_secs(2);
 /// Behind the copy's threads, on a host that they share.
 const NICENESS: i32 = 5;
-/// Diagnostics wait here while standard error is stalled, and beyond this many lines are lost.
-const DIAGNOSTICS_BUFFER: usize = 256;
 
 /// One kind of adapter.
 pub struct Program {
@@ -74,7 +73,7 @@ impl Program {
         match self.keep_open(&options, serve) {
             Ok(()) => ExitCode::SUCCESS,
             Err(error) => {
-                drop(writeln!(io::stderr(), "error: {error:#}"));
+                last_words(io::stderr, &format!("error: {error:#}"));
                 ExitCode::FAILURE
             }
         }
@@ -88,7 +87,7 @@ impl Program {
         // It fails only if we are further behind already.
         let _ = rustix::process::setpriority_process(None, NICENESS);
         abort_on_panic();
-        let _flush_at_exit = start_diagnostics(options.diagnostics == "json")?;
+        let _finish_at_exit = start_diagnostics(options.diagnostics == "json")?;
         let (mut watchdog, life) = (Watchdog::new(options.memory)?, fastrand::u32(..));
         loop {
             // All that an adapter has spawned ends with its runtime.
@@ -196,27 +195,17 @@ async fn keep_feeding(watchdog: &mut Watchdog) -> Result<Infallible> {
     }
 }
 
-/// An adapter that has lost one of its tasks must not live on, however it was compiled.
-fn abort_on_panic() {
-    let report = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
-        std::process::abort();
-    }));
-}
-
 fn start_diagnostics(is_json: bool) -> Result<impl Drop> {
-    let (stderr, flush) = tracing_appender::non_blocking::NonBlockingBuilder::default()
-        .buffered_lines_limit(DIAGNOSTICS_BUFFER)
-        .finish(io::stderr());
-    let diagnostics = tracing_subscriber::fmt().with_writer(stderr).with_target(false);
+    let stderr = Spool::new("diagnostics", io::stderr())?;
+    let diagnostics =
+        tracing_subscriber::fmt().with_writer(Arc::new(stderr.clone())).with_target(false);
     // The libraries have a line for every bad packet, and may quote it.
     let ours = Targets::new().with_target("baton", LevelFilter::INFO);
     tracing::dispatcher::set_global_default(match is_json {
         true => diagnostics.json().flatten_event(true).finish().with(ours).into(),
         false => diagnostics.finish().with(ours).into(),
     })?;
-    Ok(flush)
+    Ok(stderr.finish_on_drop())
 }
 
 fn stop_signal() -> io::Result<impl Future<Output = ()>> {

@@ -7,7 +7,6 @@ mod points;
 mod print;
 mod target;
 
-use std::io;
 use std::process::ExitCode;
 
 use clap::Parser;
@@ -26,11 +25,7 @@ fn main() -> ExitCode {
         return ExitCode::FAILURE;
     }
     Cli::parse().command.run().unwrap_or_else(|error| {
-        // Whoever read our output, `head` for example, has seen enough.
-        if error.downcast_ref().is_some_and(|e: &io::Error| e.kind() == io::ErrorKind::BrokenPipe) {
-            return ExitCode::SUCCESS;
-        }
-        print::error(format_args!("{error:#}"));
+        print::last_error(format_args!("{error:#}"));
         ExitCode::FAILURE
     })
 }

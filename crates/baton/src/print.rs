@@ -1,10 +1,11 @@
 //! What commands print. Results go to standard output and remarks to standard error, in colour
-//! only on a terminal.
+//! only on a terminal. A remark that cannot be written is dropped.
 
 use std::fmt::Display;
 use std::io::{self, Write};
 
 use anstyle::{AnsiColor, Style};
+use baton_os::output::last_words;
 use serde::Serialize;
 use tabwriter::TabWriter;
 
@@ -24,20 +25,50 @@ pub struct Format {
 impl Format {
     /// Prints `value` for a program, or `text` for a person.
     pub fn report(self, value: &impl Serialize, text: impl Display) -> io::Result<()> {
-        if self.json { line(serde_json::to_string(value)?) } else { line(text) }
+        self.offer(value, text).map(drop)
+    }
+
+    /// The same, and says whether anybody still reads.
+    pub fn offer(self, value: &impl Serialize, text: impl Display) -> io::Result<bool> {
+        if self.json { offer(serde_json::to_string(value)?) } else { offer(text) }
     }
 }
 
 pub fn line(text: impl Display) -> io::Result<()> {
-    writeln!(anstream::stdout(), "{text}")
+    offer(text).map(drop)
+}
+
+/// A reader that has seen enough, `head` for example, is no error: the command goes on to its own verdict.
+fn offer(text: impl Display) -> io::Result<bool> {
+    match writeln!(anstream::stdout(), "{text}") {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(false),
+        written => written.map(|()| true),
+    }
+}
+
+pub fn remark(text: impl Display) {
+    drop(writeln!(anstream::stderr(), "{text}"));
 }
 
 pub fn warning(text: impl Display) {
-    anstream::eprintln!("{} {text}", styled(DOUBTFUL.bold(), "warning:"));
+    remark(as_warning(text));
 }
 
 pub fn error(text: impl Display) {
-    anstream::eprintln!("{} {text}", styled(BAD.bold(), "error:"));
+    remark(as_error(text));
+}
+
+/// The error with which we exit. A node has taken SIGTERM over, so it must not wait here for ever.
+pub fn last_error(text: impl Display) {
+    last_words(anstream::stderr, &as_error(text));
+}
+
+pub fn as_warning(text: impl Display) -> String {
+    format!("{} {text}", styled(DOUBTFUL.bold(), "warning:"))
+}
+
+fn as_error(text: impl Display) -> String {
+    format!("{} {text}", styled(BAD.bold(), "error:"))
 }
 
 pub fn styled(style: Style, text: impl Display) -> String {

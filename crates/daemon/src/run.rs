@@ -1,6 +1,7 @@
 //! A node's process, from its start to its exit.
 
 use std::io;
+use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use baton_model::NodeId;
@@ -8,13 +9,11 @@ use baton_node::access::Access;
 use baton_node::{Diagnostics, Node, NodeOptions};
 use baton_node::{copy, gateway};
 use baton_os::memory;
+use baton_os::output::{Spool, abort_on_panic};
 use baton_os::systemd::Manager;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::http;
-
-/// Diagnostics wait here while standard error is stalled, and beyond this many lines are lost.
-const DIAGNOSTICS_BUFFER: usize = 256;
 
 /// Runs a copy until SIGTERM or SIGINT, and then hands the line over if it has it. The process
 /// must then exit, which ends its threads.
@@ -59,11 +58,10 @@ pub fn run_gateway(options: NodeOptions) -> Result<()> {
 /// Makes the calling thread the node's point thread, until `main` returns.
 fn on_point_thread(format: Diagnostics, main: impl Future<Output = Result<()>>) -> Result<()> {
     abort_on_panic();
-    let (stderr, _flush_at_exit) = tracing_appender::non_blocking::NonBlockingBuilder::default()
-        .buffered_lines_limit(DIAGNOSTICS_BUFFER)
-        .thread_name("diagnostics")
-        .finish(io::stderr());
-    let diagnostics = tracing_subscriber::fmt().with_writer(stderr).with_target(false);
+    let stderr = Spool::new("diagnostics", io::stderr())?;
+    let diagnostics =
+        tracing_subscriber::fmt().with_writer(Arc::new(stderr.clone())).with_target(false);
+    let _finish_at_exit = stderr.finish_on_drop();
     // Where several nodes share a process, as under the fuzzer, the first one's serves them all.
     _ = tracing::dispatcher::set_global_default(match format {
         Diagnostics::Text => diagnostics.finish().into(),
@@ -76,15 +74,6 @@ fn on_point_thread(format: Diagnostics, main: impl Future<Output = Result<()>>) 
             result = memory::keep_releasing() => Ok(result?),
         }
     })
-}
-
-/// A node that has lost one of its threads must not live on, however it was compiled.
-fn abort_on_panic() {
-    let report = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
-        std::process::abort();
-    }));
 }
 
 /// Starts to listen for SIGTERM and SIGINT, and gives a future that waits for either.

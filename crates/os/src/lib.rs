@@ -1,7 +1,8 @@
-//! What the operating system gives a node: clocks, threads, random numbers, ports and a supervisor.
+//! What the operating system gives a node: clocks, threads, random numbers, ports, output and a supervisor.
 
 pub mod clock;
 pub mod memory;
+pub mod output;
 pub mod random;
 pub mod retry;
 pub mod systemd;

@@ -12,7 +12,7 @@ use baton_model::Cut;
 use serde_json::json;
 
 use crate::block_on;
-use crate::print::Format;
+use crate::print::{self, Format};
 use crate::target::Target;
 
 /// Well past an action's deadline, by which its gateway has settled it one way or the other.
@@ -49,7 +49,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let answer = block_on(async {
         let line = target.connect().await?;
         // Said first, so that whoever interrupts us can still ask again without a second dose.
-        anstream::eprintln!("action {id}: to ask again, repeat this command with --id {id}");
+        print::remark(format!("action {id}: to ask again, repeat this command with --id {id}"));
         pursue(&line, &id, &action, wait).await
     })?;
 

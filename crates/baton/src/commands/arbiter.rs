@@ -1,6 +1,6 @@
 //! `baton arbiter`.
 
-use std::io::{self, IsTerminal};
+use std::io::{self, IsTerminal, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
@@ -198,7 +198,7 @@ fn sign_pass(arbiter: &Arbiter, petition: &Petition, gateway: &str, yes: bool) -
 
 fn confirm(paper: &str, yes: bool) -> Result<()> {
     if !yes {
-        anstream::eprint!("Sign the {paper}? Type yes: ");
+        write!(anstream::stderr(), "Sign the {paper}? Type yes: ")?;
         let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
         let agreed = matches!(answer.trim().to_lowercase().as_str(), "yes" | "y");
         ensure!(agreed, "nothing was signed: answer yes, or give --yes");

@@ -6,7 +6,7 @@ use anyhow::Result;
 use baton_lab::bench::{self, Options};
 use baton_lab::faults::Sandbox;
 
-use crate::print::Format;
+use crate::print::{self, Format};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -18,7 +18,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let sandbox = Sandbox::enter();
-    let progress = |step: &str| anstream::eprintln!("bench: {step}");
+    let progress = |step: &str| print::remark(format!("bench: {step}"));
     let report = bench::run(&sandbox, &args.options, &std::env::current_exe()?, &progress)?;
     args.format.report(&report, &report)?;
     Ok(if report.is_clean() { ExitCode::SUCCESS } else { ExitCode::FAILURE })

@@ -1,11 +1,12 @@
 //! `baton completions`.
 
-use std::io::{self, Write};
 use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::CommandFactory;
 use clap_complete::Shell;
+
+use crate::print;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -16,6 +17,6 @@ pub struct Args {
 pub fn run(args: Args) -> Result<ExitCode> {
     let mut script = Vec::new();
     clap_complete::generate(args.shell, &mut crate::Cli::command(), "baton", &mut script);
-    io::stdout().write_all(&script)?;
+    print::line(String::from_utf8(script)?.trim_end())?;
     Ok(ExitCode::SUCCESS)
 }

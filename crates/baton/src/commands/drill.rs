@@ -86,7 +86,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         seed,
         dir,
     };
-    let outcome = drill.run(&Sandbox::enter(), &|text| anstream::eprintln!("{text}"))?;
+    let outcome = drill.run(&Sandbox::enter(), &|text| print::remark(text))?;
     args.format.report(&outcome, &outcome)?;
     Ok(if outcome.passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

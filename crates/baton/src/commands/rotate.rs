@@ -29,14 +29,11 @@ pub fn run(Args { patience, target, format }: Args) -> Result<ExitCode> {
         print::warning("copy the shares to their hosts after each step, or give --distribute");
     }
     block_on(credentials.rotate(&lines, patience, |step| {
-        anstream::eprintln!(
-            "{}",
-            match step {
-                Step::Trust => "1/3 Every node gets a new key, and learns the others'.",
-                Step::Switch => "2/3 They sign with the new keys.",
-                Step::Retire => "3/3 They forget the old ones.",
-            }
-        );
+        print::remark(match step {
+            Step::Trust => "1/3 Every node gets a new key, and learns the others'.",
+            Step::Switch => "2/3 They sign with the new keys.",
+            Step::Retire => "3/3 They forget the old ones.",
+        });
     }))?;
     let edition =
         |&line: &&str| Ok((line.to_owned(), credentials.public_keys(line)?.edition.into()));

@@ -1,19 +1,21 @@
 //! `baton up`.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::fs::{self, File, TryLockError};
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
-use std::{env, future};
+use std::{env, future, io};
 
 use anyhow::{Context, Result, bail, ensure};
 use baton_admin::credentials::Credentials;
 use baton_admin::manifest::{Manifest, ProcessId};
 use baton_admin::supervisor::{Exit, Supervisor};
 use baton_admin::{init, ready};
+use baton_os::output::Spool;
 use futures_util::FutureExt;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::sleep_until;
@@ -48,7 +50,15 @@ pub struct Args {
     flags: PlantFlags,
 }
 
+/// A plant must not stop, nor go unwatched, because nobody reads our output any more.
+struct Output {
+    results: Spool,
+    remarks: Spool,
+}
+
 pub fn run(args: Args) -> Result<ExitCode> {
+    let output = Output::new()?;
+    let _finish_at_exit = [&output.results, &output.remarks].map(Spool::finish_on_drop);
     let (dir, binary) = (&args.dir, env::current_exe()?);
     ensure!(
         !dir.is_file(),
@@ -60,7 +70,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         args.flags.check_against(dir)?;
     } else {
         init::init(dir, &args.flags.options, &binary)?;
-        say(format!("Wrote a new plant to {}.", dir.display()));
+        output.say(format!("Wrote a new plant to {}.", dir.display()));
     }
     ensure!(
         !init::is_split(dir),
@@ -80,10 +90,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
 
     let supervisor = Supervisor::new(manifest, &dir.join("output"));
-    let outcome = block_on(run_until_stopped(&supervisor, &args));
+    let outcome = block_on(run_until_stopped(&supervisor, &args, &output));
     supervisor.stop_all(GRACE);
     outcome?;
-    say("Stopped every process.");
+    output.say("Stopped every process.");
     Ok(ExitCode::SUCCESS)
 }
 
@@ -100,17 +110,17 @@ fn lock(dir: &Path) -> Result<File> {
     }
 }
 
-async fn run_until_stopped(supervisor: &Supervisor, args: &Args) -> Result<()> {
+async fn run_until_stopped(supervisor: &Supervisor, args: &Args, output: &Output) -> Result<()> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     let mut child_ended = signal(SignalKind::child())?;
 
     let manifest = supervisor.manifest();
-    say(format!("Starting {}.", summary(manifest)));
+    output.say(format!("Starting {}.", summary(manifest)));
     supervisor.start_all()?;
     let started = Instant::now();
     let mut starting = true;
-    let mut announcement = pin!(announce(manifest, &args.dir).fuse());
+    let mut announcement = pin!(announce(manifest, &args.dir, output).fuse());
     let mut respawns = BTreeMap::<ProcessId, Instant>::new();
     let is_adapter =
         |id: &ProcessId| manifest.process(id).is_some_and(|process| !process.is_node());
@@ -126,16 +136,16 @@ async fn run_until_stopped(supervisor: &Supervisor, args: &Args) -> Result<()> {
                     bail!("{} could not start: {}", exit.id, exit_message(supervisor, &exit.id));
                 }
                 let respawn = args.respawn || is_adapter(&exit.id);
-                print::warning(describe_exit(supervisor, &exit, respawn));
+                output.warn(describe_exit(supervisor, &exit, respawn));
                 respawns.extend(respawn.then(|| (exit.id, Instant::now() + RESPAWN_DELAY)));
             },
             id = when_due(next) => {
                 respawns.remove(&id);
                 match supervisor.start(&id) {
-                    Ok(()) => say(format!("Started {id} again.")),
+                    Ok(()) => output.say(format!("Started {id} again.")),
                     Err(error) => {
-                        print::warning(format!("{error:#}"));
-                        respawns.extend(is_adapter(&id).then(|| (id, Instant::now() + RESPAWN_DELAY)));
+                        output.warn(format!("{error:#}"));
+                        respawns.insert(id, Instant::now() + RESPAWN_DELAY);
                     }
                 }
             }
@@ -150,19 +160,19 @@ async fn when_due(next: Option<(ProcessId, Instant)>) -> ProcessId {
 }
 
 /// Says when the plant is under control, and how to look at it.
-async fn announce(manifest: &Manifest, dir: &Path) {
+async fn announce(manifest: &Manifest, dir: &Path, output: &Output) {
     if manifest.is_share() {
-        return say("This host's share is running. Ctrl-C stops it.");
+        return output.say("This host's share is running. Ctrl-C stops it.");
     }
     let started = Instant::now();
-    say(format!("Console: {}", manifest.console));
+    output.say(format!("Console: {}", manifest.console));
     while let Err(slow) =
         ready::wait_until_driven(manifest, SLOW_START.max(started.elapsed())).await
     {
-        print::warning(slow);
+        output.warn(slow);
     }
     if !ready::wait_for_adapters(manifest, SLOW_START).await {
-        print::warning("an adapter is still down: `baton status` says which");
+        output.warn("an adapter is still down: `baton status` says which");
     }
     let plant = match dir.to_str() {
         Some(DEFAULT_PLANT) => String::new(),
@@ -171,7 +181,7 @@ async fn announce(manifest: &Manifest, dir: &Path) {
     // After `cargo run` the program is on nobody's path, so it is named as it was called.
     let baton = env::args().next().unwrap_or_default();
     let line = if manifest.lines().len() > 1 { " --line 1" } else { "" };
-    say(format!(
+    output.say(format!(
         "{} after {:.1} s. Ctrl-C stops everything. In another terminal, try:\n  \
          {baton} status{plant}\n  {baton} get{plant}{line}",
         styled(GOOD, "Under control"),
@@ -201,7 +211,17 @@ fn exit_message(supervisor: &Supervisor, id: &ProcessId) -> String {
     }
 }
 
-/// A plant must not stop because nobody reads our output any more.
-fn say(text: impl std::fmt::Display) {
-    drop(print::line(text));
+impl Output {
+    fn new() -> io::Result<Self> {
+        let results = Spool::new("results", anstream::stdout())?;
+        Ok(Self { results, remarks: Spool::new("remarks", anstream::stderr())? })
+    }
+
+    fn say(&self, text: impl Display) {
+        self.results.send(format!("{text}\n"));
+    }
+
+    fn warn(&self, text: impl Display) {
+        self.remarks.send(print::as_warning(text) + "\n");
+    }
 }

@@ -56,10 +56,10 @@ async fn watch(args: &Args) -> Result<()> {
                 let news =
                     fresh.remove(&point.name).filter(|new| is_news(shown.get(&point.name), new));
                 let Some(reading) = news else { continue };
-                print_change(args.format, point, &reading, width)?;
+                let is_read = print_change(args.format, point, &reading, width)?;
                 shown.insert(&point.name, reading);
                 printed += 1;
-                if args.count == Some(printed) {
+                if !is_read || args.count == Some(printed) {
                     return Ok(());
                 }
             }
@@ -98,12 +98,13 @@ fn is_news(shown: Option<&Reading>, new: &Reading) -> bool {
     })
 }
 
+/// Says whether anybody still reads.
 fn print_change(
     format: Format,
     point: &CatalogPoint,
     reading: &Reading,
     width: usize,
-) -> Result<()> {
+) -> Result<bool> {
     #[derive(Serialize)]
     struct Change<'a> {
         time: &'a str,
@@ -114,7 +115,7 @@ fn print_change(
     let time = humantime::format_rfc3339_millis(SystemTime::now()).to_string();
     let (value, quality) = (points::value(reading, &point.unit), points::quality(reading));
     let text = format!("{time}  {:width$}  {value:14}  {quality}", point.name);
-    Ok(format.report(&Change { time: &time, point: &point.name, reading }, text)?)
+    Ok(format.offer(&Change { time: &time, point: &point.name, reading }, text)?)
 }
 
 #[cfg(test)]

@@ -29,6 +29,7 @@ mod opc_ua_abandoned;
 mod opc_ua_shares;
 mod opc_ua_subscriptions;
 mod operate;
+mod output;
 mod own_files;
 mod reactor;
 mod replays;

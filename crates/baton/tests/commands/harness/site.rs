@@ -132,7 +132,7 @@ impl Site {
         entries.filter(is_ours).map(|entry| entry.file_name().into_string().unwrap()).collect()
     }
 
-    fn command(&self, arguments: &str) -> Command {
+    pub fn command(&self, arguments: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_baton"));
         command.args(arguments.split_whitespace()).current_dir(&self.dir).stdin(Stdio::null());
         command.env_remove("BATON_PLANT").env_remove("BATON_LINE").env("NO_COLOR", "1");
