@@ -32,6 +32,8 @@ The drill then passed twelve times running on one and six lines, and once on six
 - **A first window of four pages,** to soften a blackout, made catching up on a lossy network too slow for two stories. It was taken out.
 
 ## What is left
+The first paragraph has [since been mended](a-line-never-leaves-its-own-queue.md).
+
 The lease plane is now the larger part. At round trips of 0.3 to 1 s it sends 200 to 380 kB/s a line, against 62 in health and a cap of 365, while the point plane sends 50 to 130.
 Elections succeed but their commands come too late, and each new fence lets a gateway repeat its scans ten times more. That is why recovery is slow, and the drill's last takeover has little margin.
 

@@ -7,6 +7,9 @@ Those that are still open are in the README's known issues.
 
 - [The test of a dead gateway's pump fails on a slow disk](pump-test-fails-on-a-slow-disk.md)
 - [The simulator's judge raises false alarms](the-judge-raises-false-alarms.md)
+- [A line never leaves a queue of its own making](a-line-never-leaves-its-own-queue.md)
+- [A takeover fills the queue that it must pass](a-takeover-fills-its-own-queue.md)
+- [A state is handed over one piece at a time](a-state-is-handed-over-one-piece-at-a-time.md)
 
 ## Saved data is lost
 - [A write that got no answer replaces a later saved one](an-unanswered-write-replaces-a-saved-one.md)

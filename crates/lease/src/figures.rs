@@ -39,6 +39,8 @@ pub const ACCIDENT_TIMEOUTS: u32 = 2;
 
 /// After this many repeats the outage is no accident, and the scans alone carry the complaint.
 pub const MOST_REPEATS: u32 = 10;
+/// On a quiet network they come fast, and these are enough to move the line. More would only fill a queue.
+pub const MOST_QUIET_REPEATS: u32 = QUIET_COMPLAINTS;
 /// Once so many tries have failed on a slow network, the holder is nudged between complaints...
 pub const NUDGE_AFTER_TRIES: u32 = 2;
 /// ...this often, because losses there come in bursts that are shorter than the timeout.
@@ -112,6 +114,16 @@ pub const TAKEOVER_LEASES: u32 = 2;
 pub fn overdue_retry(needed_for: Duration, timing: &Timing) -> Duration {
     (needed_for / 16).min(timing.cycle * 4).max(timing.retry)
 }
+
+// A queue.
+
+/// A copy's round trip is the shortest to the last so many nodes that have answered it.
+pub const TIMED_NODES: usize = 3;
+
+/// From a round trip of so many cycles up, a queue stands. Below it, repeats that overlap save time.
+pub const QUEUED_CYCLES: u32 = 2;
+/// A queue may drain at any moment, so no answer is awaited in it for longer than this.
+pub const LONGEST_QUEUED_CYCLES: u32 = 5;
 
 // Voters.
 

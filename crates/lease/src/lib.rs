@@ -30,6 +30,7 @@ mod message;
 mod outbox;
 mod pass;
 mod recall;
+mod round_trips;
 #[cfg(test)]
 mod tests;
 mod token;

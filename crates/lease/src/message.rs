@@ -5,6 +5,7 @@ use std::time::Duration;
 use baton_model::{BootId, Copies, Epoch, Gateways, Stamp};
 use serde::{Deserialize, Serialize};
 
+use crate::figures;
 use crate::grants::{Release, Remainder};
 use crate::{Certificate, Lease, Pass, Quote, Signature, Token, TokenError};
 
@@ -119,6 +120,13 @@ pub struct Report {
     /// How long it waits for a command before it asks again.
     #[serde(deserialize_with = "baton_model::bounded::span")]
     pub response_timeout: Duration,
+}
+
+impl Report {
+    /// Whether its network spends much of a cycle in delivering a command.
+    pub fn is_slow(&self, cycle: Duration) -> bool {
+        figures::is_slow(self.response_timeout, cycle)
+    }
 }
 
 /// The answers that a starting gateway lacks.

@@ -3,9 +3,12 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use baton_model::{BootId, Epoch, Line, LocalTime, NodeId, Roster, Stamp, Takeover, Timing};
+use baton_model::{
+    BootId, Epoch, GatewayId, Line, LocalTime, NodeId, Roster, Stamp, Takeover, Timing,
+};
 
 use crate::certificate::Statement;
+use crate::round_trips::RoundTrips;
 use crate::{Effect, Event, Message, Notary, Signature};
 
 /// What every part of a machine needs: who it is, the line's rules, and a way to act.
@@ -18,6 +21,9 @@ pub(crate) struct Outbox {
     pub notary: Box<dyn Notary>,
     /// When the machine next has something to do.
     pub deadline: LocalTime,
+    /// No question is repeated sooner than this. Only a copy sets it.
+    pub least_retry: Duration,
+    pub round_trips: RoundTrips,
     me: NodeId,
     effects: VecDeque<Effect>,
     to_self: VecDeque<Message>,
@@ -33,6 +39,8 @@ impl Outbox {
             boot,
             notary,
             deadline: LocalTime::default(),
+            least_retry: Duration::ZERO,
+            round_trips: RoundTrips::default(),
             me,
             effects: VecDeque::new(),
             to_self: VecDeque::new(),
@@ -45,6 +53,12 @@ impl Outbox {
             to if to == self.me => self.to_self.push_back(message),
             to => self.effects.push_back(Effect::Send(to, message)),
         }
+    }
+
+    /// Asks a gateway whether it hears us.
+    pub fn probe(&mut self, now: LocalTime, gateway: GatewayId) {
+        self.round_trips.note_probe(now);
+        self.send(gateway, Message::Probe(self.stamp(now)));
     }
 
     pub fn save(&mut self, epoch: Epoch) {
@@ -63,7 +77,7 @@ impl Outbox {
     pub fn fires(&mut self, now: LocalTime, timer: &mut LocalTime, again: Duration) -> bool {
         let due = now >= *timer;
         if due {
-            *timer = now + again;
+            *timer = now + again.max(self.least_retry);
         }
         self.wake_at(*timer);
         due

@@ -49,6 +49,9 @@ pub struct Scan {
     pub awaits_command: bool,
     /// The state of the last command that this life of the gateway has obeyed.
     pub state: Option<StateId>,
+    /// For how long a command is probably still on its way, and is not to be sent again.
+    #[serde(deserialize_with = "baton_model::bounded::span")]
+    pub in_flight_for: Duration,
 }
 
 impl Scan {

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_control::Patch;
+use baton_lease::Report;
 use baton_model::{BootId, Epoch, LocalTime, NodeId};
-use baton_wire::{Packet, ReliableTransport};
+use baton_wire::{Packet, Patience, ReliableTransport};
 use serde::{Deserialize, Serialize};
 
 use crate::{Message, StateId};
@@ -13,12 +14,25 @@ use crate::{Message, StateId};
 /// Whatever a peer says of the network, no piece is sent more often than this.
 const LEAST_PATIENCE: Duration = Duration::from_millis(2);
 
+/// On a slow network that loses, a burst is shorter than the response timeout, and must not cost all of it.
+const TRIES_PER_TIMEOUT: u32 = 2;
+
 /// One state, whole.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Snapshot {
     pub id: StateId,
     /// To the blank state.
     pub patch: Patch,
+}
+
+/// Output waits for a state, so a piece of one is sent again as soon as that gateway's scan would be.
+pub(crate) fn patience(report: &Report, in_flight_for: Duration, cycle: Duration) -> Patience {
+    let wait = report.response_timeout.max(in_flight_for).max(LEAST_PATIENCE);
+    match report.is_slow(cycle) {
+        true if in_flight_for.is_zero() => Patience::Fixed(wait / TRIES_PER_TIMEOUT),
+        true => Patience::Fixed(wait),
+        false => Patience::Short(wait),
+    }
 }
 
 /// One node's snapshots, to and from its peers. Only a piece that was lost is sent again.
@@ -36,16 +50,16 @@ impl Transfers {
     }
 
     /// Begins to send a snapshot, in place of any other to that peer, unless it is on its way.
-    /// Output waits for it, so a piece is sent again after `patience`, which is the gateway's for a command.
     pub fn send(
         &mut self,
         now: LocalTime,
         (to, fence): (NodeId, Epoch),
         id: StateId,
-        patience: Duration,
+        patience: Patience,
         snapshot: impl FnOnce() -> Snapshot,
     ) {
-        self.reliable.limit_patience(patience.max(LEAST_PATIENCE));
+        self.reliable.set_patience(patience);
+        self.reliable.cancel_everywhere(|&(under, _)| under < fence);
         self.reliable.cancel(to, |&other| other != (fence, id));
         let encode = || postcard::to_stdvec(&snapshot()).expect("our types encode");
         self.reliable.send(now, to, (fence, id), encode);

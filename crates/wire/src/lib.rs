@@ -25,7 +25,7 @@ pub use keys::{
     ArbiterKey, Editions, KeyError, NodeKey, NodePublic, PublicKey, PublicKeys, Signature,
 };
 pub use link::LinkState;
-pub use reliable::{MAX_CARRIED, Packet, ReliableTransport};
+pub use reliable::{MAX_CARRIED, Packet, Patience, ReliableTransport};
 
 /// The first byte of every datagram. It changes whenever the encoding of any message does.
 pub const PROTOCOL_VERSION: u8 = 7;

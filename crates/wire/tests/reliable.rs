@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_model::{CopyId, LocalTime, NodeId};
-use baton_wire::{Packet, ReliableTransport};
+use baton_wire::{Packet, Patience, ReliableTransport};
 
 const A: NodeId = NodeId::Copy(CopyId(0));
 const B: NodeId = NodeId::Copy(CopyId(1));
@@ -188,4 +188,27 @@ fn a_long_message_arrives_however_many_short_ones_overtake_it() {
         longest == Some(LONG)
     });
     assert!(has_arrived);
+}
+
+/// Sends four pieces over a round trip of 160 ms that loses everything for the first so many.
+fn after_a_burst_of_loss(patience: Patience, millis: u32) -> Network {
+    let mut network = Network { loss: 1.0, delay_ms: 80..81, ..Network::new(0) };
+    network.transports.get_mut(&A).unwrap().set_patience(patience);
+    network.send(B, "state", 4_000);
+    network.run_ms(millis);
+    network.loss = 0.0;
+    network
+}
+
+#[test]
+fn with_fixed_patience_a_lost_burst_costs_one_wait_and_no_round_trip() {
+    let mut network = after_a_burst_of_loss(Patience::Fixed(STEP * 50), 20);
+    network.run_ms(120);
+    assert_eq!(network.arrived.len(), 1);
+}
+
+#[test]
+fn short_patience_doubles_while_nothing_answers() {
+    let network = after_a_burst_of_loss(Patience::Short(STEP * 16), 400);
+    assert!(network.bytes_sent < 9_000, "{} bytes", network.bytes_sent);
 }

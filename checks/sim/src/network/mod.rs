@@ -16,7 +16,7 @@ pub use self::traffic::Traffic;
 use crate::{Plane, ms};
 
 /// More than any simulated line has.
-pub(crate) const MOST_NODES: usize = 10;
+pub(crate) const MOST_NODES: usize = 11;
 const LONGEST_BURST: Duration = ms(400);
 const MEAN_SPELL: Duration = ms(50);
 const MINUTE: Duration = ms(60_000);

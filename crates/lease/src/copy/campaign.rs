@@ -282,7 +282,7 @@ impl Campaign {
                     out.send(copy, Message::PreVote(pre_vote));
                 }
                 for gateway in reach.without(detector.listening(self.began)).iter() {
-                    out.send(gateway, Message::Probe(out.stamp(now)));
+                    out.probe(now, gateway);
                 }
             }
             Phase::Claiming(claim) => {

@@ -24,6 +24,8 @@ pub(super) struct Detector {
     /// The newest epoch that any gateway has been seen to obey, and when that was first seen.
     newest_obeyed: Epoch,
     newest_obeyed_since: LocalTime,
+    /// The round trip, while a queue stands. Complaints that are no longer show only the queue.
+    pub queued: Duration,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -36,7 +38,14 @@ pub(super) struct Heard {
     /// Whether we knew an earlier life of it, and nobody has fenced or driven this one.
     is_just_restarted: bool,
     complaints: u32,
-    first_complaint_at: LocalTime,
+    first_complaint: Stamp,
+}
+
+impl Heard {
+    /// By the gateway's clock. Their arrivals would add the difference between two delays.
+    fn complained_for(&self) -> Duration {
+        self.report.quote.stamp.since(self.first_complaint).unwrap_or_default()
+    }
 }
 
 /// A reason to replace an epoch.
@@ -65,6 +74,7 @@ impl Detector {
             newest_fence: Epoch::NONE,
             newest_obeyed: Epoch::NONE,
             newest_obeyed_since: LocalTime::default(),
+            queued: Duration::ZERO,
         }
     }
 
@@ -88,12 +98,12 @@ impl Detector {
             return false;
         }
         let earlier = last.and_then(|last| Some((last, last.report.complaint?)));
-        let (complaints, first_complaint_at) = match (report.complaint, earlier) {
-            (None, _) => (0, now),
+        let (complaints, first_complaint) = match (report.complaint, earlier) {
+            (None, _) => (0, stamp),
             (Some(this), Some((last, that))) if this.outage == that.outage => {
-                (last.complaints + u32::from(this.number != that.number), last.first_complaint_at)
+                (last.complaints + u32::from(this.number != that.number), last.first_complaint)
             }
-            _ => (1, now),
+            _ => (1, stamp),
         };
         let is_just_fenced = last.is_some_and(|last| last.report.quote.fence < report.quote.fence);
         let obeyed_at = report.idle.map(|idle| now - idle).or(is_just_fenced.then_some(now));
@@ -109,7 +119,7 @@ impl Detector {
             heard_us_at,
             is_just_restarted,
             complaints,
-            first_complaint_at,
+            first_complaint,
         });
         self.newest_fence = self.newest_fence.max(report.quote.fence);
         if report.idle.is_some() && report.quote.fence > self.newest_obeyed {
@@ -262,9 +272,9 @@ impl Detector {
         if suspect.is_token() {
             return Some(Suspicion::proven(suspect, reach, Cause::MajorityReturned));
         }
-        let unserved_for = |span| {
+        let unserved_for = |span: Duration| {
             self.those(now, |heard| {
-                heard.complaints >= enough && heard.at - heard.first_complaint_at >= span
+                heard.complaints >= enough && heard.complained_for() >= span.max(self.queued)
             })
         };
         let unserved = unserved_for(match self.takeover {

@@ -15,6 +15,8 @@ mod survival;
 mod term;
 mod voter;
 
+use std::time::Duration;
+
 use baton_model::{
     BootId, CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, Restart, SanityLimit,
 };
@@ -124,6 +126,12 @@ impl Elector {
             return;
         }
         self.out.wake_at(now.local);
+        if let Message::Vote { asked, .. } | Message::Echo(asked, _) = message
+            && let Some(took) = asked.age(self.out.boot, now.local)
+            && from != self.me.into()
+        {
+            self.out.round_trips.note_answer(now.local, from, took);
+        }
         match (from, message) {
             (_, Message::Recall { asker }) => {
                 if let Some(memory) = self.memory_for(now, from, asker) {
@@ -191,6 +199,11 @@ impl Elector {
         self.detector.is_quiet(now)
     }
 
+    /// From now on, a question is taken to be on its way for this long, as the gateways say that a command is.
+    pub fn set_in_flight_for(&mut self, span: Duration) {
+        self.out.round_trips.in_flight_for = span;
+    }
+
     /// The ceiling of a [`Effect::Save`] is on disk.
     pub fn handle_saved(&mut self, now: Now, ceiling: Epoch) {
         self.ceiling.handle_saved(ceiling);
@@ -205,6 +218,7 @@ impl Elector {
 
     /// Does what is due.
     pub fn handle_timeout(&mut self, now: Now) {
+        self.allow_for_a_queue(now.local);
         loop {
             self.out.deadline = now.local + self.out.timing.renew;
             self.step_start(now);
@@ -260,6 +274,12 @@ impl Elector {
             let is_ours = |epoch: Epoch| epoch.owner() == self.me && epoch.is_token() == is_token;
             assert!(epoch.is_none_or(is_ours), "{epoch:?} is not ours to use in that way");
         }
+    }
+
+    fn allow_for_a_queue(&mut self, now: LocalTime) {
+        let (is_quiet, out) = (self.detector.is_quiet(now), &mut self.out);
+        self.detector.queued = out.round_trips.queued(now, is_quiet, &out.timing);
+        out.least_retry = out.round_trips.least_retry(now, is_quiet, &out.timing);
     }
 
     fn is_out_of_touch(&self, now: LocalTime) -> bool {

@@ -9,7 +9,7 @@ use baton_model::{Gateways, LocalTime};
 use super::detector::Detector;
 use crate::figures;
 use crate::outbox::Outbox;
-use crate::{Lease, Message, Quote};
+use crate::{Lease, Quote};
 
 #[derive(Debug)]
 pub(super) struct Quoting {
@@ -56,7 +56,7 @@ impl Quoting {
     /// A gateway that does not obey us gives no other sign of whether it hears.
     fn probe(&mut self, now: LocalTime, gateways: Gateways, out: &mut Outbox) {
         if !gateways.is_empty() && out.fires(now, &mut self.next_probe, out.timing.retry) {
-            gateways.iter().for_each(|gateway| out.send(gateway, Message::Probe(out.stamp(now))));
+            gateways.iter().for_each(|gateway| out.probe(now, gateway));
         }
     }
 }

@@ -82,7 +82,12 @@ impl Gate {
         }
         // The lease is good even if the command that brought it is too late to obey.
         self.window.iter_mut().for_each(|window| window.until = window.until.max(until));
-        let admission = self.check_cycle(now.local, proof)?;
+        let admission = self.check_cycle(now.local, proof);
+        if admission == Err(Rejection::StaleInputs) {
+            self.pulse.repeat_afresh();
+            self.schedule(now);
+        }
+        let admission = admission?;
         if let Admission::Obey(input_age) = admission {
             if self.window.is_some() {
                 self.pulse.measure(input_age);

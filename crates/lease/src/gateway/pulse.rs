@@ -54,7 +54,9 @@ impl Pulse {
     }
 
     pub fn next_repeat(&self) -> Option<LocalTime> {
-        self.next_repeat.filter(|_| self.repeats < figures::MOST_REPEATS)
+        let is_quiet = figures::is_quiet(self.response_timeout(), self.cycle);
+        let most = if is_quiet { figures::MOST_QUIET_REPEATS } else { figures::MOST_REPEATS };
+        self.next_repeat.filter(|_| self.repeats < most)
     }
 
     /// A scan goes out.
@@ -77,7 +79,8 @@ impl Pulse {
     /// When to send the scan to the holder again, without counting that against it.
     pub fn next_nudge(&self) -> Option<LocalTime> {
         let is_due = self.complaining
-            && (figures::NUDGE_AFTER_TRIES..figures::MOST_REPEATS).contains(&self.asked)
+            && self.asked >= figures::NUDGE_AFTER_TRIES
+            && self.repeats < figures::MOST_REPEATS
             && figures::is_slow(self.response_timeout(), self.cycle);
         is_due.then(|| self.sent_at + self.cycle / figures::NUDGES_PER_CYCLE)
     }
@@ -127,6 +130,11 @@ impl Pulse {
         (self.complaining, self.repeats, self.asked) = (false, 0, 0);
         self.next_repeat = self.next_repeat.filter(|_| command_is_owed);
         alarmed
+    }
+
+    /// The holder is heard again, though it cannot be obeyed yet. What it lacks is a new scan.
+    pub fn repeat_afresh(&mut self) {
+        self.repeats = 0;
     }
 
     /// A new fence begins a new outage: complaints about the last holder say nothing of the next.

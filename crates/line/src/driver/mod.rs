@@ -228,6 +228,7 @@ impl Driver {
         self.elector.handle_timeout(now);
         self.drain_elector();
         let epoch = self.elector.leased_epoch(now.local);
+        self.elector.set_in_flight_for(epoch.map_or(Duration::ZERO, |it| self.in_flight_for(it)));
         if let Some(epoch) = epoch {
             // Sections read each other, so all are brought up to date before any runs.
             self.line.roster().gateway_ids().for_each(|id| self.follow(now.local, epoch, id));
@@ -286,15 +287,20 @@ impl Driver {
                 task.answer(now, timing, context, &mut self.transfers).filter(|_| self.is_traced);
             self.effects.extend(trace.map(|trace| DriverEffect::Trace(trace.into())));
         }
+        let in_flight_for = self.in_flight_for(epoch);
         let task = &mut self.tasks[gateway.index()];
         if !self.elector.network_is_quiet(now) {
             task.remind(now, timing);
         }
-        if let Some(command) =
-            task.command(now, certificate, self.cause.filter(|_| !epoch.is_token()))
-        {
+        let cause = self.cause.filter(|_| !epoch.is_token());
+        if let Some(command) = task.command(now, certificate, cause, in_flight_for) {
             self.effects.push_back(DriverEffect::Send(gateway.into(), Message::Command(command)));
         }
+    }
+
+    /// A queue delays every gateway's commands, and one that has seen a loss speaks for all.
+    fn in_flight_for(&self, epoch: Epoch) -> Duration {
+        self.tasks.iter().filter_map(|it| it.in_flight_for(epoch)).min().unwrap_or_default()
     }
 
     fn context(&self, now: LocalTime, epoch: Epoch, gateway: GatewayId) -> Context {

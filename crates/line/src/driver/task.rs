@@ -11,14 +11,18 @@ use super::clock_bound::ClockBound;
 use super::lineage::{Lineage, Named};
 use super::reporter::Reporter;
 use super::staging::Staging;
-use crate::transfer::{Snapshot, Transfers};
+use crate::transfer::{self, Snapshot, Transfers};
 use crate::{Command, Computed, Scan, StateId, Trace};
 
 /// A holder that has had nothing to compute from for this many scans falls silent, so that another copy may try.
 const MOST_HOLDS: u32 = 15;
 
-/// A gateway that has obeyed none of an epoch's first so many commands is deaf, and not unlucky.
-const FIRST_CYCLES: u64 = 5;
+/// A gateway that has obeyed none of an epoch's first so many commands is deaf, and not unlucky. They
+/// outlast the first steps' scans, since one burst of loss can make all of those steps too old.
+const FIRST_CYCLES: u64 = 10;
+
+/// A gateway that has had no command for so many cycles is soon out of repeats, and then out of lease.
+const STARVED_CYCLES: u32 = 4;
 
 /// While steps pile up in flight, a command is repeated at no more than 20 kB/s. It is several times the
 /// size of the scan that asks for it, and if the cause is a queue, repeats would keep that full.
@@ -234,25 +238,40 @@ impl Task {
 
     /// A gateway whose scans are being lost may still hear us, and its lease is running down. So the
     /// last command goes again, with the newest lease, for as long as that could help. An epoch's
-    /// first commands end a gap, and go again until the gateway shows that one has arrived.
+    /// first commands end a gap, and go again until the gateway shows that one has arrived. So do
+    /// those for a gateway that is starved: it must have one as soon as its link is back.
     pub fn remind(&mut self, now: LocalTime, timing: &Timing) {
         let Some((ref scan, came)) = self.scan else { return };
         let is_overdue = (timing.cycle * 3 / 2..timing.usable_lease()).contains(&(now - came));
-        let ends_a_gap = scan.report.idle.is_none()
+        let is_starved = (scan.report.idle.map(|idle| idle + (now - came))).is_some_and(|idle| {
+            (timing.cycle * STARVED_CYCLES..timing.usable_lease()).contains(&idle)
+        });
+        let has_committed = scan.state.is_some_and(|id| id.epoch == scan.report.quote.fence);
+        let ends_a_gap = (scan.report.idle.is_none() || !has_committed)
             && now - came < timing.max_input_age
             && self.last.as_ref().is_some_and(|last| last.id.cycle <= FIRST_CYCLES);
         let waited = now - self.reminded_at;
-        if is_overdue && waited >= timing.retry || ends_a_gap && waited >= timing.cycle / 4 {
+        if is_overdue && waited >= timing.retry
+            || (is_starved || ends_a_gap) && waited >= timing.cycle / 4
+        {
             (self.is_answered, self.reminded_at) = (false, now);
         }
     }
 
-    /// The command to send, once for each sending of a scan. A repeat carries the newest lease.
+    /// For how long its gateway, under this fence, takes a command to be on its way.
+    pub fn in_flight_for(&self, epoch: Epoch) -> Option<Duration> {
+        let (scan, _) = self.scan.as_ref()?;
+        (scan.report.quote.fence == epoch).then_some(scan.in_flight_for)
+    }
+
+    /// The command to send, once for each sending of a scan, unless the last is still in flight.
+    /// A repeat carries the newest lease.
     pub fn command(
         &mut self,
         now: LocalTime,
         certificate: &Certificate<Lease>,
         cause: Option<Cause>,
+        in_flight_for: Duration,
     ) -> Option<Command> {
         let (scan, _) = self.scan.as_ref().filter(|_| !self.is_answered)?;
         let is_current = |last: &&Answer| {
@@ -263,6 +282,7 @@ impl Task {
         let is_piling_up = self.lineage.as_ref().is_some_and(|it| it.in_flight().len() > 1);
         let patch = last.computed.as_ref().map(|it| &it.patch).filter(|_| is_piling_up);
         let spacing = SPACING_PER_BYTE * patch.map_or(0, |patch| patch.bytes() as u32);
+        let spacing = spacing.max(in_flight_for);
         if self.sent.is_some_and(|(id, at)| id == last.id && now - at < spacing) {
             return None;
         }
@@ -317,7 +337,8 @@ impl Task {
             epoch,
         };
         let stepped = self.section.step(&parent.state, &step);
-        let (to, patience) = ((self.gateway.into(), epoch), scan.report.response_timeout);
+        let to = (self.gateway.into(), epoch);
+        let patience = transfer::patience(&scan.report, scan.in_flight_for, timing.cycle);
         self.staging.look(|id| transfers.has_arrived(to, id));
         let base = base.map(|base| base.state);
         if !self.staging.is_needed(&self.section, base.as_deref(), &step, &stepped.state) {

@@ -5,6 +5,7 @@ mod dose;
 mod history;
 mod inputs;
 mod record;
+mod round_trip;
 mod scan_timer;
 mod states;
 mod verdicts;
@@ -28,11 +29,12 @@ pub use self::history::{HolderHistory, Tenure};
 pub use self::inputs::Inputs;
 use self::record::Rejections;
 pub use self::record::{LoggedAction, Record};
+use self::round_trip::RoundTrip;
 use self::scan_timer::ScanTimer;
 use self::states::States;
 pub use self::verdicts::MOST_REMEMBERED;
 use self::verdicts::Verdicts;
-use crate::transfer::Transfers;
+use crate::transfer::{self, Transfers};
 use crate::{Command, Message, Scan, StateId};
 
 /// Something that a gateway needs done. The order matters: a record is logged before its move.
@@ -68,6 +70,7 @@ pub struct Gateway {
     scanned: Option<Stamp>,
     inputs: Vec<f32>,
     input_lag: Duration,
+    round_trip: RoundTrip,
     /// Whether its disk and its log show no life in which it was driven.
     is_blank: bool,
     states: States,
@@ -100,6 +103,7 @@ impl Gateway {
             scanned: None,
             inputs: Vec::new(),
             input_lag: Duration::ZERO,
+            round_trip: RoundTrip::new(line.timing.cycle),
             is_blank: fence == Some(Epoch::NONE),
             states: States::new(Section::new(&line, me).blank(), in_flight),
             transfers: Transfers::new(boot),
@@ -173,8 +177,8 @@ impl Gateway {
                 if let Some(id) = self.states.current().filter(|_| self.fence(now.local) > fence) {
                     self.hand_over(now.local, id);
                 }
-                if is_fence && let Some(scan) = self.scan(now.local) {
-                    self.send(from, Message::Scan(scan));
+                if is_fence && !self.send_scan(now.local, from) {
+                    self.send(from, Message::Beacon(self.gate.report(now.local)));
                 }
             }
             (NodeId::Copy(_), Message::WantHistory) => self.history_keeper.tell_soon(),
@@ -255,6 +259,7 @@ impl Gateway {
 
     fn handle_command(&mut self, now: Now, from: CopyId, mut command: Command) {
         let epoch = command.id().epoch;
+        self.round_trip.note_command(self.gate.report(now.local).quote.stamp, &command);
         if let Some(stale) = self.stale_reading(now.local, &command) {
             command.proof.scan = stale;
         }
@@ -267,8 +272,8 @@ impl Gateway {
                 let record = self.rejections.count(now.local, epoch, from, why);
                 self.effects.extend(record.map(GatewayEffect::Log));
                 // Its holder sends the same steps until a scan proves that they came too late.
-                if let Some(scan) = self.scan(now.local).filter(|_| why == Rejection::StaleInputs) {
-                    self.send(from, Message::Scan(scan));
+                if why == Rejection::StaleInputs {
+                    self.send_scan(now.local, from.into());
                 }
             }
         }
@@ -313,9 +318,11 @@ impl Gateway {
 
     /// Sends a state to the owner of the fence.
     fn hand_over(&mut self, now: LocalTime, id: StateId) {
-        let Report { quote: Quote { fence, .. }, response_timeout, .. } = self.gate.report(now);
+        let report @ Report { quote: Quote { fence, .. }, .. } = self.gate.report(now);
+        let patience =
+            transfer::patience(&report, self.round_trip.in_flight_for(), self.line.timing.cycle);
         if let Some(snapshot) = self.states.snapshot(id) {
-            self.transfers.send(now, (fence.owner().into(), fence), id, response_timeout, snapshot);
+            self.transfers.send(now, (fence.owner().into(), fence), id, patience, snapshot);
         }
         self.send_packets(now);
     }
@@ -398,12 +405,22 @@ impl Gateway {
         let copies = self.line.roster().copy_ids();
         let holder =
             copies.clone().find(|&copy| wants_answer && copy == report.quote.fence.owner());
-        if let Some((holder, scan)) = holder.zip(self.scan(now.local)) {
-            self.send(holder, Message::Scan(scan));
-        }
-        for copy in copies.filter(|&copy| audience == Audience::Everyone && Some(copy) != holder) {
+        let answerer = holder.filter(|&holder| self.send_scan(now.local, holder.into()));
+        for copy in copies.filter(|&copy| audience == Audience::Everyone && Some(copy) != answerer)
+        {
             self.send(copy, Message::Beacon(report));
         }
+    }
+
+    /// Sends the scan, unless it is still on its way or that copy does not own the fence. Says whether it did.
+    fn send_scan(&mut self, now: LocalTime, to: NodeId) -> bool {
+        let Some(scan) = self.scan(now) else { return false };
+        let (taken, fence) = (scan.sample.taken, scan.report.quote.fence);
+        let is_of_use = to == fence.owner().into() && self.round_trip.lets_go(now, taken, fence);
+        if is_of_use {
+            self.send(to, Message::Scan(scan));
+        }
+        is_of_use
     }
 
     /// A blank gateway may be new, or have lost all trace of a life. Only the line's first holder is sure to know.
@@ -426,6 +443,7 @@ impl Gateway {
             input_lag: self.input_lag,
             awaits_command: self.gate.awaits_command(),
             state: self.states.current(),
+            in_flight_for: self.round_trip.in_flight_for(),
         })
     }
 

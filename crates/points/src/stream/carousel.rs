@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use baton_model::LocalTime;
 
-use super::{Delivery, Page, RECEIPT_PERIOD, Receipt, Table};
+use super::{Delivery, Mark, Page, RECEIPT_PERIOD, Receipt, Table};
 use crate::message::Part;
 use crate::outbox::size_of_encoded;
 
@@ -22,6 +22,10 @@ pub(crate) struct Carousel {
     /// The block at which the next turn begins.
     next: usize,
     turns: u8,
+    /// Whether the last two receipts showed the copy taking what it is sent.
+    is_keeping_up: bool,
+    /// How far the last lap went, if one turn did all of it.
+    lapped: Option<Mark>,
 }
 
 impl Carousel {
@@ -29,8 +33,17 @@ impl Carousel {
     pub fn new(stream: usize, rate: u32, period: Duration) -> Self {
         let bytes_in = |span: Duration| (span.as_secs_f64() * f64::from(rate)).ceil() as isize;
         let (bytes_per_receipt, bytes_per_turn) = (bytes_in(RECEIPT_PERIOD), bytes_in(period));
-        let receipt = Receipt::default();
-        Self { stream, bytes_per_receipt, bytes_per_turn, receipt, credit: 0, next: 0, turns: 0 }
+        Self {
+            stream,
+            bytes_per_receipt,
+            bytes_per_turn,
+            receipt: Receipt::default(),
+            credit: 0,
+            next: 0,
+            turns: 0,
+            is_keeping_up: false,
+            lapped: None,
+        }
     }
 
     pub fn is_relaying(&self) -> bool {
@@ -42,6 +55,7 @@ impl Carousel {
         let most = self.bytes_per_receipt * SAVED_RECEIPTS + self.bytes_per_turn;
         let paid =
             if receipt.pays_half { self.bytes_per_receipt / 2 } else { self.bytes_per_receipt };
+        self.is_keeping_up = receipt.is_routine() && receipt.stalest() > self.receipt.stalest();
         (self.receipt, self.credit) = (receipt, most.min(self.credit + paid));
         let question = self.receipt.question;
         question.map_or(Vec::new(), |_| self.spend(now, table, paid, question))
@@ -73,24 +87,34 @@ impl Carousel {
 
     /// Goes on from where the last turn stopped, for one lap at most.
     fn go_round(&mut self, now: LocalTime, table: &Table, mut room: isize) -> Vec<Page> {
-        let mut pages = Vec::new();
+        let (mut pages, mut newest, in_flight) = (Vec::new(), None, self.in_flight());
         let lap = [self.next..usize::MAX, 0..self.next];
         for (part, run) in
             lap.iter().flat_map(|part| self.receipt.runs.iter().map(move |r| (part, r)))
         {
             let mut rest = run.blocks.start.max(part.start)..run.blocks.end.min(part.end);
-            while let Some(first) = table.first_after(run.mark, rest.clone()) {
-                let page = table.page(now, first..rest.end, run.mark, room.max(0) as usize);
+            let after =
+                in_flight.filter(|it| it.era == run.mark.era).unwrap_or_default().max(run.mark);
+            while let Some(first) = table.first_after(after, rest.clone()) {
+                let page = table.page(now, first..rest.end, after, room.max(0) as usize);
                 let bytes = page.bytes() as isize;
                 if room <= 0 || (bytes > room && !pages.is_empty()) {
-                    self.next = first;
+                    (self.next, self.lapped) = (first, None);
                     return pages;
                 }
                 (rest.start, room) = (page.blocks.end, room - bytes);
+                newest = Some(page.mark);
                 pages.push(page);
             }
         }
-        self.next = 0;
+        (self.next, self.lapped) = (0, newest);
         pages
+    }
+
+    /// Up to where the changes are taken to be on their way. Behind a queue a receipt is old, and pages that
+    /// began from it would grow with the queue. The last tick is sent again, so that one loss costs nothing.
+    fn in_flight(&self) -> Option<Mark> {
+        let lapped = self.lapped.filter(|_| self.is_keeping_up)?;
+        Some(Mark { tick: lapped.tick.saturating_sub(1), ..lapped })
     }
 }

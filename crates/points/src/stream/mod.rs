@@ -3,7 +3,8 @@
 //! Points lie in blocks, and each block is exactly what the origin held at one *tick*: a scan or a
 //! cycle. Five times a second a copy sends a [`Receipt`], which says how far its stalest blocks have
 //! come and pays for a fixed number of bytes. The [`Carousel`] goes round those blocks, and sends
-//! each one's changes since then until the bytes are spent.
+//! each one's changes since then until the bytes are spent. While the copy keeps up, it leaves out
+//! those that it has sent twice already.
 //!
 //! Nothing is sent again on a timer. What was lost is still owed on the next lap, and more changes
 //! only make the lap longer. Leases share the wire and need more of it under loss, so while pages
@@ -46,6 +47,17 @@ pub(crate) struct Receipt {
     pays_half: bool,
     /// In the order of the stream.
     runs: Vec<Run>,
+}
+
+impl Receipt {
+    /// Whether it is for the origin, from a copy that lacks no block and is not losing pages.
+    fn is_routine(&self) -> bool {
+        !self.relayed && self.question.is_none() && !self.pays_half
+    }
+
+    fn stalest(&self) -> Option<Mark> {
+        self.runs.iter().map(|run| run.mark).min()
+    }
 }
 
 /// A page on its way to a copy.

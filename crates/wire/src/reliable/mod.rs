@@ -66,6 +66,20 @@ struct Receipt {
     sent_us: u64,
 }
 
+/// How soon a piece that has no receipt is sent again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Patience {
+    /// After two round trips. A peer that lets a whole wait pass is *silent*, and gets one piece at a time.
+    #[default]
+    Measured,
+    /// After this long, for a sender that would rather repeat than wait. It doubles while the peer is
+    /// silent, since the pieces may only be in a queue.
+    Short(Duration),
+    /// After this long, on a network that is known to lose bursts, and to take longer than this to answer.
+    /// A wait without a receipt says nothing of the peer there, so none is taken for silent.
+    Fixed(Duration),
+}
+
 /// One node's large messages, to and from all its peers. It does no I/O and reads no clock.
 ///
 /// A message arrives whole or not at all, in no particular order. The sender names each by a
@@ -75,7 +89,7 @@ pub struct ReliableTransport<Subject> {
     outgoing: BTreeMap<NodeId, Outgoing<Subject>>,
     incoming: BTreeMap<NodeId, Incoming>,
     messages: u64,
-    most_patience: Duration,
+    patience: Patience,
 }
 
 impl<Subject> Default for ReliableTransport<Subject> {
@@ -84,7 +98,7 @@ impl<Subject> Default for ReliableTransport<Subject> {
             outgoing: BTreeMap::new(),
             incoming: BTreeMap::new(),
             messages: 0,
-            most_patience: Duration::MAX,
+            patience: Patience::default(),
         }
     }
 }
@@ -105,9 +119,9 @@ impl<Subject: PartialEq> ReliableTransport<Subject> {
         }
     }
 
-    /// Takes a piece for lost after this long at most, for a sender that would rather repeat than wait.
-    pub fn limit_patience(&mut self, most: Duration) {
-        self.most_patience = most;
+    /// Says when pieces are taken for lost from now on.
+    pub fn set_patience(&mut self, patience: Patience) {
+        self.patience = patience;
     }
 
     /// Whether a message on this subject is on its way to a peer.
@@ -126,6 +140,11 @@ impl<Subject: PartialEq> ReliableTransport<Subject> {
         if let Some(outgoing) = self.outgoing.get_mut(&to) {
             outgoing.cancel(is_unwanted);
         }
+    }
+
+    /// The same, to every peer.
+    pub fn cancel_everywhere(&mut self, is_unwanted: impl Fn(&Subject) -> bool) {
+        self.outgoing.values_mut().for_each(|outgoing| outgoing.cancel(&is_unwanted));
     }
 
     /// Call this before taking a packet from another life of a peer than the last. Each life numbers
@@ -163,13 +182,13 @@ impl<Subject: PartialEq> ReliableTransport<Subject> {
 
     /// Call this at the [deadline](Self::deadline), and now and then to free memory.
     pub fn handle_timeout(&mut self, now: LocalTime) {
-        self.outgoing.retain(|_, outgoing| outgoing.expire(now, self.most_patience));
+        self.outgoing.retain(|_, outgoing| outgoing.expire(now, self.patience));
         self.incoming.retain(|_, incoming| incoming.expire(now));
     }
 
     /// When a piece will be taken for lost.
     pub fn deadline(&self) -> Option<LocalTime> {
-        self.outgoing.values().filter_map(|outgoing| outgoing.deadline(self.most_patience)).min()
+        self.outgoing.values().filter_map(|outgoing| outgoing.deadline(self.patience)).min()
     }
 
     /// The next packet to send.

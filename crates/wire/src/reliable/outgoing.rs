@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use baton_model::LocalTime;
 
-use super::{GIVE_UP_AFTER, MAX_CARRIED, MAX_MESSAGES, PIECE_BYTES, Piece, Receipt};
+use super::{GIVE_UP_AFTER, MAX_CARRIED, MAX_MESSAGES, PIECE_BYTES, Patience, Piece, Receipt};
 
 /// What a round trip is taken to be until some have been timed: that of the congested network.
 const FIRST_ROUND_TRIP: Duration = Duration::from_millis(80);
@@ -25,9 +25,9 @@ pub(super) struct Outgoing<Subject> {
     round_trip: Duration,
     /// When the last receipt came, or when we began to wait for one.
     answered: LocalTime,
-    /// Whether a whole wait has passed without a receipt. It then gets one piece at a time, so that a
-    /// dead peer does not keep the window from the others.
-    is_silent: bool,
+    /// How many whole waits have passed without a receipt. After the first it gets one piece at a time,
+    /// so that a dead peer does not keep the window from the others.
+    silent_waits: u32,
 }
 
 #[derive(Clone, Debug)]
@@ -48,7 +48,7 @@ impl<Subject> Default for Outgoing<Subject> {
             delivered: Vec::new(),
             round_trip: FIRST_ROUND_TRIP,
             answered: LocalTime::default(),
-            is_silent: false,
+            silent_waits: 0,
         }
     }
 }
@@ -81,7 +81,7 @@ impl<Subject: PartialEq> Outgoing<Subject> {
     pub fn take(&mut self, now: LocalTime, receipt: &Receipt) {
         let has_come = |index| index < receipt.first_missing || receipt.latest.contains(&index);
         self.in_flight.retain(|&(number, index), _| number != receipt.message || !has_come(index));
-        (self.answered, self.is_silent) = (now, false);
+        (self.answered, self.silent_waits) = (now, 0);
         let Some(message) = self.messages.get_mut(&receipt.message) else { return };
         let sample = (now - message.began).saturating_sub(Duration::from_micros(receipt.sent_us));
         self.round_trip = (self.round_trip * 3 + sample.min(GIVE_UP_AFTER / 2)) / 4;
@@ -96,15 +96,16 @@ impl<Subject: PartialEq> Outgoing<Subject> {
     }
 
     /// Takes the pieces that are overdue for lost, and says whether anything is left to remember.
-    pub fn expire(&mut self, now: LocalTime, most_patience: Duration) -> bool {
-        let patience = self.patience().min(most_patience);
-        let overdue = self.in_flight.extract_if(.., |_, sent| now >= *sent + patience);
+    pub fn expire(&mut self, now: LocalTime, patience: Patience) -> bool {
+        let (wait, mut was_silent) = (self.wait(patience), false);
+        let overdue = self.in_flight.extract_if(.., |_, sent| now >= *sent + wait);
         for ((number, index), sent) in overdue {
-            self.is_silent |= self.answered <= sent;
+            was_silent |= self.answered <= sent && !matches!(patience, Patience::Fixed(_));
             if let Some(message) = self.messages.get_mut(&number) {
                 message.unsent.insert(index);
             }
         }
+        self.silent_waits += u32::from(was_silent);
         if now - self.answered >= GIVE_UP_AFTER {
             self.messages.clear();
         }
@@ -112,12 +113,23 @@ impl<Subject: PartialEq> Outgoing<Subject> {
         !(self.messages.is_empty() && self.delivered.is_empty() && self.in_flight.is_empty())
     }
 
-    pub fn deadline(&self, most_patience: Duration) -> Option<LocalTime> {
-        self.in_flight.values().min().map(|&sent| sent + self.patience().min(most_patience))
+    pub fn deadline(&self, patience: Patience) -> Option<LocalTime> {
+        self.in_flight.values().min().map(|&sent| sent + self.wait(patience))
     }
 
-    fn patience(&self) -> Duration {
-        self.round_trip * 2 + LEAST_PATIENCE
+    fn wait(&self, patience: Patience) -> Duration {
+        let measured = self.round_trip * 2 + LEAST_PATIENCE;
+        match patience {
+            Patience::Measured => measured,
+            Patience::Short(first) => first
+                .saturating_mul(2_u32.saturating_pow(self.silent_waits))
+                .min(measured.max(first)),
+            Patience::Fixed(wait) => wait,
+        }
+    }
+
+    fn is_silent(&self) -> bool {
+        self.silent_waits > 0
     }
 
     pub fn in_flight(&self) -> usize {
@@ -127,7 +139,7 @@ impl<Subject: PartialEq> Outgoing<Subject> {
     /// The oldest message, if none of it is in flight. A silent peer must have nothing in flight at all.
     pub fn oldest_if_idle(&self) -> Option<u64> {
         let &oldest = self.messages.keys().next()?;
-        let is_in_the_way = |&(number, _): &(u64, u32)| number == oldest || self.is_silent;
+        let is_in_the_way = |&(number, _): &(u64, u32)| number == oldest || self.is_silent();
         (!self.in_flight.keys().any(is_in_the_way)).then_some(oldest)
     }
 
@@ -135,7 +147,7 @@ impl<Subject: PartialEq> Outgoing<Subject> {
     pub fn shortest(&self) -> Option<(usize, u64)> {
         let ready = self.messages.iter().filter(|(_, message)| !message.unsent.is_empty());
         let shortest = ready.map(|(&number, message)| (message.missing.len(), number)).min();
-        shortest.filter(|_| !self.is_silent)
+        shortest.filter(|_| !self.is_silent())
     }
 
     pub fn next_piece(&mut self, now: LocalTime, number: u64) -> Option<Piece> {

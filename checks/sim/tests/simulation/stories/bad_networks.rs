@@ -59,7 +59,7 @@ impl Story {
     }
 
     /// The same, as the end of the story.
-    fn darkest(mut self, gateways: &[NodeId]) -> Duration {
+    pub(super) fn darkest(mut self, gateways: &[NodeId]) -> Duration {
         let darkest = self.darkest_of(gateways);
         self.end();
         darkest

@@ -3,6 +3,7 @@
 mod bad_networks;
 mod catching_up;
 mod clients;
+mod deep_queues;
 mod dense_faults;
 mod detection_survey;
 mod devices;
@@ -14,6 +15,7 @@ mod forgetting;
 mod holder_histories;
 mod holders;
 mod large_batches;
+mod late_takeovers;
 mod ledger;
 mod lone_gateways;
 mod lost_disks;

@@ -131,7 +131,7 @@ fn the_queue_that_a_stoppage_leaves_drains_and_stays_short_while_copies_fetch_wh
         // Other lines take all of the link for a while.
         let queue = Some(Queue { rate, others: rate, depth: ms(5_000) });
         let stopped = story.inject(Fault::Network(Conditions { queue, ..FAST }));
-        story.within(5_000, |story| story.world.queueing() >= ms(stoppage));
+        story.within(15_000, |story| story.world.queueing() >= ms(stoppage));
         story.inject(Fault::Network(capped(rate, 5_000, FAST)));
         story.heal(stopped);
         story.watch(4);

@@ -1,0 +1,64 @@
+//! A line on a link of its own that loses nothing, has a quarter to spare, and buffers 1.5 s.
+
+use baton_sim::Queue;
+
+use super::*;
+
+/// A line of full size whose sensors change so many times a second, some time after it got that link.
+fn behind_a_deep_queue(gateways: u8, changes_per_s: usize, seed: u64) -> Story {
+    let (full, share) = (Setup::full_line(), |all: u32| all / u32::from(gateways));
+    let setup = Setup {
+        gateways,
+        more_loops: share(300) - 1,
+        has_more_meters: true,
+        noise_percent: 0.25,
+        displayed_sensors: share(46_000),
+        changes_per_scan: changes_per_s / 10 / usize::from(gateways),
+        ..full
+    };
+    let mut story = Story::seeded(setup, seed);
+    story.wait(5_000);
+    story.traffic_in(0);
+    let rate = story.traffic_in(2_000) as f64 / 2.0 * 1.25;
+    let queue = Some(Queue { rate, others: 0.0, depth: ms(1_500) });
+    story.inject(Fault::Network(Conditions { queue, ..Conditions::HEALTHY }));
+    story.forget();
+    story.wait(4_000 + seed * 37 % 200);
+    story
+}
+
+impl Story {
+    /// The bytes that both planes have sent since this was last asked, once so much more time has passed.
+    fn traffic_in(&mut self, millis: u64) -> usize {
+        self.wait(millis);
+        [Plane::Lease, Plane::Points].map(|plane| self.world.take_traffic(plane).bytes).iter().sum()
+    }
+}
+
+#[test]
+fn a_line_in_which_nothing_fails_does_not_fill_its_own_queue() {
+    let runs = over_seeds(6, |seed| {
+        let mut story = behind_a_deep_queue([4, 8][seed as usize % 2], 1_000, seed);
+        // The link comes all at once, and may cost a takeover before its round trip is known.
+        let onset = story.gap();
+        story.forget();
+        story.wait(10_000);
+        let seen = (onset, story.elections(), story.gap());
+        story.end();
+        seen
+    });
+    let is_sound = |&(onset, elections, gap)| onset < ms(2_000) && elections == 0 && gap < ms(200);
+    assert!(runs.iter().all(is_sound), "{runs:?}");
+}
+
+/// The fewer sensors change, the slower is the link, and the more the takeover's own bytes count.
+#[test]
+fn a_takeover_does_not_fill_the_queue_that_it_must_pass() {
+    let gaps = over_seeds(12, |seed| {
+        let mut story = behind_a_deep_queue([4, 8][seed as usize % 2], 200, seed);
+        story.kill(&[story.owner()]);
+        let gateways = story.gateways();
+        story.darkest(&gateways)
+    });
+    assert!(gaps.iter().all(|&gap| gap < ms(2_000)), "{gaps:?}");
+}

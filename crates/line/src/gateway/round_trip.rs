@@ -1,0 +1,77 @@
+//! For how long a scan, or a command, is taken to be still on its way.
+//!
+//! A deep queue loses nothing and only delays, so a repeat of what is still in it only makes it longer.
+//! The delays then draw more repeats, and the line never leaves a queue of its own making.
+
+use std::time::Duration;
+
+use baton_model::{Epoch, LocalTime, Stamp};
+
+use crate::{Command, StateId};
+
+/// A network that has lost none of so many commands in a row is taken to lose nothing.
+const LOSSLESS_COMMANDS: u32 = 100;
+/// Its queue may have grown so many times over since the last command went through it.
+const GROWTH: u32 = 2;
+
+/// On a network that does lose, repeats that overlap are what saves a cycle. It takes a round trip of so
+/// many cycles to show that a queue is the greater trouble.
+const QUEUED_CYCLES: u32 = 3;
+
+#[derive(Debug)]
+pub(super) struct RoundTrip {
+    cycle: Duration,
+    /// The newest command, and the stamp of its scan.
+    newest: Option<(StateId, Stamp)>,
+    /// How old the last two new commands' scans were. One alone may have waited for a repeat.
+    ages: [Duration; 2],
+    commands_since_a_loss: u32,
+    /// The last scan that was sent, under which fence, and when.
+    sent: Option<(Stamp, Epoch, LocalTime)>,
+}
+
+impl RoundTrip {
+    pub fn new(cycle: Duration) -> Self {
+        let (ages, commands_since_a_loss) = (Default::default(), LOSSLESS_COMMANDS);
+        Self { cycle, newest: None, ages, commands_since_a_loss, sent: None }
+    }
+
+    /// A command has come. One that is too late to obey says the most.
+    pub fn note_command(&mut self, now: Stamp, command: &Command) {
+        let (id, scan) = (command.id(), command.proof.scan);
+        let Some(age) = now.since(scan) else { return };
+        if self.newest.is_some_and(|(newest, _)| id <= newest) {
+            return;
+        }
+        let last = self.newest.replace((id, scan)).filter(|(last, _)| last.epoch == id.epoch);
+        // Whether a scan or its command was lost, that scan is never answered.
+        let follows_a_loss =
+            last.is_some_and(|(_, last)| scan.since(last) > Some(self.cycle * 3 / 2));
+        self.commands_since_a_loss =
+            if follows_a_loss { 0 } else { self.commands_since_a_loss.saturating_add(1) };
+        self.ages = [age, self.ages[0]];
+    }
+
+    /// For how long a repeat would be needless. It is zero where repeats are worth their bytes.
+    pub fn in_flight_for(&self) -> Duration {
+        let round_trip = self.ages[0].min(self.ages[1]);
+        if self.commands_since_a_loss >= LOSSLESS_COMMANDS {
+            round_trip * GROWTH
+        } else if round_trip >= self.cycle * QUEUED_CYCLES {
+            round_trip
+        } else {
+            Duration::ZERO
+        }
+    }
+
+    /// Whether to send this scan to the owner of this fence now. If so, it is taken as sent.
+    pub fn lets_go(&mut self, now: LocalTime, scan: Stamp, fence: Epoch) -> bool {
+        let is_in_flight = self.sent.is_some_and(|(sent, under, at)| {
+            (sent, under) == (scan, fence) && now - at < self.in_flight_for()
+        });
+        if !is_in_flight {
+            self.sent = Some((scan, fence, now));
+        }
+        !is_in_flight
+    }
+}
