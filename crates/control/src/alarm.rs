@@ -57,6 +57,15 @@ impl AlarmState {
     }
 }
 
+/// What has happened since an alarm last ran, if it has had to wait for its turn.
+#[derive(Clone, Copy, Debug)]
+pub struct Wait {
+    /// When its condition began to hold.
+    pub rising_since: Option<Millis>,
+    /// Whether that has held for its delay, even if it no longer does.
+    pub is_due: bool,
+}
+
 #[derive(Debug)]
 pub struct AlarmBlock {
     /// Its position among the line's alarms.
@@ -112,10 +121,31 @@ impl AlarmBlock {
         }
     }
 
-    pub fn run(&self, scan: &mut Scan<'_>) {
+    /// Whether an operator has just acknowledged, shelved or unshelved it.
+    pub fn is_ordered(&self, scan: &Scan<'_>) -> bool {
+        [self.acknowledged, self.shelve].iter().any(|&it| scan.rank(it) != it.get(scan.before).rank)
+    }
+
+    /// Whether it is clear, and has cause to be raised, unless that is in doubt.
+    pub fn is_rising(&self, scan: &Scan<'_>) -> Option<bool> {
+        let is_suppressed = self.unless.as_ref().is_some_and(|it| it.peek(scan) == Some(true));
+        let is_clear = scan.setting(self.active) == CLEAR && !is_suppressed;
+        if is_clear { self.when.peek(scan) } else { Some(false) }
+    }
+
+    /// Whether a rise has lasted for its delay, by its own timer or else since then.
+    pub fn has_outlasted_delay(&self, scan: &Scan<'_>, since: Millis) -> bool {
+        let since = self.changing.since(&scan.next.state).unwrap_or(since);
+        scan.seconds_since(since) >= self.on_delay_s
+    }
+
+    pub fn run(&self, scan: &mut Scan<'_>, wait: Wait) {
+        if let Some(since) = wait.rising_since {
+            self.changing.run_from(scan, since);
+        }
         // `.SHELVED` is positive until control has dealt with the end of a shelf.
         let (before, was_shelved) = (scan.setting(self.active), scan.setting(self.shelved) > 0.0);
-        let now = self.activity(scan, before);
+        let now = self.activity(scan, before, wait.is_due);
         self.count_shelf(scan);
         scan.reply(self.active, now);
         if scan.setting(self.shelve) > 0.0 || now == SUPPRESSED {
@@ -140,7 +170,7 @@ impl AlarmBlock {
     }
 
     /// The new value of `.ACTIVE`.
-    fn activity(&self, scan: &mut Scan<'_>, before: f64) -> f64 {
+    fn activity(&self, scan: &mut Scan<'_>, before: f64, is_due: bool) -> f64 {
         let was_active = before == ACTIVE;
         let (deadband, delay_s) =
             if was_active { (self.deadband, self.off_delay_s) } else { (0.0, self.on_delay_s) };
@@ -155,6 +185,7 @@ impl AlarmBlock {
         let is_timing = self.changing.since(&scan.next.state).is_some();
         let disagrees = !suppressed && holds.map_or(is_timing, |holds| holds != was_active);
         let changes = self.changing.has_lasted(scan, disagrees, delay_s) && holds.is_some();
+        let changes = changes || is_due && !was_active;
         if changes {
             self.changing.run(scan, false);
         }

@@ -1,6 +1,6 @@
 //! Gives a section's blocks their words in the state, and says where each point is read from.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::marker::PhantomData;
 use std::ops::Range;
 
@@ -73,7 +73,9 @@ impl Slot {
     pub fn set(self, state: &mut State, setting: Setting) {
         state.set(self.rank, setting.rank);
         state.set(self.moved(), setting.value.to_bits() ^ u64::from_ne_bytes(self.initial));
-        self.serial().into_iter().for_each(|cell| state.set(cell, setting.serial));
+        if let Some(cell) = self.serial() {
+            state.set(cell, setting.serial);
+        }
     }
 
     /// Holds the difference from the initial value's bits, so that a blank state has the file's values.
@@ -227,6 +229,19 @@ pub fn behind(line: &Line, actuator: ActuatorId) -> GatewayId {
     line.actuators[actuator.index()].gateway
 }
 
+/// The points that some block tests or follows, behind any gateway.
+pub fn watched_points(line: &Line) -> BTreeSet<PointId> {
+    let motors = line.motors.iter().flat_map(|block| {
+        let feedback = block.confirmation.iter().map(|it| &it.when);
+        block.interlocks.iter().chain(&block.permissives).chain(feedback)
+    });
+    let loops = line.loops.iter().flat_map(|block| &block.tracking).flat_map(|it| &it.when);
+    let stations = line.actuators.iter().flat_map(|actuator| &actuator.interlocks);
+    let alarms = line.alarms.iter().flat_map(|block| block.unless.iter().chain([&block.when]));
+    let tested = motors.chain(loops).chain(stations).chain(alarms).map(|condition| condition.point);
+    tested.chain(line.actuators.iter().filter_map(|actuator| actuator.follows)).collect()
+}
+
 fn keepers(line: &Line) -> impl Iterator<Item = (PointId, GatewayId)> {
     let loops = line.loops.iter().flat_map(|block| {
         let points = block.points;
@@ -237,9 +252,6 @@ fn keepers(line: &Line) -> impl Iterator<Item = (PointId, GatewayId)> {
         let own = [block.command, block.trip, block.held, block.locked, block.state];
         own.into_iter().chain(block.on).map(|point| (point, behind(line, block.actuator)))
     });
-    let alarms = line.alarms.iter().flat_map(|block| {
-        [block.active, block.acknowledged, block.shelve, block.shelved]
-            .map(|point| (point, block.gateway))
-    });
+    let alarms = line.alarms.iter().flat_map(|it| it.points().map(|point| (point, it.gateway)));
     loops.chain(motors).chain(alarms)
 }

@@ -8,6 +8,7 @@
 //! No state and no input may make a step panic, since every holder in turn would take that step.
 
 mod alarm;
+mod alarm_queue;
 mod journal;
 mod layout;
 mod motor;

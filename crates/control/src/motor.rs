@@ -7,7 +7,7 @@ use utoipa::ToSchema;
 
 use crate::layout::{Layout, Slot, Source};
 use crate::order::Halt;
-use crate::scan::{Millis, Scan};
+use crate::scan::{Millis, Room, Scan};
 use crate::state::Cell;
 use crate::watch::{GRACE_S, Guards, Timer, Verdict, Watch};
 use crate::{Shown, State};
@@ -197,8 +197,11 @@ impl MotorBlock {
         scan.set(self.state, Some((state as u8).into()));
     }
 
-    /// Saves what an approximate start will need to know.
-    pub fn save_marks(&self, scan: &mut Scan<'_>) {
+    /// Saves what an approximate start will need to know. When many trip at once, that can wait.
+    pub fn save_marks(&self, scan: &mut Scan<'_>, room: Room) {
+        if !room.is_left(scan) {
+            return;
+        }
         scan.reply(self.command.mark, u8::from(self.command(scan) == Command::Stop).into());
         scan.reply(self.trip.mark, scan.setting(self.trip.point));
         if let Some(on) = self.on.filter(|_| scan.get(self.state).is_some()) {

@@ -12,6 +12,25 @@ use crate::{State, Step, Stepped};
 /// one life of the gateway to the next. Zero is no time at all.
 pub type Millis = u64;
 
+/// How many words may change in one step, for each kind of work that can wait for the next. That is
+/// about two datagrams, and enough to raise 35 alarms.
+const ROOM_WORDS: usize = 400;
+/// A reply changes a setting's rank, value and serial.
+const REPLY_WORDS: usize = 3;
+
+/// A share of a step's patch.
+#[derive(Clone, Copy, Debug)]
+pub struct Room {
+    until: usize,
+}
+
+impl Room {
+    /// A first step needs none: its state is not sent in a command, but ahead of one.
+    pub fn is_left(self, scan: &Scan<'_>) -> bool {
+        scan.is_start || scan.changed_words < self.until
+    }
+}
+
 /// What has happened to an actuator since the last step, other than control.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Upset {
@@ -57,6 +76,8 @@ pub struct Scan<'a> {
     /// The settings that clients have written since the last step, and when, if that was in time.
     pub written: Vec<(u32, Option<Millis>)>,
     pub last_serial: Cell<Serial>,
+    /// Roughly how many words its blocks have changed so far.
+    pub changed_words: usize,
 }
 
 impl Scan<'_> {
@@ -65,7 +86,12 @@ impl Scan<'_> {
     }
 
     pub fn set<T: Word>(&mut self, cell: Cell<T>, value: T) {
-        self.next.state.set(cell, value);
+        self.changed_words += usize::from(self.next.state.set(cell, value));
+    }
+
+    /// Room for what is done from here on.
+    pub fn room(&self) -> Room {
+        Room { until: self.changed_words + ROOM_WORDS }
     }
 
     /// The value of any point, if it has a good one.
@@ -158,6 +184,7 @@ impl Scan<'_> {
             let serial = serial.next(self.step.epoch, Some(self.gateway));
             self.set(self.last_serial, serial);
             slot.set(&mut self.next.state, Setting { rank: last.rank.reply(), serial, value });
+            self.changed_words += REPLY_WORDS;
         }
     }
 

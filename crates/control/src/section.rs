@@ -9,7 +9,8 @@ use baton_model::{
 };
 
 use crate::alarm::AlarmBlock;
-use crate::layout::{Layout, Mirror, Signal, Slot, Source, behind};
+use crate::alarm_queue::AlarmQueue;
+use crate::layout::{Layout, Mirror, Signal, Slot, Source, behind, watched_points};
 use crate::motor::MotorBlock;
 use crate::pid_loop::LoopBlock;
 use crate::scan::{Millis, Scan, Upset};
@@ -52,7 +53,8 @@ pub struct Section {
     motors: Box<[MotorBlock]>,
     loops: Box<[LoopBlock]>,
     stations: Box<[Station]>,
-    alarms: Box<[AlarmBlock]>,
+    /// Those that other blocks watch, which a flood of the rest must not hold up, and the rest.
+    alarms: [AlarmQueue; 2],
 }
 
 /// What a state holds that belongs to no block.
@@ -90,7 +92,15 @@ impl Section {
             behind(line, block.actuator) == gateway && !matches!(block.remote, Some(Remote::Outer))
         });
         let actuators = line.gateways[gateway.index()].actuators.clone();
-        let alarms = line.alarms.iter().zip(0..).filter(|(alarm, _)| alarm.gateway == gateway);
+        let watched = watched_points(line);
+        let alarms = |layout: &mut Layout<'_>, is_watched: bool| {
+            let ours = line.alarms.iter().zip(0..).filter(|(alarm, _)| {
+                alarm.gateway == gateway
+                    && alarm.points().iter().any(|point| watched.contains(point)) == is_watched
+            });
+            let blocks = ours.map(|(config, at)| AlarmBlock::new(layout, at, config)).collect();
+            AlarmQueue::new(layout, blocks)
+        };
         Self {
             gateway,
             timing: line.timing,
@@ -99,7 +109,7 @@ impl Section {
             motors: motors.map(|config| MotorBlock::new(layout, config)).collect(),
             loops: outermost.map(|at| LoopBlock::new(layout, at)).collect(),
             stations: actuators.filter_map(|id| Station::of(layout, ActuatorId(id))).collect(),
-            alarms: alarms.map(|(config, at)| AlarmBlock::new(layout, at, config)).collect(),
+            alarms: [alarms(layout, true), alarms(layout, false)],
             words: layout.words as usize,
             signals: layout.signals().collect(),
             settings: std::mem::take(&mut layout.settings).into(),
@@ -123,13 +133,14 @@ impl Section {
         // Every late order is refused before any block can read it.
         self.motors.iter().for_each(|block| block.take_orders(&mut scan));
         self.loops.iter().for_each(|block| block.take_orders(&mut scan));
-        self.alarms.iter().for_each(|block| block.take_orders(&mut scan));
+        self.alarm_blocks().for_each(|block| block.take_orders(&mut scan));
 
         self.motors.iter().for_each(|block| block.run(&mut scan));
         self.loops.iter().for_each(|block| block.run(&mut scan));
         self.stations.iter().for_each(|block| block.run(&mut scan));
-        self.motors.iter().for_each(|block| block.save_marks(&mut scan));
-        self.alarms.iter().for_each(|block| block.run(&mut scan));
+        self.alarms.iter().for_each(|queue| queue.run(&mut scan));
+        let room = scan.room();
+        self.motors.iter().for_each(|block| block.save_marks(&mut scan, room));
         scan.next
     }
 
@@ -168,7 +179,7 @@ impl Section {
 
     /// Each alarm's position among the line's, its state, and what it was watching when it entered that.
     pub fn alarms(&self, state: &State) -> impl Iterator<Item = (u16, AlarmState, Option<f32>)> {
-        self.alarms.iter().map(|block| block.entry(state))
+        self.alarm_blocks().map(|block| block.entry(state))
     }
 
     /// The serial of the last reply that went into `state`.
@@ -192,6 +203,10 @@ impl Section {
     pub(crate) fn index_of(&self, point: PointId) -> Option<u32> {
         let Source::Setting(slot) = self.signal_of(point)?.source else { return None };
         Some(slot.index)
+    }
+
+    fn alarm_blocks(&self) -> impl Iterator<Item = &AlarmBlock> {
+        self.alarms.iter().flat_map(|queue| &queue.blocks)
     }
 
     fn signal_of(&self, point: PointId) -> Option<Signal> {
@@ -234,6 +249,7 @@ impl Section {
             upsets: vec![Upset::default(); self.rests.len()],
             written: Vec::new(),
             last_serial: self.header.last_serial,
+            changed_words: 0,
         }
     }
 

@@ -90,8 +90,10 @@ impl State {
         T::of_word(self.0[cell.0 as usize])
     }
 
-    pub(crate) fn set<T: Word>(&mut self, cell: Cell<T>, value: T) {
-        self.0[cell.0 as usize] = value.to_word();
+    /// Returns whether that has changed the word.
+    pub(crate) fn set<T: Word>(&mut self, cell: Cell<T>, value: T) -> bool {
+        let word = value.to_word();
+        std::mem::replace(&mut self.0[cell.0 as usize], word) != word
     }
 
     /// No patch to a state of this size has more bytes.

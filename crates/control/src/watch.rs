@@ -36,6 +36,11 @@ impl Timer {
         self.run(scan, is_so).is_some_and(|lasted| lasted >= seconds)
     }
 
+    /// Has it begun then, unless it is running.
+    pub fn run_from(self, scan: &mut Scan<'_>, since: Millis) {
+        scan.set(self.0, self.since(&scan.next.state).unwrap_or(since));
+    }
+
     /// Has it run for this long already.
     pub fn preset(self, scan: &mut Scan<'_>, seconds: f64) {
         scan.set(self.0, scan.now.saturating_sub((seconds * 1000.0).ceil() as Millis).max(1));
@@ -59,6 +64,11 @@ impl Watch {
     /// The value of its point, if that is good.
     pub fn value(&self, scan: &Scan<'_>) -> Option<f64> {
         self.signal.read(&scan.next.state, &scan.step.sample.inputs)
+    }
+
+    /// Whether it holds, if its point is good. Unlike a check, this changes nothing.
+    pub fn peek(&self, scan: &Scan<'_>) -> Option<bool> {
+        self.value(scan).map(|value| self.condition.holds(value, 0.0))
     }
 
     /// Whether it holds. Without a good value that is unknown at first, and then it is `worst`.

@@ -80,8 +80,7 @@ fn shared_by_gateway(gateway: &GatewayConfig) -> impl Serialize {
 /// moves nothing, so its limits can be changed one node at a time.
 fn alarms_that_feed<'a>(used: &mut BTreeSet<PointId>, alarms: &'a [Alarm]) -> Vec<&'a Alarm> {
     let (mut others, mut feeding) = (Vec::from_iter(alarms), Vec::new());
-    let own = |alarm: &Alarm| [alarm.active, alarm.acknowledged, alarm.shelve, alarm.shelved];
-    while let Some(at) = others.iter().position(|a| own(a).iter().any(|id| used.contains(id))) {
+    while let Some(at) = others.iter().position(|a| a.points().iter().any(|id| used.contains(id))) {
         used.extend(points_in(others[at]));
         feeding.push(others.remove(at));
     }

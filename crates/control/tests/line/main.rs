@@ -2,6 +2,7 @@
 
 mod alarms;
 mod dead_devices;
+mod floods;
 mod generated;
 mod loops;
 mod memory;

@@ -42,6 +42,11 @@ impl Alarm {
     pub const MAX: usize = u16::MAX as usize;
     /// The longest that an alarm can be shelved, in hours.
     pub const LONGEST_SHELF_H: f64 = 24.0;
+
+    /// Its own points.
+    pub fn points(&self) -> [PointId; 4] {
+        [self.active, self.acknowledged, self.shelve, self.shelved]
+    }
 }
 
 /// How urgent an alarm is.

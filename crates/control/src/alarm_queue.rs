@@ -1,0 +1,88 @@
+//! Alarms take turns when many change at once.
+//!
+//! Every change of the state travels in a command, which is lost if any of its datagrams is. So a step
+//! runs alarms only while its patch has room, and the next goes on from there. An alarm that waits is
+//! still watched, in a few bits, and is raised even if its cause has gone by the time of its turn.
+
+use crate::alarm::{AlarmBlock, Wait};
+use crate::layout::Layout;
+use crate::scan::{Millis, Scan};
+use crate::state::Cell;
+
+const GROUP: usize = u64::BITS as usize;
+
+#[derive(Debug)]
+pub struct AlarmQueue {
+    pub blocks: Box<[AlarmBlock]>,
+    /// For each [`GROUP`] of them.
+    backlogs: Box<[Backlog]>,
+    /// The first that had to wait in the last step.
+    first: Cell<u64>,
+}
+
+/// What has happened to a group of alarms while they waited, with a bit for each.
+#[derive(Debug)]
+struct Backlog {
+    /// Those whose conditions began to hold together, and still do, and since when. One that begins
+    /// later is timed from when these are done, or from its turn.
+    timing: Cell<u64>,
+    since: Cell<Millis>,
+    /// Those whose delays have run out.
+    due: Cell<u64>,
+}
+
+impl AlarmQueue {
+    pub fn new(layout: &mut Layout<'_>, blocks: Vec<AlarmBlock>) -> Self {
+        let backlog =
+            |_| Backlog { timing: layout.cell(), since: layout.cell(), due: layout.cell() };
+        let backlogs = blocks.chunks(GROUP).map(backlog).collect();
+        Self { blocks: blocks.into(), backlogs, first: layout.cell() }
+    }
+
+    pub fn run(&self, scan: &mut Scan<'_>) {
+        let (room, count) = (scan.room(), self.blocks.len());
+        let first = (scan.get(self.first) as usize).min(count);
+        let mut first_to_wait = None;
+        for at in (first..count).chain(0..first) {
+            let (block, backlog) = (&self.blocks[at], &self.backlogs[at / GROUP]);
+            let bit = 1 << (at % GROUP);
+            if room.is_left(scan) || block.is_ordered(scan) {
+                let wait = backlog.leave(scan, bit);
+                block.run(scan, wait);
+            } else {
+                first_to_wait.get_or_insert(at as u64);
+                backlog.watch(scan, bit, block);
+            }
+        }
+        scan.set(self.first, first_to_wait.unwrap_or(0));
+    }
+}
+
+impl Backlog {
+    fn watch(&self, scan: &mut Scan<'_>, bit: u64, block: &AlarmBlock) {
+        let timing = scan.get(self.timing);
+        match block.is_rising(scan) {
+            None => return,
+            Some(false) => return scan.set(self.timing, timing & !bit),
+            Some(true) if timing == 0 => scan.set(self.since, scan.now),
+            Some(true) => {}
+        }
+        let since = scan.get(self.since);
+        let is_timed = timing & bit != 0 || since == scan.now;
+        if is_timed {
+            scan.set(self.timing, timing | bit);
+        }
+        if block.has_outlasted_delay(scan, if is_timed { since } else { scan.now }) {
+            scan.set(self.due, scan.get(self.due) | bit);
+        }
+    }
+
+    fn leave(&self, scan: &mut Scan<'_>, bit: u64) -> Wait {
+        let [is_timed, is_due] = [self.timing, self.due].map(|cell| {
+            let bits = scan.get(cell);
+            scan.set(cell, bits & !bit);
+            bits & bit != 0
+        });
+        Wait { rising_since: is_timed.then(|| scan.get(self.since)), is_due }
+    }
+}

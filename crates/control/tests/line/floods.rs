@@ -1,0 +1,82 @@
+//! In a flood alarms take turns, so that a patch stays small. None is lost, and no interlock waits.
+
+use baton_control::AlarmState::{self, Normal, Returned, Shelved, Unacknowledged};
+
+use crate::rig::Rig;
+
+const ALARMS: usize = 2_000;
+/// Three datagrams.
+const LARGEST_PATCH: usize = 3_500;
+
+/// So many alarms on `S1`, and after them one that trips a motor.
+fn with_alarms(delays: &str) -> Rig {
+    Rig::unit(&format!(
+        "actuators = [{{ name = 'M', safe = 0, rest = 100 }}]
+         motors = [{{ actuator = 'M', command = 'run', interlocks = ['Z-LAST.ACTIVE = 1'] }}]
+         [[unit]]\nname = 'U{{0001..{ALARMS}}}'\ngateways = ['g1']
+         alarms = [{{ name = 'XA', when = 'T-S1 > 90', text = 'Upset'{delays} }}]
+         [[unit]]\nname = 'Z'\ngateways = ['g1']
+         alarms = [{{ name = 'LAST', when = 'T-S2 > 90', on_delay_s = 0, text = 'Trip' }}]"
+    ))
+}
+
+fn read_for(rig: &mut Rig, reading: f32, cycles: usize) {
+    rig.force("T-S1", reading);
+    for _ in 0..cycles {
+        rig.run(0.1);
+        assert!(rig.patch_bytes[0] < LARGEST_PATCH, "{} bytes", rig.patch_bytes[0]);
+    }
+}
+
+fn count(rig: &Rig, state: AlarmState) -> usize {
+    let panel = rig.panel();
+    rig.line.alarms[..ALARMS].iter().filter(|alarm| panel.state(alarm) == state).count()
+}
+
+#[test]
+fn a_patch_stays_small_while_alarms_rise_and_clear_or_their_sensor_fails() {
+    for reading in [95.0, f32::NAN] {
+        let mut rig = with_alarms("");
+        read_for(&mut rig, reading, 120);
+        assert_eq!(count(&rig, Unacknowledged), ALARMS);
+        read_for(&mut rig, 50.0, 120);
+        assert_eq!(count(&rig, Returned), ALARMS);
+    }
+}
+
+#[test]
+fn an_alarm_that_comes_and_goes_before_its_turn_is_raised_if_it_outlasted_its_delay() {
+    let excursions = [("", 11, Returned), ("", 9, Normal), (", on_delay_s = 0", 1, Returned)];
+    for (delays, cycles, state) in excursions {
+        let mut rig = with_alarms(delays);
+        read_for(&mut rig, 95.0, cycles);
+        read_for(&mut rig, 50.0, 200);
+        assert_eq!(count(&rig, state), ALARMS, "{cycles} cycles");
+    }
+}
+
+#[test]
+fn alarms_that_chatter_keep_no_other_waiting_for_ever() {
+    let mut rig = with_alarms(", on_delay_s = 0, off_delay_s = 0");
+    for _ in 0..50 {
+        [95.0, 50.0].into_iter().for_each(|reading| read_for(&mut rig, reading, 1));
+    }
+    assert_eq!(count(&rig, Normal), 0);
+}
+
+#[test]
+fn an_interlock_on_an_alarm_does_not_wait_for_the_flood() {
+    let mut rig = with_alarms(", on_delay_s = 0");
+    rig.force("T-S2", 95.0);
+    read_for(&mut rig, 95.0, 2);
+    assert_eq!(rig.output("T-M"), 0.0);
+}
+
+#[test]
+fn nor_does_an_order_to_shelve() {
+    let mut rig = with_alarms(", on_delay_s = 0");
+    read_for(&mut rig, 95.0, 1);
+    rig.set("U2000-XA.SHELVE", 1.0);
+    read_for(&mut rig, 95.0, 1);
+    assert!(rig.get("U2000-XA.SHELVED") > 0.0 && count(&rig, Shelved) == 1);
+}
