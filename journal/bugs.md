@@ -31,6 +31,9 @@ Those that are still open are in the README's known issues.
 - [Large batches starved catching up, and then control](large-batches-starved-catching-up.md)
 ## Machinery moves when it should not
 
+- [A loop with derivative but no integral action loses its bias](a-loop-with-derivative-action-loses-its-bias.md)
+- [Retuning bumps a paused loop](retuning-bumps-a-paused-loop.md)
+- [The integral winds up](the-integral-winds-up.md)
 - [A line's only gateway loses the state when it restarts](a-lone-gateway-loses-the-state.md)
 - [An old reading passes for fresh after a gateway starts](an-old-reading-passes-for-fresh.md)
 - [A pump that barely turned turns again after the safe state](a-pump-turns-again-after-the-safe-state.md)

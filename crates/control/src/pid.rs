@@ -78,11 +78,27 @@ impl Pid {
         self.memory
     }
 
-    /// Changes the tuning without moving the output.
-    pub fn retune(&mut self, tuning: Tuning) {
-        let before = self.fast_terms();
+    /// Changes the tuning without moving the output. At a limit, the integral changes only by what it
+    /// takes to stay there.
+    pub fn retune(&mut self, tuning: Tuning, (low, high): (f64, f64)) {
+        let before = self.unlimited_output();
         self.tuning = tuning;
-        self.memory.integral += before - self.fast_terms();
+        let after = self.unlimited_output();
+        self.memory.integral += match before {
+            _ if before >= high => (high - after).max(0.0),
+            _ if before <= low => (low - after).min(0.0),
+            _ => before - after,
+        };
+    }
+
+    /// A start from a large error leaves an integral beyond the limits, which only that error offsets.
+    /// This takes back as much of it as no longer shows in the output, so that the output leaves its
+    /// limit when the error changes sign. `feedforward` is the part that is no integral of the error.
+    pub(crate) fn unwind(&mut self, (low, high): (f64, f64), feedforward: f64) {
+        let (output, integral) = (self.unlimited_output(), self.memory.integral);
+        let above = output.min(integral - feedforward.max(0.0)) - high;
+        let below = output.max(integral - feedforward.min(0.0)) - low;
+        self.memory.integral -= above.max(0.0) + below.min(0.0);
     }
 
     /// Keeps the integral from winding up against an inner loop's limit.
@@ -101,7 +117,7 @@ impl Pid {
         self.follow_slope(measurement - self.memory.measurement, elapsed_s);
         (self.memory.setpoint, self.memory.measurement) = (setpoint, measurement);
         let (low, high) = limits;
-        let output = self.fast_terms() + self.memory.integral;
+        let output = self.unlimited_output();
         let Tuning { gain, integral_s, .. } = self.tuning;
         let wanted =
             integral_s.map_or(0.0, |time| gain * (setpoint - measurement) * elapsed_s / time);
@@ -124,6 +140,10 @@ impl Pid {
             memory.integral += gain * derivative_s * (slope - memory.slope);
         }
         (memory.slope, memory.age_s) = (slope, memory.age_s + elapsed_s);
+    }
+
+    fn unlimited_output(&self) -> f64 {
+        self.fast_terms() + self.memory.integral
     }
 
     /// The proportional and derivative terms.
@@ -187,7 +207,7 @@ mod tests {
     fn new_tuning_does_not_move_the_output() {
         let mut pid = Pid::start(TUNING, 60.0, 50.0, 40.0);
         let before = pid.step(60.0, 51.0, 0.1, LIMITS);
-        pid.retune(Tuning { gain: 7.0, integral_s: Some(3.0), derivative_s: Some(1.0) });
+        pid.retune(Tuning { gain: 7.0, integral_s: Some(3.0), derivative_s: Some(1.0) }, LIMITS);
         assert!((pid.step(60.0, 51.0, 0.0, LIMITS) - before).abs() < 1e-9);
     }
 }

@@ -42,6 +42,8 @@ pub struct Controller {
     integral: Cell<Fixed>,
     /// How far the glide has yet to go.
     offset: Cell<Fixed>,
+    /// The gain and the derivative time that it last ran with, if they have changed since, in a pause.
+    outdated_tuning: [Cell<f64>; 2],
 }
 
 #[derive(Debug)]
@@ -56,6 +58,8 @@ struct Feedforward {
     sensor: Source,
     span: (f64, f64),
     gain: f64,
+    /// Its first good reading since the controller started, and its last.
+    first_good: Cell<Option<f32>>,
     last_good: Cell<Option<f32>>,
 }
 
@@ -76,12 +80,14 @@ impl Controller {
                 sensor: layout.source(feedforward.from),
                 span: catalog.span(feedforward.from),
                 gain: feedforward.gain,
+                first_good: layout.cell(),
                 last_good: layout.busy_cell(true),
             }),
             in_step_since: layout.cell(),
             has_bias: layout.cell(),
             integral: layout.busy_cell(true),
             offset: layout.cell(),
+            outdated_tuning: [layout.cell(), layout.cell()],
         }
     }
 
@@ -100,6 +106,13 @@ impl Controller {
         scan.set(self.has_bias, false);
     }
 
+    /// It does not run in this cycle, but may go on in a later one.
+    pub fn pause(&self, scan: &mut Scan<'_>) {
+        let last = self.last_tuning(scan);
+        let is_outdated = self.is_in_step(scan) && last != self.tuning(&scan.next.state);
+        self.keep_outdated(scan, is_outdated.then_some(last));
+    }
+
     /// The output for this cycle. After a fault, nothing of the cycle is kept.
     pub fn run(
         &self,
@@ -110,15 +123,16 @@ impl Controller {
         let (tuning, is_in_step) = (self.tuning(&scan.next.state), self.is_in_step(scan));
         let keeps_bias = self.integral_s.is_none() && scan.get(self.has_bias);
         let (disturbance, shift) = self.disturbance(scan, is_in_step || keeps_bias);
-        let (mut pid, offset) = if is_in_step {
+        let (mut pid, mut offset) = if is_in_step {
             self.resume(scan, demand, shift)
         } else {
             let pid = Pid::start(tuning, demand.setpoint, demand.measurement, demand.last_output);
             let offset = pid.memory().integral - (scan.get(self.integral).0 + shift);
             (pid, if keeps_bias { offset } else { 0.0 })
         };
-        pid.retune(tuning);
+        pid.retune(tuning, limits);
         pid.set_stuck(demand.stuck);
+        let retuned = pid.memory().integral;
         let output = pid.step(demand.setpoint, demand.measurement, scan.elapsed_s, limits);
 
         let Memory { integral, slope, .. } = pid.memory();
@@ -128,14 +142,21 @@ impl Controller {
         if !is_in_step {
             scan.set(self.in_step_since, scan.now);
         }
+        let fed_forward = self.note_disturbance(scan, disturbance, is_in_step);
+        if self.integral_s.is_some() {
+            pid.unwind(limits, fed_forward);
+        } else {
+            // Only the derivative's warm-up has moved the integral, and nothing else would work that off.
+            offset += integral - retuned;
+        }
+        self.keep_outdated(scan, None);
         scan.set(self.has_bias, true);
         scan.set(self.offset, Fixed(offset));
-        scan.set(self.integral, Fixed(integral - scan.get(self.offset).0));
+        scan.set(self.integral, Fixed(pid.memory().integral - scan.get(self.offset).0));
         if let Some(derivative) = &self.derivative {
             scan.set(derivative.slope, slope as f32);
             scan.set(derivative.measurement, demand.measurement as f32);
         }
-        self.feedforward.iter().for_each(|forward| scan.set(forward.last_good, disturbance));
         Ok(output)
     }
 
@@ -155,13 +176,13 @@ impl Controller {
             setpoint: demand.last_setpoint,
             measurement: demand.measurement - rise * share,
         };
-        (Pid::resume(self.tuning(scan.before), memory), offset)
+        (Pid::resume(self.last_tuning(scan), memory), offset)
     }
 
     /// The disturbance's last good reading, and how far it has moved the output since the one before.
     /// Those moves add up to no more than the sensor's span, however often it fails.
     fn disturbance(&self, scan: &Scan<'_>, goes_on: bool) -> (Option<f32>, f64) {
-        let Some(Feedforward { sensor, span: (min, max), gain, last_good }) = self.feedforward
+        let Some(Feedforward { sensor, span: (min, max), gain, last_good, .. }) = self.feedforward
         else {
             return (None, 0.0);
         };
@@ -169,6 +190,32 @@ impl Controller {
         let now = scan.read(sensor).map(|reading| reading.clamp(min, max) as f32).or(before);
         let change = now.zip(before).map(|(now, before)| f64::from(now) - f64::from(before));
         (now, gain * change.unwrap_or_default())
+    }
+
+    /// Returns how far the disturbance has moved the output since the controller started.
+    fn note_disturbance(&self, scan: &mut Scan<'_>, reading: Option<f32>, goes_on: bool) -> f64 {
+        let Some(Feedforward { gain, first_good, last_good, .. }) = self.feedforward else {
+            return 0.0;
+        };
+        let first = scan.get(first_good).filter(|_| goes_on).or(reading);
+        scan.set(first_good, first);
+        scan.set(last_good, reading);
+        reading.zip(first).map_or(0.0, |(now, first)| gain * f64::from(now - first))
+    }
+
+    /// The tuning with which its memory was made.
+    fn last_tuning(&self, scan: &Scan<'_>) -> Tuning {
+        let (tuning, [gain, time_s]) =
+            (self.tuning(scan.before), self.outdated_tuning.map(|cell| scan.get(cell)));
+        let outdated =
+            Tuning { gain, derivative_s: tuning.derivative_s.and(Some(time_s)), ..tuning };
+        if gain == 0.0 { tuning } else { outdated }
+    }
+
+    fn keep_outdated(&self, scan: &mut Scan<'_>, tuning: Option<Tuning>) {
+        let [gain, derivative_s] = self.outdated_tuning;
+        scan.set(gain, tuning.map_or(0.0, |it| it.gain));
+        scan.set(derivative_s, tuning.and_then(|it| it.derivative_s).unwrap_or(0.0));
     }
 
     fn tuning(&self, state: &State) -> Tuning {

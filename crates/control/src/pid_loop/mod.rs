@@ -289,10 +289,11 @@ impl LoopBlock {
             Mode::Initializing => None,
             Mode::Tracking => self.tracked_output,
         };
-        match moved {
-            Some(output) if matches!(mode, Mode::Auto | Mode::Cascade) => self.steer(scan, output),
-            Some(output) => self.place(scan, output),
-            None => {}
+        if matches!(mode, Mode::Auto | Mode::Cascade) {
+            moved.into_iter().for_each(|output| self.steer(scan, output));
+        } else {
+            moved.into_iter().for_each(|output| self.place(scan, output));
+            self.controller.pause(scan);
         }
         if moved.is_some() {
             scan.set(self.is_parked, mode == Mode::Tracking);
