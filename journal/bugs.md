@@ -68,6 +68,7 @@ Those that are still open are in the README's known issues.
 - [The simulated plant obeys a command whose lease has run out](simulated-plant-obeys-after-its-lease.md)
 ## An epoch falls, or output is late
 
+- [Hundreds of trips in one cycle stop output](hundreds-of-trips-stop-output.md)
 - [A flood of alarms stops output](an-alarm-flood-stops-output.md)
 - [`baton check` passed a plant that could not run](the-check-passed-a-plant-that-could-not-run.md)
 - [A changed address passed the check, and cut the commands off from the node](a-changed-address-cut-the-commands-off.md)

@@ -149,6 +149,13 @@ impl<'a> Layout<'a> {
         busy.map_or_else(|| self.cell(), |word| Cell(word, PhantomData))
     }
 
+    /// How many words change in every cycle: the loops' own, their actuators', and what is read from afar.
+    pub fn busy_words(&self) -> usize {
+        let motors =
+            self.line.motors.iter().filter(|it| behind(self.line, it.actuator) == self.gateway);
+        self.busy.start as usize - motors.count() + 2 * self.mirrors.len()
+    }
+
     pub fn position(&self, actuator: ActuatorId) -> u16 {
         actuator.0 - self.line.gateways[self.gateway.index()].actuators.start
     }

@@ -25,6 +25,8 @@ const LONGEST_STEP_CYCLES: u32 = 5;
 const CLOCK_START: Millis = 2 * 24 * 3_600_000;
 /// What an age and a stamp can lose together by being cut to milliseconds.
 const ROUNDED_MS: Millis = 2;
+/// The most by which a reading, an output or an integral moves.
+const BUSY_WORD_BYTES: usize = 5;
 
 /// A computed point's value, and the least change of it that is worth showing.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -43,6 +45,8 @@ pub struct Section {
     gateway: GatewayId,
     timing: Timing,
     words: usize,
+    /// How many of those can change in every cycle.
+    busy_words: usize,
     rests: Vec<f32>,
     header: Header,
     /// By point.
@@ -111,6 +115,7 @@ impl Section {
             stations: actuators.filter_map(|id| Station::of(layout, ActuatorId(id))).collect(),
             alarms: [alarms(layout, true), alarms(layout, false)],
             words: layout.words as usize,
+            busy_words: layout.busy_words(),
             signals: layout.signals().collect(),
             settings: std::mem::take(&mut layout.settings).into(),
             mirrors: std::mem::take(&mut layout.mirrors),
@@ -142,6 +147,11 @@ impl Section {
         let room = scan.room();
         self.motors.iter().for_each(|block| block.save_marks(&mut scan, room));
         scan.next
+    }
+
+    /// No patch has more bytes than this while nothing happens but noise and the work of its loops.
+    pub fn ordinary_patch(&self) -> usize {
+        self.busy_words * BUSY_WORD_BYTES
     }
 
     /// How many actuators it drives.

@@ -1,4 +1,5 @@
-//! Changes that are too large for a command: a recipe, or a whole state for a gateway that has restarted.
+//! Changes that are too large for a command: a recipe, hundreds of trips, or a whole state for a gateway
+//! that has restarted.
 //!
 //! The state that they would give goes ahead as a snapshot, while commands go on without them. The
 //! gateway keeps it and does not act on it. The step that does take them is then a small patch to it.
@@ -13,6 +14,9 @@ use crate::StateId;
 const DATAGRAM_BYTES: usize = 1_100;
 /// So many new settings take about that.
 const DATAGRAM_SETTINGS: usize = 64;
+/// The most that a patch may exceed an ordinary cycle's, as when many motors trip. With 10% loss, so
+/// many datagrams all arrive in half of the attempts.
+const SURGE_BYTES: usize = 6 * DATAGRAM_BYTES;
 /// What the transport carries as one message, less the rest of a command.
 const LARGEST_BYTES: usize = 48 * 1024;
 
@@ -40,7 +44,8 @@ impl Staging {
         next: &State,
     ) -> bool {
         let is_unusual = step.offers.len() > DATAGRAM_SETTINGS || base.is_none();
-        let most = if is_unusual { DATAGRAM_BYTES } else { LARGEST_BYTES };
+        let with_a_surge = (section.ordinary_patch() + SURGE_BYTES).min(LARGEST_BYTES);
+        let most = if is_unusual { DATAGRAM_BYTES } else { with_a_surge };
         let bytes =
             || base.map_or_else(|| next.since(&section.blank()), |it| next.since(it)).bytes();
         !matches!(self, Self::Ready { .. }) && next.largest_patch() > most && bytes() > most
