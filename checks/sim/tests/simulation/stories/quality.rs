@@ -54,14 +54,11 @@ fn heartbeats_that_come_late_do_not_make_an_old_value_good() {
     let mut story = Story::serving(small(3));
     let clog = story.clog(&[A, B], &[C]);
     story.wait(500);
-    let cut = story.cut(&[A, B], &[C]);
-    let saved = story.save(A);
-    story.wait(3_000);
     story.inject_at(&[A, B], Fault::PowerCut);
-    story.heal([cut, clog].concat());
+    story.wait(3_000);
+    story.heal(clog);
     story.wait(150);
-    let (value, quality) = story.shown(C);
-    assert!(value == saved || quality == Quality::Stale, "{value} is {quality:?}");
+    assert_eq!(story.shown(C).1, Quality::Stale);
 }
 
 #[test]
