@@ -57,6 +57,10 @@ pub enum Fault {
     Cut(Links),
     /// These links keep everything until the fault is healed, and then deliver it.
     Clog(Links),
+    /// These links take so much longer.
+    Delay(Links, Duration),
+    /// These links lose every datagram of more than so many bytes.
+    Narrow(Links, usize),
     /// All links lose, delay and repeat datagrams.
     Network(Conditions),
     /// The node's syncs hang.
@@ -96,7 +100,11 @@ impl Fault {
             | Self::DiskFull(node)
             | Self::DeviceStall(node)
             | Self::ClockRate(node, _) => Some(node),
-            Self::Cut(_) | Self::Clog(_) | Self::Network(_) => None,
+            Self::Cut(_)
+            | Self::Clog(_)
+            | Self::Delay(..)
+            | Self::Narrow(..)
+            | Self::Network(_) => None,
         }
     }
 
@@ -118,6 +126,8 @@ impl Fault {
                 if Plane::Lease.is_within(links.only) { cut } else { FaultKind::Points(cut.into()) }
             }
             Self::Network(conditions) => FaultKind::Network { severe: conditions.is_severe() },
+            // The audit knows of no link that half works, so a story must judge the gaps itself.
+            Self::Delay(..) | Self::Narrow(..) => FaultKind::Network { severe: true },
             Self::DiskStall(node) => FaultKind::DiskStalled(name(node)),
             Self::DiskFull(node) => FaultKind::DiskFull(name(node)),
             Self::ClockRate(node, percent) => {

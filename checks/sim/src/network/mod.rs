@@ -48,6 +48,8 @@ pub(crate) struct Network {
     pub traffic: [Traffic; 2],
     passages: PerLink<Passage>,
     dark_until: PerLink<Time>,
+    extra_delays: PerLink<Duration>,
+    longest_datagrams: PerLink<Option<usize>>,
     /// Whether a spell of loss is on, and until when that is so. It strikes both planes alike.
     spells: PerPair<(bool, Time)>,
     /// The bytes that were in the queue, and when.
@@ -58,11 +60,20 @@ impl Network {
     /// Ends every fault. What is in the queue stays there.
     pub fn clear(&mut self) {
         (self.conditions, self.passages, self.dark_until) = Default::default();
+        (self.extra_delays, self.longest_datagrams) = Default::default();
     }
 
     pub fn obstruct(&mut self, Link { plane, from, to }: Link, how: Passage) {
         let passage = &mut self.passages[plane as usize][from][to];
         *passage = how.max(*passage);
+    }
+
+    pub fn slow(&mut self, Link { plane, from, to }: Link, by: Duration) {
+        self.extra_delays[plane as usize][from][to] += by;
+    }
+
+    pub fn narrow(&mut self, Link { plane, from, to }: Link, bytes: usize) {
+        self.longest_datagrams[plane as usize][from][to] = Some(bytes);
     }
 
     pub fn passage(&self, Link { plane, from, to }: Link) -> Passage {
@@ -80,7 +91,8 @@ impl Network {
         let traffic = &mut self.traffic[link.plane as usize];
         traffic.datagrams += 1;
         traffic.bytes += size;
-        if self.passage(link) == Passage::Cut {
+        let longest = self.longest_datagrams[link.plane as usize][link.from][link.to];
+        if self.passage(link) == Passage::Cut || longest.is_some_and(|longest| size > longest) {
             return None;
         }
         let Some(wait) = self.enqueue(now, size) else {
@@ -91,7 +103,8 @@ impl Network {
             || rng.f32() < self.conditions.loss
             || self.is_in_spell(now, link, rng)
             || self.is_in_blackout(now);
-        (!is_lost).then_some(now + wait)
+        (!is_lost)
+            .then_some(now + wait + self.extra_delays[link.plane as usize][link.from][link.to])
     }
 
     pub fn duplicates(&self, rng: &mut Rng) -> bool {

@@ -127,6 +127,12 @@ impl World {
                 (Fault::Network(conditions), _) => self.network.conditions = *conditions,
                 (Fault::Cut(links), _) => self.obstruct(links, Passage::Cut),
                 (Fault::Clog(links), _) => self.obstruct(links, Passage::Clogged),
+                (Fault::Delay(links, by), _) => {
+                    self.each_of(links).into_iter().for_each(|link| self.network.slow(link, *by));
+                }
+                (Fault::Narrow(links, to), _) => {
+                    self.each_of(links).into_iter().for_each(|link| self.network.narrow(link, *to));
+                }
                 (_, Some(node)) => add_fault(&mut faults[self.position(node)], &fault),
                 (_, None) => unreachable!("{fault:?} strikes nothing"),
             }
@@ -208,13 +214,16 @@ impl World {
     }
 
     fn obstruct(&mut self, links: &Links, how: Passage) {
-        for plane in Plane::BOTH.into_iter().filter(|plane| plane.is_within(links.only)) {
-            for (&from, &to) in links.from.iter().flat_map(|a| links.to.iter().map(move |b| (a, b)))
-            {
-                let link = Link { plane, from: self.position(from), to: self.position(to) };
-                self.network.obstruct(link, how);
-            }
-        }
+        self.each_of(links).into_iter().for_each(|link| self.network.obstruct(link, how));
+    }
+
+    fn each_of(&self, links: &Links) -> Vec<Link> {
+        let planes = Plane::BOTH.into_iter().filter(|plane| plane.is_within(links.only));
+        let pairs = links.from.iter().flat_map(|a| links.to.iter().map(move |b| (*a, *b)));
+        let pairs = pairs.map(|(from, to)| (self.position(from), self.position(to)));
+        planes
+            .flat_map(|plane| pairs.clone().map(move |(from, to)| Link { plane, from, to }))
+            .collect()
     }
 }
 
@@ -234,6 +243,10 @@ fn add_fault(faults: &mut HostFaults, fault: &Fault) {
         Fault::DeviceStall(_) => faults.device_is_stalled = true,
         Fault::DeviceLost(_, device) => faults.device_is_lost[device as usize] = true,
         Fault::ClockRate(_, percent) => faults.clock_error_percent = percent,
-        Fault::Cut(_) | Fault::Clog(_) | Fault::Network(_) => {}
+        Fault::Cut(_)
+        | Fault::Clog(_)
+        | Fault::Delay(..)
+        | Fault::Narrow(..)
+        | Fault::Network(_) => {}
     }
 }

@@ -151,9 +151,9 @@ impl Elector {
             }
             (NodeId::Gateway(gateway), Message::Echo(asked, report)) => {
                 self.handle_report(now, gateway, report);
-                // One that has lain in a queue for a whole lease says nothing of the present.
+                // A slower one is no sign that we could drive it, since it refuses a command that takes so long.
                 let age = asked.age(self.out.boot, now.local);
-                if age.is_some_and(|age| age <= self.out.timing.lease) {
+                if age.is_some_and(|age| age <= self.out.timing.max_input_age) {
                     self.detector.hear_echo(now.local, gateway);
                 }
             }
