@@ -115,6 +115,12 @@ pub fn overdue_retry(needed_for: Duration, timing: &Timing) -> Duration {
     (needed_for / 16).min(timing.cycle * 4).max(timing.retry)
 }
 
+// The holder.
+
+/// Once a request has lacked its majority for so long, it is only repeated, and no new one is begun.
+/// Sooner would keep a slow network from having two on their way.
+pub const UNANSWERED_TIMEOUTS: u32 = 2;
+
 // A queue.
 
 /// A copy's round trip is the shortest to the last so many nodes that have answered it.

@@ -179,7 +179,7 @@ impl Term {
     ) {
         let is_starting = detector.newest_obeyed() < self.epoch || !self.is_leased(now, out);
         let Some(quotes) = self.quotes(now, is_starting, detector, out) else { return };
-        let is_due = std::mem::take(&mut self.renewal_is_due)
+        let is_due = !self.is_unanswered(now, detector) && std::mem::take(&mut self.renewal_is_due)
             || self.cannot_wait(now, is_starting, &quotes, detector, out);
         if is_due && !quotes.is_empty() {
             self.begin_request(now, quotes, out);
@@ -195,6 +195,16 @@ impl Term {
                 self.ask(now, &request.certificate, detector, out);
             }
         }
+    }
+
+    /// Whether a request is overdue for its votes. The voters may hear us though we do not hear them, and
+    /// each new request would then bind them for another lease, to no purpose but to delay our successor.
+    fn is_unanswered(&self, now: LocalTime, detector: &Detector) -> bool {
+        let patience = detector.response_timeout(now) * figures::UNANSWERED_TIMEOUTS;
+        self.requests.iter().any(|request| {
+            request.certificate.signature_count() < self.voters.needed
+                && now - request.at >= patience
+        })
     }
 
     /// Whether to ask for a lease ahead of the next renewal.
@@ -218,7 +228,7 @@ impl Term {
         if is_starting {
             meets_newcomer || age >= out.timing.cycle || has_just_fenced(lease, quotes)
         } else {
-            (meets_newcomer || meets(&is_back))
+            (meets_newcomer || meets(&is_back) && !self.is_unanswered(now, detector))
                 && !detector.served(now, |epoch| epoch == self.epoch).is_empty()
         }
     }
