@@ -5,8 +5,9 @@ use baton_model::Epoch;
 
 use crate::outbox::Outbox;
 
-/// How many takeovers ahead the ceiling is set. It is raised when half of them are used.
-const HEADROOM_ROUNDS: u64 = 1024;
+/// How many takeovers ahead the ceiling is set. It is raised when half of them are used, so a disk may
+/// hang through at least 32,768. Each blackout uses them all, and a generation has room for 131,072 of those.
+const HEADROOM_ROUNDS: u64 = 65_536;
 
 /// A ceiling is the first epoch of a round, so the bits that name an owner are free. On disk, this
 /// one says that an earlier ceiling was lost, and with it the trace of any token.

@@ -75,7 +75,7 @@ fn a_starting_copy_promises_nothing_and_then_nothing_below_what_its_witnesses_ha
 
 #[test]
 fn a_promise_above_the_ceiling_waits_for_the_disk() {
-    let (mut copy, far) = (Copy::voting(Some(Epoch::NONE)), epoch(5_000, C));
+    let (mut copy, far) = (Copy::voting(Some(Epoch::NONE)), epoch(500_000, C));
     assert!(!copy.promises(far));
     assert_eq!(copy.readiness(), Readiness::SavingCeiling);
     copy.sync();
