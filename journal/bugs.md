@@ -73,6 +73,13 @@ Those that are still open are in the README's known issues.
 - [`baton check` passed a plant that could not run](the-check-passed-a-plant-that-could-not-run.md)
 - [A changed address passed the check, and cut the commands off from the node](a-changed-address-cut-the-commands-off.md)
 - [Recipes that a blackout interrupted kept the line dark](interrupted-recipes-kept-the-line-dark.md)
+- [A standby that cannot drive is elected for ever](a-standby-that-cannot-drive-is-elected-for-ever.md)
+- [A slow gateway starves the rest](a-slow-gateway-starves-the-rest.md)
+- [A copy on a slow link takes the line back](a-slow-link-takes-the-line-back.md)
+- [A holder that goes deaf together with a gateway is replaced late](a-deaf-holder-with-a-gateway-is-replaced-late.md)
+- [A worse claimant holds up a better one](a-worse-claimant-holds-up-a-better-one.md)
+- [A standby whose disk hangs stops voting](a-standby-whose-disk-hangs-stops-voting.md)
+
 ## An answer is wrong
 
 - [After a hot failover an OPC UA client shows an old value as good](opc-ua-hot-failover-shows-an-old-value.md)

@@ -104,6 +104,10 @@ pub const LEAD_TIMEOUTS: u32 = 7;
 pub const BETTER_COPY_CYCLES: u32 = 5;
 /// A claimant gives up if no gateway has shown its fence after this long.
 pub const UNHEARD_FENCE_CYCLES: u32 = 6;
+/// On a quiet network, after this long: three such claimants in a row then leave a fourth its time.
+pub const QUIET_UNHEARD_FENCE_CYCLES: u32 = 3;
+/// A copy that was elected and not obeyed comes forward so much later, until some copy is obeyed.
+pub const REST_CYCLES: u32 = 2;
 /// After this long a takeover is overdue. A pre-vote or a claim starts afresh, and any candidate will do.
 pub const OVERDUE_CYCLES: u32 = 8;
 /// A takeover that may have to wait out a lease is given up only after so many.

@@ -22,8 +22,9 @@ impl Message {
             }
             Self::Echo(_, report) => report.fits(roster, report.quote.gateway),
             Self::Fence(certificate) => roster.could_draw(certificate.body),
-            Self::Renew { lease, serving, present, .. } => {
+            Self::Renew { lease, reach, serving, present, .. } => {
                 lease.fits(roster)
+                    && has_all(reach)
                     && has_all(serving)
                     && present.iter().all(|copy| copy.0 < roster.copies)
             }
@@ -32,6 +33,7 @@ impl Message {
                 roster.could_draw(*epoch) && remainders.iter().all(|one| has(roster, one.gateway))
             }
             Self::Claim(epoch)
+            | Self::Withdraw(epoch)
             | Self::Doubt(epoch)
             | Self::Promise { epoch, .. }
             | Self::Outranked(epoch)
@@ -54,6 +56,7 @@ impl Message {
             }
             Self::PreVoteReply { promised: epoch, .. }
             | Self::Claim(epoch)
+            | Self::Withdraw(epoch)
             | Self::Doubt(epoch)
             | Self::Promise { epoch, .. }
             | Self::Vote { epoch, .. }

@@ -35,9 +35,12 @@ pub enum Message {
     Promise { epoch: Epoch, signature: Signature },
     /// A majority has promised: the gateway is to accept nothing older.
     Fence(Certificate<Epoch>),
+    /// The owner of this epoch was elected, and has given up. No copy need wait for it any longer.
+    Withdraw(Epoch),
 
-    /// A holder or claimant asks a copy for a lease, and says which gateways and copies it has working.
-    Renew { lease: Lease, release: Release, serving: Gateways, present: Copies },
+    /// A holder or claimant asks a copy for a lease, and says which gateways it hears, and which gateways
+    /// and copies it has working.
+    Renew { lease: Lease, release: Release, reach: Gateways, serving: Gateways, present: Copies },
     /// A survivor asks a gateway for a lease.
     Cosign { lease: Lease, token: Box<Token> },
     /// A signature on the lease of this epoch that was `asked` for at that stamp. It is not to be
@@ -123,6 +126,11 @@ pub struct Report {
 }
 
 impl Report {
+    /// Whether its network loses and delays next to nothing.
+    pub fn is_quiet(&self, cycle: Duration) -> bool {
+        figures::is_quiet(self.response_timeout, cycle)
+    }
+
     /// Whether its network spends much of a cycle in delivering a command.
     pub fn is_slow(&self, cycle: Duration) -> bool {
         figures::is_slow(self.response_timeout, cycle)

@@ -42,7 +42,10 @@ enum Phase {
 pub(super) enum Progress {
     Running(Campaign),
     Won(Box<Term>),
+    /// It was given up before its election.
     Abandoned,
+    /// Or after it.
+    Withdrawn(Epoch),
 }
 
 impl Campaign {
@@ -141,6 +144,12 @@ impl Campaign {
                 out.wake_at(now);
                 return Progress::Won(term);
             }
+            Phase::Elected { ref claim, .. } if self.is_hopeless(now, detector, out) => {
+                out.roster
+                    .copy_ids()
+                    .for_each(|copy| out.send(copy, Message::Withdraw(claim.body)));
+                return Progress::Withdrawn(claim.body);
+            }
             _ if self.is_hopeless(now, detector, out) => return Progress::Abandoned,
             _ => {}
         }
@@ -176,10 +185,15 @@ impl Campaign {
         let Phase::Elected { fencing_since, claim, .. } = &self.phase else {
             return now - self.phase_began >= out.timing.cycle * figures::OVERDUE_CYCLES;
         };
+        let is_quiet =
+            detector.is_quiet(now) && figures::is_quiet(detector.queued, out.timing.cycle);
+        let cycles = if is_quiet {
+            figures::QUIET_UNHEARD_FENCE_CYCLES
+        } else {
+            figures::UNHEARD_FENCE_CYCLES
+        };
         let no_gateway_hears = detector.newest_fence() < claim.body
-            && fencing_since.is_some_and(|since| {
-                now - since >= out.timing.cycle * figures::UNHEARD_FENCE_CYCLES
-            });
+            && fencing_since.is_some_and(|since| now - since >= out.timing.cycle * cycles);
         // Only this phase may have to wait for grants to run out.
         no_gateway_hears || now - self.phase_began >= out.timing.lease * figures::TAKEOVER_LEASES
     }

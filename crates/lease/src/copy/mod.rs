@@ -68,6 +68,8 @@ pub struct Elector {
     proven_since: Option<LocalTime>,
     /// The newest epoch with which a voter has refused us.
     outranked_by: Epoch,
+    /// The newest in which we were elected, and then won a lease or gave up.
+    elected_in: Epoch,
 
     handover: Option<Handover>,
     /// The epoch that we were last asked to replace, and when.
@@ -108,6 +110,7 @@ impl Elector {
             suspecting_since: None,
             proven_since: None,
             outranked_by: Epoch::NONE,
+            elected_in: Epoch::NONE,
             handover: None,
             invitation: None,
             is_leaving: false,
@@ -306,17 +309,20 @@ impl Elector {
             (Some(voter), _, Message::Claim(epoch)) if epoch.owner() == from => {
                 voter.handle_claim(now, epoch, ceiling, out);
             }
+            (Some(voter), _, Message::Withdraw(epoch)) if epoch.owner() == from => {
+                voter.handle_withdrawal(epoch);
+            }
             // A straggler. No gateway would obey it, and no fence could release our grant.
             (_, _, Message::Renew { lease, .. })
                 if lease
                     .quotes
                     .iter()
                     .all(|quote| self.detector.has_outlived(now.local, quote)) => {}
-            (Some(voter), _, Message::Renew { lease, release, serving, present })
+            (Some(voter), _, Message::Renew { lease, release, reach, serving, present })
                 if lease.epoch.owner() == from =>
             {
                 let renewal =
-                    Renewal { epoch: lease.epoch, at: now.local, serving, present, release };
+                    Renewal { epoch: lease.epoch, at: now.local, reach, serving, present, release };
                 voter.handle_renew(now, &lease, renewal, &self.detector, ceiling, out);
             }
             (_, Some(campaign), Message::PreVoteReply { attempt, promised, bound }) => {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_model::{Copies, CopyId, Epoch, LocalTime, Now};
+use baton_model::{Copies, CopyId, Epoch, Gateways, LocalTime, Now};
 use serde::{Deserialize, Serialize};
 
 use super::Elector;
@@ -52,10 +52,14 @@ impl Elector {
     pub(super) fn step_campaign(&mut self, clocks @ Now { local: now, .. }: Now) {
         let Some(voter) = self.role.voter() else { return };
         let newest = voter.promised().max(self.detector.newest_fence()).max(self.outranked_by);
-        let is_taken = voter.knows_takeover_under_way(now, self.me, &self.detector, &self.out);
+        let is_resting = self.is_resting();
+        let rival =
+            (self.me, if is_resting { Gateways::default() } else { self.detector.reach(now) });
+        let is_taken = voter.knows_takeover_under_way(now, rival, &self.detector, &self.out);
         let suspicion = self.suspicion(now, newest).filter(|_| !is_taken && !self.is_leaving);
         self.suspecting_since = suspicion.and(self.suspecting_since.or(Some(now)));
-        let since = self.suspecting_since.unwrap_or(now);
+        let rest = self.out.timing.cycle * figures::REST_CYCLES * u32::from(is_resting);
+        let since = self.suspecting_since.unwrap_or(now) + rest;
         let suspicion = self.in_turn(now, suspicion);
 
         let campaign = match (self.campaign.take(), suspicion) {
@@ -81,13 +85,25 @@ impl Elector {
         match campaign.step(clocks, now - since, &self.detector, &mut self.rng, &mut self.out) {
             Progress::Running(campaign) => self.campaign = Some(campaign),
             Progress::Abandoned => self.out.wake_at(now),
+            Progress::Withdrawn(epoch) => {
+                self.elected_in = epoch;
+                (self.suspecting_since, self.proven_since) = (None, None);
+                self.out.wake_at(now);
+            }
             Progress::Won(term) => {
                 self.end_term(Closure::Fenced);
                 self.out.tell(Event::Leased(term.epoch));
+                self.elected_in = term.epoch;
                 self.term = Some(*term);
                 (self.suspecting_since, self.proven_since) = (None, None);
             }
         }
+    }
+
+    /// Whether no gateway has obeyed us, or anybody else, since we were last elected. Our links may carry
+    /// votes and no commands, so the others go first.
+    fn is_resting(&self) -> bool {
+        self.elected_in > self.detector.newest_obeyed()
     }
 
     /// A copy acts on proof only after those ahead of it have had their chance.
@@ -117,22 +133,25 @@ impl Elector {
             .or(self.detector.suspicion(now))
     }
 
-    /// Candidates come forward one by one, beginning after the holder and passing over the absent.
+    /// Candidates come forward one by one, beginning after the holder or the last that tried, and passing
+    /// over the absent. So none is elected twice before each has had a turn.
     fn wait_for_turn(&self, now: LocalTime, suspicion: Suspicion) -> Duration {
         let Suspicion { suspect, cause, .. } = suspicion;
-        if matches!(cause, Cause::Handover | Cause::Outranked) {
+        if matches!(cause, Cause::Handover | Cause::Outranked) && !self.is_resting() {
             return Duration::ZERO;
         }
         // Gateways that have restarted have lost their states, which only their last holder has.
         let only_holder_remembers = self.detector.have_all_restarted(now);
-        if only_holder_remembers && suspect.owner() == self.me {
+        if only_holder_remembers && suspect.owner() == self.me && !self.is_resting() {
             return Duration::ZERO;
         }
         let head_start = self.out.timing.cycle * figures::HEAD_START_CYCLES;
         // A survivor goes first, because only it knows what was written to it.
-        let holder_is_next = suspect == Epoch::NONE || suspect.is_token();
+        let newest = self.newest_epoch();
+        let last = if suspect.is_token() || newest.is_token() { suspect } else { newest };
+        let holder_is_next = last == Epoch::NONE || last.is_token();
         let present = self.present(now);
-        let ahead = (self.ring_from(suspect.owner()).skip(usize::from(!holder_is_next)))
+        let ahead = (self.ring_from(last.owner()).skip(usize::from(!holder_is_next)))
             .take_while(|&copy| copy != self.me)
             .filter(|&copy| present.len() < self.out.roster.majority() || present.contains(copy));
         let turn = if suspect.is_token() {

@@ -294,6 +294,7 @@ impl Term {
             None => Message::Renew {
                 lease,
                 release: self.release,
+                reach: detector.reach(now),
                 serving: detector.served(now, |epoch| epoch == self.epoch),
                 present: self.present(now, out),
             },

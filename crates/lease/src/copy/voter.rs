@@ -32,6 +32,7 @@ pub(super) struct Voter {
 pub(super) struct Renewal {
     pub epoch: Epoch,
     pub at: LocalTime,
+    pub reach: Gateways,
     pub serving: Gateways,
     pub present: Copies,
     pub release: Release,
@@ -66,11 +67,12 @@ impl Voter {
         self.last_renewal.filter(|renewal| now - renewal.at < out.timing.lease)
     }
 
-    /// Whether a copy other than `rival` is in the middle of a takeover, and should be left to it.
+    /// Whether a copy other than `rival` is in the middle of a takeover, and should be left to it. It is not
+    /// if the rival has the better `reach`: that one would replace it next, and may have less to wait for.
     pub fn knows_takeover_under_way(
         &self,
         now: LocalTime,
-        rival: CopyId,
+        (rival, reach): (CopyId, Gateways),
         detector: &Detector,
         out: &Outbox,
     ) -> bool {
@@ -89,7 +91,14 @@ impl Voter {
             }
             None => now - self.promised_at < out.timing.lease * figures::TAKEOVER_LEASES,
         };
-        is_alive && has_time && self.promised.owner() != rival
+        let is_outdone = self.last_renewal.is_some_and(|renewal| {
+            renewal.epoch == self.promised && renewal.reach.len() < reach.len()
+        });
+        is_alive && has_time && !is_outdone && self.promised.owner() != rival
+    }
+
+    pub fn handle_withdrawal(&mut self, epoch: Epoch) {
+        self.claimant_heard_at.take_if(|_| epoch == self.promised);
     }
 
     /// Backing commits to nothing, so this decides only how good a takeover is, not how safe.
@@ -114,7 +123,8 @@ impl Voter {
             now.local - renewal.at < figures::renewal_is_believed_for(&out.timing)
                 && renewal.serving.without(pre_vote.unserved).len() >= pre_vote.reach.len()
         });
-        let is_taken = self.knows_takeover_under_way(now.local, from, detector, out);
+        let is_taken =
+            self.knows_takeover_under_way(now.local, (from, pre_vote.reach), detector, out);
         if !(is_old_news || we_reach_more || holder_does_as_well || is_taken) {
             let (promised, bound) = (self.promised, self.bound(now, detector));
             out.send(from, Message::PreVoteReply { attempt: pre_vote.attempt, promised, bound });

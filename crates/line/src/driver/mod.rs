@@ -293,7 +293,7 @@ impl Driver {
             task.remind(now, timing);
         }
         let cause = self.cause.filter(|_| !epoch.is_token());
-        if let Some(command) = task.command(now, certificate, cause, in_flight_for) {
+        if let Some(command) = task.command(now, certificate, cause, in_flight_for, timing) {
             self.effects.push_back(DriverEffect::Send(gateway.into(), Message::Command(command)));
         }
     }

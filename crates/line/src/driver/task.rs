@@ -16,6 +16,8 @@ use crate::{Command, Computed, Scan, StateId, Trace};
 
 /// A holder that has had nothing to compute from for this many scans falls silent, so that another copy may try.
 const MOST_HOLDS: u32 = 15;
+/// Or for so many, if what it lacks is a state that a quiet network should have brought at once.
+const MOST_QUIET_HOLDS: u32 = 3;
 
 /// A gateway that has obeyed none of an epoch's first so many commands is deaf, and not unlucky. They
 /// outlast the first steps' scans, since one burst of loss can make all of those steps too old.
@@ -272,12 +274,15 @@ impl Task {
         certificate: &Certificate<Lease>,
         cause: Option<Cause>,
         in_flight_for: Duration,
+        timing: &Timing,
     ) -> Option<Command> {
         let (scan, _) = self.scan.as_ref().filter(|_| !self.is_answered)?;
         let is_current = |last: &&Answer| {
             (last.id.epoch, last.scan) == (certificate.body.epoch, scan.sample.taken)
         };
-        let last = self.last.as_ref().filter(is_current).filter(|last| last.holds <= MOST_HOLDS)?;
+        let is_state_overdue = self.lineage.is_none() && scan.report.is_quiet(timing.cycle);
+        let most_holds = if is_state_overdue { MOST_QUIET_HOLDS } else { MOST_HOLDS };
+        let last = self.last.as_ref().filter(is_current).filter(|last| last.holds <= most_holds)?;
         self.is_answered = true;
         let is_piling_up = self.lineage.as_ref().is_some_and(|it| it.in_flight().len() > 1);
         let patch = last.computed.as_ref().map(|it| &it.patch).filter(|_| is_piling_up);

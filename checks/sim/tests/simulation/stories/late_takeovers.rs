@@ -3,6 +3,8 @@
 use super::*;
 
 const G4_LIMIT: Duration = ms(2_000);
+/// What a line of full size sends when it is healthy, in bytes a second.
+const HEALTHY_RATE: f64 = 230_000.0;
 /// So many loops give a gateway a state of four pieces, as on the generated line.
 const LOOPS_OF_A_REAL_STATE: u32 = 115;
 
@@ -22,6 +24,23 @@ fn late_of(seeds: u64, story: impl Fn(u64) -> Duration + Sync) -> Vec<(Duration,
     runs
 }
 
+/// The two still hear each other, and the rest hear them.
+fn holder_goes_deaf_with_a_gateway(network: Conditions, seed: u64) -> Duration {
+    let mut story = line(network, Setup::default(), seed);
+    let deaf = [story.owner(), G2];
+    let mut rest = story.nodes();
+    rest.retain(|node| !deaf.contains(node));
+    story.cut(&rest, &deaf);
+    story.darkest_of(&[G1])
+}
+
+#[test]
+fn a_holder_that_goes_deaf_together_with_a_gateway_is_replaced_in_time() {
+    for network in [Conditions::HEALTHY, Conditions::BUSY, Conditions::congested(HEALTHY_RATE)] {
+        assert_eq!(late_of(60, |seed| holder_goes_deaf_with_a_gateway(network, seed)), []);
+    }
+}
+
 /// Spells of loss have no longest length, so a few may be late.
 #[test]
 fn a_state_of_real_size_is_handed_over_in_time_when_the_holder_dies_with_a_gateway() {
@@ -33,4 +52,35 @@ fn a_state_of_real_size_is_handed_over_in_time_when_the_holder_dies_with_a_gatew
         story.darkest_of(&[G1, G2, G3])
     });
     assert!(late.len() <= 3, "{late:?}");
+}
+
+/// From the heal on, the holder and two other copies reach each other and every gateway.
+#[test]
+fn a_claimant_that_reaches_half_the_gateways_does_not_hold_up_one_that_reaches_all() {
+    let late = late_of(500, |seed| {
+        let setup = Setup { copies: 5, gateways: 4, ..Setup::default() };
+        let mut story = line(Conditions::congested(HEALTHY_RATE), setup, seed);
+        let holder = copy(story.owner());
+        let [a, b, c, d, e] = [0, 1, 2, 3, 4].map(|after| CopyId((holder.0 + after) % 5).into());
+        let near = [a, d, G1, G2];
+        story.part(&near, &[c, e]);
+        let cuts = story.part(&near, &[b, G3, G4]);
+        story.wait(650 + seed * 7 % 250);
+        story.heal(cuts);
+        story.darkest_of(&[G1, G2, G3, G4])
+    });
+    assert_eq!(late, []);
+}
+
+#[test]
+fn a_standby_whose_disk_hangs_still_votes_after_a_thousand_takeovers() {
+    let mut story = Story::driven(Setup { encodes: false, ..Setup::default() });
+    story.inject(Fault::DiskStall(C));
+    for heir in [B, A].into_iter().cycle().take(1_100) {
+        story.world.hand_over(copy(heir), Some(copy(heir)));
+        story.wait(400);
+        assert_eq!(story.holder(), Some(heir));
+    }
+    story.kill(&[A]);
+    assert!(story.darkest_of(&[G1, G2]) < G4_LIMIT);
 }

@@ -13,6 +13,7 @@ mod doses;
 mod early_votes;
 mod failed_writes;
 mod forgetting;
+mod half_working_links;
 mod holder_histories;
 mod holders;
 mod large_batches;

@@ -1,0 +1,117 @@
+//! Links that carry a copy's votes and probes, and not its commands: too slow, or only for short datagrams.
+
+use super::*;
+
+const G4_LIMIT: Duration = ms(2_000);
+
+impl Story {
+    fn delay(&mut self, from: &[NodeId], to: &[NodeId], millis: u64) {
+        self.inject(Fault::Delay(
+            Links { from: from.into(), to: to.into(), only: None },
+            ms(millis),
+        ));
+    }
+
+    fn delay_both_ways(&mut self, these: &[NodeId], those: &[NodeId], millis: u64) {
+        self.delay(these, those, millis);
+        self.delay(those, these, millis);
+    }
+
+    fn narrow(&mut self, from: &[NodeId], to: &[NodeId], bytes: usize) {
+        self.inject(Fault::Narrow(Links { from: from.into(), to: to.into(), only: None }, bytes));
+    }
+}
+
+/// A drives it. Its commands and its state are of a real size.
+fn line(copies: u8, gateways: u8, seed: u64) -> Story {
+    let sizes =
+        Setup { more_loops: 74, has_more_meters: true, noise_percent: 0.25, ..Setup::default() };
+    let mut story = Story::steady(Setup { copies, gateways, encodes: false, ..sizes }, seed);
+    story.inject(Fault::Network(Conditions::HEALTHY));
+    story.wait(seed * 37 % 300);
+    story
+}
+
+/// The first is too short for a fence, and the second only for a command.
+const NARROW_LINKS: [usize; 2] = [150, 600];
+
+#[test]
+fn standbys_whose_long_datagrams_are_lost_give_way_to_one_that_can_drive() {
+    let cases: [(u8, &[NodeId]); 5] =
+        [(3, &[B]), (5, &[B, C]), (5, &[B, D]), (5, &[D, E]), (5, &[B, C, D])];
+    for (copies, useless) in cases {
+        for (bytes, seed) in NARROW_LINKS.into_iter().cycle().zip(0..8) {
+            let mut story = line(copies, 1 + seed as u8 / 4, seed);
+            let gateways = story.gateways();
+            story.narrow(useless, &gateways, bytes);
+            story.kill(&[A]);
+            let dark = story.darkest(&gateways);
+            assert!(
+                dark < G4_LIMIT,
+                "{useless:?} of {copies}, {bytes} bytes, seed {seed}: {dark:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn standbys_that_get_no_long_datagram_give_way_to_one_that_can_drive() {
+    for (copies, useless) in [(3, &[B][..]), (5, &[B, C])] {
+        for (bytes, seed) in [150, 1_000].into_iter().cycle().zip(0..8) {
+            let mut story = line(copies, 1 + seed as u8 / 4, seed);
+            let gateways = story.gateways();
+            story.narrow(&gateways, useless, bytes);
+            story.kill(&[A]);
+            let dark = story.darkest(&gateways);
+            assert!(
+                dark < G4_LIMIT,
+                "{useless:?} of {copies}, {bytes} bytes, seed {seed}: {dark:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_standby_that_is_far_from_the_gateway_does_not_keep_the_line_dark() {
+    for (millis, seed) in (100..=800).step_by(20).zip(0..) {
+        for is_handed_over in [false, true] {
+            let mut story = line(3, 1, seed);
+            story.delay_both_ways(&[B], &[G1], millis);
+            story.wait(1_500);
+            if is_handed_over {
+                story.world.hand_over(copy(A), Some(copy(B)));
+            } else {
+                story.kill(&[A]);
+            }
+            let dark = story.darkest(&[G1]);
+            assert!(dark < G4_LIMIT, "{millis} ms, handed over {is_handed_over}: {dark:?}");
+        }
+    }
+}
+
+#[test]
+fn a_gateway_that_is_too_far_for_any_copy_costs_its_sibling_nothing() {
+    for (millis, seed) in (260..=800).step_by(30).zip(0..) {
+        let mut story = line(3, 2, seed);
+        story.delay_both_ways(&[G2], &[A, B, C, G1], millis);
+        story.wait(4_000);
+        story.forget();
+        story.wait(8_000);
+        let (elections, gap) = (story.elections(), story.gap_at(G1));
+        assert!(elections == 0 && gap < ms(200), "{millis} ms: {elections} elections, {gap:?}");
+        story.end();
+    }
+}
+
+#[test]
+fn a_copy_that_hears_a_gateway_late_does_not_take_the_line_back() {
+    for (millis, seed) in (600..=2_000).step_by(50).zip(0..) {
+        let mut story = line(3, 2, seed);
+        story.delay(&[G1], &[A], millis);
+        story.forget();
+        story.wait(12_000);
+        assert_eq!(story.elections(), 1, "{millis} ms");
+        assert!(story.gap() < G4_LIMIT, "{millis} ms: {:?}", story.gap());
+        story.end();
+    }
+}
