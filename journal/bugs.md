@@ -12,6 +12,9 @@ Those that are still open are in the README's known issues.
 - [A state is handed over one piece at a time](a-state-is-handed-over-one-piece-at-a-time.md)
 
 ## Saved data is lost
+- [A survivor's write replaces one that a majority saved later](a-survivors-write-replaces-a-later-saved-one.md)
+- [A write from before a reseed replaces one that was saved after it](an-old-write-replaces-one-saved-after-a-reseed.md)
+- [A write that a reseed gave up comes back](a-write-that-a-reseed-gave-up-comes-back.md)
 - [A write that got no answer replaces a later saved one](an-unanswered-write-replaces-a-saved-one.md)
 - [A write whose client hung up replaces a later saved one](an-abandoned-write-replaces-a-saved-one.md)
 - [A backup missed the survivor's writes](a-backup-missed-the-survivors-writes.md)

@@ -24,8 +24,12 @@ pub(crate) struct Conditions<'a> {
     unsafe_clocks: Spans,
     /// The same for any clock that was out of bounds, either way.
     pub wrong_clocks: Spans,
-    /// From this time on, more disks had failed than the guarantees allow for.
+    /// From this time on, more disks had failed than a line can run through.
     pub disks_failed: Time,
+    /// From this time on, an old disk may have passed for a sound one.
+    misled: Time,
+    /// When a reseed may have given up the writes that had begun by then.
+    reseeds: Vec<Time>,
 }
 
 impl<'a> Conditions<'a> {
@@ -44,11 +48,15 @@ impl<'a> Conditions<'a> {
             unsafe_clocks: Spans::default(),
             wrong_clocks: Spans::default(),
             disks_failed: Time::NEVER,
+            misled: Time::NEVER,
+            reseeds: Vec::new(),
         };
         if let Some(run) = conditions.run {
             conditions.unsafe_clocks =
                 conditions.clock_faults(run, |node, fast| fast == run.copies.contains(node));
             conditions.wrong_clocks = conditions.clock_faults(run, |_, _| true);
+            conditions.reseeds = conditions.reseeds(run);
+            conditions.misled = conditions.first_misleading_disk(run);
             conditions.disks_failed = conditions.first_disk_failure(run);
         }
         conditions
@@ -59,9 +67,15 @@ impl<'a> Conditions<'a> {
         match promise {
             Promise::Windows | Promise::G4 => false,
             Promise::G3 => self.unsafe_clocks.contains(t),
-            Promise::G2 => self.unsafe_clocks.contains(t) || self.disks_failed <= t,
+            Promise::G2 => self.unsafe_clocks.contains(t) || self.misled <= t,
+            Promise::G1 | Promise::G5 | Promise::G6 | Promise::G7 => self.misled <= t,
             _ => self.disks_failed <= t,
         }
+    }
+
+    /// Whether a reseed before time `t` may have given up what was written, or shown, at `since`.
+    pub fn may_be_given_up(&self, since: Time, t: Time) -> bool {
+        self.reseeds.iter().any(|reseed| (since..=t).contains(reseed))
     }
 
     /// Whether a token had declared this gateway isolated, which takes it out of G2.
@@ -185,26 +199,39 @@ impl<'a> Conditions<'a> {
         self.faults.iter().filter(counts).map(span).collect()
     }
 
-    /// The first of: more than a minority of copies with bad disks at once, a Provisional copy
-    /// while an old disk may have gone unnoticed, and a reseeding.
+    /// A reseeding token gives up what is lost when it is granted, and whatever more is lost while it lasts.
+    fn reseeds(&self, run: &Run) -> Vec<Time> {
+        let is_reseed =
+            |fault: &&Fault| matches!(fault.what, FaultKind::Token { reseed: true, .. });
+        let tokens = self.faults.iter().filter(is_reseed);
+        let is_under_token =
+            |t: &Time| tokens.clone().any(|it| (it.from..self.end_of_token(it)).contains(t));
+        let losses = self.bad_disks(run).into_iter().map(|disk| disk.from).filter(is_under_token);
+        losses.chain(tokens.clone().map(|token| token.from)).collect()
+    }
+
+    /// The first of: more than a minority of copies with bad disks at once, a misleading disk, and a reseed.
     fn first_disk_failure(&self, run: &Run) -> Time {
-        let bad: Vec<_> = self.faults.iter().filter_map(|f| self.bad_disk(run, f)).collect();
-        let too_many = bad.iter().map(|disk| disk.from).filter(|t| {
-            let is_bad = |copy: &&Name| {
-                bad.iter().any(|disk| disk.copy == *copy && (disk.from..disk.until).contains(t))
-            };
-            run.copies.iter().filter(is_bad).count() > run.copies.len() - run.majority()
-        });
+        let too_many = times_with_too_many(run, &self.bad_disks(run), |_| true);
+        too_many.into_iter().chain(self.reseeds.iter().copied()).fold(self.misled, Time::min)
+    }
+
+    /// A disk that is known to be lost misleads nobody. An old one can, if a copy is Provisional before
+    /// it is mended, or if too many others are bad with it.
+    fn first_misleading_disk(&self, run: &Run) -> Time {
+        let bad = self.bad_disks(run);
         let unnoticed = bad.iter().filter(|disk| {
             disk.is_old
                 && self.sightings.values().flatten().any(|(call, state)| {
                     *state == State::Provisional && (disk.from..disk.until).contains(&call.ended)
                 })
         });
-        let reseeded =
-            self.faults.iter().filter(|f| matches!(f.what, FaultKind::Token { reseed: true, .. }));
-        let times = too_many.chain(unnoticed.map(|disk| disk.from));
-        times.chain(reseeded.map(|token| token.from)).min().unwrap_or(Time::NEVER)
+        let too_many = times_with_too_many(run, &bad, |disk| disk.is_old);
+        unnoticed.map(|disk| disk.from).chain(too_many).min().unwrap_or(Time::NEVER)
+    }
+
+    fn bad_disks(&self, run: &Run) -> Vec<BadDisk<'a>> {
+        self.faults.iter().filter_map(|fault| self.bad_disk(run, fault)).collect()
     }
 
     /// A copy's disk counts as bad until the copy is next seen Serving.
@@ -226,6 +253,20 @@ struct BadDisk<'a> {
     is_old: bool,
     from: Time,
     until: Time,
+}
+
+/// The times at which more than a minority of the copies came to have bad disks, one of them of this kind.
+fn times_with_too_many(
+    run: &Run,
+    bad: &[BadDisk<'_>],
+    is_of_kind: impl Fn(&BadDisk<'_>) -> bool,
+) -> Vec<Time> {
+    let are_too_many = |t: &Time| {
+        let then = || bad.iter().filter(|disk| (disk.from..disk.until).contains(t));
+        let copies = run.copies.iter().filter(|&copy| then().any(|disk| disk.copy == copy));
+        copies.count() > run.copies.len() - run.majority() && then().any(&is_of_kind)
+    };
+    bad.iter().map(|disk| disk.from).filter(are_too_many).collect()
 }
 
 impl Run {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use baton_files::disk::{EpochFile, PositionsFile};
 use baton_model::{BootId, CopyId, Epoch, Line, Now, PointId};
-use baton_points::{Disk, Effect, MemoryDisk, Replica, Request, Store};
+use baton_points::{Disk, Effect, Error, MemoryDisk, Replica, Request, Store};
 use tempfile::TempDir;
 
 use crate::{Edit, case};
@@ -89,7 +89,11 @@ fn start_from(disk: &mut MemoryDisk, life: BootId) {
     let mut now = Now::default();
     let mut replica = Replica::new(LINE.clone(), ME, life, 0, recovered, now);
     replica.handle_request(now, Request::Survive { epoch: Epoch::of_token(1, ME), reseed: true });
-    replica.handle_write(now, vec![(PointId(0), 1.0)], &[]).expect("a survivor takes writes");
+    match replica.handle_write(now, vec![(PointId(0), 1.0)], &[]) {
+        // The disk holds a version at the very end of a gap.
+        Err(Error::SurvivorIsFull) => return,
+        taken => _ = taken.expect("a survivor takes writes"),
+    }
     let mut is_written = false;
     for _ in 0..2 {
         while let Some(effect) = replica.poll_effect() {

@@ -13,6 +13,7 @@ pub mod ending;
 pub mod lease;
 pub mod order;
 pub mod points;
+pub mod reseed;
 pub mod rollback;
 pub mod token;
 

@@ -48,6 +48,8 @@ pub enum Guarantee {
     OneOutagePerToken,
     /// G5: a copy that has caught up shows every write saved before it started, or a later one.
     SavedIsNeverLost,
+    /// A write that a reseed gave up does not come back.
+    GivenUpStaysGone,
     /// A disk that was never rolled back is not taken for old, so a sound majority can restart.
     SoundDiskIsTrusted,
     /// G6: reads from one copy never go backward, across its restarts too.

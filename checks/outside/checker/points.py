@@ -49,15 +49,20 @@ def returning_copy_has_saved_writes(record, tally):
     tally.exercised = len(lives)
 
 
+def shown_before(record, write, point, since):
+    reads = (read for read in record.answered("read") if read.copy == write.copy and since < read.begun and read.ended < write.begun)
+    return max((read.points[point][1] or "" for read in reads if point in read.points and read.state == "survivor"), default="")
+
+
 @promise("P3 A write begun after another was saved is later", "such pairs")
 def order_follows_time(record, tally):
     saved, writes = Saved(record), {write.value: write for write in record.all("write")}
     for (point, value), version in versions_seen(record).items():
         if write := writes.get(value):
-            # A survivor's write need only follow what was saved before its token.
+            # A survivor's write need only follow what the survivor has shown under its token.
             tokens = [g.begun for g in record.all("grant") if g.survivor == write.copy and g.begun < write.ended]
             was_alone = write.code in (202, None) and tokens
-            if earlier := saved.before(point, min(write.begun, tokens[-1]) if was_alone else write.begun):
+            if earlier := shown_before(record, write, point, tokens[-1]) if was_alone else saved.before(point, write.begun):
                 tally.exercised += 1
                 tally.require(version > earlier, write.ended, lambda: f"{point}={value} got {version} after {earlier}")
 

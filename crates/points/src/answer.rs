@@ -97,6 +97,11 @@ pub enum Error {
     /// Too few copies synced it in time.
     #[error("no majority saved this in time; it may or may not take effect")]
     NoMajority,
+    /// One more write would outrank the next that a majority saves.
+    #[error(
+        "this survivor has taken all the writes that it can; nothing was changed, bring a majority back"
+    )]
+    SurvivorIsFull,
     /// Its client went away before it had a version.
     #[error("the client gave up waiting; nothing was changed")]
     Abandoned,

@@ -39,6 +39,8 @@ pub enum Event {
     DiskRecovered,
     /// This copy has become Provisional or Serving, and so may vote and drive.
     CaughtUp(Basis),
+    /// The line was reseeded without this copy, which has dropped its values and is catching up.
+    MissedReseed,
     /// It has the sensors too, and so answers clients.
     Opened,
     /// A copy restarted, so acknowledgements of unfinished writes no longer count.

@@ -119,6 +119,11 @@ impl Log {
         self.synced_label.position
     }
 
+    /// The latest reseed that our next life is sure to have heard of.
+    pub fn synced_reseed(&self) -> u32 {
+        self.synced_label.reseeds.heard
+    }
+
     /// Raises the ceiling well before a counter reaches it.
     pub fn keep_ceiling_above(&mut self, counter: u64) {
         if counter + CEILING_LEAD / 2 > self.label.counter_ceiling {

@@ -7,7 +7,7 @@ use baton_wire::Packet;
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::Entry;
-use crate::record::{Label, Record};
+use crate::record::{Label, Record, Reseeds};
 use crate::registers::Batch;
 use crate::stream::{Delivery, Mark, Receipt};
 use crate::{Standing, Version};
@@ -32,6 +32,14 @@ impl Message {
     /// costs far more than handling a message.
     pub fn is_quiet(&self) -> bool {
         self.is_quiet
+    }
+
+    /// What its sender knows of reseeds.
+    pub(crate) fn reseeds(&self) -> Reseeds {
+        match self.parts.first() {
+            Some(&Part::Reseeds(reseeds)) => reseeds,
+            _ => Reseeds::default(),
+        }
     }
 }
 
@@ -90,6 +98,9 @@ pub(crate) enum Part {
     Report { remembered: Vec<u64>, era: u64, wants_answer: bool, is_caught_up: bool },
     /// From a gateway: log positions, and whether it would know if this copy's disk were old.
     Remembered { positions: Vec<u64>, vouches: bool },
+
+    /// The first part of every message of a copy that has heard of a reseed. Most lines never pay for it.
+    Reseeds(Reseeds),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -182,6 +193,8 @@ pub(crate) struct Source {
     pub doubt: Option<Duration>,
     pub label: Label,
     pub counter: u64,
+    /// The latest reseed that its disk has heard of.
+    pub synced_reseed: u32,
     /// Whether it is a survivor whose token allows reseeding.
     pub is_seed: bool,
 }

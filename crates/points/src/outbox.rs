@@ -6,6 +6,7 @@ use baton_model::{BootId, NodeId, Roster};
 use serde::Serialize;
 
 use crate::message::{Message, Part};
+use crate::record::Reseeds;
 
 /// What the parts of one message may take if it is to fit in one datagram.
 pub(crate) const ROUTINE_BYTES: usize = 1_060;
@@ -106,9 +107,17 @@ impl Outbox {
         Self { mailboxes: self.mailboxes.iter().map(empty).collect(), ..*self }
     }
 
-    pub fn poll(&mut self, restarts_seen: u64) -> Option<(NodeId, Message)> {
+    /// Drops all that has yet to be sent.
+    pub fn clear(&mut self) {
+        self.mailboxes.iter_mut().for_each(|mailbox| mailbox.parts.clear());
+    }
+
+    pub fn poll(&mut self, restarts_seen: u64, reseeds: Reseeds) -> Option<(NodeId, Message)> {
         let mailbox = self.mailboxes.iter_mut().find(|mailbox| !mailbox.parts.is_empty())?;
-        let parts = take_fitting(&mut mailbox.parts, ROUTINE_BYTES);
+        let mut parts = take_fitting(&mut mailbox.parts, ROUTINE_BYTES);
+        if reseeds != Reseeds::default() && matches!(mailbox.node, NodeId::Copy(_)) {
+            parts.insert(0, Part::Reseeds(reseeds));
+        }
         let is_quiet = !mailbox.is_urgent && {
             mailbox.unread += size_of_encoded(&parts).div_ceil(ROUTINE_BYTES);
             mailbox.unread <= MOST_QUIET

@@ -7,6 +7,7 @@ use baton_model::{BootId, CopyId, Epoch, GatewayId, Line, NodeId, Now, PointId, 
 use crate::message::{Message, Part};
 use crate::outbox::Outbox;
 use crate::positions::{KnownPositions, Positions};
+use crate::record::Reseeds;
 use crate::stream::{Carousel, Mark, Table};
 use crate::version::mix;
 
@@ -119,7 +120,7 @@ impl Publisher {
 
     /// The next message to send.
     pub fn poll_effect(&mut self) -> Option<(NodeId, Message)> {
-        self.outbox.poll(0)
+        self.outbox.poll(0, Reseeds::default())
     }
 
     fn introduce(&mut self, to: CopyId) {

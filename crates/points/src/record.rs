@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_model::{ActionId, NodeId};
+use baton_model::{ActionId, Epoch, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::Entry;
@@ -68,6 +68,27 @@ pub(crate) struct Label {
     pub remembered: Vec<u64>,
     /// No counter above this has been reserved here, and the next life begins from it.
     pub counter_ceiling: u64,
+    pub reseeds: Reseeds,
+}
+
+/// What a copy knows of reseeds, each named by its token's generation.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Reseeds {
+    /// The latest that it has heard of.
+    pub heard: u32,
+    /// The latest that it knows to be done.
+    pub done: u32,
+}
+
+impl Reseeds {
+    /// Whether the `others` have done one without this copy, whose values are then given up.
+    pub fn has_missed(self, others: Self) -> bool {
+        self.heard < others.done
+    }
+
+    pub fn is_possible(self) -> bool {
+        self.done <= self.heard && self.heard <= Epoch::LAST_GENERATION
+    }
 }
 
 /// No counter this high is ever believed.
@@ -92,6 +113,7 @@ impl Label {
     pub fn is_possible(&self) -> bool {
         self.remembered.iter().chain([&self.position]).all(|&position| position < 1 << 63)
             && self.counter_ceiling < END_OF_COUNTERS
+            && self.reseeds.is_possible()
     }
 
     /// The loss that has yet to be made good, if any.

@@ -113,6 +113,14 @@ impl Registers {
         *cell = Cell { version, value, change: self.changes };
     }
 
+    /// Puts a register back as it was before any write. Only a reseed does that.
+    pub fn reset(&mut self, line: &Line, register: Register) {
+        let value = self.point_of(register).map_or(0.0, |point| line.catalog.initial(point));
+        let (cell, place) = (&mut self.cells[register.0 as usize], register.0.into());
+        self.digest ^= cell.version.hash_at(place) ^ Version::INITIAL.hash_at(place);
+        *cell = Cell { version: Version::INITIAL, value, change: 0 };
+    }
+
     /// Whether every value of the batch, or a later one, is shown.
     pub fn cover(&self, batch: &Batch) -> bool {
         batch.values.iter().all(|&(register, _)| self.get(register).0 >= batch.version)

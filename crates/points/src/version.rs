@@ -6,7 +6,7 @@ use baton_model::{BootId, CopyId, Rank, Serial, Setting};
 use serde::{Deserialize, Serialize};
 
 /// A majority's writes take counters that are this far apart, which leaves room for 2^40 of them below
-/// the [limit of belief](baton_model::SanityLimit).
+/// the [limit of belief](baton_model::SanityLimit). A survivor counts in the gap between two.
 pub(crate) const COUNTER_STEP: u64 = 1 << 20;
 
 /// The first whole step above a counter.

@@ -4,19 +4,21 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use super::Verdicts;
-use super::write_index::describe;
-use crate::{Call, Origin, Promise, Read, Reading, Records, State};
+use super::write_index::{WriteIndex, describe};
+use crate::{Call, Origin, Promise, Read, Reading, Records, State, Time};
 
 /// A reading that later ones must not fall below.
 #[derive(Clone, Copy)]
 struct Floor<'a> {
     reading: &'a Reading,
     call: &'a Call,
+    /// When its write began, as far as is known.
+    written: Time,
 }
 
 /// Sweeps through the reads in the order in which they began. Each is held against the highest
 /// versions in the reads of its copy that had ended by then.
-pub(super) fn check(records: &Records, verdicts: &mut Verdicts<'_>) {
+pub(super) fn check(records: &Records, index: &WriteIndex<'_>, verdicts: &mut Verdicts<'_>) {
     let mut by_beginning: Vec<_> = records.reads.iter().collect();
     let mut by_end = by_beginning.clone();
     by_beginning.sort_by_key(|read| read.call.begun);
@@ -26,9 +28,15 @@ pub(super) fn check(records: &Records, verdicts: &mut Verdicts<'_>) {
     for read in by_beginning {
         while let Some(earlier) = ended.next_if(|r| r.call.ended < read.call.begun) {
             for reading in earlier.points.iter().filter(|reading| reading.version.is_some()) {
-                let floor = Floor { reading, call: &earlier.call };
+                let floor = Floor {
+                    reading,
+                    call: &earlier.call,
+                    written: written_at(earlier, reading, index),
+                };
                 let high = highest.entry((&earlier.call.copy, &reading.point)).or_insert(floor);
-                if reading.version >= high.reading.version {
+                let is_given_up =
+                    || verdicts.conditions.may_be_given_up(high.written, earlier.call.ended);
+                if reading.version >= high.reading.version || is_given_up() {
                     *high = floor;
                 }
             }
@@ -39,6 +47,20 @@ pub(super) fn check(records: &Records, verdicts: &mut Verdicts<'_>) {
             }
         }
     }
+}
+
+/// A copy that was away shows what a reseed gave up until it hears of that. So a written value dates from
+/// its write, and one whose write is not on record may be of any age.
+fn written_at(read: &Read, reading: &Reading, index: &WriteIndex<'_>) -> Time {
+    if reading.origin == Origin::Live {
+        return read.call.begun;
+    }
+    let writes = index.of_point(&reading.point).zip(reading.value);
+    let begun = writes.and_then(|(writes, value)| {
+        let by_version = reading.version.as_ref().and_then(|version| writes.with_version(version));
+        Some(by_version.or_else(|| writes.with_value(value).next())?.write.call.begun)
+    });
+    begun.unwrap_or(Time(0))
 }
 
 fn is_no_older(read: &Read, shown: &Reading, floor: &Floor<'_>, verdicts: &mut Verdicts<'_>) {
@@ -54,6 +76,9 @@ fn is_no_older(read: &Read, shown: &Reading, floor: &Floor<'_>, verdicts: &mut V
         return;
     }
     let is_kept = shown.version >= floor.reading.version;
+    if !is_kept && verdicts.conditions.may_be_given_up(floor.written, *ended) {
+        return verdicts.excuse(Promise::G6);
+    }
     verdicts.test(Promise::G6, *ended, is_kept, || {
         let (point, version) = (&shown.point, describe(shown.version.as_ref()));
         let (before, at) = (describe(floor.reading.version.as_ref()), floor.call.ended);

@@ -25,7 +25,7 @@ pub(crate) fn all(records: &Records, output: &Output<'_>, verdicts: &mut Verdict
     let index = write_index::WriteIndex::of(records);
     writes::check(records, &index, verdicts);
     reads::check(records, &index, verdicts);
-    continuity::check(records, verdicts);
+    continuity::check(records, &index, verdicts);
     actions::check(records, verdicts);
 }
 

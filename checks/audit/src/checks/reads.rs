@@ -41,7 +41,11 @@ fn shows_saved_writes(
     verdicts: &mut Verdicts<'_>,
 ) {
     let Some(saved) = writes.saved_before(t) else { return };
-    verdicts.test(Promise::G5, call.ended, shown.version.as_ref() >= saved.version, || {
+    let is_shown = shown.version.as_ref() >= saved.version;
+    if !is_shown && verdicts.conditions.may_be_given_up(saved.write.call.begun, call.ended) {
+        return verdicts.excuse(Promise::G5);
+    }
+    verdicts.test(Promise::G5, call.ended, is_shown, || {
         format!(
             "{} showed version {} of {}, but {} was saved at {}",
             call.copy,

@@ -4,4 +4,5 @@ mod actions;
 mod files;
 mod leases;
 mod points;
+mod reseeds;
 mod story;

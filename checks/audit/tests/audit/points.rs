@@ -22,7 +22,12 @@ fn line() -> Story {
 }
 
 impl Story {
-    fn write(&mut self, span: Range<u64>, answer: WriteAnswer, batch: &[Entry<'_>]) -> &mut Self {
+    pub fn write(
+        &mut self,
+        span: Range<u64>,
+        answer: WriteAnswer,
+        batch: &[Entry<'_>],
+    ) -> &mut Self {
         let written = |&(point, value, v): &Entry<'_>| Written {
             point: point.into(),
             value,
@@ -33,7 +38,7 @@ impl Story {
         self
     }
 
-    fn read(&mut self, copy: &str, span: Range<u64>, shown: &[Entry<'_>]) -> &mut Self {
+    pub fn read(&mut self, copy: &str, span: Range<u64>, shown: &[Entry<'_>]) -> &mut Self {
         let reading = |&(point, value, v): &Entry<'_>| Reading {
             unsaved: None,
             point: point.into(),
@@ -52,7 +57,7 @@ impl Story {
         self
     }
 
-    fn settled(&mut self) -> &mut Self {
+    pub fn settled(&mut self) -> &mut Self {
         self.but(|read| read.settled = true)
     }
 

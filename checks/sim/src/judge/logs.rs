@@ -68,7 +68,7 @@ impl Judge {
         if let Some((gateway, old)) = gateways.iter().find_map(older)
             && !self.left_out.contains(&(old, at))
             && !self.has_had_unsafe_clock
-            && !self.is_beyond_assumptions()
+            && !self.may_be_misled
         {
             let gateway = self.name(*gateway);
             self.accuse(t, format!("open window: {gateway} would obey epoch {old} during {epoch}"));

@@ -74,6 +74,10 @@ pub(crate) struct Judge {
     lost_since_token: BTreeMap<Epoch, Vec<(NodeId, Damage)>>,
     /// From when on a saved write may rightly be gone.
     beyond_assumptions: Option<Time>,
+    /// Whether an old disk may have passed for a sound one, or the disks that knew of a token are lost.
+    may_be_misled: bool,
+    /// Until when a token may reseed the line.
+    reseeds_until: Time,
 }
 
 impl Judge {
@@ -99,6 +103,8 @@ impl Judge {
             known_old: BTreeSet::new(),
             lost_since_token: BTreeMap::new(),
             beyond_assumptions: None,
+            may_be_misled: false,
+            reseeds_until: Time(0),
             line,
         }
     }
@@ -153,9 +159,9 @@ impl Judge {
         if state == State::Serving {
             self.disk_mended(copy.into());
         }
-        state == State::Provisional
-            && self.has_a_copy_with_an_old_disk()
-            && self.leave_assumptions(t)
+        let rests_on_old_disk = state == State::Provisional && self.has_a_copy_with_an_old_disk();
+        self.may_be_misled |= rests_on_old_disk;
+        rests_on_old_disk && self.leave_assumptions(t)
     }
 
     /// Whether there is one that the gateways' disks do not show to be old.
@@ -189,6 +195,10 @@ impl Judge {
         };
         self.record_fault(t, t + terms.duration, token);
         self.lost_since_token.insert(terms.epoch, Vec::new());
+        if terms.reseed {
+            self.reseeds_until = self.reseeds_until.max(t + terms.duration);
+            self.give_up_writes();
+        }
         terms.reseed && self.leave_assumptions(t)
     }
 
@@ -216,6 +226,11 @@ impl Judge {
         let earlier = self.damaged.get(&node).filter(|_| damage == Damage::Corrupt);
         self.damaged.insert(node, earlier.copied().unwrap_or(damage));
         self.lost_since_token.values_mut().for_each(|lost| lost.push((node, damage)));
+        let is_only_lost = matches!(node, NodeId::Copy(_)) && !self.has_a_copy_with_an_old_disk();
+        self.may_be_misled |= !is_allowed && !is_only_lost;
+        if t < self.reseeds_until {
+            self.give_up_writes();
+        }
         !is_allowed && self.leave_assumptions(t)
     }
 

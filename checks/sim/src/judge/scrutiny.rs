@@ -23,6 +23,16 @@ pub(super) struct Scrutiny {
     values: BTreeMap<(PointId, Version), Option<f64>>,
     actions: BTreeMap<ActionId, Action>,
     copies: BTreeMap<CopyId, Seen>,
+    given_up: Option<GivenUp>,
+}
+
+/// What the latest reseed may have given up.
+#[derive(Clone, Copy, Debug)]
+struct GivenUp {
+    /// The last call before it.
+    calls: CallId,
+    /// The lowest version that a later call has saved. Anything below may be taken back.
+    below: Option<Version>,
 }
 
 #[derive(Debug, Default)]
@@ -48,6 +58,12 @@ impl Scrutiny {
     }
 
     fn saved(&mut self, call: CallId, version: Version, points: &[PointId]) -> Finding {
+        if let Some(GivenUp { calls, below }) = &mut self.given_up {
+            if call <= *calls {
+                return Ok(());
+            }
+            *below = Some(below.map_or(version, |below| below.min(version)));
+        }
         for &point in points {
             self.saved.entry(point).and_modify(|v| *v = version.max(*v)).or_insert(version);
         }
@@ -60,7 +76,11 @@ impl Scrutiny {
         let is_current = seen.saved_at_start.get(&point) <= Some(&version);
         check(is_current, || format!("{copy:?} lacks a saved write of {point:?}"))?;
         let before = seen.shown.insert(point, version);
-        check(before <= Some(version), || format!("{copy:?} went back on {point:?} to {version}"))
+        let below = self.given_up.map(|given_up| given_up.below);
+        let is_given_up = below.is_some_and(|below| below.is_none() || before < below);
+        check(before <= Some(version) || is_given_up, || {
+            format!("{copy:?} went back on {point:?} to {version}")
+        })
     }
 
     fn is_told(&mut self, copy: CopyId, notice: &Notice) -> Finding {
@@ -69,7 +89,10 @@ impl Scrutiny {
             Notice::Settings(values) => values.iter().try_for_each(|&update| {
                 let Update::Value(point, setting) = update else { return Ok(()) };
                 let before = seen.settings.insert(point, setting.place());
-                check(before <= Some(setting.place()), || format!("{point:?} was set back"))
+                let is_given_up = self.given_up.is_some() && setting.rank == Rank::default();
+                check(before <= Some(setting.place()) || is_given_up, || {
+                    format!("{point:?} was set back")
+                })
             }),
             Notice::Refreshed(epoch) if !epoch.is_token() => {
                 let owed = seen.saved_at_refresh.get(epoch).ok_or("a refresh came unasked")?;
@@ -80,7 +103,9 @@ impl Scrutiny {
             }
             Notice::Action(action) => {
                 let first = self.actions.entry(action.id.clone()).or_insert_with(|| action.clone());
-                check(first == action, || format!("two records of {} were saved", action.id.0))
+                check(first == action || self.given_up.is_some(), || {
+                    format!("two records of {} were saved", action.id.0)
+                })
             }
             _ => Ok(()),
         }
@@ -88,6 +113,17 @@ impl Scrutiny {
 }
 
 impl Judge {
+    /// A reseed owes nothing that was written before it.
+    pub(super) fn give_up_writes(&mut self) {
+        let Some(scrutiny) = &mut self.scrutiny else { return };
+        scrutiny.given_up = Some(GivenUp { calls: CallId(self.exchanges.len()), below: None });
+        scrutiny.saved.clear();
+        for seen in scrutiny.copies.values_mut() {
+            seen.saved_at_start.clear();
+            seen.saved_at_refresh.values_mut().for_each(Versions::clear);
+        }
+    }
+
     /// Takes what a copy would answer now to a read of every point.
     pub fn scrutinise_readings(&mut self, t: Time, copy: CopyId, readings: Vec<Reading>) {
         let Some(mut scrutiny) = self.scrutiny.take() else { return };
@@ -151,7 +187,7 @@ impl Judge {
     }
 
     fn note(&mut self, t: Time, finding: Finding) {
-        if let (Err(what), false) = (finding, self.is_beyond_assumptions()) {
+        if let (Err(what), false) = (finding, self.may_be_misled) {
             self.accuse(t, format!("scrutiny: {what}"));
         }
     }

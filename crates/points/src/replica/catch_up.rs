@@ -141,6 +141,15 @@ impl CatchUp {
         falls
     }
 
+    /// We are about to drop our values. Says whether our standing has fallen.
+    pub fn start_over(&mut self, cx: &mut Context, pulls: &Pulls) -> bool {
+        let falls = cx.is_caught_up();
+        if !matches!(self.stage, Stage::Fetching) {
+            self.change_standing(cx, pulls, Standing::CatchingUp);
+        }
+        falls
+    }
+
     fn change_standing(&mut self, cx: &mut Context, pulls: &Pulls, standing: Standing) {
         cx.standing = standing;
         match standing {
@@ -191,14 +200,22 @@ impl Answers<'_> {
             Some(Basis::Witnesses)
         } else if most_are_sound && self.unmerged().next().is_none() {
             Some(Basis::ColdStart)
-        } else if is_seeded && rest_are_silent_for(lease) && cx.is_majority(sources().count(), true)
-        {
+        } else if is_seeded && rest_are_silent_for(lease) && self.most_have_heard_of_reseed() {
             Some(Basis::Reseed)
         } else {
             let is_allowed = cx.line.restart == Restart::Provisional && reports.gateways_vouch();
             (is_allowed && is_sound && most_are_sound && rest_are_silent)
                 .then_some(Basis::BareMajority)
         }
+    }
+
+    /// Whether a majority's disks, ours among them, have heard of the latest [reseed](super::reseeds).
+    fn most_have_heard_of_reseed(self) -> bool {
+        let Self { cx, pulls, survey } = self;
+        let latest = cx.log.label.reseeds.heard;
+        let sources = cx.others().filter_map(|peer| pulls.merged_from(peer, survey));
+        let have_heard = sources.filter(|source| source.synced_reseed == latest);
+        cx.log.synced_reseed() == latest && cx.is_majority(have_heard.count(), true)
     }
 
     fn waiting(self, reports: &Reports) -> Waiting {

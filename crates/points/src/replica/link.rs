@@ -13,6 +13,7 @@ use crate::congestion::Congestion;
 use crate::log::{Log, SaveNumber};
 use crate::message::{Message, Part};
 use crate::outbox::Outbox;
+use crate::record::Reseeds;
 use crate::retry::RoundTrip;
 use crate::{Error, Version};
 
@@ -90,14 +91,19 @@ impl Link {
     }
 
     /// Behind a queue, messages leave only at a tick and so share their headers, which outweigh them.
-    pub fn poll(&mut self, now: LocalTime, restarts_seen: u64) -> Option<(NodeId, Message)> {
+    pub fn poll(
+        &mut self,
+        now: LocalTime,
+        restarts_seen: u64,
+        reseeds: Reseeds,
+    ) -> Option<(NodeId, Message)> {
         if self.congestion.has_queue() && !self.has_just_ticked {
             return None;
         }
         while let Some((to, packet)) = self.reliable.poll_packet(now) {
             self.outbox.send(to, Part::Packet(packet));
         }
-        let next = self.outbox.poll(restarts_seen);
+        let next = self.outbox.poll(restarts_seen, reseeds);
         self.has_just_ticked &= next.is_some();
         next
     }
@@ -149,6 +155,13 @@ impl Link {
 
     pub fn cancel(&mut self, to: CopyId, is_unwanted: impl Fn(&Subject) -> bool) {
         self.reliable.cancel(to.into(), is_unwanted);
+    }
+
+    /// Drops all that has yet to be sent to these peers, or to anybody in one datagram.
+    pub fn drop_unsent(&mut self, peers: impl Iterator<Item = CopyId>) {
+        peers.for_each(|peer| self.cancel(peer, |_| true));
+        self.outbox.clear();
+        self.withheld.clear();
     }
 
     /// Returns the part that a packet completes.

@@ -8,6 +8,7 @@
 //! |---|---|
 //! | [`Context`] | the peers and rounds, the link to them, the log, tickets and effects |
 //! | [`values`] | the registers, a survivor's unsaved values, and what control was told |
+//! | [`reseeds`] | nothing: it keeps the log's label up to date with reseeds |
 //! | [`queries`] | writes that wait for their versions to be reserved |
 //! | [`pending`], [`held`] | batches that wait for a majority |
 //! | [`withdrawal`] | writes that failed |
@@ -35,6 +36,7 @@ mod quorum;
 mod quorum_read;
 mod reads;
 mod reports;
+mod reseeds;
 mod routes;
 mod state;
 mod streams;
@@ -111,7 +113,7 @@ impl Replica {
         let streams = Streams::new(&line, now.local);
         let mut values = Values::new(&line, streams.len());
         values.raise_counter(label.counter_ceiling);
-        let mut validator = Validator::new(roster, label.counter_ceiling, now.local);
+        let mut validator = Validator::new(roster, &label, now.local);
         let records = records.into_iter().map(|r| validator.with_room_above(&values, r));
         let records: Vec<_> = records.collect();
         label.remembered.resize(roster.copies.into(), 0);
@@ -206,9 +208,9 @@ impl Replica {
                 self.streams.take_computed(cx, epoch, gateway, cycle, &values);
             }
             Request::Save(replies) => replies.into_iter().for_each(|reply| self.save_reply(reply)),
-            Request::InUse(settings) => survivor.note_in_use(settings),
+            Request::InUse(settings) => self.note_in_use(settings),
             Request::Outcome(id, outcome) => state.actions.take_outcome(cx, id, outcome),
-            Request::Survive { epoch, reseed } => survivor.begin(cx, state, epoch, reseed),
+            Request::Survive { epoch, reseed } => self.survive(epoch, reseed),
             Request::StopSurviving => survivor.stop(cx),
         }
         self.advance_catch_up();
@@ -283,7 +285,8 @@ impl Replica {
             self.cx.link.cancel_wake_up();
         }
         self.cx.effects.poll().or_else(|| self.poll_save().map(Effect::Save)).or_else(|| {
-            let next = self.cx.link.poll(self.cx.now.local, self.cx.peers.restarts_seen());
+            let Context { now, link, peers, log, .. } = &mut self.cx;
+            let next = link.poll(now.local, peers.restarts_seen(), log.label.reseeds);
             next.map(|(to, message)| Effect::Send { to, message })
         })
     }
@@ -302,7 +305,7 @@ impl Replica {
             if !state.pending.is_empty() {
                 reports.report_once_synced(cx, &state.values, &mut later);
             }
-            iter::from_fn(|| later.poll(cx.peers.restarts_seen())).collect()
+            iter::from_fn(|| later.poll(cx.peers.restarts_seen(), cx.log.label.reseeds)).collect()
         });
         Some(Save { then_send, ..cx.log.begin(image) })
     }

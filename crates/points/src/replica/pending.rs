@@ -17,7 +17,7 @@ use super::quorum::Quorums;
 use super::values::Values;
 use crate::message::Part;
 use crate::record::Record;
-use crate::registers::Batch;
+use crate::registers::{Batch, Registers};
 use crate::retry::RoundTrip;
 use crate::{Event, Ticket, Version, Written};
 
@@ -271,6 +271,15 @@ impl Pending {
 
     fn take(&mut self, version: Version) -> Option<Held> {
         self.held.remove(&version).inspect(|held| self.weight -= held.batch().weight())
+    }
+
+    /// Lets go of all but streams' eras.
+    pub fn give_up(&mut self, registers: &Registers) {
+        let is_write = |held: &Held| {
+            held.batch().values.iter().any(|&(at, _)| registers.stream_of(at).is_none())
+        };
+        self.versions_where(is_write).into_iter().for_each(|version| drop(self.remove(version)));
+        self.shown_large = ShownLarge::default();
     }
 
     pub fn note_shown(&mut self, batch: &Batch) {

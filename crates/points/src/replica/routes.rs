@@ -1,13 +1,13 @@
 //! Where each message goes, and what follows in other parts from what one part returns.
 
-use baton_model::{CopyId, Epoch, GatewayId, Reply};
+use baton_model::{CopyId, Epoch, GatewayId, PointId, Reply, Setting};
 use baton_wire::Packet;
 
 use super::state::State;
-use super::{Replica, queries, survivor, withdrawal};
+use super::{Replica, queries, reseeds, withdrawal};
 use crate::ledger::Origin;
 use crate::message::{Heartbeat, Message, Part, Scope, Snapshot};
-use crate::record::Record;
+use crate::record::{Record, Reseeds};
 use crate::registers::Batch;
 use crate::stream::{Delivery, Mark};
 use crate::{Basis, Effect, Event, Notice, Standing, Version};
@@ -19,7 +19,10 @@ impl Replica {
     }
 
     pub(super) fn hear_copy(&mut self, from: CopyId, message: Message) {
-        let (now, is_for_us) = (self.cx.now.local, message.to == Some(self.cx.boot));
+        self.hear_reseeds(message.reseeds());
+        let is_given_up = message.reseeds().has_missed(self.cx.log.label.reseeds);
+        let (now, is_for_us) =
+            (self.cx.now.local, message.to == Some(self.cx.boot) && !is_given_up);
         let is_new_life = self.cx.link.meet(from.into(), message.from);
         let ends_round = self.cx.peers.hear(now, from, &message, is_new_life, is_for_us);
         if is_new_life {
@@ -37,6 +40,52 @@ impl Replica {
         for part in message.parts.into_iter().filter(|_| is_for_us) {
             self.take_from_copy(from, part);
         }
+    }
+
+    fn hear_reseeds(&mut self, theirs: Reseeds) {
+        let ours = self.cx.log.label.reseeds;
+        reseeds::learn(&mut self.cx, &mut self.state.values, theirs);
+        if ours.has_missed(theirs) {
+            self.give_up_values();
+        }
+        if theirs.heard > ours.heard {
+            // Those who have acknowledged a write may miss the reseed, and then drop it.
+            self.begin_round();
+        }
+    }
+
+    pub(super) fn survive(&mut self, token: Epoch, reseed: bool) {
+        self.survivor.begin(&mut self.cx, &mut self.state, token, reseed);
+        if reseed {
+            reseeds::announce(&mut self.cx, token);
+            self.begin_round();
+        }
+    }
+
+    /// A survivor's next write must outrank these, or control would not take it.
+    pub(super) fn note_in_use(&mut self, settings: Vec<(PointId, Setting)>) {
+        let counters = settings.iter().map(|(_, setting)| setting.rank.counter());
+        for counter in
+            counters.filter(|&counter| self.validator.believes_counter(&self.cx, counter))
+        {
+            self.state.values.note_written(counter);
+        }
+        self.survivor.note_in_use(settings);
+    }
+
+    /// The line has been reseeded without us. Control must stop before it hears the initial values.
+    fn give_up_values(&mut self) {
+        let peers = self.cx.others();
+        if self.state.cursor().values > 0 {
+            self.cx.effects.report(Event::MissedReseed);
+        }
+        self.cx.link.drop_unsent(peers.clone());
+        peers.for_each(|peer| self.pulls.forget(self.cx.now.local, peer));
+        if self.catch_up.start_over(&mut self.cx, &self.pulls) {
+            self.follow_standing();
+        }
+        self.survivor.give_up_writes();
+        self.state.give_up_values(&mut self.cx);
     }
 
     /// Every acknowledgement, promise and vote must be given again.
@@ -88,6 +137,7 @@ impl Replica {
             }
             Part::Page { stream, delivery } => self.take_page(stream, &delivery),
             Part::Newest { stream, mark } => self.take_newest(stream, mark),
+            Part::Reseeds(_) => {}
             Part::Report { .. } | Part::Remembered { .. } => {
                 cx.effects.report(Event::Misfit(from.into()));
             }
@@ -266,7 +316,6 @@ impl Replica {
     }
 
     pub(super) fn refresh(&mut self, epoch: Epoch) {
-        self.state.values.raise_counter(survivor::counter_after(epoch));
         if self.pulls.begin_refresh(&mut self.cx, &self.state, epoch) {
             self.finish_refresh();
         }
@@ -290,6 +339,9 @@ impl Replica {
                 state.take_up_set_aside(cx);
             }
             state.actions.discard_recovered(cx);
+            if basis == Basis::Reseed {
+                reseeds::finish(cx, &mut state.values);
+            }
             catch_up.begin_write_back(cx, &mut state.pending, basis);
         }
         if catch_up.poll_caught_up(cx, &state.pending, pulls) {

@@ -72,6 +72,14 @@ impl State {
         self.actions.take_up_recovered();
     }
 
+    /// Drops every write. Actions' ids and streams' eras are kept, since to remember those is always safe.
+    pub fn give_up_values(&mut self, cx: &mut Context) {
+        self.pending.give_up(self.values.registers());
+        self.withdrawals.take_set_aside().for_each(drop);
+        self.values.give_up(cx);
+        cx.log.rewrite();
+    }
+
     pub fn cursor(&self) -> Cursor {
         let (registers, ledger) = (self.values.registers(), self.actions.ledger());
         Cursor { values: registers.changes(), actions: ledger.changes() }
@@ -110,6 +118,7 @@ impl State {
             doubt: self.pending.doubt(cx, cx.now.local),
             label: cx.log.label.clone(),
             counter: self.values.counter(),
+            synced_reseed: cx.log.synced_reseed(),
             is_seed: cx.is_seed(),
         };
         let since = if pull.digest == self.digest() { self.cursor() } else { pull.since };

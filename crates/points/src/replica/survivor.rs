@@ -1,9 +1,12 @@
 //! Writes under the arbiter's token: shown without a majority, and saved when one returns.
 //!
-//! A survivor may not know the latest counter, so the token's generation goes into the high bits
-//! of its own. Its writes then outrank all that was saved before the token, and yield to what a
-//! majority saves after it has taken the line back. They keep their versions when they are
-//! written again, so doing that twice, as an old disk might, changes nothing.
+//! A majority's counters go up in steps, and a survivor counts in the gap above the newest write that it
+//! or control has. Its writes then outrank all that it has seen, and yield to whatever a majority saves
+//! later, whether or not that has heard of the token. No node can tell such a write from one that was saved
+//! just before the token and that the survivor missed, so they yield to that too.
+//!
+//! They keep their versions when they are written again, so doing that twice, as an old disk might,
+//! changes nothing.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -17,9 +20,12 @@ use super::values::Values;
 use crate::log::SaveNumber;
 use crate::record::Record;
 use crate::registers::{Batch, Register};
+use crate::version::COUNTER_STEP;
 use crate::{Error, Event, MAX_BATCH, Standing, Ticket, Written};
 
-pub(super) const GENERATION_SHIFT: u32 = 44;
+/// Each generation of tokens begins so much further into a gap, up to its middle. A second survivor's
+/// writes then outrank a thousand of the first's that it never saw.
+const ROOM_FOR_A_TOKEN: u64 = 1 << 10;
 
 /// Writes are refused while this much is unsaved. A batch is dropped once it is all overwritten.
 const MAX_WEIGHT: usize = 40 * MAX_BATCH;
@@ -38,12 +44,12 @@ pub(super) struct Survivor {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Token {
     pub reseed: bool,
+    generation: u32,
 }
 
 impl Survivor {
     pub fn begin(&self, cx: &mut Context, state: &mut State, epoch: Epoch, reseed: bool) {
-        cx.token = Some(Token { reseed });
-        state.values.raise_counter(counter_after(epoch));
+        cx.token = Some(Token { reseed, generation: epoch.generation() });
         // Nobody can tell us whether these were saved, so they are the best that we have.
         state.take_up_set_aside(cx);
         let pending: Vec<_> = state.pending.batches().cloned().collect();
@@ -53,6 +59,10 @@ impl Survivor {
     pub fn stop(&mut self, cx: &mut Context) {
         cx.token = None;
         self.in_use.clear();
+    }
+
+    pub fn give_up_writes(&mut self) {
+        self.syncing.clear();
     }
 
     pub fn note_in_use(&mut self, settings: Vec<(PointId, Setting)>) {
@@ -86,8 +96,11 @@ impl Survivor {
         if self.batches(values).map(Batch::weight).sum::<usize>() > MAX_WEIGHT {
             return Err(Error::Busy);
         }
+        let generation = cx.token.map_or(0, |token| token.generation.into());
+        let least = (generation * ROOM_FOR_A_TOKEN).min(COUNTER_STEP / 2);
+        let version = values.next_version_in_gap(cx, least).ok_or(Error::SurvivorIsFull)?;
         let ticket = cx.tickets.issue(cx.now.local, Asker::Writer)?;
-        let batch = Batch { version: values.next_version(cx), values: written };
+        let batch = Batch { version, values: written };
         self.keep_unsaved(cx, values, batch, Some(ticket));
         Ok(ticket)
     }
@@ -138,11 +151,4 @@ impl Survivor {
                 .for_each(|batch| state.pending.write_back(cx, &mut state.values, batch));
         }
     }
-}
-
-/// The start of the lower half of a token's generation, or for a majority's epoch, of the upper half.
-pub(super) fn counter_after(epoch: Epoch) -> u64 {
-    let is_upper = epoch.generation() > 0 && !epoch.is_token();
-    u64::from(epoch.generation()) << GENERATION_SHIFT
-        | u64::from(is_upper) << (GENERATION_SHIFT - 1)
 }

@@ -5,17 +5,19 @@ use baton_model::{Epoch, LocalTime, Roster, SanityLimit};
 
 use super::context::Context;
 use super::streams::Streams;
-use super::survivor::GENERATION_SHIFT as COUNTER_SHIFT;
 use super::values::Values;
 use crate::Version;
 use crate::ledger::Entry;
 use crate::message::Part;
 use crate::publisher::GENERATION_SHIFT as INCARNATION_SHIFT;
-use crate::record::Record;
+use crate::record::{Label, Record, Reseeds};
 use crate::registers::{Batch, Register};
 
-/// Each kind of number has a token's generation in its high bits, as an epoch has.
+/// Each kind of number is measured in generations, which are the high bits of an epoch.
 const EPOCH_SHIFT: u32 = Epoch::of_generation(1).0.trailing_zeros();
+
+/// Earlier releases kept a token's generation above this many bits of a counter.
+const COUNTER_SHIFT: u32 = 44;
 
 #[derive(Clone, Debug)]
 pub(super) struct Validator {
@@ -24,9 +26,9 @@ pub(super) struct Validator {
 }
 
 impl Validator {
-    /// `counter` is the one that we begin from.
-    pub fn new(roster: Roster, counter: u64, now: LocalTime) -> Self {
-        let sanity_limit = SanityLimit::new(as_epoch(counter, COUNTER_SHIFT), now);
+    pub fn new(roster: Roster, ours: &Label, now: LocalTime) -> Self {
+        let mut sanity_limit = SanityLimit::new(as_epoch(ours.counter_ceiling, COUNTER_SHIFT), now);
+        sanity_limit.extend_to(Epoch::of_generation(ours.reseeds.heard));
         Self { sanity_limit, gateways: roster.gateways.into() }
     }
 
@@ -49,6 +51,7 @@ impl Validator {
             | Part::Decided { entry, .. } => entry_fits(cx, entry),
             Part::Receipt { stream, .. } | Part::Newest { stream, .. } => *stream < streams.len(),
             Part::Page { stream, delivery } => streams.fits(*stream, &delivery.page),
+            Part::Reseeds(reseeds) => self.believes_reseeds(cx, *reseeds),
             _ => true,
         }
     }
@@ -66,7 +69,12 @@ impl Validator {
         batch.values.iter().all(|&(register, _)| self.believes(cx, values, register, batch.version))
     }
 
-    fn believes_counter(&mut self, cx: &Context, counter: u64) -> bool {
+    fn believes_reseeds(&mut self, cx: &Context, reseeds: Reseeds) -> bool {
+        reseeds.is_possible()
+            && self.sanity_limit.admits(cx.now.local, Epoch::of_generation(reseeds.heard))
+    }
+
+    pub fn believes_counter(&mut self, cx: &Context, counter: u64) -> bool {
         self.sanity_limit.admits(cx.now.local, as_epoch(counter, COUNTER_SHIFT))
     }
 
@@ -119,6 +127,11 @@ impl Validator {
 
 fn entry_fits(cx: &Context, entry: &Entry) -> bool {
     entry.action().is_none_or(|action| action.actuator.index() < cx.line.actuators.len())
+}
+
+/// The counter that is as far along its range as this epoch.
+pub(super) fn counter_at(epoch: Epoch) -> u64 {
+    epoch.0 << (COUNTER_SHIFT - EPOCH_SHIFT)
 }
 
 fn as_epoch(number: u64, generation_shift: u32) -> Epoch {

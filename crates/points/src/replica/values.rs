@@ -7,7 +7,7 @@ use baton_model::{CopyId, Epoch, Issued, Line, PointId, Stamp, Update};
 use super::context::Context;
 use super::unsaved::Unsaved;
 use crate::registers::{Batch, Register, Registers};
-use crate::version::step_after;
+use crate::version::{COUNTER_STEP, step_after};
 use crate::{Error, MAX_BATCH, Version};
 
 #[derive(Clone, Debug)]
@@ -16,6 +16,8 @@ pub(super) struct Values {
     unsaved: Unsaved,
     /// At or above the counter of every write that we hold, and every one that was reserved here.
     counter: u64,
+    /// The highest counter of a write that we have held, or that control has.
+    newest: u64,
     /// Each stream's highest era that we hold, saved or pending.
     eras: Vec<u64>,
     /// Streams whose era has been saved since we were last asked.
@@ -30,6 +32,7 @@ impl Values {
             registers: Registers::new(line, streams),
             unsaved: Unsaved::default(),
             counter: 0,
+            newest: 0,
             eras: vec![0; streams],
             saved_eras: Vec::new(),
             ahead: BTreeMap::new(),
@@ -132,6 +135,22 @@ impl Values {
         }
     }
 
+    /// Puts all but the streams' eras back to their initial values, for control too.
+    pub fn give_up(&mut self, cx: &mut Context) {
+        let shown = self.registers.changed_since(0).map(|(at, ..)| at);
+        let written: Vec<_> = shown.chain(std::mem::take(&mut self.ahead).into_keys()).collect();
+        for at in written {
+            if self.registers.stream_of(at).is_none() {
+                self.registers.reset(&cx.line, at);
+                let (version, value) = self.registers.get(at);
+                self.update_of(at, version, value)
+                    .into_iter()
+                    .for_each(|it| cx.effects.tell_control(it));
+            }
+        }
+        self.unsaved = Unsaved::default();
+    }
+
     /// A register's value as control takes it, if control has any use for it.
     fn update_of(&self, at: Register, version: Version, value: f64) -> Option<Update> {
         let setting = version.setting(value);
@@ -153,6 +172,21 @@ impl Values {
         Version::written(self.counter, cx.me, cx.boot)
     }
 
+    /// A survivor's next version, unless the gap above the newest write is full. It is at least `least`
+    /// into that gap.
+    pub fn next_version_in_gap(&mut self, cx: &Context, least: u64) -> Option<Version> {
+        let (step, used) = (self.newest / COUNTER_STEP, self.newest % COUNTER_STEP);
+        let place = Some(least.max(used + 1)).filter(|&place| place < COUNTER_STEP)?;
+        self.note_written(step * COUNTER_STEP + place);
+        Some(Version::written(self.newest, cx.me, cx.boot))
+    }
+
+    /// Some write has this counter.
+    pub fn note_written(&mut self, counter: u64) {
+        self.newest = self.newest.max(counter);
+        self.raise_counter(counter);
+    }
+
     /// Keeps our counter, and each stream's era, at or above a batch that we now hold.
     pub fn note_held(&mut self, batch: &Batch) {
         batch.values.iter().for_each(|&(register, _)| self.note_version(register, batch.version));
@@ -161,7 +195,7 @@ impl Values {
     fn note_version(&mut self, register: Register, version: Version) {
         match self.registers.stream_of(register) {
             Some(stream) => self.eras[stream] = self.eras[stream].max(version.major),
-            None => self.raise_counter(version.major),
+            None => self.note_written(version.major),
         }
     }
 

@@ -63,7 +63,7 @@ fn a_survivors_write_is_saved_when_the_majority_returns() {
 }
 
 #[test]
-fn a_survivors_write_outranks_one_that_it_never_saw_and_the_conflict_is_reported() {
+fn a_survivors_write_gives_way_to_a_saved_one_that_it_never_saw_and_the_conflict_is_reported() {
     let mut story = Story::serving(small(3));
     story.isolate(A);
     let saved = (1..5).map(|_| story.save(B)).last().unwrap();
@@ -71,8 +71,8 @@ fn a_survivors_write_outranks_one_that_it_never_saw_and_the_conflict_is_reported
     let unsaved = story.write_unsaved();
     story.reconnect();
     story.end_the_token();
-    story.assert_that_all_show(unsaved);
-    assert!(story.has_reported_conflict(unsaved, saved, true));
+    story.assert_that_all_show(saved);
+    assert!(story.has_reported_conflict(unsaved, saved, false));
     story.end();
 }
 

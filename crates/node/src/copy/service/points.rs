@@ -143,6 +143,7 @@ impl Service {
             | Error::Swamped
             | Error::NoMajority
             | Error::Abandoned
+            | Error::SurvivorIsFull
             | Error::GatewayUnheard
             | Error::OrderTooLate => Refusal::Unavailable(words),
         }

@@ -29,7 +29,7 @@ use super::state::State;
 use super::values::Values;
 use crate::log::Log;
 use crate::message::{Cursor, Heartbeat, Message, Part, Scope, Source};
-use crate::record::Label;
+use crate::record::{Label, Reseeds};
 use crate::registers::{Batch, Register};
 use crate::{Effect, Standing, Version};
 
@@ -125,7 +125,7 @@ fn sync(cx: &mut Context) {
 }
 
 fn sent(cx: &mut Context) -> Vec<(NodeId, Part)> {
-    let messages = iter::from_fn(|| cx.link.poll(cx.now.local, 0));
+    let messages = iter::from_fn(|| cx.link.poll(cx.now.local, 0, Reseeds::default()));
     messages
         .flat_map(|(to, message)| message.parts.into_iter().map(move |part| (to, part)))
         .collect()
@@ -166,6 +166,7 @@ fn ask(
         standing,
         label: label(),
         counter: 0,
+        synced_reseed: 0,
         is_seed: false,
     }
 }

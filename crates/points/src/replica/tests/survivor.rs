@@ -4,7 +4,8 @@ use super::*;
 use crate::replica::reads::Reader;
 use crate::replica::streams::Streams;
 use crate::replica::survivor::Survivor;
-use crate::{Quality, Reading, Written};
+use crate::version::COUNTER_STEP;
+use crate::{Error, Quality, Reading, Written};
 
 /// A survivor that hears nobody, and has taken a write of 7.
 fn survive(standing: Standing) -> (Context, State, Survivor) {
@@ -22,7 +23,7 @@ fn read(cx: &Context, state: &State, survivor: &Survivor) -> Reading {
 }
 
 #[test]
-fn a_survivors_write_is_shown_once_synced_as_unsaved_and_outranks_those_before_the_token() {
+fn a_survivors_write_is_shown_once_synced_as_unsaved_and_comes_before_a_majoritys_next() {
     let (mut cx, mut state, mut survivor) = survive(Standing::Serving);
     survivor.finish_synced_writes(&mut cx, &mut state);
     assert_eq!(read(&cx, &state, &survivor).unsaved, None);
@@ -31,7 +32,7 @@ fn a_survivors_write_is_shown_once_synced_as_unsaved_and_outranks_those_before_t
     let Reading { value, unsaved, quality, .. } = read(&cx, &state, &survivor);
     assert_eq!((value, unsaved, quality), (Some(0.0), Some(7.0), Quality::Unsaved));
     let Effect::Written(_, Ok(Written { version, saved })) = effects(&mut cx)[0] else { panic!() };
-    assert!(!saved && version > write(1 << 40, C, 0.0).version);
+    assert!(!saved && Version::INITIAL < version && version.major < COUNTER_STEP);
 }
 
 #[test]
@@ -56,4 +57,15 @@ fn unsaved_writes_are_proposed_only_after_a_majority_is_back_and_has_been_merged
     survivor.finish_return(&mut cx, &mut state, &pulls);
     assert_eq!(recipients(&mut cx), [B.into(), C.into()]);
     assert_eq!(state.pending.batches().len(), 1);
+}
+
+#[test]
+fn a_survivor_counts_from_what_it_holds_whatever_is_reserved_until_the_gap_is_full() {
+    let (mut cx, mut state, mut survivor) = survive(Standing::Serving);
+    let next_step = 5 * COUNTER_STEP;
+    state.values.raise_counter(1 << 59);
+    state.pending.learn(&mut cx, &mut state.values, write(next_step - 2, B, 1.0));
+    let mut write = || survivor.write(&mut cx, &mut state.values, vec![(POINT, 7.0)]).err();
+    assert_eq!([write(), write()], [None, Some(Error::SurvivorIsFull)]);
+    assert_eq!(survivor.batches(&state.values).last().unwrap().version.major, next_step - 1);
 }
