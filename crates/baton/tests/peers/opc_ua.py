@@ -55,8 +55,12 @@ async def status(node):
 
 
 async def shows(node, wanted):
+    """Waits for a status, or for a value that is Good. A copy that has just woken says that it is stale."""
+
     async def does():
-        return await (status(node) if isinstance(wanted, str) else node.read_value()) == wanted
+        shown = await node.read_data_value(raise_on_bad_status=False)
+        status = name_of(shown.StatusCode)
+        return status == wanted if isinstance(wanted, str) else (shown.Value.Value, status) == (wanted, "Good")
 
     await eventually(does)
 
