@@ -20,3 +20,8 @@ fn a_write_given_up_while_the_adapter_waits_for_its_copy_is_not_made() {
 fn a_write_given_up_while_the_network_holds_it_is_not_made() {
     play("held_on_its_way");
 }
+
+#[test]
+fn a_write_given_up_while_its_copy_hears_no_majority_is_not_made() {
+    play("copy_without_a_majority");
+}

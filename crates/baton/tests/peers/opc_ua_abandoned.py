@@ -58,4 +58,21 @@ async def held_on_its_way():
     await point(first).write_value(33.0)
 
 
+async def copy_without_a_majority():
+    """The copy has the write in time, and hears from a majority again only when the client has given up."""
+    session, before = await connected("c"), plant.value("c")
+    order("pause", "a", "b")
+    old = asyncio.create_task(outcome(point(session).write_value(11.0)))
+    await asyncio.sleep(PATIENCE)
+    order("resume", "a", "b")
+    assert await old in ("BadTimeout", "BadOutOfService")
+
+    async def saves_another():
+        return await outcome(point(session, "R01-RCP002").write_value(1.0)) == "Good"
+
+    # One copy's writes are saved in order.
+    await plant.eventually(saves_another)
+    assert plant.value("c") == before != 11.0
+
+
 plant.tell(globals())

@@ -26,8 +26,9 @@ const STALE_AFTER: Duration = Duration::from_secs(1);
 
 const TCP_ESTABLISHED: u8 = 1;
 
-/// A JSON body that arrived just now, from a client that is still there.
-pub struct FreshBody<T>(pub T);
+/// A JSON body that arrived just now, from a client that is still there, and how much longer that
+/// client waits, if it has said.
+pub struct FreshBody<T>(pub T, pub Option<Duration>);
 
 impl<T: DeserializeOwned> FromRequest<Service> for FreshBody<T> {
     type Rejection = Problem;
@@ -35,7 +36,8 @@ impl<T: DeserializeOwned> FromRequest<Service> for FreshBody<T> {
     async fn from_request(request: Request, service: &Service) -> Result<Self, Problem> {
         let connection = request.extensions().get::<Arc<Connection>>().cloned();
         let connection = connection.expect("the listener tracks every connection");
-        let limit = patience_of(&request).map_or(STALE_AFTER, |patience| patience.min(STALE_AFTER));
+        let patience = patience_of(&request).map(|patience| patience.min(STALE_AFTER));
+        let limit = patience.unwrap_or(STALE_AFTER);
         let bytes = read_body(request, service).await?;
         let is_fresh = |&waited: &Duration| waited < limit && !connection.is_late();
         let Some(waited) = client_has_waited(connection.socket).filter(is_fresh) else {
@@ -49,7 +51,7 @@ impl<T: DeserializeOwned> FromRequest<Service> for FreshBody<T> {
             let detail = "more changes are coming than this copy can take; nothing has changed";
             return Err(Problem::new(StatusCode::TOO_MANY_REQUESTS, detail));
         }
-        parse(&bytes).map(Self)
+        Ok(Self(parse(&bytes)?, patience.map(|patience| patience - waited)))
     }
 }
 

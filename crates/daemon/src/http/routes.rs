@@ -107,9 +107,9 @@ async fn read(
 async fn write(
     State(service): State<Service>,
     Extension(caller): Extension<Caller>,
-    FreshBody(request): FreshBody<WriteRequest>,
+    FreshBody(request, patience): FreshBody<WriteRequest>,
 ) -> Result<(StatusCode, Json<Written>), Problem> {
-    let written = service.write(&caller, request.points).await?;
+    let written = service.write(&caller, request.points, patience).await?;
     Ok((if written.saved { StatusCode::OK } else { StatusCode::ACCEPTED }, Json(written)))
 }
 
@@ -123,7 +123,7 @@ async fn act(
     State(service): State<Service>,
     Extension(caller): Extension<Caller>,
     id: Result<Path<String>, PathRejection>,
-    FreshBody(request): FreshBody<ActionRequest>,
+    FreshBody(request, _): FreshBody<ActionRequest>,
 ) -> Answer<ActionAnswer> {
     let Path(id) = id.map_err(|error| Problem::new(error.status(), error.body_text()))?;
     Ok(Json(service.act(&caller, &id, &request).await?))
@@ -137,7 +137,7 @@ async fn act(
 async fn handover(
     State(service): State<Service>,
     Extension(caller): Extension<Caller>,
-    FreshBody(request): FreshBody<HandoverRequest>,
+    FreshBody(request, _): FreshBody<HandoverRequest>,
 ) -> Answer<Status> {
     Ok(Json(service.hand_over(&caller, &request.to).await?))
 }

@@ -98,6 +98,7 @@ fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
         history: Default::default(),
         adapters: Adapters::new(&node.line),
         writes: Default::default(),
+        given_up_at: Vec::new(),
         actions: Default::default(),
         metrics: Metrics::new(node, &traffic),
     })

@@ -46,6 +46,8 @@ pub struct PointThread {
     pub history: History,
     pub adapters: Adapters,
     pub writes: Waiters<Written>,
+    /// When the client of a write stops waiting without hanging up, for those that have said.
+    pub given_up_at: Vec<(LocalTime, Ticket)>,
     pub actions: Waiters<Acted>,
     pub metrics: Metrics,
 }
@@ -83,6 +85,9 @@ impl PointThread {
     /// could give its old write a version.
     fn drop_abandoned_writes(&mut self, now: Now) {
         for (ticket, _) in self.writes.extract_if(.., |_, waiter| waiter.is_closed()) {
+            self.replica.handle_hang_up(now, ticket);
+        }
+        for (_, ticket) in self.given_up_at.extract_if(.., |(at, _)| *at <= now.local) {
             self.replica.handle_hang_up(now, ticket);
         }
     }

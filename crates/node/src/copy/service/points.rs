@@ -46,6 +46,7 @@ impl Service {
         &self,
         caller: &Caller,
         values: BTreeMap<String, f64>,
+        patience: Option<Duration>,
     ) -> Result<Written, Refusal> {
         let batch = values.iter().map(|(name, &value)| Ok((self.find(name)?, value)));
         let batch: Vec<_> = batch.collect::<Result<_, Refusal>>()?;
@@ -57,13 +58,17 @@ impl Service {
         };
         let change = Change::Write { points: &values };
         let points::Written { version, saved } =
-            self.on_behalf_of(caller, needs, change, self.save(batch), outcome).await?;
+            self.on_behalf_of(caller, needs, change, self.save(batch, patience), outcome).await?;
         let version = version.to_string();
         let versions = values.into_keys().map(|name| (name, version.clone()));
         Ok(Written { saved, versions: versions.collect() })
     }
 
-    async fn save(&self, batch: Vec<(PointId, f64)>) -> Result<points::Written, Refusal> {
+    async fn save(
+        &self,
+        batch: Vec<(PointId, f64)>,
+        patience: Option<Duration>,
+    ) -> Result<points::Written, Refusal> {
         let (began, line) = (Instant::now(), self.line());
         let deadline = line.timing.on_another_clock(line.timing.action_deadline);
         let answer = self.change(|thread, now| {
@@ -80,7 +85,9 @@ impl Service {
             if !batch.is_empty() && heard.contains(&None) && batch.iter().all(is_late) {
                 return Err(Error::OrderTooLate);
             }
-            Ok(enlist(thread.replica.handle_write(now, batch, &heard)?, &mut thread.writes))
+            let ticket = thread.replica.handle_write(now, batch, &heard)?;
+            thread.given_up_at.extend(patience.map(|patience| (now.local + patience, ticket)));
+            Ok(enlist(ticket, &mut thread.writes))
         });
         let result = wait_for(answer).await;
         self.lock().metrics.count_write(&result, began.elapsed());
