@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use reqwest::Response;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 
 use super::Error;
 use super::copy::parse;
@@ -17,14 +17,16 @@ pub const LONGEST_SILENCE: Duration = Duration::from_millis(2500);
 pub struct Watch {
     response: Response,
     unread: Vec<u8>,
+    /// Of the wait for more bytes. It stands even if that wait is given up and begun again.
+    deadline: Option<Instant>,
 }
 
 impl Watch {
     pub(super) fn new(response: Response) -> Self {
-        Self { response, unread: Vec::new() }
+        Self { response, unread: Vec::new(), deadline: None }
     }
 
-    /// At first every point, and then those that have changed, which may be none.
+    /// At first every point, and then those that have changed, which may be none. Nothing is lost if this is given up.
     pub async fn next(&mut self) -> Result<Readings, Error> {
         let mut searched = 0;
         loop {
@@ -43,7 +45,9 @@ impl Watch {
     }
 
     async fn fetch(&mut self) -> Result<(), Error> {
-        let chunk = timeout(LONGEST_SILENCE, self.response.chunk()).await;
+        let deadline = *self.deadline.get_or_insert_with(|| Instant::now() + LONGEST_SILENCE);
+        let chunk = timeout_at(deadline, self.response.chunk()).await;
+        self.deadline = None;
         let chunk = chunk.map_err(|_| Error::NoAnswer("the copy has fallen silent".into()))??;
         self.unread.extend(chunk.ok_or_else(|| Error::NoAnswer("the copy has hung up".into()))?);
         Ok(())
