@@ -4,7 +4,9 @@ use std::sync::LazyLock;
 use std::time::Instant;
 
 use baton_opcua::transport::chunk::{self, Hello};
-use baton_opcua::transport::{Channel, Identity, Opening, POLICIES, Peer, Result, messages};
+use baton_opcua::transport::{
+    Channel, Identity, Opening, POLICIES, Peer, Result, ServerKey, messages,
+};
 use bytes::BytesMut;
 use opcua::core::{RequestMessage, ResponseMessage};
 use opcua::crypto::{X509, X509Data};
@@ -89,5 +91,5 @@ fn take_chunk(channel: &mut Channel, chunk: &[u8]) -> Result<()> {
 fn identity(key_size: u32) -> Identity {
     let (certificate, key) =
         X509::cert_and_pkey(&X509Data { key_size, ..X509Data::sample_cert() }).unwrap();
-    Identity { certificate, key }
+    Identity { certificate, key: ServerKey::new(&key).unwrap() }
 }

@@ -9,39 +9,40 @@ use anyhow::{Context, Result, anyhow};
 use baton_adapter::Adapter;
 use baton_api::AdapterSettings;
 use baton_model::{ClientCertificates, OpcUa};
-use opcua::crypto::{CertificateStore, PrivateKey, X509, X509Data};
+use opcua::crypto::{PrivateKey, X509, X509Data};
+use opcua::types::{DateTime, StatusCode};
 use tempfile::NamedTempFile;
 
 use crate::settings::{application_name, application_uri};
-use crate::transport::{self, Identity, Peer};
+use crate::transport::{self, Identity, Peer, ServerKey};
 
 const CERTIFICATE_FILE: &str = "certificate.pem";
 const KEY_FILE: &str = "key.pem";
 const KEY_BITS: u32 = 2048;
 const DAYS: u32 = 3650;
-/// The library files each unknown certificate, so a stranger could fill the disk with them.
+const TRUSTED: &str = "trusted";
+const REJECTED: &str = "rejected";
+/// Each unknown certificate is filed, so a stranger could fill the disk with them.
 const MOST_UNKNOWN: usize = 64;
 
 pub struct Certificates {
     pub identity: Identity,
     /// It holds `trusted` and `rejected`.
     pub clients: PathBuf,
-    store: CertificateStore,
-    /// Where certificates go that nobody has looked at.
-    unknown: PathBuf,
+    rule: ClientCertificates,
 }
 
 impl Certificates {
     /// Makes whatever is missing.
     pub fn open(adapter: &Adapter, config: OpcUa) -> Result<Self> {
-        // Those let in unseen are kept apart, or they would still be trusted under a stricter rule.
-        let (clients, unknown) = match config.client_certificates {
-            ClientCertificates::Trusted => (adapter.state.clone(), "rejected"),
-            ClientCertificates::Any => (adapter.state.join("any"), "trusted"),
-        };
-        let mut store = CertificateStore::new(&clients);
-        store.set_trust_unknown_certs(config.client_certificates == ClientCertificates::Any);
-        store.ensure_pki_path().map_err(|error| anyhow!(error))?;
+        let clients = adapter.state.clone();
+        for dir in [TRUSTED, REJECTED].map(|name| clients.join(name)) {
+            fs::create_dir_all(&dir).with_context(|| format!("cannot make {}", dir.display()))?;
+        }
+        // An earlier release let each stranger choose most of its file's name.
+        for (path, certificate) in certificates_in(&clients.join(REJECTED)) {
+            fs::rename(&path, path.with_file_name(file_name(&certificate)))?;
+        }
 
         // The adapter's own directory may be read-only, and then has a certificate only if it was given one.
         let homes = [&adapter.dir, &adapter.state];
@@ -53,22 +54,42 @@ impl Certificates {
         let home = home.unwrap_or(&adapter.state);
         let identity = Identity {
             certificate: read(&home.join(CERTIFICATE_FILE), |pem| Ok(X509::from_pem(pem)?))?,
-            key: read(&home.join(KEY_FILE), |pem| Ok(PrivateKey::from_pem(pem)?))?,
+            key: read(&home.join(KEY_FILE), |pem| {
+                Ok(ServerKey::new(&PrivateKey::from_pem(pem)?)?)
+            })?,
         };
-        Ok(Self { identity, unknown: clients.join(unknown), clients, store })
+        Ok(Self { identity, clients, rule: config.client_certificates })
     }
 
     /// Whether an application may have a session. An unknown one is filed for an engineer to see.
-    pub fn vet(&self, Peer { certificate, policy, .. }: &Peer) -> transport::Result<()> {
-        let verdict = self.store.validate_or_reject_application_instance_cert(
-            certificate,
-            *policy,
-            None,
-            None,
-        );
-        keep_newest(&self.unknown);
-        Ok(verdict?)
+    pub fn vet(&self, Peer { certificate, .. }: &Peer) -> transport::Result<()> {
+        if self.rule == ClientCertificates::Trusted && !self.is_trusted(certificate) {
+            let rejected = self.clients.join(REJECTED);
+            // One that cannot be filed is refused all the same.
+            drop(fs::write(rejected.join(file_name(certificate)), certificate.as_byte_string()));
+            keep_newest(&rejected);
+            return Err(StatusCode::BadCertificateUntrusted);
+        }
+        Ok(certificate.is_time_valid(&DateTime::now().as_chrono())?)
     }
+
+    /// By what is in the files, whatever they are called.
+    fn is_trusted(&self, certificate: &X509) -> bool {
+        let (trusted, theirs) = (self.clients.join(TRUSTED), certificate.as_byte_string());
+        certificates_in(&trusted).any(|(_, known)| known.as_byte_string() == theirs)
+    }
+}
+
+/// Nothing in it is the client's to choose, so it cannot be made to look like another's.
+fn file_name(certificate: &X509) -> String {
+    format!("{}.der", certificate.thumbprint().as_hex_string())
+}
+
+fn certificates_in(dir: &Path) -> impl Iterator<Item = (PathBuf, X509)> + use<> {
+    let paths =
+        Vec::from_iter(fs::read_dir(dir).into_iter().flatten().flatten().map(|it| it.path()));
+    let files = paths.into_iter().filter(|path| path.extension().is_some_and(|it| it == "der"));
+    files.filter_map(|path| X509::from_der(&fs::read(&path).ok()?).ok().map(|it| (path, it)))
 }
 
 fn make_own(dir: &Path, adapter: &AdapterSettings, config: OpcUa) -> Result<()> {

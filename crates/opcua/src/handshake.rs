@@ -9,7 +9,7 @@ use std::time::Instant;
 use baton_adapter::{Adapter, lock};
 use baton_model::OpcUa;
 use opcua::core::{RequestMessage, ResponseMessage};
-use opcua::crypto::{create_signature_data, verify_signature_data};
+use opcua::crypto::verify_signature_data;
 use opcua::server::ServerHandle;
 use opcua::types::{
     ActivateSessionRequest, AnonymousIdentityToken, CloseSessionRequest, CreateSessionRequest,
@@ -198,7 +198,10 @@ impl Handshake {
         let certificates = self.certificates.clone();
         let vet = move |identity: &Identity| {
             certificates.vet(&peer)?;
-            Ok(create_signature_data(&identity.key, peer.policy, &theirs, &nonce)?)
+            let signature =
+                identity.key.sign(peer.policy, &[theirs.as_ref(), nonce.as_ref()].concat())?;
+            let algorithm = peer.policy.asymmetric_signature_algorithm().into();
+            Ok(SignatureData { algorithm, signature: signature.into() })
         };
         self.with_key(is_known, vet).await
     }

@@ -101,6 +101,11 @@ fn a_channel_and_a_session_are_only_for_the_application_that_has_their_key() {
 }
 
 #[test]
+fn trusting_a_certificate_by_its_thumbprint_trusts_no_look_alike() {
+    Plant::start("--opcua").play(ATTACKS, "look_alike");
+}
+
+#[test]
 fn a_chunk_that_is_altered_repeated_or_downgraded_ends_its_channel() {
     Plant::start("--opcua").play(ATTACKS, "tampering");
 }

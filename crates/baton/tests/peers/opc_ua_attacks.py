@@ -6,6 +6,7 @@ import hashlib
 import socket
 import struct
 import time
+from datetime import datetime, timedelta, timezone
 from pathlib import Path
 
 from asyncua import ua
@@ -16,8 +17,8 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import padding, rsa
 
 import plant
-from opc_ua import Screen, connected, dial, outcome, point, secure_client
-from plant import RECIPE
+from opc_ua import BROKEN, Screen, client, connected, dial, outcome, point, secure_client
+from plant import RECIPE, eventually, order
 
 POLICIES = b"http://opcfoundation.org/UA/SecurityPolicy#"
 # For each way in which a variant can hold another: its bytes before, at each level, and after.
@@ -210,6 +211,43 @@ async def borrowed_certificate():
     # And each activation needs a signature of the latest nonce.
     session._server_nonce = bytes(32)
     assert await outcome(session.activate_session("anyone", plant.TOKEN)) == "BadApplicationSignatureInvalid"
+
+
+async def look_alike():
+    """A stranger puts a real client's thumbprint, which is public, in the name of its own certificate."""
+    plant.reconfigure("[opcua]", '[opcua]\nclient_certificates = "trusted"')
+    files = plant.adapter_dir("a", "opcua")
+
+    def make(stem, common_name):
+        key, now = rsa.generate_private_key(65537, 2048), datetime.now(timezone.utc)
+        name = x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, common_name)])
+        unsigned = x509.CertificateBuilder(name, name, key.public_key(), 1, now - timedelta(1), now + timedelta(1))
+        certificate = unsigned.sign(key, hashes.SHA256())
+        Path(f"{stem}.der").write_bytes(certificate.public_bytes(serialization.Encoding.DER))
+        form = serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+        Path(f"{stem}.pem").write_bytes(key.private_bytes(*form))
+        return certificate.fingerprint(hashes.SHA1()).hex()
+
+    async def verdict_on(stem):
+        session = client("a")
+        await session.set_security(SecurityPolicyBasic256Sha256, f"{stem}.der", f"{stem}.pem", None, files / "certificate.pem")
+        return await outcome(session.connect())
+
+    async def refuses(stem):
+        with contextlib.suppress(*BROKEN):
+            return await verdict_on(stem) == "BadCertificateUntrusted"
+
+    thumbprint = make("real", "scada")
+    other = make("stranger", f"scada [{thumbprint}].der")
+    # As an earlier release filed it.
+    (files / f"rejected/scada [{thumbprint}].der [{other}].der").write_bytes(Path("stranger.der").read_bytes())
+    order("restart", "a.opcua")
+    await eventually(lambda: refuses("real"))
+    assert await refuses("stranger")
+    for path in files.glob(f"rejected/*{thumbprint}*"):
+        path.rename(files / "trusted" / f"scada [{thumbprint}].der")
+    assert [path.name for path in files.glob("rejected/*")] == [f"{other}.der"]
+    assert await verdict_on("real") == "Good" and await refuses("stranger")
 
 
 async def tampering():

@@ -1,12 +1,12 @@
 //! The chunks that open and renew a channel, which take RSA: milliseconds for each block (6.7.4).
 
 use opcua::core::RequestMessage;
-use opcua::crypto::{KeySize, PrivateKey, PublicKey, SecurityPolicy, Thumbprint, X509};
+use opcua::crypto::{KeySize, PublicKey, SecurityPolicy, Thumbprint, X509};
 use opcua::types::{OpenSecureChannelRequest, StatusCode};
 
 use super::chunk::{self, Fields};
 use super::symmetric::{pad, unpad};
-use super::{Result, messages, require};
+use super::{Result, ServerKey, messages, require};
 
 /// Those that the standard has not withdrawn.
 pub const POLICIES: [SecurityPolicy; 3] = [
@@ -25,7 +25,7 @@ pub struct Identity {
     /// What clients trust.
     pub certificate: X509,
     /// Its secret half.
-    pub key: PrivateKey,
+    pub key: ServerKey,
 }
 
 /// The application at the other end of an encrypted channel. It has shown that it has the key.
@@ -93,12 +93,10 @@ impl Identity {
         let mut chunk = head([policy.to_uri().as_bytes(), ours.as_ref(), theirs.value()], &[]);
         let block = policy.asymmetric_padding_info(key).block_size;
         let mut secret = pad(plain, self.key.size(), block, key.size() > SHORT_KEY);
-        let mut signature = vec![0; self.key.size()];
-        let mut sealed = vec![0; (secret.len() + signature.len()) / block * key.size()];
+        let mut sealed = vec![0; (secret.len() + self.key.size()) / block * key.size()];
         let size = chunk.len() + sealed.len();
         chunk::set_size(&mut chunk, size);
-        policy.asymmetric_sign(&self.key, &[&chunk[..], &secret].concat(), &mut signature)?;
-        secret.extend(signature);
+        secret.extend(self.key.sign(*policy, &[&chunk[..], &secret].concat())?);
         policy.asymmetric_encrypt(key, &secret, &mut sealed)?;
         Ok([chunk, sealed].concat())
     }
@@ -107,11 +105,9 @@ impl Identity {
     fn decrypt(&self, peer: &Peer, head: &[u8], sealed: &[u8]) -> Result<Vec<u8>> {
         let (failed, block) = (StatusCode::BadSecurityChecksFailed, self.key.size());
         require(sealed.len().is_multiple_of(block) && sealed.len() <= MOST_BLOCKS * block, failed)?;
-        let mut secret = vec![0; sealed.len()];
-        let size =
-            peer.policy.asymmetric_decrypt(&self.key, sealed, &mut secret).or(Err(failed))?;
-        let signed = size.checked_sub(peer.key.size()).ok_or(failed)?;
-        let (padded, signature) = secret[..size].split_at(signed);
+        let secret = self.key.decrypt(peer.policy, sealed)?;
+        let signed = secret.len().checked_sub(peer.key.size()).ok_or(failed)?;
+        let (padded, signature) = secret.split_at(signed);
         let text = [head, padded].concat();
         peer.policy.asymmetric_verify_signature(&peer.key, &text, signature).or(Err(failed))?;
         unpad(padded, block > SHORT_KEY).map(Vec::from)

@@ -9,12 +9,14 @@ pub mod messages;
 
 mod asymmetric;
 mod channel;
+mod key;
 mod symmetric;
 
 use opcua::types::StatusCode;
 
 pub use self::asymmetric::{Application, Identity, Opening, POLICIES, Peer, leaf_of};
 pub use self::channel::Channel;
+pub use self::key::ServerKey;
 
 /// An error is what the client is told before its connection is closed.
 pub type Result<T> = std::result::Result<T, StatusCode>;
