@@ -105,6 +105,9 @@ Those that are still open are in the README's known issues.
 - [A line whose device ignores writes is healthy](unanswered-writes-look-healthy.md)
 - [A long dose turns unknown while it runs](running-dose-turns-unknown.md)
 - [The guide says that a watchdog trips more motors than it does](watchdog-trips-only-its-own-motors.md)
+- [The Sparkplug node goes on showing old values when its stream from the copy has stalled](sparkplug-watch-goes-silent.md)
+- [A restarted Sparkplug adapter repeats its `bdSeq`](sparkplug-repeats-its-birth-number.md)
+
 ## Security, crashes and hangs
 
 - [A change to one token gave every other its shares anew](token-change-resets-every-share.md)
@@ -121,3 +124,5 @@ Those that are still open are in the README's known issues.
 - [`baton up` dies of its output, or hangs on it](up-dies-or-hangs-on-its-output.md)
 - [A node or an adapter cannot end while nobody reads its diagnostics](sigterm-hangs-on-stalled-diagnostics.md)
 - [`baton up --respawn` gives a node up after one failed start](up-gives-up-respawning.md)
+- [The OPC UA server's RSA takes a time that depends on its secrets](opc-ua-rsa-is-not-constant-time.md)
+- [Trusting one OPC UA client's certificate trusts a stranger's too](look-alike-certificate-is-trusted.md)

@@ -1,7 +1,7 @@
 //! What the adapters have in common. An adapter is a program that speaks another protocol for one copy.
 //!
 //! It is a client of the copy's HTTP API like any other, and has only a viewer's token of its own.
-//! It learns its settings and the catalog from the copy, and keeps no state, so ending it is the
+//! It learns its settings and the catalog from the copy, and keeps next to no state, so ending it is the
 //! cure for whatever goes wrong in it.
 
 mod catalog;

@@ -14,10 +14,6 @@ const REBIRTH: &str = "Node Control/Rebirth";
 const HOLDER: &str = "Properties/Holder";
 const EPOCH: &str = "Properties/Epoch";
 
-/// Each of up to five copies has its own share of the 256 birth numbers, so that a host never
-/// takes the last holder's late death for that of its successor.
-const BIRTH_NUMBERS_EACH: u8 = 51;
-
 // The only qualities that Sparkplug has.
 const BAD: u32 = 0;
 const GOOD: u32 = 192;
@@ -32,7 +28,6 @@ pub(crate) struct EdgeNode<'a> {
     settings: &'a AdapterSettings,
     group: &'a str,
     catalog: &'a Catalog,
-    connections: u64,
     birth_number: u8,
     sequence: u8,
     /// What the copy last said of each point, and what hosts were last told.
@@ -52,7 +47,6 @@ impl<'a> EdgeNode<'a> {
             settings,
             group,
             catalog,
-            connections: 0,
             birth_number: 0,
             sequence: 0,
             latest: vec![Told { value: None, quality: BAD }; catalog.ids().len()],
@@ -78,11 +72,8 @@ impl<'a> EdgeNode<'a> {
     }
 
     /// The will of a new connection.
-    pub fn next_will(&mut self) -> Message {
-        let turn = (self.connections % u64::from(BIRTH_NUMBERS_EACH)) as u8;
-        let earlier = self.settings.copies.iter().take_while(|&copy| *copy != self.settings.copy);
-        self.birth_number = earlier.count() as u8 * BIRTH_NUMBERS_EACH + turn;
-        self.connections += 1;
+    pub fn next_will(&mut self, birth_number: u8) -> Message {
+        self.birth_number = birth_number;
         self.death_at(None)
     }
 

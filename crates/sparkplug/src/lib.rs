@@ -7,6 +7,7 @@
 pub mod edge_node;
 pub mod inbox;
 
+mod birth_numbers;
 mod broker;
 
 use std::pin::pin;
@@ -19,6 +20,7 @@ use baton_api::{CopyState, State, WatchRequest};
 use baton_model::Mqtt;
 use tokio::time::sleep;
 
+use self::birth_numbers::BirthNumbers;
 use self::broker::Connection;
 use self::edge_node::EdgeNode;
 
@@ -36,6 +38,7 @@ const SLOWEST_WATCH: Duration = Duration::from_secs(10);
 pub async fn serve(adapter: Arc<Adapter>) -> Result<()> {
     let config = adapter.settings.mqtt.as_ref().context("the line's file has no [mqtt]")?;
     let mut node = EdgeNode::new(&adapter.settings, &config.group, &adapter.catalog);
+    let mut numbers = BirthNumbers::open(&adapter.settings, &adapter.state);
     let mut stopping = pin!(adapter.stopping());
     loop {
         let dialled = tokio::select! {
@@ -43,7 +46,9 @@ pub async fn serve(adapter: Arc<Adapter>) -> Result<()> {
             () = &mut stopping => return Ok(()),
             dialled = dial_as_holder(&adapter, config) => dialled,
         };
-        if let Err(error) = async { publish(&adapter, config, &mut node, dialled?).await }.await {
+        let session =
+            async { publish(&adapter, config, &mut node, dialled?, numbers.take()).await };
+        if let Err(error) = session.await {
             adapter.report(Some(format!("nothing is published to the MQTT broker: {error:#}")));
             tokio::select! {
                 () = &mut stopping => return Ok(()),
@@ -74,8 +79,9 @@ async fn publish(
     config: &Mqtt,
     node: &mut EdgeNode<'_>,
     mut broker: Connection,
+    birth_number: u8,
 ) -> Result<()> {
-    broker.sign_in(node.client_id(), node.next_will(), node.commands_topic()).await?;
+    broker.sign_in(node.client_id(), node.next_will(birth_number), node.commands_topic()).await?;
     tracing::info!("publishes to the MQTT broker");
     let result = keep_publishing(adapter, config, node, &mut broker).await;
     result.and(broker.sign_out(node.death()).await)

@@ -29,6 +29,11 @@ fn a_holder_that_leaves_on_purpose_publishes_its_own_death() {
 }
 
 #[test]
+fn an_adapter_that_is_restarted_goes_on_counting_its_births() {
+    small("").play(STORIES, "restarts");
+}
+
+#[test]
 fn a_bad_broker_or_host_costs_nothing_but_its_data() {
     small("").play_without_losing_a_cycle(STORIES, "bad_broker");
 }

@@ -167,6 +167,17 @@ async def farewells():
     assert historian.farewells[-1] == session
 
 
+async def restarts():
+    await start_broker()
+    historian = Historian()
+    await historian.follows_a_write("a", 1.0)
+    for _ in range(2):
+        session, holder = historian.births[-1]
+        order("restart", f"{holder}.sparkplug")
+        await historian.sees(lambda: session in historian.deaths and historian.session is not None)
+        assert historian.births[-1] == (session + 1, holder), historian.births
+
+
 async def bad_broker():
     """It is absent, frozen, killed, and then not a broker at all. A host sends nonsense."""
     rng = random.Random(1)
