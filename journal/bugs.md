@@ -110,6 +110,7 @@ Those that are still open are in the README's known issues.
 
 ## Security, crashes and hangs
 
+- [A token was called revoked, and still worked at one copy](revocation-misses-a-host.md)
 - [A change to one token gave every other its shares anew](token-change-resets-every-share.md)
 - [A viewer kept every new client out](viewer-shuts-the-door.md)
 - [A revoked token's watch went on](revoked-watch-goes-on.md)

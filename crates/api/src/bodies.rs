@@ -133,6 +133,13 @@ pub struct Identity {
     pub role: Role,
 }
 
+/// Which tokens a copy accepts.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct TokensInForce {
+    /// A digest of them all, which is the same at copies that accept the same.
+    pub fingerprint: String,
+}
+
 /// All that a line has.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Catalog {

@@ -56,6 +56,11 @@ impl ApiTokens {
         toml::from_str(text)
     }
 
+    /// What a copy that has taken these up says of them.
+    pub fn fingerprint(&self) -> String {
+        hex::encode(sha256(&self.to_text()))
+    }
+
     /// The text of the file.
     pub fn to_text(&self) -> String {
         let tokens = toml::to_string(self).expect("names and hex are valid TOML");

@@ -5,6 +5,7 @@
 
 mod adapters;
 mod certificates;
+mod revocation;
 mod rotation;
 mod tokens;
 
@@ -12,6 +13,7 @@ use std::collections::BTreeSet;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use baton_files::layout::{LineDir, PlantDir};
@@ -24,6 +26,9 @@ pub use rotation::Step;
 use crate::files;
 use crate::init::is_split;
 use crate::manifest::{Manifest, Process};
+
+/// How often a node is asked whether it has taken a change up.
+const POLL: Duration = Duration::from_millis(250);
 
 /// The directory in which `baton init` ran, locked against other changes to its credentials.
 pub struct Credentials {

@@ -15,12 +15,11 @@ use baton_wire::{ArbiterKey, Editions, NodeKey, PublicKey, PublicKeys};
 use futures_util::future::join_all;
 use tokio::time::sleep;
 
-use super::Credentials;
+use super::{Credentials, POLL};
 use crate::client::{LineClient, Link};
 use crate::files;
 use crate::manifest::Process;
 
-const POLL: Duration = Duration::from_millis(250);
 /// Longer than any lease, so that none that an old key signed is still in use.
 const LEASES_RUN_OUT: Duration = Duration::from_secs(3);
 

@@ -1,4 +1,4 @@
-//! Making and revoking bearer tokens.
+//! Making bearer tokens.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
@@ -22,7 +22,8 @@ impl Credentials {
         read().with_context(|| format!("cannot use {}", path.display()))
     }
 
-    /// Makes a token that is good on these lines. It is kept nowhere, so this is its only showing.
+    /// Makes a token that is good on these lines once it has been [spread](Self::spread). It is kept
+    /// nowhere, so this is its only showing.
     pub fn add_token(
         &self,
         lines: &[&str],
@@ -50,37 +51,24 @@ impl Credentials {
         Ok(token)
     }
 
-    /// Revokes a token on these lines. Commands cannot do without the manifest's own, so that one is
-    /// replaced, on every line, and then the answer is `true`.
-    pub fn revoke_token(&mut self, lines: &[&str], name: &str) -> Result<bool> {
-        let mut grants = Vec::new();
-        for line in lines {
-            grants.extend(self.tokens(line)?.remove(name));
-        }
-        ensure!(!grants.is_empty(), "there is no token for {name}: see `baton token list`");
-        if !grants.iter().any(|grant| grant.is_for(&self.manifest.token)) {
-            return self.set_grant(lines, name, None).map(|()| false);
-        }
-        let token = provision::new_api_token();
-        let grant = Grant::new(&token, Role::Engineer, None);
-        let changed = self.set_grant(&self.manifest.lines(), name, Some(&grant));
-        // Even if it has not reached every host, the files here now know only the new one.
-        self.manifest.token = token;
-        self.manifest.renew_console_link(&self.dir)?;
-        self.manifest.save(&self.dir)?;
-        changed.map(|()| true)
+    /// Carries a change to the hosts, and returns once their copies have had time to read it.
+    pub fn spread(&self) -> Result<()> {
+        let distributed = self.distribute();
+        thread::sleep(RELOAD_EVERY * 5 / 4);
+        distributed
     }
 
-    /// Returns once the copies that read these files have had time to.
-    fn set_grant(&self, lines: &[&str], name: &str, grant: Option<&Grant>) -> Result<()> {
-        for line in lines {
+    pub(super) fn set_grant(
+        &self,
+        lines: &[&str],
+        name: &str,
+        grant: Option<&Grant>,
+    ) -> Result<()> {
+        lines.iter().try_for_each(|line| {
             let mut tokens = self.tokens(line)?;
             tokens.remove(name);
             tokens.extend(grant.map(|grant| (name.to_owned(), grant.clone())));
-            self.publish(line, LineDir::api_tokens, &ApiTokens(tokens).to_text())?;
-        }
-        self.distribute()?;
-        thread::sleep(RELOAD_EVERY * 5 / 4);
-        Ok(())
+            self.publish(line, LineDir::api_tokens, &ApiTokens(tokens).to_text())
+        })
     }
 }

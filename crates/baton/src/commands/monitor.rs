@@ -61,6 +61,7 @@ pub fn run(Args { out, name, every, target, format }: Args) -> Result<ExitCode> 
     if !out.join("token").exists() {
         let token = credentials.add_token(&lines, &name, Role::Viewer, None, None)?;
         files::write_private(&out.join("token"), token.as_bytes())?;
+        credentials.spread()?;
         if credentials.needs_distributing() {
             print::warning("a host accepts the token once its share has been copied there");
         }

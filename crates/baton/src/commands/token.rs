@@ -9,6 +9,7 @@ use anyhow::{Result, ensure};
 use baton_admin::credentials::{Credentials, Role};
 use serde_json::json;
 
+use crate::block_on;
 use crate::print::{self, Format, count};
 use crate::target::CredentialsTarget;
 
@@ -40,7 +41,7 @@ enum Command {
         #[arg(long, value_name = "TIME", value_parser = from_now)]
         expires_in: Option<SystemTime>,
     },
-    /// Make a token useless. The one in processes.json is replaced by a new one
+    /// Make a token useless, and fail unless every copy confirms it. The one in processes.json is replaced by a new one
     Revoke {
         /// Whose
         name: String,
@@ -58,17 +59,20 @@ pub fn run(Args { command, target, format }: Args) -> Result<ExitCode> {
             let token = credentials.add_token(&lines, &name, role, rate, expires)?;
             let expires = expires.map(date);
             let report = json!({ "name": name, "role": role, "token": token, "expires": expires });
+            // The token is shown even if some host is out of reach, since there is no second chance.
+            let spread = credentials.spread();
             format.report(&report, &token)?;
+            spread?;
+            if credentials.needs_distributing() {
+                print::warning("a host accepts the token once its share has been copied there");
+            }
         }
         Command::Revoke { name } => {
-            let replaced = credentials.revoke_token(&lines, &name)?;
+            let replaced = block_on(credentials.revoke_token(&lines, &name))?;
             let more = if replaced { ", and processes.json has a new one" } else { "" };
             let report = json!({ "name": name, "replaced": replaced });
             format.report(&report, format!("The token of {name} is revoked{more}."))?;
         }
-    }
-    if credentials.needs_distributing() {
-        print::warning("this takes effect on a host once its share has been copied there");
     }
     Ok(ExitCode::SUCCESS)
 }

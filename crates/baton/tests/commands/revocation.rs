@@ -3,7 +3,9 @@
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 
-use crate::harness::{Plant, RECIPE, block_on};
+use baton_admin::client::CopyClient;
+
+use crate::harness::{Plant, RECIPE, Remote, block_on, eventually};
 
 /// The lines of a watch, begun on a connection that another token has used.
 fn watch_after(plant: &Plant, first: &str, watcher: &str) -> impl Iterator<Item = String> + use<> {
@@ -34,4 +36,27 @@ fn a_watch_ends_with_its_own_token_whoever_used_its_connection_before() {
     assert!(!shows(anns, 73.25), "ann saw what was written after her token was revoked");
     // Her connection has now been closed, and so his would have been.
     assert!(shows(bobs, 74.25));
+}
+
+#[test]
+fn a_revocation_that_misses_a_host_fails_names_it_and_can_be_repeated() {
+    let remote = Remote::start("");
+    let site = &remote.site;
+    let token =
+        site.ok(&format!("token add ann --role operator {}", remote.carrying_to(&[1, 2, 3])));
+    let manifest = site.manifest();
+    let accepted = || -> Vec<_> {
+        let accepts = |copy| block_on(CopyClient::new(copy, token.trim()).status()).is_ok();
+        manifest.copies("line-01").map(accepts).collect()
+    };
+    eventually(|| (accepted() == [true; 3]).then_some(()).ok_or("the new token".into()));
+
+    let missed = format!("may still work at line-01/b ({}):", site.address(2));
+    site.fails(&format!("token revoke ann {}", remote.carrying_to(&[1, 3])), &missed);
+    assert_eq!(accepted(), [false, true, false]);
+    site.fails("token revoke anne", "no token for anne");
+
+    site.ok(&format!("token revoke ann {}", remote.carrying_to(&[2])));
+    assert_eq!(accepted(), [false; 3]);
+    site.fails("token revoke ann", "no token for ann");
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use baton_admin::client::Link;
 use nix::sys::signal::Signal;
 
-use crate::harness::{Plant, SMALL, Site, block_on, copy_tree, eventually, files_under};
+use crate::harness::{Plant, Remote, Site, block_on, copy_tree, eventually, files_under};
 
 /// The plant's keys and certificates, apart from the authority's.
 fn secrets(site: &Site) -> Vec<String> {
@@ -76,17 +76,10 @@ fn a_rotation_waits_for_a_node_that_is_down_and_goes_on_after_an_interruption() 
 
 #[test]
 fn across_hosts_each_step_is_carried_by_the_command_that_is_given() {
-    let site = Site::new();
-    let hosts = [1, 2, 3].map(|host| site.address(host));
-    site.ok(&format!("init plant {SMALL} --hosts {}", hosts.join(",")));
-    copy_tree(&site.path("plant/hosts"), &site.path("far"));
-    let _running =
-        hosts.map(|h| site.spawn(&format!("up far/{h} --first-start plant/first-start/{h}")));
-    site.wait_for_health("healthy");
-
+    let remote = Remote::start("");
+    let site = &remote.site;
     site.fails("rotate --patience 3s", "with the files that are here");
-    fs::write(site.path("carry"), "for h in far/*; do cp -r plant/hosts/${h#far/}/lines $h; done")
-        .unwrap();
-    assert_eq!(site.json("rotate --distribute sh<carry")["editions"]["line-01"], 1);
+    let rotation = site.json(&format!("rotate {}", remote.carrying_to(&[1, 2, 3])));
+    assert_eq!(rotation["editions"]["line-01"], 1);
     site.wait_for_health("healthy");
 }

@@ -9,7 +9,7 @@ use axum::{Extension, Json};
 use baton_api::{
     ActionAnswer, ActionRequest, AdapterAnswer, AdapterKind, AdapterReport, Catalog,
     HandoverRequest, Identity, PassDelivery, Problem, ReadRequest, Readings, Status, TokenDelivery,
-    TokenRequest, WriteRequest, Written,
+    TokenRequest, TokensInForce, WriteRequest, Written,
 };
 use baton_node::access::Caller;
 use baton_node::copy::Service;
@@ -38,6 +38,7 @@ pub fn documented() -> OpenApiRouter<Service> {
     OpenApiRouter::with_openapi(Preamble::openapi())
         .routes(routes!(status))
         .routes(routes!(me))
+        .routes(routes!(tokens))
         .routes(routes!(catalog))
         .routes(routes!(read))
         .routes(routes!(write))
@@ -69,6 +70,15 @@ async fn status(State(service): State<Service>) -> Json<Status> {
 )]
 async fn me(Extension(caller): Extension<Caller>) -> Json<Identity> {
     Json(Identity { name: caller.name().to_owned(), role: caller.role() })
+}
+
+/// Which tokens this copy accepts, so that a revocation can be confirmed. It answers in every state.
+#[utoipa::path(
+    get, path = "/v1/tokens",
+    responses((status = OK, body = TokensInForce, description = "Their fingerprint.")),
+)]
+async fn tokens(State(service): State<Service>) -> Json<TokensInForce> {
+    Json(TokensInForce { fingerprint: service.access().fingerprint() })
 }
 
 /// The line's points, loops and actuators.

@@ -22,7 +22,11 @@ pub use self::account::{Caller, MAX_BODY};
 use self::sign_in::SignIn;
 use crate::node::{Live, Node};
 
-type Accounts = BTreeMap<Digest, Arc<Account>>;
+#[derive(Clone, Default)]
+struct Accounts {
+    by_digest: BTreeMap<Digest, Arc<Account>>,
+    fingerprint: String,
+}
 
 /// The tokens that a copy accepts at this moment.
 pub struct Access {
@@ -36,9 +40,9 @@ pub struct Access {
 impl Access {
     /// Reads the line's tokens, now and whenever their file changes.
     pub fn watch(node: &Node, changes_dir: &Path) -> Result<Self> {
-        let (path, mut last) = (node.line_dir.api_tokens(), Accounts::new());
+        let (path, mut last) = (node.line_dir.api_tokens(), Accounts::default());
         let accounts = node.housekeeping.watch(vec![path.clone()], move || {
-            last = accounts(read_text(&path, ApiTokens::from_text)?, &last);
+            last = last.followed_by(read_text(&path, ApiTokens::from_text)?);
             Ok(last.clone())
         })?;
         let sign_in = SignIn::new(node, changes_dir)?;
@@ -52,12 +56,17 @@ impl Access {
 
     /// When a token expires or expired, if it is ours and has a limit.
     pub fn expiry_of(&self, token: &str) -> Option<SystemTime> {
-        self.accounts.load().get(&sha256(token))?.grant.expires
+        self.accounts.load().by_digest.get(&sha256(token))?.grant.expires
     }
 
     /// The caller's role, unless its token has been revoked or has expired since it was shown.
     pub fn role_of(&self, caller: &Caller) -> Option<Role> {
         self.account(&caller.account.grant.sha256).map(|account| account.grant.role)
+    }
+
+    /// The [fingerprint](ApiTokens::fingerprint) of the tokens that are in force.
+    pub fn fingerprint(&self) -> String {
+        self.accounts.load().fingerprint.clone()
     }
 
     /// The least role that may write `point`.
@@ -69,18 +78,22 @@ impl Access {
     }
 
     fn account(&self, digest: &Digest) -> Option<Arc<Account>> {
-        let account = self.accounts.load().get(digest)?.clone();
+        let account = self.accounts.load().by_digest.get(digest)?.clone();
         account.grant.expires.is_none_or(|expires| clock::wall() < expires).then_some(account)
     }
 }
 
-/// A token that has not changed keeps its account, and so what it has used of its shares.
-fn accounts(ApiTokens(grants): ApiTokens, earlier: &Accounts) -> Accounts {
-    let account = |(name, grant): (String, Grant)| {
-        let kept = earlier.get(&grant.sha256).filter(|old| old.name == name && old.grant == grant);
-        (grant.sha256, kept.cloned().unwrap_or_else(|| Account::new(name, grant).into()))
-    };
-    grants.into_iter().map(account).collect()
+impl Accounts {
+    /// A token that has not changed keeps its account, and so what it has used of its shares.
+    fn followed_by(&self, tokens: ApiTokens) -> Self {
+        let account = |(name, grant): (String, Grant)| {
+            let old = self.by_digest.get(&grant.sha256);
+            let kept = old.filter(|old| old.name == name && old.grant == grant);
+            (grant.sha256, kept.cloned().unwrap_or_else(|| Account::new(name, grant).into()))
+        };
+        let fingerprint = tokens.fingerprint();
+        Self { by_digest: tokens.0.into_iter().map(account).collect(), fingerprint }
+    }
 }
 
 /// Tuning, and the points in which control keeps its own records.

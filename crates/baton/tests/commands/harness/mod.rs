@@ -1,6 +1,7 @@
 //! What the tests of the commands share.
 
 mod plant;
+mod remote;
 mod site;
 
 use std::path::{Path, PathBuf};
@@ -15,6 +16,7 @@ use nix::unistd::Pid;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 pub use self::plant::Plant;
+pub use self::remote::Remote;
 pub use self::site::{Running, Site};
 
 /// A written point that takes 0 to 100 and moves nothing.

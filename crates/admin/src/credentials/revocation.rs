@@ -1,0 +1,115 @@
+//! Revoking a bearer token, which is done only when every copy says so.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use baton_files::provision;
+use baton_files::tokens::ApiTokens;
+use futures_util::future::{join_all, try_join_all};
+use tokio::time::sleep;
+
+use super::{Credentials, Grant, POLL, Role};
+use crate::client::{CopyClient, Error, TokensInForce};
+use crate::files;
+use crate::init::is_split;
+use crate::manifest::Process;
+
+/// Copies read their files every second.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// The names, each with its line, that are gone from the files here but perhaps not from every copy.
+/// It tells a command that is being repeated from one whose name is mistyped.
+type Unconfirmed = BTreeSet<(String, String)>;
+
+impl Credentials {
+    /// Revokes a token on these lines. Commands cannot do without the manifest's own, so that one is
+    /// replaced, on every line, and then the answer is `true`.
+    ///
+    /// It fails, and can be repeated, unless every copy is then known to refuse the token.
+    pub async fn revoke_token(&mut self, lines: &[&str], name: &str) -> Result<bool> {
+        let entry = |line: &&str| ((*line).to_owned(), name.to_owned());
+        let (mut unconfirmed, mut is_ours) = (self.unconfirmed()?, false);
+        for line in lines {
+            if let Some(grant) = self.tokens(line)?.get(name) {
+                is_ours |= grant.is_for(&self.manifest.token);
+                unconfirmed.insert(entry(line));
+            }
+        }
+        let is_due = |line: &&str| unconfirmed.contains(&entry(line));
+        let mut due: Vec<_> = lines.iter().copied().filter(is_due).collect();
+        ensure!(!due.is_empty(), "there is no token for {name}: see `baton token list`");
+        files::write_json(&self.unconfirmed_path(), &unconfirmed)?;
+        if is_ours {
+            self.replace_own_token(name)?;
+            due = self.manifest.lines();
+        } else {
+            self.set_grant(&due, name, None)?;
+        }
+        self.distribute_and_confirm_tokens(&due).await?;
+        due.iter().for_each(|line| _ = unconfirmed.remove(&entry(line)));
+        files::write_json(&self.unconfirmed_path(), &unconfirmed)?;
+        Ok(is_ours)
+    }
+
+    /// Fails, and names the copies, unless all of these lines accept just the tokens that are here.
+    pub(super) async fn distribute_and_confirm_tokens(&self, lines: &[&str]) -> Result<()> {
+        // Even if that fails, the operator needs to know where.
+        let distributed = self.distribute();
+        let deadline = Instant::now() + PATIENCE;
+        let behind = lines.iter().map(|line| self.copies_with_other_tokens(line, deadline));
+        let behind = try_join_all(behind).await?.concat();
+        ensure!(
+            behind.is_empty(),
+            "what was withdrawn may still work at {}: see that each is running, with the share that \
+             is here, and run this again",
+            behind.join(", ")
+        );
+        distributed
+    }
+
+    async fn copies_with_other_tokens(&self, line: &str, deadline: Instant) -> Result<Vec<String>> {
+        let wanted = ApiTokens(self.tokens(line)?).fingerprint();
+        let ask = async |copy: &Process| {
+            let has_them = self.comes_to_accept(copy, &wanted, deadline).await;
+            (!has_them).then(|| format!("{} ({})", copy.process_id(), copy.address))
+        };
+        Ok(join_all(self.manifest.copies(line).map(ask)).await.into_iter().flatten().collect())
+    }
+
+    async fn comes_to_accept(&self, copy: &Process, fingerprint: &str, deadline: Instant) -> bool {
+        let client = CopyClient::new(copy, &self.manifest.token);
+        let reads_our_files = !is_split(&self.dir) && copy.address.is_loopback();
+        loop {
+            match client.get::<TokensInForce>("/v1/tokens").await {
+                Ok(theirs) if theirs.fingerprint == fingerprint => return true,
+                // It is stopped, and will read them when it runs.
+                Err(Error::NotSent(_) | Error::NoAnswer(_)) if reads_our_files => return true,
+                _ if Instant::now() >= deadline => return false,
+                _ => sleep(POLL).await,
+            }
+        }
+    }
+
+    fn replace_own_token(&mut self, name: &str) -> Result<()> {
+        let token = provision::new_api_token();
+        let grant = Grant::new(&token, Role::Engineer, None);
+        let changed = self.set_grant(&self.manifest.lines(), name, Some(&grant));
+        // Even if it has not reached every line's file, some now know only the new one.
+        self.manifest.token = token;
+        self.manifest.renew_console_link(&self.dir)?;
+        self.manifest.save(&self.dir)?;
+        changed
+    }
+
+    fn unconfirmed(&self) -> Result<Unconfirmed> {
+        let path = self.unconfirmed_path();
+        let listed = path.exists().then(|| files::read_json(&path, "a list of revocations"));
+        Ok(listed.transpose()?.unwrap_or_default())
+    }
+
+    fn unconfirmed_path(&self) -> PathBuf {
+        self.dir.join("unconfirmed-revocations.json")
+    }
+}
