@@ -110,6 +110,9 @@ Those that are still open are in the README's known issues.
 
 ## Security, crashes and hangs
 
+- [An old disk's adapter token read recipes after a rotation](rotation-leaves-the-adapters-token.md)
+- [Rotating a plant's only line replaced the arbiter's key unasked](rotating-one-line-replaces-the-arbiter.md)
+- [A rotation reported new keys, and left the old ones](rotation-keeps-a-stolen-key.md)
 - [A token was called revoked, and still worked at one copy](revocation-misses-a-host.md)
 - [A change to one token gave every other its shares anew](token-change-resets-every-share.md)
 - [A viewer kept every new client out](viewer-shuts-the-door.md)

@@ -49,6 +49,10 @@ pub struct CredentialsTarget {
 }
 
 impl CredentialsTarget {
+    pub fn is_whole_plant(&self) -> bool {
+        self.line.is_none()
+    }
+
     pub fn open(self) -> Result<(Credentials, Vec<String>)> {
         let credentials = Credentials::open(plant_dir(self.plant.as_deref()), self.distribute)?;
         let lines = match self.line {

@@ -3,6 +3,7 @@
 use std::fs;
 use std::num::NonZeroU32;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use baton_api::{AdapterCredentials, AdapterKind, CREDENTIALS_FILE};
@@ -11,14 +12,18 @@ use baton_files::provision;
 use baton_files::tokens::ApiTokens;
 use baton_model::Line;
 use rayon::prelude::*;
+use tokio::time::sleep;
 
 use super::{Credentials, Grant, Role};
 use crate::files;
 use crate::init::{is_split, share_dir};
-use crate::manifest::{Kind, Manifest, Process};
+use crate::manifest::{Kind, Manifest, Process, ProcessId};
 
 /// Enough to read the catalog and begin a watch of every point, and still report.
 const ADAPTER_RATE: Option<NonZeroU32> = NonZeroU32::new(4000);
+
+/// Time for an adapter to notice that its token is refused, and to open again with the new one.
+const ADAPTER_STARTS_AFRESH: Duration = Duration::from_secs(2);
 
 impl Credentials {
     /// Adds the adapters that are missing, and drops those that are no longer asked for. An adapter whose
@@ -49,6 +54,39 @@ impl Credentials {
             let copy = copies.find(|copy| copy.http.as_ref() == Some(&credentials.http));
             let authority = copy.and_then(|copy| copy.authority.clone());
             files::write_json(&path, &AdapterCredentials { authority, ..credentials })
+        })
+    }
+
+    /// Gives the adapters of these lines new tokens. Each then starts afresh, so the copies of a line
+    /// take turns, and clients always find one that serves. A token that was revoked stays so.
+    pub(super) async fn replace_adapters_tokens(&self, lines: &[&str]) -> Result<()> {
+        for turn in 0.. {
+            let copies = lines.iter().filter_map(|line| self.manifest.copies(line).nth(turn));
+            let adapters: Vec<_> = copies.flat_map(|copy| self.adapters_beside(copy)).collect();
+            if adapters.is_empty() {
+                break;
+            }
+            for (copy, adapter, token_name) in adapters {
+                if self.tokens(&copy.line)?.contains_key(&token_name) {
+                    let grant = self.furnish(copy, adapter, None)?;
+                    self.set_grant(&[&copy.line], &token_name, Some(&grant))?;
+                }
+            }
+            self.distribute_and_confirm_tokens(lines).await?;
+            sleep(ADAPTER_STARTS_AFRESH).await;
+        }
+        Ok(())
+    }
+
+    /// A copy with each of its adapters, and the name of that one's token.
+    fn adapters_beside<'a>(
+        &'a self,
+        copy: &'a Process,
+    ) -> impl Iterator<Item = (&'a Process, &'a Process, String)> {
+        [AdapterKind::Opcua, AdapterKind::Sparkplug].into_iter().filter_map(move |kind| {
+            let adapter =
+                self.manifest.process(&ProcessId::new(&copy.line, &kind.name_at(&copy.id)))?;
+            Some((copy, adapter, kind.token_name_at(&copy.id)))
         })
     }
 

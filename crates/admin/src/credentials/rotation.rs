@@ -3,7 +3,7 @@
 //! Nodes whose keys are one step apart work together, so no step begins until every node has taken
 //! the last. All progress is in the files, so a rotation that is interrupted can be run again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -45,30 +45,59 @@ impl Step {
 }
 
 impl Credentials {
-    /// Gives every node of these lines a new key, and the arbiter too if they are the whole plant
-    /// and its key is here. It waits up to `patience` for the nodes to take each step.
+    /// Gives every node and adapter of these lines a new secret, and if asked the arbiter too, provided
+    /// that its key is here. It waits up to `patience` for the nodes to take each step.
+    ///
+    /// A rotation that was interrupted is finished first. Its keys may have been stolen since, so
+    /// they are then replaced like any others.
     pub async fn rotate(
+        &mut self,
+        lines: &[&str],
+        with_arbiter: bool,
+        patience: Duration,
+        tell: impl Fn(Step),
+    ) -> Result<()> {
+        let unfinished = self.unfinished_rotations(lines)?;
+        let unfinished: Vec<_> = unfinished.iter().map(String::as_str).collect();
+        let all = Vec::from_iter(BTreeSet::from_iter([lines, &unfinished].concat()));
+        // A step that was cut short may have reached only some shares.
+        all.iter().try_for_each(|line| self.publish_keys(line, &self.public_keys(line)?))?;
+        self.distribute()?;
+        self.wait_for_nodes(&all, patience).await?;
+        self.take_remaining_steps(&unfinished, patience, &tell).await?;
+
+        if with_arbiter && PlantDir::new(&self.dir).arbiter_key().exists() {
+            let next = provision::new_arbiter_key().to_text();
+            files::write_private(&self.next_arbiter_path(), next.as_bytes())?;
+        }
+        self.take_remaining_steps(lines, patience, &tell).await?;
+        self.replace_adapters_tokens(lines).await
+    }
+
+    /// The lines that must finish a rotation before these can begin one. While the arbiter's key
+    /// is half replaced, that is every line.
+    pub fn unfinished_rotations(&self, lines: &[&str]) -> Result<Vec<String>> {
+        let mut unfinished = Vec::new();
+        for line in self.manifest.lines() {
+            if self.next_arbiter_path().exists()
+                || lines.contains(&line) && self.public_keys(line)?.also.is_some()
+            {
+                unfinished.push(line.to_owned());
+            }
+        }
+        Ok(unfinished)
+    }
+
+    /// A line that is in no rotation takes all three.
+    async fn take_remaining_steps(
         &mut self,
         lines: &[&str],
         patience: Duration,
         tell: impl Fn(Step),
     ) -> Result<()> {
-        // A step that was cut short may have reached only some shares.
-        lines.iter().try_for_each(|line| self.publish_keys(line, &self.public_keys(line)?))?;
-        self.distribute()?;
-        self.wait_for_nodes(lines, patience).await?;
-        let next = |credentials: &Self, line| {
-            anyhow::Ok(Step::after(credentials.public_keys(line)?.editions()))
-        };
-        let steps: Vec<_> = lines.iter().map(|line| next(self, line)).collect::<Result<_>>()?;
-        // Beside a line that is about to retire its old keys, one with only one edition is done.
-        let is_ending = steps.contains(&Step::Retire);
-        let unfinished = lines.iter().zip(steps).filter(|(_, s)| !is_ending || *s != Step::Trust);
-        let lines: Vec<_> = unfinished.map(|(&line, step)| (line, step)).collect();
-        let is_beginning = lines.iter().all(|&(_, step)| step == Step::Trust);
-        let arbiter =
-            self.next_arbiter(is_beginning && lines.len() == self.manifest.lines().len())?;
-
+        let next = |&line| Ok((line, Step::after(self.public_keys(line)?.editions())));
+        let lines: Vec<_> = lines.iter().map(next).collect::<Result<_>>()?;
+        let arbiter = self.next_arbiter()?;
         for step in [Step::Trust, Step::Switch, Step::Retire] {
             let due: Vec<_> = lines.iter().filter(|(_, next)| *next <= step).map(|l| l.0).collect();
             if due.is_empty() {
@@ -147,13 +176,9 @@ impl Credentials {
         PlantDir::new(&self.dir).arbiter_key().with_extension("next")
     }
 
-    /// The arbiter's next key, if it has one or `may_make` one.
-    fn next_arbiter(&self, may_make: bool) -> Result<Option<PublicKey>> {
+    /// The arbiter's next key, if it has one.
+    fn next_arbiter(&self) -> Result<Option<PublicKey>> {
         let path = self.next_arbiter_path();
-        let is_here = PlantDir::new(&self.dir).arbiter_key().exists();
-        if may_make && is_here && !path.exists() {
-            files::write_private(&path, provision::new_arbiter_key().to_text().as_bytes())?;
-        }
         path.exists().then(|| Ok(read(&path, ArbiterKey::from_text)?.public())).transpose()
     }
 

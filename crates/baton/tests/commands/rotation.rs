@@ -4,7 +4,8 @@ use std::fs;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use baton_admin::client::Link;
+use baton_admin::client::{AdapterCredentials, CopyClient, Error, Link};
+use baton_admin::files::read_json;
 use nix::sys::signal::Signal;
 
 use crate::harness::{Plant, Remote, Site, block_on, copy_tree, eventually, files_under};
@@ -70,7 +71,8 @@ fn a_rotation_waits_for_a_node_that_is_down_and_goes_on_after_an_interruption() 
         plant.restart(&["b", "g1"]);
         plant.site.wait_for_health("healthy");
     }
-    assert_eq!(plant.site.json("rotate")["editions"]["line-01"], 1);
+    // It finishes the first, and then makes its own.
+    assert_eq!(plant.site.json("rotate")["editions"]["line-01"], 2);
     plant.assert_audit_is_clean();
 }
 
@@ -80,6 +82,49 @@ fn across_hosts_each_step_is_carried_by_the_command_that_is_given() {
     let site = &remote.site;
     site.fails("rotate --patience 3s", "with the files that are here");
     let rotation = site.json(&format!("rotate {}", remote.carrying_to(&[1, 2, 3])));
-    assert_eq!(rotation["editions"]["line-01"], 1);
+    // It finishes the first, and then makes its own.
+    assert_eq!(rotation["editions"]["line-01"], 2);
     site.wait_for_health("healthy");
+}
+
+#[test]
+fn no_key_outlasts_a_rotation_that_follows_an_interrupted_one() {
+    let plant = Plant::start("--lines 2");
+    let mut interrupted = plant.site.spawn("rotate --line 1");
+    interrupted.wait_for("3/3");
+    interrupted.stop(Signal::SIGKILL);
+
+    let stolen = secrets(&plant.site).concat();
+    plant.site.ok("rotate");
+    let kept = secrets(&plant.site).into_iter().filter(|key| stolen.contains(key)).count();
+    assert_eq!(kept, 0, "so many keys are as they were");
+}
+
+#[test]
+fn rotating_the_only_line_by_name_leaves_the_arbiters_key() {
+    let plant = Plant::start("");
+    let key = || fs::read(plant.site.path("plant/arbiter/arbiter.key")).unwrap();
+    let before = key();
+    let report = plant.site.json("rotate --line 1");
+    assert!(key() == before && report["arbiter_replaced"] == false, "{report}");
+}
+
+#[test]
+fn a_rotation_ends_the_adapters_tokens_and_they_take_up_new_ones() {
+    let plant = Plant::start("--opcua");
+    let token_of = |copy| {
+        let path = plant.site.path(&format!("plant/adapters/line-01.{copy}.opcua/adapter.json"));
+        read_json::<AdapterCredentials>(&path, "credentials").unwrap().token
+    };
+    let stolen = ["a", "b", "c"].map(token_of);
+    plant.site.ok("rotate");
+    for (token, copy) in stolen.iter().flat_map(|token| ["a", "b", "c"].map(|copy| (token, copy))) {
+        let answer = block_on(CopyClient::new(plant.process(copy), token).status());
+        assert!(matches!(answer, Err(Error::Refused { status: 401, .. })), "{answer:?}");
+    }
+    eventually(|| {
+        let reports = ["a", "b", "c"].map(|copy| block_on(plant.client(copy).status()).unwrap());
+        let is_up = reports.iter().all(|status| status.adapters[0].up);
+        is_up.then_some(()).ok_or("the adapters".into())
+    });
 }
