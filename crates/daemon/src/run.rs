@@ -24,8 +24,8 @@ pub fn run_copy(options: NodeOptions) -> Result<()> {
         let NodeId::Copy(me) = node.id else {
             bail!("{} is a gateway; start it with `baton gateway`", node.name());
         };
-        let access = Access::watch(&node, &node.changes_dir(&options))?;
         let data = node.open_data(&options)?;
+        let access = Access::watch(&node, &node.changes_dir(&options), &data)?;
         let listener = http::Listener::open(&node, node.line.copies[me.index()].http)?;
         let service = copy::start(&node, me, data, access, &options)?;
         // A task of its own, so that its many wake-ups do not poll all the rest.

@@ -15,10 +15,29 @@ use ring::hkdf::{HKDF_SHA256, Salt};
 use crate::disk::read_text;
 use crate::layout::NodeDir;
 
+/// Stands between the token and the time at which its code was made. Earlier releases sealed neither.
+const MADE_AT: char = '\0';
+
+/// What a code holds.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Opened {
+    /// It names the code, however that is spelled.
+    pub nonce: String,
+    /// The bearer token.
+    pub token: String,
+    /// When it was made, in [`unix_seconds`].
+    pub made: u64,
+}
+
 /// A code for `token` that the copy in `dir` takes once, until `expires` or until its key is replaced.
 pub fn sign_in_code(dir: &NodeDir, token: &str, expires: Option<SystemTime>) -> Result<String> {
     let newest = read_keys(&dir.key())?.pop().context("the copy has no key")?;
-    Ok(seal(&newest, token, expires.map_or(u64::MAX, unix_seconds)))
+    Ok(seal(
+        &newest,
+        token,
+        unix_seconds(SystemTime::now()),
+        expires.map_or(u64::MAX, unix_seconds),
+    ))
 }
 
 /// The keys that seal codes, from a copy's key file. The newest is last.
@@ -31,21 +50,25 @@ fn derive(key: &NodeKey) -> LessSafeKey {
     LessSafeKey::new(UnboundKey::from(secret.expand(&[], &CHACHA20_POLY1305).expect("it is short")))
 }
 
-fn seal(key: &LessSafeKey, token: &str, expires: u64) -> String {
-    let (nonce, mut text) = (random::bytes(), [&expires.to_be_bytes(), token.as_bytes()].concat());
+fn seal(key: &LessSafeKey, token: &str, made: u64, expires: u64) -> String {
+    let text = format!("{token}{MADE_AT}{made}");
+    let (nonce, mut text) = (random::bytes(), [&expires.to_be_bytes(), text.as_bytes()].concat());
     key.seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut text)
         .expect("a token is short");
     hex::encode(nonce) + &hex::encode(text)
 }
 
-/// A code's nonce, which names it however it is spelled, and its token.
-pub fn open(key: &LessSafeKey, code: &str, now: u64) -> Option<(String, String)> {
+/// Opens a code that was sealed with `key`, and has not expired.
+pub fn open(key: &LessSafeKey, code: &str, now: u64) -> Option<Opened> {
     let mut code = hex::decode(code).ok()?;
     let (&mut nonce, sealed) = code.split_first_chunk_mut::<NONCE_LEN>()?;
     let text = key.open_in_place(Nonce::assume_unique_for_key(nonce), Aad::empty(), sealed).ok()?;
-    let (&expires, token) = text.split_first_chunk()?;
-    let token = String::from_utf8(token.into()).ok()?;
-    (now < u64::from_be_bytes(expires)).then(|| (hex::encode(nonce), token))
+    let (&expires, text) = text.split_first_chunk()?;
+    let text = str::from_utf8(text).ok()?;
+    let (token, made) = text.split_once(MADE_AT).unwrap_or((text, "0"));
+    let opened =
+        Opened { nonce: hex::encode(nonce), token: token.into(), made: made.parse().ok()? };
+    (now < u64::from_be_bytes(expires)).then_some(opened)
 }
 
 /// A time as a code holds it.
@@ -60,9 +83,9 @@ mod tests {
     #[test]
     fn a_code_opens_only_at_its_own_copy_in_time_and_has_one_name() {
         let [ours, theirs] = [1, 2].map(|seed| derive(&NodeKey::from_seed([seed; 32])));
-        let code = seal(&ours, "sesame", 100);
+        let code = seal(&ours, "sesame", 50, 100);
         let opened = open(&ours, &code, 99).unwrap();
-        assert_eq!(opened.1, "sesame");
+        assert_eq!((&*opened.token, opened.made), ("sesame", 50));
         assert_eq!(open(&ours, &code.to_uppercase(), 99), Some(opened));
         assert_eq!([open(&ours, &code, 100), open(&theirs, &code, 99)], [None, None]);
     }

@@ -36,6 +36,7 @@ mod replays;
 mod revocation;
 mod rotation;
 mod shares;
+mod sign_in;
 mod slow_links;
 mod sparkplug;
 mod stories;

@@ -12,7 +12,7 @@ use std::time::SystemTime;
 
 use anyhow::Result;
 pub use baton_api::Role;
-use baton_files::disk::read_text;
+use baton_files::disk::{DataDir, read_text};
 use baton_files::tokens::{ApiTokens, Digest, Grant, sha256};
 use baton_model::{Line, PointId};
 use baton_os::clock;
@@ -39,13 +39,13 @@ pub struct Access {
 
 impl Access {
     /// Reads the line's tokens, now and whenever their file changes.
-    pub fn watch(node: &Node, changes_dir: &Path) -> Result<Self> {
+    pub fn watch(node: &Node, changes_dir: &Path, data: &DataDir) -> Result<Self> {
         let (path, mut last) = (node.line_dir.api_tokens(), Accounts::default());
         let accounts = node.housekeeping.watch(vec![path.clone()], move || {
             last = last.followed_by(read_text(&path, ApiTokens::from_text)?);
             Ok(last.clone())
         })?;
-        let sign_in = SignIn::new(node, changes_dir)?;
+        let sign_in = SignIn::new(node, changes_dir, data)?;
         Ok(Self { accounts, sign_in, engineers_points: engineers_points(&node.line) })
     }
 

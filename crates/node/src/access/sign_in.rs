@@ -8,8 +8,8 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::Result;
-use baton_files::disk::sync_entry;
-use baton_files::sign_in::{open, read_keys, unix_seconds};
+use baton_files::disk::{DataDir, sync_entry};
+use baton_files::sign_in::{Opened, open, read_keys, unix_seconds};
 use baton_os::clock;
 use ring::aead::LessSafeKey;
 
@@ -17,6 +17,9 @@ use crate::node::{Live, Node};
 
 /// Lies beside the record of changes, so that a copy which loses its data does not forget it.
 const USED: &str = "used-sign-in-codes";
+
+/// Begins a line of that list which gives the time at which an earlier list was found to be lost.
+const LOST_AT: &str = "lost at ";
 
 /// Nobody is kept out by a stalled disk. The code is then remembered only until the copy restarts.
 const DISK_PATIENCE: Duration = Duration::from_secs(1);
@@ -26,20 +29,35 @@ pub struct SignIn {
     keys: Live<Vec<LessSafeKey>>,
     /// The nonce of each code that has been used, in hex.
     used: Mutex<BTreeSet<String>>,
+    /// A code that was made until then may have been used.
+    lost_at: Option<u64>,
     path: PathBuf,
 }
 
 impl SignIn {
-    pub(super) fn new(node: &Node, changes_dir: &Path) -> Result<Self> {
+    pub(super) fn new(node: &Node, changes_dir: &Path, data: &DataDir) -> Result<Self> {
         let (key, path) = (node.dir.key(), changes_dir.join(USED));
         let keys = node.housekeeping.watch(vec![key.clone()], move || read_keys(&key))?;
-        Ok(Self { keys, used: Mutex::new(noted(&path)), path })
+        let mut used = noted(&path);
+        if used.is_empty() {
+            // Only a copy that still has its data is known never to have had a list.
+            let is_lost = data.epoch_file.load().is_none();
+            let lost_at = is_lost.then(|| format!("{LOST_AT}{}", unix_seconds(clock::wall())));
+            let first = lost_at.unwrap_or_default();
+            if let Err(error) = note(&path, &first) {
+                tracing::warn!("cannot write {}: {error}", path.display());
+            }
+            used.insert(first);
+        }
+        let lost_at = used.iter().find_map(|line| line.strip_prefix(LOST_AT)?.parse().ok());
+        Ok(Self { keys, used: Mutex::new(used), lost_at, path })
     }
 
     /// The token of a code that is ours, in time and unused.
     pub async fn redeem(&self, code: &str) -> Option<String> {
         let now = unix_seconds(clock::wall());
-        let (nonce, token) = self.keys.load().iter().find_map(|key| open(key, code, now))?;
+        let opened = self.keys.load().iter().find_map(|key| open(key, code, now));
+        let Opened { nonce, token, .. } = opened.filter(|code| Some(code.made) > self.lost_at)?;
         self.used.lock().expect("a panic ends the process").insert(nonce.clone()).then_some(())?;
         let path = self.path.clone();
         let noting = tokio::task::spawn_blocking(move || note(&path, &nonce));
