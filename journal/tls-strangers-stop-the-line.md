@@ -10,6 +10,9 @@ waited behind all of them. A token's rate did not help, since it counts only req
 then every other task runs before they go on. Those that wait are taken by address, or by token, in rotation, so a newcomer does not stand behind a flood. Another thread for strangers
 would have left the viewer's way open.
 
+**Tried.** At first a newcomer from the flood's own address passed only those strangers that had already cost much. On an overloaded machine it waited over a second for the first turns of the rest, and its write
+was refused. Now it also passes those that have much waiting to be read.
+
 **Test.** `strangers_who_send_key_updates_keep_no_write_from_its_majority`, `viewers_who_send_key_updates_keep_no_write_from_its_majority`.
 
 **Cost.** A few readings of the clock in each turn. While a token without a rate keeps a copy busy, the others get a smaller part of its time than before. Neither was measured.

@@ -21,7 +21,7 @@ use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::JoinHandle;
 
-use super::fresh::holds_stale_bytes;
+use super::fresh::{count_unread, holds_stale_bytes};
 
 /// Age is counted in sweeps, which no step of a clock can hurry.
 pub const SWEEP_EVERY: Duration = Duration::from_secs(5);
@@ -34,14 +34,15 @@ const MAX_STRANGERS: usize = 1024;
 
 /// A connection reads no more in one [turn](super::turns) once it has been reading for this long.
 const READING_PER_TURN: Duration = Duration::from_micros(250);
-/// Several times what a handshake and a request take.
-const COSTLY: Duration = Duration::from_millis(2);
+/// A stranger is costly beyond either of these, which are more than a handshake and a request's head need.
+const MODEST_TIME: Duration = Duration::from_millis(2);
+const MODEST_UNREAD: usize = 4096;
 
 /// Whose work a connection's is. Each party gets as many turns as another.
 #[derive(PartialEq, Eq, Hash)]
 pub enum Party {
     Token(String),
-    /// Those that have cost much are a party apart, so that a newcomer from their address passes them.
+    /// Those that have cost much, or are about to, are a party apart, so that a newcomer from their address passes them.
     Strangers {
         from: IpAddr,
         are_costly: bool,
@@ -99,10 +100,12 @@ impl Connection {
     pub fn party(&self) -> Party {
         match self.owner() {
             Some(owner) => Party::Token(owner.name().into()),
-            None => {
-                Party::Strangers { from: self.from, are_costly: lock(&self.effort).spent >= COSTLY }
-            }
+            None => Party::Strangers { from: self.from, are_costly: self.is_costly() },
         }
+    }
+
+    fn is_costly(&self) -> bool {
+        lock(&self.effort).spent > MODEST_TIME || count_unread(self.socket) > MODEST_UNREAD
     }
 
     pub fn end_turn(&self, took: Duration) {
@@ -257,7 +260,7 @@ impl AsyncRead for TrackedStream {
             context.waker().wake_by_ref();
             return Poll::Pending;
         }
-        self.1.is_late.fetch_or(holds_stale_bytes(&self.0), Ordering::Relaxed);
+        self.1.is_late.fetch_or(holds_stale_bytes(self.1.socket), Ordering::Relaxed);
         Pin::new(&mut self.0).poll_read(context, buffer)
     }
 }

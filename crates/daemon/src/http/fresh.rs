@@ -7,7 +7,7 @@
 //! a TLS handshake, arrives only on waking and looks new. So a connection in which anything has lain
 //! for too long is *late*: it takes no change, and is closed after its next answer.
 
-use std::os::fd::{AsRawFd, RawFd};
+use std::os::fd::RawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +16,6 @@ use axum::http::StatusCode;
 use baton_api::{PATIENCE_HEADER, Problem};
 use baton_node::copy::{Service, TurnedAway};
 use serde::de::DeserializeOwned;
-use tokio::net::TcpStream;
 
 use super::connections::Connection;
 use super::problem::{parse, read_body};
@@ -56,10 +55,19 @@ impl<T: DeserializeOwned> FromRequest<Service> for FreshBody<T> {
 }
 
 /// Whether what is about to be read has lain for too long. A read lets more in, so ask before it.
-pub fn holds_stale_bytes(stream: &TcpStream) -> bool {
+pub fn holds_stale_bytes(socket: RawFd) -> bool {
     // In this order, or bytes that end a long silence just now would pass for old ones.
-    rustix::io::ioctl_fionread(stream).is_ok_and(|unread| unread > 0)
-        && client_has_waited(stream.as_raw_fd()).is_some_and(|waited| waited >= STALE_AFTER)
+    count_unread(socket) > 0
+        && client_has_waited(socket).is_some_and(|waited| waited >= STALE_AFTER)
+}
+
+/// The bytes that lie in a socket.
+#[allow(unsafe_code)]
+pub fn count_unread(socket: RawFd) -> usize {
+    let mut unread: libc::c_int = 0;
+    // SAFETY: the kernel writes one `int` to `unread`, or nothing after an error.
+    unsafe { libc::ioctl(socket, libc::FIONREAD, &mut unread) };
+    unread as usize
 }
 
 fn patience_of(request: &Request) -> Option<Duration> {
