@@ -8,7 +8,10 @@
 409. It does not give the old outcome, since it cannot tell a repeat from a reuse that the copies have rightly forgotten. The audit no longer excuses
 a second run.
 
+**Tried.** At first only actions that had run were kept. A run under load then showed a `refused` dose that ran after a reseed, so refusals and
+expiries are now logged and kept too.
+
 **Test.** `a_dose_that_is_asked_for_again_after_a_blackout_and_a_reseed_does_not_run_again`,
 `a_dose_that_has_ended_is_found_behind_later_files_and_lives_for_75_minutes_of_running`, `a_reseed_is_no_excuse_for_running_an_action_again`.
 
-**Cost.** A new field in the log, of about 90 bytes for each action. The log is not synced, so a power cut can still lose its last actions.
+**Cost.** Two new kinds of record, and a new field in the log of about 90 bytes for each action. The log is not synced, so a power cut can still lose its last actions.

@@ -56,6 +56,7 @@ impl Judge {
                 },
             },
             Record::Rejected { count, .. } => LogEvent::Rejected { count },
+            Record::ActionRefused { .. } | Record::ActionExpired { .. } => LogEvent::Other,
             Record::SafeState => LogEvent::SafeState,
         };
         self.records.push_log(self.line.name_of(gateway), LogRecord { t, event });

@@ -83,7 +83,11 @@ impl Path {
                 Rejection::StaleInputs => Self::RejectedStaleInputs,
                 _ => return None,
             },
-            Record::Cycle { .. } | Record::Hold { .. } | Record::ActionEnded { .. } => return None,
+            Record::Cycle { .. }
+            | Record::Hold { .. }
+            | Record::ActionEnded { .. }
+            | Record::ActionRefused { .. }
+            | Record::ActionExpired { .. } => return None,
         })
     }
 

@@ -103,7 +103,7 @@ impl Host {
                 let mut gateway = Gateway::new(line.clone(), me, boot, epoch, outputs, notary, now);
                 self.logged.into_iter().for_each(|epoch| gateway.handle_logged(epoch));
                 self.action_log
-                    .begin_life()
+                    .begin_life(t, boot)
                     .into_iter()
                     .for_each(|a| gateway.handle_logged_action(now, a));
                 let safe_at = *self.safe_at.get_or_insert(t + line.timing.hold);

@@ -4,6 +4,7 @@ mod actuators;
 mod dose;
 mod history;
 mod inputs;
+mod recent;
 mod record;
 mod round_trip;
 mod scan_timer;
@@ -27,13 +28,13 @@ use self::dose::Ended;
 use self::history::HistoryKeeper;
 pub use self::history::{HolderHistory, Tenure};
 pub use self::inputs::Inputs;
+pub use self::recent::{LoggedAction, RecentActions};
+pub use self::record::Record;
 use self::record::Rejections;
-pub use self::record::{LoggedAction, Record};
 use self::round_trip::RoundTrip;
 use self::scan_timer::ScanTimer;
 use self::states::States;
-pub use self::verdicts::MOST_REMEMBERED;
-use self::verdicts::Verdicts;
+use self::verdicts::{Verdicts, ending};
 use crate::transfer::{self, Transfers};
 use crate::{Command, Message, Scan, StateId};
 
@@ -126,13 +127,14 @@ impl Gateway {
 
     /// An earlier life's log shows this action. If it shows no end, the restart has ended it.
     pub fn handle_logged_action(&mut self, now: Now, logged: LoggedAction) {
-        let LoggedAction { boot, id, ran, ended_ago, cut } = logged;
-        let cut = if ended_ago.is_some() { cut } else { Some(Cut::GatewayRestart) };
-        let taken_for = ACTION_RETENTION.saturating_sub(ended_ago.unwrap_or_default());
-        self.verdicts.inherit(boot, id.clone(), ending(ran, cut), now.local + taken_for);
-        if ended_ago.is_none() {
-            self.effects.push_front(GatewayEffect::Log(Record::ActionEnded { id, ran, cut }));
+        let LoggedAction { boot, id, outcome, age } = logged;
+        if outcome.is_final() {
+            let taken_until = now.local + ACTION_RETENTION.saturating_sub(age);
+            return self.verdicts.inherit(boot, id, outcome, taken_until);
         }
+        let (ran, cut) = (age, Some(Cut::GatewayRestart));
+        self.verdicts.inherit(boot, id.clone(), ending(ran, cut), now.local + ACTION_RETENTION);
+        self.effects.push_front(GatewayEffect::Log(Record::ActionEnded { id, ran, cut }));
     }
 
     /// Earlier lives have already waited this long for a command, so the safe state comes that much
@@ -348,6 +350,7 @@ impl Gateway {
             return;
         };
         if let Some(outcome) = self.verdicts.outcome(now, &action) {
+            self.log_verdicts();
             return self.send(from, Message::Outcome(action.id, outcome));
         }
         let epoch = epoch.filter(|&epoch| self.gate.is_open_to(now, from, epoch));
@@ -363,7 +366,12 @@ impl Gateway {
             self.actuators.start_action(now, position, action.clone());
             self.log_and_move(Record::Action { epoch, action: action.clone() });
         }
+        self.log_verdicts();
         self.tell_outcome(&action.id, outcome);
+    }
+
+    fn log_verdicts(&mut self) {
+        self.effects.extend(self.verdicts.unlogged.drain(..).map(GatewayEffect::Log));
     }
 
     fn tell_outcome(&mut self, id: &ActionId, outcome: Outcome) {
@@ -482,8 +490,4 @@ impl Gateway {
     fn send(&mut self, to: impl Into<NodeId>, message: Message) {
         self.effects.push_back(GatewayEffect::Send(to.into(), message));
     }
-}
-
-fn ending(ran: Duration, cut: Option<Cut>) -> Outcome {
-    cut.map_or(Outcome::Done, |why| Outcome::Cut { ran, why })
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_lease::{Closure, Rejection};
-use baton_model::{Action, ActionId, BootId, CopyId, Cut, Epoch, LocalTime};
+use baton_model::{Action, ActionId, CopyId, Cut, Epoch, LocalTime};
 
 /// One line of the log. The holder is always the epoch's owner, except in a rejection.
 #[derive(Clone, Debug, PartialEq)]
@@ -19,27 +19,16 @@ pub enum Record {
     Action { epoch: Epoch, action: Action },
     /// The end of an action, on time or not.
     ActionEnded { id: ActionId, ran: Duration, cut: Option<Cut> },
+    /// An action that will never run, since its actuator was not free.
+    ActionRefused { id: ActionId },
+    /// An action that will never run, since it came too late.
+    ActionExpired { id: ActionId },
     /// The end of a window.
     WindowClosed { epoch: Epoch, why: Closure },
     /// Commands that were not obeyed.
     Rejected { epoch: Epoch, holder: CopyId, why: Rejection, count: u64 },
     /// Commands have stopped for so long that the outputs go to their safe state.
     SafeState,
-}
-
-/// What the log shows of an action that an earlier life accepted.
-#[derive(Clone, Debug, PartialEq)]
-pub struct LoggedAction {
-    /// That life.
-    pub boot: BootId,
-    /// The client's name for it.
-    pub id: ActionId,
-    /// Until its end, or else until that life's last record.
-    pub ran: Duration,
-    /// If its end was logged: for how long the gateway has run since.
-    pub ended_ago: Option<Duration>,
-    /// Why it was cut, by that record.
-    pub cut: Option<Cut>,
 }
 
 const SUMMED_OVER: Duration = Duration::from_secs(1);

@@ -4,10 +4,12 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use baton_model::{Action, ActionId, BootId, LocalTime, Outcome, Stamp};
+use baton_model::{Action, ActionId, BootId, Cut, LocalTime, Outcome, Stamp};
+
+use super::Record;
 
 /// Beyond this many that have ended, the oldest are forgotten, and anything that could be one of them is unknown.
-pub const MOST_REMEMBERED: usize = 16_384;
+pub(super) const MOST_REMEMBERED: usize = 16_384;
 
 #[derive(Debug)]
 pub(super) struct Verdicts {
@@ -20,6 +22,8 @@ pub(super) struct Verdicts {
     /// The final verdicts, and when each became so. One that is running is never forgotten.
     in_order: VecDeque<(ActionId, Stamp, LocalTime)>,
     forgotten_up_to: Option<LocalTime>,
+    /// The records of actions that will never run. A later life must know of those too.
+    pub unlogged: Vec<Record>,
 }
 
 #[derive(Debug)]
@@ -39,6 +43,7 @@ impl Verdicts {
             earlier: BTreeMap::new(),
             in_order: VecDeque::new(),
             forgotten_up_to: None,
+            unlogged: Vec::new(),
         }
     }
 
@@ -71,6 +76,11 @@ impl Verdicts {
     pub fn decide(&mut self, now: LocalTime, action: &Action, outcome: Outcome) -> Outcome {
         assert_eq!(self.verdict(action), None, "decided one action twice");
         self.by_id.entry(action.id.clone()).or_default().push_back((action.stamp, outcome));
+        self.unlogged.extend(match outcome {
+            Outcome::Refused => Some(Record::ActionRefused { id: action.id.clone() }),
+            Outcome::Expired => Some(Record::ActionExpired { id: action.id.clone() }),
+            _ => None,
+        });
         if outcome.is_final() {
             self.remember_for_a_while(now, action);
         }
@@ -107,6 +117,10 @@ impl Verdicts {
         let earlier = self.earlier.get(&action.id)?;
         (earlier.boot == action.stamp.boot()).then_some(earlier.outcome)
     }
+}
+
+pub(super) fn ending(ran: Duration, cut: Option<Cut>) -> Outcome {
+    cut.map_or(Outcome::Done, |why| Outcome::Cut { ran, why })
 }
 
 #[cfg(test)]

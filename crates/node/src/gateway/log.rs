@@ -7,14 +7,14 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Context;
-use baton_line::{LoggedAction, Record};
+use baton_line::{LoggedAction, RecentActions, Record};
 use baton_model::{BootId, Cut, Epoch, GatewayId, Identity, Line, Owner};
 use baton_os::clock::{self, host_time};
 use baton_os::{random, threads};
 use serde::{Deserialize, Serialize};
 
 use super::log_files;
-use super::logged_actions::{Recent, Summary};
+use super::logged_actions::Summary;
 
 /// How much time one file covers.
 const ROTATE_AFTER: Duration = Duration::from_secs(300);
@@ -28,7 +28,7 @@ pub struct Log {
     me: GatewayId,
     boot: BootId,
     file: LogFile,
-    recent: Recent,
+    recent: RecentActions,
 }
 
 impl Log {
@@ -41,18 +41,20 @@ impl Log {
         earlier: &[LoggedAction],
     ) -> io::Result<Self> {
         let t = host_time();
-        let mut recent = Recent::new(t, boot, earlier);
-        let file = LogFile::begin(&dir, t, Entry::start(&line, me, boot, recent.summary(t)))?;
+        let mut recent = RecentActions::new(t, boot, earlier);
+        let file =
+            LogFile::begin(&dir, t, Entry::start(&line, me, boot, Summary::of(&recent.list(t))))?;
         Ok(Self { dir, line, me, boot, file, recent })
     }
 
     /// Logs what was decided at `t`, on the host's clock.
     pub fn write(&mut self, t: Duration, record: &Record) -> io::Result<()> {
         if t.saturating_sub(self.file.begun) >= ROTATE_AFTER {
-            let start = Entry::start(&self.line, self.me, self.boot, self.recent.summary(t));
+            let start =
+                Entry::start(&self.line, self.me, self.boot, Summary::of(&self.recent.list(t)));
             self.file = LogFile::begin(&self.dir, t, start)?;
         }
-        self.recent.note(t, record);
+        self.recent.note_record(t, record);
         self.file.append(t, Entry::of(record, &self.line))
     }
 }
@@ -187,6 +189,12 @@ enum Entry<'a> {
         ran_ms: u64,
         why: Cut,
     },
+    ActionRefused {
+        id: &'a str,
+    },
+    ActionExpired {
+        id: &'a str,
+    },
     WindowClosed {
         epoch: Epoch,
         holder: &'a str,
@@ -253,6 +261,8 @@ impl<'a> Entry<'a> {
                     why,
                 })
             }
+            Record::ActionRefused { ref id } => Self::ActionRefused { id: &id.0 },
+            Record::ActionExpired { ref id } => Self::ActionExpired { id: &id.0 },
             Record::WindowClosed { epoch, why } => {
                 Self::WindowClosed { epoch, holder: owner(epoch), why: why.into() }
             }

@@ -3,120 +3,65 @@
 //! An action may outlast a dozen files. So may the time for which its id must start nothing. So each
 //! file's `start` lists both kinds, and a starting gateway reads only the last.
 
-use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
-use baton_line::{LoggedAction, MOST_REMEMBERED, Record};
-use baton_model::{ActionId, BootId, Cut};
-use baton_points::ACTION_RETENTION;
+use baton_line::{LoggedAction, RecentActions};
+use baton_model::{ActionId, BootId, Cut, Outcome};
 use serde::{Deserialize, Serialize};
 
 use super::log_files;
 
-/// An action from before a file began.
-#[derive(Clone, Serialize, Deserialize)]
-struct Carried {
-    id: ActionId,
-    /// The life that accepted it.
-    boot: String,
-    ran_ms: u64,
-    /// If it has ended: for how long the gateway has run since, and why it was cut.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    ago_ms: Option<u64>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    why: Option<Cut>,
-}
-
-/// What a file's `start` says of actions.
+/// What a file's `start` says of the actions from before it.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Summary {
     #[serde(skip_serializing_if = "Vec::is_empty")]
-    running: Vec<Carried>,
+    running: Vec<Running>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
-    ended: Vec<Carried>,
+    ended: Vec<Ended>,
 }
 
-/// The actions that the next file must list, each as it stood at some time in this life.
-pub struct Recent {
-    boot: BootId,
-    actions: BTreeMap<ActionId, (LoggedAction, Duration)>,
+#[derive(Serialize, Deserialize)]
+struct Running {
+    id: ActionId,
+    /// The life that accepted it.
+    boot: String,
+    ran_ms: u64,
 }
 
-impl Recent {
-    pub fn new(t: Duration, boot: BootId, earlier: &[LoggedAction]) -> Self {
-        Self { boot, actions: earlier.iter().map(|it| (it.id.clone(), (it.clone(), t))).collect() }
-    }
+#[derive(Serialize, Deserialize)]
+struct Ended {
+    id: ActionId,
+    boot: String,
+    outcome: Outcome,
+    /// For how long the gateway has run since.
+    ago_ms: u64,
+}
 
-    pub fn note(&mut self, t: Duration, record: &Record) {
-        match record {
-            Record::Action { action, .. } => self.begin(t, &action.id),
-            Record::ActionEnded { id, ran, cut } => self.end(t, id, *ran, *cut),
-            _ => {}
-        }
-    }
-
-    /// Forgets those that ended too long ago, and lists the rest.
-    pub fn summary(&mut self, t: Duration) -> Summary {
-        let mut actions = self.at(t);
-        actions.retain(|action| action.ended_ago.is_none_or(|ago| ago < ACTION_RETENTION));
-        actions.sort_by_key(|action| action.ended_ago);
-        let running = actions.partition_point(|action| action.ended_ago.is_none());
-        actions.truncate(running + MOST_REMEMBERED);
-        *self = Self::new(t, self.boot, &actions);
-        let carried = |actions: &[LoggedAction]| actions.iter().map(Carried::of).collect();
-        Summary { running: carried(&actions[..running]), ended: carried(&actions[running..]) }
-    }
-
-    fn begin(&mut self, t: Duration, id: &ActionId) {
-        let (boot, ran) = (self.boot, Duration::ZERO);
-        let action = LoggedAction { boot, id: id.clone(), ran, ended_ago: None, cut: None };
-        self.actions.insert(id.clone(), (action, t));
-    }
-
-    fn end(&mut self, t: Duration, id: &ActionId, ran: Duration, cut: Option<Cut>) {
-        if let Some((action, as_of)) = self.actions.get_mut(id) {
-            (action.ran, action.cut, action.ended_ago, *as_of) =
-                (ran, cut, Some(Duration::ZERO), t);
-        }
-    }
-
-    /// An earlier life's action stopped running with that life.
-    fn at(&self, t: Duration) -> Vec<LoggedAction> {
-        let aged = |(action, as_of): &(LoggedAction, Duration)| {
-            let (mut action, since) = (action.clone(), t.saturating_sub(*as_of));
-            match &mut action.ended_ago {
-                Some(ago) => *ago += since,
-                None if action.boot == self.boot => action.ran += since,
-                None => {}
+impl Summary {
+    pub fn of(actions: &[LoggedAction]) -> Self {
+        let mut summary = Self::default();
+        for LoggedAction { boot, id, outcome, age } in actions.iter().cloned() {
+            let (boot, millis) = (format!("{:016x}", boot.0), age.as_millis() as u64);
+            if outcome.is_final() {
+                summary.ended.push(Ended { id, boot, outcome, ago_ms: millis });
+            } else {
+                summary.running.push(Running { id, boot, ran_ms: millis });
             }
-            action
-        };
-        self.actions.values().map(aged).collect()
-    }
-}
-
-impl Carried {
-    fn of(action: &LoggedAction) -> Self {
-        let millis = |span: Duration| span.as_millis() as u64;
-        Self {
-            id: action.id.clone(),
-            boot: format!("{:016x}", action.boot.0),
-            ran_ms: millis(action.ran),
-            ago_ms: action.ended_ago.map(millis),
-            why: action.cut,
         }
+        summary
     }
 
-    fn action(&self) -> Option<LoggedAction> {
-        Some(LoggedAction {
-            boot: parse_boot(&self.boot)?,
-            id: self.id.clone(),
-            ran: Duration::from_millis(self.ran_ms),
-            ended_ago: self.ago_ms.map(Duration::from_millis),
-            cut: self.why,
-        })
+    fn actions(self) -> Option<Vec<LoggedAction>> {
+        let running =
+            self.running.into_iter().map(|it| (it.id, it.boot, Outcome::Running, it.ran_ms));
+        let ended = self.ended.into_iter().map(|it| (it.id, it.boot, it.outcome, it.ago_ms));
+        let action = |(id, boot, outcome, millis): (_, String, _, _)| {
+            let (boot, age) = (parse_boot(&boot)?, Duration::from_millis(millis));
+            Some(LoggedAction { boot, id, outcome, age })
+        };
+        running.chain(ended).map(action).collect()
     }
 }
 
@@ -137,24 +82,36 @@ struct Logged {
     why: Option<serde_json::Value>,
 }
 
+impl Logged {
+    fn outcome(&self) -> Option<Outcome> {
+        Some(match &*self.kind {
+            "action" => Outcome::Running,
+            "action_done" => Outcome::Done,
+            "action_refused" => Outcome::Refused,
+            "action_expired" => Outcome::Expired,
+            "action_cut" => Outcome::Cut {
+                ran: Duration::from_millis(self.ran_ms),
+                why: Cut::deserialize(self.why.as_ref()?).unwrap_or(Cut::GatewayRestart),
+            },
+            _ => return None,
+        })
+    }
+}
+
 fn of_file(file: &[u8]) -> Option<Vec<LoggedAction>> {
     let lines = file.split(|&byte| byte == b'\n');
-    let Summary { running, ended } = serde_json::from_slice(lines.clone().next()?).ok()?;
-    let carried: Option<Vec<_>> = running.iter().chain(&ended).map(Carried::action).collect();
+    let earlier = serde_json::from_slice::<Summary>(lines.clone().next()?).ok()?.actions()?;
     let mut records = lines.filter_map(|text| serde_json::from_slice::<Logged>(text).ok());
     let start = records.next()?;
     let mut t = Duration::from_nanos(start.t);
-    let mut recent = Recent::new(t, parse_boot(&start.boot?)?, &carried?);
+    let mut recent = RecentActions::new(t, parse_boot(&start.boot?)?, &earlier);
     for record in records {
         t = Duration::from_nanos(record.t);
-        let cut = record.why.map(|why| Cut::deserialize(why).unwrap_or(Cut::GatewayRestart));
-        match &record.id {
-            Some(id) if record.kind == "action" => recent.begin(t, id),
-            Some(id) => recent.end(t, id, Duration::from_millis(record.ran_ms), cut),
-            None => {}
+        if let Some((id, outcome)) = record.id.as_ref().zip(record.outcome()) {
+            recent.note(t, id, outcome);
         }
     }
-    Some(recent.at(t))
+    Some(recent.list(t))
 }
 
 fn parse_boot(text: &str) -> Option<BootId> {
@@ -165,6 +122,7 @@ fn parse_boot(text: &str) -> Option<BootId> {
 mod tests {
     use std::sync::Arc;
 
+    use baton_line::Record;
     use baton_model::{Action, ActuatorId, Epoch, GatewayId, LocalTime, Stamp};
 
     use super::*;
@@ -191,12 +149,12 @@ mod tests {
         let mut log = start(3);
         let (ran, cut) = (minutes(12), Some(Cut::GatewayRestart));
         let found =
-            LoggedAction { boot: BootId(1), id: id.clone(), ran, ended_ago: None, cut: None };
+            LoggedAction { boot: BootId(1), id: id.clone(), outcome: Outcome::Running, age: ran };
         assert_eq!(read(dir.path()), std::slice::from_ref(&found));
 
         log.write(host_time(), &Record::ActionEnded { id, ran, cut }).unwrap();
-        let ended_ago = Some(Duration::ZERO);
-        assert_eq!(read(dir.path()), [LoggedAction { ended_ago, cut, ..found }]);
+        let (outcome, age) = (Outcome::Cut { ran, why: Cut::GatewayRestart }, Duration::ZERO);
+        assert_eq!(read(dir.path()), [LoggedAction { outcome, age, ..found }]);
     }
 
     #[test]
@@ -215,12 +173,18 @@ mod tests {
         let (actuator, stamp) = (ActuatorId(1), Stamp::new(BootId(1), LocalTime::default()));
         let action = Action { id: id.clone(), actuator, value: 80.0, duration: ran, stamp };
         let end = Record::ActionEnded { id: id.clone(), ran, cut: None };
-        live(1, &[Record::Action { epoch: Epoch(8), action }, end], 30);
+        let [refused, expired] = ["refused", "expired"].map(|id| ActionId(id.into()));
+        let (refusal, expiry) =
+            (Record::ActionRefused { id: refused }, Record::ActionExpired { id: expired });
+        live(1, &[Record::Action { epoch: Epoch(8), action }, end, refusal, expiry], 30);
         live(2, &[], 0);
         live(3, &[], 30);
-        let [found] = &read(dir.path())[..] else { panic!("it has been forgotten") };
-        assert_eq!((found.boot, &found.id, found.ran, found.cut), (BootId(1), &id, ran, None));
-        assert_eq!((found.ended_ago.unwrap().as_secs_f32() / 600.0).round(), 6.0, "an hour");
+        let in_tens_of_minutes = |age: Duration| (age.as_secs_f32() / 600.0).round();
+        let found = read(dir.path())
+            .into_iter()
+            .map(|it| (it.boot, it.outcome, in_tens_of_minutes(it.age)));
+        let outcomes = [Outcome::Done, Outcome::Expired, Outcome::Refused];
+        assert_eq!(found.collect::<Vec<_>>(), outcomes.map(|outcome| (BootId(1), outcome, 6.0)));
 
         live(4, &[], 25);
         assert_eq!(read(dir.path()), []);

@@ -43,6 +43,8 @@ impl Meter {
             Record::Hold { .. }
             | Record::ActionEnded { .. }
             | Record::Action { .. }
+            | Record::ActionRefused { .. }
+            | Record::ActionExpired { .. }
             | Record::WindowClosed { .. } => {}
         }
     }

@@ -152,6 +152,7 @@ fn a_dose_that_is_asked_for_again_after_a_blackout_and_a_reseed_does_not_run_aga
     let mut story = Story::of(3, Fence);
     story.part(&[C], &[A, B, G1, G2]);
     story.begin_dose();
+    assert_eq!(story.doses_and_outcome(3), (1, Some(Outcome::Refused)));
     story.wait(2_000);
     story.blackout();
     [A, B].into_iter().for_each(|node| story.world.damage(node, Damage::Empty));
@@ -160,7 +161,7 @@ fn a_dose_that_is_asked_for_again_after_a_blackout_and_a_reseed_does_not_run_aga
     story.wait(2_000);
     story.survive(C, true);
     story.wait(10_000);
-    assert_eq!(story.doses_and_outcome(1), (1, Some(Outcome::Reused)));
+    assert_eq!([1, 3].map(|id| story.doses_and_outcome(id)), [(1, Some(Outcome::Reused)); 2]);
     assert_eq!(story.doses_and_outcome(2), (2, Some(Outcome::Running)));
     story.end();
 }
