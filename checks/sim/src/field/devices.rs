@@ -26,6 +26,8 @@ pub(crate) struct Devices {
     pub known: Vec<f32>,
     /// The last that the gateway has seen of each. That of a device which it has never reached is NaN.
     pub last_moves: Vec<Move<LocalTime>>,
+    /// The changes that the gateway or a watchdog has made, until the judge has seen them.
+    pub unjudged: Vec<(usize, f32)>,
     /// Until when the holder's writes may leave, on the gateway's clock.
     pub permit: Option<LocalTime>,
     /// Whether a write is in flight and unanswered. The holder's later ones never leave.
@@ -48,6 +50,7 @@ impl Devices {
             known: outputs.clone(),
             last_moves: outputs.iter().map(|&value| moved(value, LocalTime::default())).collect(),
             outputs,
+            unjudged: Vec::new(),
             permit: None,
             is_stalled: false,
             safe: actuators.iter().map(|actuator| actuator.safe).collect(),
@@ -70,13 +73,13 @@ impl Devices {
     /// Does what the device's own watchdog does when it hears no gateway.
     pub fn trip_watchdog(&mut self, device: Device) {
         for position in self.positions(device) {
-            self.outputs[position] = self.safe[position].unwrap_or(self.outputs[position]);
+            self.set(position, self.safe[position].unwrap_or(self.outputs[position]));
         }
     }
 
-    /// Moves the actuators for the holder. A device that is away misses it.
+    /// Moves the actuators for the holder, while it is permitted. A device that is away misses it.
     pub fn write(&mut self, now: LocalTime, outputs: Vec<f32>) {
-        if self.is_stalled {
+        if self.is_stalled || self.permit.is_none_or(|until| now >= until) {
             return;
         }
         for (position, &value) in outputs.iter().enumerate() {
@@ -117,8 +120,14 @@ impl Devices {
         }
     }
 
+    fn set(&mut self, position: usize, value: f32) {
+        if std::mem::replace(&mut self.outputs[position], value) != value {
+            self.unjudged.push((position, value));
+        }
+    }
+
     fn put(&mut self, now: LocalTime, position: usize, value: f32) {
-        self.outputs[position] = value;
+        self.set(position, value);
         if self.last_moves[position].value != value {
             self.last_moves[position] = moved(value, now);
         }

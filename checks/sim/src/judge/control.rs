@@ -255,7 +255,7 @@ impl Judge {
     }
 
     /// A motor starts only on an order that was given within its deadline.
-    fn check_start(&mut self, t: Time, gateway: GatewayId) {
+    pub(super) fn check_start(&mut self, t: Time, gateway: GatewayId) {
         let timing = self.line.timing;
         // Its command then has to arrive.
         let longest = timing.on_another_clock(timing.action_deadline + timing.max_input_age * 2);
@@ -269,7 +269,7 @@ impl Judge {
     }
 
     /// Whether they have throughout this span before `t`.
-    fn clocks_have_kept_the_margin(&self, t: Time, span: Duration) -> bool {
+    pub(super) fn clocks_have_kept_the_margin(&self, t: Time, span: Duration) -> bool {
         let mut recent =
             self.records.faults.iter().filter(|it| it.until >= t || t - it.until <= span);
         recent.all(|fault| match fault.what {

@@ -11,6 +11,7 @@ impl Judge {
     /// `devices` are as they stand before the record takes effect.
     pub fn logged(&mut self, t: Time, gateway: GatewayId, record: Record, devices: &Devices) {
         self.watch_outputs(t, gateway, &record, devices);
+        self.watch_doses(t, gateway, &record);
         match record {
             Record::Cycle { epoch, .. } | Record::Hold { epoch, .. } => {
                 self.lost_since_token.retain(|&token, _| epoch.is_token() || token > epoch);

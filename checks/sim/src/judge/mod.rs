@@ -3,6 +3,7 @@
 
 mod calls;
 mod control;
+mod devices;
 mod logs;
 mod reference;
 mod scrutiny;
@@ -62,6 +63,7 @@ pub(crate) struct Judge {
     scrutiny: Option<Scrutiny>,
     outages: BTreeMap<NodeId, FaultId>,
     windows: BTreeMap<GatewayId, Epoch>,
+    pulses: BTreeMap<GatewayId, devices::Pulse>,
     /// Each token's epoch, with each gateway that it leaves out.
     left_out: BTreeSet<(Epoch, GatewayId)>,
     /// Whether a copy's clock has been too fast, or a gateway's too slow.
@@ -97,6 +99,7 @@ impl Judge {
             scrutiny: scrutinises.then(Scrutiny::default),
             outages: BTreeMap::new(),
             windows: BTreeMap::new(),
+            pulses: BTreeMap::new(),
             left_out: BTreeSet::new(),
             has_had_unsafe_clock: false,
             damaged: BTreeMap::new(),

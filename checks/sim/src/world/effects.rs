@@ -59,7 +59,10 @@ impl World {
                 self.perform_for_driver(copy, decided, effect)
             }
             (Output::Gateway(effect), NodeId::Gateway(gateway)) => {
+                // A scan may have delivered the retreats that waited for a device.
+                self.judge_devices(gateway);
                 self.perform_for_gateway(gateway, decided, effect);
+                self.judge_devices(gateway);
             }
             (Output::Points(effect), _) => self.perform_for_points(at, effect),
             (Output::Readings(changed), _) => {

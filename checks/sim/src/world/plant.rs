@@ -53,6 +53,7 @@ impl World {
     pub fn trip_watchdog(&mut self, gateway: GatewayId, device: Device) {
         trace!(self, Story, Some(gateway.into()), "the watchdog of {device:?} trips");
         self.field(gateway).devices.trip_watchdog(device);
+        self.judge_devices(gateway);
     }
 
     /// Until when, on its own clock, a gateway lets the holder's writes leave.
@@ -64,6 +65,13 @@ impl World {
     pub fn time_at(&self, gateway: GatewayId) -> Option<LocalTime> {
         let process = self.hosts[self.position(gateway)].process.as_ref()?;
         Some(process.threads[crate::Plane::Lease as usize].stepped.1.local)
+    }
+
+    /// Shows the judge what has moved behind a gateway.
+    pub(super) fn judge_devices(&mut self, gateway: GatewayId) {
+        for (position, value) in std::mem::take(&mut self.field(gateway).devices.unjudged) {
+            self.judge.device_moved(self.now, gateway, position, value);
+        }
     }
 
     pub(super) fn field(&mut self, gateway: GatewayId) -> &mut Field {
