@@ -293,3 +293,33 @@ fn a_scan_says_how_old_the_readings_are_that_control_uses() {
     io.scan(&mut Vec::new());
     assert_eq!(io.oldest_reading(), Some(taken), "it is no younger for being scanned again");
 }
+
+#[test]
+fn neither_write_of_a_dose_waits_for_the_rest_of_a_poll() {
+    let (mut io, listener) = amended(AMPLE, |line| {
+        let gateway = &mut line.gateways[0];
+        let rack = &mut gateway.devices[0];
+        let at = |address| (gateway.inputs[0], Channel { address, ..rack.outputs[0].1 });
+        rack.inputs = vec![at(2), at(4), at(6)];
+        // Each scan is due at once, so it is polled for at once.
+        line.timing.cycle = Duration::ZERO;
+        rack.outputs.remove(0);
+    });
+    io.scan(&mut Vec::new());
+    let mut device = listener.accept().unwrap().0;
+    let read = |device: &mut TcpStream, meanwhile: &mut dyn FnMut()| {
+        let request = request(device);
+        assert_eq!(request[7], READ_HOLDING);
+        meanwhile();
+        answer(device, &request, &[READ_HOLDING, 2, 0, 0]);
+    };
+    (0..4).for_each(|_| read(&mut device, &mut || ()));
+    until_found(&mut io);
+
+    io.permit(Some(deadline_in(AMPLE * 2)));
+    read(&mut device, &mut || io.write(&[0.0, 80.0]));
+    let (opening, acknowledge) = written(&mut device);
+    acknowledge(&mut device);
+    read(&mut device, &mut || io.retreat(&[(1, 0.0)]));
+    assert_eq!([opening, written(&mut device).0], [(10, 80), (10, 0)]);
+}

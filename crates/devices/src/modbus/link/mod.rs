@@ -58,8 +58,9 @@ pub struct Link {
     polled_for: Option<Deadline>,
     poll_took: Duration,
     beat: u16,
-    /// By position: where an output is put when nobody controls it, and whether it takes actions.
+    /// By position: where an output is put when nobody controls it.
     fallbacks: BTreeMap<usize, f32>,
+    /// The positions of those that take actions.
     dosed: Vec<usize>,
     /// The retreats that the device has yet to take, and the number of the last that was ordered.
     owed: BTreeMap<usize, f32>,
@@ -222,14 +223,18 @@ impl Link {
     async fn poll(&mut self, connection: &mut Connection) -> Result<()> {
         let (device, began) = (self.device.clone(), moment());
         for (at, block) in channels::blocks(&device.inputs).enumerate() {
+            self.feed_if_due(connection).await?;
             let asked_at = moment();
             let answer = self.read(connection, &block).await?;
             self.refusals.note_read(&block, &answer);
             let values = answer.ok().map(|it| block.decode(&it).map(channels::checked).collect());
             let readings = values.map(|values| Arc::new(Readings { values, asked_at }));
             self.mailbox.readings[at].store(readings);
+            // A dose is timed, so neither of its writes waits for the rest of a slow poll.
             self.write_retreats(connection).await?;
-            self.feed_if_due(connection).await?;
+            if self.command_moves_a_dose() {
+                self.write_command(connection).await?;
+            }
         }
         self.poll_took = since(began);
         Ok(())

@@ -41,6 +41,12 @@ impl Link {
         Ok(())
     }
 
+    pub(super) fn command_moves_a_dose(&self) -> bool {
+        self.mailbox.orders().command.as_ref().is_some_and(|command| {
+            self.dosed.iter().any(|&at| self.knowledge.value(at) != Some(command.outputs[at]))
+        })
+    }
+
     /// Makes the retreats that have been ordered, unless the outputs must be read back first.
     pub(super) async fn write_retreats(&mut self, connection: &mut Connection) -> Result<()> {
         self.take_retreats();
