@@ -69,6 +69,9 @@ impl Rig {
     fn start_pump(&self) {
         self.plant.site.ok("set T-PUMP.TRIP=0 T-PUMP.CMD=1");
         self.wait_for_output(PUMP, 10_000);
+        // Until this is saved, control that lost its memory would take the order back, with no trip.
+        let is_released = || self.plant.site.value("T-PUMP.HELD") == 0.0;
+        eventually(|| is_released().then_some(()).ok_or("the start to be saved".into()));
     }
 
     #[track_caller]
