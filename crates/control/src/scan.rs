@@ -113,9 +113,15 @@ impl Scan<'_> {
         self.upsets[actuator.0 as usize]
     }
 
-    /// Tells the gateway that this output is forced.
+    /// Tells the gateway to begin no action at this actuator.
     pub fn interlock(&mut self, actuator: Cell<f32>) {
         self.next.interlocked.push(actuator.0 as u16);
+    }
+
+    /// And to end any that is running.
+    pub fn force(&mut self, actuator: Cell<f32>) {
+        self.interlock(actuator);
+        self.next.forced.push(actuator.0 as u16);
     }
 
     /// What is not a number moves nothing.

@@ -251,7 +251,7 @@ impl Section {
             before,
             is_approximate: state.get(self.header.lost_at) != 0,
             is_new_life: !is_same_life,
-            next: Stepped { state, interlocked: Vec::new(), faulted: Vec::new() },
+            next: state.into(),
             now,
             gap: elapsed,
             elapsed_s: elapsed.min(self.timing.cycle * LONGEST_STEP_CYCLES).as_secs_f64(),

@@ -39,11 +39,13 @@ impl Station {
 
     pub fn run(&self, scan: &mut Scan<'_>) {
         let output = match &self.duty {
-            // A dose cannot be taken back, so an interlock in doubt forbids it too.
             Duty::Actions { rest, safe, interlocks } => match interlocks.check(scan) {
                 Verdict::Clear => f64::from(*rest),
-                Verdict::Unknown | Verdict::Obstacle(_) => {
-                    scan.interlock(self.actuator);
+                // A dose cannot be taken back, so doubt forbids one to begin. It ends none: a new
+                // holder's first step may have no young reading from behind another gateway.
+                Verdict::Unknown => return scan.interlock(self.actuator),
+                Verdict::Obstacle(_) => {
+                    scan.force(self.actuator);
                     f64::from(*safe)
                 }
             },

@@ -68,8 +68,16 @@ pub struct Step {
 pub struct Stepped {
     /// The next state, which holds the outputs.
     pub state: State,
-    /// The actuators that an interlock is forcing. They take no action.
+    /// The actuators whose interlocks hold, or are in doubt. They begin no action.
     pub interlocked: Vec<u16>,
+    /// Those of them that an interlock is forcing. Any action of theirs ends.
+    pub forced: Vec<u16>,
     /// The loops that a fault has stopped, by their positions among the line's.
     pub faulted: Vec<u16>,
+}
+
+impl From<State> for Stepped {
+    fn from(state: State) -> Self {
+        Self { state, interlocked: Vec::new(), forced: Vec::new(), faulted: Vec::new() }
+    }
 }

@@ -108,8 +108,10 @@ pub struct Computed {
     pub is_approximate: bool,
     /// How many seconds ago its state last began so, for a gateway that has restarted since.
     pub since_lost_s: Option<u16>,
-    /// The positions that an interlock is forcing. They take no action.
+    /// The positions whose interlocks hold, or are in doubt. They begin no action.
     pub interlocked: Vec<u16>,
+    /// Those of them that an interlock is forcing. Any action of theirs ends.
+    pub forced: Vec<u16>,
     /// A loop that a fault has stopped, by its position among the line's.
     pub faulted: Option<u16>,
 }

@@ -268,13 +268,18 @@ impl Rig {
     /// Every node restarts: only the saved writes are left, and the devices' outputs.
     pub fn restart(&mut self) {
         self.restart_gateways();
-        let blank = |section: &Section| Stepped {
-            state: section.blank(),
-            interlocked: Vec::new(),
-            faulted: Vec::new(),
-        };
-        self.last = self.sections.iter().map(blank).collect();
+        self.last = self.sections.iter().map(|section| section.blank().into()).collect();
         self.take_over();
+    }
+
+    /// The same, with the saved values of another line in place of its own. They are kept by name.
+    pub fn start_on_the_disks_of(&mut self, other: &Self, is_kept: impl Fn(&str) -> bool) {
+        let renamed = other.saved.iter().filter_map(|(&id, &(setting, _))| {
+            let name = Some(other.line.catalog.point(id).name).filter(|name| is_kept(name))?;
+            Some((self.line.catalog.find(name)?, (setting, None)))
+        });
+        (self.saved, self.counter, self.epoch) = (renamed.collect(), other.counter, other.epoch);
+        self.restart();
     }
 
     /// The gateways restart under a holder that keeps its states.

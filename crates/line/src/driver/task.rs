@@ -229,6 +229,7 @@ impl Task {
             is_approximate: lineage.is_approximate && !(lineage.is_first && step.sample.is_new),
             since_lost_s: since_lost.and_then(|span| span.as_secs().try_into().ok()),
             interlocked: stepped.interlocked,
+            forced: stepped.forced,
             faulted: stepped.faulted.first().copied(),
         };
         let read = scan.earlier_by(input_lag);

@@ -123,6 +123,7 @@ impl Actuators {
         read_at: LocalTime,
         values: Vec<f32>,
         interlocked: Vec<u16>,
+        forced: &[u16],
     ) -> Vec<(usize, f32)> {
         for (actuator, value) in self.each.iter_mut().zip(values) {
             if actuator.commanded != value {
@@ -131,8 +132,8 @@ impl Actuators {
             actuator.stays_safe &= actuator.safe == Some(value);
             (actuator.commanded, actuator.is_upset, actuator.was_safe) = (value, false, false);
         }
-        let is_interlocked = |dose: &Dose| interlocked.contains(&(dose.position as u16));
-        let moves = self.end(now, Some(Cut::Interlock), is_interlocked);
+        let is_forced = |dose: &Dose| forced.contains(&(dose.position as u16));
+        let moves = self.end(now, Some(Cut::Interlock), is_forced);
         self.interlocked = interlocked;
         self.controlled_from = Some(read_at);
         self.hold_until = Some(now + self.timing.hold);

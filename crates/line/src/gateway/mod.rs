@@ -312,7 +312,8 @@ impl Gateway {
         let since_lost_s = if is_approximate { Some(0) } else { computed.since_lost_s };
         self.history_keeper.note_control(now, since_lost_s, computed.faulted);
         let read_at = now - input_age - computed.input_lag;
-        let moves = self.actuators.command(now, read_at, outputs, computed.interlocked);
+        let moves =
+            self.actuators.command(now, read_at, outputs, computed.interlocked, &computed.forced);
         let values = self.actuators.outputs();
         self.log_and_move(Record::Cycle { epoch, cycle, input_age, values, is_approximate });
         self.retreat(now, moves);

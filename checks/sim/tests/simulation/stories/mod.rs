@@ -10,6 +10,7 @@ mod dense_faults;
 mod detection_survey;
 mod devices;
 mod displays;
+mod dose_interlocks;
 mod doses;
 mod early_votes;
 mod failed_writes;

@@ -15,7 +15,7 @@ fn valve(value: f32, has_moved: bool) -> [Found; 1] {
 /// Control has had its valve at `value` since time 0.
 fn driven(value: f32) -> Actuators {
     let mut actuators = Actuators::new(&baton_model::example(3), GatewayId(0), &[50.0, 0.0], at(0));
-    actuators.command(at(0), at(0), vec![value, 0.0], Vec::new());
+    actuators.command(at(0), at(0), vec![value, 0.0], Vec::new(), &[]);
     actuators
 }
 
