@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_model::{Epoch, Stamp};
+use baton_model::{Epoch, Loops, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{Offer, State};
@@ -72,12 +72,12 @@ pub struct Stepped {
     pub interlocked: Vec<u16>,
     /// Those of them that an interlock is forcing. Any action of theirs ends.
     pub forced: Vec<u16>,
-    /// The loops that a fault has stopped, by their positions among the line's.
-    pub faulted: Vec<u16>,
+    /// The loops that a fault has stopped.
+    pub faulted: Loops,
 }
 
 impl From<State> for Stepped {
     fn from(state: State) -> Self {
-        Self { state, interlocked: Vec::new(), forced: Vec::new(), faulted: Vec::new() }
+        Self { state, interlocked: Vec::new(), forced: Vec::new(), faulted: Loops::default() }
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use baton_control::{Patch, Sample};
 use baton_lease::{Cause, Proof, Report};
-use baton_model::{Action, ActionId, BootId, Epoch, Outcome, Stamp};
+use baton_model::{Action, ActionId, BootId, Epoch, Loops, Outcome, Stamp};
 use baton_wire::Packet;
 use serde::{Deserialize, Serialize};
 
@@ -112,6 +112,6 @@ pub struct Computed {
     pub interlocked: Vec<u16>,
     /// Those of them that an interlock is forcing. Any action of theirs ends.
     pub forced: Vec<u16>,
-    /// A loop that a fault has stopped, by its position among the line's.
-    pub faulted: Option<u16>,
+    /// The loops that a fault has stopped.
+    pub faulted: Loops,
 }

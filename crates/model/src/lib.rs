@@ -38,7 +38,7 @@ pub use io::{DeviceFault, Finding, Found, Io, Move, ROUNDING, stands_safe};
 pub use line::{Actuator, CopyConfig, GatewayConfig, Line, Restart, Takeover};
 pub use owner::{Foreign, Identity, Owner};
 pub use sanity_limit::SanityLimit;
-pub use sets::{Copies, Gateways};
+pub use sets::{Copies, Gateways, Loops};
 pub use setting::{Issued, Rank, Reply, Serial, Setting, Update};
 pub use shared_devices::SharedDevice;
 pub use simulation::{Influence, Reactor, Response, Simulation};

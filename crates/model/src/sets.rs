@@ -1,4 +1,4 @@
-//! Small sets of a line's nodes, one bit each.
+//! Small sets of a line's nodes or loops, one bit each.
 
 use serde::{Deserialize, Serialize};
 
@@ -57,4 +57,21 @@ set_of! {
 set_of! {
     /// Some of a line's gateways.
     Gateways, GatewayId
+}
+
+/// Some of a line's loops, by position. However many there are, it takes at most a bit for each.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loops(Vec<u8>);
+
+impl Loops {
+    /// Adds a member.
+    pub fn insert(&mut self, position: usize) {
+        self.0.resize(self.0.len().max(position / 8 + 1), 0);
+        self.0[position / 8] |= 1 << (position % 8);
+    }
+
+    /// The members, in order.
+    pub fn iter(&self) -> impl Iterator<Item = usize> {
+        (0..self.0.len() * 8).filter(|position| self.0[position / 8] >> (position % 8) & 1 == 1)
+    }
 }

@@ -27,7 +27,7 @@ const LONG_AGO: Millis = 1;
 #[derive(Debug)]
 pub struct LoopBlock {
     /// Its position among the line's loops.
-    number: u16,
+    number: usize,
     points: LoopPoints,
     direct: bool,
     latches: bool,
@@ -76,7 +76,7 @@ impl LoopBlock {
         let (min, max) = layout.line.catalog.span(config.pv);
         let tracking = config.tracking.as_ref();
         Self {
-            number: number as u16,
+            number,
             points: config.points,
             direct: config.direct,
             latches: config.latch,
@@ -303,7 +303,7 @@ impl LoopBlock {
             inner.await_setpoint(scan);
         }
         if scan.get(self.is_faulted) {
-            scan.next.faulted.push(self.number);
+            scan.next.faulted.insert(self.number);
         }
         let is_held = u8::from(scan.get(self.latched_at) != 0).into();
         self.held.into_iter().for_each(|held| scan.reply(held, is_held));

@@ -293,14 +293,14 @@ fn a_fault_stops_its_loop_and_no_other_until_an_operator_starts_it() {
     rig.run(1.0);
     twin.run(1.1);
     assert_eq!(rig.modes("R01-TIC403"), (Mode::Manual, Mode::Manual));
-    assert_eq!(rig.line.loops[usize::from(rig.last[0].faulted[0])].name, "R01-TIC403");
+    assert_eq!(rig.line.loops[rig.last[0].faulted.iter().next().unwrap()].name, "R01-TIC403");
     assert_eq!(rig.output("R01-EH403"), before);
     assert_eq!(rig.output("R01-FV101"), twin.output("R01-FV101"));
     assert!(furthest(&rig.outputs(), &twin.outputs()) < 0.25);
 
     rig.set("R01-TIC403.MODE", 1.0);
     rig.run(0.1);
-    assert_eq!((rig.modes("R01-TIC403").1, rig.last[0].faulted.len()), (Mode::Auto, 0));
+    assert_eq!((rig.modes("R01-TIC403").1, rig.last[0].faulted.iter().count()), (Mode::Auto, 0));
 }
 
 #[test]

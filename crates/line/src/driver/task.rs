@@ -230,7 +230,7 @@ impl Task {
             since_lost_s: since_lost.and_then(|span| span.as_secs().try_into().ok()),
             interlocked: stepped.interlocked,
             forced: stepped.forced,
-            faulted: stepped.faulted.first().copied(),
+            faulted: stepped.faulted,
         };
         let read = scan.earlier_by(input_lag);
         lineage.push(Named { id: Some(id), state: stepped.state.into(), made_at: Some(now) }, read);

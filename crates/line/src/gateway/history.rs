@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use baton_lease::Cause;
-use baton_model::{Epoch, LocalTime};
+use baton_model::{Epoch, LocalTime, Loops};
 use serde::{Deserialize, Serialize};
 
 /// As many as fit in one datagram.
@@ -23,8 +23,8 @@ pub struct HolderHistory {
     pub late: Option<(Duration, Duration)>,
     /// How long ago control began again without its memory, in this life or an earlier one.
     pub approximate: Option<Duration>,
-    /// A loop that a fault has stopped, by its position among the line's.
-    pub faulted: Option<u16>,
+    /// The loops that a fault has stopped.
+    pub faulted: Loops,
 }
 
 /// One epoch at one gateway. `T` is a time on the gateway's clock, or in a message an age.
@@ -49,7 +49,7 @@ pub(super) struct HistoryKeeper {
     late: Option<(LocalTime, Duration)>,
     /// When we learned of it, and how long ago it was then.
     approximate: Option<(LocalTime, Duration)>,
-    faulted: Option<u16>,
+    faulted: Loops,
     /// When the copies were last told, unless there is news that should not wait.
     told_at: Option<LocalTime>,
 }
@@ -61,7 +61,7 @@ impl HistoryKeeper {
             tenures: VecDeque::new(),
             late: None,
             approximate: None,
-            faulted: None,
+            faulted: Loops::default(),
             told_at: None,
         }
     }
@@ -82,16 +82,11 @@ impl HistoryKeeper {
         self.told_at = None;
     }
 
-    pub fn note_control(
-        &mut self,
-        now: LocalTime,
-        since_lost_s: Option<u16>,
-        faulted: Option<u16>,
-    ) {
+    pub fn note_control(&mut self, now: LocalTime, since_lost_s: Option<u16>, faulted: Loops) {
         let told = since_lost_s.map(|seconds| (now, Duration::from_secs(seconds.into())));
         self.approximate = self.approximate.or(told);
-        if std::mem::replace(&mut self.faulted, faulted) != faulted {
-            self.told_at = None;
+        if self.faulted != faulted {
+            (self.faulted, self.told_at) = (faulted, None);
         }
     }
 
@@ -116,7 +111,7 @@ impl HistoryKeeper {
             tenures: aged.collect(),
             late: self.late.map(|(at, gap)| (now - at, gap)),
             approximate: self.approximate.map(|(at, ago)| ago + (now - at)),
-            faulted: self.faulted,
+            faulted: self.faulted.clone(),
         })
     }
 }

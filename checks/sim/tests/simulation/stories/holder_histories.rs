@@ -27,6 +27,17 @@ fn a_copy_that_was_dead_learns_the_cause_and_gap_of_the_takeover_that_it_missed(
 }
 
 #[test]
+fn every_loop_that_has_faulted_is_told() {
+    let amendments = &[("gain = 0.1, integral_s", "gain = 0.1, derivative_s = 1, integral_s"); 3];
+    let mut story = Story::steady(Setup { more_loops: 3, amendments, ..Setup::default() }, 0);
+    story.world.set_sensor("T1-FT", 3e38);
+    story.wait(1_000);
+    let line = story.world.line();
+    let faulted = history_of_g1(&story, B).faulted.iter().map(|at| &line.loops[at].name);
+    assert!(faulted.eq(["T1-XIC1", "T1-XIC2", "T1-XIC3"]));
+}
+
+#[test]
 fn a_missed_cycle_is_late_and_no_takeover() {
     let mut story = Story::of(3, Wait);
     story.part(&[A], &[G1]);

@@ -59,9 +59,10 @@ impl History {
         })
     }
 
-    /// A loop that a fault has stopped, for each gateway that has any.
+    /// The loops that a fault has stopped.
     pub fn faulted_loops<'a>(&self, line: &'a Line) -> impl Iterator<Item = &'a Loop> {
-        self.0.values().filter_map(|(history, _)| line.loops.get(usize::from(history.faulted?)))
+        let positions = self.0.values().flat_map(|(history, _)| history.faulted.iter());
+        positions.filter_map(|position| line.loops.get(position))
     }
 
     pub fn lateness(&self, now: LocalTime) -> impl Iterator<Item = Lateness> {
