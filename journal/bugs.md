@@ -86,6 +86,7 @@ Those that are still open are in the README's known issues.
 
 ## An answer is wrong
 
+- [The journal names other alarms after the file is edited](the-journal-names-other-alarms.md)
 - [A second fault has no alarm](a-second-fault-has-no-alarm.md)
 - [After a hot failover an OPC UA client shows an old value as good](opc-ua-hot-failover-shows-an-old-value.md)
 - [Shortening an OPC UA item's queue drops its newest value](shorter-opc-ua-queue-drops-the-newest.md)

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_model::{Epoch, Line, PointId, Reply, Serial, Setting, Update};
+use baton_model::{Alarm, Epoch, Line, PointId, Reply, Serial, Setting, Update};
 
 use crate::{AlarmState, Section, State};
 
@@ -16,7 +16,10 @@ pub struct Entry {
     pub sequence: u64,
     /// Since 1970, by the holder's clock, if it knew.
     pub unix_ms: Option<u64>,
+    /// The alarm's position among the line's, when the entry was made.
     pub alarm: u16,
+    /// Its [key](Alarm::key). The entries of earlier releases have none.
+    pub key: Option<u64>,
     pub state: AlarmState,
     /// Of the point that the alarm watches. NaN if it was bad.
     pub value: f32,
@@ -25,22 +28,33 @@ pub struct Entry {
 impl Entry {
     /// The event is a whole number of 52 bits, from the top: a one, so that it is never blank, the
     /// state in 3, the alarm in 16 and the value in 32.
-    fn encode(self) -> [f64; 3] {
+    fn encode(self) -> [f64; 4] {
         let event = 1 << 51 | (self.state as u64) << 48 | u64::from(self.alarm) << 32;
         let event = event | u64::from(self.value.to_bits());
-        [self.sequence as f64, self.unix_ms.map_or(BLANK, |ms| ms as f64), event as f64]
+        [Some(self.sequence), self.unix_ms, Some(event), self.key]
+            .map(|number| number.map_or(BLANK, |number| number as f64))
     }
 
     /// Clients can write these points too, so any value must be harmless here.
-    fn decode([sequence, time, event]: [f64; 3]) -> Option<Self> {
+    fn decode([sequence, time, event, key]: [f64; 4]) -> Option<Self> {
         let event = Some(event as u64).filter(|event| event >> 51 == 1)?;
         Some(Self {
             sequence: Some(sequence as u64).filter(|sequence| sequence >> 52 == 0)?,
             unix_ms: (time > BLANK).then_some(time as u64),
             alarm: (event >> 32) as u16,
+            key: (key > BLANK).then_some(key as u64),
             state: AlarmState::from_repr((event >> 48) as usize & 0b111)?,
             value: f32::from_bits(event as u32),
         })
+    }
+
+    /// Where its alarm now stands among those with these keys, unless the file no longer has it.
+    pub fn position_in(self, keys: &[u64]) -> Option<usize> {
+        let then = usize::from(self.alarm);
+        match (self.key, keys.get(then)) {
+            (Some(key), there) if there != Some(&key) => keys.iter().position(|&it| it == key),
+            (_, there) => there.and(Some(then)),
+        }
     }
 }
 
@@ -56,6 +70,8 @@ pub fn entries(ring: baton_model::Journal, setting: impl Fn(PointId) -> f64) -> 
 #[derive(Debug)]
 pub struct Journal {
     ring: baton_model::Journal,
+    /// Each alarm's.
+    keys: Vec<u64>,
     /// The ring's points that have been written.
     saved: BTreeMap<PointId, Setting>,
     unsaved: BTreeMap<PointId, Reply>,
@@ -66,6 +82,8 @@ pub struct Journal {
     noted: Vec<Option<AlarmState>>,
     /// What has been noted and has no number yet. Beyond a whole ring of it, changes are merged.
     waiting: Vec<Entry>,
+    /// The entries of an earlier release, with the keys that they are to be saved again with.
+    keyless: Vec<Entry>,
 }
 
 impl Journal {
@@ -73,6 +91,7 @@ impl Journal {
     pub fn of(line: &Line) -> Option<Self> {
         Some(Self {
             ring: line.journal?,
+            keys: line.alarms.iter().map(Alarm::key).collect(),
             saved: BTreeMap::new(),
             unsaved: BTreeMap::new(),
             last_sequence: 0,
@@ -80,6 +99,7 @@ impl Journal {
             entered: vec![AlarmState::Normal; line.alarms.len()],
             noted: vec![None; line.alarms.len()],
             waiting: Vec::new(),
+            keyless: Vec::new(),
         })
     }
 
@@ -109,10 +129,13 @@ impl Journal {
             self.entered.fill(AlarmState::Normal);
         }
         self.unsaved.clear();
+        self.keyless.clear();
         self.last_sequence = entries.last().map_or(0, |entry| entry.sequence);
         for entry in entries {
-            if let Some(state) = self.entered.get_mut(usize::from(entry.alarm)) {
-                *state = entry.state;
+            let Some(position) = entry.position_in(&self.keys) else { continue };
+            self.entered[position] = entry.state;
+            if entry.key.is_none() {
+                self.keyless.push(Entry { key: Some(self.keys[position]), ..entry });
             }
         }
     }
@@ -125,14 +148,16 @@ impl Journal {
             {
                 let unix_ms = time.map(|time| (time.as_millis() as u64).clamp(1, 1 << 52));
                 let value = value.unwrap_or(f32::NAN);
-                self.waiting.push(Entry { sequence: 0, unix_ms, alarm, state, value });
+                let key = Some(self.keys[usize::from(alarm)]);
+                self.waiting.push(Entry { sequence: 0, unix_ms, alarm, key, state, value });
             }
         }
     }
 
     /// Makes an entry of each change that has been noted. The journal must have been resumed.
     pub fn enter(&mut self, epoch: Epoch) -> Vec<Reply> {
-        let mut replies = Vec::new();
+        let keyless = std::mem::take(&mut self.keyless).into_iter();
+        let mut replies: Vec<_> = keyless.map(|entry| self.write(entry, epoch)).collect();
         for entry in std::mem::take(&mut self.waiting) {
             let last = std::mem::replace(&mut self.entered[usize::from(entry.alarm)], entry.state);
             if last != entry.state {

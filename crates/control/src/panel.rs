@@ -212,17 +212,18 @@ impl<'a, R: Fn(PointId) -> Option<f64>> Panel<'a, R> {
     pub fn journal(&self) -> Vec<JournalRow<'a>> {
         let Some(ring) = self.line.journal else { return Vec::new() };
         let entries = crate::journal::entries(ring, |id| self.setting(id));
-        let rows = entries.into_iter().rev().filter_map(|entry| {
-            let alarm = self.line.alarms.get(usize::from(entry.alarm))?;
-            Some(JournalRow {
+        let keys: Vec<_> = self.line.alarms.iter().map(Alarm::key).collect();
+        let rows = entries.into_iter().rev().map(|entry| {
+            let alarm = entry.position_in(&keys).map(|position| &self.line.alarms[position]);
+            JournalRow {
                 sequence: entry.sequence,
                 unix_ms: entry.unix_ms,
-                name: &alarm.name,
-                text: &alarm.text,
-                priority: alarm.priority,
+                name: alarm.map_or("(removed)", |it| &it.name),
+                text: alarm.map_or("An alarm that the line's file no longer has", |it| &it.text),
+                priority: alarm.map_or(Priority::Low, |it| it.priority),
                 state: entry.state,
                 value: Some(entry.value).filter(|value| value.is_finite()),
-            })
+            }
         });
         rows.collect()
     }

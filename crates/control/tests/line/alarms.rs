@@ -180,6 +180,45 @@ fn a_full_journal_neither_loses_nor_doubles_an_alarm_that_it_does_not_name() {
 }
 
 #[test]
+fn an_entry_names_its_own_alarm_after_the_file_has_been_edited() {
+    let mut rig = Rig::unit("alarms = [{ name = 'HIGH', when = 'S1 > 80', text = 'High' }]");
+    rig.force("T-S1", 90.0);
+    rig.run(2.0);
+    let edits = [
+        (
+            "{ name = 'LOW', when = 'S1 < 5', text = 'Low' }, { name = 'HIGH', when = 'S1 > 80', text = 'High' }",
+            "T-HIGH",
+        ),
+        ("{ name = 'LOW', when = 'S1 < 5', text = 'Low' }", "(removed)"),
+    ];
+    for (alarms, name) in edits {
+        let mut edited = Rig::unit(&format!("alarms = [{alarms}]"));
+        edited.force("T-S1", 90.0);
+        edited.start_on_the_disks_of(&rig, |_| true);
+        edited.run(2.0);
+        let rows = edited.panel().journal().into_iter().map(|row| (row.name, row.value));
+        assert_eq!(rows.collect::<Vec<_>>(), [(name, Some(90.0))]);
+    }
+}
+
+#[test]
+fn an_entry_of_an_earlier_release_is_read_by_position_and_then_given_its_name() {
+    const HIGH: &str = "{ name = 'HIGH', when = 'S1 > 40', text = 'High' }";
+    let mut earlier = Rig::unit(&format!("alarms = [{HIGH}]"));
+    earlier.run(2.0);
+    let mut upgraded = Rig::unit(&format!("alarms = [{HIGH}]"));
+    upgraded.start_on_the_disks_of(&earlier, |name| !name.starts_with("JOURNAL.ALARM"));
+    upgraded.run(1.0);
+    let added = "{ name = 'LOW', when = 'S1 < 5', text = 'Low' }";
+    let mut edited = Rig::unit(&format!("alarms = [{added}, {HIGH}]"));
+    edited.start_on_the_disks_of(&upgraded, |_| true);
+    edited.run(1.0);
+    for rig in [upgraded, edited] {
+        assert!(rig.panel().journal().iter().map(|row| row.name).eq(["T-HIGH"]));
+    }
+}
+
+#[test]
 fn no_value_that_a_client_may_write_upsets_control_or_the_panel() {
     let mut rig = Rig::new();
     let written = rig.line.catalog.range_of(baton_model::PointKind::Written);

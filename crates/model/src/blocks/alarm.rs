@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::fingerprint::fingerprint_of_bytes;
 use crate::{Condition, GatewayId, PointId};
 
 /// An alarm. Its state is also saved in written points, so it is as durable as a setpoint.
@@ -38,10 +39,16 @@ pub struct Alarm {
 }
 
 impl Alarm {
-    /// The most alarms that a line can have. The journal has 16 bits to say which.
+    /// The most alarms that a line can have. Each has a position of 16 bits.
     pub const MAX: usize = u16::MAX as usize;
     /// The longest that an alarm can be shelved, in hours.
     pub const LONGEST_SHELF_H: f64 = 24.0;
+
+    /// What the journal knows it by, wherever it stands in the file: a hash of its tag, as a whole
+    /// number of 53 bits.
+    pub fn key(&self) -> u64 {
+        1 << 52 | fingerprint_of_bytes(self.name.as_bytes()) >> 12
+    }
 
     /// Its own points.
     pub fn points(&self) -> [PointId; 4] {
@@ -61,11 +68,11 @@ pub enum Priority {
     High,
 }
 
-/// A ring of the latest changes of alarm state, in three families of written points.
+/// A ring of the latest changes of alarm state, in four families of written points.
 #[derive(Clone, Copy, Debug)]
 pub struct Journal {
     /// The first point of each of [`Self::FAMILIES`].
-    pub(crate) first: [PointId; 3],
+    pub(crate) first: [PointId; 4],
 }
 
 impl Journal {
@@ -74,11 +81,12 @@ impl Journal {
     /// The value of a point that has held no entry yet.
     pub const BLANK: f64 = 1.0;
     /// The first name of each family. No unit's tag can look like these.
-    pub(crate) const FAMILIES: [&str; 3] =
-        ["JOURNAL.SEQ001", "JOURNAL.TIME001", "JOURNAL.EVENT001"];
+    pub(crate) const FAMILIES: [&str; 4] =
+        ["JOURNAL.SEQ001", "JOURNAL.TIME001", "JOURNAL.EVENT001", "JOURNAL.ALARM001"];
 
-    /// The points of the entry with this sequence number: that number, the time and the event.
-    pub fn slot(&self, sequence: u64) -> [PointId; 3] {
+    /// The points of the entry with this sequence number: that number, the time, the event and the
+    /// alarm's [key](Alarm::key).
+    pub fn slot(&self, sequence: u64) -> [PointId; 4] {
         let offset = (sequence % u64::from(Self::LENGTH)) as u32;
         self.first.map(|first| PointId(first.0 + offset))
     }
@@ -89,7 +97,7 @@ impl Journal {
     }
 
     /// Every slot.
-    pub fn slots(&self) -> impl Iterator<Item = [PointId; 3]> {
+    pub fn slots(&self) -> impl Iterator<Item = [PointId; 4]> {
         (0..Self::LENGTH).map(|sequence| self.slot(sequence.into()))
     }
 }

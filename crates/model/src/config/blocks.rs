@@ -30,8 +30,10 @@ pub fn resolve(units: &[Unit<'_>], line: &mut Line) -> Checked<()> {
         gateway.inputs.sort();
         gateway.inputs.dedup();
     }
-    if let [Some(a), Some(b), Some(c)] = Journal::FAMILIES.map(|name| line.catalog.find(name)) {
-        line.journal = Some(Journal { first: [a, b, c] });
+    if let [Some(a), Some(b), Some(c), Some(d)] =
+        Journal::FAMILIES.map(|name| line.catalog.find(name))
+    {
+        line.journal = Some(Journal { first: [a, b, c, d] });
     }
     Ok(())
 }
