@@ -34,6 +34,7 @@ Those that are still open are in the README's known issues.
 - [Large batches starved catching up, and then control](large-batches-starved-catching-up.md)
 ## Machinery moves when it should not
 
+- [Late orders count at an approximate start](late-orders-count-at-an-approximate-start.md)
 - [A takeover cuts doses](a-takeover-cuts-doses.md)
 - [A loop with derivative but no integral action loses its bias](a-loop-with-derivative-action-loses-its-bias.md)
 - [Retuning bumps a paused loop](retuning-bumps-a-paused-loop.md)

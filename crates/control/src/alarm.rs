@@ -117,7 +117,11 @@ impl AlarmBlock {
             scan.refuse_if_late(self.acknowledged, scan.get(self.raised_at));
         }
         if scan.setting(self.shelve) > 0.0 {
-            scan.refuse_if_late(self.shelve, 0);
+            let order = scan.refuse_if_late(self.shelve, 0);
+            // Control pays for a shelf as it begins, so even a blank state knows one that never did.
+            if scan.is_start && order != Order::Timely && scan.setting(self.shelved) == 0.0 {
+                scan.reply(self.shelve, 0.0);
+            }
         }
     }
 
