@@ -6,6 +6,7 @@ Those that are still open are in the README's known issues.
 ## A test fails now and then
 
 - [The test of a dead gateway's pump fails on a slow disk](pump-test-fails-on-a-slow-disk.md)
+- [A takeover beside a restarting standby waits for disks](a-takeover-beside-a-restart-waits-for-disks.md)
 - [The simulator's judge raises false alarms](the-judge-raises-false-alarms.md)
 - [A line never leaves a queue of its own making](a-line-never-leaves-its-own-queue.md)
 - [A takeover fills the queue that it must pass](a-takeover-fills-its-own-queue.md)
@@ -21,6 +22,9 @@ Those that are still open are in the README's known issues.
 - [A backup came from a copy that was cut off](a-backup-came-from-a-cut-off-copy.md)
 - [One start on a wrong file dropped saved values](a-wrong-file-dropped-saved-values.md)
 - [An earlier plant's disk replaced saved values](an-earlier-plants-disk-replaced-saved-values.md)
+- [After a blackout, an old image hides a saved write](an-old-image-hides-a-saved-write.md)
+- [A dose runs twice after a blackout, on an old image](a-dose-runs-twice-on-an-old-image.md)
+- [A write that failed lands long after, when its copy restarts](a-failed-write-lands-after-a-restart.md)
 - [Going back to an earlier release erases saved writes](going-back-a-release-erases-writes.md)
 
 - [A large write that waited at a frozen copy overwrote a newer one](large-write-outlasts-a-freeze.md)
@@ -72,6 +76,7 @@ Those that are still open are in the README's known issues.
 - [A watchdog that stops a barely turning pump goes unnoticed](watchdog-is-missed-at-a-small-output.md)
 - [The simulated plant obeys a command whose lease has run out](simulated-plant-obeys-after-its-lease.md)
 ## An epoch falls, or output is late
+- [An epoch falls, with no token ever granted](an-epoch-falls-with-no-token.md)
 
 - [Hundreds of trips in one cycle stop output](hundreds-of-trips-stop-output.md)
 - [A flood of alarms stops output](an-alarm-flood-stops-output.md)

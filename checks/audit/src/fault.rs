@@ -21,10 +21,13 @@ pub struct Run {
     pub lease_ms: u64,
     /// How long an action may wait to be accepted.
     pub action_deadline_ms: u64,
-    /// Whether a restarting copy counts toward G4's majority. It does not if the line's restart is
-    /// strict, or its catch-up rate is too low to fetch the written points in half a lease.
+    /// Whether a restarting copy counts toward G4's majority. It does not if the line's
+    /// catch-up rate is too low to fetch the written points in half a lease.
     #[serde(default)]
     pub restarts_count: bool,
+    /// Whether the line's restart is strict, so that such a copy counts only while it can stand in.
+    #[serde(default)]
+    pub is_strict: bool,
 }
 
 /// One fault, from its start to its end. For an instant's work, `until` is when it was done.

@@ -8,6 +8,8 @@ use baton_modelcheck::{Clocks, Disks, Guarantee, Restart, Takeover};
 
 const LINE: Leases = Leases::BASE;
 const STRICT: Leases = Leases { disks: Disks::Old, restart: Restart::Strict, ..LINE };
+const WITNESSED: Leases = Leases { gateways_witness: true, copy_restarts: AtMost(1), ..STRICT };
+const ONE_WITNESSED: Leases = Leases { blackouts: false, ..WITNESSED };
 const STEADY: Leases = Leases { copy_restarts: AtMost(0), ..LINE };
 const ONE_RESTART: Leases =
     Leases { copy_restarts: AtMost(1), gateway_restarts: AtMost(0), ..LINE };
@@ -42,6 +44,16 @@ fn five_copies_keep_apart() {
 #[test]
 fn a_strict_line_survives_old_disks_that_nobody_notices() {
     common::holds(STRICT);
+}
+
+#[test]
+fn a_copy_with_an_old_disk_may_learn_the_epoch_from_the_gateways() {
+    common::holds(WITNESSED);
+}
+
+#[test]
+fn on_any_clocks_epochs_never_fall_if_one_copy_restarts_on_the_gateways_word() {
+    common::holds(Leases { clocks: Clocks::Wild, gateways: 1, ..ONE_WITNESSED });
 }
 
 #[test]
@@ -95,4 +107,7 @@ common::each_rule_is_needed! {
     without_hearing_all_at_a_cold_start: ColdStartHearsAll keeps NoOverlap
         in Leases { copy_restarts: AtMost(1), ..STRICT };
     without_disks_for_a_provisional_start: ProvisionalNeedsDisks keeps NoOverlap in ONE_RESTART;
+    without_every_gateway_as_a_witness: EveryGatewayWitnesses keeps NoOverlap in ONE_WITNESSED;
+    without_witnesses_that_have_obeyed: WitnessHasObeyed keeps NoOverlap in ONE_WITNESSED;
+    without_witnesses_that_outlast_old_leases: WitnessOutlastsLeases keeps NoOverlap in ONE_WITNESSED;
 }

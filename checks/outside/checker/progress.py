@@ -11,6 +11,8 @@ RESUME_LIMIT = 2000 * MS
 ANSWER_LIMIT = 2000 * MS
 # A gateway looks at its clock once a cycle, and not on the dot.
 CYCLE_SLACK = 300 * MS
+# The default of 30 s, on a clock that is 10% fast.
+SETTINGS_LAPSE_AFTER = 27_000 * MS
 # How long a majority must have been in reach before a write is owed success.
 REUNION = 1000 * MS
 
@@ -38,6 +40,7 @@ class Conditions:
 
     def __init__(self, record):
         self.record = record
+        self.token_epochs = {grant.epoch for grant in record.all("grant")}
         self.serving = {copy: self._serving_spans(copy) for copy in record.copies}
         self.restarting = {copy: self._sound_restarts(copy) for copy in record.copies}
         self.starting = {gateway: self._silent_starts(gateway) for gateway in record.gateways}
@@ -78,7 +81,21 @@ class Conditions:
         vouching = [g for g in gateways if g not in state.stopped and not {(g, copy), (copy, g)} & state.cut_points]
         can_fetch = not state.lossy and not any(set(link) <= set(majority) for link in state.cut_points)
         can_restart = can_fetch and not set(majority) & set(state.full) and 2 * len(vouching) >= len(gateways)
+        can_restart = can_restart and (self.record.restart == "provisional" or self._can_stand_in(copy, state, t))
         return can_restart and within(self.restarting[copy], t) and any(within(self.serving[other], t) for other in majority)
+
+    def _can_stand_in(self, copy, state, t):
+        """On a strict line every gateway must tell it the epoch. It replaces no survivor, and is of use only on recent settings."""
+        record, lately = self.record, t - SETTINGS_LAPSE_AFTER
+
+        def bears_witness(gateway):
+            since = max(lately, record.world.started(gateway, t), *(g.begun for g in record.all("grant") if g.begun < t))
+            cycles = (c for c in record.commands[gateway] if c.kind == "cycle" and since < c.t <= t)
+            is_confirmed = any(sum(within(spans, c.t) for spans in self.serving.values()) >= record.majority
+                               and c.epoch not in self.token_epochs for c in cycles)
+            return is_confirmed and gateway not in state.stopped and not {(gateway, copy), (copy, gateway)} & state.cut_leases
+
+        return record.world.started(copy, t) > lately and all(bears_witness(gateway) for gateway in record.gateways)
 
     def _drivable(self, state):
         """Any other gateway has failed, whether it is down, paused, deaf or mute. That excuses nothing at the rest."""
@@ -129,7 +146,7 @@ class Conditions:
         """From the first answer of each life to its last, unless the disk was spoiled since the copy last served."""
         lives, served = {}, 0
         for call in self.record.answered("status"):
-            if call.copy == copy and self.record.restart == "provisional":
+            if call.copy == copy:
                 spoiling = self.record.last_spoiling(copy, call.ended)
                 if not spoiling or spoiling.t < served:
                     lives.setdefault(self.record.world.started(copy, call.ended), [call.ended, None])[1] = call.ended

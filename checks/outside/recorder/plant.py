@@ -29,7 +29,7 @@ class Plant:
         timing = {"lease_ms": 1500, "hold_ms": 3000, "max_input_age_ms": 500, "action_deadline_ms": 5000}
         file = tomllib.loads((self.directory / "lines" / line / "line.toml").read_text())
         return {"copies": list(self.nodes(line, "copy")), "gateways": list(self.nodes(line, "gateway")),
-                "timing": timing | file.get("timing", {}), "restart": file.get("restart", "provisional")}
+                "timing": timing | file.get("timing", {}), "restart": file.get("restart", "strict")}
 
 
 def readings(body):

@@ -77,7 +77,7 @@ impl Default for Setup {
             copies: 3,
             gateways: 2,
             takeover: Takeover::Fence,
-            restart: Restart::Provisional,
+            restart: Restart::default(),
             catch_up_rate: None,
             display_rate: Line::USUAL_DISPLAY_RATE,
             recipe_points: 3,

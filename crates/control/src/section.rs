@@ -16,7 +16,6 @@ use crate::pid_loop::LoopBlock;
 use crate::scan::{Millis, Scan, Upset};
 use crate::state::Cell;
 use crate::station::Station;
-use crate::watch::Timer;
 use crate::{AlarmState, Offer, State, Step, Stepped};
 
 /// After a longer silence than this many cycles, the error seen now says little of the time between.
@@ -73,7 +72,8 @@ struct Header {
     last_serial: Cell<Serial>,
     /// When it began from the blank state, unless that was the gateway's first start.
     lost_at: Cell<Millis>,
-    unconfirmed: Timer,
+    /// While the settings are unconfirmed: when the last step was taken for which they were not.
+    confirmed_at: Cell<Millis>,
 }
 
 impl Section {
@@ -88,7 +88,7 @@ impl Section {
             upsets: layout.cell(),
             last_serial: layout.cell(),
             lost_at: layout.cell(),
-            unconfirmed: Timer::new(layout),
+            confirmed_at: layout.cell(),
         };
         let motors = line.motors.iter().filter(|block| behind(line, block.actuator) == gateway);
         let outermost = (0..line.loops.len()).filter(|&at| {
@@ -133,7 +133,7 @@ impl Section {
         self.take_readback(&mut scan);
         self.take_remote(&mut scan);
         step.offers.iter().for_each(|offer| self.take_offer(&mut scan, offer));
-        self.header.unconfirmed.run(&mut scan, !step.is_confirmed);
+        self.note_confirmation(&mut scan);
 
         // Every late order is refused before any block can read it.
         self.motors.iter().for_each(|block| block.take_orders(&mut scan));
@@ -199,9 +199,20 @@ impl Section {
 
     /// For how long, under any number of holders, the settings in `state` have gone unconfirmed.
     pub fn unconfirmed(&self, state: &State) -> Duration {
-        let since = self.header.unconfirmed.since(state);
-        let now = state.get(self.header.clock);
-        Duration::from_millis(since.map_or(0, |since| now.saturating_sub(since)))
+        let (since, now) = (state.get(self.header.confirmed_at), state.get(self.header.clock));
+        Duration::from_millis(if since == 0 { 0 } else { now.saturating_sub(since) })
+    }
+
+    /// Time without any step counts as unconfirmed too, since writes may have been saved meanwhile.
+    fn note_confirmation(&self, scan: &mut Scan<'_>) {
+        let Header { clock, confirmed_at, .. } = self.header;
+        let since = match scan.before.get(confirmed_at) {
+            _ if scan.step.is_confirmed => 0,
+            0 if scan.is_start => scan.now,
+            0 => scan.before.get(clock),
+            since => since,
+        };
+        scan.set(confirmed_at, since);
     }
 
     /// How long before `state` control last began again without its memory, if it ever has.

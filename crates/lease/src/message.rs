@@ -113,6 +113,8 @@ pub struct Report {
     pub quote: Quote,
     /// Whether it has learned the newest epoch since it started. Until then only the arbiter helps.
     pub ready: bool,
+    /// Whether it has obeyed a command since it started. If so, no earlier life obeyed a later epoch.
+    pub has_obeyed: bool,
     /// What it waits for, until it is ready.
     pub awaited: Option<Awaited>,
     /// The time since the last command, if the window of the fence's epoch is open.

@@ -66,10 +66,11 @@ pub enum Takeover {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Restart {
-    /// Yes, marking its answers unconfirmed until the others return.
-    #[default]
+    /// Yes, on the guess that none of its disks is an old one. It marks its answers unconfirmed until
+    /// the others return.
     Provisional,
     /// No: it waits for them, or for the arbiter.
+    #[default]
     Strict,
 }
 

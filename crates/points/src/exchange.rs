@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 /// How far a copy's points can be trusted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Standing {
-    /// It may lack saved writes, so it does not vote, answer, drive or acknowledge.
+    /// It may lack saved writes, so it does not answer, drive or acknowledge.
     #[default]
     CatchingUp,
     /// It has merged a bare majority of disks, none of them known to be old.
@@ -23,6 +23,9 @@ pub enum Notice {
     /// The disk is known to be old, so nothing else on it is to be relied on. This comes before
     /// any standing that was reached without the disk.
     OldDisk,
+    /// Catching up is held up by copies that have fallen silent, though a majority of disks look sound.
+    /// The copy may lend its vote meanwhile.
+    HeldUp,
     /// The point plane is running and level with a majority, so settings are current. It says so at every tick.
     InTouch,
     /// Newer values of written points, to take effect together.

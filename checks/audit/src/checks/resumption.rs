@@ -319,11 +319,61 @@ impl<'a> Chance<'a> {
                 && !self.conditions.was_damaged(gateway, last_served - self.run.lease(), self.until)
         };
         self.run.restarts_count
+            && (!self.run.is_strict || self.can_stand_in(copy, self.from - silence))
             && 2 * self.run.gateways.iter().filter(vouches).count() >= self.run.gateways.len()
             && self.conditions.was_running(copy, self.from - silence, self.until)
             && !self.conditions.faults.iter().any(slept)
             && !self.conditions.was_damaged(copy, last_served, self.until)
             && !self.faults.iter().any(hinders)
+    }
+
+    /// On a strict line every gateway must tell a restarting copy the epoch. Its vote replaces no
+    /// survivor, and is of use only while the settings in use were confirmed lately.
+    fn can_stand_in(&self, copy: &Name, asks_from: Time) -> bool {
+        let lapse = self.until - Duration::from_secs(SETTINGS_LAPSE_AFTER_S);
+        let bears_witness = |gateway: &Name| {
+            let is_hindered = |fault: &Fault| {
+                let what = &fault.what;
+                fault.overlaps(asks_from, self.until)
+                    && (what.halts(gateway)
+                        || what.blocks(copy, gateway)
+                        || what.blocks(gateway, copy))
+            };
+            !self.conditions.faults.iter().any(is_hindered)
+                && self.confirmed_cycles(gateway, lapse).next().is_some()
+        };
+        let follows_token = |fault: &Fault| {
+            matches!(fault.what, FaultKind::Token { .. })
+                && fault.from < self.until
+                && self.run.gateways.iter().any(|gateway| {
+                    self.confirmed_cycles(gateway, self.conditions.end_of_token(fault))
+                        .next()
+                        .is_none()
+                })
+        };
+        !self.conditions.was_running(copy, lapse, self.until)
+            && self.run.gateways.iter().all(bears_witness)
+            && !self.conditions.faults.iter().any(follows_token)
+    }
+
+    /// The cycles of a gateway's present life, from that time on, for which a majority had caught
+    /// up and no fault of the point plane came between them.
+    fn confirmed_cycles(&self, gateway: &Name, since: Time) -> impl Iterator<Item = Time> {
+        let records = self.records.logs.get(gateway).into_iter().flat_map(|log| &log.records);
+        let cycles = records.rev().filter(|record| record.is_cycle()).map(|record| record.t);
+        let is_confirmed = |&t: &Time| {
+            let before = t - Duration::from_secs(1);
+            let faults: Vec<_> =
+                self.conditions.faults.iter().filter(|fault| fault.overlaps(before, t)).collect();
+            let copies = self.run.copies.iter();
+            copies.filter(|copy| self.conditions.was_caught_up(copy, t, t)).count()
+                >= self.run.majority()
+                && !self.parts_points_of_copies(&faults)
+        };
+        cycles
+            .skip_while(|&t| t > self.from)
+            .take_while(move |&t| t >= since && !self.conditions.was_down(gateway, t, self.until))
+            .filter(is_confirmed)
     }
 
     fn has_majority_for(&self, gateway: &Name) -> bool {

@@ -184,7 +184,19 @@ fn output_is_not_owed_while_its_conditions_fail() {
 }
 
 #[test]
-fn a_restarting_copy_counts_unless_its_disk_is_bad_or_the_line_is_strict() {
+fn on_a_strict_line_a_restarting_copy_counts_while_every_gateway_can_tell_it_the_epoch() {
+    let restarting = || {
+        let mut story = resumes_at(6000);
+        story.fault(400..450, FaultKind::Down("c".into())).status("c", 500, State::CatchingUp);
+        story.0.run.as_mut().unwrap().is_strict = true;
+        story
+    };
+    restarting().breaks(&[G4]);
+    restarting().fault(0..9000, FaultKind::Down("g2".into())).has(G4, Status::NotExercised);
+}
+
+#[test]
+fn a_restarting_copy_counts_unless_its_disk_is_bad_or_it_catches_up_slowly() {
     let restarting = || {
         let mut story = resumes_at(6000);
         story.fault(400..450, FaultKind::Down("c".into())).status("c", 500, State::CatchingUp);
@@ -192,9 +204,9 @@ fn a_restarting_copy_counts_unless_its_disk_is_bad_or_the_line_is_strict() {
     };
     restarting().breaks(&[G4]);
     restarting().fault(420..421, FaultKind::DiskLost("c".into())).has(G4, Status::NotExercised);
-    let mut strict = restarting();
-    strict.0.run.as_mut().unwrap().restarts_count = false;
-    strict.has(G4, Status::NotExercised);
+    let mut slow = restarting();
+    slow.0.run.as_mut().unwrap().restarts_count = false;
+    slow.has(G4, Status::NotExercised);
 }
 
 fn stalled_points(node: &str) -> FaultKind {

@@ -40,6 +40,7 @@ impl Story {
             lease_ms: 1500,
             action_deadline_ms: 5000,
             restarts_count: true,
+            is_strict: false,
         }));
         COPIES.iter().for_each(|copy| _ = story.status(copy, 0, State::Serving));
         story

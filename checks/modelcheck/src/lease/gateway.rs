@@ -34,6 +34,7 @@ impl Leases {
         let is_tied = gateway.remembers_holder && is_twin(gateway.obeyed);
         require(!is_tied || !self.keeps(Rule::EpochTiedToBoot))?;
         gateway.fence = gateway.fence.max(epoch);
+        gateway.has_obeyed = self.gateways_witness;
 
         seen.reach(TAKEOVER, epoch > state.newest.epoch);
         seen.reach(HANDED_VOID, !lease.waits_for.is_empty());
@@ -74,16 +75,13 @@ impl Leases {
         if !self.keeps(Rule::FenceInSameBoot) || !self.keeps(Rule::PromisePerBoot) {
             gateway.earlier_fence = gateway.earlier_fence.max(gateway.fence);
         }
-        (gateway.fence, gateway.remembers_holder) = (0, false);
+        (gateway.fence, gateway.remembers_holder, gateway.has_obeyed) = (0, false, false);
         for slot in 0..self.requests {
             let Some(request) = &mut state.requests[slot] else { continue };
             if request.quoted.contains(index) && !self.keeps(Rule::StampOfThisBoot) {
                 request.quoted_earlier.insert(index);
             }
-            request.quoted.remove(index);
-            if request.quoted.is_empty() && request.quoted_earlier.is_empty() {
-                state.drop_request(slot);
-            }
+            state.unquote(slot, index);
         }
         Some(())
     }

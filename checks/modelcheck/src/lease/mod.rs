@@ -32,10 +32,14 @@ pub struct Leases {
     pub requests: usize,
     /// Restarts of copies. A blackout of all of them counts as one.
     pub copy_restarts: Budget,
+    /// Whether there are blackouts.
+    pub blackouts: bool,
     /// Restarts of gateways, each of which loses the fence.
     pub gateway_restarts: Budget,
     /// Whether other steps can come between the answers that a starting copy collects.
     pub slow_answers: bool,
+    /// Whether a starting copy may learn the newest epoch from the gateways, one by one.
+    pub gateways_witness: bool,
     /// What may befall a minority of the copies' disks.
     pub disks: Disks,
     /// How wrong clocks may be.
@@ -88,6 +92,12 @@ pub enum Rule {
     ColdStartHearsAll,
     /// A copy whose disk is lost does not count toward a provisional start.
     ProvisionalNeedsDisks,
+    /// A copy that learns the newest epoch from the gateways hears all of them.
+    EveryGatewayWitnesses,
+    /// A gateway is a witness only if it has obeyed in its present boot.
+    WitnessHasObeyed,
+    /// Its word counts only once the stamps that it issued before the copy's start have expired.
+    WitnessOutlastsLeases,
 }
 
 /// What can happen. Copies, gateways and requests are numbered from 0.
@@ -118,6 +128,10 @@ pub enum Step {
     Hear { copy: usize, from: usize },
     /// A starting copy hears the same from several others at once, and then has enough to vote.
     Rejoin { copy: usize, from: Set },
+    /// A gateway shows its fence to a starting copy, a usable lease after it first answered it.
+    Witness { copy: usize, gateway: usize },
+    /// A starting copy votes on the gateways' word.
+    RejoinByGateways { copy: usize },
     /// A gateway restarts, with no fence.
     RestartGateway { gateway: usize },
 }
@@ -130,6 +144,7 @@ const HANDED_VOID: &str = "a claimant drives because fences made a handed promis
 const WITNESSES: &str = "a copy rejoins by witnesses";
 const COLD_START: &str = "a copy rejoins by a cold start";
 const PROVISIONAL: &str = "a copy rejoins provisionally";
+const BY_GATEWAYS: &str = "a copy rejoins on the gateways' word";
 const LOST_DISK: &str = "a copy that lost its disk promises again";
 
 impl Leases {
@@ -141,8 +156,10 @@ impl Leases {
         epochs: 2,
         requests: 2,
         copy_restarts: Budget::Unlimited,
+        blackouts: true,
         gateway_restarts: Budget::Unlimited,
         slow_answers: false,
+        gateways_witness: false,
         disks: Disks::Lost,
         clocks: Clocks::Bounded,
         takeover: Takeover::Fence,
@@ -180,6 +197,11 @@ impl Specification for Leases {
             let others = pairs(self.copies, self.copies).filter(|(copy, from)| copy != from);
             steps.extend(others.map(|(copy, from)| Step::Hear { copy, from }));
         }
+        if self.gateways_witness {
+            let links = pairs(self.copies, self.gateways);
+            steps.extend(links.map(|(copy, gateway)| Step::Witness { copy, gateway }));
+            steps.extend((0..self.copies).map(|copy| Step::RejoinByGateways { copy }));
+        }
         for epoch in 1..=self.epochs {
             for gateways in Set::all_below(self.gateways) {
                 steps.extend([Step::Ask { epoch, gateways }, Step::AskLate { epoch, gateways }]);
@@ -209,6 +231,8 @@ impl Specification for Leases {
             Step::Blackout => self.blackout(state),
             Step::Hear { copy, from } => self.hear(state, copy, from),
             Step::Rejoin { copy, from } => self.rejoin(state, copy, from, seen),
+            Step::Witness { copy, gateway } => self.witness(state, copy, gateway),
+            Step::RejoinByGateways { copy } => self.rejoin_by_gateways(state, copy, seen),
             Step::RestartGateway { gateway } => self.restart_gateway(state, gateway),
         }
     }
@@ -223,8 +247,9 @@ impl Specification for Leases {
             (HANDED_VOID, fences_release),
             (EARLY, self.clocks == Clocks::Bounded),
             (WITNESSES, restarts),
-            (COLD_START, restarts),
+            (COLD_START, restarts && self.blackouts),
             (PROVISIONAL, restarts && self.restart == Restart::Provisional),
+            (BY_GATEWAYS, restarts && self.gateways_witness),
             (LOST_DISK, restarts && self.disks >= Disks::Lost),
         ];
         milestones.into_iter().filter_map(|(name, expected)| expected.then_some(name)).collect()

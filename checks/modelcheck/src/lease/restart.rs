@@ -1,7 +1,7 @@
 //! How a copy restarts, and learns the newest epoch again.
 
 use super::state::{Learning, State, Vote, Voter};
-use super::{COLD_START, Leases, PROVISIONAL, Rule, WITNESSES};
+use super::{BY_GATEWAYS, COLD_START, Leases, PROVISIONAL, Rule, WITNESSES};
 use crate::set::Set;
 use crate::specification::require;
 use crate::{Clocks, Disks, Observer, Restart};
@@ -19,6 +19,7 @@ impl Leases {
     }
 
     pub(super) fn blackout(&self, state: &mut State) -> Option<()> {
+        require(self.blackouts)?;
         state.copy_restarts.spend()?;
         state.voters[..self.copies].iter_mut().for_each(forget);
         Some(())
@@ -77,6 +78,40 @@ impl Leases {
         seen.reach(PROVISIONAL, is_provisional && !is_cold_start);
         voter.promised = voter.promised.max(voter.ceiling.unwrap_or(0));
         require(is_cold_start || is_provisional)
+    }
+
+    /// The gateway times its wait on its own clock, so whatever the copy signed in an earlier life
+    /// has expired there, though perhaps nowhere else.
+    pub(super) fn witness(&self, state: &mut State, copy: usize, index: usize) -> Option<()> {
+        let gateway = state.gateways[index];
+        require(gateway.has_obeyed || !self.keeps(Rule::WitnessHasObeyed))?;
+        let learning = state.voters[copy].learning.as_mut()?;
+        require(!learning.witnesses.contains(index))?;
+        learning.witnesses.insert(index);
+        learning.fence = learning.fence.max(gateway.fence);
+        for slot in 0..self.requests {
+            let is_forgotten = state.voters[copy].votes[slot] == Vote::Forgotten;
+            if is_forgotten && self.keeps(Rule::WitnessOutlastsLeases) {
+                state.unquote(slot, index);
+            }
+        }
+        Some(())
+    }
+
+    /// The copy takes the highest fence as promised, and neither its ceiling nor any copy's word.
+    pub(super) fn rejoin_by_gateways(
+        &self,
+        state: &mut State,
+        copy: usize,
+        seen: &mut Observer,
+    ) -> Option<()> {
+        let voter = &mut state.voters[copy];
+        let learning = voter.learning.take()?;
+        let needed = if self.keeps(Rule::EveryGatewayWitnesses) { self.gateways } else { 1 };
+        require(learning.witnesses.len() >= needed && voter.ceiling.is_some())?;
+        seen.reach(BY_GATEWAYS, true);
+        voter.promised = learning.fence;
+        Some(())
     }
 }
 

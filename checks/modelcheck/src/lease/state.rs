@@ -69,6 +69,9 @@ pub(super) struct Learning {
     pub voting: u8,
     /// Those that vote or have a ceiling.
     pub readable: u8,
+    /// The gateways that have borne witness, and the highest of their fences.
+    pub witnesses: Set,
+    pub fence: u8,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -80,6 +83,8 @@ pub(super) struct Gateway {
     pub obeyed: Holder,
     /// Whether that was in this boot.
     pub remembers_holder: bool,
+    /// Whether it has obeyed anybody in this boot. Kept only where gateways are witnesses.
+    pub has_obeyed: bool,
 }
 
 /// A request for a lease, which is a certificate once a majority has signed it.
@@ -106,6 +111,7 @@ impl State {
         gateways[..bounds.gateways].fill(Gateway {
             fence: 1,
             obeyed: holder,
+            has_obeyed: bounds.gateways_witness,
             ..Gateway::default()
         });
         Self {
@@ -131,6 +137,15 @@ impl State {
         self.end_waits_for(request);
     }
 
+    /// The gateway will not obey this request any more.
+    pub(super) fn unquote(&mut self, slot: usize, gateway: usize) {
+        let Some(request) = &mut self.requests[slot] else { return };
+        request.quoted.remove(gateway);
+        if request.quoted.is_empty() && request.quoted_earlier.is_empty() {
+            self.drop_request(slot);
+        }
+    }
+
     pub(super) fn end_waits_for(&mut self, request: usize) {
         self.requests.iter_mut().flatten().for_each(|later| later.waits_for.remove(request));
     }
@@ -145,6 +160,9 @@ impl State {
         for request in state.requests.iter_mut().flatten() {
             request.quoted = request.quoted.renamed(&gateways);
             request.quoted_earlier = request.quoted_earlier.renamed(&gateways);
+        }
+        for learning in state.voters.iter_mut().filter_map(|voter| voter.learning.as_mut()) {
+            learning.witnesses = learning.witnesses.renamed(&gateways);
         }
 
         let requests: [usize; REQUESTS] = order_by(|request| {

@@ -293,6 +293,7 @@ impl Judge {
             lease_ms: timing.lease.as_millis() as u64,
             action_deadline_ms: timing.action_deadline.as_millis() as u64,
             restarts_count: self.restarts_count(),
+            is_strict: self.line.restart == Restart::Strict,
         });
         let report = self.records.judge();
         let broken = report.verdicts.iter().flat_map(|(promise, verdict)| {
@@ -303,10 +304,10 @@ impl Judge {
     }
 
     fn restarts_count(&self) -> bool {
-        let Line { catalog, catch_up_rate, restart, timing, .. } = &*self.line;
+        let Line { catalog, catch_up_rate, timing, .. } = &*self.line;
         let written = catalog.range_of(PointKind::Written).len() as f64;
         let fetching = catch_up_rate.map_or(0.0, |rate| written / f64::from(rate));
-        *restart == Restart::Provisional && fetching <= timing.lease.as_secs_f64() / 2.0
+        fetching <= timing.lease.as_secs_f64() / 2.0
     }
 
     fn leave_assumptions(&mut self, t: Time) -> bool {

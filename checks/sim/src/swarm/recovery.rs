@@ -71,7 +71,8 @@ fn heal(world: &mut World, copies: &[CopyId], gateways: &[GatewayId]) {
     }
 }
 
-/// A copy that is catching up counts only where it may become Provisional.
+/// A copy that is catching up counts only where it may become Provisional: a stand-in saves no write.
+/// The audit owes the output that one allows.
 fn is_owed(world: &World, copies: &[CopyId], gateways: &[GatewayId]) -> bool {
     let is_sound = |node: NodeId| world.judge.damage_of(node).is_none();
     let is_vouched_for = |&copy: &CopyId| {

@@ -120,7 +120,7 @@ fn a_copy_turns_away_watchers_beyond_its_budget_until_one_leaves() {
 
 #[test]
 fn the_system_raises_alarms_of_its_own() {
-    let plant = Plant::start("");
+    let plant = Plant::start("--restart provisional");
     let raises = |wanted: &[&str]| {
         eventually(|| {
             let seen = block_on(plant.client("a").get::<Overview>("/v1/overview"));

@@ -151,6 +151,15 @@ async def good_means_saved():
     assert await outcome(point(session).write_value(43.0)) == "BadTimeout"
 
 
+async def good_outlasts_a_blackout():
+    session = await connected("a")
+    await point(session).write_value(42.5)
+    order("kill", *COPIES)
+    order("restart", *COPIES)
+    await eventually(lambda: plant.state("b") == "serving")
+    assert plant.value("b") == 42.5
+
+
 async def quality():
     session = await connected("c")
     level, recipe, sensor = session.get_node(SERVICE_LEVEL), point(session), point(session, SENSOR)

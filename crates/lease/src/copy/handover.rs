@@ -39,7 +39,7 @@ impl Handover {
 impl Elector {
     /// Moves the line to another copy, or to any but its holder. Any voter can order this.
     pub fn hand_over(&mut self, now: Now, to: Option<CopyId>) -> Result<(), HandoverError> {
-        if self.role.voter().is_none() {
+        if self.role.voter().is_none() || !self.is_caught_up {
             return Err(HandoverError::Starting);
         }
         let epoch = self.held_epoch(now).filter(|epoch| !epoch.is_token());

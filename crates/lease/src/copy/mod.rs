@@ -8,12 +8,14 @@ mod quoting;
 mod reminders;
 mod request;
 mod role;
+mod stand_in;
 mod start;
 mod status;
 mod succession;
 mod survival;
 mod term;
 mod voter;
+mod witnesses;
 
 use std::time::Duration;
 
@@ -28,11 +30,13 @@ use self::handover::Handover;
 pub use self::handover::HandoverError;
 use self::reminders::Reminders;
 use self::role::Role;
+use self::stand_in::StandIn;
 pub use self::status::{GatewayView, Readiness, Status};
 pub use self::succession::Cause;
 use self::survival::Survival;
 use self::term::Term;
 use self::voter::{Renewal, Voter};
+use self::witnesses::Witnesses;
 use crate::message::Memory;
 use crate::outbox::Outbox;
 use crate::recall::Recall;
@@ -57,6 +61,10 @@ pub struct Elector {
     /// The bound on what we have forgotten promising, unless the disk was empty or old.
     ceiling_found: Option<Epoch>,
     is_caught_up: bool,
+    stand_in: StandIn,
+    witnesses: Witnesses,
+    /// Whether another copy has asked this life for a vote.
+    is_vote_wanted: bool,
     ceiling: Ceiling,
     reminders: Reminders,
     detector: Detector,
@@ -93,15 +101,19 @@ impl Elector {
         now: Now,
     ) -> Self {
         let ceiling = Ceiling::new(ceiling);
+        let out = Outbox::new(line, me.into(), boot, notary);
         Self {
             me,
             restart: line.restart,
             sanity_limit: SanityLimit::new(ceiling.saved().unwrap_or_default(), now.local),
-            out: Outbox::new(line, me.into(), boot, notary),
+            witnesses: Witnesses::new(now.local, &out),
+            out,
             rng: fastrand::Rng::with_seed(boot.0),
             role: Role::Starting(Recall::new(now, line.timing.lease)),
             ceiling_found: ceiling.saved(),
             is_caught_up: false,
+            stand_in: StandIn::No,
+            is_vote_wanted: false,
             ceiling,
             reminders: Reminders::default(),
             detector: Detector::new(line, me),
@@ -154,6 +166,7 @@ impl Elector {
             }
             (NodeId::Gateway(gateway), Message::Echo(asked, report)) => {
                 self.handle_report(now, gateway, report);
+                self.witnesses.hear_echo(gateway, asked, report.quote.stamp);
                 // A slower one is no sign that we could drive it, since it refuses a command that takes so long.
                 let age = asked.age(self.out.boot, now.local);
                 if age.is_some_and(|age| age <= self.out.timing.max_input_age) {
@@ -180,6 +193,7 @@ impl Elector {
             && self.sanity_limit.admits(now.local, report.quote.fence)
             && self.detector.hear(now, report)
         {
+            self.witnesses.hear_report(&report, &self.out);
             if report.ready {
                 self.reminders.hear_at_work(from, report.quote.fence);
             }
@@ -266,10 +280,8 @@ impl Elector {
     fn assert_state_is_legal(&self) {
         let (held, claimed) =
             (self.term.as_ref(), self.campaign.as_ref().and_then(Campaign::epoch));
-        match self.role.voter() {
-            Some(_) => assert!(self.is_caught_up, "a voter's points have not caught up"),
-            None => assert!(held.is_none() && self.campaign.is_none(), "only a voter may stand"),
-        }
+        let may_stand = self.role.voter().is_some() && self.is_caught_up;
+        assert!(may_stand || held.is_none() && self.campaign.is_none(), "stood while starting");
         let held = held.map(|term| term.epoch);
         assert!(claimed.is_none() || claimed > held, "claimed {claimed:?} while holding {held:?}");
         let token = self.survival.as_ref().map(|survival| survival.term.epoch);
@@ -294,15 +306,20 @@ impl Elector {
             now.local - self.points_in_touch_at < self.out.timing.cycle * IN_TOUCH_CYCLES;
         // A candidate without setpoints can only hold the outputs, so the rest of us try first.
         let has_tried = |since| now.local - since >= self.out.timing.cycle * 4;
-        let may_do_better = is_in_touch && !self.suspecting_since.is_some_and(has_tried);
+        let may_do_better =
+            self.is_caught_up && is_in_touch && !self.suspecting_since.is_some_and(has_tried);
+        let may_vote = self.may_vote(now.local);
+        self.is_vote_wanted |= matches!(message, Message::PreVote(_) | Message::Renew { .. });
         let (ceiling, out) = (&mut self.ceiling, &mut self.out);
-        match (self.role.voter_mut(), &mut self.campaign, message) {
+        match (self.role.voter_mut().filter(|_| may_vote), &mut self.campaign, message) {
             (_, _, Message::Memory { asker, memory }) if asker == out.boot => {
                 if let Some(recall) = self.role.recall_mut() {
                     recall.hear(now, from.into(), memory);
                 }
             }
             (_, _, Message::PreVote(pre_vote)) if pre_vote.out_of_touch && may_do_better => {}
+            (_, _, Message::PreVote(pre_vote))
+                if pre_vote.suspect.is_token() && !self.is_caught_up => {}
             (Some(voter), _, Message::PreVote(pre_vote)) => {
                 voter.handle_pre_vote(now, from, pre_vote, &self.detector, out);
             }

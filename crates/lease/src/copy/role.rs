@@ -5,7 +5,7 @@
 //!   Starting ------------> Provisional ----------------> Voting
 //!      |  ^                     |                          | ^
 //!      |  '---- its points no longer count as caught up ---' |
-//!      '--------- enough voters, or every copy's disk -------'
+//!      '--- enough voters, every gateway, or every disk -----'
 //! ```
 
 use baton_model::LocalTime;

@@ -1,9 +1,13 @@
 //! When a starting copy knows enough to vote.
 
+use std::time::Duration;
+
 use baton_model::{BootId, Epoch, NodeId, Now, Restart, Roster};
 
 use super::Elector;
 use super::role::Role;
+use super::stand_in::StandIn;
+use super::witnesses::Witnesses;
 use crate::message::Memory;
 use crate::recall::Recall;
 use crate::{Closure, Event};
@@ -22,7 +26,7 @@ impl Elector {
     /// The copy's disk has turned out to be old, so the ceiling on it bounds nothing. The caller
     /// removes it, and it is saved again once the newest epoch is known for certain.
     pub fn handle_old_disk(&mut self, now: Now) {
-        if self.role.recall().is_some() {
+        if self.role.recall().is_some() || !self.is_caught_up {
             self.start_again(now);
             self.ceiling_found = None;
         }
@@ -34,7 +38,9 @@ impl Elector {
     }
 
     fn start_again(&mut self, now: Now) {
+        self.stand_in = StandIn::No;
         if self.role.voter().is_some() {
+            self.witnesses = Witnesses::new(now.local, &self.out);
             self.role = Role::Starting(Recall::new(now, self.out.timing.lease));
             self.ceiling_found = self.ceiling_found.and(self.ceiling.saved());
             self.campaign = None;
@@ -43,31 +49,54 @@ impl Elector {
     }
 
     pub(super) fn step_start(&mut self, now: Now) {
-        let is_starting = self.role.voter().is_none();
-        let is_asking = self.role.recall().is_some_and(|recall| !recall.is_silent(now));
-        let reseed = is_asking.then(|| self.reseed_for(self.me, self.out.boot)).flatten();
-        let ours = reseed.unwrap_or(self.disk_memory());
+        let asks_gateways = self.asks_gateways();
         let Some(recall) = self.role.recall_mut() else { return };
-        let roster = self.out.roster;
-        let others = roster.copy_ids().filter(|&copy| copy != self.me);
+        let others = self.out.roster.copy_ids().filter(|&copy| copy != self.me);
         recall.ask(now, others.map(NodeId::Copy), &mut self.out);
-        if !self.is_caught_up {
+        if asks_gateways {
+            self.witnesses.probe(now.local, &mut self.out);
+        }
+        if recall.is_silent(now) {
             return;
         }
-        // After a blackout the missing copies are likely to be starting too. But a line that has a
-        // live voter, and stands still for want of us, has only 2 s.
-        let has_stopped = recall.answers().any(|memory| matches!(memory, Memory::Live(_)))
-            && self.detector.suspicion(now.local).is_some();
-        let wait = if has_stopped { self.out.timing.cycle / 2 } else { self.out.timing.lease / 3 };
-        let may_settle =
-            is_starting && self.restart == Restart::Provisional && recall.asked_for(now) >= wait;
-        let certain = certain(recall, ours, roster);
-        let likely = || by_bare_majority(recall, ours, roster).filter(|_| may_settle);
-        let Some(promised) = certain.or_else(likely) else { return };
-        let voter = self.role.advance(now.local, certain.is_some());
+        let ours = self.reseed_for(self.me, self.out.boot).unwrap_or(self.disk_memory());
+        let Some((promised, is_certain)) = self.learned(now, ours) else { return };
+        let voter = self.role.advance(now.local, is_certain);
         voter.take_as_promised(now.local, promised);
         self.ceiling.covers(voter.promised(), &mut self.out);
+        self.begin_standing_in(now.local);
         self.out.tell(Event::Recalled(promised));
+    }
+
+    /// A provisional voter may have led the gateways astray, so only the copies can confirm it.
+    fn asks_gateways(&self) -> bool {
+        self.role.voter().is_none() && self.ceiling_found.is_some()
+    }
+
+    /// The epoch to take as promised, if we may vote now, and whether that is certain.
+    fn learned(&self, now: Now, ours: Memory) -> Option<(Epoch, bool)> {
+        let recall = self.role.recall().filter(|_| self.is_caught_up || self.would_stand_in())?;
+        let roster = self.out.roster;
+        let is_short = recall.answers().count() + 1 < roster.copies.into();
+        let has_waited = self.is_caught_up && recall.asked_for(now) >= self.patience(now, recall);
+        // Unless somebody waits for our vote, the gateways' word is only a last resort.
+        let is_stuck = has_waited && is_short && self.restart == Restart::Strict;
+        let needs_gateways = self.asks_gateways() && (self.is_vote_wanted || is_stuck);
+        let by_gateways = self.witnesses.newest().filter(|_| needs_gateways);
+        if let Some(epoch) = by_gateways.or_else(|| certain(recall, ours, roster)) {
+            return Some((epoch, true));
+        }
+        let may_guess =
+            has_waited && self.role.voter().is_none() && self.restart == Restart::Provisional;
+        by_bare_majority(recall, ours, roster).filter(|_| may_guess).map(|epoch| (epoch, false))
+    }
+
+    /// After a blackout the missing copies are likely to be starting too. But a line that has a
+    /// live voter, and stands still for want of us, has only 2 s.
+    fn patience(&self, now: Now, recall: &Recall) -> Duration {
+        let has_stopped = recall.answers().any(|memory| matches!(memory, Memory::Live(_)))
+            && self.detector.suspicion(now.local).is_some();
+        if has_stopped { self.out.timing.cycle / 2 } else { self.out.timing.lease / 3 }
     }
 
     /// Our answer to a starting node.

@@ -38,6 +38,8 @@ pub enum Readiness {
     Silent(Duration),
     /// It waits for its points to catch up.
     CatchingUp,
+    /// Its points wait for an absent copy. Meanwhile it votes for the others, for this much longer.
+    StandingIn(Duration),
     /// It waits for these copies to say what the newest epoch is.
     Recalling(Copies),
     /// Every copy has answered, but these have lost their ceilings and too few have not. Only a
@@ -104,6 +106,9 @@ impl Elector {
             }
             Role::Starting(recall) if self.is_caught_up => self.what_recall_lacks(recall),
             Role::Starting(_) => Readiness::CatchingUp,
+            _ if !self.is_caught_up => {
+                self.standing_in_for(now.local).map_or(Readiness::CatchingUp, Readiness::StandingIn)
+            }
             _ if self.ceiling.is_unsaved() => Readiness::SavingCeiling,
             Role::Provisional(recall, _) => Readiness::Provisional(unheard(recall)),
             Role::Voting(_) => Readiness::Voting,

@@ -50,7 +50,7 @@ impl Elector {
     }
 
     pub(super) fn step_campaign(&mut self, clocks @ Now { local: now, .. }: Now) {
-        let Some(voter) = self.role.voter() else { return };
+        let Some(voter) = self.role.voter().filter(|_| self.is_caught_up) else { return };
         let newest = voter.promised().max(self.detector.newest_fence()).max(self.outranked_by);
         let is_resting = self.is_resting();
         let rival =

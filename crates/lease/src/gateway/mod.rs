@@ -227,6 +227,7 @@ impl Gate {
                 fence: self.shown_fence(),
             },
             ready: self.recall.is_none(),
+            has_obeyed: self.last_command.is_some(),
             awaited: self.recall.as_ref().map(|recall| self.awaited(recall)),
             idle: self.last_command.filter(|_| is_open).map(|last| now - last.at),
             complaint: self.pulse.complaint(),

@@ -1,3 +1,5 @@
+use baton_model::Restart;
+
 use super::*;
 
 /// Copy A, with a disk that syncs only when it is told to.
@@ -11,7 +13,11 @@ struct Copy {
 impl Copy {
     /// Its points have caught up, and its silence is over.
     fn starting(on_disk: Option<Epoch>) -> Self {
-        let mut elector = Elector::new(&line(), A, OURS, on_disk, seal_of(A), at(0));
+        Self::starting_on(&line(), on_disk)
+    }
+
+    fn starting_on(line: &Line, on_disk: Option<Epoch>) -> Self {
+        let mut elector = Elector::new(line, A, OURS, on_disk, seal_of(A), at(0));
         elector.handle_caught_up(at(0), true);
         Self { elector, now: at(1_500), on_disk, unsynced: None }
     }
@@ -34,7 +40,7 @@ impl Copy {
         while let Some(effect) = self.elector.poll_effect() {
             match effect {
                 Effect::Save(ceiling) => self.unsynced = self.unsynced.max(Some(ceiling)),
-                Effect::Send(_, Message::Recall { .. }) => {}
+                Effect::Send(_, Message::Recall { .. } | Message::Probe(_)) => {}
                 Effect::Send(to, message) if to == from => said = Some(message),
                 _ => {}
             }
@@ -84,7 +90,8 @@ fn a_promise_above_the_ceiling_waits_for_the_disk() {
 
 #[test]
 fn a_provisional_voter_keeps_its_promises_when_it_is_confirmed() {
-    let mut copy = Copy::starting(Some(Epoch::NONE));
+    let line = Line { restart: Restart::Provisional, ..line() };
+    let mut copy = Copy::starting_on(&line, Some(Epoch::NONE));
     copy.now = at(2_000);
     copy.hear(B, answer(Memory::Live(epoch(5, B))));
     copy.sync();
@@ -93,6 +100,40 @@ fn a_provisional_voter_keeps_its_promises_when_it_is_confirmed() {
     copy.hear(C, answer(Memory::Live(epoch(5, B))));
     assert_eq!(copy.readiness(), Readiness::Voting);
     assert!(!copy.promises(epoch(8, C)));
+}
+
+#[test]
+fn by_default_one_other_copy_is_not_enough_to_vote_on() {
+    let mut copy = Copy::starting(Some(Epoch::NONE));
+    copy.now = at(9_000);
+    copy.hear(B, answer(Memory::Live(epoch(5, B))));
+    assert_eq!(copy.readiness(), Readiness::Recalling([C].into_iter().collect()));
+    assert!(!copy.promises(epoch(9, B)));
+}
+
+#[test]
+fn every_gateway_is_enough_once_each_has_obeyed_and_outlasted_what_we_signed() {
+    let usable = line().timing.usable_lease().as_millis() as u64 + 1;
+    let votes_after = |millis: u64, has_obeyed: bool, gateways: &[GatewayId]| {
+        let mut copy = Copy::starting(Some(epoch(1_000, A)));
+        copy.now = at(2_000);
+        for (&gateway, round) in gateways.iter().zip(5..) {
+            let report = |millis| Report {
+                quote: Quote { gateway, ..quote(THEIRS, millis, epoch(round, B)) },
+                has_obeyed,
+                ..Gate::new(&line(), gateway, THEIRS, None, seal_of(gateway), at(0))
+                    .report(at(0).local)
+            };
+            copy.hear(gateway, Message::Echo(Stamp::new(OURS, at(0).local), report(0)));
+            copy.elector.handle_report(copy.now, gateway, report(millis));
+        }
+        assert!(!copy.promises(epoch(5, B)));
+        copy.promises(epoch(7, B))
+    };
+    assert!(votes_after(usable, true, &[G1, G2]));
+    assert!(!votes_after(usable - 2, true, &[G1, G2]));
+    assert!(!votes_after(usable, false, &[G1, G2]));
+    assert!(!votes_after(usable, true, &[G1]));
 }
 
 #[test]

@@ -192,6 +192,7 @@ impl Driver {
                 self.effects.push_back(DriverEffect::ForgetCeiling);
                 self.elector.handle_old_disk(now);
             }
+            Notice::HeldUp => self.elector.handle_points_held_up(now),
             Notice::InTouch => {
                 self.in_touch_at = Some(now.local);
                 self.elector.handle_points_in_touch(now);

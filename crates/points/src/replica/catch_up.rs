@@ -4,6 +4,8 @@
 //! and all within one round, so they are recent, and come from lives that overlapped. Whatever was
 //! pending in them is written back, and all of it is synced here, before the standing changes.
 
+use std::time::Duration;
+
 use baton_model::{CopyId, Restart};
 
 use super::context::Context;
@@ -22,6 +24,7 @@ const POSITION_LEAP: u64 = STEP << 28;
 #[derive(Clone, Debug, Default)]
 pub(super) struct CatchUp {
     stage: Stage,
+    has_said_held_up: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -88,6 +91,16 @@ impl CatchUp {
         }
         let Stage::Merging(survey) = self.stage else { return None };
         Answers { cx, pulls, survey }.basis(reports).filter(|basis| basis.standing() > cx.standing)
+    }
+
+    /// Says once that only a bare majority is there, so that the copy may lend its vote meanwhile.
+    pub fn tell_if_held_up(&mut self, cx: &mut Context, pulls: &Pulls, reports: &Reports) {
+        let Stage::Merging(survey) = self.stage else { return };
+        let is_news = !self.has_said_held_up && !cx.is_caught_up();
+        if is_news && (Answers { cx, pulls, survey }).is_bare_majority(reports) {
+            self.has_said_held_up = true;
+            cx.effects.notify(Notice::HeldUp);
+        }
     }
 
     pub fn begin_write_back(&mut self, cx: &mut Context, pending: &mut Pending, basis: Basis) {
@@ -184,28 +197,17 @@ impl Answers<'_> {
         let Self { cx, pulls, survey } = self;
         let sources = || cx.others().filter_map(|peer| pulls.merged_from(peer, survey));
         let serving = sources().filter(|source| source.standing == Standing::Serving).count();
-        let is_sound = cx.log.label.loss().is_none();
-        let sound = cx.others().filter(|&peer| self.is_sound(peer) == Some(true)).count();
-        let most_are_sound = cx.is_majority(sound, is_sound);
         let lease = cx.line.timing.lease;
-        let rest_are_silent_for = |span| {
-            let silence = |peer: CopyId| pulls.silence(cx.now.local, peer);
-            self.unmerged().all(|peer| silence(peer) >= span)
-        };
-        // One that has spoken in this life has told us if our disk is old, and may be a holder that
-        // has since died. The line cannot wait a whole lease more for that one.
-        let rest_are_silent = cx.uptime() >= lease && rest_are_silent_for(lease / 3);
         let is_seeded = cx.is_seed() || sources().any(|source| source.is_seed);
         if serving >= cx.roster().witnesses() {
             Some(Basis::Witnesses)
-        } else if most_are_sound && self.unmerged().next().is_none() {
+        } else if self.most_are_sound() && self.unmerged().next().is_none() {
             Some(Basis::ColdStart)
-        } else if is_seeded && rest_are_silent_for(lease) && self.most_have_heard_of_reseed() {
+        } else if is_seeded && self.rest_are_silent_for(lease) && self.most_have_heard_of_reseed() {
             Some(Basis::Reseed)
         } else {
-            let is_allowed = cx.line.restart == Restart::Provisional && reports.gateways_vouch();
-            (is_allowed && is_sound && most_are_sound && rest_are_silent)
-                .then_some(Basis::BareMajority)
+            let may_guess = cx.line.restart == Restart::Provisional && cx.uptime() >= lease;
+            (may_guess && self.is_bare_majority(reports)).then_some(Basis::BareMajority)
         }
     }
 
@@ -216,6 +218,26 @@ impl Answers<'_> {
         let sources = cx.others().filter_map(|peer| pulls.merged_from(peer, survey));
         let have_heard = sources.filter(|source| source.synced_reseed == latest);
         cx.log.synced_reseed() == latest && cx.is_majority(have_heard.count(), true)
+    }
+
+    /// Whether most disks look sound, ours among them, and some copies are absent.
+    fn is_bare_majority(self, reports: &Reports) -> bool {
+        // One that has spoken in this life has told us if our disk is old, and may be a holder that
+        // has since died. The line cannot wait a whole lease more for that one.
+        self.unmerged().next().is_some()
+            && self.rest_are_silent_for(self.cx.line.timing.lease / 3)
+            && self.cx.log.label.loss().is_none()
+            && self.most_are_sound()
+            && reports.gateways_vouch()
+    }
+
+    fn most_are_sound(self) -> bool {
+        let sound = self.cx.others().filter(|&peer| self.is_sound(peer) == Some(true));
+        self.cx.is_majority(sound.count(), self.cx.log.label.loss().is_none())
+    }
+
+    fn rest_are_silent_for(self, span: Duration) -> bool {
+        self.unmerged().all(|peer| self.pulls.silence(self.cx.now.local, peer) >= span)
     }
 
     fn waiting(self, reports: &Reports) -> Waiting {

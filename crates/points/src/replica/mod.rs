@@ -301,8 +301,11 @@ impl Replica {
             let unsaved = self.survivor.batches(&state.values).cloned().map(Record::Unsaved);
             state.image(cx).chain(unsaved).collect()
         });
+        // An action's vote is withheld from its proposer, or counted here.
+        let is_awaited =
+            !state.pending.is_empty() || !state.actions.is_idle() || cx.link.is_withholding();
         let then_send = cx.link.take_withheld().map_or(Vec::new(), |mut later| {
-            if !state.pending.is_empty() {
+            if is_awaited {
                 reports.report_once_synced(cx, &state.values, &mut later);
             }
             iter::from_fn(|| later.poll(cx.peers.restarts_seen(), cx.log.label.reseeds)).collect()

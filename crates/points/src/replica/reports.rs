@@ -20,7 +20,7 @@ pub(super) struct Reports {
     answers: Vec<Option<bool>>,
     at: LocalTime,
     position: u64,
-    /// When the last save of a write began.
+    /// When the last save of a write or an action began.
     saved_at: LocalTime,
 }
 

@@ -334,6 +334,7 @@ impl Replica {
         if self.opening.public_standing(cx) == Standing::Serving {
             return;
         }
+        catch_up.tell_if_held_up(cx, pulls, &self.reports);
         if let Some(basis) = catch_up.poll_basis(cx, pulls, &self.reports) {
             if basis != Basis::Witnesses {
                 state.take_up_set_aside(cx);

@@ -13,7 +13,16 @@ struct Blackout {
 
 impl Blackout {
     fn after_a_token(gateways: u8, left_out: &[NodeId]) -> Self {
-        let mut story = Story::driven(Setup { gateways, ..Setup::default() });
+        Self::of(Setup { gateways, ..Setup::default() }, left_out)
+    }
+
+    /// The same, on a line where A and B can start without C.
+    fn provisional_after_a_token(gateways: u8, left_out: &[NodeId]) -> Self {
+        Self::of(provisional(Setup { gateways, ..Setup::default() }), left_out)
+    }
+
+    fn of(setup: Setup, left_out: &[NodeId]) -> Self {
+        let mut story = Story::driven(setup);
         let nodes = story.nodes();
         story.part(&[A, B], &nodes[2..]);
         story.part(left_out, &[C]);
@@ -86,7 +95,7 @@ fn the_arbiter_admits_a_blank_gateway_above_the_token_that_everyone_in_reach_has
 
 #[test]
 fn a_blank_gateway_is_not_let_go_by_a_sibling_that_the_token_left_out() {
-    let mut line = Blackout::after_a_token(2, &[G2]).damage(G1, Damage::Empty);
+    let mut line = Blackout::provisional_after_a_token(2, &[G2]).damage(G1, Damage::Empty);
     // It vouches for their disks, and tells them no epoch.
     line.story.plane = Some(Plane::Lease);
     line.story.part(&[G2], &[A, B]);
@@ -167,13 +176,24 @@ fn gateways_that_all_lose_their_disks_under_running_copies_need_no_arbiter() {
 
 #[test]
 fn an_old_disk_is_not_confirmed_by_one_sibling_of_three() {
-    let mut line = Blackout::after_a_token(4, &[G2]).damage(G1, Damage::Old);
+    let mut line = Blackout::provisional_after_a_token(4, &[G2]).damage(G1, Damage::Old);
     line.story.plane = Some(Plane::Lease);
     line.story.part(&[G2], &[A, B]);
     line.start(&[A, B, G1, G2]);
     line.assert_g1_waits_for(&[C, G3, G4]);
     line.start(&[G3]);
     line.ends_above_the_token();
+}
+
+#[test]
+fn by_default_the_copies_that_missed_a_token_wait_as_well_as_the_gateway_that_forgot_it() {
+    for damage in [Damage::Empty, Damage::Old] {
+        let mut line = Blackout::after_a_token(4, &[G2]).damage(G1, damage);
+        line.start(&[A, B, G1, G2]);
+        line.assert_g1_waits_for(&[A, B, C, G3, G4]);
+        line.start(&[C, G3, G4]);
+        line.ends_above_the_token();
+    }
 }
 
 #[test]
@@ -197,7 +217,7 @@ fn a_pass_does_not_admit_a_later_life_of_its_gateway() {
 
 #[test]
 fn a_pass_whose_generation_was_altered_does_nothing() {
-    let mut line = Blackout::after_a_token(2, &[]).damage(G1, Damage::Empty);
+    let mut line = Blackout::provisional_after_a_token(2, &[]).damage(G1, Damage::Empty);
     // G2 vouches for the copies' disks, and is dead to the lease plane.
     line.story.plane = Some(Plane::Lease);
     line.story.part(&[G2], &[A, B, G1]);

@@ -255,7 +255,7 @@ fn a_round_trip_of_two_and_a_half_cycles_loses_none() {
 
 #[test]
 fn a_setpoint_that_was_lost_with_its_survivor_gives_way_to_the_saved_one() {
-    let mut story = Story::driven(Setup::default());
+    let mut story = Story::driven(provisional(Setup::default()));
     let saved = story.write_at(A);
     story.wait(500);
     let down = story.kill(&[A, B]);
@@ -266,6 +266,22 @@ fn a_setpoint_that_was_lost_with_its_survivor_gives_way_to_the_saved_one() {
     story.heal(down);
     let station = |story: &Story| story.world.last_accepted(gateway(G1)).unwrap().station;
     assert_eq!(station(&story), unsaved.value());
+    story.within(15_000, |story| station(story) == saved.value());
+    story.end();
+}
+
+#[test]
+fn by_default_that_setpoint_gives_way_once_the_survivor_is_back_with_an_empty_disk() {
+    let mut story = Story::driven(Setup::default());
+    let saved = story.write_at(A);
+    story.wait(500);
+    let down = story.kill(&[A, B]);
+    story.make_survivor(C);
+    story.write_at(C);
+    story.wait(500);
+    story.restart_with(C, Damage::Empty);
+    story.heal(down);
+    let station = |story: &Story| story.world.last_accepted(gateway(G1)).unwrap().station;
     story.within(15_000, |story| station(story) == saved.value());
     story.end();
 }

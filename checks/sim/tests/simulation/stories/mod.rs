@@ -3,6 +3,7 @@
 mod after_a_token;
 mod alarm_floods;
 mod bad_networks;
+mod bare_majorities;
 mod catching_up;
 mod clients;
 mod deep_queues;
@@ -41,6 +42,7 @@ mod restarting_standby;
 mod restarts;
 mod returning;
 mod settings;
+mod standing_in;
 mod state_survey;
 mod stolen_keys;
 mod survivors;
@@ -54,7 +56,7 @@ use std::time::Duration;
 
 use baton_audit::Time;
 use baton_lease::Token;
-use baton_model::{CopyId, Epoch, GatewayId, NodeId, Takeover};
+use baton_model::{CopyId, Epoch, GatewayId, NodeId, Restart, Takeover};
 use baton_sim::{
     Conditions, Damage, Detail, Fault, FaultId, Links, Path, Plane, Setup, VALVE, World, ms,
 };
@@ -74,6 +76,14 @@ const QUIET: Conditions = Conditions { latency: ms(1), jitter: ms(0), ..Conditio
 /// The flow at which the loops leave their valves alone, and where G1's then stand.
 const SETPOINT: f32 = 60.0;
 const AT_REST: [f32; 3] = [37.0, 0.0, 0.0];
+
+/// For what must hold whether or not a bare majority may resume.
+const RESTARTS: [Restart; 2] = [Restart::Strict, Restart::Provisional];
+
+/// The same line, on which a bare majority may resume.
+fn provisional(setup: Setup) -> Setup {
+    Setup { restart: Restart::Provisional, ..setup }
+}
 
 struct Story {
     world: World,
@@ -108,7 +118,11 @@ impl Story {
 
     /// The same, with two gateways. G1's valve is not where the line's file would start it.
     fn of(copies: u8, takeover: Takeover) -> Self {
-        let mut story = Self::cold(Setup { copies, takeover, flow: SETPOINT, ..Setup::default() });
+        Self::of_line(Setup { copies, takeover, ..Setup::default() })
+    }
+
+    fn of_line(setup: Setup) -> Self {
+        let mut story = Self::cold(Setup { flow: SETPOINT, ..setup });
         story.world.move_by_hand(gateway(G1), VALVE, AT_REST[VALVE]);
         story.restart(&[G1]);
         story.once_steady()

@@ -1,4 +1,5 @@
 //! After a blackout, only the gateways' disks know that a copy's is an old image.
+//! These lines are provisional, and rely on that. [`super::bare_majorities`] has the default.
 
 use baton_points::{Loss, Standing, Waiting};
 
@@ -7,7 +8,7 @@ use super::*;
 /// C is cut off, and an image is taken of B's disk. A and B save a write, and `later` everything
 /// loses power. All but A come back, some with damage to their disks.
 fn blackout_after_a_write(later: u64, damage: &[(NodeId, Damage)]) -> (Story, Vec<FaultId>) {
-    let mut story = Story::driven(Setup { gateways: 4, ..Setup::default() });
+    let mut story = Story::driven(provisional(Setup { gateways: 4, ..Setup::default() }));
     let nodes = story.nodes();
     story.part(&[C], &[A, B, G1, G2, G3, G4]);
     story.wait(3_000);
@@ -71,7 +72,7 @@ fn gateways_that_have_lost_their_disks_do_not_vouch_for_an_old_image() {
 
 #[test]
 fn gateways_with_new_disks_vouch_again_once_they_have_heard_the_copies_serve() {
-    let mut story = Story::driven(Setup::default());
+    let mut story = Story::driven(provisional(Setup::default()));
     for node in story.gateways() {
         story.restart_with(node, Damage::Empty);
         story.wait(3_000);
@@ -85,7 +86,7 @@ fn gateways_with_new_disks_vouch_again_once_they_have_heard_the_copies_serve() {
 
 #[test]
 fn a_new_plant_starts_a_copy_short() {
-    let mut story = Story::cold(Setup::default());
+    let mut story = Story::cold(provisional(Setup::default()));
     story.kill(&[A]);
     story.wait(8_000);
     assert_eq!(standings(&mut story), [Standing::Provisional; 2]);

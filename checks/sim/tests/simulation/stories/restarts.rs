@@ -3,9 +3,8 @@
 
 use super::*;
 
-#[test]
-fn a_voter_that_restarts_at_once_still_keeps_its_promise() {
-    let mut story = on_the_lease_plane(Story::driven(Setup::default()));
+fn with_a_voter_that_restarts_at_once(setup: Setup) -> Story {
+    let mut story = on_the_lease_plane(Story::driven(setup));
     // Only C's promise stands behind A's lease, and B has none left to wait for.
     story.cut(&[A], &[B]);
     story.part(&[B, C], &[G1]);
@@ -18,7 +17,22 @@ fn a_voter_that_restarts_at_once_still_keeps_its_promise() {
     story.wait(1);
     story.part(&[A], &[C]);
     story.wait(4_000);
+    story
+}
+
+#[test]
+fn a_voter_that_restarts_at_once_still_keeps_its_promise() {
+    let story = with_a_voter_that_restarts_at_once(provisional(Setup::default()));
     assert!(story.holder_at(G2).is_some_and(|holder| holder != A));
+    story.end();
+}
+
+#[test]
+fn by_default_it_waits_while_neither_the_holder_nor_one_gateway_can_tell_it_the_epoch() {
+    let mut story = with_a_voter_that_restarts_at_once(Setup::default());
+    assert_eq!(story.holder_at(G2), None);
+    story.reconnect();
+    story.within(2_000, |story| story.holder_at(G2).is_some());
     story.end();
 }
 

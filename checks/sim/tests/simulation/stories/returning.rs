@@ -53,7 +53,7 @@ fn a_blackout_forgets_no_epoch_even_if_every_gateway_does() {
 
 #[test]
 fn copies_that_have_lost_most_ceilings_say_so_and_a_token_that_reseeds_restarts_them() {
-    let mut story = Story::of(3, Fence);
+    let mut story = Story::of_line(provisional(Setup::default()));
     let before = story.epoch();
     let (down, longer) = (story.kill(&[A, C]), story.kill(&[B]));
     [A, B].into_iter().for_each(|node| story.world.damage(node, Damage::NoEpoch));
@@ -75,9 +75,40 @@ fn copies_that_have_lost_most_ceilings_say_so_and_a_token_that_reseeds_restarts_
 }
 
 #[test]
+fn by_default_too_copies_that_have_lost_most_ceilings_say_so_and_a_reseed_restarts_them() {
+    let mut story = Story::of(3, Fence);
+    let before = story.epoch();
+    let down = story.kill(&[A, B, C]);
+    [A, B].into_iter().for_each(|node| story.world.damage(node, Damage::NoEpoch));
+    story.heal(down);
+    story.wait(3_000);
+    let lost = Readiness::CeilingsLost(set_of(&[A, B]));
+    assert_eq!([A, B].map(|node| story.readiness(node)), [lost; 2]);
+
+    let terms = story.world.petition(copy(C), ms(60_000), true).unwrap();
+    let token = story.world.grant(terms);
+    story.world.present(copy(C), token);
+    story.wait(3_000);
+    assert!(story.holder().is_some() && story.epoch() > before && !story.epoch().is_token());
+    story.end();
+}
+
+#[test]
+fn by_default_a_bare_majority_does_not_vote_after_a_blackout() {
+    let mut story = Story::of(3, Fence);
+    let dead = story.kill(&[C]);
+    story.restart(&[A, B, G1, G2]);
+    story.wait(8_000);
+    assert_eq!((story.readiness(A), story.holder()), (Readiness::CatchingUp, None));
+    story.heal(dead);
+    story.within(3_000, |story| story.holder().is_some());
+    story.end();
+}
+
+#[test]
 fn a_bare_majority_votes_provisionally_and_is_confirmed_without_a_gap() {
     for takeover in [Wait, Fence] {
-        let mut story = Story::of(3, takeover);
+        let mut story = Story::of_line(provisional(Setup { takeover, ..Setup::default() }));
         let dead = story.kill(&[C]);
         story.restart(&[A, B, G1, G2]);
         story.wait(3_000);
@@ -95,14 +126,16 @@ fn a_bare_majority_votes_provisionally_and_is_confirmed_without_a_gap() {
 
 #[test]
 fn an_empty_disk_never_counts_toward_a_bare_majority() {
-    // With its points intact, nothing but the missing ceiling keeps B from voting.
-    for damage in [Damage::Empty, Damage::NoEpoch] {
-        let mut story = Story::of(3, Fence);
-        story.kill(&[C]);
-        story.restart_with(B, damage);
-        story.wait(10_000);
-        assert_eq!(story.holder(), None);
-        story.end();
+    for restart in RESTARTS {
+        // With its points intact, nothing but the missing ceiling keeps B from voting.
+        for damage in [Damage::Empty, Damage::NoEpoch] {
+            let mut story = Story::of_line(Setup { restart, ..Setup::default() });
+            story.kill(&[C]);
+            story.restart_with(B, damage);
+            story.wait(10_000);
+            assert_eq!(story.holder(), None);
+            story.end();
+        }
     }
 }
 

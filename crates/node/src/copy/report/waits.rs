@@ -110,7 +110,7 @@ fn for_points(
                 "it needs the points of {} to be sure of every saved write",
                 names(line, copies.iter().copied())
             ),
-            "start or reconnect them; one whose disk is gone can start with an empty one",
+            end_the_wait_for_copies(status, lease),
         ),
         Waiting::Gateways(gateways) => wait(
             format!(
@@ -137,9 +137,17 @@ fn for_points(
 fn for_vote(line: &Line, status: &Status, lease: &lease::Status) -> Option<Wait> {
     match lease.readiness {
         Readiness::Silent(_) => Some(wait("it keeps silent for one lease after a start", NOTHING)),
+        Readiness::StandingIn(left) => Some(wait(
+            format!(
+                "it lends its vote for {} s more, and no write is saved without a majority that \
+                 serves: when that time is up, output may stop",
+                left.as_secs()
+            ),
+            "start or reconnect the missing copies now",
+        )),
         Readiness::Recalling(copies) | Readiness::Provisional(copies) => Some(wait(
             format!("it needs {} to say what the newest epoch is", names(line, copies.iter())),
-            "start or reconnect them",
+            end_the_wait_for_copies(status, lease),
         )),
         Readiness::CeilingsLost(copies) => Some(wait(
             format!(
@@ -244,6 +252,16 @@ fn why_no_token(status: &Status, lease: &lease::Status) -> Option<String> {
             doubtful.join(", ")
         )
     })
+}
+
+/// A token is named only if this copy can see that the line stands still.
+fn end_the_wait_for_copies(status: &Status, lease: &lease::Status) -> String {
+    let remedy = "start or reconnect them; one whose disk is gone can start with an empty one";
+    let is_silent = matches!(lease.readiness, Readiness::Silent(_));
+    if is_silent || status.holder.is_some() || why_no_token(status, lease).is_some() {
+        return remedy.into();
+    }
+    format!("{remedy}. To drive the line meanwhile, run `{}`", grant(status))
 }
 
 fn grant(status: &Status) -> String {
