@@ -76,6 +76,7 @@ Those that are still open are in the README's known issues.
 - [A watchdog that stops a barely turning pump goes unnoticed](watchdog-is-missed-at-a-small-output.md)
 - [The simulated plant obeys a command whose lease has run out](simulated-plant-obeys-after-its-lease.md)
 ## An epoch falls, or output is late
+- [A token leaves out a gateway that nobody has isolated](a-token-leaves-out-a-gateway-unasked.md)
 - [An epoch falls, with no token ever granted](an-epoch-falls-with-no-token.md)
 
 - [Hundreds of trips in one cycle stop output](hundreds-of-trips-stop-output.md)
@@ -129,6 +130,7 @@ Those that are still open are in the README's known issues.
 - [A revoked token's watch went on](revoked-watch-goes-on.md)
 - [Hosts that were off kept a copy from the living](dead-hosts-fill-send-buffer.md)
 - [One recorded greeting, repeated, passed the flood filter](replayed-greeting-flood.md)
+- [An altered request ends all of a line's tokens](an-altered-request-ends-all-tokens.md)
 - [Connections with no token stopped a line](tls-strangers-stop-the-line.md)
 - [A viewer's OPC UA reads get an operator's writes refused](opc-ua-viewer-crowds-out-writes.md)
 - [A viewer takes every monitored item, or every session](opc-ua-viewer-takes-every-item.md)

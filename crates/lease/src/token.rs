@@ -111,7 +111,7 @@ pub enum TokenError {
     Forged,
     #[error("the token is for another line")]
     WrongLine,
-    #[error("the token names no gateway of this line, or an epoch that is not a token's")]
+    #[error("the token names no gateway of this line, or an epoch that no token can have")]
     Malformed,
     #[error("the token is for another copy")]
     WrongSurvivor,

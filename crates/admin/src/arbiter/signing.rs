@@ -8,16 +8,22 @@ use anyhow::{Context, Result, bail, ensure};
 use baton_files::layout::PlantDir;
 use baton_files::provision;
 use baton_lease::{Pass, Petition, Token};
-use baton_model::{GatewayId, Line, NodeId};
+use baton_model::{Epoch, GatewayId, Line, NodeId};
 use baton_wire::ArbiterKey;
 use serde_json::json;
 
 use crate::files;
 
+/// A request is not signed, so whoever carries it can alter it. Honestly it is ahead of the arbiter's
+/// count only if records were lost. This many generations can be wasted thousands of times over.
+const MOST_UNCOUNTED_GENERATIONS: u32 = 16;
+
 /// The arbiter of one plant. It needs its own directory and the lines' configuration, and no more.
 pub struct Arbiter {
     plant: PlantDir,
     key: ArbiterKey,
+    /// An epoch that the operator has seen the line reach.
+    confirmed: Epoch,
 }
 
 /// A petition that has been checked against the arbiter's own copy of the line's configuration.
@@ -40,7 +46,12 @@ impl Arbiter {
              with `baton arbiter request` and `baton arbiter deliver`",
             plant.arbiter_key().display()
         );
-        Ok(Self { key: provision::arbiter(&plant)?, plant })
+        Ok(Self { key: provision::arbiter(&plant)?, plant, confirmed: Epoch::NONE })
+    }
+
+    /// Takes the operator's word that the line has reached this epoch, whatever the records say.
+    pub fn with_confirmed(self, epoch: Option<Epoch>) -> Self {
+        Self { confirmed: epoch.unwrap_or_default(), ..self }
     }
 
     /// Checks a petition. A token is safe because *every* gateway co-signs its leases, so a gateway
@@ -49,6 +60,12 @@ impl Arbiter {
         let line = self.line_of(&petition)?;
         let survivor = line.copies.get(petition.survivor.index());
         let survivor = survivor.context("the request is from no copy of this line")?.name.clone();
+
+        ensure!(
+            petition.stamps.iter().all(|(heard, _)| heard.index() < line.gateways.len()),
+            "{survivor} hears a gateway that this arbiter does not know, and a token must cover them \
+             all: give the arbiter the line's present line.toml"
+        );
 
         let isolated: Vec<_> = isolated.iter().map(|g| gateway(&line, g)).collect::<Result<_>>()?;
         let (left_out, covered): (Vec<_>, Vec<_>) =
@@ -72,7 +89,7 @@ impl Arbiter {
     pub fn sign(&self, proposal: &Proposal, duration: Duration, reseed: bool) -> Result<Token> {
         let _turn = self.take_turn()?;
         let grants = self.grants(proposal.line());
-        let terms = proposal.petition.terms(last_generation(&grants)?, duration, reseed);
+        let terms = proposal.petition.terms(self.count_for(&proposal.petition)?, duration, reseed);
         let terms =
             terms.context("the line has used its last generation: make it anew with init")?;
         // Counted before it is signed: a crash can skip a generation, but never repeat one.
@@ -90,13 +107,28 @@ impl Arbiter {
     pub fn admit(&self, petition: &Petition, name: &str) -> Result<Pass> {
         let gateway = gateway(&self.line_of(petition)?, name)?;
         let _turn = self.take_turn()?;
-        let terms = petition.pass_terms(gateway, last_generation(&self.grants(&petition.line))?);
+        let terms = petition.pass_terms(gateway, self.count_for(petition)?);
         let terms = terms.with_context(|| {
             format!(
                 "the request is from a copy that does not hear {name}: ask with --gateway {name}"
             )
         })?;
         Ok(terms.sign(|text| self.key.sign(text).into()))
+    }
+
+    /// The last generation that we opened, unless the request is too far ahead of it to be believed.
+    fn count_for(&self, petition: &Petition) -> Result<u32> {
+        let counted = last_generation(&self.grants(&petition.line))?;
+        let believed = counted.max(self.confirmed.generation()) + MOST_UNCOUNTED_GENERATIONS;
+        ensure!(
+            petition.newest.generation() <= believed,
+            "the request says that {} has had {} tokens, but this arbiter has counted {counted}, so \
+             it may have been altered: make a new one. If arbiter/grants was lost, read the line's \
+             epoch from `baton status` at the plant, and give it with --line-epoch",
+            petition.line,
+            petition.newest.generation(),
+        );
+        Ok(counted)
     }
 
     fn line_of(&self, petition: &Petition) -> Result<Line> {
@@ -146,7 +178,7 @@ mod tests {
     use std::collections::BTreeSet;
     use std::thread;
 
-    use baton_model::{BootId, CopyId, Epoch, LocalTime, Stamp};
+    use baton_model::{BootId, CopyId, LocalTime, Stamp};
     use tempfile::TempDir;
 
     use super::*;
@@ -184,6 +216,37 @@ mod tests {
         let after = |newest| grant(&dir, petition(&[0, 1, 2, 3], newest), &[]).unwrap().terms.epoch;
         assert_eq!(after(Epoch::of_token(7, CopyId(0))).generation(), 8);
         assert_eq!(after(Epoch::NONE).generation(), 9);
+    }
+
+    #[test]
+    fn a_request_that_is_far_ahead_of_the_count_gets_neither_token_nor_pass_and_uses_nothing_up() {
+        let dir = plant();
+        for generation in [Epoch::LAST_GENERATION - 1, 100_000, 17] {
+            let altered = || petition(&[0, 1, 2, 3], Epoch::of_generation(generation));
+            let refusal = grant(&dir, altered(), &[]).unwrap_err().to_string();
+            assert!(refusal.contains("--line-epoch"), "{refusal}");
+            assert!(Arbiter::open(dir.path()).unwrap().admit(&altered(), "g1").is_err());
+        }
+        let honest = grant(&dir, petition(&[0, 1, 2, 3], Epoch::NONE), &[]).unwrap();
+        assert_eq!(honest.terms.epoch.generation(), 1);
+    }
+
+    #[test]
+    fn an_arbiter_that_has_lost_its_records_takes_the_operators_word_for_the_epoch() {
+        let (dir, seen) = (plant(), Epoch::of_token(500, CopyId(0)));
+        let arbiter = Arbiter::open(dir.path()).unwrap().with_confirmed(Some(seen));
+        let sign = |newest| {
+            let proposal = arbiter.consider(petition(&[0, 1, 2, 3], newest), &[])?;
+            arbiter.sign(&proposal, Duration::from_secs(60), false)
+        };
+        assert!(sign(Epoch::of_generation(100_000)).is_err());
+        assert_eq!(sign(seen).unwrap().terms.epoch.generation(), 501);
+    }
+
+    #[test]
+    fn an_arbiter_that_has_not_heard_of_a_new_gateway_does_not_leave_it_out() {
+        let refusal = grant(&plant(), petition(&[0, 1, 2, 3, 4], Epoch::NONE), &[]).unwrap_err();
+        assert!(refusal.to_string().contains("does not know"), "{refusal}");
     }
 
     #[test]

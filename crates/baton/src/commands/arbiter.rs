@@ -9,6 +9,7 @@ use anyhow::{Result, ensure};
 use baton_admin::arbiter::{self, Arbiter, Pass, Petition, Proposal, Token};
 use baton_admin::client::LineClient;
 use baton_admin::files;
+use baton_model::Epoch;
 use humantime::format_duration;
 use serde::Deserialize;
 use serde_json::json;
@@ -21,6 +22,9 @@ use crate::target::{self, DEFAULT_PLANT, find_line};
 pub struct Args {
     #[command(subcommand)]
     step: Step,
+    /// The line's epoch, from `baton status`. Needed only to sign after arbiter/grants was lost
+    #[arg(long, global = true, value_name = "EPOCH")]
+    line_epoch: Option<u64>,
     #[command(flatten)]
     format: Format,
 }
@@ -128,15 +132,18 @@ enum Signed {
     Pass(Pass),
 }
 
-pub fn run(Args { step, format }: Args) -> Result<ExitCode> {
+pub fn run(Args { step, line_epoch, format }: Args) -> Result<ExitCode> {
+    let open = |dir: &Path| {
+        Arbiter::open(dir).map(|arbiter| arbiter.with_confirmed(line_epoch.map(Epoch)))
+    };
     match step {
         Step::Grant { dir, survivor, terms } => {
-            let arbiter = Arbiter::open(&dir)?;
+            let arbiter = open(&dir)?;
             let token = sign(&arbiter, request(&dir, &survivor, &terms.isolated)?, &terms)?;
             deliver(&dir, &token, format)?;
         }
         Step::Admit { dir, line, gateway, yes } => {
-            let (arbiter, line) = (Arbiter::open(&dir)?, client(&dir, line.as_deref())?);
+            let (arbiter, line) = (open(&dir)?, client(&dir, line.as_deref())?);
             let petition = block_on(arbiter::request_for_gateway(&line, &gateway))?;
             deliver_pass(&dir, &sign_pass(&arbiter, &petition, &gateway, yes)?, format)?;
         }
@@ -153,7 +160,7 @@ pub fn run(Args { step, format }: Args) -> Result<ExitCode> {
         }
         Step::Sign { dir, request, terms, gateway, out } => {
             let petition = files::read_json(&request, "a survivor's request")?;
-            let arbiter = Arbiter::open(&dir)?;
+            let arbiter = open(&dir)?;
             let signed = if let Some(gateway) = gateway {
                 files::write_json(&out, &sign_pass(&arbiter, &petition, &gateway, terms.yes)?)?;
                 json!({ "pass": out })

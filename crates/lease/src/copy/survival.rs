@@ -35,7 +35,8 @@ impl Elector {
     pub fn handle_token(&mut self, now: Now, token: Token) -> Result<(), TokenError> {
         token.authenticate(&self.out.line_name, &*self.out.notary)?;
         let terms = token.terms.clone();
-        if !terms.fits(self.out.roster) {
+        // No gateway would heed an epoch beyond the limit, and our ceiling would keep it for good.
+        if !terms.fits(self.out.roster) || !self.sanity_limit.admits(now.local, terms.epoch) {
             return Err(TokenError::Malformed);
         }
         if terms.epoch.owner() != self.me {

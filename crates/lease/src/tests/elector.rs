@@ -158,3 +158,13 @@ fn a_copy_that_lost_its_ceiling_vouches_for_nothing_until_it_is_reminded_even_af
         matches!(Copy::voting(copy.on_disk).tells(G1), Memory::Restarted(newest) if newest > token)
     );
 }
+
+#[test]
+fn a_token_beyond_the_sanity_limit_never_reaches_the_ceiling() {
+    let (mut copy, asked) = (Copy::voting(Some(Epoch::NONE)), Stamp::new(OURS, at(0).local));
+    let (epoch, stamps) = (Epoch::of_token(100_000, A), vec![(G1, asked)]);
+    let terms =
+        Terms { line: line().name, epoch, asked, stamps, duration: ms(60_000), reseed: false };
+    let token = terms.sign(|text| Seal(Signer::Arbiter).sign(text));
+    assert_eq!(copy.elector.handle_token(copy.now, token), Err(TokenError::Malformed));
+}
