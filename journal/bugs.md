@@ -37,6 +37,7 @@ Those that are still open are in the README's known issues.
 - [A long message never arrived among short ones](a-long-message-never-arrived.md)
 - [Large batches starved catching up, and then control](large-batches-starved-catching-up.md)
 ## Machinery moves when it should not
+- [A refused token ends the one that works](a-refused-token-ends-the-working-one.md)
 
 - [Late orders count at an approximate start](late-orders-count-at-an-approximate-start.md)
 - [A takeover cuts doses](a-takeover-cuts-doses.md)

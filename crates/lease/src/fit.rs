@@ -29,12 +29,14 @@ impl Message {
                     && present.iter().all(|copy| copy.0 < roster.copies)
             }
             Self::Cosign { lease, token } => lease.fits(roster) && token.terms.fits(roster),
+            Self::Offer(token) => token.terms.fits(roster),
             Self::Vote { epoch, remainders, .. } => {
                 roster.could_draw(*epoch) && remainders.iter().all(|one| has(roster, one.gateway))
             }
             Self::Claim(epoch)
             | Self::Withdraw(epoch)
             | Self::Doubt(epoch)
+            | Self::WouldCosign(epoch)
             | Self::Promise { epoch, .. }
             | Self::Outranked(epoch)
             | Self::TokenRefused { epoch, .. }
@@ -48,6 +50,7 @@ impl Message {
             Self::Recall { .. } | Self::Probe(_) => Epoch::NONE,
             Self::Memory { memory, .. } => memory.epoch().unwrap_or_default(),
             Self::Admit(pass) => pass.terms.fence(),
+            Self::Offer(token) => token.terms.epoch,
             Self::PreVote(pre_vote) => pre_vote.suspect,
             Self::Echo(_, report) => report.quote.fence,
             Self::Fence(certificate) => certificate.body,
@@ -58,6 +61,7 @@ impl Message {
             | Self::Claim(epoch)
             | Self::Withdraw(epoch)
             | Self::Doubt(epoch)
+            | Self::WouldCosign(epoch)
             | Self::Promise { epoch, .. }
             | Self::Vote { epoch, .. }
             | Self::Outranked(epoch)

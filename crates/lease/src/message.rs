@@ -55,6 +55,11 @@ pub enum Message {
     Invite { epoch: Epoch, if_in_touch: bool },
     /// A gateway's command is surprisingly late. Its siblings are to ask for theirs again.
     Doubt(Epoch),
+
+    /// A survivor asks a gateway whether it would co-sign for a token. The answer commits nobody.
+    Offer(Box<Token>),
+    /// It would, for the token of this epoch.
+    WouldCosign(Epoch),
 }
 
 /// What a node knows of past epochs.

@@ -33,7 +33,7 @@ use self::role::Role;
 use self::stand_in::StandIn;
 pub use self::status::{GatewayView, Readiness, Status};
 pub use self::succession::Cause;
-use self::survival::Survival;
+use self::survival::{Offer, Survival};
 use self::term::Term;
 use self::voter::{Renewal, Voter};
 use self::witnesses::Witnesses;
@@ -85,6 +85,7 @@ pub struct Elector {
     is_leaving: bool,
     points_in_touch_at: LocalTime,
 
+    offer: Option<Offer>,
     survival: Option<Survival>,
     token_used: Option<Epoch>,
     token_refusal: Option<TokenError>,
@@ -127,6 +128,7 @@ impl Elector {
             invitation: None,
             is_leaving: false,
             points_in_touch_at: now.local,
+            offer: None,
             survival: None,
             token_used: None,
             token_refusal: None,
@@ -177,6 +179,9 @@ impl Elector {
                 if asker == self.out.boot =>
             {
                 self.reminders.hear(gateway, fence);
+            }
+            (NodeId::Gateway(gateway), Message::WouldCosign(epoch)) => {
+                self.handle_would_cosign(gateway, epoch);
             }
             (NodeId::Gateway(_), Message::TokenRefused { epoch, why }) => {
                 self.handle_token_refused(epoch, why);
@@ -240,6 +245,7 @@ impl Elector {
             self.out.deadline = now.local + self.out.timing.renew;
             self.step_start(now);
             self.step_reminders(now.local);
+            self.step_offer(now.local);
             self.step_survival(now);
             self.step_term(now);
             self.step_campaign(now);

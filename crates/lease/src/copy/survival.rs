@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use baton_model::{BootId, CopyId, Epoch, LocalTime, Now};
+use baton_model::{BootId, CopyId, Epoch, GatewayId, Gateways, LocalTime, Now};
 
 use super::Elector;
 use super::term::Term;
 use crate::message::Memory;
-use crate::{Closure, Event, Petition, Terms, Token, TokenError};
+use crate::{Closure, Event, Message, Petition, Terms, Token, TokenError};
 
 /// A token in use. Unlike a majority's term, it outlasts a lapse of its lease.
 #[derive(Debug)]
@@ -16,6 +16,14 @@ pub(super) struct Survival {
     token: Terms,
     /// For each starting copy, its life, and how many leases we had asked for when it first asked.
     questions: BTreeMap<CopyId, (BootId, u64)>,
+}
+
+/// A token that we take up only once all its gateways would, since that ends any token in use.
+#[derive(Debug)]
+pub(super) struct Offer {
+    token: Token,
+    undecided: Gateways,
+    next_ask: LocalTime,
 }
 
 impl Elector {
@@ -50,13 +58,38 @@ impl Elector {
             Some(held) if held.token == terms => return Ok(()),
             Some(held) if held.token.epoch >= terms.epoch => return Err(TokenError::Outranked),
             _ if self.token_used >= Some(terms.epoch) => return Err(TokenError::Outranked),
-            _ => self.end_survival(Closure::Fenced),
+            _ => {}
         }
-        let term = Term::of_token(now.local, token, &self.out);
-        self.survival = Some(Survival { term, token: terms, questions: BTreeMap::new() });
+        let undecided = terms.stamps.iter().map(|&(gateway, _)| gateway).collect();
+        self.offer = Some(Offer { token, undecided, next_ask: now.local });
         self.token_refusal = None;
         self.out.wake_at(now.local);
         Ok(())
+    }
+
+    pub(super) fn handle_would_cosign(&mut self, from: GatewayId, epoch: Epoch) {
+        if let Some(offer) = self.offer.as_mut().filter(|offer| offer.token.terms.epoch == epoch) {
+            offer.undecided = offer.undecided.without([from].into_iter().collect());
+        }
+    }
+
+    pub(super) fn step_offer(&mut self, now: LocalTime) {
+        let Some(mut offer) = self.offer.take() else { return };
+        if let Err(why) = self.check_token(now, &offer.token.terms) {
+            self.token_refusal = Some(why);
+        } else if offer.undecided.is_empty() {
+            self.end_survival(Closure::Fenced);
+            let token = offer.token.terms.clone();
+            let term = Term::of_token(now, offer.token, &self.out);
+            self.survival = Some(Survival { term, token, questions: BTreeMap::new() });
+            self.token_refusal = None;
+        } else {
+            if self.out.fires(now, &mut offer.next_ask, self.out.timing.retry) {
+                let message = Message::Offer(Box::new(offer.token.clone()));
+                offer.undecided.iter().for_each(|gateway| self.out.send(gateway, message.clone()));
+            }
+            self.offer = Some(offer);
+        }
     }
 
     /// What we tell a starting copy while we drive under a token that allows reseeding. It rests on
@@ -86,9 +119,13 @@ impl Elector {
 
     /// One refusal is final, since every gateway must sign and none changes its mind.
     pub(super) fn handle_token_refused(&mut self, epoch: Epoch, why: TokenError) {
-        if self.survival.as_ref().is_some_and(|survival| survival.token.epoch == epoch) {
+        let was_offered = self.offer.take_if(|offer| offer.token.terms.epoch == epoch).is_some();
+        let is_in_use = self.survival.as_ref().is_some_and(|held| held.token.epoch == epoch);
+        if was_offered || is_in_use {
             self.token_refusal = Some(why);
             self.out.tell(Event::TokenRefused(why));
+        }
+        if is_in_use {
             self.end_survival(closure(why));
         }
     }

@@ -1,7 +1,7 @@
 //! Under a token the gateways are the voters, all of them, so two survivors cannot both drive, nor
 //! a survivor and a majority.
 
-use baton_model::{CopyId, LocalTime, Now};
+use baton_model::{BootId, CopyId, LocalTime, Now};
 
 use super::Gate;
 use crate::grants::Release;
@@ -15,12 +15,22 @@ pub(super) struct HeldToken {
 }
 
 impl Gate {
+    /// Changes nothing: a sibling may refuse, and our fence would then have ended a token that works.
+    pub(super) fn handle_offer(&mut self, now: LocalTime, from: CopyId, token: &Token) {
+        let epoch = token.terms.epoch;
+        let answer = match self.check_token(now, token.terms.asked.boot(), token) {
+            Ok(_) => Message::WouldCosign(epoch),
+            Err(why) => Message::TokenRefused { epoch, why },
+        };
+        self.out.send(from, answer);
+    }
+
     pub(super) fn cosign(&mut self, now: Now, from: CopyId, lease: &Lease, token: Token) {
         let epoch = token.terms.epoch;
         if lease.epoch != epoch || from != epoch.owner() {
             return;
         }
-        let until = match self.check_token(now.local, lease, &token) {
+        let until = match self.check_token(now.local, lease.asked.boot(), &token) {
             Ok(until) => until,
             Err(why) => return self.out.send(from, Message::TokenRefused { epoch, why }),
         };
@@ -42,7 +52,7 @@ impl Gate {
     fn check_token(
         &self,
         now: LocalTime,
-        lease: &Lease,
+        survivor: BootId,
         token: &Token,
     ) -> Result<LocalTime, TokenError> {
         if self.token.as_ref().is_none_or(|held| held.token != *token) {
@@ -50,7 +60,7 @@ impl Gate {
         }
         let terms = &token.terms;
         let age = terms.stamp_of(self.me).and_then(|stamp| stamp.age(self.out.boot, now));
-        let age = age.filter(|_| lease.asked.boot() == terms.asked.boot());
+        let age = age.filter(|_| survivor == terms.asked.boot());
         let age = age.ok_or(TokenError::Restarted)?;
         if age >= terms.duration {
             return Err(TokenError::Expired);

@@ -128,6 +128,9 @@ impl Gate {
                 self.out.send(from, Message::Echo(asked, self.report(now.local)));
             }
             (NodeId::Copy(_), Message::Fence(claim)) => self.handle_fence(&claim),
+            (NodeId::Copy(copy), Message::Offer(token)) => {
+                self.handle_offer(now.local, copy, &token)
+            }
             (NodeId::Copy(copy), Message::Cosign { lease, token }) => {
                 self.cosign(now, copy, &lease, *token);
             }

@@ -38,6 +38,7 @@ mod pulls;
 mod pumps;
 mod quality;
 mod recipes;
+mod replacing_a_survivor;
 mod restarting_standby;
 mod restarts;
 mod returning;

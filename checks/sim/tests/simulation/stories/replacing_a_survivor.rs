@@ -1,0 +1,51 @@
+//! What ends a survivor's token, and what must not.
+
+use super::*;
+
+const MINUTE: Duration = ms(60_000);
+
+/// C alone hears the gateways, and nobody drives. Healing the faults returned brings A and B back to G1.
+fn outage() -> (Story, Vec<FaultId>) {
+    let mut story = Story::driven(Setup::default());
+    story.part(&[A, B], &[C, G2]);
+    let away = story.part(&[A, B], &[G1]);
+    story.wait(2_000);
+    (story, away)
+}
+
+/// A request is made, goes stale `meanwhile`, and is signed after a fresh one has put C to work.
+fn a_stale_token_does_nothing(meanwhile: impl FnOnce(&mut Story, Vec<FaultId>)) {
+    let (mut story, away) = outage();
+    let mut stale = story.world.petition(copy(C), MINUTE, false).unwrap();
+    meanwhile(&mut story, away);
+    story.make_survivor(C);
+    story.wait(500);
+    let working = story.epoch();
+    stale.epoch = Epoch::of_token(working.generation() + 1, copy(C));
+    let stale = story.world.grant(stale);
+    story.forget();
+    story.world.present(copy(C), stale);
+    story.wait(5_000);
+    assert!(story.lease_status(C).token_refusal.is_some());
+    assert_eq!([story.epoch_at(G1), story.epoch_at(G2)], [Some(working); 2]);
+    assert!(story.gap() < ms(150), "{:?}", story.gap());
+    story.end();
+}
+
+#[test]
+fn a_token_for_a_gateways_last_life_leaves_the_working_one_alone() {
+    a_stale_token_does_nothing(|story, _| {
+        story.restart(&[G2]);
+        story.wait(3_000);
+    });
+}
+
+#[test]
+fn a_token_that_only_one_gateway_knows_to_refuse_leaves_the_working_one_alone() {
+    a_stale_token_does_nothing(|story, away| {
+        story.heal(away);
+        story.within(3_000, |story| story.holder_at(G1).is_some());
+        story.kill(&[A, B]);
+        story.wait(2_000);
+    });
+}
