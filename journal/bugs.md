@@ -77,6 +77,7 @@ Those that are still open are in the README's known issues.
 - [A watchdog that stops a barely turning pump goes unnoticed](watchdog-is-missed-at-a-small-output.md)
 - [The simulated plant obeys a command whose lease has run out](simulated-plant-obeys-after-its-lease.md)
 ## An epoch falls, or output is late
+- [A gateway with a fast clock lets a majority drive beside a survivor](a-fast-gateway-lets-two-copies-drive.md)
 - [A token leaves out a gateway that nobody has isolated](a-token-leaves-out-a-gateway-unasked.md)
 - [An epoch falls, with no token ever granted](an-epoch-falls-with-no-token.md)
 

@@ -77,7 +77,7 @@ impl Gate {
         if self.hides_fence() {
             return Err(Rejection::Unsettled);
         }
-        if self.cosigned.forbid(now.patient, lease) {
+        if self.token_stands(now, lease) {
             return Err(Rejection::TokenStands);
         }
         // The lease is good even if the command that brought it is too late to obey.

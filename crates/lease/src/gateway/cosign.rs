@@ -4,6 +4,7 @@
 use baton_model::{BootId, CopyId, LocalTime, Now};
 
 use super::Gate;
+use super::handback::Handback;
 use crate::grants::Release;
 use crate::{Lease, Message, Token, TokenError};
 
@@ -34,6 +35,8 @@ impl Gate {
             Ok(until) => until,
             Err(why) => return self.out.send(from, Message::TokenRefused { epoch, why }),
         };
+        let named = token.terms.stamps.iter().map(|&(gateway, _)| gateway).collect();
+        self.handback = Some(Handback::new(epoch, named, self.out.stamp(now.local)));
         self.token = Some(HeldToken { token, until });
         // A new token outranks every epoch before it, so there is nothing left to recall.
         self.recall = None;
@@ -46,6 +49,16 @@ impl Gate {
             let (asked, signature) = (lease.asked, self.out.sign(lease));
             self.out.send(from, Message::Vote { epoch, asked, signature, remainders: Vec::new() });
         }
+    }
+
+    /// Whether a survivor may still be driving on our signature, so that this lease must wait.
+    pub(super) fn token_stands(&mut self, now: Now, lease: &Lease) -> bool {
+        let span = self.out.timing.lease;
+        let is_majority = !lease.epoch.is_token();
+        if is_majority && self.handback.take_if(|it| it.is_over(lease, span)).is_some() {
+            self.save_fence();
+        }
+        is_majority && self.handback.is_some() || self.cosigned.forbid(now.patient, lease)
     }
 
     /// Returns when the token ends here.

@@ -2,6 +2,7 @@
 
 mod admit;
 mod cosign;
+mod handback;
 mod pulse;
 mod start;
 
@@ -11,6 +12,7 @@ use baton_model::{
 
 pub use self::admit::{Admission, Proof, Rejection};
 use self::cosign::HeldToken;
+use self::handback::Handback;
 use self::pulse::Pulse;
 use crate::certificate::Voters;
 use crate::figures;
@@ -39,6 +41,8 @@ pub struct Gate {
     verified: Option<Certificate<Lease>>,
     token: Option<HeldToken>,
     cosigned: Grants,
+    /// Present while a survivor may be driving elsewhere on our signature.
+    handback: Option<Handback>,
     pulse: Pulse,
     /// The latest scan, until its command comes.
     unanswered: Option<Stamp>,
@@ -92,6 +96,7 @@ impl Gate {
             verified: None,
             token: None,
             cosigned: Grants::default(),
+            handback: None,
             pulse: Pulse::new(line.timing.cycle),
             unanswered: None,
             owes_news: false,
@@ -261,8 +266,16 @@ impl Gate {
             self.close_window(Closure::Fenced);
             self.fence = epoch;
             self.pulse.fenced();
-            self.out.save(epoch);
+            self.save_fence();
         }
+    }
+
+    /// Until a handback is over our disk keeps the token's epoch, so that our next life waits too.
+    /// A majority's epoch in the same generation needs no remembering.
+    fn save_fence(&mut self) {
+        let token = self.handback.as_ref().map(|handback| handback.token);
+        let token = token.filter(|token| token.generation() == self.fence.generation());
+        self.out.save(token.unwrap_or(self.fence));
     }
 
     /// Closes the window if its lease has run out.

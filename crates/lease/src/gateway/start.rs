@@ -4,9 +4,10 @@
 //! It was saved by its survivor, by each gateway that it named, and by the arbiter, but a gateway
 //! that has forgotten it cannot tell which nodes those were.
 
-use baton_model::{Epoch, Now};
+use baton_model::{Epoch, LocalTime, Now};
 
 use super::Gate;
+use super::handback::Handback;
 use crate::message::Memory;
 use crate::recall::Recall;
 use crate::{Awaited, Event, Pass};
@@ -79,7 +80,12 @@ impl Gate {
     fn end_recall(&mut self, least: Epoch) {
         let Some(recall) = self.recall.take() else { return };
         self.fence = recall.newest().max(self.fence).max(least);
-        self.out.save(self.fence);
+        // Our last life may have co-signed for it, and our silence was timed on our own clock.
+        let token = [self.fence].into_iter().chain(self.saved_fence).find(|it| it.is_token());
+        let (all, began) =
+            (self.out.roster.gateway_ids().collect(), self.out.stamp(LocalTime::default()));
+        self.handback = token.map(|token| Handback::new(token, all, began));
+        self.save_fence();
         self.out.tell(Event::Recalled(self.fence));
     }
 }

@@ -49,3 +49,25 @@ fn a_token_that_only_one_gateway_knows_to_refuse_leaves_the_working_one_alone() 
         story.wait(2_000);
     });
 }
+
+/// G2 asks only that no copy's clock is fast, and no gateway's slow.
+#[test]
+fn a_fast_gateway_does_not_let_a_majority_drive_beside_a_survivor() {
+    for (percent, restarts) in [(30, false), (100, false), (100, true), (400, false), (400, true)] {
+        for phase in (0..300).step_by(60) {
+            let (mut story, away) = outage();
+            story.make_survivor(C);
+            story.wait(1_000 + phase);
+            story.inject(Fault::ClockRate(G1, percent));
+            story.part(&[C], &[G1]);
+            story.heal(away);
+            if restarts {
+                story.wait(phase);
+                story.restart(&[G1]);
+            }
+            story.within(5_000, |story| story.epoch_at(G1).is_some_and(|it| !it.is_token()));
+            story.wait(2_000);
+            story.end();
+        }
+    }
+}
