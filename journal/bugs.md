@@ -37,6 +37,7 @@ Those that are still open are in the README's known issues.
 - [A long message never arrived among short ones](a-long-message-never-arrived.md)
 - [Large batches starved catching up, and then control](large-batches-starved-catching-up.md)
 ## Machinery moves when it should not
+- [Restarting a line's only gateway trips its motors, when a standby is down](a-lone-gateways-restart-trips-its-motors.md)
 - [A refused token ends the one that works](a-refused-token-ends-the-working-one.md)
 
 - [Late orders count at an approximate start](late-orders-count-at-an-approximate-start.md)
@@ -77,6 +78,9 @@ Those that are still open are in the README's known issues.
 - [A watchdog that stops a barely turning pump goes unnoticed](watchdog-is-missed-at-a-small-output.md)
 - [The simulated plant obeys a command whose lease has run out](simulated-plant-obeys-after-its-lease.md)
 ## An epoch falls, or output is late
+- [An epoch falls after a token, at a line's only gateway](an-epoch-falls-after-a-token.md)
+- [A gateway with an empty disk confirms a sibling's old one](a-blank-sibling-counts-as-a-witness.md)
+- [A gateway stays dark beside a dead machine](half-the-gateways-stay-dark.md)
 - [A gateway with a fast clock lets a majority drive beside a survivor](a-fast-gateway-lets-two-copies-drive.md)
 - [A token leaves out a gateway that nobody has isolated](a-token-leaves-out-a-gateway-unasked.md)
 - [An epoch falls, with no token ever granted](an-epoch-falls-with-no-token.md)

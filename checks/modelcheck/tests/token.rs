@@ -17,6 +17,7 @@ const LEFT_OUT: Tokens = Tokens { left_out: 1, requests: 1, ..ONE_TOKEN };
 const BOTH_FORGET: Tokens =
     Tokens { gateways: 3, survivors_disk: Disks::Old, restarts: AtMost(1), ..LEFT_OUT };
 const LONE: Tokens = Tokens { gateways: 1, survivors_disk: Disks::Old, ..FORGETFUL };
+const LONE_AND_OLD: Tokens = Tokens { gateways: 1, disks: Disks::Old, ..ONE_TOKEN };
 const FOUR: Tokens = Tokens { gateways: 4, left_out: 1, restarts: AtMost(1), ..OLD_DISK };
 
 #[test]
@@ -85,11 +86,8 @@ fn one_of_four_gateways_may_have_an_old_disk_though_the_token_left_another_out()
 }
 
 #[test]
-fn limit_a_gateway_with_no_sibling_cannot_tell_an_old_disk_from_a_dead_copy() {
-    common::breaks(
-        Guarantee::EpochsNeverFall,
-        Tokens { gateways: 1, disks: Disks::Old, ..ONE_TOKEN },
-    );
+fn a_gateway_with_no_sibling_may_come_back_with_an_old_disk() {
+    common::holds(LONE_AND_OLD);
 }
 
 #[test]
@@ -123,6 +121,7 @@ common::each_rule_is_needed! {
     without_waiting_for_every_sibling: BlankDiskWaitsForSiblings keeps EpochsNeverFall
         in BOTH_FORGET;
     without_most_gateways: MostGateways keeps EpochsNeverFall in FOUR;
+    without_a_lone_gateways_wait: NotOnItsOwnDisk keeps EpochsNeverFall in LONE_AND_OLD;
     without_a_copy_owning_to_its_loss: ForgetfulCopySaysSo keeps EpochsNeverFall
         in Tokens { disks: Disks::Old, ..FORGETFUL };
     without_a_copy_owning_to_its_restart: RestartedCopySaysSo keeps EpochsNeverFall in LONE;

@@ -121,7 +121,9 @@ class Conditions:
             copies_recall = copies_vouch and all(record.world.started(copy, t) <= last_obeyed for copy in record.copies)
             has_source = copies_recall or not all(self._has_forgotten(other, t) for other in gateways)
             return not (has_copies and gateways == record.gateways and has_source)
-        return not copies_vouch and 2 * len(gateways) <= len(record.gateways)
+        sound = [g for g in gateways if not self._has_forgotten(g, t)]
+        is_lone_and_strict = len(record.gateways) == 1 and record.restart == "strict"
+        return not copies_vouch and (is_lone_and_strict or 2 * len(sound) <= len(record.gateways))
 
     def _has_forgotten(self, node, t):
         """A gateway's spoiled disk counts until it obeys, unless it is only old. A copy's counts until the line is whole."""

@@ -80,12 +80,15 @@ pub enum Memory {
         /// Whether its points have caught up, which they do not from a disk known to be old.
         caught_up: bool,
     },
+    /// As `Live`, from a copy that the asking gateway obeyed so lately that no token can have come since.
+    JustDriven(Epoch),
 }
 
 impl Memory {
     pub(crate) fn epoch(self) -> Option<Epoch> {
         match self {
             Self::Live(epoch)
+            | Self::JustDriven(epoch)
             | Self::Restarted(epoch)
             | Self::Incomplete(epoch)
             | Self::Reseed(epoch) => Some(epoch),
@@ -151,7 +154,7 @@ pub struct Awaited {
     pub has_forgotten: bool,
     /// The copies that have not answered.
     pub copies: Copies,
-    /// The gateways that have not.
+    /// The gateways that have not or, if it has a fence, that have none to confirm it with.
     pub gateways: Gateways,
 }
 

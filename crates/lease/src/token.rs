@@ -2,11 +2,18 @@
 
 use std::time::Duration;
 
-use baton_model::{CopyId, Epoch, GatewayId, Stamp};
+use baton_model::{CopyId, Epoch, GatewayId, Stamp, Timing};
 use serde::{Deserialize, Serialize};
 
 use crate::certificate::{Statement, Voters};
 use crate::{Notary, Signature, Signer};
+
+/// For how long a gateway co-signs nothing, after its start and after each new lease of a majority's.
+/// So a holder can tell one that restarts within about this time that it has taken no token. Any
+/// longer, and a prompt token would have to wait.
+pub(crate) fn hold_off(timing: &Timing) -> Duration {
+    timing.lease * 4 / 3
+}
 
 /// What a copy hands the arbiter when it asks for a token.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -14,6 +14,8 @@ use crate::{Fault, FaultKind, GatewayLog, LogRecord, Name, Promise, Records, Run
 const LIMIT: Duration = Duration::from_secs(2);
 /// The default of 30 s, on a clock that is 10% fast.
 const SETTINGS_LAPSE_AFTER_S: u64 = 27;
+/// A holder vouches for a gateway that it drove this shortly before that one's start, on any sound clocks.
+const QUICK_RESTART: Duration = Duration::from_millis(200);
 
 pub(super) fn check(
     records: &Records,
@@ -149,8 +151,8 @@ impl<'a> Chance<'a> {
         (LIMIT.as_secs()..SETTINGS_LAPSE_AFTER_S).all(is_troubled)
     }
 
-    /// For G1's sake, a starting gateway must hear from most gateways or from every copy. One that
-    /// has lost its disk must hear from every node. A node that has lost its own may be no help.
+    /// For G1's sake, a starting gateway must hear from most gateways or from every copy. A strict
+    /// line's only gateway is not "most". One that has lost its disk must hear from every node. A node that has lost its own may be no help.
     fn can_learn_the_epoch(&self, gateway: &Name) -> bool {
         let Run { copies, gateways, .. } = self.run;
         let before = self.from - on_slowest_clock(self.run.lease());
@@ -172,9 +174,33 @@ impl<'a> Chance<'a> {
             let has_source = copies_recall || !siblings().all(|sibling| self.may_be_blank(sibling));
             heard == gateways.len() && copies_answer && has_source
         } else {
-            copies_vouch || 2 * heard > gateways.len()
+            let sound = siblings().filter(sibling_answers).filter(|g| !self.may_be_blank(g));
+            let is_lone_and_strict = gateways.len() == 1 && self.run.is_strict;
+            copies_vouch
+                || 2 * (1 + sound.count()) > gateways.len() && !is_lone_and_strict
+                || self.was_driven_up_to_its_start(gateway)
         };
         self.is_calm_for(gateway) && is_enough
+    }
+
+    /// Whether it restarted at once, under a holder that nothing kept from telling it so.
+    fn was_driven_up_to_its_start(&self, gateway: &Name) -> bool {
+        let Some(start) = self.conditions.last_start(gateway, self.from) else { return false };
+        let records = self.records.logs.get(gateway).into_iter().flat_map(|log| &log.records);
+        let cycles = records.filter(|record| record.is_cycle()).filter_map(LogRecord::command);
+        let span = start - QUICK_RESTART..start;
+        let Some(last) = cycles.rev().find(|cycle| span.contains(&cycle.t)) else {
+            return false;
+        };
+        let is_harmless = |fault: &Fault| match &fault.what {
+            FaultKind::Down(node) if node == gateway => {
+                fault.from >= last.t && fault.until <= start
+            }
+            FaultKind::Down(node) => node != last.holder && fault.from < last.t - LIMIT,
+            _ => false,
+        };
+        let mut faults = self.conditions.faults.iter();
+        faults.all(|fault| !fault.overlaps(last.t - LIMIT, self.until) || is_harmless(fault))
     }
 
     /// A gateway that has just started has no state. Unless its holder has kept it, control must not

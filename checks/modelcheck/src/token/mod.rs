@@ -69,6 +69,8 @@ pub enum Rule {
     BlankDiskWaitsForSiblings,
     /// With a disk that looks sound it waits for most gateways, or for every copy.
     MostGateways,
+    /// A line's only gateway is not "most": its own disk alone proves nothing.
+    NotOnItsOwnDisk,
     /// A copy that has lost its disk vouches for nothing to a gateway that has not reminded it.
     ForgetfulCopySaysSo,
     /// A blank gateway does not take the word of a copy that has restarted since it last heard it.

@@ -42,16 +42,18 @@ impl Tokens {
         seen: &mut Observer,
     ) -> Option<()> {
         let gateway = state.gateways[index];
-        let answers = siblings.iter().filter_map(|sibling| match state.gateways[sibling] {
+        let answer_of = |sibling: usize| match state.gateways[sibling] {
             Gateway { is_starting: true, saved_fence, .. } => saved_fence,
             Gateway { fence, .. } => Some(fence),
-        });
-        let of_siblings = answers.max();
+        };
+        let fences = siblings.iter().filter_map(answer_of).count() + 1;
+        let of_siblings = siblings.iter().filter_map(answer_of).max();
         let copies_vouch = every_copy && !gateway.owes_reminder;
         let heard = siblings.len() + 1;
         require(match gateway.saved_fence {
             Some(_) => {
-                let of_most = 2 * heard > self.gateways;
+                let of_most = 2 * fences > self.gateways
+                    && (fences > 1 || !self.keeps(Rule::NotOnItsOwnDisk));
                 copies_vouch || of_most || heard > 1 && !self.keeps(Rule::MostGateways)
             }
             None => {

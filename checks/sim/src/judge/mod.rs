@@ -267,10 +267,11 @@ impl Judge {
             damage.max_by_key(|&damage| damage == Damage::Old)
         };
         let gateways = self.line.roster().gateways;
+        let guesses = gateways == 1 && self.line.restart == Restart::Provisional;
         let names_one_of_two = gateways == 2 && self.left_out.iter().any(|&(of, _)| of == token);
         let survivor = worst(&|node| node == token.owner().into());
         match worst(&|node| matches!(node, NodeId::Gateway(_))) {
-            Some(Damage::Old) => gateways == 1 || names_one_of_two || survivor == Some(Damage::Old),
+            Some(Damage::Old) => guesses || names_one_of_two || survivor == Some(Damage::Old),
             Some(_) => names_one_of_two && survivor.is_some(),
             None => false,
         }

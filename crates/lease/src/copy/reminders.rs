@@ -7,11 +7,13 @@
 //! A copy whose disk is old cannot even tell. So a gateway that has nothing of its own takes the word
 //! only of a life that has heard it at work.
 
+use std::collections::BTreeMap;
+
 use baton_model::{Epoch, GatewayId, Gateways, LocalTime, Now};
 
 use super::Elector;
 use crate::message::Memory;
-use crate::{Message, Pass, PassError};
+use crate::{Message, Pass, PassError, token};
 
 /// The gateways that have told this life their fence, and the highest of those.
 #[derive(Debug, Default)]
@@ -19,6 +21,8 @@ pub(super) struct Reminders {
     from: Gateways,
     /// Those that have reported a fence while at work, asked or not.
     at_work: Gateways,
+    /// For each, when we asked for the last lease of a majority's that it is known to have obeyed.
+    leased_at: BTreeMap<GatewayId, LocalTime>,
     newest: Epoch,
     next_ask: LocalTime,
 }
@@ -49,6 +53,14 @@ impl Elector {
         Ok(())
     }
 
+    /// The gateway has obeyed a command that we made at that time, in that epoch.
+    pub fn handle_obeyed(&mut self, gateway: GatewayId, epoch: Epoch, made_at: LocalTime) {
+        let term = self.term.as_ref().filter(|term| term.epoch == epoch);
+        if let Some(asked_at) = term.and_then(|term| term.asked_for_lease_held_at(made_at)) {
+            self.reminders.leased_at.insert(gateway, asked_at);
+        }
+    }
+
     /// Only a voter may write a ceiling, so only a voter asks.
     pub(super) fn step_reminders(&mut self, now: LocalTime) {
         if self.role.voter().is_none() || !self.ceiling.is_marked() {
@@ -65,14 +77,20 @@ impl Elector {
     }
 
     /// A voter's answer to a starting gateway. A ceiling in a later generation is a token's trace.
-    pub(super) fn memory_of_tokens(&self, asker: GatewayId) -> Memory {
+    pub(super) fn memory_of_tokens(&self, now: LocalTime, asker: GatewayId) -> Memory {
         let generation = self.ceiling.saved().unwrap_or_default().generation();
         let mut newest = self.newest_epoch().max(self.reminders.newest);
         if generation > newest.generation() {
             newest = Epoch::of_token(generation, self.me).rounds_later(1);
         }
         let may_have_forgotten = self.ceiling.is_marked() && !self.reminders.from.contains(asker);
-        if may_have_forgotten {
+        // To have taken a token since, it would have had to hold off first, and keep silent after.
+        let timing = &self.out.timing;
+        let too_short = timing.least_on_another_clock(token::hold_off(timing) + timing.lease);
+        let is_recent = |&at: &LocalTime| now - at < too_short;
+        if self.reminders.leased_at.get(&asker).is_some_and(is_recent) {
+            Memory::JustDriven(newest)
+        } else if may_have_forgotten {
             Memory::Incomplete(newest)
         } else if self.reminders.at_work.contains(asker) {
             Memory::Live(newest)

@@ -111,7 +111,7 @@ impl Elector {
             (None, NodeId::Copy(_)) => {
                 self.role.recall().filter(|r| !r.is_silent(now)).map(|_| self.disk_memory())
             }
-            (Some(_), NodeId::Gateway(gateway)) => Some(self.memory_of_tokens(gateway)),
+            (Some(_), NodeId::Gateway(gateway)) => Some(self.memory_of_tokens(now.local, gateway)),
             (None, NodeId::Gateway(_)) => None,
         }
     }

@@ -29,6 +29,7 @@ pub(super) struct Term {
     /// Requests that lack votes, or whose votes do not count yet, oldest first.
     requests: VecDeque<Request>,
     granted: Option<Request>,
+    granted_at: LocalTime,
     /// The earliest time for the next renewal.
     next_renewal: LocalTime,
     renewal_is_due: bool,
@@ -49,6 +50,7 @@ impl Term {
             next_fence: now,
             requests: VecDeque::new(),
             granted: None,
+            granted_at: now,
             next_renewal: now,
             renewal_is_due: false,
             next_retry: now,
@@ -79,6 +81,11 @@ impl Term {
     /// When our newest lease ends, counted from when we asked for it.
     pub fn leased_until(&self, out: &Outbox) -> Option<LocalTime> {
         self.granted.as_ref().map(|granted| granted.at + out.timing.usable_lease())
+    }
+
+    /// When we asked for our newest lease, if we had it already at that time.
+    pub fn asked_for_lease_held_at(&self, time: LocalTime) -> Option<LocalTime> {
+        self.granted.as_ref().filter(|_| self.granted_at < time).map(|granted| granted.at)
     }
 
     pub fn is_leased(&self, now: LocalTime, out: &Outbox) -> bool {
@@ -149,6 +156,7 @@ impl Term {
         let (position, wait) = waits.min_by_key(|&(_, wait)| wait)?;
         if wait.is_zero() {
             self.granted = self.requests.drain(..=position).next_back();
+            self.granted_at = now.local;
         }
         Some(wait)
     }

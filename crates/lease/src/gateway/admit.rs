@@ -148,6 +148,9 @@ impl Gate {
                 return Err(Rejection::BadCertificate);
             }
             self.verified = Some(certificate.clone());
+            if !lease.epoch.is_token() {
+                self.renewed_at = now.local;
+            }
         }
         Ok(until)
     }

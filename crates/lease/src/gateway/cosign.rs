@@ -6,7 +6,7 @@ use baton_model::{BootId, CopyId, LocalTime, Now};
 use super::Gate;
 use super::handback::Handback;
 use crate::grants::Release;
-use crate::{Lease, Message, Token, TokenError};
+use crate::{Lease, Message, Token, TokenError, token};
 
 /// A token that this gateway has accepted.
 #[derive(Debug)]
@@ -35,6 +35,9 @@ impl Gate {
             Ok(until) => until,
             Err(why) => return self.out.send(from, Message::TokenRefused { epoch, why }),
         };
+        if now.local - self.renewed_at < token::hold_off(&self.out.timing) {
+            return;
+        }
         let named = token.terms.stamps.iter().map(|&(gateway, _)| gateway).collect();
         self.handback = Some(Handback::new(epoch, named, self.out.stamp(now.local)));
         self.token = Some(HeldToken { token, until });

@@ -7,7 +7,7 @@ mod pulse;
 mod start;
 
 use baton_model::{
-    BootId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, SanityLimit, Stamp, Takeover,
+    BootId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, Restart, SanityLimit, Stamp, Takeover,
 };
 
 pub use self::admit::{Admission, Proof, Rejection};
@@ -24,6 +24,7 @@ use crate::{Certificate, Closure, Effect, Event, Lease, Message, Notary, Quote, 
 /// Decides, on the gateway's own clock, whose commands may move the actuators.
 pub struct Gate {
     me: GatewayId,
+    restart: Restart,
     out: Outbox,
     sanity_limit: SanityLimit,
     /// Present until the newest epoch is known. Nothing is obeyed meanwhile.
@@ -37,6 +38,8 @@ pub struct Gate {
     window: Option<Window>,
     last_command: Option<LastCommand>,
     obeyed_majority_at: Option<LocalTime>,
+    /// When we started, or last saw a new lease of a majority's.
+    renewed_at: LocalTime,
     /// The last certificate whose signatures were checked. It comes again with every command.
     verified: Option<Certificate<Lease>>,
     token: Option<HeldToken>,
@@ -84,6 +87,7 @@ impl Gate {
     ) -> Self {
         Self {
             me,
+            restart: line.restart,
             sanity_limit: SanityLimit::new(saved_fence.unwrap_or_default(), now.local),
             out: Outbox::new(line, me.into(), boot, notary),
             recall: Some(Recall::new(now, line.timing.lease)),
@@ -93,6 +97,7 @@ impl Gate {
             window: None,
             last_command: None,
             obeyed_majority_at: None,
+            renewed_at: now.local,
             verified: None,
             token: None,
             cosigned: Grants::default(),

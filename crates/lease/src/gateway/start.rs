@@ -4,7 +4,7 @@
 //! It was saved by its survivor, by each gateway that it named, and by the arbiter, but a gateway
 //! that has forgotten it cannot tell which nodes those were.
 
-use baton_model::{Epoch, LocalTime, Now};
+use baton_model::{Epoch, LocalTime, Now, Restart};
 
 use super::Gate;
 use super::handback::Handback;
@@ -45,17 +45,25 @@ impl Gate {
     pub(super) fn awaited(&self, recall: &Recall) -> Awaited {
         let siblings = self.out.roster.gateway_ids().filter(|&gateway| gateway != self.me);
         let copies = self.out.roster.copy_ids();
+        let has_forgotten = self.saved_fence.is_none();
+        // A sibling that has lost its disk cannot confirm ours.
+        let is_awaited = |&gateway: &_| {
+            recall
+                .answer_of(gateway)
+                .is_none_or(|memory| memory.epoch().is_none() && !has_forgotten)
+        };
         Awaited {
-            has_forgotten: self.saved_fence.is_none(),
+            has_forgotten,
             copies: copies.filter(|&copy| recall.answer_of(copy).is_none()).collect(),
-            gateways: siblings.filter(|&gateway| recall.answer_of(gateway).is_none()).collect(),
+            gateways: siblings.filter(is_awaited).collect(),
         }
     }
 
     fn has_heard_enough(&self, now: Now, recall: &Recall) -> bool {
         let (roster, timing) = (self.out.roster, self.out.timing);
         let absent = self.awaited(recall);
-        let all_have_answered = absent.copies.is_empty() && absent.gateways.is_empty();
+        let all_have_answered = absent.copies.is_empty()
+            && absent.gateways.iter().all(|gateway| recall.answer_of(gateway).is_some());
         let vouches = |copy| match recall.answer_of(copy) {
             Some(Memory::Restarted(_)) => !absent.has_forgotten,
             _ => recall.is_live(copy),
@@ -69,12 +77,17 @@ impl Gate {
             return false;
         }
         // Our disk may be old, but one dead node must not keep a sound one dark.
+        let is_lone = roster.gateways == 1;
         let most_have_answered = 2 * absent.gateways.len() < roster.gateways.into();
+        let was_just_driven = recall.answers().any(|it| matches!(it, Memory::JustDriven(_)));
         let waited = recall.asked_for(now);
-        if most_have_answered && roster.gateways > 1 {
+        if most_have_answered && !is_lone || was_just_driven {
             return waited >= timing.retry * ASKS_BEFORE_MOST_WILL_DO;
         }
-        waited >= timing.lease && (copies_vouch || most_have_answered)
+        // These are the weakest grounds, so we wait longer for better, but not into the safe state.
+        let patience = timing.lease.min(timing.hold.saturating_sub(timing.lease)) / 2;
+        let may_guess = is_lone && self.restart == Restart::Provisional;
+        waited >= patience && (copies_vouch || may_guess)
     }
 
     fn end_recall(&mut self, least: Epoch) {

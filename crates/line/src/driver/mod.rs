@@ -265,6 +265,9 @@ impl Driver {
         let announced_at = (self.announced.0 == epoch).then_some(self.announced.1);
         match self.tasks[gateway.index()].follow(epoch, announced_at, &self.line.timing) {
             Some(Followed::Committed(states)) => {
+                if let Some(made_at) = states.last().and_then(|state| state.made_at) {
+                    self.elector.handle_obeyed(gateway, epoch, made_at);
+                }
                 states.iter().for_each(|state| self.note_alarms(now, epoch, gateway, state));
                 states.last().into_iter().for_each(|state| self.report(now, epoch, gateway, state));
             }

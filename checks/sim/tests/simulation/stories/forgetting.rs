@@ -129,7 +129,7 @@ fn a_lone_blank_gateway_is_not_let_go_by_a_survivor_whose_disk_is_old() {
 
 #[test]
 fn a_survivor_that_lost_its_disk_learns_of_its_token_again_and_keeps_it() {
-    let mut line = Blackout::after_a_token(1, &[]).damage(C, Damage::Empty);
+    let mut line = Blackout::provisional_after_a_token(1, &[]).damage(C, Damage::Empty);
     line.story.part(&[A, B], &[G1]);
     line.story.plane = Some(Plane::Lease);
     line.start(&[A, B, C]);
@@ -140,6 +140,15 @@ fn a_survivor_that_lost_its_disk_learns_of_its_token_again_and_keeps_it() {
     line.story.reconnect();
     line.story.heal(down);
     line.story.wait(8_000);
+    line.ends_above_the_token();
+}
+
+#[test]
+fn by_default_a_lone_gateways_old_disk_is_not_confirmed_by_a_survivor_that_lost_its_own() {
+    let mut line = Blackout::after_a_token(1, &[]).damage(C, Damage::Empty).damage(G1, Damage::Old);
+    line.start(&[A, B, C, G1]);
+    line.assert_g1_waits_for(&[]);
+    line.admit_g1();
     line.ends_above_the_token();
 }
 

@@ -36,7 +36,9 @@ fn a_holder_that_missed_a_successor_does_not_bring_back_its_old_state() {
         _ => false,
     });
     story.heal(cuts.map(|(id, _)| id).collect());
-    story.within(10_000, |story| story.holder_at(G1) == Some(A));
+    story.wait(2_000);
+    story.world.admit(copy(A), gateway(G1));
+    story.within(8_000, |story| story.holder_at(G1) == Some(A));
     story.wait(500);
     assert!(story.is_approximate(G1));
     story.end();

@@ -44,6 +44,7 @@ mod restarts;
 mod returning;
 mod settings;
 mod standing_in;
+mod starting_gateways;
 mod state_survey;
 mod stolen_keys;
 mod survivors;

@@ -217,6 +217,7 @@ fn for_starting_gateway(line: &Line, gateway: &str, awaited: Awaited) -> Wait {
     let admit = format!("run `baton arbiter admit --line {} --gateway {gateway}`", line.name);
     let copies = awaited.copies.iter().map(NodeId::Copy);
     let absent = names(line, copies.chain(awaited.gateways.iter().map(NodeId::Gateway)));
+    let needed = if line.gateways.len() > 1 { "most gateways or every copy" } else { "every copy" };
     let (reason, remedy) = match (awaited.has_forgotten, absent.is_empty()) {
         (true, true) => (
             "has lost its memory, and a copy may have too: only the arbiter knows the newest epoch"
@@ -227,9 +228,13 @@ fn for_starting_gateway(line: &Line, gateway: &str, awaited: Awaited) -> Wait {
             format!("has lost its memory, and waits for {absent} to say what the newest epoch is"),
             format!("start or reconnect them, or {admit}"),
         ),
-        (false, true) => ("is starting".into(), NOTHING.into()),
+        (false, true) => (
+            "is starting, and a copy has lost its memory: only the arbiter can confirm the newest epoch"
+                .into(),
+            admit,
+        ),
         (false, false) => (
-            format!("is starting, and needs most gateways or every copy, but lacks {absent}"),
+            format!("is starting, and needs {needed}, but lacks {absent}"),
             format!("if this lasts, start or reconnect them, or {admit}"),
         ),
     };

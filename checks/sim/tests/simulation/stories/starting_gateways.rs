@@ -1,0 +1,142 @@
+//! A gateway that restarts beside absent nodes waits for as long as it must, and no longer.
+
+use baton_line::Record;
+
+use super::*;
+
+fn with_gateways(gateways: u8) -> Story {
+    Story::driven(Setup { gateways, ..Setup::default() })
+}
+
+/// C has driven under a token of which A and B never hear. Images of C and G1 are from before it.
+fn after_a_token(gateways: u8) -> (Story, Epoch) {
+    let mut story = with_gateways(gateways);
+    story.part(&[A, B], &story.nodes()[2..]);
+    story.wait(2_000);
+    story.back_up(C);
+    story.back_up(G1);
+    story.make_survivor(C);
+    let token = story.epoch();
+    (story, token)
+}
+
+fn waits_and_then_goes_on_above(mut story: Story, token: Epoch, absent: Vec<FaultId>) {
+    story.reconnect();
+    story.wait(10_000);
+    assert_eq!(story.epoch_at(G1), None);
+    story.heal(absent);
+    story.within(8_000, |story| story.epoch_at(G1) > Some(token));
+    story.end();
+}
+
+#[test]
+fn a_lone_gateway_with_an_old_disk_waits_for_the_survivor() {
+    let (mut story, token) = after_a_token(1);
+    let absent = story.kill(&[C]);
+    story.restart_with(G1, Damage::Old);
+    waits_and_then_goes_on_above(story, token, absent);
+}
+
+#[test]
+fn a_holder_does_not_vouch_for_a_gateway_that_had_time_for_the_quickest_token() {
+    for phase in (0..300).step_by(50) {
+        let mut story = with_gateways(1);
+        story.back_up(G1);
+        story.wait(phase);
+        story.part(&[A, B], &[C, G1]);
+        story.within(2_000, |story| {
+            story.lease_status(C).gateways[0].is_some_and(|view| view.report.idle.is_none())
+        });
+        let token = story.token_for(C, ms(60_000));
+        story.world.present(copy(C), token);
+        story.within(3_000, |story| story.epoch().is_token());
+        let (token, absent) = (story.epoch(), story.kill(&[C]));
+        story.restart_with(G1, Damage::Old);
+        waits_and_then_goes_on_above(story, token, absent);
+    }
+}
+
+#[test]
+fn a_blank_sibling_does_not_confirm_an_old_disk() {
+    let (mut story, token) = after_a_token(3);
+    let absent = story.kill(&[C, G3]);
+    let down = story.inject_at(&[G1, G2], Fault::PowerCut);
+    story.world.damage(G1, Damage::Old);
+    story.world.damage(G2, Damage::Empty);
+    story.heal(down);
+    waits_and_then_goes_on_above(story, token, absent);
+}
+
+#[test]
+fn a_gateway_that_restarts_at_once_beside_dead_nodes_is_driven_before_its_safe_state() {
+    for (gateways, dead) in [(1, &[C][..]), (2, &[G2]), (2, &[C, G2]), (4, &[C, G3, G4])] {
+        let mut story = with_gateways(gateways);
+        story.kill(dead);
+        story.wait(3_000);
+        story.forget();
+        story.restart(&[G1]);
+        story.within(2_200, |story| story.commands(G1).next().is_some());
+        assert_eq!(story.count(|record| matches!(record, Record::SafeState)), 0);
+        story.end();
+    }
+}
+
+#[test]
+fn a_gateway_that_every_copy_vouches_for_is_driven_before_its_safe_state() {
+    let mut story = with_gateways(2);
+    let down = story.kill(&[G1]);
+    story.kill(&[G2]);
+    story.wait(5_000);
+    story.heal(down);
+    story.within(2_800, |story| story.epoch_at(G1).is_some());
+    story.end();
+}
+
+/// The nodes are dead, and G1 is off for too long for its holder to vouch for it.
+fn after_a_slow_restart(gateways: u8, dead: &[NodeId]) -> Story {
+    let mut story = with_gateways(gateways);
+    story.kill(dead);
+    let down = story.kill(&[G1]);
+    story.wait(5_000);
+    story.heal(down);
+    story.wait(10_000);
+    story
+}
+
+#[test]
+fn the_arbiter_admits_a_gateway_that_nobody_can_vouch_for() {
+    for (gateways, dead) in [(1, &[C][..]), (2, &[C, G2])] {
+        let mut story = after_a_slow_restart(gateways, dead);
+        story.world.admit(copy(A), gateway(G1));
+        story.within(2_000, |story| story.epoch_at(G1).is_some());
+        story.end();
+    }
+}
+
+#[test]
+fn a_majority_drives_a_gateway_that_returns_beside_a_dead_machine() {
+    for (gateways, dead) in [(1, &[C][..]), (2, &[C, G2]), (4, &[C, G3, G4])] {
+        baton_known::still_fails(
+            "a-gateway-stays-dark-beside-a-dead-copy",
+            "it stays dark",
+            || {
+                assert!(
+                    after_a_slow_restart(gateways, dead).epoch_at(G1).is_some(),
+                    "it stays dark"
+                );
+            },
+        );
+    }
+}
+
+#[test]
+fn an_epoch_does_not_fall_though_the_gateway_and_the_survivor_both_come_back_from_images() {
+    baton_known::still_fails("a-token-is-forgotten-by-all", "went back to an older epoch", || {
+        let (mut story, _) = after_a_token(1);
+        story.restart_with(C, Damage::Old);
+        story.restart_with(G1, Damage::Old);
+        story.reconnect();
+        story.wait(10_000);
+        story.end();
+    });
+}
