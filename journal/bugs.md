@@ -78,6 +78,8 @@ Those that are still open are in the README's known issues.
 - [A watchdog that stops a barely turning pump goes unnoticed](watchdog-is-missed-at-a-small-output.md)
 - [The simulated plant obeys a command whose lease has run out](simulated-plant-obeys-after-its-lease.md)
 ## An epoch falls, or output is late
+- [A takeover beside a restarting standby is late on a congested network](a-restarting-standby-is-late-under-congestion.md)
+- [Gateways that all restart wait needlessly for a dead copy](restarted-gateways-wait-for-a-dead-copy.md)
 - [An epoch falls after a token, at a line's only gateway](an-epoch-falls-after-a-token.md)
 - [A gateway with an empty disk confirms a sibling's old one](a-blank-sibling-counts-as-a-witness.md)
 - [A gateway stays dark beside a dead machine](half-the-gateways-stay-dark.md)

@@ -330,24 +330,17 @@ impl<'a> Chance<'a> {
             |fault: &&Fault| matches!(fault.what, FaultKind::DiskStalled(_) | FaultKind::Points(_));
         // A simulated disk can be lost in the very instant of an answer.
         let last_served = self.conditions.last_served(copy, self.from) - Duration::from_nanos(1);
-        // Its silence leaves half a second. On a bad network, or among the stragglers from one, a
-        // takeover alone can take longer, so there it counts from the end of its silence.
-        let is_impaired = self.conditions.faults.iter().any(|fault| {
-            matches!(fault.what, FaultKind::Network { .. })
-                && fault.overlaps(self.from - LIMIT, self.until)
-        });
-        let silence = if is_impaired { self.run.lease() } else { Duration::ZERO };
         // Its silence does not run while its host sleeps.
-        let slept = |f: &Fault| f.what.halts(copy) && f.overlaps(self.from - silence, self.until);
+        let slept = |f: &Fault| f.what.halts(copy) && f.overlaps(self.from, self.until);
         // A gateway with a new disk must have heard the copy serve, and copies report once a second.
         let vouches = |gateway: &&Name| {
             self.are_linked(copy, gateway)
                 && !self.conditions.was_damaged(gateway, last_served - self.run.lease(), self.until)
         };
         self.run.restarts_count
-            && (!self.run.is_strict || self.can_stand_in(copy, self.from - silence))
+            && (!self.run.is_strict || self.can_stand_in(copy))
             && 2 * self.run.gateways.iter().filter(vouches).count() >= self.run.gateways.len()
-            && self.conditions.was_running(copy, self.from - silence, self.until)
+            && self.conditions.was_running(copy, self.from, self.until)
             && !self.conditions.faults.iter().any(slept)
             && !self.conditions.was_damaged(copy, last_served, self.until)
             && !self.faults.iter().any(hinders)
@@ -355,12 +348,12 @@ impl<'a> Chance<'a> {
 
     /// On a strict line every gateway must tell a restarting copy the epoch. Its vote replaces no
     /// survivor, and is of use only while the settings in use were confirmed lately.
-    fn can_stand_in(&self, copy: &Name, asks_from: Time) -> bool {
+    fn can_stand_in(&self, copy: &Name) -> bool {
         let lapse = self.until - Duration::from_secs(SETTINGS_LAPSE_AFTER_S);
         let bears_witness = |gateway: &Name| {
             let is_hindered = |fault: &Fault| {
                 let what = &fault.what;
-                fault.overlaps(asks_from, self.until)
+                fault.overlaps(self.from, self.until)
                     && (what.halts(gateway)
                         || what.blocks(copy, gateway)
                         || what.blocks(gateway, copy))

@@ -20,7 +20,7 @@ mod witnesses;
 use std::time::Duration;
 
 use baton_model::{
-    BootId, CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, Restart, SanityLimit,
+    BootId, CopyId, Epoch, GatewayId, Gateways, Line, LocalTime, NodeId, Now, Restart, SanityLimit,
 };
 
 use self::campaign::Campaign;
@@ -37,7 +37,7 @@ use self::survival::{Offer, Survival};
 use self::term::Term;
 use self::voter::{Renewal, Voter};
 use self::witnesses::Witnesses;
-use crate::message::Memory;
+use crate::message::{Memory, PreVote};
 use crate::outbox::Outbox;
 use crate::recall::Recall;
 use crate::{Certificate, Effect, Lease, Message, Notary, Report, TokenError};
@@ -65,6 +65,8 @@ pub struct Elector {
     witnesses: Witnesses,
     /// Whether another copy has asked this life for a vote.
     is_vote_wanted: bool,
+    /// One that came just before we could vote.
+    early_claim: Option<Epoch>,
     ceiling: Ceiling,
     reminders: Reminders,
     detector: Detector,
@@ -107,7 +109,7 @@ impl Elector {
             me,
             restart: line.restart,
             sanity_limit: SanityLimit::new(ceiling.saved().unwrap_or_default(), now.local),
-            witnesses: Witnesses::new(now.local, &out),
+            witnesses: Witnesses::new(now.local, ceiling.saved(), &out),
             out,
             rng: fastrand::Rng::with_seed(boot.0),
             role: Role::Starting(Recall::new(now, line.timing.lease)),
@@ -115,6 +117,7 @@ impl Elector {
             is_caught_up: false,
             stand_in: StandIn::No,
             is_vote_wanted: false,
+            early_claim: None,
             ceiling,
             reminders: Reminders::default(),
             detector: Detector::new(line, me),
@@ -168,7 +171,7 @@ impl Elector {
             }
             (NodeId::Gateway(gateway), Message::Echo(asked, report)) => {
                 self.handle_report(now, gateway, report);
-                self.witnesses.hear_echo(gateway, asked, report.quote.stamp);
+                self.witnesses.hear_echo(now.local, gateway, asked, report.quote.stamp);
                 // A slower one is no sign that we could drive it, since it refuses a command that takes so long.
                 let age = asked.age(self.out.boot, now.local);
                 if age.is_some_and(|age| age <= self.out.timing.max_input_age) {
@@ -314,7 +317,7 @@ impl Elector {
         let has_tried = |since| now.local - since >= self.out.timing.cycle * 4;
         let may_do_better =
             self.is_caught_up && is_in_touch && !self.suspecting_since.is_some_and(has_tried);
-        let may_vote = self.may_vote(now.local);
+        let (may_vote, is_about_to_vote) = (self.may_vote(now.local), self.is_about_to_vote(now));
         self.is_vote_wanted |= matches!(message, Message::PreVote(_) | Message::Renew { .. });
         let (ceiling, out) = (&mut self.ceiling, &mut self.out);
         match (self.role.voter_mut().filter(|_| may_vote), &mut self.campaign, message) {
@@ -326,6 +329,10 @@ impl Elector {
             (_, _, Message::PreVote(pre_vote)) if pre_vote.out_of_touch && may_do_better => {}
             (_, _, Message::PreVote(pre_vote))
                 if pre_vote.suspect.is_token() && !self.is_caught_up => {}
+            (None, _, Message::PreVote(PreVote { attempt, .. })) if is_about_to_vote => {
+                let (promised, bound) = (self.detector.newest_fence(), Gateways::default());
+                out.send(from, Message::PreVoteReply { attempt, promised, bound });
+            }
             (Some(voter), _, Message::PreVote(pre_vote)) => {
                 voter.handle_pre_vote(now, from, pre_vote, &self.detector, out);
             }
@@ -334,6 +341,9 @@ impl Elector {
             }
             (Some(voter), _, Message::Withdraw(epoch)) if epoch.owner() == from => {
                 voter.handle_withdrawal(epoch);
+            }
+            (None, _, Message::Claim(epoch)) if epoch.owner() == from && is_about_to_vote => {
+                self.early_claim = self.early_claim.max(Some(epoch));
             }
             // A straggler. No gateway would obey it, and no fence could release our grant.
             (_, _, Message::Renew { lease, .. })

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_model::{BootId, Epoch, NodeId, Now, Restart, Roster};
+use baton_model::{BootId, Epoch, LocalTime, NodeId, Now, Restart, Roster};
 
 use super::Elector;
 use super::role::Role;
@@ -10,7 +10,7 @@ use super::stand_in::StandIn;
 use super::witnesses::Witnesses;
 use crate::message::Memory;
 use crate::recall::Recall;
-use crate::{Closure, Event};
+use crate::{Closure, Event, Message, figures};
 
 impl Elector {
     /// Whether the copy's points have caught up, so that it may vote. If they no longer have, it
@@ -40,7 +40,7 @@ impl Elector {
     fn start_again(&mut self, now: Now) {
         self.stand_in = StandIn::No;
         if self.role.voter().is_some() {
-            self.witnesses = Witnesses::new(now.local, &self.out);
+            self.witnesses = Witnesses::new(now.local, self.ceiling.saved(), &self.out);
             self.role = Role::Starting(Recall::new(now, self.out.timing.lease));
             self.ceiling_found = self.ceiling_found.and(self.ceiling.saved());
             self.campaign = None;
@@ -54,18 +54,40 @@ impl Elector {
         let others = self.out.roster.copy_ids().filter(|&copy| copy != self.me);
         recall.ask(now, others.map(NodeId::Copy), &mut self.out);
         if asks_gateways {
-            self.witnesses.probe(now.local, &mut self.out);
+            self.witnesses.probe(now.local, &self.detector, &mut self.out);
         }
-        if recall.is_silent(now) {
+        // The gateways' word shows what the silence is to make sure of, and usually a little sooner.
+        let is_silent = recall.is_silent(now);
+        if is_silent && !(self.witnesses.newest().is_some() && self.is_line_dark(now.local)) {
             return;
         }
-        let ours = self.reseed_for(self.me, self.out.boot).unwrap_or(self.disk_memory());
+        let reseed = (!is_silent).then(|| self.reseed_for(self.me, self.out.boot)).flatten();
+        let ours = reseed.unwrap_or(self.disk_memory());
         let Some((promised, is_certain)) = self.learned(now, ours) else { return };
         let voter = self.role.advance(now.local, is_certain);
         voter.take_as_promised(now.local, promised);
         self.ceiling.covers(voter.promised(), &mut self.out);
         self.begin_standing_in(now.local);
         self.out.tell(Event::Recalled(promised));
+        if let Some(claim) = self.early_claim.take() {
+            self.handle_peer(now, claim.owner(), Message::Claim(claim));
+        }
+    }
+
+    /// Whether to back a candidate though we cannot vote yet, which commits nobody. Its claim is then
+    /// waiting for us, and a line that stands still gains a round trip.
+    pub(super) fn is_about_to_vote(&self, now: Now) -> bool {
+        let span = self.out.timing.cycle * figures::EARLY_BACKING_CYCLES;
+        let is_near = |recall: &Recall| recall.silence_left(now).max(recall.asked_for(now)) < span;
+        self.role.recall().is_some_and(is_near)
+            && (self.is_caught_up || self.would_stand_in())
+            && self.asks_gateways()
+            && self.witnesses.have_all_answered()
+            && self.is_line_dark(now.local)
+    }
+
+    fn is_line_dark(&self, now: LocalTime) -> bool {
+        self.detector.served(now, |_| true).is_empty()
     }
 
     /// A provisional voter may have led the gateways astray, so only the copies can confirm it.

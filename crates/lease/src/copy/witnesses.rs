@@ -7,14 +7,17 @@
 
 use baton_model::{Epoch, GatewayId, Gateways, LocalTime, Stamp};
 
+use super::detector::Detector;
 use crate::outbox::Outbox;
-use crate::{Message, Report};
+use crate::{Message, Report, figures};
 
 #[derive(Debug)]
 pub(super) struct Witnesses {
     /// An echo of an earlier probe may be older than our last vote.
     began: Stamp,
     next_probe: LocalTime,
+    /// At first we have heard no gateway, and cannot wait to.
+    probes_unheard_until: LocalTime,
     /// By gateway.
     words: Vec<Word>,
 }
@@ -22,41 +25,62 @@ pub(super) struct Witnesses {
 #[derive(Clone, Copy, Debug)]
 enum Word {
     Unheard,
-    /// It answered us at this time on its clock.
-    Echoed(Stamp),
+    /// It answered us with this stamp, and we heard that at this time.
+    Echoed {
+        stamp: Stamp,
+        at: LocalTime,
+    },
     /// It showed this fence a usable lease later.
     Given(Epoch),
 }
 
 impl Witnesses {
-    pub fn new(now: LocalTime, out: &Outbox) -> Self {
+    /// A copy that has never voted is in no hurry: no line has come to rest on its vote.
+    pub fn new(now: LocalTime, ceiling: Option<Epoch>, out: &Outbox) -> Self {
+        let hurry = if ceiling > Some(Epoch::NONE) { figures::DOWN_CYCLES } else { 0 };
+        let probes_unheard_until = now + out.timing.cycle * hurry;
         let words = vec![Word::Unheard; out.roster.gateways.into()];
-        Self { began: out.stamp(now), next_probe: now, words }
+        Self { began: out.stamp(now), next_probe: now, probes_unheard_until, words }
     }
 
-    pub fn probe(&mut self, now: LocalTime, out: &mut Outbox) {
-        let is_unheard = |gateway: &GatewayId| matches!(self.words[gateway.index()], Word::Unheard);
-        let unheard: Gateways = out.roster.gateway_ids().filter(is_unheard).collect();
-        if !unheard.is_empty() && out.fires(now, &mut self.next_probe, out.timing.retry) {
-            unheard.iter().for_each(|gateway| out.send(gateway, Message::Probe(out.stamp(now))));
+    /// Only a gateway that has obeyed is worth asking. One whose word is due is asked again,
+    /// since its next report may be a cycle away.
+    pub fn probe(&mut self, now: LocalTime, detector: &Detector, out: &mut Outbox) {
+        let timing = out.timing;
+        let able = detector.audible(now).filter(|heard| heard.report.has_obeyed);
+        let able: Gateways = able.map(|heard| heard.report.quote.gateway).collect();
+        let is_due = |&gateway: &GatewayId| match self.words[gateway.index()] {
+            Word::Unheard => now < self.probes_unheard_until || able.contains(gateway),
+            Word::Echoed { at, .. } => {
+                able.contains(gateway) && now - at >= timing.usable_lease() - timing.cycle
+            }
+            Word::Given(_) => false,
+        };
+        let due: Gateways = out.roster.gateway_ids().filter(is_due).collect();
+        if !due.is_empty() && out.fires(now, &mut self.next_probe, detector.retry(now)) {
+            due.iter().for_each(|gateway| out.send(gateway, Message::Probe(out.stamp(now))));
         }
     }
 
-    pub fn hear_echo(&mut self, from: GatewayId, asked: Stamp, answered: Stamp) {
+    pub fn hear_echo(&mut self, now: LocalTime, from: GatewayId, asked: Stamp, answered: Stamp) {
         let is_ours = asked.boot() == self.began.boot() && !asked.precedes(self.began);
         if is_ours && let word @ Word::Unheard = &mut self.words[from.index()] {
-            *word = Word::Echoed(answered);
+            *word = Word::Echoed { stamp: answered, at: now };
         }
     }
 
     pub fn hear_report(&mut self, report: &Report, out: &Outbox) {
         let (word, stamp) = (&mut self.words[report.quote.gateway.index()], report.quote.stamp);
-        let Word::Echoed(echoed) = *word else { return };
+        let Word::Echoed { stamp: echoed, .. } = *word else { return };
         if stamp.boot() != echoed.boot() {
             *word = Word::Unheard;
         } else if report.has_obeyed && stamp.since(echoed) >= Some(out.timing.usable_lease()) {
             *word = Word::Given(report.quote.fence);
         }
+    }
+
+    pub fn have_all_answered(&self) -> bool {
+        !self.words.iter().any(|word| matches!(word, Word::Unheard))
     }
 
     /// The highest fence, once every gateway has given its word.

@@ -82,7 +82,9 @@ impl Gate {
         let was_just_driven = recall.answers().any(|it| matches!(it, Memory::JustDriven(_)));
         let waited = recall.asked_for(now);
         if most_have_answered && !is_lone || was_just_driven {
-            return waited >= timing.retry * ASKS_BEFORE_MOST_WILL_DO;
+            let have_all_confirmed = !is_lone && absent.gateways.is_empty();
+            let asks = if have_all_confirmed { 1 } else { ASKS_BEFORE_MOST_WILL_DO };
+            return waited >= timing.retry * asks;
         }
         // These are the weakest grounds, so we wait longer for better, but not into the safe state.
         let patience = timing.lease.min(timing.hold.saturating_sub(timing.lease)) / 2;

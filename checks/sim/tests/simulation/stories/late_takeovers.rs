@@ -84,3 +84,18 @@ fn a_standby_whose_disk_hangs_still_votes_after_a_thousand_takeovers() {
     story.kill(&[A]);
     assert!(story.darkest_of(&[G1, G2]) < G4_LIMIT);
 }
+
+/// The standby's silence leaves a quarter of the 2 s. A long spell of loss makes about 1 in 500 late.
+#[test]
+fn output_is_back_in_time_beside_a_restarting_standby_on_a_congested_network() {
+    let late = late_of(300, |seed| {
+        let setup = Setup { gateways: 4, more_loops: LOOPS_OF_A_REAL_STATE, ..Setup::default() };
+        let mut story = line(Conditions::congested(HEALTHY_RATE), setup, seed);
+        let holder = story.owner();
+        story.restart(&[story.next_after(holder)]);
+        story.wait(seed % 100);
+        story.inject(Fault::PowerCut(holder));
+        story.darkest_of(&[G1, G2, G3, G4])
+    });
+    assert!(late.len() <= 3, "{late:?}");
+}

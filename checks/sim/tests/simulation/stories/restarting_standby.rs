@@ -41,7 +41,6 @@ fn a_copy_that_already_votes_answers_no_client_until_it_has_the_sensors() {
     story.end();
 }
 
-/// The audit excuses this on any impaired network. Only a congested one needs that, in about 1 run of 75.
 #[test]
 fn output_is_back_in_time_beside_a_restarting_standby_on_a_busy_or_lossy_network_too() {
     for network in [Conditions::BUSY, Conditions::LOSSY] {

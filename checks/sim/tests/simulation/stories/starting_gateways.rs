@@ -140,3 +140,20 @@ fn an_epoch_does_not_fall_though_the_gateway_and_the_survivor_both_come_back_fro
         story.end();
     });
 }
+
+#[test]
+fn gateways_that_all_restart_beside_a_dead_holder_are_driven_soon_after_their_silence() {
+    for seed in 0..12 {
+        let mut story = Story::steady(Setup { gateways: 4, ..Setup::default() }, seed);
+        story.wait(seed * 29);
+        story.kill(&[A]);
+        let gateways = story.gateways();
+        let down = story.inject_at(&gateways, Fault::PowerCut);
+        story.wait(900);
+        story.heal(down);
+        story.forget();
+        // Of the 2 s that are promised, a real process needs some to start.
+        story.within(1_820, |story| gateways.iter().all(|&at| story.commands(at).next().is_some()));
+        story.end();
+    }
+}
