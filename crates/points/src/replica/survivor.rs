@@ -132,6 +132,7 @@ impl Survivor {
     }
 
     pub fn tick(&mut self, cx: &mut Context, state: &mut State, pulls: &Pulls) {
+        self.drop_failed_writes(cx);
         state.values.unsaved_mut().drop_overwritten();
         let back =
             cx.peers_in_reach().filter(|&(_, standing)| standing > Standing::CatchingUp).count();
@@ -140,6 +141,17 @@ impl Survivor {
         }
         // The survey may have lacked only ourselves, if we were catching up when the others answered.
         self.finish_return(cx, state, pulls);
+    }
+
+    /// A write whose client was told that it failed must not take effect when the disk recovers, nor at a
+    /// restart. Control's replies have no ticket, and stay.
+    fn drop_failed_writes(&mut self, cx: &mut Context) {
+        let before = self.syncing.len();
+        self.syncing
+            .retain(|(_, ticket, _)| ticket.is_none_or(|ticket| cx.tickets.is_open(ticket)));
+        if self.syncing.len() < before {
+            cx.log.rewrite();
+        }
     }
 
     /// Once we have seen what the majority saved, our unsaved writes become ordinary ones.
