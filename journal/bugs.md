@@ -13,6 +13,8 @@ Those that are still open are in the README's known issues.
 - [A state is handed over one piece at a time](a-state-is-handed-over-one-piece-at-a-time.md)
 
 ## Saved data is lost
+- [A failed write takes effect when a cut heals](a-failed-write-lands-when-a-cut-heals.md)
+- [A write that failed at a survivor takes effect when its disk recovers](a-failed-write-lands-at-a-survivor.md)
 - [A survivor's write replaces one that a majority saved later](a-survivors-write-replaces-a-later-saved-one.md)
 - [A write from before a reseed replaces one that was saved after it](an-old-write-replaces-one-saved-after-a-reseed.md)
 - [A write that a reseed gave up comes back](a-write-that-a-reseed-gave-up-comes-back.md)

@@ -178,8 +178,17 @@ pub(crate) struct Snapshot {
     pub saved: Vec<Version>,
     /// Pending batches, and the ledger.
     pub records: Vec<Record>,
+    /// Those of the pending batches that the source would let go, if their writers withdrew them.
+    pub revocable: Vec<Revocable>,
     /// What a starting source has set aside, if the asker is starting too.
     pub set_aside: Vec<Batch>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Revocable {
+    pub version: Version,
+    /// Whether it is so old that its writer has answered, one way or the other.
+    pub is_overdue: bool,
 }
 
 /// A copy, at the moment of a snapshot.

@@ -68,8 +68,7 @@ impl Points {
     /// The writer goes first. Its word may reach the others at any time after, and more than once.
     pub(super) fn let_go(&self, state: &mut State, copy: usize, seen: &mut Observer) -> Option<()> {
         let (copy, none) = (&mut state.copies[copy], Version::default());
-        let least = if copy.is_writer { Standing::Provisional } else { Standing::Serving };
-        require(copy.standing >= least && copy.shown == none && !copy.is_bound)?;
+        require(copy.standing > Standing::CatchingUp && copy.shown == none && !copy.is_bound)?;
         require(copy.is_writer || state.is_withdrawn || !self.keeps(Rule::WriterLetsGoFirst))?;
         seen.reach(LET_GO, !copy.is_writer && copy.disk > none);
         state.is_withdrawn |= copy.is_writer;

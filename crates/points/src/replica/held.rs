@@ -9,10 +9,10 @@ use super::TICK;
 use super::context::Context;
 use super::link::Subject;
 use crate::log::SaveNumber;
-use crate::message::Part;
+use crate::message::{Part, Revocable};
 use crate::registers::Batch;
 use crate::retry::{Retry, RoundTrip};
-use crate::{Event, Standing, Ticket, Version};
+use crate::{Event, Ticket, Version};
 
 /// How long another copy's batch stays pending before we write it back, on top of the time for
 /// which its own copy waits for answers.
@@ -20,6 +20,9 @@ const WRITE_BACK_AFTER: Duration = Duration::from_millis(300);
 
 /// For how long a batch is left to a writer that we hear: until it must have been saved or withdrawn.
 const LEFT_TO_WRITER: Duration = Duration::from_millis(2_500);
+
+/// A batch that has been pending for this long has failed, or we have missed the news that it is saved.
+const OVERDUE_AFTER: Duration = Duration::from_millis(1_500);
 
 /// A writer that has been unheard for three heartbeats may be dead.
 const WRITER_SILENCE: Duration = TICK.saturating_mul(3);
@@ -39,6 +42,9 @@ pub(super) struct Held {
     /// Until when it is left to its writer. `None` once anybody else may rely on our having it: another
     /// proposer, one of our own earlier lives, or control.
     revocable: Option<LocalTime>,
+    overdue_at: LocalTime,
+    /// When a new holder stops waiting for its writer, once it has begun to.
+    awaited_until: Option<LocalTime>,
 }
 
 /// A client's write, until any copy has been asked twice.
@@ -52,9 +58,9 @@ struct FirstTry {
 impl Held {
     /// A batch that has just been recorded in the log.
     pub fn new(cx: &Context, batch: Batch, arrival: u64) -> Self {
-        // Before we are Serving, it may be one that an earlier life of ours acknowledged.
+        // Before we have caught up, it may be one that an earlier life of ours acknowledged.
         let is_ours = batch.version == Version::written(batch.version.major, cx.me, cx.boot);
-        let is_new_to_us = cx.standing == Standing::Serving || is_ours;
+        let is_new_to_us = cx.is_caught_up() || is_ours;
         Self {
             batch,
             arrival,
@@ -65,6 +71,8 @@ impl Held {
             first_try: None,
             retry: write_back_timer(cx),
             revocable: is_new_to_us.then(|| cx.now.local + LEFT_TO_WRITER),
+            overdue_at: cx.now.local + OVERDUE_AFTER,
+            awaited_until: None,
         }
     }
 
@@ -188,6 +196,25 @@ impl Held {
             self.revocable = Some(cx.now.local + LEFT_TO_WRITER);
             (self.retry, self.synced) = (write_back_timer(cx), None);
         }
+    }
+
+    /// Whether a new holder is to wait before control uses it. When a cut heals, the holder can be elected
+    /// before the writer has said a word, so that gets as long as it would before a write-back.
+    pub fn awaits_writer(&mut self, cx: &Context) -> bool {
+        let now = cx.now.local;
+        self.ticket.is_none()
+            && self.as_revocable(now).is_some_and(|revocable| revocable.is_overdue)
+            && now < *self.awaited_until.get_or_insert(write_back_timer(cx).at())
+    }
+
+    pub fn as_revocable(&self, now: LocalTime) -> Option<Revocable> {
+        let (version, is_overdue) = (self.batch.version, now >= self.overdue_at);
+        self.is_revocable().then_some(Revocable { version, is_overdue })
+    }
+
+    /// The copy that we have it from has held it for long.
+    pub fn make_overdue(&mut self) {
+        self.overdue_at = LocalTime::default();
     }
 
     /// Discards the acknowledgements, and says whether there were any.

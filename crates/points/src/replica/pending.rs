@@ -15,7 +15,7 @@ use super::held::Held;
 use super::large::{REMEMBERED, ShownLarge};
 use super::quorum::Quorums;
 use super::values::Values;
-use crate::message::Part;
+use crate::message::{Part, Revocable};
 use crate::record::Record;
 use crate::registers::{Batch, Registers};
 use crate::retry::RoundTrip;
@@ -250,6 +250,18 @@ impl Pending {
         }
     }
 
+    /// Whether any batch may be about to be withdrawn, so that control should not use it yet.
+    pub fn awaits_writers(&mut self, cx: &Context) -> bool {
+        self.held.values_mut().fold(false, |any, held| held.awaits_writer(cx) | any)
+    }
+
+    /// Takes what a snapshot says of the ages of its batches.
+    pub fn note_overdue(&mut self, theirs: &[Revocable]) {
+        for Revocable { version, .. } in theirs.iter().filter(|it| it.is_overdue) {
+            self.held.entry(*version).and_modify(Held::make_overdue);
+        }
+    }
+
     /// Lets control use every batch, which their writers can then no longer withdraw.
     pub fn tell_control(&mut self, cx: &mut Context, values: &mut Values) {
         for (&version, held) in &mut self.held {
@@ -318,6 +330,10 @@ impl Pending {
 
     pub fn is_revocable(&self, version: Version) -> bool {
         self.held.get(&version).is_some_and(Held::is_revocable)
+    }
+
+    pub fn revocable(&self, now: LocalTime) -> impl Iterator<Item = Revocable> {
+        self.held.values().filter_map(move |held| held.as_revocable(now))
     }
 
     /// The batches for which we are counting acknowledgements.

@@ -140,10 +140,14 @@ impl Pulls {
         self.refresh.map(|(_, survey)| survey)
     }
 
-    /// The epoch whose refresh has just ended.
-    pub fn poll_refreshed(&mut self, cx: &Context) -> Option<Epoch> {
+    /// The epoch whose refresh has just ended: it has its snapshots, and the caller `is_ready`.
+    pub fn poll_refreshed(
+        &mut self,
+        cx: &Context,
+        is_ready: impl FnOnce() -> bool,
+    ) -> Option<Epoch> {
         let (epoch, survey) = self.refresh?;
-        (epoch.is_token() || self.has_surveyed_majority(cx, survey)).then(|| {
+        (epoch.is_token() || self.has_surveyed_majority(cx, survey) && is_ready()).then(|| {
             self.refresh = None;
             epoch
         })

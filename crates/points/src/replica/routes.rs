@@ -4,7 +4,7 @@ use baton_model::{CopyId, Epoch, GatewayId, PointId, Reply, Setting};
 use baton_wire::Packet;
 
 use super::state::State;
-use super::{Replica, queries, reseeds, withdrawal};
+use super::{Replica, queries, reseeds};
 use crate::ledger::Origin;
 use crate::message::{Heartbeat, Message, Part, Scope, Snapshot};
 use crate::record::{Record, Reseeds};
@@ -104,6 +104,9 @@ impl Replica {
                 self.queries.take_counter(cx, values, from, query, counter);
                 self.propose_reserved();
             }
+            // The withdrawal has overtaken it.
+            Part::Propose { batch, write_back: false, .. }
+                if withdrawals.is_known(batch.version) => {}
             Part::Propose { round, batch, write_back } => {
                 pending.take_proposal(cx, values, from, round, batch, write_back);
             }
@@ -118,7 +121,7 @@ impl Replica {
             }
             Part::Saved(version) => pending.show_pending(cx, values, version),
             Part::Learn(batch) => pending.learn(cx, values, batch),
-            Part::Withdraw(versions) => withdrawal::take(cx, pending, from, versions),
+            Part::Withdraw(versions) => withdrawals.take(cx, pending, from, versions),
             Part::Withdrawn(versions) => withdrawals.take_withdrawn(from, &versions),
 
             Part::Heartbeat(heartbeat) => self.take_heartbeat(from, &heartbeat),
@@ -204,6 +207,7 @@ impl Replica {
         self.tick_streams();
         self.reports.tick(&mut self.cx, &self.state.values);
         self.pull_for_surveys(true);
+        self.finish_refresh();
         if self.cx.peers.is_in_touch(now) {
             self.cx.effects.push(Effect::Notice(Notice::InTouch));
         }
@@ -288,10 +292,12 @@ impl Replica {
     fn merge(&mut self, from: CopyId, snapshot: Snapshot) {
         let scope = self.pulls.accept(&mut self.cx, &self.state, from, &snapshot.source);
         let Some(scope) = scope else { return };
+        let revocable = snapshot.revocable.clone();
         let (source, records) = self.state.unpack(&self.cx, snapshot);
         let are_both_starting =
             source.standing == Standing::CatchingUp && self.catch_up.is_gathering();
         self.absorb(records, if are_both_starting { Origin::Recovered } else { Origin::Running });
+        self.state.pending.note_overdue(&revocable);
         self.remember(&source.label.remembered);
         if !self.pulls.has_merged() {
             self.opening.note_progress(self.cx.now.local);
@@ -322,7 +328,8 @@ impl Replica {
     }
 
     fn finish_refresh(&mut self) {
-        if let Some(epoch) = self.pulls.poll_refreshed(&self.cx) {
+        let is_ready = || !self.state.pending.awaits_writers(&self.cx);
+        if let Some(epoch) = self.pulls.poll_refreshed(&self.cx, is_ready) {
             // Any of these may have been answered as saved, and there is no time to make sure.
             self.state.pending.tell_control(&mut self.cx, &mut self.state.values);
             self.cx.effects.notify(Notice::Refreshed(epoch));

@@ -138,16 +138,19 @@ impl State {
         let is_starting = matches!(pull.scope, Scope::All { .. });
         let is_news = |batch: &&Batch| is_starting && !pull.has_set_aside.contains(&batch.version);
         let set_aside = self.withdrawals.batches().filter(is_news).cloned().collect();
-        Snapshot { source, shown, saved, records, set_aside }
+        let revocable = self.pending.revocable(cx.now.local);
+        let revocable = revocable.filter(|_| pull.scope >= Scope::Pending).collect();
+        Snapshot { source, shown, saved, records, revocable, set_aside }
     }
 
     /// Returns the records of a peer's snapshot, which the caller must [apply](Self::apply) at once.
     pub fn unpack(
         &mut self,
         cx: &Context,
-        Snapshot { source, shown, saved, records, set_aside }: Snapshot,
+        Snapshot { source, shown, saved, mut records, revocable, set_aside }: Snapshot,
     ) -> (Source, impl Iterator<Item = Record> + use<>) {
         self.values.raise_counter(source.counter);
+        self.withdrawals.leave_out_withdrawn(&mut records, &revocable);
         set_aside.into_iter().for_each(|batch| self.withdrawals.set_aside(cx, batch));
         // Its source showed each batch whole, or later values, so now we do too.
         shown.iter().for_each(|batch| self.pending.note_shown(batch));

@@ -5,10 +5,11 @@
 //!
 //! - **Its writer says so.** Only the writer counts the acknowledgements of its own proposals, and it
 //!   stops when it tells its client of the failure. So a copy that has given no others may let go.
+//!   Every copy remembers that, lest it fetch the batch again from one that has yet to hear.
 //! - **Enough witnesses lack it.** A starting copy that catches up from them needs nothing from its own
 //!   disk, so it sets aside what is pending there, and takes that up only if it finds too few.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use baton_model::{Copies, CopyId};
 
@@ -17,7 +18,8 @@ use super::large::REMEMBERED;
 use super::link::Subject;
 use super::pending::Pending;
 use super::values::Values;
-use crate::message::Part;
+use crate::message::{Part, Revocable};
+use crate::record::Record;
 use crate::registers::Batch;
 use crate::{Event, Standing, Version};
 
@@ -31,6 +33,8 @@ const MOST_IN_A_MESSAGE: usize = 48;
 pub(super) struct Withdrawals {
     /// Our writes that have failed, and who has yet to confirm that it knows.
     untold: BTreeMap<Version, Copies>,
+    /// The latest withdrawals that we know of, ours or others'.
+    known: BTreeSet<Version>,
     /// What was pending on the disk of a copy that is starting, ours or a peer's.
     set_aside: BTreeMap<Version, Batch>,
 }
@@ -56,6 +60,7 @@ impl Withdrawals {
         let failed = pending.failed(|ticket| !cx.tickets.is_open(ticket));
         for &version in &failed {
             let_go(cx, pending, version);
+            self.remember(version);
             self.untold.insert(version, cx.others().collect());
         }
         while self.untold.len() > MAX_UNTOLD {
@@ -74,6 +79,41 @@ impl Withdrawals {
                 cx.link.send(peer, Part::Withdraw(versions.to_vec()));
             }
         }
+    }
+
+    /// Takes a writer's withdrawal.
+    pub fn take(
+        &mut self,
+        cx: &mut Context,
+        pending: &mut Pending,
+        from: CopyId,
+        versions: Vec<Version>,
+    ) {
+        for &version in versions.iter().filter(|version| version.writer() == from) {
+            self.remember(version);
+            if pending.is_revocable(version) {
+                let_go(cx, pending, version);
+            }
+        }
+        cx.link.send(from, Part::Withdrawn(versions));
+    }
+
+    fn remember(&mut self, version: Version) {
+        self.known.insert(version);
+        if self.known.len() > MAX_UNTOLD {
+            self.known.pop_first();
+        }
+    }
+
+    pub fn is_known(&self, version: Version) -> bool {
+        self.known.contains(&version)
+    }
+
+    /// Takes out of a snapshot what its source will let go. Anything else may have been saved by a write-back.
+    pub fn leave_out_withdrawn(&self, records: &mut Vec<Record>, revocable: &[Revocable]) {
+        let is_let_go =
+            |version| self.is_known(version) && revocable.iter().any(|it| it.version == version);
+        records.retain(|record| record.batch().is_none_or(|batch| !is_let_go(batch.version)));
     }
 
     pub fn take_withdrawn(&mut self, from: CopyId, versions: &[Version]) {
@@ -108,16 +148,6 @@ impl Withdrawals {
             cx.log.rewrite();
         }
     }
-}
-
-/// Takes a writer's withdrawal.
-pub(super) fn take(cx: &mut Context, pending: &mut Pending, from: CopyId, versions: Vec<Version>) {
-    for &version in versions.iter().filter(|version| version.writer() == from) {
-        if pending.is_revocable(version) {
-            let_go(cx, pending, version);
-        }
-    }
-    cx.link.send(from, Part::Withdrawn(versions));
 }
 
 fn let_go(cx: &mut Context, pending: &mut Pending, version: Version) {

@@ -1,8 +1,10 @@
 //! A write whose client was told that it failed does not take effect long afterwards.
 
-use baton_points::Error;
+use baton_model::Restart;
+use baton_points::{Error, Standing};
 use baton_sim::{Answer, CallId};
 
+use super::clients::small;
 use super::*;
 
 const LONG: u64 = 60_000;
@@ -167,6 +169,92 @@ fn two_copies_that_return_together_with_a_failed_write_do_not_bring_it_back() {
     story.wait(LONG);
     story.heal(down);
     story.end_with_station_at(0.0);
+}
+
+impl Story {
+    /// The write reaches one other disk. All copies are then cut apart for so long, and meet again.
+    /// Says whether the write has taken effect.
+    fn lands_after_a_cut(&mut self, writer: NodeId, millis: u64) -> bool {
+        let write = self.write_at(writer);
+        assert_eq!(self.until(Path::PointSaveBegun), writer);
+        assert_ne!(self.until(Path::PointSaveBegun), writer);
+        self.plane = None;
+        let cuts = [self.part(&[A], &[B, C]), self.part(&[B], &[C])].concat();
+        self.await_failure(write);
+        self.wait(millis);
+        self.heal(cuts);
+        self.wait(5_000);
+        assert!(self.holder_at(G1).is_some());
+        self.world.last_accepted(GatewayId(0)).unwrap().station != 0.0
+    }
+}
+
+/// Any of these copies writes, with their ticks ten ways apart and ten moments at which they meet.
+#[track_caller]
+fn stays_failed_when_the_cut_heals(writers: &[NodeId], prepare: impl Fn(&mut Story, u64) + Sync) {
+    let landed = over_seeds(10 * writers.len() as u64, |seed| {
+        let (phase, writer) = (seed % 10, writers[seed as usize / 10]);
+        let mut story = Story::steady(Setup { restart: Restart::Provisional, ..small(3) }, 0);
+        prepare(&mut story, phase * 10 + 1);
+        let has_landed = story.lands_after_a_cut(writer, 5_000 + phase * 37);
+        story.end();
+        has_landed
+    });
+    assert!(!landed.contains(&true), "{landed:?}");
+}
+
+impl Story {
+    fn restart_after(&mut self, node: NodeId, millis: u64) {
+        let down = self.inject(Fault::PowerCut(node));
+        self.wait(millis);
+        self.heal(down);
+        self.wait(5_000);
+    }
+}
+
+#[test]
+fn a_failed_write_stays_failed_when_its_writer_or_its_helper_takes_the_line_after_a_cut() {
+    stays_failed_when_the_cut_heals(&[A, B], |story, phase| {
+        story.restart_after(B, phase);
+        story.inject(Fault::PowerCut(C));
+        story.wait(2_000);
+    });
+}
+
+#[test]
+fn so_it_does_on_a_provisional_line() {
+    stays_failed_when_the_cut_heals(&[A, B], |story, phase| {
+        story.inject(Fault::PowerCut(C));
+        story.restart_after(B, phase);
+        assert_eq!(story.status(B).standing, Standing::Provisional);
+    });
+}
+
+#[test]
+fn so_it_does_when_the_new_holder_need_not_ask_its_writer() {
+    stays_failed_when_the_cut_heals(&[A, B, C], |story, phase| {
+        story.restart_after(B, phase);
+        story.restart_after(C, 2 * phase);
+    });
+}
+
+#[test]
+fn a_write_that_failed_at_a_survivor_stays_failed_when_its_disk_works_again() {
+    for fault in [Fault::DiskFull(C), Fault::DiskStall(C)] {
+        let mut story = line_of(3);
+        let down = story.inject_at(&[A, B], Fault::PowerCut);
+        story.make_survivor(C);
+        let fault = story.inject(fault);
+        let write = story.write_at(C);
+        story.await_failure(write);
+        story.wait(10_000);
+        story.heal(fault);
+        story.wait(1_000);
+        assert_eq!(story.world.last_accepted(GatewayId(0)).unwrap().station, 0.0);
+        story.restart(&[C]);
+        story.heal(down);
+        story.end_with_station_at(0.0);
+    }
 }
 
 /// C's own disk and A's are C's majority. If A then let go, the loss of one disk would lose the write.

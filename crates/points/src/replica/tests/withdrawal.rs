@@ -1,6 +1,7 @@
 use super::pending::propose;
 use super::*;
-use crate::replica::withdrawal;
+use crate::message::Revocable;
+use crate::record::Record;
 
 #[test]
 fn a_write_is_withdrawn_when_its_client_is_told_that_it_failed_and_until_each_peer_confirms() {
@@ -19,10 +20,10 @@ fn a_write_is_withdrawn_when_its_client_is_told_that_it_failed_and_until_each_pe
 #[test]
 fn only_its_writer_can_withdraw_a_batch_and_not_after_a_write_back() {
     for (from, write_back, is_let_go) in [(B, false, true), (C, false, false), (B, true, false)] {
-        let (mut cx, State { mut values, mut pending, .. }) = serving();
+        let (mut cx, State { mut values, mut pending, mut withdrawals, .. }) = serving();
         let batch = write(1, B, 7.0);
         pending.take_proposal(&mut cx, &mut values, B, 0, batch.clone(), write_back);
-        withdrawal::take(&mut cx, &mut pending, from, vec![batch.version]);
+        withdrawals.take(&mut cx, &mut pending, from, vec![batch.version]);
         assert_eq!(pending.is_empty(), is_let_go);
     }
 }
@@ -36,4 +37,15 @@ fn what_was_pending_on_our_disk_is_set_aside_and_can_be_taken_up() {
     assert_eq!(state.image(&cx).count(), 1);
     state.take_up_set_aside(&mut cx);
     assert!(state.pending.batches().eq([&write(1, B, 7.0)]));
+}
+
+#[test]
+fn a_withdrawn_batch_is_left_out_of_a_snapshot_only_if_its_source_would_let_it_go() {
+    let (mut cx, State { mut pending, mut withdrawals, .. }) = serving();
+    let (loose, bound, live) = (write(1, B, 7.0), write(2, B, 7.0), write(3, B, 7.0));
+    withdrawals.take(&mut cx, &mut pending, B, vec![loose.version, bound.version]);
+    let revocable = [&loose, &live].map(|it| Revocable { version: it.version, is_overdue: true });
+    let mut records = [loose, bound.clone(), live.clone()].map(Record::Pending).to_vec();
+    withdrawals.leave_out_withdrawn(&mut records, &revocable);
+    assert_eq!(records, [bound, live].map(Record::Pending));
 }
