@@ -91,6 +91,9 @@ Those that are still open are in the README's known issues.
 
 - [Hundreds of trips in one cycle stop output](hundreds-of-trips-stop-output.md)
 - [A flood of alarms stops output](an-alarm-flood-stops-output.md)
+- [Values from behind another gateway went stale on a sound line](values-from-another-gateway-went-stale.md)
+- [Timing that the check accepted lost the lease, and orders, on a sound line](accepted-timing-lost-the-lease.md)
+- [With a long cycle, output took over 2 s to resume](a-long-cycle-broke-the-two-seconds.md)
 - [`baton check` passed a plant that could not run](the-check-passed-a-plant-that-could-not-run.md)
 - [A changed address passed the check, and cut the commands off from the node](a-changed-address-cut-the-commands-off.md)
 - [Recipes that a blackout interrupted kept the line dark](interrupted-recipes-kept-the-line-dark.md)

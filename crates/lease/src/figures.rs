@@ -7,11 +7,18 @@ use std::time::Duration;
 
 use baton_model::Timing;
 
+/// The cycle in which patience is counted. Output is owed within 2 s however slowly a line scans, and
+/// a gateway repeats a scan and its complaint between cycles. So a longer cycle lengthens only the
+/// figures that wait for a scan.
+pub fn detection_cycle(cycle: Duration) -> Duration {
+    cycle.min(Timing::default().cycle)
+}
+
 // The response timeout: how long a gateway waits for its command before it complains.
 
 /// A healthy holder answers in a millisecond, but its scheduler may not.
 pub fn shortest_timeout(cycle: Duration) -> Duration {
-    cycle * 4 / 25
+    detection_cycle(cycle) * 4 / 25
 }
 
 /// Whether a network with this timeout loses and delays next to nothing.
@@ -21,7 +28,7 @@ pub fn is_quiet(timeout: Duration, cycle: Duration) -> bool {
 
 /// Whether a network with this timeout spends much of a cycle, or of a lease, in delivering it.
 pub fn is_slow(timeout: Duration, cycle: Duration) -> bool {
-    timeout > cycle / 2
+    timeout > detection_cycle(cycle) / 2
 }
 
 /// The timeout is the mean response plus so many mean deviations. RFC 6298 takes four, but here one

@@ -88,7 +88,7 @@ fn alarms_that_feed<'a>(used: &mut BTreeSet<PointId>, alarms: &'a [Alarm]) -> Ve
 }
 
 /// Every point that a value mentions. Its derived `Debug` visits each field, as no list by hand would.
-fn points_in(value: &impl Debug) -> BTreeSet<PointId> {
+pub(crate) fn points_in(value: &impl Debug) -> BTreeSet<PointId> {
     let number = |rest: &str| rest.split_once(')')?.0.parse().ok().map(PointId);
     format!("{value:?}").split("PointId(").skip(1).filter_map(number).collect()
 }

@@ -124,8 +124,11 @@ fn unsafe_timing_is_refused() {
 
 #[test]
 fn a_short_lease_is_unwise_but_safe() {
-    let line = edited("lease_ms = 1500", "lease_ms = 150\nrenew_ms = 30\nretry_ms = 30").unwrap();
-    assert_eq!(line.timing.usable_lease().as_millis(), 122);
+    let line = edited("lease_ms = 1500", "lease_ms = 450\nrenew_ms = 30\nretry_ms = 30").unwrap();
+    assert_eq!(line.timing.usable_lease().as_millis(), 368);
+    // On a quiet network this one lapses over and over, and under congestion nobody drives.
+    let too_short = "lease_ms = 150\nrenew_ms = 30\nretry_ms = 30";
+    check_refused("lease_ms = 1500", too_short, 9, "raise lease_ms");
 }
 
 #[test]

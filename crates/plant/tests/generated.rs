@@ -66,7 +66,7 @@ fn it_has_exactly_as_many_points_as_asked() {
 #[test]
 fn every_option_reaches_the_line() {
     let ms = Duration::from_millis;
-    let timing = Timing { lease: ms(150), renew: ms(30), retry: ms(30), ..Timing::default() };
+    let timing = Timing { lease: ms(450), renew: ms(30), retry: ms(30), ..Timing::default() };
     let (takeover, restart, catch_up_rate) = (Takeover::Fence, Restart::Strict, Some(18_000));
     let line = line(Options { timing, takeover, restart, catch_up_rate, ..Options::default() });
     assert_eq!((line.timing, line.takeover), (timing, takeover));

@@ -182,18 +182,18 @@ impl Campaign {
     }
 
     fn is_hopeless(&self, now: LocalTime, detector: &Detector, out: &Outbox) -> bool {
+        let cycle = figures::detection_cycle(out.timing.cycle);
         let Phase::Elected { fencing_since, claim, .. } = &self.phase else {
-            return now - self.phase_began >= out.timing.cycle * figures::OVERDUE_CYCLES;
+            return now - self.phase_began >= cycle * figures::OVERDUE_CYCLES;
         };
-        let is_quiet =
-            detector.is_quiet(now) && figures::is_quiet(detector.queued, out.timing.cycle);
+        let is_quiet = detector.is_quiet(now) && figures::is_quiet(detector.queued, cycle);
         let cycles = if is_quiet {
             figures::QUIET_UNHEARD_FENCE_CYCLES
         } else {
             figures::UNHEARD_FENCE_CYCLES
         };
         let no_gateway_hears = detector.newest_fence() < claim.body
-            && fencing_since.is_some_and(|since| now - since >= out.timing.cycle * cycles);
+            && fencing_since.is_some_and(|since| now - since >= cycle * cycles);
         // Only this phase may have to wait for grants to run out.
         no_gateway_hears || now - self.phase_began >= out.timing.lease * figures::TAKEOVER_LEASES
     }
@@ -205,7 +205,8 @@ impl Campaign {
         detector: &Detector,
         out: &mut Outbox,
     ) {
-        let overdue = needed_for >= out.timing.cycle * figures::OVERDUE_CYCLES;
+        let overdue =
+            needed_for >= figures::detection_cycle(out.timing.cycle) * figures::OVERDUE_CYCLES;
         let retry = match self.phase {
             _ if !overdue => detector.retry(now),
             Phase::PreVoting { .. } => figures::overdue_retry(needed_for, &out.timing),
@@ -229,7 +230,8 @@ impl Campaign {
                 let unanswered = reach.without(detector.listening(self.began));
                 // Gateways that we hear but that do not hear us are no use. We give a copy that
                 // reaches them all the time to come forward, and then ask only to do better.
-                let is_enough = needed_for >= out.timing.cycle * figures::BETTER_COPY_CYCLES
+                let is_enough = needed_for
+                    >= figures::detection_cycle(out.timing.cycle) * figures::BETTER_COPY_CYCLES
                     && reach.len() - unanswered.len()
                         > reach.without(self.suspicion.unserved).len();
                 let is_heard = !reach.is_empty() && (unanswered.is_empty() || is_enough);

@@ -224,7 +224,8 @@ impl Detector {
     pub fn response_timeout(&self, now: LocalTime) -> Duration {
         let slowest =
             self.ready(now).map(|heard| heard.report.response_timeout).max().unwrap_or_default();
-        slowest.clamp(figures::shortest_timeout(self.timing.cycle), self.timing.cycle)
+        let cycle = figures::detection_cycle(self.timing.cycle);
+        slowest.clamp(figures::shortest_timeout(cycle), cycle)
     }
 
     pub fn is_quiet(&self, now: LocalTime) -> bool {
@@ -281,7 +282,7 @@ impl Detector {
             Takeover::Fence => Duration::ZERO,
             Takeover::Wait => figures::patience_when_waiting(&self.timing),
         });
-        let span = self.timing.cycle * cycles;
+        let span = figures::detection_cycle(self.timing.cycle) * cycles;
         let lost = unserved_for(span);
         let is_one_lost = (1..reach.len()).contains(&lost.len());
         // Complaints of a dead holder begin unevenly, so haste needs a sign that it lives.

@@ -113,9 +113,10 @@ impl Voter {
         self.pre_voted.insert(from, pre_vote.attempt);
         let is_old_news = !detector.served(now.local, |epoch| epoch > pre_vote.suspect).is_empty();
         // A claimant for which our vote has only just come to count may need longer for another's.
-        let has_just_signed = self
-            .first_vote_counts_at
-            .is_some_and(|at| now.local - at < out.timing.cycle * figures::BETTER_COPY_CYCLES);
+        let has_just_signed = self.first_vote_counts_at.is_some_and(|at| {
+            now.local - at
+                < figures::detection_cycle(out.timing.cycle) * figures::BETTER_COPY_CYCLES
+        });
         let anyone_will_do = pre_vote.overdue && !has_just_signed;
         let we_reach_more =
             detector.reach(now.local).len() > pre_vote.reach.len() && !anyone_will_do;

@@ -30,7 +30,7 @@ pub(crate) struct Pulse {
 impl Pulse {
     pub fn new(cycle: Duration) -> Self {
         Self {
-            cycle,
+            cycle: figures::detection_cycle(cycle),
             response: Duration::ZERO,
             deviation: Duration::ZERO,
             late_in_a_row: 0,

@@ -70,6 +70,7 @@ fn resolve(file: &file::File) -> Checked<Line> {
     simulation::resolve(&units, &mut line)?;
     devices::resolve(file, &mut line)?;
     simulation::check_intended(file, &line)?;
+    timing::check_input_age(&line, &file.timing)?;
     // Hundreds of processes on one machine may each hold a line.
     line.actuators.shrink_to_fit();
     line.loops.shrink_to_fit();

@@ -1,5 +1,6 @@
-//! Timing, and the rules that keep it safe.
+//! Timing, and the rules under which it keeps the promises.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::time::Duration;
 
@@ -7,13 +8,30 @@ use toml::Spanned;
 
 use super::error::{Checked, Mistake};
 use super::file;
-use crate::Timing;
+use crate::fingerprint::points_in;
+use crate::{ActuatorId, Line, PointKind, Timing};
 
 /// Time daemons slew a clock by up to 8.3% by default, so no line may assume much less.
 const LEAST_DRIFT_PERCENT: u32 = 10;
 const MOST_DRIFT_PERCENT: u32 = 50;
 /// Output must resume within two seconds, and the successor needs some of that for its messages.
 const LONGEST_WAIT_MS: u128 = 1900;
+/// No takeover lasts longer, whether or not it waits for a lease.
+const LONGEST_TAKEOVER_MS: u128 = 2000;
+/// Failure detection waits for some cycles, which must outlast the delays of a congested network.
+const SHORTEST_CYCLE_MS: u128 = 10;
+/// Each step of a takeover may wait for a scan, and on a congested network for several.
+const LONGEST_CYCLE_MS: u128 = 200;
+
+/// A renewal quotes a stamp that may be a cycle old, and reaches the gateway with the next command.
+const RENEWAL_CYCLES: u128 = 2;
+/// The same goes for an order, which must be saved in between.
+const ORDER_CYCLES: u128 = 3;
+/// A device is read after one scan, for use in the next.
+const DEVICE_READING_CYCLES: u128 = 2;
+/// A value from behind another gateway may be two cycles old, and is judged on a slow clock. This is
+/// in hundredths of a cycle, and comes to three cycles at the least drift.
+const REMOTE_VALUE_CENTICYCLES: u128 = 270;
 
 type Key = Option<Spanned<NonZeroU32>>;
 
@@ -33,12 +51,14 @@ pub fn resolve(keys: &file::Timing) -> Checked<Timing> {
         action_deadline: read(&keys.action_deadline_ms, usual.action_deadline),
         max_settings_age: read(&keys.max_settings_age_ms, usual.max_settings_age),
     };
-    check_lease(&timing, keys)?;
-    check_cycle(&timing, keys)?;
+    check_ranges(&timing, keys)?;
+    check_renewal(&timing, keys)?;
+    check_takeover(&timing, keys)?;
+    check_deadlines(&timing, keys)?;
     Ok(timing)
 }
 
-fn check_lease(timing: &Timing, keys: &file::Timing) -> Checked<()> {
+fn check_ranges(timing: &Timing, keys: &file::Timing) -> Checked<()> {
     let drift = timing.drift_percent;
     if !(LEAST_DRIFT_PERCENT..=MOST_DRIFT_PERCENT).contains(&drift) {
         let problem = format!("leases cannot rest on a clock drift of {drift}%");
@@ -46,45 +66,120 @@ fn check_lease(timing: &Timing, keys: &file::Timing) -> Checked<()> {
             format!("set drift_percent from {LEAST_DRIFT_PERCENT} to {MOST_DRIFT_PERCENT}");
         return Err(blame(keys, &[], problem, remedy));
     }
-    let usable = timing.usable_lease().as_millis();
-    let needed = (timing.renew + timing.retry).max(timing.cycle).as_millis();
-    if usable <= needed {
-        let problem = format!(
-            "a lease is usable for {usable} ms after drift, and would lapse before a cycle or a \
-             retried renewal ({needed} ms)"
-        );
-        let suspects = [&keys.lease_ms, &keys.renew_ms, &keys.retry_ms, &keys.cycle_ms];
-        return Err(blame(keys, &suspects, problem, "raise lease_ms, or lower renew_ms".into()));
-    }
-    let wait = timing.lease.as_millis() * 100 / u128::from(100 - drift);
-    if wait > LONGEST_WAIT_MS {
-        let problem = format!("a takeover could wait {wait} ms, and output must resume within 2 s");
-        let most = LONGEST_WAIT_MS * u128::from(100 - drift) / 100;
-        return Err(blame(keys, &[&keys.lease_ms], problem, format!("lower lease_ms to {most}")));
-    }
-    let takeover = wait + timing.cycle.as_millis();
-    if timing.hold.as_millis() <= takeover {
-        let problem = "outputs could go to their safe state during an ordinary takeover".into();
-        let remedy = format!("raise hold_ms above {takeover}");
-        return Err(blame(keys, &[&keys.hold_ms, &keys.lease_ms, &keys.cycle_ms], problem, remedy));
+    let cycle = timing.cycle.as_millis();
+    if !(SHORTEST_CYCLE_MS..=LONGEST_CYCLE_MS).contains(&cycle) {
+        let problem = format!("with a cycle of {cycle} ms, output may not resume within 2 s");
+        let remedy = format!("set cycle_ms from {SHORTEST_CYCLE_MS} to {LONGEST_CYCLE_MS}");
+        return Err(blame(keys, &[&keys.cycle_ms], problem, remedy));
     }
     Ok(())
 }
 
-fn check_cycle(timing: &Timing, keys: &file::Timing) -> Checked<()> {
-    let cycle = timing.cycle.as_millis();
-    for (name, key, span) in [
-        ("max_input_age_ms", &keys.max_input_age_ms, timing.max_input_age),
-        ("action_deadline_ms", &keys.action_deadline_ms, timing.action_deadline),
-        ("max_settings_age_ms", &keys.max_settings_age_ms, timing.max_settings_age),
+fn check_renewal(timing: &Timing, keys: &file::Timing) -> Checked<()> {
+    let (cycle, usable) = (timing.cycle.as_millis(), timing.usable_lease().as_millis());
+    // A holder renews when a scan comes.
+    let interval = timing.renew.as_millis().next_multiple_of(cycle);
+    let needed = interval + timing.retry.as_millis() + RENEWAL_CYCLES * cycle;
+    if usable > needed {
+        return Ok(());
+    }
+    let problem = format!(
+        "a lease is usable for {usable} ms after drift, and would lapse before a retried renewal \
+         has reached the gateways ({needed} ms)"
+    );
+    let least = timing.on_another_clock(Duration::from_millis(needed as u64 + 1)).as_millis() + 1;
+    let remedy = match least <= longest_lease_ms(timing) {
+        true => format!("raise lease_ms to {least}"),
+        false => format!("lower {}", those_above_the_usual(timing)),
+    };
+    let suspects = [&keys.lease_ms, &keys.renew_ms, &keys.retry_ms, &keys.cycle_ms];
+    Err(blame(keys, &suspects, problem, remedy))
+}
+
+/// The settings that take more of a lease than the defaults do, each with its default.
+fn those_above_the_usual(timing: &Timing) -> String {
+    let settings = |it: &Timing| {
+        let [renew, retry, cycle] = [it.renew, it.retry, it.cycle].map(|span| span.as_millis());
+        let drift = it.drift_percent.into();
+        [("renew_ms", renew), ("retry_ms", retry), ("cycle_ms", cycle), ("drift_percent", drift)]
+    };
+    let pairs = settings(timing).into_iter().zip(settings(&Timing::default()));
+    let above = pairs.filter(|(ours, usual)| ours > usual);
+    Vec::from_iter(above.map(|(_, (key, usual))| format!("{key} to {usual}"))).join(" and ")
+}
+
+fn longest_lease_ms(timing: &Timing) -> u128 {
+    LONGEST_WAIT_MS * u128::from(100 - timing.drift_percent) / 100
+}
+
+fn check_takeover(timing: &Timing, keys: &file::Timing) -> Checked<()> {
+    let wait = timing.lease.as_millis() * 100 / u128::from(100 - timing.drift_percent);
+    if wait > LONGEST_WAIT_MS {
+        let problem = format!("a takeover could wait {wait} ms, and output must resume within 2 s");
+        let remedy = format!("lower lease_ms to {}", longest_lease_ms(timing));
+        return Err(blame(keys, &[&keys.lease_ms], problem, remedy));
+    }
+    let least = LONGEST_TAKEOVER_MS.max(wait + timing.cycle.as_millis() + 1);
+    if timing.hold.as_millis() < least {
+        let problem = "outputs could go to their safe state during an ordinary takeover".into();
+        return Err(blame(keys, &[&keys.hold_ms], problem, format!("raise hold_ms to {least}")));
+    }
+    Ok(())
+}
+
+fn check_deadlines(timing: &Timing, keys: &file::Timing) -> Checked<()> {
+    for (name, key, span, cycles) in [
+        ("max_input_age_ms", &keys.max_input_age_ms, timing.max_input_age, 1),
+        ("action_deadline_ms", &keys.action_deadline_ms, timing.action_deadline, ORDER_CYCLES),
+        ("max_settings_age_ms", &keys.max_settings_age_ms, timing.max_settings_age, 1),
     ] {
-        if span < timing.cycle {
-            let problem = format!("{name} is shorter than a cycle");
-            let remedy = format!("raise it to at least {cycle}");
+        let least = cycles * timing.cycle.as_millis();
+        if span.as_millis() < least {
+            let unit = if cycles == 1 { "a cycle".into() } else { format!("{cycles} cycles") };
+            let problem = format!("{name} is shorter than {unit}, which a sound line can take");
+            let remedy = format!("raise {name} to {least}");
             return Err(blame(keys, &[key, &keys.cycle_ms], problem, remedy));
         }
     }
     Ok(())
+}
+
+/// Checks that a line's inputs are good while nothing fails, which depends on where they come from.
+pub fn check_input_age(line: &Line, keys: &file::Timing) -> Checked<()> {
+    let (cycle, most) = (line.timing.cycle.as_millis(), line.timing.max_input_age.as_millis());
+    let refuse = |what, least| {
+        let problem = format!("{what} would be too old to use, even on a sound line");
+        let remedy = format!("raise max_input_age_ms to {least}");
+        Err(blame(keys, &[&keys.max_input_age_ms, &keys.cycle_ms], problem, remedy))
+    };
+    let slowest_percent = u128::from(100 - line.timing.drift_percent);
+    let remote = (REMOTE_VALUE_CENTICYCLES * cycle).div_ceil(slowest_percent);
+    if most < remote && reads_across_gateways(line) {
+        return refuse("a value from behind another gateway", remote);
+    }
+    let has_devices = line.gateways.iter().any(|gateway| !gateway.devices.is_empty());
+    if most < DEVICE_READING_CYCLES * cycle && has_devices {
+        return refuse("a device's reading", DEVICE_READING_CYCLES * cycle);
+    }
+    Ok(())
+}
+
+/// Whether any block reads another gateway's sensor, or a point of a block behind another gateway.
+fn reads_across_gateways(line: &Line) -> bool {
+    let behind = |actuator: ActuatorId| line.actuators[actuator.index()].gateway;
+    let mut blocks = (line.actuators.iter().map(|it| (it.gateway, points_in(it))))
+        .chain(line.loops.iter().map(|it| (behind(it.actuator), points_in(it))))
+        .chain(line.motors.iter().map(|it| (behind(it.actuator), points_in(it))))
+        .chain(line.alarms.iter().map(|it| (it.gateway, points_in(it))));
+    // A block mentions its own points, and only the points of blocks have a dot in their names.
+    let mut first_users = BTreeMap::new();
+    blocks.any(|(gateway, points)| {
+        points.into_iter().any(|point| match line.catalog.kind(point) {
+            PointKind::Measured(source) => source != gateway,
+            _ if !line.catalog.point(point).name.contains('.') => false,
+            _ => *first_users.entry(point).or_insert(gateway) != gateway,
+        })
+    })
 }
 
 /// Points at the first suspect that the file sets, or else at the drift. The defaults are safe, so

@@ -49,6 +49,7 @@ mod state_survey;
 mod stolen_keys;
 mod survivors;
 mod takeovers;
+mod timings;
 mod tokens;
 mod unsaved;
 mod writes;
