@@ -91,6 +91,8 @@ Those that are still open are in the README's known issues.
 
 - [Hundreds of trips in one cycle stop output](hundreds-of-trips-stop-output.md)
 - [A flood of alarms stops output](an-alarm-flood-stops-output.md)
+- [On a very large line, a restarted copy never caught up](a-very-large-line-never-caught-up.md)
+- [A gateway with too many inputs was never driven](a-gateway-with-too-many-inputs-was-never-driven.md)
 - [Values from behind another gateway went stale on a sound line](values-from-another-gateway-went-stale.md)
 - [Timing that the check accepted lost the lease, and orders, on a sound line](accepted-timing-lost-the-lease.md)
 - [With a long cycle, output took over 2 s to resume](a-long-cycle-broke-the-two-seconds.md)

@@ -115,3 +115,34 @@ pub struct Computed {
     /// The loops that a fault has stopped.
     pub faulted: Loops,
 }
+
+#[cfg(test)]
+mod tests {
+    use baton_control::Readback;
+    use baton_model::LocalTime;
+
+    use super::*;
+
+    /// More than the rest of a scan takes.
+    const BESIDE_THE_SAMPLE: usize = 512;
+
+    #[test]
+    fn the_largest_scan_that_a_file_allows_fits_in_a_message_even_after_an_upset() {
+        let mut gateway = baton_model::example(3).gateways.remove(0);
+        for actuators in [0, 400, 4_000] {
+            gateway.actuators = 0..actuators;
+            let all = || Vec::from_iter(0..actuators);
+            let sample = Sample {
+                taken: Stamp::new(BootId(u64::MAX), LocalTime::default()),
+                number: u64::MAX,
+                inputs: vec![0.0; gateway.most_inputs()],
+                lost: all(),
+                upsets: u32::MAX,
+                readback: Some(Readback { outputs: vec![0.0; actuators.into()], safe: all() }),
+                is_new: false,
+            };
+            let size = postcard::to_stdvec(&sample).unwrap().len();
+            assert!(size + BESIDE_THE_SAMPLE <= baton_wire::MAX_MESSAGE, "{size} bytes");
+        }
+    }
+}

@@ -138,7 +138,21 @@ impl Actuator {
     }
 }
 
+impl GatewayConfig {
+    /// How many inputs fit in its scan, which is one message of 64 KiB at most. After an upset the
+    /// scan also says of each actuator where it stands, and whether it was safe or is lost.
+    pub fn most_inputs(&self) -> usize {
+        const ROOM: usize = 64_000;
+        const BYTES_PER_ACTUATOR: usize = 12;
+        ROOM.saturating_sub(BYTES_PER_ACTUATOR * self.actuators.len()) / size_of::<f32>()
+    }
+}
+
 impl Line {
+    /// A starting copy fetches every written point in one message of 32 MiB at most. This many fit,
+    /// each with a version of its own, beside all the actions that a copy may remember.
+    pub const MOST_WRITTEN_POINTS: u64 = 250_000;
+
     /// One datagram in each cycle from each of four gateways, and one from the holder. It keeps up
     /// with 5,000 changes a second, and has half as much again to make up for loss.
     pub const USUAL_DISPLAY_RATE: u32 = 53_000;

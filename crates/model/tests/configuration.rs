@@ -204,3 +204,29 @@ fn a_gateway_simulates_only_if_its_file_says_so() {
     let by_sensors = silent.replace("[0, 200]", "[0, 200], simulate = { start = 1 }");
     Line::parse("line.toml", &by_sensors).unwrap();
 }
+
+#[test]
+fn a_line_with_more_written_points_than_a_restarted_copy_can_fetch_is_refused() {
+    edited("P{08..12}", "P{00001..83000}").unwrap();
+    let message = edited("P{08..12}", "P{00001..84000}").unwrap_err().to_string();
+    assert!(message.contains("keep `points`, with those of the blocks, to 250000"), "{message}");
+    edited("TE{1..9}\"", "TE{1..9}\", span = [0, 1] }, { name = \"TI{000001..999999}\"").unwrap();
+}
+
+#[test]
+fn a_gateway_with_more_inputs_than_fit_in_a_scan_is_refused() {
+    let with_units = |count: u32, gateways: &str| {
+        let interlocks = Vec::from_iter((10..42).map(|number| format!("TE{number} > 1")));
+        let more = format!(
+            "[[unit]]\nname = 'U{{001..{count}}}'\ngateways = [{gateways}]
+             sensors = [{{ name = 'TE{{10..41}}', span = [0, 9] }}]
+             actuators = [{{ name = 'M', safe = 0 }}]
+             motors = [{{ actuator = 'M', interlocks = {interlocks:?} }}]"
+        );
+        Line::parse("line.toml", &(VALID.to_owned() + &more))
+    };
+    with_units(450, "'g1'").unwrap();
+    let message = with_units(500, "'g1'").unwrap_err().to_string();
+    assert!(message.contains("behind g1") && message.contains("more `gateways`"), "{message}");
+    with_units(500, "'g1', 'g2'").unwrap();
+}

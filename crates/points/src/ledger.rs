@@ -20,7 +20,7 @@ use crate::version::mix;
 pub const ACTION_RETENTION: Duration = Duration::from_secs(75 * 60);
 
 /// New ids are refused while this many are remembered.
-const MAX_IDS: usize = 65_536;
+pub(crate) const MAX_IDS: usize = 65_536;
 
 /// An acceptor's state for one id.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

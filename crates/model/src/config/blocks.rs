@@ -30,10 +30,25 @@ pub fn resolve(units: &[Unit<'_>], line: &mut Line) -> Checked<()> {
         gateway.inputs.sort();
         gateway.inputs.dedup();
     }
+    check_inputs_fit(units, line)?;
     if let [Some(a), Some(b), Some(c), Some(d)] =
         Journal::FAMILIES.map(|name| line.catalog.find(name))
     {
         line.journal = Some(Journal { first: [a, b, c, d] });
+    }
+    Ok(())
+}
+
+fn check_inputs_fit(units: &[Unit<'_>], line: &Line) -> Checked<()> {
+    for unit in units {
+        let gateway = &line.gateways[unit.gateway.index()];
+        let (name, inputs, most) = (&gateway.name, gateway.inputs.len(), gateway.most_inputs());
+        require!(
+            inputs <= most,
+            &unit.table.name,
+            "blocks read {inputs} sensors behind {name}, which do not fit in one scan",
+            "keep them to {most}, by spreading the units over more `gateways`"
+        );
     }
     Ok(())
 }

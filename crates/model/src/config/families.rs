@@ -2,7 +2,7 @@
 
 use super::error::{Checked, Mistake, require};
 use super::file::{Name, Number};
-use crate::{Catalog, Point, PointId, PointKind};
+use crate::{Catalog, Line, Point, PointId, PointKind};
 
 const MAX_POINTS: u64 = 5_000_000;
 
@@ -47,10 +47,18 @@ impl<'a> Scale<'a> {
 
 pub fn number(mut families: Vec<Family<'_>>) -> Checked<Catalog> {
     families.sort_by_key(|family| family.kind);
-    let mut total = 0;
-    for &Family { at, ref first, count, scale: Scale { min, max, .. }, initial, .. } in &families {
+    let (mut total, most_written) = (0, Line::MOST_WRITTEN_POINTS);
+    for &Family { at, ref first, count, kind, scale: Scale { min, max, .. }, initial } in &families
+    {
         total += u64::from(count);
         require!(total <= MAX_POINTS, at, "too many points", "keep to {MAX_POINTS}");
+        // The written ones come first.
+        require!(
+            kind != PointKind::Written || total <= most_written,
+            at,
+            "a restarted copy could not fetch so many written points",
+            "keep `points`, with those of the blocks, to {most_written}"
+        );
         require!(
             (min..=max).contains(&initial),
             at,
