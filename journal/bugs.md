@@ -140,6 +140,7 @@ Those that are still open are in the README's known issues.
 - [Rotating a plant's only line replaced the arbiter's key unasked](rotating-one-line-replaces-the-arbiter.md)
 - [A rotation reported new keys, and left the old ones](rotation-keeps-a-stolen-key.md)
 - [A token was called revoked, and still worked at one copy](revocation-misses-a-host.md)
+- [The drop-in for real-time priority had no effect](the-real-time-drop-in-had-no-effect.md)
 - [A change to one token gave every other its shares anew](token-change-resets-every-share.md)
 - [A viewer kept every new client out](viewer-shuts-the-door.md)
 - [A revoked token's watch went on](revoked-watch-goes-on.md)

@@ -87,3 +87,23 @@ fn systemd_finds_no_fault_in_the_units_and_little_exposure() {
     fs::write(drop_ins.join("b.conf"), "[Service]\nWatchdgoSec=1\n").unwrap();
     assert!(!verify(unit).output().unwrap().status.success(), "a misspelt key would pass");
 }
+
+#[test]
+fn the_drop_in_for_real_time_lets_the_nodes_have_it_and_not_the_adapters() {
+    let root = unpacked();
+    let is_restricted = |unit: &str| {
+        let mut command = peer("systemd-analyze");
+        command.args(["security", "--offline=yes", "--json=short", "--root"]).arg(root.path());
+        let report = command.arg(format!("baton-{unit}@line-01.a.service")).output().unwrap();
+        let rows: Vec<serde_json::Value> = serde_json::from_slice(&report.stdout).unwrap();
+        rows.iter().find(|row| row["name"] == "RestrictRealtime=").unwrap()["set"] == true
+    };
+    let units = ["copy", "gateway", "adapter-opcua", "adapter-sparkplug"];
+    assert_eq!(units.map(is_restricted), [true; 4]);
+
+    let drop_ins = root.path().join("etc/systemd/system/baton-.service.d");
+    fs::create_dir_all(&drop_ins).unwrap();
+    let name = "realtime.conf";
+    fs::copy(root.path().join("usr/share/baton").join(name), drop_ins.join(name)).unwrap();
+    assert_eq!(units.map(is_restricted), [false, false, true, true]);
+}

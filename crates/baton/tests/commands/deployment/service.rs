@@ -51,7 +51,7 @@ pub fn setting(root: &Path, unit: &str, key: &str) -> Vec<String> {
     let files = [
         format!("{template}@.service"),
         format!("{shared}.service.d/node.conf"),
-        "baton-.service.d/sandbox.conf".into(),
+        "baton-.service.d/10-sandbox.conf".into(),
     ];
     let texts = files.map(|file| fs::read_to_string(root.join("lib/systemd/system").join(file)));
     let text = texts.map(Result::unwrap).concat().replace("%i", instance);
