@@ -110,6 +110,9 @@ Those that are still open are in the README's known issues.
 
 - [The journal names other alarms after the file is edited](the-journal-names-other-alarms.md)
 - [A second fault has no alarm](a-second-fault-has-no-alarm.md)
+- [The audit left out a log that was a symbolic link](the-audit-skipped-a-linked-log.md)
+- [By the wall clock, the audit passed two holders at once](the-audit-mixed-two-clocks.md)
+- [The audit passed a line whose output had stopped for good](the-audit-missed-the-last-gap.md)
 - [After a hot failover an OPC UA client shows an old value as good](opc-ua-hot-failover-shows-an-old-value.md)
 - [Shortening an OPC UA item's queue drops its newest value](shorter-opc-ua-queue-drops-the-newest.md)
 - [An OPC UA item with sampling interval -1 sticks at a value that has gone](opc-ua-sampling-interval-minus-one-sticks.md)

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::Serialize;
 
 use crate::conditions::Conditions;
-use crate::{Fault, GatewayLog, LogEvent, Name, Records, Time};
+use crate::{Fault, GatewayLog, LogEvent, LogRecord, Name, Records, Time};
 
 /// A gap this long has lost a cycle.
 const LOST_CYCLE: Duration = Duration::from_millis(200);
@@ -58,7 +58,7 @@ pub struct Gap {
     pub gateway: Name,
     /// The cycle before it.
     pub from: Time,
-    /// The cycle after it, or else the end of the run.
+    /// The cycle after it, or else the end of the run or of the logs.
     pub until: Time,
     /// Whether there was a cycle after it.
     pub resumed: bool,
@@ -205,12 +205,52 @@ fn gaps<'a>(
     log: &'a GatewayLog,
     first: usize,
 ) -> impl Iterator<Item = Gap> + use<'a> {
-    let end = records.run.as_ref().map(|run| run.until);
-    let mut cycles = log.records[first..].iter().filter(|r| r.is_cycle()).map(|r| r.t).peekable();
+    let run_end = records.run.as_ref().map(|run| run.until);
+    let end = run_end.unwrap_or_else(|| end_of_logs(records, log));
+    // What follows the end of a run is the plant being stopped.
+    gaps_until(gateway, &log.records[first..], end)
+        .take_while(move |gap| run_end.is_none_or(|end| gap.from < end))
+}
+
+fn gaps_until<'a>(
+    gateway: &'a Name,
+    records: &'a [LogRecord],
+    end: Time,
+) -> impl Iterator<Item = Gap> + use<'a> {
+    let mut cycles = records.iter().filter(|r| r.is_cycle()).map(|r| r.t).peekable();
     std::iter::from_fn(move || {
-        // What follows the end of a run is the plant being stopped.
-        let from = cycles.next().filter(|&t| end.is_none_or(|end| t < end))?;
-        let next = cycles.peek().copied();
-        Some(Gap { gateway: gateway.clone(), from, until: next.or(end)?, resumed: next.is_some() })
+        let (from, next) = (cycles.next()?, cycles.peek().copied());
+        let until = next.or((from < end).then_some(end))?;
+        Some(Gap { gateway: gateway.clone(), from, until, resumed: next.is_some() })
     })
+}
+
+/// The latest time, on the clock of `ours`, at which some gateway of the line is known to have run.
+fn end_of_logs(records: &Records, ours: &GatewayLog) -> Time {
+    let last = |log: &GatewayLog| log.records.last().map_or(Time(0), |record| record.t);
+    let others = records.logs.values().map(|log| last(log) - log.clock_error - ours.clock_error);
+    others.fold(last(ours), Time::max)
+}
+
+/// What is wrong if output has stopped for longer than `limit` anywhere in the logs, in a run or not.
+pub(crate) fn gap_over(records: &Records, limit: Duration) -> Option<String> {
+    let run_end = records.run.as_ref().map_or(Time(0), |run| run.until);
+    let of_log = |(gateway, log): (&Name, &GatewayLog)| {
+        let end = end_of_logs(records, log).max(run_end);
+        let from = log.records.first()?.t;
+        let undriven = Gap { gateway: gateway.clone(), from, until: end, resumed: false };
+        let undriven = (!log.records.iter().any(LogRecord::is_cycle)).then_some(undriven);
+        gaps_until(gateway, &log.records, end).chain(undriven).max_by_key(Gap::length)
+    };
+    let longest = records.logs.iter().filter_map(of_log).max_by_key(Gap::length);
+    let too_long = longest.filter(|gap| gap.length() > limit);
+    too_long.map(|gap| format!("a gap is over the limit: {gap}")).or_else(|| {
+        let (gateway, _) = records.logs.iter().find(|(_, log)| ends_in_safe_state(log))?;
+        Some(format!("{gateway} is left in its safe state, so its last gap has no known end"))
+    })
+}
+
+fn ends_in_safe_state(log: &GatewayLog) -> bool {
+    let mut since_last_cycle = log.records.iter().rev().take_while(|record| !record.is_cycle());
+    since_last_cycle.any(|record| record.event == LogEvent::SafeState)
 }

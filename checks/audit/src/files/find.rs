@@ -41,6 +41,9 @@ impl Clock {
 
 pub(super) struct Source {
     pub path: PathBuf,
+    /// How long it was when it was found. The logs of a running line are all read up to that moment,
+    /// so that none seems to end before the others.
+    pub length: u64,
     pub clock: Clock,
     /// The gateway whose log it begins as, or `None` for a history.
     pub gateway: Option<Name>,
@@ -53,17 +56,20 @@ pub(super) struct Found {
 }
 
 pub(super) fn sources(paths: &[impl AsRef<Path>], options: &Options) -> Result<Found, FileError> {
-    let mut files = BTreeSet::new();
+    let mut search = Search::default();
     for path in paths.iter().map(AsRef::as_ref) {
-        let path = path.canonicalize().map_err(FileError::at(path))?;
-        if path.is_dir() { collect(&path, &mut files)? } else { _ = files.insert(path) }
+        search.take(&with_its_own_name(path).map_err(FileError::at(path))?)?;
     }
-    let mut found = Found::default();
+    let files: BTreeSet<_> = search.files.into_values().collect();
+    let length =
+        |path: &PathBuf| fs::metadata(path).map(|it| it.len()).map_err(FileError::at(path));
+    let lengths: Vec<_> = files.iter().map(length).collect();
+    let mut found = Found { flaws: search.flaws, ..Found::default() };
     let mut previous: Option<(&Path, Name, Name)> = None;
     // A file that is being compressed exists twice for a moment, and the plain one is whole.
     let is_half_compressed =
         |path: &Path| is_compressed(path) && files.contains(&path.with_extension(""));
-    for path in files.iter().filter(|path| !is_half_compressed(path)) {
+    for (path, length) in files.iter().zip(lengths).filter(|(path, _)| !is_half_compressed(path)) {
         let directory = path.parent().unwrap_or(path);
         let (line, gateway) = match heading(path).map_err(FileError::at(path))? {
             Heading::Empty => continue,
@@ -79,7 +85,12 @@ pub(super) fn sources(paths: &[impl AsRef<Path>], options: &Options) -> Result<F
             },
         };
         previous = gateway.clone().map(|gateway| (directory, line.clone(), gateway)).or(previous);
-        let source = Source { path: path.clone(), clock: clock_of(path, options)?, gateway };
+        // A `clock.json` tells of the monotonic clock.
+        let is_on_wall_clock = options.wall_clock && gateway.is_some();
+        let stated = if is_on_wall_clock { None } else { stated_clock(path)? };
+        let clock =
+            stated.unwrap_or(Clock { offset_ns: 0, error_ns: Time::from(options.clock_error).0 });
+        let source = Source { path: path.clone(), length: length?, clock, gateway };
         found.lines.entry(line).or_default().push(source);
     }
     if found.lines.is_empty() && found.flaws.is_empty() {
@@ -92,17 +103,53 @@ pub(super) fn is_compressed(path: &Path) -> bool {
     path.extension().is_some_and(|extension| extension == "gz")
 }
 
-fn collect(directory: &Path, files: &mut BTreeSet<PathBuf>) -> Result<(), FileError> {
-    for entry in fs::read_dir(directory).map_err(FileError::at(directory))? {
-        let entry = entry.map_err(FileError::at(directory))?;
-        let name = entry.file_name().to_string_lossy().into_owned();
-        if entry.file_type().is_ok_and(|kind| kind.is_dir()) {
-            collect(&entry.path(), files)?;
-        } else if name.ends_with(".jsonl") || name.ends_with(".jsonl.gz") {
-            files.insert(entry.path());
-        }
+/// The absolute path of something that exists. If it is a link, it keeps the link's name.
+fn with_its_own_name(path: &Path) -> io::Result<PathBuf> {
+    let (real, absolute) = (path.canonicalize()?, std::path::absolute(path)?);
+    match absolute.parent().zip(absolute.file_name()) {
+        Some((parent, name)) => Ok(parent.canonicalize()?.join(name)),
+        None => Ok(real),
     }
-    Ok(())
+}
+
+/// A walk that follows links, since a gateway's log may be on a disk of its own.
+#[derive(Default)]
+struct Search {
+    /// The name that each file was found by, by its real path.
+    files: BTreeMap<PathBuf, PathBuf>,
+    entered: BTreeSet<PathBuf>,
+    flaws: Vec<String>,
+}
+
+impl Search {
+    fn take(&mut self, path: &Path) -> Result<(), FileError> {
+        let real = path.canonicalize().map_err(FileError::at(path))?;
+        if !real.is_dir() {
+            // A log's order is in its files' own names, and not in those of links to them.
+            let name = self.files.entry(real).or_insert_with(|| path.into());
+            if name.is_symlink() {
+                *name = path.into();
+            }
+        } else if self.entered.insert(real) {
+            self.enter(path)?;
+        }
+        Ok(())
+    }
+
+    fn enter(&mut self, directory: &Path) -> Result<(), FileError> {
+        let entries =
+            fs::read_dir(directory).and_then(|it| it.map(|entry| Ok(entry?.path())).collect());
+        let paths: BTreeSet<PathBuf> = entries.map_err(FileError::at(directory))?;
+        for path in paths {
+            let name = path.to_string_lossy();
+            if path.is_symlink() && !path.exists() {
+                self.flaws.push(format!("{name}: this link leads nowhere, and may hide a log"));
+            } else if path.is_dir() || name.ends_with(".jsonl") || name.ends_with(".jsonl.gz") {
+                self.take(&path)?;
+            }
+        }
+        Ok(())
+    }
 }
 
 /// What a file's first record says that it is.
@@ -115,7 +162,7 @@ enum Heading {
 }
 
 fn heading(path: &Path) -> io::Result<Heading> {
-    let mut lines = Lines::open(path)?;
+    let mut lines = Lines::open(path, u64::MAX)?;
     let Some(first) = lines.next()? else { return Ok(Heading::Empty) };
     if let Ok(Record::Line(line)) = serde_json::from_slice(first.text) {
         return Ok(Heading::History(line));
@@ -130,11 +177,15 @@ fn heading(path: &Path) -> io::Result<Heading> {
     })
 }
 
-fn clock_of(file: &Path, options: &Options) -> Result<Clock, FileError> {
-    let mut candidates = file.ancestors().skip(1).map(|directory| directory.join(Clock::FILE_NAME));
-    let Some(path) = candidates.find(|path| path.is_file()) else {
-        return Ok(Clock { offset_ns: 0, error_ns: Time::from(options.clock_error).0 });
+/// What the nearest `clock.json` says, above the file or above a link that it was found by.
+fn stated_clock(file: &Path) -> Result<Option<Clock>, FileError> {
+    let real = file.canonicalize().map_err(FileError::at(file))?;
+    let nearest = |file: &Path| {
+        let candidates = file.ancestors().skip(1).map(|directory| directory.join(Clock::FILE_NAME));
+        candidates.enumerate().find(|(_, path)| path.is_file())
     };
+    let found = [file, &real].into_iter().filter_map(nearest).min_by_key(|&(height, _)| height);
+    let Some((_, path)) = found else { return Ok(None) };
     let parse = |text: Vec<u8>| Ok(serde_json::from_slice(&text)?);
-    fs::read(&path).and_then(parse).map_err(FileError::at(&path))
+    fs::read(&path).and_then(parse).map(Some).map_err(FileError::at(&path))
 }

@@ -11,7 +11,7 @@ use std::thread;
 use std::time::Duration;
 
 pub use self::find::Clock;
-use crate::{Fault, Gap, LineReport, Name, Promise, Records, Report};
+use crate::{Fault, LineReport, Name, Promise, Records, Report, output};
 
 /// Each worker holds one line's records in memory.
 const MAX_WORKERS: usize = 8;
@@ -21,7 +21,8 @@ const MAX_WORKERS: usize = 8;
 pub struct Options {
     /// Take gateways' times from `wall` and not from `t`: for logs from different hosts.
     pub wall_clock: bool,
-    /// How far any source's times may be from true time, unless a `clock.json` says otherwise.
+    /// How far any source's times may be from true time, unless a `clock.json` says otherwise
+    /// of its monotonic clock.
     pub clock_error: Duration,
     /// Fail any longer gap, whatever its cause.
     pub max_gap: Option<Duration>,
@@ -73,6 +74,8 @@ pub fn audit_paths_with<T: Send>(
         let audit = |(line, sources): (_, &Vec<_>)| {
             let (records, mut report) = read::line(line, sources, options);
             report.merge(records.judge());
+            let too_long = options.max_gap.and_then(|limit| output::gap_over(&records, limit));
+            report.flaws.extend(too_long.map(|flaw| format!("{line}: {flaw}")));
             let measurement = measure(&records, &report.lines[0]);
             (line, report, measurement)
         };
@@ -90,12 +93,6 @@ pub fn audit_paths_with<T: Send>(
     for (_, report, measurement) in audited {
         total.merge(report);
         measurements.push(measurement);
-    }
-    for line in &total.lines {
-        let too_long = |gap: &&Gap| options.max_gap.is_some_and(|max| gap.length() > max);
-        if let Some(gap) = line.longest_gap.as_ref().filter(too_long) {
-            total.flaws.push(format!("{}: a gap is over the limit: {gap}", line.line));
-        }
     }
     Ok((total, measurements))
 }

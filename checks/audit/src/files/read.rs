@@ -1,7 +1,7 @@
 //! Reads one line's files into memory, on the audit's clock.
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader};
+use std::io::{self, BufRead, BufReader, Read};
 use std::path::Path;
 use std::time::UNIX_EPOCH;
 
@@ -12,6 +12,9 @@ use super::Options;
 use super::find::{Clock, Source, is_compressed};
 use crate::{Call, LogEvent, LogRecord, Name, Record, Records, Report, Time};
 
+/// In 2001. A monotonic clock gets here after 31 years without a reboot.
+const EARLIEST_WALL_TIME: Time = Time(1_000_000_000_000_000_000);
+
 /// The records of a line, and a report of what was wrong with its files.
 pub(super) fn line(name: &Name, sources: &[Source], options: &Options) -> (Records, Report) {
     let mut records = Records::new(name.clone());
@@ -21,9 +24,9 @@ pub(super) fn line(name: &Name, sources: &[Source], options: &Options) -> (Recor
         let mut gateway = source.gateway.clone();
         let take = |text: &[u8]| match &mut gateway {
             Some(gateway) => take_log(text, gateway, source.clock, options, &mut records),
-            None => take_history(text, source.clock, &mut records),
+            None => take_history(text, source.clock, options, &mut records),
         };
-        if let Err(error) = each_record(&source.path, &mut report, take) {
+        if let Err(error) = each_record(source, &mut report, take) {
             report.flaws.push(format!("{}: {error}", source.path.display()));
         }
     }
@@ -32,11 +35,11 @@ pub(super) fn line(name: &Name, sources: &[Source], options: &Options) -> (Recor
 
 /// Reads on after a bad record, since what follows it may prove a breach.
 fn each_record(
-    path: &Path,
+    source: &Source,
     report: &mut Report,
     mut take: impl FnMut(&[u8]) -> io::Result<()>,
 ) -> io::Result<()> {
-    let mut lines = Lines::open(path)?;
+    let mut lines = Lines::open(&source.path, source.length)?;
     let mut outcome = Ok(());
     while let Some(line) = lines.next()? {
         match take(line.text) {
@@ -82,7 +85,12 @@ fn wall_time(text: &[u8]) -> io::Result<Time> {
 }
 
 /// Widens every span by the clock's error, so that the checks need not think of it.
-fn take_history(text: &[u8], clock: Clock, records: &mut Records) -> io::Result<()> {
+fn take_history(
+    text: &[u8],
+    clock: Clock,
+    options: &Options,
+    records: &mut Records,
+) -> io::Result<()> {
     let early = |t: Time| clock.correct(t) - clock.error();
     let late = |t: Time| clock.correct(t) + clock.error();
     let widen = |call: &mut Call| (call.begun, call.ended) = (early(call.begun), late(call.ended));
@@ -100,8 +108,25 @@ fn take_history(text: &[u8], clock: Clock, records: &mut Records) -> io::Result<
         Record::Action(action) => widen(&mut action.call),
         Record::Status(call, _) => widen(call),
     }
+    if options.wall_clock && beginning_of(&record).is_some_and(|t| t < EARLIEST_WALL_TIME) {
+        return Err(io::Error::other(
+            "its times are not on the wall clock; name only the logs, or leave out --wall-clock",
+        ));
+    }
     records.push(record);
     Ok(())
+}
+
+fn beginning_of(record: &Record) -> Option<Time> {
+    Some(match record {
+        Record::Line(_) => return None,
+        Record::Run(run) => run.from,
+        Record::Fault(fault) => fault.from,
+        Record::Write(write) => write.call.begun,
+        Record::Read(read) => read.call.begun,
+        Record::Action(action) => action.call.begun,
+        Record::Status(call, _) => call.begun,
+    })
 }
 
 /// The lines of a file that are not blank.
@@ -119,8 +144,8 @@ pub(super) struct Line<'a> {
 }
 
 impl Lines {
-    pub fn open(path: &Path) -> io::Result<Self> {
-        let file = File::open(path)?;
+    pub fn open(path: &Path, length: u64) -> io::Result<Self> {
+        let file = File::open(path)?.take(length);
         let reader: Box<dyn BufRead> = if is_compressed(path) {
             Box::new(BufReader::new(MultiGzDecoder::new(file)))
         } else {

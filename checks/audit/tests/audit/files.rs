@@ -11,20 +11,20 @@ use flate2::write::GzEncoder;
 use serde_json::json;
 use tempfile::TempDir;
 
-fn start(line: &str, gateway: &str) -> String {
+pub fn start(line: &str, gateway: &str) -> String {
     let start = json!({"t": 0, "wall": "2030-01-01T00:00:00Z", "kind": "start", "line": line,
         "gateway": gateway, "boot": 7, "actuators": ["valve"]});
     format!("{start}\n")
 }
 
-fn cycle(seconds: u64, holder: &str, epoch: u64) -> String {
+pub fn cycle(seconds: u64, holder: &str, epoch: u64) -> String {
     let cycle = json!({"t": seconds * 1_000_000_000, "wall": format!("2030-01-01T00:00:{seconds:02}.0Z"),
         "kind": "cycle", "epoch": epoch, "holder": holder, "cycle": seconds, "input_age_ms": 2,
         "values": [50]});
     format!("{cycle}\n")
 }
 
-fn directory(files: &[(&str, String)]) -> TempDir {
+pub fn directory(files: &[(&str, String)]) -> TempDir {
     let root = TempDir::new().unwrap();
     for (name, text) in files {
         let path = root.path().join(name);
@@ -39,7 +39,7 @@ fn directory(files: &[(&str, String)]) -> TempDir {
     root
 }
 
-fn audit(path: impl AsRef<Path>) -> Report {
+pub fn audit(path: impl AsRef<Path>) -> Report {
     audit_paths(&[path], &Options::default()).unwrap()
 }
 

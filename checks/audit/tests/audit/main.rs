@@ -6,3 +6,4 @@ mod leases;
 mod points;
 mod reseeds;
 mod story;
+mod whole_logs;
