@@ -307,6 +307,8 @@ impl Section {
         let millis = |span: Duration| span.as_millis().try_into().unwrap_or(Millis::MAX);
         // Ages are measured on clocks that may be slow.
         let oldest = millis(self.timing.max_input_age * (100 - self.timing.drift_percent) / 100);
+        // The command has yet to travel, and will be about as old on arrival as the scan may be now.
+        let oldest = oldest.saturating_sub(millis(scan.step.sample_age));
         // The stamps say when the scans were really taken, but only within one life of the gateway.
         let taken = scan.get(self.header.taken).saturating_add(CLOCK_START);
         for ((.., mirror), remote) in self.mirrors.iter().zip(&scan.step.remote) {
@@ -319,6 +321,10 @@ impl Section {
                 }
                 None if !scan.is_new_life && is_young => {}
                 None => scan.set(mirror.value, None),
+            }
+            if scan.get(mirror.value).is_some() {
+                let lag = Duration::from_millis(taken.saturating_sub(scan.get(mirror.read_at)));
+                scan.next.remote_lag = scan.next.remote_lag.max(lag);
             }
         }
     }

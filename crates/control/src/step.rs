@@ -74,10 +74,18 @@ pub struct Stepped {
     pub forced: Vec<u16>,
     /// The loops that a fault has stopped.
     pub faulted: Loops,
+    /// How long before the scan the oldest good value from behind another gateway may have been read.
+    pub remote_lag: Duration,
 }
 
 impl From<State> for Stepped {
     fn from(state: State) -> Self {
-        Self { state, interlocked: Vec::new(), forced: Vec::new(), faulted: Loops::default() }
+        Self {
+            state,
+            interlocked: Vec::new(),
+            forced: Vec::new(),
+            faulted: Loops::default(),
+            remote_lag: Duration::ZERO,
+        }
     }
 }

@@ -94,9 +94,9 @@ impl Command {
 pub struct Computed {
     /// The state that the holder last knew the gateway to hold. This one descends from it.
     pub origin: Option<StateId>,
-    /// The steps in between: each one's number in the epoch, and [when its inputs were read](Scan::read).
+    /// The steps in between: each one's number in the epoch, and when its oldest input was read.
     pub by_way_of: Vec<(u64, Stamp)>,
-    /// The [`Scan::input_lag`] of its own scan.
+    /// How long before its scan the oldest input was read that it took as good, behind any gateway.
     pub input_lag: Duration,
     /// What `patch` applies to. `None` is the blank state.
     pub base: Option<StateId>,

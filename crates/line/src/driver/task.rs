@@ -219,6 +219,7 @@ impl Task {
         let held = origin.and_then(|origin| Some((origin.id?, origin.state.clone())));
         let (base, state) = self.staging.base_for(id).or(held).unzip();
         let since_lost = self.section.since_lost(&stepped.state);
+        let input_lag = input_lag.max(stepped.remote_lag);
         let computed = Computed {
             origin: origin.and_then(|origin| origin.id),
             by_way_of: lineage.in_flight(),

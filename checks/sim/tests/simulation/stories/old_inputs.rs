@@ -46,3 +46,18 @@ fn a_slow_devices_reading_is_no_younger_behind_another_gateway() {
     assert!(!creeps(&mut story), "G2's loop has used a reading over 500 ms old");
     story.end();
 }
+
+#[test]
+fn a_command_that_is_held_up_moves_no_valve_on_a_remote_reading_that_has_grown_old() {
+    let amendments = &[(r#"pv = "FT""#, r#"pv = "T1-FT""#)];
+    let mut story = Story::driven(Setup { amendments, ..Setup::default() });
+    story.kill(&[G1]);
+    story.wait(200);
+    let held_up = story.clog(&[A], &[G2]);
+    story.wait(320);
+    let before = story.outputs(G2)[VALVE];
+    story.heal(held_up);
+    story.wait(500);
+    assert_eq!(story.outputs(G2)[VALVE], before, "it moved on a reading over 500 ms old");
+    story.end();
+}
