@@ -10,8 +10,8 @@ waited behind all of them. A token's rate did not help, since it counts only req
 then every other task runs before they go on. Those that wait are taken by address, or by token, in rotation, so a newcomer does not stand behind a flood. Another thread for strangers
 would have left the viewer's way open.
 
-**Tried.** At first a newcomer from the flood's own address passed only those strangers that had already cost much. On an overloaded machine it waited over a second for the first turns of the rest, and its write
-was refused. Now it also passes those that have much waiting to be read.
+**Tried.** At first a newcomer from the flood's own address passed only those strangers whose turns had taken long. On an overloaded machine, where any turn may, its write waited over a second and
+was refused. Now it passes those that have sent more than 8 KiB, read or not.
 
 **Test.** `strangers_who_send_key_updates_keep_no_write_from_its_majority`, `viewers_who_send_key_updates_keep_no_write_from_its_majority`.
 

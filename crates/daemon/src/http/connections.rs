@@ -34,15 +34,15 @@ const MAX_STRANGERS: usize = 1024;
 
 /// A connection reads no more in one [turn](super::turns) once it has been reading for this long.
 const READING_PER_TURN: Duration = Duration::from_micros(250);
-/// A stranger is costly beyond either of these, which are more than a handshake and a request's head need.
-const MODEST_TIME: Duration = Duration::from_millis(2);
-const MODEST_UNREAD: usize = 4096;
+/// A stranger that has sent more is costly: a handshake and a request's head need less. It goes by
+/// bytes, since on a busy host any turn may take long.
+const MODEST_BYTES: usize = 8 << 10;
 
 /// Whose work a connection's is. Each party gets as many turns as another.
 #[derive(PartialEq, Eq, Hash)]
 pub enum Party {
     Token(String),
-    /// Those that have cost much, or are about to, are a party apart, so that a newcomer from their address passes them.
+    /// The costly ones are a party apart, so that a newcomer from their address passes them.
     Strangers {
         from: IpAddr,
         are_costly: bool,
@@ -52,7 +52,7 @@ pub enum Party {
 #[derive(Default)]
 struct Effort {
     /// In all its turns so far.
-    spent: Duration,
+    bytes_read: usize,
     /// In this turn.
     first_read: Option<Instant>,
 }
@@ -105,12 +105,11 @@ impl Connection {
     }
 
     fn is_costly(&self) -> bool {
-        lock(&self.effort).spent > MODEST_TIME || count_unread(self.socket) > MODEST_UNREAD
+        lock(&self.effort).bytes_read + count_unread(self.socket) > MODEST_BYTES
     }
 
-    pub fn end_turn(&self, took: Duration) {
-        let mut effort = lock(&self.effort);
-        *effort = Effort { spent: effort.spent + took, first_read: None };
+    pub fn end_turn(&self) {
+        lock(&self.effort).first_read = None;
     }
 
     fn may_read_in_this_turn(&self) -> bool {
@@ -261,7 +260,10 @@ impl AsyncRead for TrackedStream {
             return Poll::Pending;
         }
         self.1.is_late.fetch_or(holds_stale_bytes(self.1.socket), Ordering::Relaxed);
-        Pin::new(&mut self.0).poll_read(context, buffer)
+        let before = buffer.filled().len();
+        let result = Pin::new(&mut self.0).poll_read(context, buffer);
+        lock(&self.1.effort).bytes_read += buffer.filled().len() - before;
+        result
     }
 }
 

@@ -46,9 +46,8 @@ impl Turns {
             }
             let began = Instant::now();
             let result = work.as_mut().poll(context);
-            let took = began.elapsed();
-            connection.end_turn(took);
-            lane.inspect(|lane| lane.charge(took));
+            connection.end_turn();
+            lane.inspect(|lane| lane.charge(began.elapsed()));
             result
         })
         .await;
