@@ -140,6 +140,7 @@ Those that are still open are in the README's known issues.
 ## Security, crashes and hangs
 
 - [A used link to the console worked again on a replaced host](used-link-after-replacement.md)
+- [One line's host learned a token that opened every line](one-host-opens-every-line.md)
 - [An old disk's adapter token read recipes after a rotation](rotation-leaves-the-adapters-token.md)
 - [Rotating a plant's only line replaced the arbiter's key unasked](rotating-one-line-replaces-the-arbiter.md)
 - [A rotation reported new keys, and left the old ones](rotation-keeps-a-stolen-key.md)

@@ -1,11 +1,16 @@
 // Calls to one copy. Nothing here repeats a call.
 
+import { bind } from "./binding.js";
+
 /** A copy answers from memory, so one that takes this long is frozen or cut off. */
 export const PROMPTLY_MS = 1500;
 /** A code cannot be tried twice, so its answer is worth waiting for. */
 const SIGN_IN_MS = 20000;
 /** A stream speaks every second. */
 const LONGEST_SILENCE_MS = 2500;
+
+/** By root: the `line` and `copy` that should answer there, its `realm`, and the token as `bound` to those. */
+const audiences = new Map();
 
 /** The copy answered, and said no. */
 export class Refusal extends Error {
@@ -26,6 +31,11 @@ export async function signInWithCode(code) {
 }
 
 export const hasToken = () => Boolean(sessionStorage.getItem("token"));
+
+/** Says which copy answers at `root`. Only the one that served the page can be called without this. */
+export function introduce(root, line, copy) {
+  audiences.set(root, { line, copy });
+}
 
 export async function call(root, path, { body, patience = PROMPTLY_MS } = {}) {
   return (await send(root, path, body, AbortSignal.timeout(patience))).json();
@@ -53,9 +63,26 @@ export async function* stream(root, path, body, signal) {
 }
 
 async function send(root, path, body, signal) {
-  const headers = { Authorization: `Bearer ${sessionStorage.getItem("token")}` };
+  const headers = { Authorization: `Bearer ${await tokenFor(root, signal)}` };
   const post = body && { method: "POST", body: JSON.stringify(body) };
   const response = await fetch(root + path, { headers, signal, ...post });
+  noteRealm(root, response);
   if (!response.ok) throw new Refusal(response.status, (await response.json()).detail);
   return response;
+}
+
+/** The copy that served the page could read the token in any case. No other is shown it whole. */
+async function tokenFor(root, signal) {
+  const [token, audience] = [sessionStorage.getItem("token"), audiences.get(root)];
+  if (!audience && root === location.origin) return token;
+  if (audience.realm === undefined) noteRealm(root, await fetch(`${root}/icon.svg`, { signal }));
+  return (audience.bound ??= bind(token ?? "", audience)).catch(() => {
+    throw new Refusal(501, "this browser cannot sign with Ed25519; use a newer one");
+  });
+}
+
+/** Every answer names the copy's newest realm, which changes with its key. */
+function noteRealm(root, response) {
+  const [audience, realm] = [audiences.get(root), response.headers.get("baton-realm")];
+  if (audience && audience.realm !== realm) Object.assign(audience, { realm, bound: undefined });
 }

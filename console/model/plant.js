@@ -1,7 +1,7 @@
 // Which lines there are, and who is looking at them.
 
 import { byName } from "../format.js";
-import { call } from "./api.js";
+import { call, introduce } from "./api.js";
 import { Line } from "./line.js";
 import { repeat, sleep } from "./tasks.js";
 
@@ -13,13 +13,17 @@ const TRUSTED_ROUNDS = 5;
 
 /** Asks the copy that served the page or, if that has died since, one that we have heard of. */
 export async function openPlant() {
-  const remembered = JSON.parse(localStorage.getItem("copies")) ?? [];
+  const remembered = JSON.parse(localStorage.getItem("named copies")) ?? [];
+  const others = remembered.filter(([root]) => root !== location.origin);
+  others.forEach((copy) => introduce(...copy));
   let failure;
-  for (const root of [location.origin, ...remembered]) {
+  for (const [root] of [[location.origin], ...others]) {
     try {
       const [directory, me] = await Promise.all([call(root, "/v1/plant"), call(root, "/v1/me")]);
-      const roots = Object.values(directory.lines).flatMap(Object.values);
-      localStorage.setItem("copies", JSON.stringify(roots.slice(0, 15)));
+      const copiesOf = ([line, roots]) => Object.entries(roots).map(([copy, root]) => [root, line, copy]);
+      const copies = Object.entries(directory.lines).flatMap(copiesOf);
+      copies.forEach((copy) => introduce(...copy));
+      localStorage.setItem("named copies", JSON.stringify(copies.slice(0, 15)));
       const names = Object.keys(directory.lines).sort(byName);
       return { me, lines: names.map((name) => new Line(name, directory.lines[name])) };
     } catch (error) {

@@ -147,6 +147,8 @@ fn endpoint(credentials: &AdapterCredentials) -> Endpoint {
         root: credentials.http.clone(),
         authority: credentials.authority.clone().unwrap_or_default(),
         from: Some(credentials.address),
+        // Its copy's host sees its tokens in any case.
+        audience: None,
     }
 }
 

@@ -6,11 +6,14 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
+use baton_api::binding::Audience;
 use baton_api::client::Endpoint;
 use baton_api::{AdapterKind, Directory};
+use baton_files::disk::read_text;
 use baton_files::layout::{LineDir, NodeDir, PlantDir};
 use baton_files::sign_in::sign_in_code;
 use baton_model::Line;
+use baton_wire::PublicKeys;
 use serde::{Deserialize, Serialize};
 
 use crate::files;
@@ -54,6 +57,9 @@ pub struct Process {
     /// The certificate, in PEM, of the authority that vouches for a copy that speaks TLS.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub authority: Option<String>,
+    /// A copy's [realm](baton_api::binding), in decimal. With an old one, a client must ask twice.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub realm: Option<String>,
     /// The directory of a gateway's log.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub log: Option<PathBuf>,
@@ -127,6 +133,16 @@ impl Manifest {
         Ok(())
     }
 
+    /// Gives each copy the realm of the key that it signs with. `dir` is where `baton init` ran.
+    pub(crate) fn note_realms(&mut self, dir: &Path) -> Result<()> {
+        for copy in self.processes.iter_mut().filter(|process| process.kind == Kind::Copy) {
+            let path = PlantDir::new(dir).line(&copy.line).public_keys();
+            let keys = read_text(&path, PublicKeys::from_text)?;
+            copy.realm = keys.nodes.get(&copy.id).map(|key| key.realm().to_string());
+        }
+        Ok(())
+    }
+
     /// Whether this is one host's share of a plant. A share has no token.
     pub fn is_share(&self) -> bool {
         self.token.is_empty()
@@ -188,6 +204,7 @@ impl Process {
                 http: copy.map(|copy| format!("http://{}", copy.http)),
                 opcua: copy.and_then(|copy| Some(copy.opcua?.url())),
                 authority: None,
+                realm: None,
                 log: None,
             };
             process.locate(plant, binary);
@@ -253,11 +270,13 @@ impl Process {
 /// Where the process answers, which must be a copy.
 impl From<&Process> for Endpoint {
     fn from(copy: &Process) -> Self {
+        let realm = copy.realm.as_ref().and_then(|realm| realm.parse().ok()).unwrap_or_default();
         Self {
             id: copy.id.clone(),
             root: copy.http.clone().unwrap_or_default(),
             authority: copy.authority.clone().unwrap_or_default(),
             from: None,
+            audience: Some(Audience { line: copy.line.clone(), copy: copy.id.clone(), realm }),
         }
     }
 }

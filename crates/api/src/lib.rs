@@ -1,5 +1,6 @@
 //! A copy's HTTP API as both its ends know it: the bodies, and a client.
 
+pub mod binding;
 pub mod client;
 pub mod tls;
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
+use baton_api::binding::BINDABLE_LENGTH;
 use baton_model::{Founding, Identity, Line};
 use baton_os::random;
 use baton_wire::{ArbiterKey, NodeKey, PublicKey, PublicKeys};
@@ -41,7 +42,7 @@ pub fn new_node_key() -> NodeKey {
 
 /// A new bearer token for the HTTP API.
 pub fn new_api_token() -> String {
-    hex::encode(random::bytes::<24>())
+    hex::encode(random::bytes::<{ BINDABLE_LENGTH / 2 }>())
 }
 
 /// Gives each node of a new line its key and its data directory, and the line its shared files.

@@ -1,10 +1,11 @@
-//! The file of a line's bearer tokens. It holds only their digests, and so no secret.
+//! The file of a line's bearer tokens. It holds only their digests and public keys, and so no secret.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::time::SystemTime;
 
 pub use baton_api::Role;
+use baton_api::binding;
 use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +29,8 @@ pub struct Grant {
     /// The digest of the token.
     #[serde(with = "hex")]
     pub sha256: Digest,
+    /// What checks its [bindings](binding), unless an earlier release made it.
+    pub public_key: Option<String>,
 }
 
 /// A SHA-256.
@@ -36,7 +39,13 @@ pub type Digest = [u8; 32];
 impl Grant {
     /// Gives `token` a role, and a rate other than the role's own.
     pub fn new(token: &str, role: Role, rate: Option<NonZeroU32>) -> Self {
-        Self { role, rate, expires: None, sha256: sha256(token) }
+        Self {
+            role,
+            rate,
+            expires: None,
+            sha256: sha256(token),
+            public_key: binding::public_key(token),
+        }
     }
 
     /// How many requests a second it may make at each copy, if that is limited.

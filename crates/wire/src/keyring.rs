@@ -67,6 +67,11 @@ impl Keyring {
         Editions { used: self.used.number, also: self.also.as_ref().map(|also| also.number) }
     }
 
+    /// The [realm](NodePublic::realm) of each key of our own that is trusted, after its edition.
+    pub fn realms(&self) -> impl Iterator<Item = (u32, u64)> {
+        self.trusted().map(|edition| (edition.number, edition.nodes[&self.us].realm()))
+    }
+
     /// Signs `message` as this node.
     pub fn sign(&self, message: &[u8]) -> Signature {
         self.used.secret.sign(message)

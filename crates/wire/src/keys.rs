@@ -150,6 +150,13 @@ pub struct NodePublic {
     exchange: [u8; 32],
 }
 
+impl NodePublic {
+    /// A number that stands for this key, and that nobody could know before it was made.
+    pub fn realm(&self) -> u64 {
+        u64::from_be_bytes(*self.signing.0.first_chunk().expect("a key has 32 bytes"))
+    }
+}
+
 /// Whom the nodes of one line trust.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -117,8 +117,15 @@ impl Credentials {
 
     fn adapter_of(&self, copy: &Process, kind: AdapterKind, binary: &Path) -> Process {
         let (id, kind) = (kind.name_at(&copy.id), Kind::Adapter(kind));
-        let mut adapter =
-            Process { kind, id, http: None, opcua: None, authority: None, ..copy.clone() };
+        let mut adapter = Process {
+            kind,
+            id,
+            http: None,
+            opcua: None,
+            authority: None,
+            realm: None,
+            ..copy.clone()
+        };
         adapter.locate(&copy.plant_dir(&self.dir), binary);
         self.manifest.process(&adapter.process_id()).cloned().unwrap_or(adapter)
     }
@@ -164,7 +171,7 @@ impl Credentials {
         Ok(())
     }
 
-    fn list_in_shares(&self) -> Result<()> {
+    pub(super) fn list_in_shares(&self) -> Result<()> {
         for host in self.manifest.nodes().map(|node| node.address).filter(|_| is_split(&self.dir)) {
             let dir = share_dir(&self.dir, host);
             let own = self.manifest.processes.iter().filter(|process| process.address == host);

@@ -80,6 +80,17 @@ impl Credentials {
         paths.try_for_each(|path| files::write_public(path, text.as_bytes()))
     }
 
+    /// Brings the copies' realms up to date in every manifest.
+    fn note_realms(&mut self) -> Result<()> {
+        let before = self.manifest.clone();
+        self.manifest.note_realms(&self.dir)?;
+        if self.manifest != before {
+            self.list_in_shares()?;
+            self.manifest.save(&self.dir)?;
+        }
+        Ok(())
+    }
+
     fn distribute(&self) -> Result<()> {
         let Some(command) = &self.distribute else { return Ok(()) };
         let status = Command::new("sh").args(["-c", command]).status()?;

@@ -93,6 +93,8 @@ impl Credentials {
     }
 
     fn replace_own_token(&mut self, name: &str) -> Result<()> {
+        // A plant that an earlier release made needs them from now on.
+        self.note_realms()?;
         let token = provision::new_api_token();
         let grant = Grant::new(&token, Role::Engineer, None);
         let changed = self.set_grant(&self.manifest.lines(), name, Some(&grant));

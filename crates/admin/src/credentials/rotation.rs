@@ -150,7 +150,8 @@ impl Credentials {
             let mut old = self.public_keys(line)?;
             let new = old.also.take().context("another edition has gone from the public keys")?;
             self.publish_keys(line, &PublicKeys { also: Some(old.into()), ..*new })
-        })
+        })?;
+        self.note_realms()
     }
 
     fn retire(&self, line: &str) -> Result<()> {

@@ -25,7 +25,7 @@ impl Credentials {
     /// Makes a token that is good on these lines once it has been [spread](Self::spread). It is kept
     /// nowhere, so this is its only showing.
     pub fn add_token(
-        &self,
+        &mut self,
         lines: &[&str],
         name: &str,
         role: Role,
@@ -44,6 +44,8 @@ impl Credentials {
                 "{line} has a token for {name}: revoke it first, or choose another name"
             );
         }
+        // A plant that an earlier release made needs them from now on.
+        self.note_realms()?;
         let token = provision::new_api_token();
         let mut grant = Grant::new(&token, role, rate);
         grant.expires = expires;

@@ -171,6 +171,7 @@ fn write_plant(dir: &Path, lines: &[LineFile], binary: &Path, all_tls: bool) -> 
         |copy: &Process| copy.http.is_some() && (all_tls || !copy.address.is_loopback());
     credentials::certify(dir, &mut processes, needs_tls)?;
     let mut manifest = Manifest { token, console: String::new(), processes };
+    manifest.note_realms(dir)?;
     manifest.renew_console_link(dir)?;
     files::write_public(&plant.directory(), &serde_json::to_vec_pretty(&manifest.directory())?)?;
     manifest.save(dir)?;

@@ -1,16 +1,19 @@
-//! One request to one copy, never repeated.
+//! One request to one copy, never repeated if it may have had an effect.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use baton_lease::{Pass, Petition, Token};
-use reqwest::{Method, RequestBuilder, Response};
+use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::json;
 
 use super::Watch;
+use super::bearer::Bearer;
+use crate::binding::Audience;
 use crate::{
     ActionAnswer, ActionRequest, Catalog, PATIENCE_HEADER, Problem, RELAYED_HEADER, Readings,
     Status, WatchRequest, Written, tls,
@@ -22,6 +25,9 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(4);
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The many connections that an outage leaves behind must not pile up as open files.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A copy refuses a change that has waited for longer, so it must not be made to look new.
+const REPEAT_WITHIN: Duration = Duration::from_secs(1);
 
 /// Why a request brought no answer to use.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -82,6 +88,8 @@ pub struct Endpoint {
     pub authority: String,
     /// The address to send from, if it matters.
     pub from: Option<IpAddr>,
+    /// Whom to [bind](crate::binding) tokens to. Without it they are shown whole.
+    pub audience: Option<Audience>,
 }
 
 /// A client of one copy. Clones share their connections, which are kept alive.
@@ -90,7 +98,7 @@ pub struct CopyClient {
     http: reqwest::Client,
     id: String,
     root: String,
-    token: String,
+    bearer: Arc<Bearer>,
     timeout: Duration,
     relayed: Option<String>,
     patience: Option<Duration>,
@@ -99,7 +107,7 @@ pub struct CopyClient {
 impl CopyClient {
     /// A client of `copy`, which shows it `token`.
     pub fn new(copy: impl Into<Endpoint>, token: &str) -> Self {
-        let Endpoint { id, root, authority, from } = copy.into();
+        let Endpoint { id, root, authority, from, audience } = copy.into();
         let http = reqwest::Client::builder()
             .tls_backend_preconfigured(tls::client(&authority))
             .local_address(from)
@@ -109,8 +117,8 @@ impl CopyClient {
             .pool_idle_timeout(IDLE_TIMEOUT)
             .build()
             .expect("it loads nothing from the system");
-        let (token, timeout) = (token.into(), DEFAULT_TIMEOUT);
-        Self { http, id, root, token, timeout, relayed: None, patience: None }
+        let (bearer, timeout) = (Bearer::new(token, audience).into(), DEFAULT_TIMEOUT);
+        Self { http, id, root, bearer, timeout, relayed: None, patience: None }
     }
 
     /// The same client, giving up on each request after `timeout`.
@@ -159,7 +167,7 @@ impl CopyClient {
 
     /// Begins to watch points. The timeout covers only that beginning.
     pub async fn watch(&self, request: &WatchRequest) -> Result<Watch, Error> {
-        let begin = answer(self.untimed(Method::POST, "/v1/watch").json(request));
+        let begin = self.answer(self.untimed(Method::POST, "/v1/watch").json(request));
         let begun = tokio::time::timeout(self.timeout, begin).await;
         begun.map_err(|elapsed| Error::NoAnswer(elapsed.to_string()))?.map(Watch::new)
     }
@@ -197,13 +205,13 @@ impl CopyClient {
 
     /// The copy's metrics, as Prometheus text.
     pub async fn metrics(&self) -> Result<String, Error> {
-        let body = send(self.request(Method::GET, "/metrics")).await?;
+        let body = self.send(self.request(Method::GET, "/metrics")).await?;
         Ok(String::from_utf8_lossy(&body).into_owned())
     }
 
     /// Any `GET` that answers in JSON.
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
-        parse(&send(self.request(Method::GET, path)).await?)
+        parse(&self.send(self.request(Method::GET, path)).await?)
     }
 
     /// Any call that takes and answers JSON.
@@ -213,7 +221,7 @@ impl CopyClient {
         path: &str,
         body: &impl Serialize,
     ) -> Result<T, Error> {
-        parse(&send(self.request(method, path).json(body)).await?)
+        parse(&self.send(self.request(method, path).json(body)).await?)
     }
 
     fn request(&self, method: Method, path: &str) -> RequestBuilder {
@@ -221,30 +229,42 @@ impl CopyClient {
     }
 
     fn untimed(&self, method: Method, path: &str) -> RequestBuilder {
-        let request = self.http.request(method, format!("{}{path}", self.root));
-        let mut request = request.bearer_auth(&self.token);
+        let mut request = self.http.request(method, format!("{}{path}", self.root));
         if let Some(patience) = self.patience {
             request = request.header(PATIENCE_HEADER, patience.as_millis().to_string());
         }
         self.relayed.iter().fold(request, |request, value| request.header(RELAYED_HEADER, value))
     }
-}
 
-async fn send(request: RequestBuilder) -> Result<Vec<u8>, Error> {
-    Ok(answer(request).await?.bytes().await?.into())
-}
-
-/// A response that reports success, with its body still unread.
-async fn answer(request: RequestBuilder) -> Result<Response, Error> {
-    let response = request.send().await?;
-    let status = response.status();
-    if status.is_success() {
-        return Ok(response);
+    async fn send(&self, request: RequestBuilder) -> Result<Vec<u8>, Error> {
+        Ok(self.answer(request).await?.bytes().await?.into())
     }
-    let body = response.bytes().await?;
-    let detail =
-        parse(&body).map_or_else(|_| status.to_string(), |problem: Problem| problem.detail);
-    Err(Error::Refused { status: status.as_u16(), detail })
+
+    /// A response that reports success, with its body still unread.
+    async fn answer(&self, request: RequestBuilder) -> Result<Response, Error> {
+        let response = self.authorized(request).await?;
+        let status = response.status();
+        if status.is_success() {
+            return Ok(response);
+        }
+        let body = response.bytes().await?;
+        let detail =
+            parse(&body).map_or_else(|_| status.to_string(), |problem: Problem| problem.detail);
+        Err(Error::Refused { status: status.as_u16(), detail })
+    }
+
+    /// Asks a second time if the copy has refused the token for a realm that it has left.
+    async fn authorized(&self, request: RequestBuilder) -> Result<Response, Error> {
+        let (again, shown, began) = (request.try_clone(), self.bearer.shown(), Instant::now());
+        let response = request.bearer_auth(&shown).send().await?;
+        self.bearer.hear(&response);
+        if response.status() != StatusCode::UNAUTHORIZED || self.bearer.shown() == shown {
+            return Ok(response);
+        }
+        let again = again.filter(|_| began.elapsed() < REPEAT_WITHIN);
+        let again = again.ok_or_else(|| Error::NotSent("the copy has a new key".into()))?;
+        Ok(again.bearer_auth(self.bearer.shown()).send().await?)
+    }
 }
 
 pub(super) fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Error> {

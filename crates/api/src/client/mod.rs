@@ -1,5 +1,6 @@
 //! The HTTP client: [`CopyClient`] asks one copy once.
 
+mod bearer;
 mod copy;
 mod watch;
 

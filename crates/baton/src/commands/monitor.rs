@@ -1,12 +1,12 @@
 //! `baton monitor`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Result;
-use baton_admin::credentials::Role;
+use baton_admin::credentials::{Credentials, Role};
 use baton_admin::files;
-use baton_admin::manifest::Process;
+use baton_admin::manifest::{Manifest, Process};
 use serde_json::{Value, json};
 
 use crate::print::{self, Format};
@@ -19,7 +19,7 @@ const DASHBOARD: &str = include_str!("../../../../monitoring/dashboard.json");
 pub struct Args {
     /// Where to write prometheus.yml and what goes with it
     out: PathBuf,
-    /// The name of the viewer's token that is made for Prometheus, unless OUT has one
+    /// The name of the viewer's token that is made for Prometheus on each line, unless OUT has one
     #[arg(long, default_value = "prometheus")]
     name: String,
     /// How often Prometheus is to ask
@@ -32,24 +32,17 @@ pub struct Args {
 }
 
 pub fn run(Args { out, name, every, target, format }: Args) -> Result<ExitCode> {
-    let (credentials, lines) = target.open()?;
-    let lines: Vec<_> = lines.iter().map(String::as_str).collect();
-    let copies: Vec<_> =
-        lines.iter().flat_map(|line| credentials.manifest().copies(line)).collect();
+    let (mut credentials, lines) = target.open()?;
+    let manifest = credentials.manifest().clone();
+    let copies: Vec<_> = lines.iter().flat_map(|line| manifest.copies(line)).collect();
     let every = format!("{}ms", every.as_millis());
-    let mut job = json!({
-        "job_name": "baton",
-        "authorization": { "credentials_file": "token" },
-        "static_configs": copies.iter().filter_map(|copy| scrape_target(copy)).collect::<Value>(),
-    });
     if let Some(authority) = copies.iter().find_map(|copy| copy.authority.as_ref()) {
         files::write_public(&out.join("authority.pem"), authority.as_bytes())?;
-        job["tls_config"] = json!({ "ca_file": "authority.pem" });
     }
     let config = json!({
         "global": { "scrape_interval": every, "evaluation_interval": every },
         "rule_files": ["alerts.yml"],
-        "scrape_configs": [job],
+        "scrape_configs": lines.iter().map(|line| job(&manifest, line)).collect::<Value>(),
     });
     // JSON is YAML too.
     let config = format!("{config:#}\n");
@@ -58,14 +51,7 @@ pub fn run(Args { out, name, every, target, format }: Args) -> Result<ExitCode> 
     {
         files::write_public(&out.join(file), text.as_bytes())?;
     }
-    if !out.join("token").exists() {
-        let token = credentials.add_token(&lines, &name, Role::Viewer, None, None)?;
-        files::write_private(&out.join("token"), token.as_bytes())?;
-        credentials.spread()?;
-        if credentials.needs_distributing() {
-            print::warning("a host accepts the token once its share has been copied there");
-        }
-    }
+    provide_tokens(&mut credentials, &lines, &name, &out)?;
     let shown = out.display();
     let text = format!(
         "Run `prometheus --config.file {shown}/prometheus.yml`, and import {shown}/dashboard.json \
@@ -75,9 +61,48 @@ pub fn run(Args { out, name, every, target, format }: Args) -> Result<ExitCode> 
     Ok(ExitCode::SUCCESS)
 }
 
+/// Prometheus shows its token whole, so each line gets one that is good nowhere else.
+fn provide_tokens(
+    credentials: &mut Credentials,
+    lines: &[String],
+    name: &str,
+    out: &Path,
+) -> Result<()> {
+    let lacking: Vec<_> =
+        lines.iter().filter(|line| !out.join(token_file(line)).exists()).collect();
+    if lacking.is_empty() {
+        return Ok(());
+    }
+    for line in lacking {
+        let token = credentials.add_token(&[line], name, Role::Viewer, None, None)?;
+        files::write_private(&out.join(token_file(line)), token.as_bytes())?;
+    }
+    if credentials.needs_distributing() {
+        print::warning("a host accepts the token once its share has been copied there");
+    }
+    credentials.spread()
+}
+
+fn token_file(line: &str) -> String {
+    format!("tokens/{line}")
+}
+
+fn job(manifest: &Manifest, line: &str) -> Value {
+    let mut job = json!({
+        "job_name": format!("baton-{line}"),
+        "authorization": { "credentials_file": token_file(line) },
+        "static_configs": manifest.copies(line).filter_map(scrape_target).collect::<Value>(),
+    });
+    if manifest.copies(line).any(|copy| copy.authority.is_some()) {
+        job["tls_config"] = json!({ "ca_file": "authority.pem" });
+    }
+    job
+}
+
 /// The labels come from here and not from the copy, so that one that is down has them too.
 fn scrape_target(copy: &Process) -> Option<Value> {
     let (scheme, socket) = copy.http.as_ref()?.split_once("://")?;
-    let labels = json!({ "line": copy.line, "copy": copy.id, "__scheme__": scheme });
+    let labels =
+        json!({ "job": "baton", "line": copy.line, "copy": copy.id, "__scheme__": scheme });
     Some(json!({ "targets": [socket], "labels": labels }))
 }

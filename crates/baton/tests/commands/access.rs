@@ -235,3 +235,27 @@ fn a_secret_is_in_one_private_file_and_in_no_log() {
         assert_eq!(fs::metadata(holders[0]).unwrap().permissions().mode() & 0o777, 0o600);
     }
 }
+
+#[test]
+fn every_call_without_a_good_token_gets_401() {
+    let plant = Plant::start("");
+    let document: Value = block_on(plant.client("a").get("/openapi.json")).unwrap();
+    let token = plant.site.manifest().token;
+    let realm = plant.process("a").realm.as_ref().unwrap();
+    // All that a host knows of a token.
+    let listed =
+        fs::read_to_string(plant.site.path("plant/lines/line-01/api-tokens.toml")).unwrap();
+    let digest = listed.split("sha256 = \"").nth(1).unwrap().split('"').next().unwrap();
+    let forged = format!("{digest}.{realm}.{}", "0".repeat(128));
+    let headers =
+        ["", &token[1..], digest, &forged].map(|it| format!("authorization: Bearer {it}"));
+    for (path, calls) in document["paths"].as_object().unwrap() {
+        let method = calls.as_object().unwrap().keys().next().unwrap().to_uppercase();
+        let path = path.replace(['{', '}'], "");
+        for header in &headers {
+            let request = format!("{method} {path} HTTP/1.1\r\n{header}\r\n\r\n");
+            let (_, answer) = exchange(plant.socket("a"), &request);
+            assert!(answer.starts_with("HTTP/1.1 401"), "{request}{answer}");
+        }
+    }
+}

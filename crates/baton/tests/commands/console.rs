@@ -52,6 +52,11 @@ fn a_link_signs_in_once_whatever_has_restarted_and_holds_no_token() {
 }
 
 #[test]
+fn the_console_shows_its_token_whole_to_no_copy_but_the_one_that_served_it() {
+    in_chromium("binding");
+}
+
+#[test]
 fn a_stranger_sees_nothing_and_a_viewer_changes_nothing() {
     in_chromium("stranger");
 }

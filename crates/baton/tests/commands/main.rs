@@ -39,5 +39,6 @@ mod shares;
 mod sign_in;
 mod slow_links;
 mod sparkplug;
+mod stolen_hosts;
 mod stories;
 mod up;

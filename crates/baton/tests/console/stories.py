@@ -180,6 +180,18 @@ def links(plant, page):
     assert plant.manifest["token"] not in plant.manifest["console"] + saved_for_later + page.url
 
 
+def binding(plant, page):
+    shown = []
+    page.on("request", lambda request: shown.append((request.url, request.headers.get("authorization"))))
+    page.reload()
+    expect(page.get_by_text("Live from copy")).to_be_visible()
+    for name in "bc":
+        with page.expect_response(lambda answer: answer.ok and answer.url == plant.nodes[name]["http"] + "/v1/overview"):
+            pass
+    whole = {url for url, header in shown if plant.manifest["token"] in (header or "")}
+    assert all(url.startswith(plant.nodes["a"]["http"] + "/") for url in whole), whole
+
+
 def stranger(plant, page):
     page.goto(plant.nodes["b"]["http"] + "/")
     page.get_by_label("Token").fill("wrong")

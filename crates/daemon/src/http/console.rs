@@ -6,8 +6,8 @@ use axum::Router;
 use axum::extract::Request;
 use axum::http::header::{
     ACCESS_CONTROL_ALLOW_HEADERS, ACCESS_CONTROL_ALLOW_METHODS, ACCESS_CONTROL_ALLOW_ORIGIN,
-    ACCESS_CONTROL_MAX_AGE, ACCESS_CONTROL_REQUEST_METHOD, CACHE_CONTROL, CONTENT_SECURITY_POLICY,
-    CONTENT_TYPE, ORIGIN, X_CONTENT_TYPE_OPTIONS,
+    ACCESS_CONTROL_EXPOSE_HEADERS, ACCESS_CONTROL_MAX_AGE, ACCESS_CONTROL_REQUEST_METHOD,
+    CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, ORIGIN, X_CONTENT_TYPE_OPTIONS,
 };
 use axum::http::{HeaderValue, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
@@ -24,7 +24,7 @@ macro_rules! embedded {
 const FILES: &[(&str, &str)] = &embedded! {
     "dom.js" "format.js" "icon.svg" "index.html" "main.js" "worker.js"
     "style/base.css" "style/line.css" "style/loops.css" "style/plant.css"
-    "model/alarms.js" "model/api.js" "model/line.js" "model/live.js"
+    "model/alarms.js" "model/api.js" "model/binding.js" "model/line.js" "model/live.js"
     "model/orders.js" "model/plant.js" "model/tasks.js"
     "views/alarms.js" "views/faceplates.js" "views/frame.js" "views/holders.js"
     "views/line.js" "views/loops.js" "views/outage.js" "views/plant.js"
@@ -68,7 +68,9 @@ pub async fn allow_other_origins(
         true => (StatusCode::NO_CONTENT, leave).into_response(),
         false => router.call(request).await?,
     };
-    response.headers_mut().insert(ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"));
+    for name in [ACCESS_CONTROL_ALLOW_ORIGIN, ACCESS_CONTROL_EXPOSE_HEADERS] {
+        response.headers_mut().insert(name, HeaderValue::from_static("*"));
+    }
     Ok(response)
 }
 

@@ -13,6 +13,7 @@ use axum::Router;
 use axum::http::header::CONNECTION;
 use axum::http::{HeaderValue, StatusCode};
 use baton_api::Problem;
+use baton_api::binding::REALM_HEADER;
 use baton_files::disk::read_secret;
 use baton_files::tls;
 use baton_node::copy::{Service, TurnedAway};
@@ -146,7 +147,7 @@ async fn visit(
     service: Service,
 ) {
     let connection = stream.1.clone();
-    let Some(tls) = tls else { return converse(stream, connection, router).await };
+    let Some(tls) = tls else { return converse(stream, connection, router, service).await };
     let mut first = [0];
     if stream.0.peek(&mut first).await.is_ok_and(|length| length > 0) && first != [HANDSHAKE] {
         service.count_refusal(TurnedAway::NoTls);
@@ -156,7 +157,7 @@ async fn visit(
     // Boxed, or every plain connection would carry the memory of a TLS session.
     Box::pin(async {
         if let Ok(stream) = TlsAcceptor::from(tls).accept(stream).await {
-            converse(stream, connection, router).await;
+            converse(stream, connection, router, service).await;
         }
     })
     .await;
@@ -166,10 +167,12 @@ async fn converse(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     connection: Arc<Connection>,
     router: Router,
+    service: Service,
 ) {
     let answer = hyper::service::service_fn(|mut request| {
         request.extensions_mut().insert(connection.clone());
         allow_other_origins(request, router.clone()).map_ok(|mut response| {
+            response.headers_mut().insert(REALM_HEADER, service.access().newest_realm().into());
             if connection.is_late() {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }

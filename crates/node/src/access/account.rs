@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::allowance::Allowance;
-use super::{Grant, Role};
+use super::{Digest, Grant, Role};
 
 /// Enough to read every point of a full line by name. It is also the most that one token's large
 /// requests may add up to, from before they are read until their answers have left.
@@ -34,12 +34,16 @@ pub(super) struct Account {
     connections: Arc<Semaphore>,
     memory: Arc<Semaphore>,
     watching: Arc<Semaphore>,
+    /// The digest of the last binding that was found good, which spares checking its signature again.
+    pub last_bound: Mutex<Option<Digest>>,
 }
 
 /// Someone who has shown a token.
 #[derive(Clone)]
 pub struct Caller {
     pub(super) account: Arc<Account>,
+    /// The realm that its token was bound to, if it was not shown whole.
+    pub(super) realm: Option<u64>,
     /// Where the request came from.
     pub from: IpAddr,
 }
@@ -50,7 +54,7 @@ impl Account {
         let connections = if allowance.is_some() { CONNECTIONS } else { CONNECTIONS_WITHOUT_RATE };
         let [connections, memory, watching] =
             [connections, MAX_BODY, WATCHING].map(|share| Arc::new(Semaphore::new(share)));
-        Self { name, grant, allowance, connections, memory, watching }
+        Self { name, grant, allowance, connections, memory, watching, last_bound: Mutex::default() }
     }
 }
 
@@ -58,7 +62,7 @@ impl Caller {
     /// A caller for tests.
     pub fn example(role: Role) -> Self {
         let account = Account::new(role.to_string(), Grant::new("", role, None));
-        Self { account: Arc::new(account), from: [127, 0, 0, 1].into() }
+        Self { account: Arc::new(account), realm: None, from: [127, 0, 0, 1].into() }
     }
 
     /// The name of its token.

@@ -12,10 +12,12 @@ use std::time::SystemTime;
 
 use anyhow::Result;
 pub use baton_api::Role;
+use baton_api::binding::{Audience, BoundToken};
 use baton_files::disk::{DataDir, read_text};
 use baton_files::tokens::{ApiTokens, Digest, Grant, sha256};
 use baton_model::{Line, PointId};
 use baton_os::clock;
+use baton_wire::Keyring;
 
 use self::account::Account;
 pub use self::account::{Caller, MAX_BODY};
@@ -31,6 +33,9 @@ struct Accounts {
 /// The tokens that a copy accepts at this moment.
 pub struct Access {
     accounts: Live<Accounts>,
+    keys: Live<Keyring>,
+    /// The names of our line and of this copy.
+    names: (String, String),
     /// Takes the console's one-time codes.
     pub sign_in: SignIn,
     /// Sorted.
@@ -46,22 +51,33 @@ impl Access {
             Ok(last.clone())
         })?;
         let sign_in = SignIn::new(node, changes_dir, data)?;
-        Ok(Self { accounts, sign_in, engineers_points: engineers_points(&node.line) })
+        let (keys, names) = (node.keys.clone(), (node.line.name.clone(), node.name().to_owned()));
+        Ok(Self { accounts, keys, names, sign_in, engineers_points: engineers_points(&node.line) })
     }
 
-    /// Whose `token` is, if it is good.
+    /// Whose token this is, if it is good. It may be whole, or bound to this copy.
     pub fn authenticate(&self, token: &str, from: IpAddr) -> Option<Caller> {
-        Some(Caller { account: self.account(&sha256(token))?, from })
+        let (account, realm) = self.identify(token)?;
+        Some(Caller { account, realm, from }).filter(|caller| self.role_of(caller).is_some())
     }
 
-    /// When a token expires or expired, if it is ours and has a limit.
+    /// When a token expired, if it is ours and has.
     pub fn expiry_of(&self, token: &str) -> Option<SystemTime> {
-        self.accounts.load().by_digest.get(&sha256(token))?.grant.expires
+        self.identify(token)?.0.grant.expires.filter(|&expires| expires <= clock::wall())
     }
 
-    /// The caller's role, unless its token has been revoked or has expired since it was shown.
+    /// The caller's role, unless its token has been revoked or has expired since it was shown, or
+    /// was bound to a key that this copy has no more.
     pub fn role_of(&self, caller: &Caller) -> Option<Role> {
-        self.account(&caller.account.grant.sha256).map(|account| account.grant.role)
+        let grant = &self.account(&caller.account.grant.sha256)?.grant;
+        let is_ours = |realm| self.keys.load().realms().any(|(_, ours)| ours == realm);
+        let is_in_time = grant.expires.is_none_or(|expires| clock::wall() < expires);
+        (is_in_time && caller.realm.is_none_or(is_ours)).then_some(grant.role)
+    }
+
+    /// The realm that clients should bind their tokens to.
+    pub fn newest_realm(&self) -> u64 {
+        self.keys.load().realms().max().expect("a node has a key").1
     }
 
     /// The [fingerprint](ApiTokens::fingerprint) of the tokens that are in force.
@@ -77,9 +93,25 @@ impl Access {
         }
     }
 
+    /// A token's account, and the realm that it is bound to, whether or not those are still good.
+    fn identify(&self, token: &str) -> Option<(Arc<Account>, Option<u64>)> {
+        let digest = sha256(token);
+        let Some(bound) = BoundToken::parse(token) else {
+            return Some((self.account(&digest)?, None));
+        };
+        let account = self.account(&bound.digest)?;
+        let mut last_bound = account.last_bound.lock().expect("a panic ends the process");
+        if *last_bound != Some(digest) {
+            let (line, copy) = self.names.clone();
+            let audience = Audience { line, copy, realm: bound.realm };
+            bound.is_for(&audience, account.grant.public_key.as_ref()?).then_some(())?;
+            *last_bound = Some(digest);
+        }
+        Some((account.clone(), Some(bound.realm)))
+    }
+
     fn account(&self, digest: &Digest) -> Option<Arc<Account>> {
-        let account = self.accounts.load().by_digest.get(digest)?.clone();
-        account.grant.expires.is_none_or(|expires| clock::wall() < expires).then_some(account)
+        self.accounts.load().by_digest.get(digest).cloned()
     }
 }
 

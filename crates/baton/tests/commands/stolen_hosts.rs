@@ -1,0 +1,89 @@
+//! What someone who has one copy's host can do with what clients show it.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::net::TcpListener;
+use std::time::Duration;
+
+use baton_admin::client::{CopyClient, Endpoint, Error, WatchRequest};
+use baton_admin::manifest::ProcessId;
+use baton_known::still_fails;
+
+use crate::harness::{Plant, RECIPE, block_on, eventually, peer};
+
+/// A client that shows a copy just these words.
+fn showing(plant: &Plant, line: &str, copy: &str, words: &str) -> CopyClient {
+    let copy = plant.supervisor.manifest().process(&ProcessId::new(line, copy)).unwrap();
+    CopyClient::new(Endpoint { audience: None, ..copy.into() }, words)
+}
+
+fn is_accepted(client: &CopyClient) -> bool {
+    match block_on(client.status()) {
+        Ok(_) => true,
+        Err(Error::Refused { status: 401, .. }) => false,
+        Err(error) => panic!("{error}"),
+    }
+}
+
+/// Answers in the place of copy c of the first line, and gives what `baton status` shows it.
+fn overhear_a_command(plant: &Plant) -> String {
+    plant.kill(&["c"]);
+    let thief = eventually(|| TcpListener::bind(plant.socket("c")).map_err(|it| it.to_string()));
+    let _command = plant.site.spawn("status");
+    let mut head = BufReader::new(thief.accept().unwrap().0).lines().map(Result::unwrap);
+    head.find_map(|line| Some(line.strip_prefix("authorization: Bearer ")?.to_owned())).unwrap()
+}
+
+#[test]
+fn what_a_command_shows_one_copy_opens_no_other_and_nothing_after_a_rotation() {
+    let plant = Plant::start("--lines 2");
+    let shown = overhear_a_command(&plant);
+    plant.restart(&["c"]);
+    plant.site.wait_for_health("healthy");
+    for (line, copy) in [("line-02", "c"), ("line-01", "a")] {
+        assert!(!is_accepted(&showing(&plant, line, copy, &shown)), "it opens {line}/{copy}");
+    }
+
+    let at_c = || showing(&plant, "line-01", "c", &shown);
+    block_on(async {
+        let request = WatchRequest { points: vec![RECIPE.into()], every_ms: None };
+        let mut watch = at_c().watch(&request).await.unwrap();
+        plant.site.ok("rotate --line 1");
+        let until_it_ends = async { while watch.next().await.is_ok() {} };
+        tokio::time::timeout(Duration::from_secs(6), until_it_ends).await.unwrap();
+    });
+    assert!(!is_accepted(&at_c()));
+    // The first has the manifest from before the rotation.
+    assert!(is_accepted(&plant.client("c")));
+    assert!(is_accepted(&showing(&plant, "line-02", "a", &plant.site.manifest().token)));
+}
+
+#[test]
+fn the_token_that_prometheus_shows_one_line_opens_no_other() {
+    let plant = Plant::start("--lines 2");
+    plant.site.ok("monitor watch");
+    let token = fs::read_to_string(plant.site.path("watch/tokens/line-02")).unwrap();
+    let opens = |line| is_accepted(&showing(&plant, line, "a", &token));
+    eventually(|| opens("line-02").then_some(()).ok_or("its own line".into()));
+    assert!(!opens("line-01"));
+}
+
+#[test]
+fn nothing_else_that_a_host_has_had_outlasts_a_rotation() {
+    let plant = Plant::start("--tls");
+    let (site, token) = (&plant.site, plant.site.ok("token add ann --role operator"));
+    let whole = || showing(&plant, "line-01", "c", token.trim());
+    eventually(|| is_accepted(&whole()).then_some(()).ok_or("the new token".into()));
+    fs::copy(site.path("plant/lines/line-01/c/tls.pem"), site.path("stolen.pem")).unwrap();
+    site.ok("rotate");
+
+    still_fails("whole-token-outlasts-a-rotation", "still works", || {
+        assert!(!is_accepted(&whole()), "a token that the host has seen still works");
+    });
+    still_fails("old-certificate-outlasts-a-rotation", "still vouches", || {
+        let mut verify = peer("openssl");
+        verify.args(["verify", "-CAfile", "plant/authority.pem", "stolen.pem"]);
+        let verdict = verify.current_dir(site.path("")).output().unwrap().status;
+        assert!(!verdict.success(), "the authority still vouches for the old certificate");
+    });
+}
