@@ -40,5 +40,6 @@ mod sign_in;
 mod slow_links;
 mod sparkplug;
 mod stolen_hosts;
+mod stopping;
 mod stories;
 mod up;

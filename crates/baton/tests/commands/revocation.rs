@@ -2,10 +2,14 @@
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
+use std::time::{Duration, Instant};
 
 use baton_admin::client::CopyClient;
 
 use crate::harness::{Plant, RECIPE, Remote, block_on, eventually};
+
+/// A second for the copy to read the change, and five more.
+const STREAMS_END_WITHIN: Duration = Duration::from_secs(6);
 
 /// The lines of a watch, begun on a connection that another token has used.
 fn watch_after(plant: &Plant, first: &str, watcher: &str) -> impl Iterator<Item = String> + use<> {
@@ -16,7 +20,8 @@ fn watch_after(plant: &Plant, first: &str, watcher: &str) -> impl Iterator<Item 
     write!(stream, "POST /v1/watch HTTP/1.1\r\n{head}\r\n\r\n{body}").unwrap();
     let mut lines = BufReader::new(stream).lines().map_while(Result::ok);
     assert!(lines.any(|line| line.starts_with("data:")));
-    lines
+    // A chunk of no length ends the answer.
+    lines.take_while(|line| line != "0")
 }
 
 #[test]
@@ -27,6 +32,8 @@ fn a_watch_ends_with_its_own_token_whoever_used_its_connection_before() {
     let anns = watch_after(&plant, bob.trim(), ann.trim());
     let bobs = watch_after(&plant, ann.trim(), bob.trim());
     plant.site.ok("token revoke ann");
+    let revoked = Instant::now();
+    assert!(block_on(CopyClient::new(plant.process("a"), ann.trim()).status()).is_err());
 
     let shows = |mut lines, value: f64| {
         assert!(block_on(plant.client("a").write(&[(RECIPE, value)])).unwrap().saved);
@@ -34,7 +41,7 @@ fn a_watch_ends_with_its_own_token_whoever_used_its_connection_before() {
         Iterator::any(&mut lines, |line: String| line.contains(&wanted))
     };
     assert!(!shows(anns, 73.25), "ann saw what was written after her token was revoked");
-    // Her connection has now been closed, and so his would have been.
+    assert!(revoked.elapsed() < STREAMS_END_WITHIN, "{:?}", revoked.elapsed());
     assert!(shows(bobs, 74.25));
 }
 
