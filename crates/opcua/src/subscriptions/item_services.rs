@@ -80,8 +80,7 @@ impl Subscriptions {
             if !Usage::of(&item).fits_in(room) {
                 item.shorten_queue();
             }
-            require(Usage::of(&item).fits_in(room), StatusCode::BadTooManyMonitoredItems)?;
-            room -= Usage::of(&item);
+            require(room.take(Usage::of(&item)), StatusCode::BadTooManyMonitoredItems)?;
             if let Source::Point { round, .. } = &mut item.source {
                 *round = self.audience(&session).next_round();
             }
@@ -156,6 +155,7 @@ impl Subscriptions {
         request: SetTriggeringRequest,
         now: Instant,
     ) -> Result<SetTriggeringResponse> {
+        let mut room = self.room(session);
         let subscription = self.get(session, request.subscription_id, now)?;
         let trigger = request.triggering_item_id;
         subscription.item(trigger)?;
@@ -165,7 +165,9 @@ impl Subscriptions {
             remove_results: each(removed.unwrap_or_default(), |id| {
                 subscription.unlink(trigger, id)
             }),
-            add_results: each(added.unwrap_or_default(), |id| subscription.link(trigger, id)),
+            add_results: each(added.unwrap_or_default(), |id| {
+                subscription.link(trigger, id, &mut room)
+            }),
             ..Default::default()
         })
     }
@@ -178,7 +180,7 @@ impl Subscriptions {
     ) -> Result<DeleteMonitoredItemsResponse> {
         let subscription = self.get(session, request.subscription_id, now)?;
         let ids = operations(request.monitored_item_ids, MOST_NODES)?;
-        let results = each(ids, |id| subscription.remove(id));
+        let results = subscription.remove(ids);
         self.audience(session).next_round();
         let response_header = ResponseHeader::new_good(&request.request_header);
         Ok(DeleteMonitoredItemsResponse { response_header, results, diagnostic_infos: None })
@@ -195,9 +197,8 @@ fn modify_item(
 ) -> Result<(Duration, usize)> {
     let item = subscription.item(id)?;
     let growth = Usage::of_queue(item.weight, settings.queue_size).beyond(Usage::of(item));
-    match growth.fits_in(*room) {
-        true => *room -= growth,
-        false => settings.queue_size = item.settings().queue_size,
+    if !room.take(growth) {
+        settings.queue_size = item.settings().queue_size;
     }
     let revised = (settings.interval, settings.queue_size);
     subscription.change(id, now, |item| item.modify(settings)).map(|()| revised)

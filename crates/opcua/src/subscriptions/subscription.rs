@@ -11,6 +11,7 @@ use opcua::types::{
 };
 
 use super::item::Item;
+use super::services::each;
 use super::usage::Usage;
 use super::{LONGEST_INTERVAL, has_come, revise_interval};
 use crate::transport::{Result, require};
@@ -23,7 +24,6 @@ const SHORTEST_LIFETIME: Duration = Duration::from_secs(5);
 const MOST_IN_A_MESSAGE: u32 = 1000;
 /// More than a point's notification takes, encoded.
 const NOTIFICATION_BYTES: usize = 64;
-const LINKS_PER_ITEM: usize = 4;
 
 /// What a client asks of a subscription. The counts are of publishing intervals.
 #[derive(Clone, Copy)]
@@ -96,7 +96,7 @@ impl Subscription {
     }
 
     pub fn usage(&self) -> Usage {
-        self.usage
+        [self.usage, Usage::of_links(self.links.len())].into_iter().sum()
     }
 
     pub fn items(&self) -> impl Iterator<Item = (u32, &Item)> {
@@ -117,11 +117,16 @@ impl Subscription {
         self.change(id, now, |_| ()).expect("it is there");
     }
 
-    pub fn remove(&mut self, id: u32) -> Result<()> {
-        self.usage -= Usage::of(self.item(id)?);
-        self.items.remove(&id);
-        self.ready.remove(&id);
-        Ok(())
+    pub fn remove(&mut self, ids: Vec<u32>) -> Option<Vec<StatusCode>> {
+        let results = each(ids, |id| {
+            self.usage -= Usage::of(self.item(id)?);
+            self.items.remove(&id);
+            self.ready.remove(&id);
+            Ok(())
+        });
+        self.links
+            .retain(|(from, to)| self.items.contains_key(from) && self.items.contains_key(to));
+        results
     }
 
     /// Changes an item, and has it report whatever it then should.
@@ -142,10 +147,9 @@ impl Subscription {
         self.change(id, now, |item| item.set_mode(mode))
     }
 
-    pub fn link(&mut self, trigger: u32, item: u32) -> Result<()> {
+    pub fn link(&mut self, trigger: u32, item: u32, room: &mut Usage) -> Result<()> {
         self.item(item)?;
-        let has_room = self.links.len() < LINKS_PER_ITEM * self.items.len();
-        require(has_room, StatusCode::BadTooManyOperations)?;
+        require(room.take(Usage::of_links(1)), StatusCode::BadTooManyOperations)?;
         self.links.insert((trigger, item));
         Ok(())
     }
@@ -162,8 +166,6 @@ impl Subscription {
     /// `refresh` gives an item its newest value.
     pub fn sample(&mut self, now: Instant, mut refresh: impl FnMut(&mut Item)) {
         let mut triggered = Vec::new();
-        self.links
-            .retain(|(from, to)| self.items.contains_key(from) && self.items.contains_key(to));
         for (&id, item) in &mut self.items {
             refresh(item);
             if item.sample(now) {

@@ -10,6 +10,7 @@ use opcua::types::{
 use super::audience::Audience;
 use super::item::{Item, Settings, Source};
 use super::subscription::{Subscription, Timing};
+use super::usage::Usage;
 use crate::TICK;
 
 const SESSION: u64 = 1;
@@ -113,7 +114,10 @@ fn an_item_that_only_samples_reports_when_its_trigger_changes() {
     let mut story = Story::with(&modes.map(|(mode, id)| (mode, item(id, 1, true))));
     story.pass(&[1.0]);
     assert_eq!(story.changes(), [(1, 1.0, false)]);
-    story.audience.get(SESSION, ID, story.now).unwrap().link(1, 2).unwrap();
+    let (subscription, mut room) =
+        (story.audience.get(SESSION, ID, story.now).unwrap(), Usage::of_links(1));
+    subscription.link(1, 2, &mut room).unwrap();
+    assert_eq!(subscription.link(2, 1, &mut room), Err(StatusCode::BadTooManyOperations));
     story.pass(&[2.0]);
     assert_eq!(story.changes(), [(2, 2.0, false), (1, 2.0, false)]);
 }

@@ -12,6 +12,8 @@ use crate::transport::messages::MOST_NODES;
 const COMMON: Usage = Usage { items: 200_000, places: 1_000_000 };
 /// For all anonymous sessions together, which have only the server's own state to watch.
 pub const ANONYMOUS: Usage = Usage { items: 4096, places: 4096 };
+/// A triggering link is small, but may be followed at every sample.
+const PLACES_OF_A_LINK: usize = 16;
 
 #[derive(Clone, Copy, Default)]
 pub struct Usage {
@@ -27,6 +29,19 @@ impl Usage {
 
     pub fn of_queue(weight: usize, queue_size: usize) -> Self {
         Self { items: weight, places: weight * (queue_size - 1) }
+    }
+
+    pub fn of_links(count: usize) -> Self {
+        Self { items: 0, places: PLACES_OF_A_LINK * count }
+    }
+
+    /// Takes something out of this room, and says whether it could.
+    pub fn take(&mut self, wanted: Self) -> bool {
+        let fits = wanted.fits_in(*self);
+        if fits {
+            *self -= wanted;
+        }
+        fits
     }
 
     /// All that a token may have, on a line of so many points and while the others have what they have.
