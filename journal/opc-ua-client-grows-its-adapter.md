@@ -6,6 +6,8 @@
 
 **Fix.** It no longer has our items. Each request is weighed before it gets there, against its user's share (`weights.rs`, `shares.rs`). It is told nothing of a session that it would keep, and unfinished browsing is counted for each user.
 
+**Tried.** Weighing a request by its bytes was not enough. Three viewers, on 24 connections, sent writes of 460 kB that decoded to half a million empty values each: the adapter grew to 650 MB, and an operator's writes were refused. A request now also weighs what it allocates, from the moment that it is decoded.
+
 **Test.** `a_small_request_for_large_standard_nodes_is_refused`, and the others in `commands/opc_ua_shares.rs`. The slow leak has no test: the code that leaked is no longer called.
 
 **Cost.** A session has 256 continuation points, where it had 5,000. The bound is for each token, at some tens of megabytes for its items and as much for its requests, so many tokens that all misbehave at once can still reach the adapter's limit.

@@ -8,4 +8,4 @@
 
 **Test.** `a_viewers_flood_of_reads_refuses_no_operators_write`.
 
-**Cost.** One token gets at most half of the thread, and has room for two reads of 65,535 points where all shared four.
+**Cost.** One token gets about a quarter of the thread, and has room for two reads of 65,535 points where all shared four.

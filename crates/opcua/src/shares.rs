@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use baton_adapter::lock;
 use opcua::types::StatusCode;
+use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::sleep_until;
 
@@ -18,13 +19,16 @@ const OF_STRANGERS: usize = MOST_NODES / 4;
 const LEAST_WEIGHT: usize = 100;
 /// What the library takes to read a point, and to encode the answer.
 const TIME_OF_A_WEIGHT: Duration = Duration::from_micros(2);
-/// Whoever keeps the thread busy waits as long again, so half of it is left for the others.
-const TIME_OWED: u32 = 2;
-/// What one who has been quiet may take without waiting.
-const BURST: Duration = Duration::from_millis(100);
+/// A token waits out this many times what it takes of the thread, so a few cannot fill it between them.
+pub const OWED_BY_A_USER: u32 = 4;
+/// Every client is a stranger at first, so they get half.
+const OWED_BY_STRANGERS: u32 = 2;
+/// What one who has been quiet may owe without waiting: enough for a read of a whole line.
+const BURST: Duration = Duration::from_millis(600);
 
 pub struct Share {
     size: usize,
+    owed: u32,
     in_hand: Arc<Semaphore>,
     /// The user's connections queue here, so that having many brings it nothing.
     queue: Semaphore,
@@ -33,16 +37,16 @@ pub struct Share {
 
 impl Share {
     pub fn of_a_user() -> Self {
-        Self::new(OF_A_USER)
+        Self::new(OF_A_USER, OWED_BY_A_USER)
     }
 
     pub fn of_strangers() -> Self {
-        Self::new(OF_STRANGERS)
+        Self::new(OF_STRANGERS, OWED_BY_STRANGERS)
     }
 
-    fn new(size: usize) -> Self {
+    fn new(size: usize, owed: u32) -> Self {
         let (in_hand, queue) = (Arc::new(Semaphore::new(size)), Semaphore::new(1));
-        Self { size, in_hand, queue, busy_until: Mutex::new(Instant::now()) }
+        Self { size, owed, in_hand, queue, busy_until: Mutex::new(Instant::now()) }
     }
 
     /// Returns once the time that the user has taken is paid for.
@@ -56,21 +60,54 @@ impl Share {
 
     /// Does work for the user, at its expense.
     pub fn spend<T>(&self, work: impl FnOnce() -> T) -> T {
-        let (began, result) = (Instant::now(), work());
-        self.charge(began.elapsed());
+        let (result, took) = timed(work);
+        self.charge(took);
         result
     }
 
-    /// Makes room for a request, which weighs as much as reading so many points.
+    /// Makes room for a request that is to be worked on, and weighs as much as reading so many points.
     pub fn admit(&self, weight: usize) -> Result<OwnedSemaphorePermit> {
+        let room = self.take_room(weight.max(LEAST_WEIGHT))?;
+        self.charge(TIME_OF_A_WEIGHT * weight as u32);
+        Ok(room)
+    }
+
+    /// Makes room for a request that its connection serves before the next. A small one needs none,
+    /// so a user can always sign in, publish and leave.
+    pub fn hold(&self, weight: usize) -> Result<Option<OwnedSemaphorePermit>> {
+        (weight > LEAST_WEIGHT).then(|| self.take_room(weight)).transpose()
+    }
+
+    fn take_room(&self, weight: usize) -> Result<OwnedSemaphorePermit> {
         require(weight <= self.size, StatusCode::BadTooManyOperations)?;
-        let room = self.in_hand.clone().try_acquire_many_owned(weight.max(LEAST_WEIGHT) as u32);
-        room.inspect(|_| self.charge(TIME_OF_A_WEIGHT * weight as u32))
-            .or(Err(StatusCode::BadServerTooBusy))
+        let room = self.in_hand.clone().try_acquire_many_owned(weight as u32);
+        room.or(Err(StatusCode::BadServerTooBusy))
     }
 
     fn charge(&self, time: Duration) {
         let (mut until, now) = (lock(&self.busy_until), Instant::now());
-        *until = now.checked_sub(BURST).unwrap_or(now).max(*until) + time * TIME_OWED;
+        *until = now.checked_sub(BURST).unwrap_or(now).max(*until) + time * self.owed;
+    }
+}
+
+/// By the processor's time and not the wall's, or a user would pay while the host ran something else.
+pub fn timed<T>(work: impl FnOnce() -> T) -> (T, Duration) {
+    let time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+    let (began, result) = (time(), work());
+    (result, time() - began)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::weights::of_size;
+
+    #[test]
+    fn a_user_can_have_only_one_request_of_half_a_million_empty_values_and_still_small_ones() {
+        let (share, large) = (Share::of_a_user(), of_size(500_000, 500_000));
+        let _first = share.hold(large).unwrap();
+        assert_eq!(share.hold(large).err(), Some(StatusCode::BadServerTooBusy));
+        let _rest = Vec::from_iter(std::iter::from_fn(|| share.admit(1).ok()));
+        assert!(share.hold(of_size(200, 20)).is_ok());
     }
 }

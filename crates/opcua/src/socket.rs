@@ -1,16 +1,19 @@
 //! A socket that carries chunks, and knows how long each may have lain in it.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
 use opcua::types::StatusCode;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 
 use crate::lateness::Arrivals;
 use crate::transport::{Result, chunk};
 
 pub const CLOSED: StatusCode = StatusCode::BadConnectionClosed;
+/// A peer that takes nothing for this long has gone. Its unsent answers must not hold its user's share.
+const STALLED_AFTER: Duration = Duration::from_secs(10);
 
 pub struct Socket {
     stream: TcpStream,
@@ -45,9 +48,13 @@ impl Socket {
         }
     }
 
-    pub async fn send(&mut self, bytes: &[u8]) -> Result<()> {
+    pub async fn send(&mut self, mut bytes: &[u8]) -> Result<()> {
         self.look();
-        self.stream.write_all(bytes).await.or(Err(CLOSED))
+        while !bytes.is_empty() {
+            let sent = timeout(STALLED_AFTER, self.stream.write_buf(&mut bytes)).await;
+            sent.or(Err(CLOSED))?.or(Err(CLOSED))?;
+        }
+        Ok(())
     }
 
     /// Notes that nothing waits to be read, if that is so. A chunk is taken to be as old as the last look.

@@ -20,6 +20,7 @@ pub const MOST_REFERENCES_OF_A_NODE: usize = 1000;
 const MOST_STEPS: usize = 16;
 
 const BYTES_OF_A_WEIGHT: usize = 256;
+const ALLOCATIONS_OF_A_WEIGHT: usize = 4;
 /// A standard node's value or definition, which may be a list of some kilobytes.
 const STANDARD_VALUE: usize = 8;
 /// Either of the standard's two dictionaries of types.
@@ -35,15 +36,20 @@ pub struct Weight {
     pub references_kept: usize,
 }
 
-/// It also refuses what no share could pay for.
+/// What a request takes by merely being held, decoded.
+pub fn of_size(bytes: usize, allocations: usize) -> usize {
+    (bytes / BYTES_OF_A_WEIGHT).max(allocations / ALLOCATIONS_OF_A_WEIGHT)
+}
+
+/// With what it asks for. It also refuses what no share could pay for.
 pub fn of(
     request: &RequestMessage,
-    bytes: usize,
+    size: usize,
     tree: &Tree,
     library: &ServerHandle,
 ) -> Result<Weight> {
     let work = match request {
-        RequestMessage::Browse(request) => return of_browse(request, tree, library),
+        RequestMessage::Browse(request) => return of_browse(request, size, tree, library),
         RequestMessage::BrowseNext(request) => {
             let nodes = request.continuation_points.iter().flatten().count();
             (nodes * MOST_REFERENCES_OF_A_NODE).min(MOST_REFERENCES)
@@ -58,7 +64,7 @@ pub fn of(
         RequestMessage::Write(request) => request.nodes_to_write.iter().flatten().count(),
         _ => 0,
     };
-    Ok(Weight { work: work.max(bytes / BYTES_OF_A_WEIGHT), references_kept: 0 })
+    Ok(Weight { work: work.max(size), references_kept: 0 })
 }
 
 fn of_read(ReadValueId { node_id, attribute_id, .. }: &ReadValueId) -> usize {
@@ -77,7 +83,12 @@ fn of_path(path: &BrowsePath) -> Result<usize> {
     Ok(steps.iter().map(|step| if is_wide(step) { WIDE_STEP } else { STEP }).sum())
 }
 
-fn of_browse(request: &BrowseRequest, tree: &Tree, library: &ServerHandle) -> Result<Weight> {
+fn of_browse(
+    request: &BrowseRequest,
+    size: usize,
+    tree: &Tree,
+    library: &ServerHandle,
+) -> Result<Weight> {
     let core = library.node_managers().get_of_type::<CoreNodeManager>();
     let core = core.ok_or(StatusCode::BadInternalError)?;
     let (standard, types) = (core.address_space().read(), library.type_tree().read());
@@ -96,5 +107,5 @@ fn of_browse(request: &BrowseRequest, tree: &Tree, library: &ServerHandle) -> Re
         require(weight.work <= MOST_REFERENCES, StatusCode::BadTooManyOperations)?;
         ours += tree.find(node_id).map_or(0, |node| tree.count_children(node));
     }
-    Ok(Weight { work: weight.work + ours.min(MOST_REFERENCES), ..weight })
+    Ok(Weight { work: size.max(weight.work + ours.min(MOST_REFERENCES)), ..weight })
 }

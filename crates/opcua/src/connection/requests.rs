@@ -41,7 +41,10 @@ impl Connection<'_> {
     pub(super) async fn answer(&mut self, raw: Request<'_>) -> Result<Option<ResponseMessage>> {
         let (services, share) = (self.services, self.place.share());
         let client = handshake::Client { place: self.place, peer: self.channel.peer().cloned() };
-        Ok(Some(match share.spend(|| messages::decode(raw.body))? {
+        let (request, allocations) = share.spend(|| messages::decode_and_count(raw.body))?;
+        let size = weights::of_size(raw.body.len(), allocations);
+        let held = share.hold(size)?;
+        Ok(Some(match request {
             RequestMessage::GetEndpoints(request) => services.handshake.get_endpoints(&request),
             RequestMessage::FindServers(request) => services.handshake.find_servers(&request),
             RequestMessage::CreateSession(request) => {
@@ -61,7 +64,10 @@ impl Connection<'_> {
                     lock(&services.subscriptions).serve(&session, request, Instant::now())
                 })?
             }
-            request => return self.begin(raw, request).await.map(|()| None),
+            request => {
+                drop(held);
+                return self.begin(raw, request, size).await.map(|()| None);
+            }
         }))
     }
 
@@ -101,13 +107,17 @@ impl Connection<'_> {
     }
 
     /// Begins a request that may wait for the copy, if its user has room for it.
-    async fn begin(&mut self, raw: Request<'_>, request: RequestMessage) -> Result<()> {
+    async fn begin(
+        &mut self,
+        raw: Request<'_>,
+        request: RequestMessage,
+        size: usize,
+    ) -> Result<()> {
         let (services, share, now) = (self.services, self.place.share(), Instant::now());
         let (tree, sessions) = (&services.nodes.tree, &services.handshake.sessions);
         let (caller, token) = (raw.caller, &request.request_header().authentication_token);
         let session = lock(sessions).find(token, self.place.channel_id(), now)?;
-        let weight =
-            share.spend(|| weights::of(&request, raw.body.len(), tree, &services.library))?;
+        let weight = share.spend(|| weights::of(&request, size, tree, &services.library))?;
         let room = share.admit(weight.work)?;
         lock(sessions).keep_references(token, weight.references_kept, now)?;
         match request {

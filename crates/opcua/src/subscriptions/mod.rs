@@ -16,7 +16,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use baton_adapter::{Adapter, lock};
-use opcua::types::{DataValue, DateTime, ServerStatusDataType, StatusCode, Variant};
+use opcua::types::{
+    DataValue, DateTime, ServerStatusDataType, StatusCode, TimestampsToReturn, Variant,
+};
 
 use self::audience::Audience;
 pub use self::audience::MOST_SUBSCRIPTIONS;
@@ -26,6 +28,7 @@ use self::usage::Usage;
 use crate::TICK;
 use crate::feeds::{Feed, Latest};
 use crate::sessions::Session;
+use crate::shares::{OWED_BY_A_USER, timed};
 use crate::transport::messages;
 use crate::users::{self, User};
 
@@ -47,6 +50,8 @@ struct Subscriber {
     audience: Audience,
     /// While it has an item on a point.
     feed: Option<Feed>,
+    /// One with very many items is sampled less often, so that it keeps to its share of the thread.
+    due: Instant,
 }
 
 impl Subscriptions {
@@ -59,12 +64,9 @@ impl Subscriptions {
         self.subscribers.retain(|it| {
             !it.audience.is_empty() && it.user.as_ref().is_none_or(|user| !user.is_revoked())
         });
-        for subscriber in &mut self.subscribers {
-            subscriber.follow_items(&self.adapter);
-            let latest = subscriber.feed.as_ref().map(|feed| lock(&feed.latest));
-            let news =
-                News { latest: latest.as_deref(), service_level, now, time: DateTime::now() };
-            subscriber.audience.sample(now, |item| news.refresh(item));
+        for subscriber in self.subscribers.iter_mut().filter(|it| has_come(it.due, now)) {
+            let ((), took) = timed(|| subscriber.sample(&self.adapter, service_level, now));
+            subscriber.due = now + took * OWED_BY_A_USER;
         }
     }
 
@@ -98,7 +100,12 @@ impl Subscriptions {
         let at = self.subscribers.iter().position(|it| users::are_same(&it.user, &session.user));
         let at = at.unwrap_or_else(|| {
             let user = session.user.clone();
-            self.subscribers.push(Subscriber { user, audience: Audience::default(), feed: None });
+            self.subscribers.push(Subscriber {
+                user,
+                audience: Audience::default(),
+                feed: None,
+                due: Instant::now(),
+            });
             self.subscribers.len() - 1
         });
         &mut self.subscribers[at].audience
@@ -117,6 +124,13 @@ impl Subscriptions {
 }
 
 impl Subscriber {
+    fn sample(&mut self, adapter: &Arc<Adapter>, service_level: u8, now: Instant) {
+        self.follow_items(adapter);
+        let latest = self.feed.as_ref().map(|feed| lock(&feed.latest));
+        let news = News { latest: latest.as_deref(), service_level, now, time: DateTime::now() };
+        self.audience.sample(now, |item| news.refresh(item));
+    }
+
     fn follow_items(&mut self, adapter: &Arc<Adapter>) {
         let (Some((round, points)), Some(user)) = (self.audience.begin_round(), &self.user) else {
             return;
@@ -144,7 +158,7 @@ impl News<'_> {
             Source::Point { id, round } => {
                 let shown = self.latest.and_then(|it| it.since(round, id, self.now, self.time));
                 let Some(shown) = shown else { return };
-                shown.to_data_value(self.time, opcua::types::TimestampsToReturn::Both)
+                shown.to_data_value(self.time, TimestampsToReturn::Both)
             }
             Source::ServiceLevel => DataValue::new_at(self.service_level, self.time),
             Source::Clock => DataValue::new_at(self.with_time(&item.newest), self.time),

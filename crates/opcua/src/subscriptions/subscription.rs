@@ -45,7 +45,8 @@ pub struct Subscription {
     spoke: Option<Instant>,
     /// That of its next message.
     pub sequence: u32,
-    items: BTreeMap<u32, Item>,
+    /// Boxed, since the nodes of a map whose keys only rise are half empty.
+    items: BTreeMap<u32, Box<Item>>,
     usage: Usage,
     /// The items that have something to report. They take turns, beginning with `next`.
     ready: BTreeSet<u32>,
@@ -100,11 +101,11 @@ impl Subscription {
     }
 
     pub fn items(&self) -> impl Iterator<Item = (u32, &Item)> {
-        self.items.iter().map(|(&id, item)| (id, item))
+        self.items.iter().map(|(&id, item)| (id, &**item))
     }
 
     pub fn item(&self, id: u32) -> Result<&Item> {
-        self.items.get(&id).ok_or(StatusCode::BadMonitoredItemIdInvalid)
+        self.items.get(&id).map(Box::as_ref).ok_or(StatusCode::BadMonitoredItemIdInvalid)
     }
 
     pub fn has_expired(&self, now: Instant) -> bool {
@@ -113,7 +114,7 @@ impl Subscription {
 
     pub fn insert(&mut self, id: u32, item: Item, now: Instant) {
         self.usage += Usage::of(&item);
-        self.items.insert(id, item);
+        self.items.insert(id, Box::new(item));
         self.change(id, now, |_| ()).expect("it is there");
     }
 

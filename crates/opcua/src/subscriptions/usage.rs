@@ -8,7 +8,7 @@ use std::ops::{AddAssign, SubAssign};
 use super::item::Item;
 use crate::transport::messages::MOST_NODES;
 
-/// An item takes about 350 bytes, and a further place in its queue about 80.
+/// An item takes about 400 bytes, and a further place in its queue about 80.
 const COMMON: Usage = Usage { items: 200_000, places: 1_000_000 };
 /// For all anonymous sessions together, which have only the server's own state to watch.
 pub const ANONYMOUS: Usage = Usage { items: 4096, places: 4096 };

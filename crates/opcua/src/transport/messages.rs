@@ -20,6 +20,8 @@ const MOST_STACK: usize = 128 << 10;
 const XML_BODY: u8 = 2;
 /// Twice what the largest sound request has. A field of one byte can take a hundred in memory.
 const MOST_FIELDS: usize = 32 * MOST_NODES;
+/// Every nested value begins with a field of one byte, and these take longest. A monitored item has up to seven.
+const MOST_SINGLE_BYTES: usize = 8 * MOST_NODES;
 
 /// The structures that a request may carry in an extension object. The library knows hundreds more,
 /// and one of those allocates whatever it is told to. Nor is `ElementOperand` here, with which
@@ -60,14 +62,20 @@ struct Guarded<'a> {
     unread: &'a [u8],
     stack_at_start: usize,
     fields: usize,
+    single_bytes: usize,
     may_be_xml: bool,
 }
 
 /// What this accepts, the library can decode again, walk and drop.
 pub fn decode<M: Message>(body: &[u8]) -> Result<M> {
+    decode_and_count(body).map(|(message, _)| message)
+}
+
+/// The same, with the number of its fields of one byte, each of which may have taken an allocation.
+pub(crate) fn decode_and_count<M: Message>(body: &[u8]) -> Result<(M, usize)> {
     guarded(body, |kind, stream, context| {
         let kind = kind.as_object_id().or(Err(StatusCode::BadServiceUnsupported))?;
-        Ok(M::decode_by_object_id(stream, kind, context)?)
+        Ok((M::decode_by_object_id(stream, kind, context)?, stream.single_bytes))
     })
 }
 
@@ -86,8 +94,13 @@ fn guarded<T>(
     body: &[u8],
     decode: impl FnOnce(NodeId, &mut Guarded, &Context) -> Result<T>,
 ) -> Result<T> {
-    let mut stream =
-        Guarded { unread: body, stack_at_start: stack_pointer(), fields: 0, may_be_xml: false };
+    let mut stream = Guarded {
+        unread: body,
+        stack_at_start: stack_pointer(),
+        fields: 0,
+        single_bytes: 0,
+        may_be_xml: false,
+    };
     CONTEXT.with(|context| {
         let context = context.context();
         decode(NodeId::decode(&mut stream, &context)?, &mut stream, &context)
@@ -112,7 +125,9 @@ pub(crate) fn size_of(value: &Variant) -> usize {
 impl Read for Guarded<'_> {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         self.fields += 1;
-        if stack_pointer().abs_diff(self.stack_at_start) > MOST_STACK || self.fields > MOST_FIELDS {
+        self.single_bytes += usize::from(into.len() == 1);
+        let has_too_many = self.fields > MOST_FIELDS || self.single_bytes > MOST_SINGLE_BYTES;
+        if stack_pointer().abs_diff(self.stack_at_start) > MOST_STACK || has_too_many {
             return Err(io::Error::other("it is nested too deeply, or has too many fields"));
         }
         let count = self.unread.read(into)?;
@@ -149,7 +164,10 @@ fn stack_pointer() -> usize {
 #[cfg(test)]
 mod tests {
     use opcua::core::RequestMessage;
-    use opcua::types::{DataValue, WriteRequest, WriteValue};
+    use opcua::types::{
+        CreateMonitoredItemsRequest, DataChangeFilter, DataValue, ExtensionObject,
+        MonitoredItemCreateRequest, WriteRequest, WriteValue,
+    };
 
     use super::*;
 
@@ -196,5 +214,17 @@ mod tests {
         let row = [array(23, MOST_NODES), vec![0; MOST_NODES]].concat();
         let rows = |count| write_of(&[array(24, count), row.repeat(count)].concat());
         assert!(rows(2).is_ok() && rows(200).is_err());
+        assert!(rows(9).is_err());
+    }
+
+    #[test]
+    fn the_largest_sound_request_is_taken() {
+        let mut item = MonitoredItemCreateRequest::default();
+        item.item_to_monitor.node_id = NodeId::new(2, "R01-FT101");
+        item.requested_parameters.filter =
+            ExtensionObject::from_message(DataChangeFilter::default());
+        let items_to_create = Some(vec![item; MOST_NODES]);
+        let request = CreateMonitoredItemsRequest { items_to_create, ..Default::default() };
+        decode::<RequestMessage>(&encode(&RequestMessage::from(request)).unwrap()).unwrap();
     }
 }
