@@ -6,6 +6,8 @@
 mod disk;
 #[cfg(test)]
 mod edits_tests;
+#[cfg(test)]
+mod format_tests;
 mod frames;
 mod heading;
 mod memory;
