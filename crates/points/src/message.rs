@@ -207,10 +207,3 @@ pub(crate) struct Source {
     /// Whether it is a survivor whose token allows reseeding.
     pub is_seed: bool,
 }
-
-/// Raises each remembered log position to what another node remembers.
-pub(crate) fn remember(ours: &mut [u64], theirs: &[u64]) {
-    // No log gets this far, and ours must have room to go on from whatever is remembered.
-    let possible = ours.iter_mut().zip(theirs).filter(|&(_, &theirs)| theirs < 1 << 62);
-    possible.for_each(|(ours, &theirs)| *ours = theirs.max(*ours));
-}

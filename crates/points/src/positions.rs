@@ -2,13 +2,36 @@
 
 use std::time::Duration;
 
-use baton_model::{Copies, CopyId, LocalTime};
-
-use crate::message::remember;
+use baton_model::{Copies, CopyId, Epoch, LocalTime, SanityLimit};
 
 /// A busy line's positions move at every scan, so each is saved only this often. An image that was
 /// taken this soon before a blackout can pass for the disk itself.
 const SAVE_EVERY: Duration = Duration::from_millis(250);
+
+/// Positions have this many more bits than epochs.
+const POSITION_SHIFT: u32 = 10;
+
+/// How far a log is believed to have come. A fixed limit would let one lie hide every old disk for good.
+#[derive(Clone, Debug)]
+pub(crate) struct PositionLimit(SanityLimit);
+
+impl Default for PositionLimit {
+    fn default() -> Self {
+        Self(SanityLimit::new(Epoch::NONE, LocalTime::default()))
+    }
+}
+
+impl PositionLimit {
+    /// Raises each of `ours` to what another node remembers, if that can be believed.
+    pub fn remember(&mut self, now: LocalTime, ours: &mut [u64], theirs: &[u64]) {
+        for (ours, &theirs) in ours.iter_mut().zip(theirs) {
+            self.0.extend_to(Epoch(*ours >> POSITION_SHIFT));
+            if theirs > *ours && self.0.admits(now, Epoch(theirs >> POSITION_SHIFT)) {
+                *ours = theirs;
+            }
+        }
+    }
+}
 
 /// What a gateway knows of the copies' logs.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -26,20 +49,32 @@ pub(crate) struct Positions {
     /// What we last gave out to be saved, and when a change of each is next worth a save.
     saved: Vec<(u64, LocalTime)>,
     has_new_witnessed: bool,
+    limit: PositionLimit,
 }
 
 impl Positions {
     pub fn new(copies: usize) -> Self {
         let known = KnownPositions { each: vec![0; copies], witnessed: Copies::default() };
-        Self { known, saved: vec![Default::default(); copies], has_new_witnessed: false }
+        Self {
+            known,
+            saved: vec![Default::default(); copies],
+            has_new_witnessed: false,
+            limit: PositionLimit::default(),
+        }
     }
 
     pub fn known(&self) -> &KnownPositions {
         &self.known
     }
 
-    pub fn hear(&mut self, positions: &[u64]) {
-        remember(&mut self.known.each, positions);
+    /// Takes what our own disk had, which an earlier life believed.
+    pub fn recover(&mut self, positions: &[u64]) {
+        let each = self.known.each.iter_mut().zip(positions);
+        each.for_each(|(known, &saved)| *known = saved);
+    }
+
+    pub fn hear(&mut self, now: LocalTime, positions: &[u64]) {
+        self.limit.remember(now, &mut self.known.each, positions);
     }
 
     pub fn witness(&mut self, copy: CopyId) {
@@ -65,14 +100,27 @@ mod tests {
     use super::*;
 
     #[test]
+    fn after_the_highest_position_that_is_believed_a_log_is_still_followed() {
+        let (mut positions, start) = (Positions::new(1), LocalTime::default());
+        let lie = (1 << 62) - 1;
+        [u64::MAX, (1 << 63) - 1, lie].iter().for_each(|&it| positions.hear(start, &[it]));
+        assert_eq!(positions.known().each, [lie]);
+
+        // Its copy leaps past the lie, and reports every second.
+        let honest = lie + (1 << 49);
+        (0..600).for_each(|s| positions.hear(start + Duration::from_secs(s), &[honest + s]));
+        assert_eq!(positions.known().each, [honest + 599]);
+    }
+
+    #[test]
     fn each_copys_first_move_is_saved_at_once_and_its_next_waits() {
         let (mut positions, start) = (Positions::new(2), LocalTime::default());
         assert_eq!(positions.poll_save(start), None);
         for moved in [[1, 0], [1, 1]] {
-            positions.hear(&moved);
+            positions.hear(start, &moved);
             assert_eq!(positions.poll_save(start).unwrap().each, moved);
         }
-        positions.hear(&[2, 0]);
+        positions.hear(start, &[2, 0]);
         assert_eq!(positions.poll_save(start + SAVE_EVERY / 2), None);
         assert_eq!(positions.poll_save(start + SAVE_EVERY).unwrap().each, [2, 1]);
     }

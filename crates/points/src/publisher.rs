@@ -58,7 +58,7 @@ impl Publisher {
     /// Takes the copies' log positions that an earlier life saved. Call this before any other input.
     /// A gateway that `is_new`, and has never been fenced, has had nothing to forget.
     pub fn handle_recovered(&mut self, positions: &KnownPositions, is_new: bool) {
-        self.positions.hear(&positions.each);
+        self.positions.recover(&positions.each);
         for copy in self.roster.copy_ids() {
             if is_new || positions.witnessed.contains(copy) {
                 self.positions.witness(copy);
@@ -94,7 +94,7 @@ impl Publisher {
         for part in message.parts {
             match part {
                 Part::Report { remembered, era, wants_answer, is_caught_up } => {
-                    self.positions.hear(&remembered);
+                    self.positions.hear(now.local, &remembered);
                     // A report to an earlier life of ours may be older than what that life knew.
                     if is_caught_up && message.to == Some(self.boot) {
                         self.positions.witness(copy);

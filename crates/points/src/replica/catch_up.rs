@@ -13,7 +13,8 @@ use super::pending::Pending;
 use super::pulls::{Pulls, Survey};
 use super::reports::Reports;
 use crate::log::SaveNumber;
-use crate::message::{Source, remember};
+use crate::message::Source;
+use crate::positions::PositionLimit;
 use crate::record::STEP;
 use crate::{Basis, Event, Loss, Notice, Standing, Waiting};
 
@@ -24,6 +25,7 @@ const POSITION_LEAP: u64 = STEP << 28;
 #[derive(Clone, Debug, Default)]
 pub(super) struct CatchUp {
     stage: Stage,
+    position_limit: PositionLimit,
     has_said_held_up: bool,
 }
 
@@ -129,7 +131,7 @@ impl CatchUp {
     /// Takes the log positions that another node remembers, ours among them, and says whether our
     /// standing has fallen.
     pub fn remember(&mut self, cx: &mut Context, pulls: &Pulls, remembered: &[u64]) -> bool {
-        remember(&mut cx.log.label.remembered, remembered);
+        self.position_limit.remember(cx.now.local, &mut cx.log.label.remembered, remembered);
         let label = &cx.log.label;
         if label.remembered[cx.me.index()] <= label.position || label.loss().is_some() {
             return false;
