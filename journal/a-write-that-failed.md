@@ -7,7 +7,7 @@ was then killed, the write took effect when it was restarted: an hour later, per
 
 A takes a write and stores it at B. In one history B's acknowledgement arrives, and the client is told "saved". In the other it is lost, and the client gets a 503. A is then destroyed.
 B and C have seen the same in both, and in the first they must not lose the write. So in the second they save it too, whenever the two are next together, however late that is.
-A second phase does not help: the same two histories then turn on the acknowledgement of the commit. The story is `limit_a_failed_write_that_may_have_been_saved_…`.
+A second phase does not help: the same two histories then turn on the acknowledgement of the commit. The story is in `cannot_be_closed.rs`.
 
 What must never be late has a deadline on the gateway's clock, as an action has.
 

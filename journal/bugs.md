@@ -13,6 +13,7 @@ Those that are still open are in the README's known issues.
 - [A state is handed over one piece at a time](a-state-is-handed-over-one-piece-at-a-time.md)
 
 ## Saved data is lost
+- [Three ways in which a value can still surprise, and why no design can close them](what-no-design-can-save.md)
 - [A failed write takes effect when a cut heals](a-failed-write-lands-when-a-cut-heals.md)
 - [A write that failed at a survivor takes effect when its disk recovers](a-failed-write-lands-at-a-survivor.md)
 - [A survivor's write replaces one that a majority saved later](a-survivors-write-replaces-a-later-saved-one.md)
@@ -138,6 +139,7 @@ Those that are still open are in the README's known issues.
 - [A restarted Sparkplug adapter repeats its `bdSeq`](sparkplug-repeats-its-birth-number.md)
 
 ## Security, crashes and hangs
+- [A stolen key lifts counters and log positions for good](a-stolen-key-lifts-counters-and-positions-for-good.md)
 
 - [A used link to the console worked again on a replaced host](used-link-after-replacement.md)
 - [One line's host learned a token that opened every line](one-host-opens-every-line.md)

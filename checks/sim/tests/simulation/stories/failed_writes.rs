@@ -9,7 +9,7 @@ use super::*;
 
 const LONG: u64 = 60_000;
 
-fn line_of(copies: u8) -> Story {
+pub(super) fn line_of(copies: u8) -> Story {
     let mut story = Story::steady(Setup { copies, ..Setup::default() }, 0);
     story.plane = Some(Plane::Points);
     story
@@ -17,14 +17,14 @@ fn line_of(copies: u8) -> Story {
 
 impl Story {
     /// Begins a write at B, and stops when B has stamped it and not yet told anybody.
-    fn stamp_write_at_b(&mut self) -> CallId {
+    pub(super) fn stamp_write_at_b(&mut self) -> CallId {
         let write = self.write_at(B);
         assert_eq!(self.until(Path::PointSaveBegun), B);
         write
     }
 
     #[track_caller]
-    fn await_failure(&mut self, write: CallId) {
+    pub(super) fn await_failure(&mut self, write: CallId) {
         let failed = Some(Answer::Failed(Error::NoMajority));
         assert!((0..2_000).any(|_| {
             self.wait(1);
@@ -38,7 +38,7 @@ impl Story {
 
     /// Ends the story, in which every copy and the valve must have come to this value.
     #[track_caller]
-    fn end_with_station_at(mut self, value: f64) {
+    pub(super) fn end_with_station_at(mut self, value: f64) {
         self.wait(8_000);
         for node in self.copies() {
             assert_eq!((self.shown_at(node), self.pending_at(node)), (Some(value), 0), "{node:?}");
@@ -276,24 +276,5 @@ fn a_write_that_another_copy_has_counted_on_is_not_withdrawn() {
     story.wait(1_000);
     story.restart_with(C, Damage::Empty);
     story.reconnect();
-    story.end_with_station_at(write.value());
-}
-
-/// No design can do better. Had C's acknowledgement reached B, the client would have been told "saved",
-/// and A and C would have seen exactly the same.
-#[test]
-fn limit_a_failed_write_that_may_have_been_saved_takes_effect_when_a_majority_is_next_together() {
-    let mut story = line_of(3);
-    let a_from_the_rest = story.part(&[A], &[B, C]);
-    let write = story.stamp_write_at_b();
-    let deaf = story.cut(&[C], &[B]);
-    story.wait(20);
-    let mute = story.cut(&[B], &[C]);
-    story.await_failure(write);
-    let down = story.inject(Fault::PowerCut(B));
-    story.wait(LONG);
-    story.heal([a_from_the_rest, deaf, mute].concat());
-    story.wait(3_000);
-    story.heal(down);
     story.end_with_station_at(write.value());
 }

@@ -1,0 +1,23 @@
+# Three ways in which a value can still surprise, and why no design can close them
+
+Each is two histories that look the same to every node that runs, and that call for different values. Each has a story in `cannot_be_closed.rs`, which is expected to fail, and a row in the README's known issues.
+
+## A failed write lands late
+
+**Showed.** B stores a write at C, tells its client that it failed, and dies. A minute later C meets A, and the valve moves.
+
+**Cause.** Had C's acknowledgement reached B, the client would have been told "saved", and A and C would have seen exactly the same. They must keep the write in that history, so they keep it in both.
+A further phase only moves the doubt to its own last message. [The cases in which somebody can tell](a-failed-write-lands-when-a-cut-heals.md) are closed, and
+[writing the point again](an-unanswered-write-replaces-a-saved-one.md) now settles it for good.
+
+## A survivor with a bad disk goes back
+
+**Showed.** C shows a saved value. After a blackout it returns alone, on an empty disk or an old image, and under a token it drives on an older value.
+
+**Cause.** It looks like a copy that never had the value, and nobody who has it runs. It gives no `value`, so no read goes backward, but `last_known` and the valves do. With a sound disk [they do not](a-survivor-loses-what-it-showed.md).
+
+## Two bad disks of three lose a write, and nobody is told
+
+**Showed.** A and B save a write. After a blackout B returns on an image that nobody knows to be old, and A is replaced with an empty disk. The line starts without the write, and asks for no reseed.
+
+**Cause.** No disk has the write any more. The line looks just like one in which it was never made and only A's disk was lost, which must start unaided. The promises cover a minority of disks.
