@@ -7,12 +7,14 @@
 **Fix.** A token is also the seed of a signing key, whose public half the copies have. Commands and the console show a signature on the line, the copy and its *realm*, which comes from
 the copy's key (`api/src/binding.rs`). So it is good at no other copy, and at none after a rotation. Every answer names the newest realm, so a running client follows a rotation without a refusal.
 A keyed hash of the line's name would have been simpler, but a rotation could not have ended it, since nobody keeps the tokens. Prometheus gets a token for each line.
+A rotation also notes in `processes.json` when each copy's new certificate begins (`certified_since`), and commands refuse older ones.
 
-**Test.** `what_a_command_shows_one_copy_opens_no_other_and_nothing_after_a_rotation`, `the_console_shows_its_token_whole_to_no_copy_but_the_one_that_served_it`, `the_token_that_prometheus_shows_one_line_opens_no_other`.
+**Test.** `what_a_command_shows_one_copy_opens_no_other_and_nothing_after_a_rotation`, `the_console_shows_its_token_whole_to_no_copy_but_the_one_that_served_it`, `the_token_that_prometheus_shows_one_line_opens_no_other`,
+`commands_refuse_a_copy_that_shows_its_certificate_from_before_a_rotation`.
 
 **Cost.** Tokens have 64 characters, `api-tokens.toml` a `public_key` for each, and `processes.json` a `realm` for each copy. An earlier release refuses a file with such a token. Older tokens go on working, and are
 shown whole until they are replaced. A rotation ends the streams of commands and consoles, which then open them again. The console needs a browser with Ed25519. `baton monitor` writes a job and a token for each line,
 so run it again after revoking its old token.
 
-**Still open.** A token must go on working whole, for clients that can do nothing else, and a host that has seen it so can use it: `whole-token-outlasts-a-rotation`. And a copy's old TLS key stays good, because ending it
-would take a new authority in every client: `old-certificate-outlasts-a-rotation`. No fix was attempted for either.
+**Still open.** A token must go on working whole, for clients that can do nothing else, and a host that has seen it so can use it: `whole-token-outlasts-a-rotation`. And a copy's old TLS key stays good for other clients than our commands, because ending it
+would take a new authority or a revocation list in each of them: `old-certificate-outlasts-a-rotation`. Neither was attempted.

@@ -146,6 +146,7 @@ fn endpoint(credentials: &AdapterCredentials) -> Endpoint {
         id: String::new(),
         root: credentials.http.clone(),
         authority: credentials.authority.clone().unwrap_or_default(),
+        certified_since: None,
         from: Some(credentials.address),
         // Its copy's host sees its tokens in any case.
         audience: None,

@@ -57,6 +57,10 @@ pub struct Process {
     /// The certificate, in PEM, of the authority that vouches for a copy that speaks TLS.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub authority: Option<String>,
+    /// The [start](baton_api::tls::start) of the certificate that a copy got at the last rotation.
+    /// Older ones may be in other hands.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub certified_since: Option<u64>,
     /// A copy's [realm](baton_api::binding), in decimal. With an old one, a client must ask twice.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub realm: Option<String>,
@@ -204,6 +208,7 @@ impl Process {
                 http: copy.map(|copy| format!("http://{}", copy.http)),
                 opcua: copy.and_then(|copy| Some(copy.opcua?.url())),
                 authority: None,
+                certified_since: None,
                 realm: None,
                 log: None,
             };
@@ -275,6 +280,7 @@ impl From<&Process> for Endpoint {
             id: copy.id.clone(),
             root: copy.http.clone().unwrap_or_default(),
             authority: copy.authority.clone().unwrap_or_default(),
+            certified_since: copy.certified_since,
             from: None,
             audience: Some(Audience { line: copy.line.clone(), copy: copy.id.clone(), realm }),
         }

@@ -18,6 +18,7 @@ fn supervise(script: &str, dir: &Path) -> (Supervisor, ProcessId) {
         http: None,
         opcua: None,
         authority: None,
+        certified_since: None,
         realm: None,
         log: None,
     };

@@ -19,8 +19,14 @@ async fn silence_is_noticed_by_a_caller_who_keeps_giving_up_the_wait() {
         stream.write_all(b"HTTP/1.1 200 OK\r\n\r\n").unwrap();
         stream
     });
-    let endpoint =
-        Endpoint { id: "a".into(), root, authority: String::new(), from: None, audience: None };
+    let endpoint = Endpoint {
+        id: "a".into(),
+        root,
+        authority: String::new(),
+        certified_since: None,
+        from: None,
+        audience: None,
+    };
     let request = WatchRequest { points: Vec::new(), every_ms: None };
     let mut watch = CopyClient::new(endpoint, "token").watch(&request).await.unwrap();
 

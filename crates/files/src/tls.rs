@@ -74,6 +74,11 @@ pub fn expiry(pem: &str) -> Result<SystemTime> {
     Ok(certificate.tbs_certificate.validity.not_after.to_system_time())
 }
 
+/// When the first certificate in a PEM text began to be valid, in seconds since 1970.
+pub fn start(pem: &str) -> Option<u64> {
+    baton_api::tls::start(&CertificateDer::from_pem_slice(pem.as_bytes()).ok()?)
+}
+
 /// The fewest subnets that hold just these addresses, each as its first address and its prefix's length.
 fn subnets(addresses: impl Iterator<Item = IpAddr>) -> Vec<(IpAddr, u8)> {
     let bits = |address| match address {

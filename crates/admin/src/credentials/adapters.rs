@@ -123,6 +123,7 @@ impl Credentials {
             http: None,
             opcua: None,
             authority: None,
+            certified_since: None,
             realm: None,
             ..copy.clone()
         };

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use baton_files::layout::PlantDir;
-use baton_files::provision;
+use baton_files::{provision, tls};
 
 use super::Credentials;
 use crate::files;
@@ -22,6 +22,17 @@ impl Credentials {
         self.renew_credentials()?;
         self.manifest.save(&self.dir)?;
         self.distribute()
+    }
+
+    /// Has our own commands refuse every certificate that these lines' copies had before their present one.
+    pub(super) fn retire_certificates(&mut self, lines: &[&str]) -> Result<()> {
+        let is_due = |copy: &&mut Process| copy.authority.is_some() && lines.contains(&&*copy.line);
+        for copy in self.manifest.processes.iter_mut().filter(is_due) {
+            let present = fs::read_to_string(copy.node_dir(&self.dir).certificate())?;
+            copy.certified_since = tls::start(&present);
+        }
+        self.list_in_shares()?;
+        self.manifest.save(&self.dir)
     }
 
     pub(super) fn certify_copies_of(&mut self, lines: &[&str]) -> Result<()> {
@@ -47,6 +58,8 @@ pub(crate) fn certify(
     for copy in processes.iter_mut().filter(|copy| is_due(copy)) {
         let issued = authority.issue(&copy.process_id().to_string(), copy.address, &pem)?;
         files::write_private(&copy.node_dir(dir).certificate(), issued.as_bytes())?;
+        // Our clock may have been set back since the last.
+        copy.certified_since = copy.certified_since.min(tls::start(&issued));
         copy.authority = Some(pem.clone());
         copy.http = copy.http.as_ref().map(|root| root.replacen("http:", "https:", 1));
     }

@@ -109,6 +109,9 @@ impl Credentials {
                 Step::Switch => self.switch(&due)?,
                 Step::Retire => {
                     sleep(LEASES_RUN_OUT).await;
+                    if self.is_authority() {
+                        self.retire_certificates(&due)?;
+                    }
                     due.iter().try_for_each(|line| self.retire(line))?;
                 }
             }
@@ -139,8 +142,7 @@ impl Credentials {
 
     fn switch(&mut self, lines: &[&str]) -> Result<()> {
         self.switch_arbiter()?;
-        // Without the authority's key, the certificates are someone else's to renew.
-        if PlantDir::new(&self.dir).authority_key().exists() {
+        if self.is_authority() {
             self.certify_copies_of(lines)?;
         }
         // The console's link was sealed with a key that is about to go.
@@ -152,6 +154,11 @@ impl Credentials {
             self.publish_keys(line, &PublicKeys { also: Some(old.into()), ..*new })
         })?;
         self.note_realms()
+    }
+
+    /// Without the authority's key, the certificates are someone else's to renew.
+    fn is_authority(&self) -> bool {
+        PlantDir::new(&self.dir).authority_key().exists()
     }
 
     fn retire(&self, line: &str) -> Result<()> {

@@ -86,6 +86,8 @@ pub struct Endpoint {
     pub root: String,
     /// The certificate, in PEM, of the authority that vouches for it if it speaks TLS.
     pub authority: String,
+    /// The earliest [start](tls::start) of a certificate that is still its own.
+    pub certified_since: Option<u64>,
     /// The address to send from, if it matters.
     pub from: Option<IpAddr>,
     /// Whom to [bind](crate::binding) tokens to. Without it they are shown whole.
@@ -107,9 +109,9 @@ pub struct CopyClient {
 impl CopyClient {
     /// A client of `copy`, which shows it `token`.
     pub fn new(copy: impl Into<Endpoint>, token: &str) -> Self {
-        let Endpoint { id, root, authority, from, audience } = copy.into();
+        let Endpoint { id, root, authority, certified_since, from, audience } = copy.into();
         let http = reqwest::Client::builder()
-            .tls_backend_preconfigured(tls::client(&authority))
+            .tls_backend_preconfigured(tls::client_since(&authority, certified_since))
             .local_address(from)
             .no_proxy()
             .retry(reqwest::retry::never())

@@ -9,7 +9,7 @@ use baton_admin::client::{CopyClient, Endpoint, Error, WatchRequest};
 use baton_admin::manifest::ProcessId;
 use baton_known::still_fails;
 
-use crate::harness::{Plant, RECIPE, block_on, eventually, peer};
+use crate::harness::{Plant, RECIPE, block_on, eventually, id, peer};
 
 /// A client that shows a copy just these words.
 fn showing(plant: &Plant, line: &str, copy: &str, words: &str) -> CopyClient {
@@ -66,6 +66,27 @@ fn the_token_that_prometheus_shows_one_line_opens_no_other() {
     let opens = |line| is_accepted(&showing(&plant, line, "a", &token));
     eventually(|| opens("line-02").then_some(()).ok_or("its own line".into()));
     assert!(!opens("line-01"));
+}
+
+#[test]
+fn commands_refuse_a_copy_that_shows_its_certificate_from_before_a_rotation() {
+    let plant = Plant::start("--tls");
+    let path = plant.site.path("plant/lines/line-01/c/tls.pem");
+    let stolen = fs::read(&path).unwrap();
+    plant.site.ok("rotate");
+    plant.kill(&["c"]);
+    fs::write(&path, stolen).unwrap();
+    plant.restart(&["c"]);
+
+    // This client has the manifest from before the rotation.
+    eventually(|| block_on(plant.client("c").status()).map_err(|error| error.to_string()));
+    let manifest = plant.site.manifest();
+    let ask = |copy| {
+        block_on(CopyClient::new(manifest.process(&id(copy)).unwrap(), &manifest.token).status())
+    };
+    assert!(ask("a").is_ok());
+    let answer = ask("c");
+    assert!(matches!(&answer, Err(Error::NotSent(why)) if why.contains("Revoked")), "{answer:?}");
 }
 
 #[test]
