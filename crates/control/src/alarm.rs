@@ -111,6 +111,8 @@ impl AlarmBlock {
 
     /// To acknowledge and to shelve are orders. The other two points are not a client's to change.
     pub fn take_orders(&self, scan: &mut Scan<'_>) {
+        // The copy that takes an unshelving marks the whole shelf as spent.
+        let was_unshelved = scan.is_written(self.shelved) && !scan.rank(self.shelved).is_reply();
         scan.put_back(self.active);
         scan.put_back(self.shelved);
         if scan.setting(self.acknowledged) >= 0.5 {
@@ -119,7 +121,8 @@ impl AlarmBlock {
         if scan.setting(self.shelve) > 0.0 {
             let order = scan.refuse_if_late(self.shelve, 0);
             // Control pays for a shelf as it begins, so even a blank state knows one that never did.
-            if scan.is_start && order != Order::Timely && scan.setting(self.shelved) == 0.0 {
+            let never_began = scan.is_start && scan.setting(self.shelved) == 0.0;
+            if order == Order::Late && was_unshelved || order == Order::None && never_began {
                 scan.reply(self.shelve, 0.0);
             }
         }

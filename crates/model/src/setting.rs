@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use crate::{Command, Epoch, GatewayId, Line, PointId, Stamp};
+use crate::{Alarm, Command, Epoch, GatewayId, Line, PointId, Stamp};
 
 const AUTHOR_BITS: u32 = 3;
 
@@ -137,7 +137,7 @@ impl Issued {
 
 impl Line {
     /// The points whose writes are dated, by id, each with the gateway that acts on it: those that can be
-    /// orders, and the [marks](crate::Motor::marks) that orders are judged against.
+    /// orders, and the [marks](Self::marks) that motors' orders are judged against.
     pub fn orders(&self) -> Vec<(PointId, GatewayId)> {
         let behind = |actuator: crate::ActuatorId| self.actuators[actuator.index()].gateway;
         let loops =
@@ -151,6 +151,18 @@ impl Line {
             blocks.flat_map(|(points, gateway)| points.map(|point| (point, gateway))).collect();
         orders.sort_unstable();
         orders
+    }
+
+    /// What must be saved along with a client's batch for each stop, lock-out or unshelving in it, so
+    /// that no later write of the same point can hide that from control. `written` gives its values.
+    pub fn marks(&self, written: impl Fn(PointId) -> Option<f64>) -> Vec<(PointId, f64)> {
+        let motors = self.motors.iter().flat_map(|b| {
+            let stop = written(b.command).filter(|&value| Command::of(value) == Command::Stop);
+            let lock_out = written(b.trip).filter(|&value| value != 0.0);
+            [stop.map(|_| (b.held, 1.0)), lock_out.map(|trip| (b.locked, trip))]
+        });
+        let unshelved = self.alarms.iter().filter(|b| written(b.shelve) == Some(0.0));
+        motors.flatten().chain(unshelved.map(|b| (b.shelved, Alarm::LONGEST_SHELF_H))).collect()
     }
 
     /// The gateway that is to carry out this write, if it is an order whatever state its block is in.

@@ -1,6 +1,8 @@
 //! Each start has a fresh order of its own, a saved stop is never undone, and only a loop that was in
 //! manual obeys `.MAN`.
 
+use baton_control::AlarmState::{Shelved, Unacknowledged};
+
 use crate::rig::Rig;
 
 const CMD: &str = "T-M.CMD";
@@ -71,6 +73,22 @@ fn a_trip_stands_when_its_reset_comes_too_late() {
         rig.coast(8.0);
         come_back(&mut rig);
         assert_eq!(soon(&mut rig), (0.0, 0.0, 10.0));
+    }
+}
+
+#[test]
+fn an_unshelving_stands_when_the_shelving_after_it_comes_too_late() {
+    for come_back in RETURNS {
+        for (writes, state) in [(&[0.0, 1.0][..], Unacknowledged), (&[1.0], Shelved)] {
+            let mut rig = Rig::unit("alarms = [{ name = 'A', when = 'S1 > 40', text = 'High' }]");
+            rig.set("T-A.SHELVE", 2.0);
+            rig.run(1.0);
+            writes.iter().for_each(|&hours| rig.set("T-A.SHELVE", hours));
+            rig.coast(8.0);
+            come_back(&mut rig);
+            rig.run(1.0);
+            assert_eq!(rig.panel().alarms()[0].state, state);
+        }
     }
 }
 

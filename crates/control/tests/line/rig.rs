@@ -174,8 +174,7 @@ impl Rig {
     }
 
     fn write_batch(&mut self, mut batch: BTreeMap<PointId, f64>, ago_s: f64) {
-        let marks = self.line.motors.iter().flat_map(|it| it.marks(|id| batch.get(&id).copied()));
-        batch.extend(marks.collect::<Vec<_>>());
+        batch.extend(self.line.marks(|id| batch.get(&id).copied()));
         self.counter += 1;
         let rank = Rank::new(self.counter, 0);
         // The rig's gateways share one clock, and restart together.

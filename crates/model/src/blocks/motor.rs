@@ -40,17 +40,6 @@ impl Motor {
     pub const MAX_INTERLOCKS: usize = 32;
     /// The highest value of `.STATE`.
     pub const LAST_STATE: u8 = 5;
-
-    /// What must be saved along with a client's batch if that stops this motor or locks it out, so
-    /// that no later write of the same point can hide it. `written` gives the batch's values.
-    pub fn marks(
-        &self,
-        written: impl Fn(PointId) -> Option<f64>,
-    ) -> impl Iterator<Item = (PointId, f64)> {
-        let stop = written(self.command).filter(|&value| Command::of(value) == Command::Stop);
-        let lock_out = written(self.trip).filter(|&value| value != 0.0);
-        stop.map(|_| (self.held, 1.0)).into_iter().chain(lock_out.map(|trip| (self.locked, trip)))
-    }
 }
 
 /// On/off control. Between the two thresholds nothing changes.

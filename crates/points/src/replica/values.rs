@@ -56,7 +56,7 @@ impl Values {
         self.unsaved.value_of(register).unwrap_or_else(|| self.registers.get(register))
     }
 
-    /// The registers that a write would set, with the marks of its stops and lock-outs. If a point is
+    /// The registers that a write would set, with its [marks](Line::marks). If a point is
     /// named twice, its last value counts.
     pub fn check(
         &self,
@@ -75,10 +75,9 @@ impl Values {
             }
             checked.insert(register, value);
         }
-        let written = |point| checked.get(&self.registers.of_point(point)?).copied();
-        let marks = line.motors.iter().flat_map(|motor| motor.marks(written));
-        let marks = marks.filter_map(|(mark, value)| Some((self.registers.of_point(mark)?, value)));
-        checked.extend(marks.collect::<Vec<_>>());
+        let register = |point| self.registers.of_point(point);
+        let marks = line.marks(|point| checked.get(&register(point)?).copied()).into_iter();
+        checked.extend(marks.filter_map(|(mark, value)| Some((register(mark)?, value))));
         Ok(checked.into_iter().collect())
     }
 
