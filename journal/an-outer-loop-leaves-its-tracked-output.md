@@ -8,7 +8,9 @@ the measurement.
 
 **Fix.** An outer loop in manual keeps its tracked output. After the safe state the loops below it hold, so that this output cannot open anything
 either.
+It also keeps an output that an operator chose, unless the safe state comes or the inner loop is taken out of cascade.
 
-**Test.** `a_latched_cascade_keeps_its_valve_shut_until_it_is_released_or_moved`.
+**Test.** `an_outer_loop_in_manual_keeps_its_output_while_the_loop_below_is_interrupted`,
+ `a_latched_cascade_keeps_its_valve_shut_until_it_is_released_or_moved`.
 
 **Cost.** None.

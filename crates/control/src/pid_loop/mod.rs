@@ -56,6 +56,8 @@ pub struct LoopBlock {
     manual_since: Cutoff,
     /// Whether tracking placed the output, and nothing has been told to move it since.
     is_parked: Cell<bool>,
+    /// Whether the output was placed at all, and not just found from what lies downstream.
+    is_placed: Cell<bool>,
     /// Whether an outage has latched it, and nothing has been told to move its output since. That
     /// output is then only what was found, and no setpoint for an inner loop to work to.
     is_suspended: Cell<bool>,
@@ -97,6 +99,7 @@ impl LoopBlock {
             latched_at: layout.cell(),
             manual_since: Cutoff::new(layout),
             is_parked: layout.cell(),
+            is_placed: layout.cell(),
             is_suspended: layout.cell(),
             is_sound: layout.soundness(config.points.output),
             is_faulted: layout.cell(),
@@ -132,12 +135,12 @@ impl LoopBlock {
     pub fn show(&self, state: &State, shown: &mut Vec<Shown>) {
         let (mode, points) = (self.mode(state), self.points);
         let output = scan::read(self.output, state, &[]).filter(|_| state.get(self.is_sound));
-        let is_placed = matches!(mode, Mode::Manual | Mode::Tracking);
+        let is_still = matches!(mode, Mode::Manual | Mode::Tracking);
         let deadband = |is_chosen| if is_chosen { 0.0 } else { DEADBAND };
         let setpoint_deadband = deadband(mode == Mode::Auto) * self.span as f32 / 100.0;
         let each = [
             (points.working_setpoint, Some(self.setpoint.working(state)), setpoint_deadband),
-            (points.output, output, deadband(is_placed)),
+            (points.output, output, deadband(is_still)),
             (points.actual_mode, Some(mode.value()), 0.0),
         ];
         shown.extend(each.map(|(point, value, deadband)| Shown {
@@ -153,7 +156,7 @@ impl LoopBlock {
         if !scan.is_start && self.mode(scan.before) == Mode::Manual {
             return;
         }
-        if Mode::of(scan.setting(self.target_mode)) != Mode::Manual {
+        if self.target(scan) != Mode::Manual {
             scan.disregard(self.manual);
         } else if scan.is_written(self.target_mode) {
             self.manual_since.move_to_write(scan, self.target_mode);
@@ -179,7 +182,7 @@ impl LoopBlock {
     /// A controller goes on from its memory only after a short pause, or the short gap of a takeover.
     /// After anything else it starts again, from the output and the measurement as they then are.
     fn keep_in_step(&self, scan: &mut Scan<'_>, mode: Mode, upset: Upset) {
-        let target = Mode::of(scan.setting(self.target_mode));
+        let target = self.target(scan);
         let controls = matches!(mode, Mode::Auto | Mode::Cascade);
         let is_long_pause = self.paused.has_lasted(scan, !controls, GRACE_S);
         let was_outage = upset.is_moved || upset.was_safe || scan.gap > scan.timing.hold;
@@ -194,9 +197,10 @@ impl LoopBlock {
         }
     }
 
-    /// Brings the output into line with what lies downstream, unless tracking put it where it is.
+    /// Brings the output into line with what lies downstream, unless it is to stay as it was put.
     fn find_output(&self, scan: &mut Scan<'_>, mode: Mode, upset: Upset) {
-        let is_parked = scan.get(self.is_parked);
+        let (is_parked, is_manual) = (scan.get(self.is_parked), self.target(scan) == Mode::Manual);
+        let is_held = is_manual && scan.get(self.is_placed) && !upset.was_safe;
         match &self.downstream {
             Downstream::Legs(_) if upset.is_moved && is_parked && !upset.was_safe => {
                 self.tracked_output.into_iter().for_each(|output| self.place(scan, output));
@@ -207,16 +211,17 @@ impl LoopBlock {
                 self.note_output(scan, output);
             }
             Downstream::Legs(_) => {}
-            Downstream::Inner(_)
-                if is_parked && Mode::of(scan.setting(self.target_mode)) == Mode::Manual =>
-            {
+            Downstream::Inner(_) if is_manual && is_parked => {
                 // What tracking asked for must not undo the safe state.
                 scan.set(self.is_suspended, scan.get(self.is_suspended) || upset.was_safe);
             }
+            // The loop below has only been interrupted, and nobody has taken it out of cascade.
+            Downstream::Inner(inner) if is_held && inner.target(scan) == Mode::Cascade => {}
             Downstream::Inner(inner) => {
                 let waits = mode == Mode::Initializing && !self.controller.is_in_step(scan);
                 if waits || self.is_adrift(scan) {
                     scan.set(self.is_parked, false);
+                    scan.set(self.is_placed, false);
                     self.note_output(scan, inner.setpoint.percent(&scan.next.state));
                 }
             }
@@ -244,7 +249,7 @@ impl LoopBlock {
     }
 
     fn actual_mode(&self, scan: &mut Scan<'_>, upset: Upset) -> Mode {
-        let target = Mode::of(scan.setting(self.target_mode));
+        let target = self.target(scan);
         let tracking = self.tracking.check(scan);
         let good = scan.read(self.measurement).is_some() && self.setpoint.is_good(scan, target);
         let long_bad = self.bad_input.has_lasted(scan, !good, GRACE_S);
@@ -297,6 +302,7 @@ impl LoopBlock {
         }
         if moved.is_some() {
             scan.set(self.is_parked, mode == Mode::Tracking);
+            scan.set(self.is_placed, true);
             scan.set(self.is_suspended, false);
         }
         if let Some(inner) = self.inner().filter(|_| scan.get(self.is_suspended)) {
@@ -380,6 +386,10 @@ impl LoopBlock {
             _ => inner.stuck_downstream(scan)?,
         };
         Some(if inner.direct { stuck.opposite() } else { stuck })
+    }
+
+    fn target(&self, scan: &Scan<'_>) -> Mode {
+        Mode::of(scan.setting(self.target_mode))
     }
 
     fn mode(&self, state: &State) -> Mode {

@@ -87,6 +87,21 @@ fn a_latched_cascade_keeps_its_valve_shut_until_it_is_released_or_moved() {
 }
 
 #[test]
+fn an_outer_loop_in_manual_keeps_its_output_while_the_loop_below_is_interrupted() {
+    let interruptions: [fn(&mut Rig); 2] =
+        [|rig| lose_the_valve(rig, 3.0), |rig| upset(rig, "T-S2", f32::NAN, 3.0)];
+    for interrupt in interruptions {
+        let mut rig = Rig::unit(JACKET);
+        rig.set_together(&[("T-C.MODE", 0.0), ("T-C.MAN", 0.0)], 0.0);
+        rig.run(1.0);
+        interrupt(&mut rig);
+        rig.run(1.0);
+        upset(&mut rig, "T-S2", 30.0, 10.0);
+        assert_eq!((rig.get("T-C.OUT"), rig.output("T-V")), (0.0, 0.0));
+    }
+}
+
+#[test]
 fn a_cascade_that_the_safe_state_has_latched_is_released_without_a_bump() {
     let mut rig = Rig::unit(JACKET);
     rig.coast(4.0);
