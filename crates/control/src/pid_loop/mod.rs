@@ -4,6 +4,7 @@
 //! loop can work only if the one below is listening, and then computes from the outside in.
 
 mod controller;
+mod interruption;
 mod setpoint;
 
 use baton_model::{LoopPoints, Mode, Target};
@@ -177,75 +178,6 @@ impl LoopBlock {
         self.keep_in_step(scan, mode, upset);
         self.find_output(scan, mode, upset);
         upset
-    }
-
-    /// A controller goes on from its memory only after a short pause, or the short gap of a takeover.
-    /// After anything else it starts again, from the output and the measurement as they then are.
-    fn keep_in_step(&self, scan: &mut Scan<'_>, mode: Mode, upset: Upset) {
-        let target = self.target(scan);
-        let controls = matches!(mode, Mode::Auto | Mode::Cascade);
-        let is_long_pause = self.paused.has_lasted(scan, !controls, GRACE_S);
-        let was_outage = upset.is_moved || upset.was_safe || scan.gap > scan.timing.hold;
-        if target == Mode::Manual || target != Mode::of(self.target_mode.value(scan.before)) {
-            self.controller.forget(scan);
-        } else if was_outage || self.is_adrift(scan) || is_long_pause || mode == Mode::Tracking {
-            self.controller.fall_out_of_step(scan);
-        }
-        let was_idle = !controls || self.paused.since(scan.before).is_some();
-        if was_outage || was_idle && !self.controller.is_in_step(scan) {
-            self.follow_measurement(scan);
-        }
-    }
-
-    /// Brings the output into line with what lies downstream, unless it is to stay as it was put.
-    fn find_output(&self, scan: &mut Scan<'_>, mode: Mode, upset: Upset) {
-        let (is_parked, is_manual) = (scan.get(self.is_parked), self.target(scan) == Mode::Manual);
-        let is_held = is_manual && scan.get(self.is_placed) && !upset.was_safe;
-        match &self.downstream {
-            Downstream::Legs(_) if upset.is_moved && is_parked && !upset.was_safe => {
-                self.tracked_output.into_iter().for_each(|output| self.place(scan, output));
-            }
-            Downstream::Legs(legs) if upset.is_moved || upset.was_safe => {
-                scan.set(self.is_parked, false);
-                let output = legs.read_back(scan, scan.read(self.output));
-                self.note_output(scan, output);
-            }
-            Downstream::Legs(_) => {}
-            Downstream::Inner(_) if is_manual && is_parked => {
-                // What tracking asked for must not undo the safe state.
-                scan.set(self.is_suspended, scan.get(self.is_suspended) || upset.was_safe);
-            }
-            // The loop below has only been interrupted, and nobody has taken it out of cascade.
-            Downstream::Inner(inner) if is_held && inner.target(scan) == Mode::Cascade => {}
-            Downstream::Inner(inner) => {
-                let waits = mode == Mode::Initializing && !self.controller.is_in_step(scan);
-                if waits || self.is_adrift(scan) {
-                    scan.set(self.is_parked, false);
-                    scan.set(self.is_placed, false);
-                    self.note_output(scan, inner.setpoint.percent(&scan.next.state));
-                }
-            }
-        }
-    }
-
-    /// Whether it has an inner loop that will start again.
-    fn is_adrift(&self, scan: &Scan<'_>) -> bool {
-        self.inner().is_some_and(|inner| !inner.controller.is_in_step(scan))
-    }
-
-    fn follow_measurement(&self, scan: &mut Scan<'_>) {
-        let measurement = scan.read(self.measurement);
-        measurement.into_iter().for_each(|value| self.setpoint.follow(scan, value));
-    }
-
-    /// An inner loop in cascade has no setpoint while the loop above is suspended, and holds.
-    fn await_setpoint(&self, scan: &mut Scan<'_>) {
-        if self.mode(&scan.next.state) == Mode::Cascade {
-            scan.set(self.mode, Some(Mode::Initializing.value() as f32));
-            self.controller.fall_out_of_step(scan);
-            self.follow_measurement(scan);
-            self.inner().into_iter().for_each(|inner| inner.await_setpoint(scan));
-        }
     }
 
     fn actual_mode(&self, scan: &mut Scan<'_>, upset: Upset) -> Mode {
