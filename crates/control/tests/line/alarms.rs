@@ -229,20 +229,23 @@ fn a_shelving_that_control_never_saw_is_taken_back_by_an_approximate_start() {
 
 #[test]
 fn so_is_an_acknowledgement_and_a_longer_shelf() {
-    let name = "late-acknowledgement-after-lost-state";
     let orders = [(0.0, "R01-PAH204.ACKED", 1.0), (1.0, "R01-PAH204.SHELVE", 24.0)];
-    baton_known::still_fails(name, "[1.0, 24.0] were kept", || {
-        let values = orders.map(|(shelf_h, point, value)| {
-            let mut rig = Rig::new();
-            rig.set("R01-PAH204.SHELVE", shelf_h);
-            after(&mut rig, 2.0, 510.0);
-            rig.set(point, value);
-            rig.restart();
-            after(&mut rig, 1.0, 510.0);
-            rig.get(point)
-        });
-        assert!(values[0] == 0.0 && values[1] <= 1.0, "{values:?} were kept");
-    });
+    baton_known::still_fails(
+        "late-acknowledgement-after-lost-state",
+        "[1.0, 24.0] were kept",
+        || {
+            let values = orders.map(|(shelf_h, point, value)| {
+                let mut rig = Rig::new();
+                rig.set("R01-PAH204.SHELVE", shelf_h);
+                after(&mut rig, 2.0, 510.0);
+                rig.set(point, value);
+                rig.restart();
+                after(&mut rig, 1.0, 510.0);
+                rig.get(point)
+            });
+            assert!(values[0] == 0.0 && values[1] <= 1.0, "{values:?} were kept");
+        },
+    );
 }
 
 #[test]
