@@ -104,3 +104,19 @@ fn a_point_log_is_refused_by_another_plant_and_by_a_line_whose_copies_have_been_
     reordered.copies.swap(1, 2);
     assert!(matches!(refusal(&of_plant(None), &reordered), Foreign::Members { .. }));
 }
+
+#[test]
+fn a_removed_points_value_is_given_up_with_the_rest_by_a_copy_that_has_missed_a_reseed() {
+    let (heard, done) = (Reseeds { heard: 1, done: 0 }, Reseeds { heard: 1, done: 1 });
+    for (news, kept) in [(&[heard, done][..], &[shown(1, 1)][..]), (&[done], &[])] {
+        let (right, mut disk) = (line("P Q", "V"), MemoryDisk::default());
+        live(&mut disk, &right, &[shown(1, 1)]);
+        let (mut store, _) = Store::open(&mut disk, &line("P", "V"), A).unwrap();
+        for &reseeds in news {
+            let (label, (records, then_send)) =
+                (Label { reseeds, ..Label::default() }, Default::default());
+            store.save(&Save { is_image: true, label, records, then_send }).unwrap();
+        }
+        assert_eq!(live(&mut disk, &right, &[]), kept);
+    }
+}

@@ -32,6 +32,11 @@ impl Heading {
         Ok(Self { owner: Owner::named(&line, &copy, None), names, retired: Vec::new() })
     }
 
+    /// `None` if it has none.
+    pub fn without_retired(&self) -> Option<Self> {
+        (!self.retired.is_empty()).then(|| Self { retired: Vec::new(), ..self.clone() })
+    }
+
     pub fn accept(&self, found: &Self) -> Result<(), OpenError> {
         Ok(self.owner.accept(&found.owner)?)
     }

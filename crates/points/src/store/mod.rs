@@ -14,7 +14,7 @@ mod memory;
 mod names;
 mod retired;
 
-use std::io;
+use std::{io, mem};
 
 use baton_model::{CopyId, Foreign, Line};
 use serde::Deserialize;
@@ -23,7 +23,7 @@ use serde::de::DeserializeOwned;
 pub use self::disk::{Disk, FileDisk};
 use self::heading::Heading;
 pub use self::memory::MemoryDisk;
-use crate::record::{Label, Record};
+use crate::record::{Label, Record, Reseeds};
 use crate::{Loss, Recovered, Save};
 
 /// Rises when a version of Baton writes what an older one cannot read, if only one more variant of an
@@ -65,6 +65,10 @@ pub struct Store<D> {
     disk: D,
     /// The first frame of every file that we write.
     heading: Vec<u8>,
+    /// If that keeps any [`retired`] records, the same frame without them.
+    bare_heading: Option<Vec<u8>>,
+    /// As of the last save.
+    reseeds: Reseeds,
     /// Where the next frame goes, while we know the file to be whole.
     end: Option<usize>,
     /// Where the zeros after that end.
@@ -90,15 +94,24 @@ impl<D: Disk> Store<D> {
     pub fn open(mut disk: D, line: &Line, copy: CopyId) -> Result<(Self, Recovered), OpenError> {
         let mut heading = Heading::of(line, copy);
         let recovered = recover(&disk.read()?, &mut heading)?;
-        Ok((Self::new(disk, &heading), recovered))
+        Ok((Self { reseeds: recovered.label.reseeds, ..Self::new(disk, &heading) }, recovered))
     }
 
     fn new(disk: D, heading: &Heading) -> Self {
-        Self { disk, heading: frames::frame(0, &(FORMAT, heading)), end: None, length: 0 }
+        let frame = |heading: &Heading| frames::frame(0, &(FORMAT, heading));
+        let (bare_heading, reseeds) =
+            (heading.without_retired().as_ref().map(frame), Reseeds::default());
+        Self { disk, heading: frame(heading), bare_heading, reseeds, end: None, length: 0 }
     }
 
     /// Writes a save, and returns `Ok` only once it is synced.
     pub fn save(&mut self, save: &Save) -> io::Result<()> {
+        // A copy that has missed a reseed gives up its values, and so those that we keep for it.
+        if mem::replace(&mut self.reseeds, save.label.reseeds).has_missed(self.reseeds)
+            && let Some(bare) = self.bare_heading.take()
+        {
+            self.heading = bare;
+        }
         let contents = (&save.label, &save.records);
         let end = self.end.take();
         self.end = Some(if save.is_image {
