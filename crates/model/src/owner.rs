@@ -61,6 +61,8 @@ pub enum Foreign {
     Format,
 }
 
+/// The number of the word's form. An earlier release refuses it, and shows it in saying why.
+const FORMAT: &str = "format-2";
 /// Stands in a file for the identity of a line that has none.
 const NO_IDENTITY: &str = "-";
 
@@ -84,7 +86,7 @@ impl Owner {
     pub fn parse(word: &str) -> Result<Self, Foreign> {
         match word.split('/').collect::<Vec<_>>()[..] {
             [line, node] => Ok(Self::named(line, node, None)),
-            [line, node, identity, copies, gateways] => {
+            [line, node, FORMAT, identity, copies, gateways] => {
                 let identity = (identity != NO_IDENTITY).then(|| identity.to_owned().try_into());
                 let identity = identity.transpose().map_err(|_| Foreign::Format)?;
                 let members = Some(Members { copies: copies.into(), gateways: gateways.into() });
@@ -119,7 +121,7 @@ impl fmt::Display for Owner {
         write!(f, "{}/{}", self.line, self.node)?;
         let Some(Members { copies, gateways }) = &self.members else { return Ok(()) };
         let identity = self.identity.map_or(NO_IDENTITY.into(), String::from);
-        write!(f, "/{identity}/{copies}/{gateways}")
+        write!(f, "/{FORMAT}/{identity}/{copies}/{gateways}")
     }
 }
 

@@ -115,6 +115,21 @@ mod tests {
     }
 
     #[test]
+    fn a_ceiling_of_an_earlier_format_is_read_and_one_of_a_later_format_is_refused() {
+        let (_root, path, line) = marked();
+        let open_with = |owner: &str| {
+            let text = format!("{}/a{owner} {:020}", line.name, 8);
+            super::super::checked::replace(&path.join("ceiling"), &text).unwrap();
+            DataDir::open(path.clone(), &line, A).map(|data| data.epoch_file.load())
+        };
+        for readable in ["", "/format-2/-/a,b,c/g1,g2"] {
+            assert_eq!(open_with(readable).unwrap(), Some(Epoch(8)));
+        }
+        let error = format!("{:#}", open_with("/format-3/-/a,b,c/g1,g2").unwrap_err());
+        assert!(error.contains("another release"), "{error}");
+    }
+
+    #[test]
     fn a_directory_in_use_is_refused() {
         let (_root, path, line) = marked();
         let _first = DataDir::open(path.clone(), &line, A).unwrap();
