@@ -1,5 +1,6 @@
 //! A node and `baton check` refuse the same files and disks, say why, and leave them as they were.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -17,7 +18,7 @@ fn made() -> Site {
     site
 }
 
-fn contents(dir: &Path) -> Vec<(PathBuf, Vec<u8>)> {
+fn contents(dir: &Path) -> BTreeSet<(PathBuf, Vec<u8>)> {
     files_under(dir).into_iter().map(|path| (path.clone(), fs::read(path).unwrap())).collect()
 }
 
@@ -33,7 +34,9 @@ fn assert_refused(site: &Site, node: &str, complaint: &str) {
         if printed.contains(complaint) { Ok(()) } else { Err(format!("{complaint} in {printed}")) }
     });
     site.fails("check plant", complaint);
-    assert!(contents(&site.path("plant")) == before, "{node} has changed its files");
+    let after = contents(&site.path("plant"));
+    let changed: BTreeSet<_> = after.symmetric_difference(&before).map(|(path, _)| path).collect();
+    assert!(changed.is_empty(), "{node} has changed {changed:?}");
 }
 
 /// Makes each edit of the line's file in turn, and undoes it.

@@ -45,13 +45,13 @@ impl DataDir {
             ),
             lock => lock.with_context(|| format!("cannot open the data directory {shown}"))?,
         };
-        check_small_files(&path, line, node)?;
+        check_owner(&path, line, node)?;
         Ok(Self { epoch_file: EpochFile::new(&path, line, node), path, _lock: lock })
     }
 
     /// Says whether the node would refuse the directory, without taking it.
     pub fn check(path: &Path, line: &Line, node: NodeId) -> Result<()> {
-        check_small_files(path, line, node)?;
+        check_owner(path, line, node)?;
         if let NodeId::Copy(copy) = node {
             Store::open(FileDisk::new(path), line, copy).with_context(|| cannot_use(path))?;
         }
@@ -59,9 +59,12 @@ impl DataDir {
     }
 }
 
-/// Any one of them may be all that is left of another's, so each is asked.
-fn check_small_files(path: &Path, line: &Line, node: NodeId) -> Result<()> {
+/// Any one file may be all that is left of another's, so each is asked before the node writes anything.
+fn check_owner(path: &Path, line: &Line, node: NodeId) -> Result<()> {
     EpochFile::new(path, line, node).check_owner().with_context(|| cannot_use(path))?;
+    if let NodeId::Copy(copy) = node {
+        Store::check_owner(FileDisk::new(path), line, copy).with_context(|| cannot_use(path))?;
+    }
     positions_file::check_owner(path, line, node).with_context(|| cannot_use(path))
 }
 

@@ -97,6 +97,13 @@ impl<D: Disk> Store<D> {
         Ok((Self { reseeds: recovered.label.reseeds, ..Self::new(disk, &heading) }, recovered))
     }
 
+    /// Checks only whose the disk is, which spares decoding its records.
+    pub fn check_owner(mut disk: D, line: &Line, copy: CopyId) -> Result<(), OpenError> {
+        let file = disk.read()?;
+        let found = frames::Reader::new(&file).frame().map(read_heading).transpose()?;
+        found.map_or(Ok(()), |(_, found)| Heading::of(line, copy).accept(&found))
+    }
+
     fn new(disk: D, heading: &Heading) -> Self {
         let frame = |heading: &Heading| frames::frame(0, &(FORMAT, heading));
         let (bare_heading, reseeds) =
