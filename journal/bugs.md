@@ -137,6 +137,7 @@ Those that are still open are in the README's known issues.
 - [The guide says that a watchdog trips more motors than it does](watchdog-trips-only-its-own-motors.md)
 - [The Sparkplug node goes on showing old values when its stream from the copy has stalled](sparkplug-watch-goes-silent.md)
 - [A restarted Sparkplug adapter repeats its `bdSeq`](sparkplug-repeats-its-birth-number.md)
+- [The audit excuses gaps in which output was owed](the-audit-excuses-gaps-that-are-owed.md)
 
 ## Security, crashes and hangs
 - [A stolen key lifts counters and log positions for good](a-stolen-key-lifts-counters-and-positions-for-good.md)

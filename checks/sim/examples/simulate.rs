@@ -21,7 +21,7 @@ struct Args {
     /// Stop after this many have failed.
     #[arg(long, default_value_t = 20)]
     most_failures: usize,
-    /// Have only these hazards: Noise, NamedNetworks, Flapping, LargeBatches. It may name none.
+    /// Have only these hazards: Noise, NamedNetworks, Flapping, LargeBatches, Logic, RealState. It may name none.
     #[arg(long, num_args = 0.., value_parser = hazard)]
     hazards: Option<Vec<Hazard>>,
     /// Run only this seed, and print its trace.

@@ -298,17 +298,12 @@ impl<'a> Chance<'a> {
         log.is_some_and(|log| log.commands().any(|command| (from..until).contains(&command.t)))
     }
 
-    /// A second failure restarts the count, and so does a node's return in mid-takeover.
-    /// A copy's restart does not: it comes back silent.
+    /// A second failure restarts the count. A node's return does not, and nor does a handover.
     fn is_upset_by(&self, fault: &Fault) -> bool {
         let begins = fault.surely().0 > self.from;
         match &fault.what {
             FaultKind::Token { .. } | FaultKind::Network { severe: true } => true,
-            FaultKind::Down(node) if self.run.copies.contains(node) => begins,
-            FaultKind::Down(_) | FaultKind::Stalled(_) | FaultKind::Cut { .. } => {
-                begins || fault.surely().1 < self.until
-            }
-            FaultKind::Handover(_) => begins,
+            FaultKind::Down(_) | FaultKind::Stalled(_) | FaultKind::Cut { .. } => begins,
             _ => false,
         }
     }
@@ -397,8 +392,9 @@ impl<'a> Chance<'a> {
 
     fn has_majority_for(&self, gateway: &Name) -> bool {
         let Run { copies, gateways, .. } = self.run;
-        // A gateway that no copy reaches is as good as dead, and the others must carry on.
-        let is_needed = |g: &&Name| *g == gateway || copies.iter().any(|c| self.are_linked(c, g));
+        // A gateway that no possible holder reaches is as good as dead, and the others must carry on.
+        let could_drive = |g: &Name, c: &Name| self.are_linked(c, g) && self.could_be_elected(c);
+        let is_needed = |g: &&Name| *g == gateway || copies.iter().any(|c| could_drive(g, c));
         let is_able = |copy: &&Name| {
             self.is_fit(copy)
                 && (self.conditions.was_caught_up(copy, self.from, self.until)
@@ -413,6 +409,11 @@ impl<'a> Chance<'a> {
             let others = able.iter().filter(|c| c != &first && self.are_linked(first, c));
             self.has_clique(&others.copied().collect::<Vec<_>>(), self.run.majority() - 1)
         })
+    }
+
+    fn could_be_elected(&self, copy: &Name) -> bool {
+        let voters = self.run.copies.iter().filter(|voter| self.are_linked(copy, voter));
+        voters.count() >= self.run.majority()
     }
 
     /// Whether `size` of these copies are all linked with one another.

@@ -258,6 +258,19 @@ fn a_stalled_disk_a_lossy_network_or_a_dead_gateway_excuses_no_gap() {
 }
 
 #[test]
+fn a_nodes_return_or_a_handover_in_mid_takeover_excuses_no_gap() {
+    resumes_at(3500).cut(0..2000, &["a"], &["b"]).breaks(&[G4]);
+    resumes_at(3500).fault(2000..2000, FaultKind::Handover("b".into())).breaks(&[G4]);
+}
+
+#[test]
+fn a_gateway_that_only_a_minority_reaches_excuses_no_gap_at_the_others() {
+    let mut story = Story::watched(9000);
+    story.drive("a", 1, 0..1000).cut(1000..9000, &["b", "c", "g1"], &["a", "g2"]);
+    story.drive_at("g1", "b", 2, 3200..9000).breaks(&[G4]);
+}
+
+#[test]
 fn a_starting_gateway_of_three_is_owed_output_once_it_reaches_a_sibling_or_every_copy() {
     let never_driven = |absent: &[&str], cut_off: &[&str]| {
         let mut story = Story::watched(9000);

@@ -37,6 +37,8 @@ pub struct Conditions {
     pub stragglers: f32,
     /// The bottleneck that all links and both planes share, if there is one.
     pub queue: Option<Queue>,
+    /// Whether that is known to carry more than the line needs, so that only the line could fill it.
+    pub has_room: bool,
 }
 
 /// A bottleneck that sends datagrams in the order in which they came, and drops them when it is full.
@@ -64,6 +66,7 @@ impl Conditions {
         mean_delay: Duration::ZERO,
         stragglers: 0.0,
         queue: None,
+        has_room: false,
     };
 
     /// 1% loss, up to 20 ms of jitter, and a ring that reconverges once a minute.
@@ -91,7 +94,7 @@ impl Conditions {
     }
 
     /// Whether nodes can no longer be said to reach each other, as the promise of 2 s requires.
-    /// They can on a busy, a lossy and a congested network.
+    /// They can on a busy, a lossy and a congested network, and behind a deep queue that has room.
     pub(crate) fn is_severe(&self) -> bool {
         let is_mild = self.loss + self.stragglers <= 0.01
             && self.bursts + self.spells == 0.0
@@ -99,7 +102,8 @@ impl Conditions {
             && self.blackout.is_zero();
         let links = Self { queue: None, ..*self };
         let is_named = [Self::BUSY, Self::LOSSY, Self::CONGESTED_LINKS].contains(&links);
-        !(is_mild || is_named) || self.queue.is_some_and(|queue| queue.depth > SHORT_QUEUE)
+        let is_deep = self.queue.is_some_and(|queue| queue.depth > SHORT_QUEUE);
+        !(is_mild || is_named) || is_deep && !self.has_room
     }
 }
 

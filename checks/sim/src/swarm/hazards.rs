@@ -43,12 +43,20 @@ pub enum Hazard {
     LargeBatches,
     /// The line has blocks of every kind, and operators give them orders.
     Logic,
+    /// Each gateway has 90 more loops on noisy meters, so its commands and its state are of a real size.
+    RealState,
 }
 
 impl Hazard {
     /// Every hazard.
-    pub const ALL: &[Self] =
-        &[Self::Noise, Self::NamedNetworks, Self::Flapping, Self::LargeBatches, Self::Logic];
+    pub const ALL: &[Self] = &[
+        Self::Noise,
+        Self::NamedNetworks,
+        Self::Flapping,
+        Self::LargeBatches,
+        Self::Logic,
+        Self::RealState,
+    ];
 
     /// In one of how many seeds it appears.
     fn rarity(self) -> u32 {
@@ -56,7 +64,7 @@ impl Hazard {
             Self::Noise | Self::Logic => 2,
             Self::NamedNetworks | Self::Flapping => 4,
             // These are slow to simulate.
-            Self::LargeBatches => 40,
+            Self::LargeBatches | Self::RealState => 40,
         }
     }
 }
@@ -78,7 +86,7 @@ impl Hazards {
         let mut dice = Dice::new(!seed);
         let mut later_dice = Dice::new(!seed.rotate_left(32));
         let is_drawn = |hazard: &Hazard| match hazard {
-            Hazard::Logic => later_dice.one_in(hazard.rarity()),
+            Hazard::Logic | Hazard::RealState => later_dice.one_in(hazard.rarity()),
             _ => dice.one_in(hazard.rarity()),
         };
         let mut drawn: Vec<_> = Hazard::ALL.iter().copied().filter(is_drawn).collect();
@@ -88,7 +96,9 @@ impl Hazards {
         }
         drawn.retain(|hazard| enabled.contains(hazard));
         let mut agenda = Agenda::new();
-        for &hazard in drawn.iter().filter(|&&hazard| hazard != Hazard::Noise) {
+        for &hazard in
+            drawn.iter().filter(|&&hazard| !matches!(hazard, Hazard::Noise | Hazard::RealState))
+        {
             agenda.push(Time(0) + dice.up_to(ms(5_000)), Task::Strike(hazard));
         }
         Self { dice, drawn, agenda }
@@ -102,6 +112,11 @@ impl Hazards {
         // The alarm journal alone is fifty times the points of a line without logic.
         setup.catch_up_rate =
             setup.catch_up_rate.map(|rate| rate * if setup.has_logic { 50 } else { 1 });
+        if self.drawn.contains(&Hazard::RealState) {
+            (setup.more_loops, setup.has_more_meters, setup.noise_percent) =
+                (90, true, NOISE_PERCENT);
+            setup.catch_up_rate = setup.catch_up_rate.map(|_| 18_000);
+        }
         if self.drawn.contains(&Hazard::LargeBatches) {
             // Each gateway's hand station is part of the largest batch too.
             let points = self.dice.pick(&[1_200, 2_400, 5_000]);
@@ -125,7 +140,9 @@ impl Hazards {
                         Hazard::Flapping => self.lose_device(world),
                         Hazard::LargeBatches => self.write_recipe(world),
                         Hazard::Logic => self.give_order(world),
-                        Hazard::Noise => unreachable!("noise is there from the start"),
+                        Hazard::Noise | Hazard::RealState => {
+                            unreachable!("it is there from the start")
+                        }
                     };
                     self.agenda.push(now + pause, Task::Strike(hazard));
                 }

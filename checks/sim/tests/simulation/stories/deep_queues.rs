@@ -21,7 +21,7 @@ fn behind_a_deep_queue(gateways: u8, changes_per_s: usize, seed: u64) -> Story {
     story.traffic_in(0);
     let rate = story.traffic_in(2_000) as f64 / 2.0 * 1.25;
     let queue = Some(Queue { rate, others: 0.0, depth: ms(1_500) });
-    story.inject(Fault::Network(Conditions { queue, ..Conditions::HEALTHY }));
+    story.inject(Fault::Network(Conditions { queue, has_room: true, ..Conditions::HEALTHY }));
     story.forget();
     story.wait(4_000 + seed * 37 % 200);
     story
