@@ -226,8 +226,13 @@ impl Pulls {
         if pull.number < *newest || cx.link.has_in_hand(from, subject) {
             return;
         }
-        cx.link.cancel(from, |older| matches!(older, Subject::Snapshot(_)));
-        let part = Part::Snapshot(Box::new(state.snapshot(cx, pull)));
+        let snapshot = state.snapshot(cx, pull);
+        // A saved batch that is still on its way to that peer would otherwise go twice.
+        cx.link.cancel(from, |older| match older {
+            Subject::Snapshot(_) => true,
+            Subject::Batch(version) => snapshot.shown.iter().any(|it| it.version == *version),
+        });
+        let part = Part::Snapshot(Box::new(snapshot));
         if size_of_encoded(&part) <= ROUTINE_BYTES {
             cx.link.send(from, part);
         } else {

@@ -164,3 +164,23 @@ fn survey_of_recipes() {
         }
     }
 }
+
+#[test]
+fn a_copy_that_pulls_a_recipe_before_its_first_piece_has_come_gets_it_only_once() {
+    let mut story = line(Conditions::HEALTHY, 0);
+    story.wait(2_000);
+    let usual = story.world.take_traffic(Plane::Points).bytes;
+    // C hears that it is behind, and nothing of the recipe itself.
+    let to_c = Links { from: vec![A, B], to: vec![C], only: Some(Plane::Points) };
+    let narrow = story.inject(Fault::Narrow(to_c, 1_000));
+    story.cut(&[C], &[A]);
+    let write = story.write_recipe_at(B, RECIPE);
+    story.wait(600);
+    story.heal(narrow);
+    story.world.take_traffic(Plane::Points);
+    story.wait(2_000);
+    assert!(story.all_show(write));
+    let extra = story.world.take_traffic(Plane::Points).bytes - usual;
+    assert!(extra < 2 * RECIPE * VALUE_BYTES, "{extra} bytes");
+    story.end();
+}
