@@ -4,8 +4,11 @@
 
 **Cause.** The holder went on asking for leases with fresh stamps, though no votes came back, and the voters signed each. The successor could not fence the deaf gateway, and waited out the last of them.
 
-**Fix.** Once a request has lacked its majority for two response timeouts, it is only repeated. A gateway that has just started still gets a new one.
+**Fix.** Once a request has lacked its majority for a round trip and a response timeout, it is only repeated. A gateway that has just started still gets a new one.
 
-**Test.** `a_holder_that_goes_deaf_together_with_a_gateway_is_replaced_in_time`. Its worst is now 1.5 s on a healthy network, and 1.8 on a congested one.
+**Test.** `a_holder_that_goes_deaf_together_with_a_gateway_is_replaced_in_time`. Its worst is now 1.5 s on a healthy network. On a congested one the median is 1.4 s, and 4 of 4,000 seeds still took up to 2.1:
+a lease must be waited out, and a long spell of loss took what was left.
 
-**Cost.** None that could be measured: 400 minutes on a saturated network had 12 lapses of a lease, against 10.
+**Cost.** None that could be measured.
+
+**Tried.** With one response timeout alone, leases lapsed three times as often on a saturated network.

@@ -11,6 +11,7 @@ Those that are still open are in the README's known issues.
 - [A line never leaves a queue of its own making](a-line-never-leaves-its-own-queue.md)
 - [A takeover fills the queue that it must pass](a-takeover-fills-its-own-queue.md)
 - [A state is handed over one piece at a time](a-state-is-handed-over-one-piece-at-a-time.md)
+- [Stories of bad networks pass by luck](two-stories-pass-by-luck.md)
 
 ## Saved data is lost
 - [Three ways in which a value can still surprise, and why no design can close them](what-no-design-can-save.md)

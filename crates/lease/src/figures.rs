@@ -128,9 +128,10 @@ pub fn overdue_retry(needed_for: Duration, timing: &Timing) -> Duration {
 
 // The holder.
 
-/// Once a request has lacked its majority for so long, it is only repeated, and no new one is begun.
-/// Sooner would keep a slow network from having two on their way.
-pub const UNANSWERED_TIMEOUTS: u32 = 2;
+/// Once a request has lacked its majority for a round trip and so long, it is only repeated...
+pub const UNANSWERED_TIMEOUTS: u32 = 1;
+/// ...or for so long, if a gateway that was in doubt needs a new one.
+pub const DEAF_TIMEOUTS: u32 = 2;
 
 // A queue.
 

@@ -128,6 +128,9 @@ pub struct Report {
     /// The time since the last command, if the window of the fence's epoch is open.
     #[serde(deserialize_with = "baton_model::bounded::optional_span")]
     pub idle: Option<Duration>,
+    /// The time since that command last came again, if it has. A holder that hears no scans repeats it.
+    #[serde(deserialize_with = "baton_model::bounded::optional_span")]
+    pub reminded: Option<Duration>,
     /// Present while a command is overdue or the lease is nearly out.
     pub complaint: Option<Complaint>,
     /// How long it waits for a command before it asks again.

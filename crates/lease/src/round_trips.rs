@@ -55,7 +55,7 @@ impl RoundTrips {
     }
 
     /// The shortest to the nodes that have answered last, since one slow link is no queue.
-    fn shortest(&self, now: LocalTime, timing: &Timing) -> Duration {
+    pub fn shortest(&self, now: LocalTime, timing: &Timing) -> Duration {
         let mut lately: Vec<_> =
             self.answers.values().filter(|it| now - it.at < timing.lease).collect();
         lately.sort_by_key(|answers| now - answers.at);

@@ -33,7 +33,7 @@ pub(super) struct Heard {
     pub report: Report,
     pub at: LocalTime,
     patiently_at: PatientTime,
-    /// When it last showed that it hears us, by an echo, our fence or obeying us.
+    /// When it last showed that it hears us, by an echo, our fence, or taking our command.
     heard_us_at: Option<LocalTime>,
     /// Whether we knew an earlier life of it, and nobody has fenced or driven this one.
     is_just_restarted: bool,
@@ -106,7 +106,11 @@ impl Detector {
             _ => (1, stamp),
         };
         let is_just_fenced = last.is_some_and(|last| last.report.quote.fence < report.quote.fence);
-        let obeyed_at = report.idle.map(|idle| now - idle).or(is_just_fenced.then_some(now));
+        let obeyed_at = report
+            .reminded
+            .or(report.idle)
+            .map(|idle| now - idle)
+            .or(is_just_fenced.then_some(now));
         let obeyed_us_at = obeyed_at.filter(|_| report.quote.fence.owner() == self.me);
         let heard_us_at = last.and_then(|last| last.heard_us_at).max(obeyed_us_at);
         let is_untouched = |last: Heard| !last.report.ready || !is_just_fenced;
@@ -218,6 +222,12 @@ impl Detector {
     pub fn quotes(&self, now: LocalTime) -> Vec<Quote> {
         let usable = |heard: &&Heard| now - heard.at < self.timing.usable_lease();
         self.gateways.iter().flatten().filter(usable).map(|heard| heard.report.quote).collect()
+    }
+
+    /// The gateways of those quotes that were ready for commands.
+    pub fn quotable(&self, now: LocalTime) -> Gateways {
+        let gateways = self.quotes(now).into_iter().map(|quote| quote.gateway);
+        gateways.filter(|&it| self.last_heard(it).is_some_and(|heard| heard.report.ready)).collect()
     }
 
     /// How long an answer takes on this network, at the slowest gateway.

@@ -39,7 +39,11 @@ impl Quoting {
         let listening =
             detector.listening(if now - self.elected < span { self.pre_voted } else { now - span });
         let doubted = reach.without(listening);
-        self.probe(now, if is_starting { reach } else { doubted }, out);
+        self.probe(
+            now,
+            if is_starting { reach } else { detector.quotable(now).without(listening) },
+            out,
+        );
         if is_starting && doubted == reach {
             return None;
         }
@@ -53,7 +57,8 @@ impl Quoting {
         Some(detector.quotes(now).into_iter().filter_map(quote).collect())
     }
 
-    /// A gateway that does not obey us gives no other sign of whether it hears.
+    /// A gateway that does not obey us gives no other sign of whether it hears. One that has fallen
+    /// silent is still asked, so that the first that we hear of it again lets us renew its lease.
     fn probe(&mut self, now: LocalTime, gateways: Gateways, out: &mut Outbox) {
         if !gateways.is_empty() && out.fires(now, &mut self.next_probe, out.timing.retry) {
             gateways.iter().for_each(|gateway| out.probe(now, gateway));

@@ -187,7 +187,8 @@ impl Term {
     ) {
         let is_starting = detector.newest_obeyed() < self.epoch || !self.is_leased(now, out);
         let Some(quotes) = self.quotes(now, is_starting, detector, out) else { return };
-        let is_due = !self.is_unanswered(now, detector) && std::mem::take(&mut self.renewal_is_due)
+        let is_due = !self.is_unanswered(now, figures::UNANSWERED_TIMEOUTS, detector, out)
+            && std::mem::take(&mut self.renewal_is_due)
             || self.cannot_wait(now, is_starting, &quotes, detector, out);
         if is_due && !quotes.is_empty() {
             self.begin_request(now, quotes, out);
@@ -205,14 +206,20 @@ impl Term {
         }
     }
 
-    /// Whether a request is overdue for its votes. The voters may hear us though we do not hear them, and
-    /// each new request would then bind them for another lease, to no purpose but to delay our successor.
-    fn is_unanswered(&self, now: LocalTime, detector: &Detector) -> bool {
-        let patience = detector.response_timeout(now) * figures::UNANSWERED_TIMEOUTS;
-        self.requests.iter().any(|request| {
-            request.certificate.signature_count() < self.voters.needed
-                && now - request.at >= patience
-        })
+    /// Whether a request has lacked its votes for a round trip and so many response timeouts. The voters
+    /// may hear us though we do not hear them, and each new request would then bind them for another
+    /// lease, to no purpose but to delay our successor.
+    fn is_unanswered(
+        &self,
+        now: LocalTime,
+        timeouts: u32,
+        detector: &Detector,
+        out: &Outbox,
+    ) -> bool {
+        let patience =
+            out.round_trips.shortest(now, &out.timing) + detector.response_timeout(now) * timeouts;
+        let lacks_votes = |it: &&Request| it.certificate.signature_count() < self.voters.needed;
+        self.requests.iter().find(lacks_votes).is_some_and(|oldest| now - oldest.at >= patience)
     }
 
     /// Whether to ask for a lease ahead of the next renewal.
@@ -236,7 +243,8 @@ impl Term {
         if is_starting {
             meets_newcomer || age >= out.timing.cycle || has_just_fenced(lease, quotes)
         } else {
-            (meets_newcomer || meets(&is_back) && !self.is_unanswered(now, detector))
+            let is_deaf = self.is_unanswered(now, figures::DEAF_TIMEOUTS, detector, out);
+            (meets_newcomer || meets(&is_back) && !is_deaf)
                 && !detector.served(now, |epoch| epoch == self.epoch).is_empty()
         }
     }

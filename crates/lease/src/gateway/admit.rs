@@ -82,18 +82,15 @@ impl Gate {
         }
         // The lease is good even if the command that brought it is too late to obey.
         self.window.iter_mut().for_each(|window| window.until = window.until.max(until));
-        let admission = self.check_cycle(now.local, proof);
-        if admission == Err(Rejection::StaleInputs) {
-            self.pulse.repeat_afresh();
-            self.schedule(now);
-        }
-        let admission = admission?;
+        let admission = self.check_cycle(now.local, proof)?;
         if let Admission::Obey(input_age) = admission {
             if self.window.is_some() {
                 self.pulse.measure(input_age);
             }
             self.window.get_or_insert(Window { until });
             self.obeyed(now.local, proof);
+        } else if let Some(last) = &mut self.last_command {
+            last.repeated_at = Some(now.local);
         }
         let is_answer = admission != Admission::Repeat || self.unanswered.is_none();
         if is_answer && !self.lease_is_failing(now.local) {
@@ -170,8 +167,13 @@ impl Gate {
     fn obeyed(&mut self, now: LocalTime, proof: &Proof) {
         let Lease { epoch, asked, .. } = proof.certificate.body;
         assert_eq!(epoch, self.fence, "obeyed an epoch other than the fence's");
-        self.last_command =
-            Some(LastCommand { epoch, boot: asked.boot(), cycle: proof.cycle, at: now });
+        self.last_command = Some(LastCommand {
+            epoch,
+            boot: asked.boot(),
+            cycle: proof.cycle,
+            at: now,
+            repeated_at: None,
+        });
         self.unanswered = self.unanswered.filter(|&scan| scan != proof.scan);
         if !epoch.is_token() {
             self.obeyed_majority_at = Some(now);

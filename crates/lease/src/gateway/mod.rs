@@ -73,6 +73,7 @@ struct LastCommand {
     boot: BootId,
     cycle: u64,
     at: LocalTime,
+    repeated_at: Option<LocalTime>,
 }
 
 impl Gate {
@@ -174,6 +175,13 @@ impl Gate {
         }
     }
 
+    /// A command has come in good time, and was rejected only because it rests on an earlier one that
+    /// was lost. So the holder's link is back, and all that it needs is a new scan.
+    pub fn handle_link_back(&mut self, now: Now) {
+        self.owes_news |= self.pulse.give_second_chance();
+        self.schedule(now);
+    }
+
     /// When the open window ends, unless its lease is renewed.
     pub fn open_until(&self) -> Option<LocalTime> {
         self.window.map(|window| window.until)
@@ -243,6 +251,10 @@ impl Gate {
             has_obeyed: self.last_command.is_some(),
             awaited: self.recall.as_ref().map(|recall| self.awaited(recall)),
             idle: self.last_command.filter(|_| is_open).map(|last| now - last.at),
+            reminded: self
+                .last_command
+                .filter(|_| is_open)
+                .and_then(|last| Some(now - last.repeated_at?)),
             complaint: self.pulse.complaint(),
             response_timeout: self.pulse.response_timeout(),
         }

@@ -25,6 +25,7 @@ pub(crate) struct Pulse {
     sent_at: LocalTime,
     outage: u16,
     complaining: bool,
+    has_had_second_chance: bool,
 }
 
 impl Pulse {
@@ -40,6 +41,7 @@ impl Pulse {
             sent_at: LocalTime::default(),
             outage: 0,
             complaining: false,
+            has_had_second_chance: false,
         }
     }
 
@@ -128,18 +130,40 @@ impl Pulse {
             self.outage = self.outage.wrapping_add(1);
         }
         (self.complaining, self.repeats, self.asked) = (false, 0, 0);
+        self.has_had_second_chance = false;
         self.next_repeat = self.next_repeat.filter(|_| command_is_owed);
         alarmed
     }
 
-    /// The holder is heard again, though it cannot be obeyed yet. What it lacks is a new scan.
-    pub fn repeat_afresh(&mut self) {
-        self.repeats = 0;
+    /// Begins the complaints and the repeats afresh, but only once in an outage. Returns whether it did.
+    pub fn give_second_chance(&mut self) -> bool {
+        let is_due = !self.has_had_second_chance;
+        if is_due {
+            self.fenced();
+            self.has_had_second_chance = true;
+        }
+        is_due
     }
 
     /// A new fence begins a new outage: complaints about the last holder say nothing of the next.
     pub fn fenced(&mut self) {
         self.outage = self.outage.wrapping_add(1);
-        (self.repeats, self.asked) = (0, 0);
+        (self.repeats, self.asked, self.has_had_second_chance) = (0, 0, false);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_holder_has_one_second_chance_in_each_outage() {
+        let mut pulse = Pulse::new(Duration::from_millis(100));
+        pulse.scanned(LocalTime::default(), true);
+        let first = pulse.complaint().expect("its lease is failing");
+        assert!(pulse.give_second_chance() && !pulse.give_second_chance());
+        assert!(pulse.complaint().is_some_and(|next| next.outage != first.outage));
+        pulse.relieve(false);
+        assert!(pulse.give_second_chance());
     }
 }

@@ -261,7 +261,9 @@ impl Gateway {
 
     fn handle_command(&mut self, now: Now, from: CopyId, mut command: Command) {
         let epoch = command.id().epoch;
-        self.round_trip.note_command(self.gate.report(now.local).quote.stamp, &command);
+        let stamp = self.gate.report(now.local).quote.stamp;
+        self.round_trip.note_command(stamp, &command);
+        let is_in_time = stamp.since(command.proof.scan) <= Some(self.line.timing.max_input_age);
         if let Some(stale) = self.stale_reading(now.local, &command) {
             command.proof.scan = stale;
         }
@@ -275,6 +277,9 @@ impl Gateway {
                 self.effects.extend(record.map(GatewayEffect::Log));
                 // Its holder sends the same steps until a scan proves that they came too late.
                 if why == Rejection::StaleInputs {
+                    if is_in_time {
+                        self.gate.handle_link_back(now);
+                    }
                     self.send_scan(now.local, from.into());
                 }
             }

@@ -1,5 +1,7 @@
 //! Links that carry a copy's votes and probes, and not its commands: too slow, or only for short datagrams.
 
+use baton_line::Record;
+
 use super::*;
 
 const G4_LIMIT: Duration = ms(2_000);
@@ -112,6 +114,23 @@ fn a_copy_that_hears_a_gateway_late_does_not_take_the_line_back() {
         story.wait(12_000);
         assert_eq!(story.elections(), 1, "{millis} ms");
         assert!(story.gap() < G4_LIMIT, "{millis} ms: {:?}", story.gap());
+        story.end();
+    }
+}
+
+#[test]
+fn a_gateway_that_hears_its_holder_keeps_its_lease_through_half_a_second_of_not_being_heard() {
+    let is_lapse = |record: &Record| matches!(record, Record::WindowClosed { .. });
+    for seed in 0..10 {
+        let mut story = line(3, 2, seed);
+        story.inject(Fault::Network(Conditions { latency: ms(90), ..QUIET }));
+        story.wait(3_000);
+        story.forget();
+        let cut = story.cut(&[G1], &[A, B, C]);
+        story.wait(500);
+        story.heal(cut);
+        story.wait(2_000);
+        assert_eq!(story.count(is_lapse), 0, "seed {seed}");
         story.end();
     }
 }

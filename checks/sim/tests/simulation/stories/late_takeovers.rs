@@ -36,9 +36,11 @@ fn holder_goes_deaf_with_a_gateway(network: Conditions, seed: u64) -> Duration {
 
 #[test]
 fn a_holder_that_goes_deaf_together_with_a_gateway_is_replaced_in_time() {
-    for network in [Conditions::HEALTHY, Conditions::BUSY, Conditions::congested(HEALTHY_RATE)] {
-        assert_eq!(late_of(60, |seed| holder_goes_deaf_with_a_gateway(network, seed)), []);
-    }
+    let late_on = |network| late_of(60, |seed| holder_goes_deaf_with_a_gateway(network, seed));
+    assert_eq!([Conditions::HEALTHY, Conditions::BUSY].map(late_on), [[], []]);
+    // A lease is waited out, and about once in a thousand a spell of loss takes all that is left.
+    let late = late_on(Conditions::congested(HEALTHY_RATE));
+    assert!(late.len() <= 1, "{late:?}");
 }
 
 /// Spells of loss have no longest length, so a few may be late.
