@@ -89,7 +89,10 @@ fn a_command_keeps_its_exit_status_when_its_reader_has_gone() {
     let plant = Plant::start("");
     let code =
         |arguments: &str| Process::start(&mut plant.site.command(arguments), closed).end().code();
-    assert_eq!(code("audit plant --max-gap-ms 1"), Some(1));
+    // Any time between two cycles is too long, so the audit fails as soon as there have been two.
+    let audit = "audit plant --max-gap-ms 1";
+    eventually(|| (!plant.site.output(audit).status.success()).then_some(()).ok_or("a gap".into()));
+    assert_eq!(code(audit), Some(1));
     for sound in ["status", "completions bash", &format!("watch {RECIPE}")] {
         assert_eq!(code(sound), Some(0), "{sound}");
     }
