@@ -4,13 +4,16 @@ use super::*;
 
 #[test]
 fn no_dose_starts_on_an_interlock_that_was_last_read_too_long_ago() {
-    let amendments = &[("actions = true", "actions = true, interlocks = ['FT > 90']")];
+    let amendments = &[
+        ("actions = true", "actions = true, interlocks = ['FT > 90']"),
+        ("[[unit]]", "[timing]\nmax_input_age_ms = 300\n[[unit]]"),
+    ];
     let mut story = Story::steady(Setup { amendments, ..Setup::default() }, 0);
     story.wait_until_after_a_command(10);
     // G1 still hears the holder, and its window stays open.
     story.cut(&[G1], &[A, B, C, G2]);
     story.world.set_sensor("T1-FT", 95.0);
-    story.wait(550);
+    story.wait(350);
     story.dose_at(A, 1);
     story.wait(1_000);
     assert_eq!((story.times(Path::ActionRun), story.pump()), (0, 0.0));
