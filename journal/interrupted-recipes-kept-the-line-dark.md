@@ -4,8 +4,12 @@
 
 **Cause.** Every snapshot for a starting copy carried every batch that its source had set aside, and pulls are repeated.
 
-**Fix.** A pull names the large batches that its asker has set aside, in a field of their own, and the snapshot leaves them out.
+**Fix.** A pull names the large batches that its asker has set aside, in a field of their own, and the snapshot only names them, whether they are set aside, pending or saved at its source. An offer of such a batch is answered from what was set aside.
 
 **Test.** `recipes_that_a_blackout_interrupts_do_not_keep_the_line_dark`.
 
-**Cost.** One field on the wire.
+**Cost.** Two fields on the wire.
+
+**Tried.** Leaving out only what the source had set aside too left 9 runs of 1,500 over 5 s, since the first copy to take the batches up sent them all again. The worst of those 1,500 is now 2.9 s.
+
+**Still open.** Each batch may have been saved, so each must reach every copy once. With five recipes of 5,000 points that takes up to 5.3 s on this network, and more take longer.

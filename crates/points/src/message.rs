@@ -165,7 +165,7 @@ pub(crate) struct Pull {
     pub digest: u64,
     /// Large batches that the asker holds or shows.
     pub has: Vec<Version>,
-    /// Large batches that it has set aside. It still needs their values, if they are saved.
+    /// Large batches that it has set aside.
     pub has_set_aside: Vec<Version>,
 }
 
@@ -176,6 +176,8 @@ pub(crate) struct Snapshot {
     pub shown: Vec<Batch>,
     /// Those of the asker's large batches that are saved.
     pub saved: Vec<Version>,
+    /// Those that the asker has set aside, and that are pending at the source.
+    pub pending: Vec<Version>,
     /// Pending batches, and the ledger.
     pub records: Vec<Record>,
     /// Those of the pending batches that the source would let go, if their writers withdrew them.

@@ -260,7 +260,9 @@ impl Pulls {
         let Transfer { pull, asked, dropped_large, .. } =
             self.peers[from.index()].transfer.take_if(is_answered)?;
         let has_all = pull.has.iter().all(|&version| state.pending.has_large(version));
-        if !has_all && state.pending.dropped_large() > dropped_large {
+        let is_kept = |&it| state.withdrawals.batch(it).is_some() || state.pending.has_large(it);
+        let may_lack_pending = !has_all && state.pending.dropped_large() > dropped_large;
+        if may_lack_pending || !pull.has_set_aside.iter().all(is_kept) {
             // The snapshot may leave out a batch that we have let go. Any other that we named is shown.
             self.pull(cx, state, from, pull.scope.min(Scope::Pending));
             return None;

@@ -111,7 +111,12 @@ impl Replica {
                 pending.take_proposal(cx, values, from, round, batch, write_back);
             }
             Part::Offer { round, version, write_back } => {
-                pending.take_offer(cx, from, round, version, write_back);
+                match withdrawals.batch(version).cloned() {
+                    Some(batch) => {
+                        pending.take_proposal(cx, values, from, round, batch, write_back)
+                    }
+                    None => pending.take_offer(cx, from, round, version, write_back),
+                }
             }
             Part::Want(version) => pending.take_want(cx, from, version),
             Part::Synced { round, version } => {

@@ -10,11 +10,11 @@ use super::context::Context;
 use super::pending::Pending;
 use super::values::Values;
 use super::withdrawal::Withdrawals;
-use crate::Standing;
 use crate::ledger::Origin;
 use crate::message::{Cursor, Heartbeat, Pull, Scope, Snapshot, Source};
 use crate::record::Record;
 use crate::registers::Batch;
+use crate::{Standing, Version};
 
 #[derive(Clone, Debug)]
 pub(super) struct State {
@@ -123,33 +123,42 @@ impl State {
         };
         let since = if pull.digest == self.digest() { self.cursor() } else { pull.since };
         let mut shown = BTreeMap::<_, Vec<_>>::new();
-        let mut records = Vec::new();
+        let (mut records, mut pending) = (Vec::new(), Vec::new());
         for record in self.records(cx, since, pull.scope) {
             match record {
                 Record::Shown(at, version, value) => {
                     shown.entry(version).or_default().push((at, value));
                 }
                 Record::Pending(batch) if pull.has.contains(&batch.version) => {}
+                Record::Pending(batch) if pull.has_set_aside.contains(&batch.version) => {
+                    pending.push(batch.version);
+                }
                 other => records.push(other),
             }
         }
-        let saved = pull.has.iter().copied().filter(|has| shown.remove(has).is_some()).collect();
+        let named = pull.has.iter().chain(&pull.has_set_aside).copied();
+        let saved = named.filter(|has| shown.remove(has).is_some()).collect();
         let shown = shown.into_iter().map(|(version, values)| Batch { version, values }).collect();
         let is_starting = matches!(pull.scope, Scope::All { .. });
         let is_news = |batch: &&Batch| is_starting && !pull.has_set_aside.contains(&batch.version);
         let set_aside = self.withdrawals.batches().filter(is_news).cloned().collect();
         let revocable = self.pending.revocable(cx.now.local);
         let revocable = revocable.filter(|_| pull.scope >= Scope::Pending).collect();
-        Snapshot { source, shown, saved, records, revocable, set_aside }
+        Snapshot { source, shown, saved, pending, records, revocable, set_aside }
     }
 
     /// Returns the records of a peer's snapshot, which the caller must [apply](Self::apply) at once.
     pub fn unpack(
         &mut self,
         cx: &Context,
-        Snapshot { source, shown, saved, mut records, revocable, set_aside }: Snapshot,
+        Snapshot { source, shown, saved, pending, mut records, revocable, set_aside }: Snapshot,
     ) -> (Source, impl Iterator<Item = Record> + use<>) {
         self.values.raise_counter(source.counter);
+        let ours =
+            |&version: &Version| self.withdrawals.batch(version).cloned().map(Record::Pending);
+        records.extend(pending.iter().filter_map(ours));
+        let saved = saved.iter().flat_map(|it| ours(it).into_iter().chain([Record::Saved(*it)]));
+        let saved: Vec<_> = saved.collect();
         self.withdrawals.leave_out_withdrawn(&mut records, &revocable);
         set_aside.into_iter().for_each(|batch| self.withdrawals.set_aside(cx, batch));
         // Its source showed each batch whole, or later values, so now we do too.
@@ -157,7 +166,7 @@ impl State {
         let shown = shown.into_iter().flat_map(|Batch { version, values }| {
             values.into_iter().map(move |(at, value)| Record::Shown(at, version, value))
         });
-        (source, shown.chain(saved.into_iter().map(Record::Saved)).chain(records))
+        (source, shown.chain(saved).chain(records))
     }
 
     /// All that our disk must hold, but for a survivor's batches.

@@ -45,6 +45,10 @@ impl Withdrawals {
         self.set_aside.values()
     }
 
+    pub fn batch(&self, version: Version) -> Option<&Batch> {
+        self.set_aside.get(&version)
+    }
+
     /// Some of the large ones, which a snapshot need not bring.
     pub fn large_batches(&self) -> Vec<Version> {
         let large = self.batches().filter(|batch| batch.is_large());

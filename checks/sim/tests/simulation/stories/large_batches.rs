@@ -74,23 +74,39 @@ fn an_empty_disk_refills_under_a_storm_of_large_batches() {
     assert!(storm.lasts(15_000, |story| story.status(C).standing == Standing::Serving));
 }
 
-#[test]
-fn recipes_that_a_blackout_interrupts_do_not_keep_the_line_dark() {
-    let darkness = over_seeds(24, |seed| {
-        let setup = Setup { copies: 5, recipe_points: 1_199, encodes: false, ..Setup::default() };
+/// Every copy of five is writing so many recipes of so many points when the power fails.
+fn assert_driven_in_time_after_a_blackout(recipes: usize, points: u32, seeds: u64) {
+    let darkness = over_seeds(seeds, |seed| {
+        let recipe_points = points / 2 - 1;
+        let setup = Setup { copies: 5, recipe_points, encodes: false, ..Setup::default() };
         let mut story = Story::seeded(setup, seed);
         story.wait(3_000);
         story.inject(Fault::Network(Conditions::congested(230_000.0)));
         story.wait(3_000);
         let recipe = story.world.writable_points();
-        story.copies().into_iter().for_each(|at| _ = story.world.write(copy(at), &recipe));
+        for at in story.copies().repeat(recipes) {
+            story.world.write(copy(at), &recipe);
+        }
         story.wait(300);
         story.restart(&story.nodes());
         let started = story.world.now();
         story.wait(300);
-        story.within(20_000, |story| [G1, G2].iter().all(|&at| story.holder_at(at).is_some()));
+        story.within(30_000, |story| [G1, G2].iter().all(|&at| story.holder_at(at).is_some()));
         story.world.now() - started
     });
     // Starting gateways get two leases, and then the promised 2 s begin.
-    assert!(darkness.iter().all(|&dark| dark < ms(5_000)), "{darkness:?}");
+    assert!(darkness.iter().all(|&dark| dark < ms(5_000)), "dark for too long: {darkness:?}");
+}
+
+#[test]
+fn recipes_that_a_blackout_interrupts_do_not_keep_the_line_dark() {
+    assert_driven_in_time_after_a_blackout(1, 2_400, 24);
+    assert_driven_in_time_after_a_blackout(1, 3_600, 24);
+}
+
+#[test]
+fn nor_do_more_recipes_than_the_network_carries_in_that_time() {
+    baton_known::still_fails("recipes-in-a-blackout", "dark for too long", || {
+        assert_driven_in_time_after_a_blackout(3, 5_000, 12);
+    });
 }
