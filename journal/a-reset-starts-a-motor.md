@@ -9,3 +9,7 @@
 **Test.** `a_command_from_before_the_reset_starts_nothing`.
 
 **Cost.** None.
+
+**Tried.** At first the last reset counted. Under random orders on real processes, a second reset 46 ms after a reset and start then took the start back.
+So each copy remembers the writes that an order only repeats, and the first one counts (`a_second_reset_does_not_take_back_the_command_that_followed_the_first`).
+A holder that has heard only of the second still takes the start back.

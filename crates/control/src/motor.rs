@@ -141,7 +141,11 @@ impl MotorBlock {
         let lock_out = trip.is_news(scan).then(|| scan.setting(trip.mark));
         let was_tripped = lock_out.is_some() || trip.point.value(scan.before) != 0.0;
         if !self.is_tripped(scan) && trip.take_release(scan, lock_out) && was_tripped {
-            command.cutoff.move_to_write(scan, trip.point);
+            match lock_out {
+                // An earlier reset may have come before it.
+                Some(_) => command.cutoff.move_to_write(scan, trip.point),
+                None => command.cutoff.move_to_change(scan, trip.point),
+            }
         }
         if scan.is_new_life {
             scan.set(self.ordered_at, 0);

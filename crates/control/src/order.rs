@@ -32,8 +32,16 @@ impl Cutoff {
         let seen = scan.now.saturating_sub(if scan.is_start { scan.deadline() } else { 0 });
         let error = scan.timing.cycle.mul_f64(DATING_ERROR_CYCLES).as_millis() as Millis;
         let time = scan.issued(slot).unwrap_or(seen).saturating_sub(error);
-        scan.set(self.rank, self.rank(scan).max(scan.rank(slot)));
-        scan.set(self.time, scan.get(self.time).max(time));
+        self.move_to(scan, scan.rank(slot), time);
+    }
+
+    /// The event is the write that gave this point its value. To write that again changes nothing.
+    pub fn move_to_change(&self, scan: &mut Scan<'_>, slot: Slot) {
+        let offer = scan.step.offers.iter().find(|offer| offer.index == slot.index);
+        match offer.and_then(|offer| offer.repeats) {
+            Some(first) => self.move_to(scan, first, scan.now.saturating_sub(scan.deadline())),
+            None => self.move_to_write(scan, slot),
+        }
     }
 
     /// Whether a client has just written this point, and after the event.
@@ -42,6 +50,11 @@ impl Cutoff {
             Order::Timely if scan.rank(slot) < self.rank(scan) => Order::Late,
             order => order,
         }
+    }
+
+    fn move_to(&self, scan: &mut Scan<'_>, rank: Rank, time: Millis) {
+        scan.set(self.rank, self.rank(scan).max(rank));
+        scan.set(self.time, scan.get(self.time).max(time));
     }
 
     /// Once every earlier write is past its deadline, the rank has done its work. It is then let go,

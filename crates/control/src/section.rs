@@ -330,7 +330,7 @@ impl Section {
     }
 
     /// A reply from a state that was lost counts as a write that came too late: it can trip, but not start.
-    fn take_offer(&self, scan: &mut Scan<'_>, &Offer { index, setting, issued }: &Offer) {
+    fn take_offer(&self, scan: &mut Scan<'_>, &Offer { index, setting, issued, .. }: &Offer) {
         let Some(&(_, slot)) = self.settings.get(index as usize) else { return };
         let age = issued.and_then(|issued| issued.age_at(scan.step.sample.taken));
         let age = age.filter(|&age| age < self.timing.action_deadline);

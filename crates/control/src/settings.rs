@@ -10,6 +10,9 @@ use baton_model::{Alarm, Catalog, Issued, PointId, Rank, Reply, Serial, Setting,
 use crate::layout::Slot;
 use crate::{AlarmState, Section, State};
 
+/// How many writes of one value in a row are remembered, before the last.
+const MOST_REPEATS: usize = 8;
+
 /// A setting for a section to take.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Offer {
@@ -19,6 +22,8 @@ pub struct Offer {
     pub setting: Setting,
     /// When it was issued, if it is an order and that is known.
     pub issued: Option<Issued>,
+    /// The first write that it only repeats, if the section has missed that one too.
+    pub repeats: Option<Rank>,
 }
 
 /// One copy's view of one section's written points.
@@ -28,6 +33,8 @@ pub struct Settings {
     each: Vec<Setting>,
     /// For the orders that have been given since this copy started, by position.
     issued: BTreeMap<u32, (Rank, Issued)>,
+    /// And for those that only repeat the orders before them, the ranks of these.
+    repeated: BTreeMap<u32, Vec<Rank>>,
 }
 
 impl Settings {
@@ -35,7 +42,7 @@ impl Settings {
     pub fn new(section: &Section) -> Self {
         let blank = section.blank();
         let each = section.settings.iter().map(|(_, slot)| slot.get(&blank)).collect();
-        Self { each, issued: BTreeMap::new() }
+        Self { each, issued: BTreeMap::new(), repeated: BTreeMap::new() }
     }
 
     /// Takes news of any written point. A value that was saved under wider limits is brought within
@@ -45,6 +52,7 @@ impl Settings {
         let Some(index) = section.index_of(point) else { return };
         match update {
             Update::Value(_, setting) => {
+                self.note_repeat(index, setting);
                 let (min, max) = catalog.span(point);
                 self.each[index as usize] =
                     Setting { value: setting.value.max(min).min(max), ..setting };
@@ -72,7 +80,9 @@ impl Settings {
         });
         let offer = |((_, slot), &setting): (&(_, Slot), &Setting)| {
             let issued = self.issued.get(&slot.index).filter(|(rank, _)| *rank == setting.rank);
-            Offer { index: slot.index, setting, issued: issued.map(|&(_, issued)| issued) }
+            let mut repeated = self.repeated.get(&slot.index).into_iter().flatten().copied();
+            let repeats = repeated.find(|&rank| rank > slot.get(state).rank);
+            Offer { index: slot.index, setting, issued: issued.map(|&(_, issued)| issued), repeats }
         };
         offers.map(offer).collect()
     }
@@ -96,5 +106,17 @@ impl Settings {
             values: vec![(point, value)],
         };
         replies.map(reply).collect()
+    }
+
+    fn note_repeat(&mut self, index: u32, next: Setting) {
+        let last = self.each[index as usize];
+        let was_order = self.issued.get(&index).is_some_and(|(rank, _)| *rank == last.rank);
+        if was_order && last.value == next.value {
+            let ranks = self.repeated.entry(index).or_default();
+            ranks.push(last.rank);
+            ranks.drain(..ranks.len().saturating_sub(MOST_REPEATS));
+        } else {
+            self.repeated.remove(&index);
+        }
     }
 }

@@ -160,7 +160,7 @@ impl LoopBlock {
         if self.target(scan) != Mode::Manual {
             scan.disregard(self.manual);
         } else if scan.is_written(self.target_mode) {
-            self.manual_since.move_to_write(scan, self.target_mode);
+            self.manual_since.move_to_change(scan, self.target_mode);
         }
     }
 

@@ -163,6 +163,29 @@ fn a_command_with_the_reset_or_after_it_starts_the_motor() {
 }
 
 #[test]
+fn a_second_reset_does_not_take_back_the_command_that_followed_the_first() {
+    for gap_s in [0.0, 1.0] {
+        let mut rig = tripped(MIXER);
+        rig.set_together(&[(TRIP, 0.0), (CMD, 1.0)], 0.0);
+        rig.coast(gap_s);
+        rig.set(TRIP, 0.0);
+        assert_eq!(soon(&mut rig), (100.0, 1.0, 0.0));
+    }
+}
+
+#[test]
+fn a_reset_from_before_the_trip_is_not_that_first_one() {
+    let mut rig = Rig::unit(MIXER);
+    rig.set(TRIP, 0.0);
+    rig.loses_saves = true;
+    read_for(&mut rig, "T-S3", 90.0, 0.1);
+    read_for(&mut rig, "T-S3", 50.0, 1.0);
+    rig.set(CMD, 1.0);
+    rig.set(TRIP, 0.0);
+    assert_eq!(soon(&mut rig).0, 0.0);
+}
+
+#[test]
 fn a_start_that_waits_for_a_reading_outlives_neither_its_deadline_nor_its_gateway() {
     let gaps: [(fn(&mut Rig), _); 3] = [
         (|rig| rig.coast(1.0), (100.0, 1.0, 0.0)),
@@ -256,6 +279,16 @@ fn a_manual_move_that_was_slow_to_be_saved_is_judged_by_when_it_was_given() {
 fn one_write_can_both_go_to_manual_and_move_the_output() {
     let mut rig = Rig::unit(VALVE);
     rig.set_together(&[("T-C.MODE", 0.0), ("T-C.MAN", 100.0)], 0.0);
+    rig.run(0.1);
+    assert_eq!(rig.output("T-V"), 100.0);
+}
+
+#[test]
+fn going_to_manual_twice_does_not_take_back_the_move_in_between() {
+    let mut rig = Rig::unit(VALVE);
+    for (point, value) in [("T-C.MODE", 0.0), ("T-C.MAN", 100.0), ("T-C.MODE", 0.0)] {
+        rig.set(point, value);
+    }
     rig.run(0.1);
     assert_eq!(rig.output("T-V"), 100.0);
 }
