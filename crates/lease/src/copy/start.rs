@@ -101,16 +101,16 @@ impl Elector {
         let roster = self.out.roster;
         let is_short = recall.answers().count() + 1 < roster.copies.into();
         let has_waited = self.is_caught_up && recall.asked_for(now) >= self.patience(now, recall);
+        let guess = by_bare_majority(recall, ours, roster).filter(|_| has_waited);
         // Unless somebody waits for our vote, the gateways' word is only a last resort.
-        let is_stuck = has_waited && is_short && self.restart == Restart::Strict;
+        let is_stuck = guess.is_some() && is_short && self.restart == Restart::Strict;
         let needs_gateways = self.asks_gateways() && (self.is_vote_wanted || is_stuck);
         let by_gateways = self.witnesses.newest().filter(|_| needs_gateways);
         if let Some(epoch) = by_gateways.or_else(|| certain(recall, ours, roster)) {
             return Some((epoch, true));
         }
-        let may_guess =
-            has_waited && self.role.voter().is_none() && self.restart == Restart::Provisional;
-        by_bare_majority(recall, ours, roster).filter(|_| may_guess).map(|epoch| (epoch, false))
+        let may_guess = self.role.voter().is_none() && self.restart == Restart::Provisional;
+        guess.filter(|_| may_guess).map(|epoch| (epoch, false))
     }
 
     /// After a blackout the missing copies are likely to be starting too. But a line that has a

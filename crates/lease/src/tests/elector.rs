@@ -117,6 +117,7 @@ fn every_gateway_is_enough_once_each_has_obeyed_and_outlasted_what_we_signed() {
     let votes_after = |millis: u64, has_obeyed: bool, gateways: &[GatewayId]| {
         let mut copy = Copy::starting(Some(epoch(1_000, A)));
         copy.now = at(2_000);
+        copy.hear(B, answer(Memory::Live(epoch(1, B))));
         for (&gateway, round) in gateways.iter().zip(5..) {
             let report = |millis| Report {
                 quote: Quote { gateway, ..quote(THEIRS, millis, epoch(round, B)) },
