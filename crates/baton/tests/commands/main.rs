@@ -6,6 +6,7 @@ mod adapters;
 mod arbiter;
 mod backups;
 mod bad_input;
+mod bare_majority;
 mod certificates;
 mod console;
 mod control;

@@ -3,7 +3,7 @@
 use baton_api::{Link, State, Status, Wait};
 use baton_lease::{self as lease, Awaited, GatewayView, Readiness};
 use baton_model::{Line, NodeId};
-use baton_points::{self as points, Waiting};
+use baton_points::{self as points, Standing, Waiting};
 
 use super::adapters;
 use super::devices;
@@ -39,7 +39,7 @@ pub fn all(
     let disk = for_disk(points);
     let catching_up =
         points.waiting.as_ref().map(|waiting| for_points(line, status, points, lease, waiting));
-    let starting = for_vote(line, status, lease);
+    let starting = for_vote(line, status, points, lease);
     let has_only_to_level = matches!(status.state, State::CatchingUp | State::Provisional)
         && catching_up.is_none()
         && starting.is_none();
@@ -110,7 +110,7 @@ fn for_points(
                 "it needs the points of {} to be sure of every saved write",
                 names(line, copies.iter().copied())
             ),
-            end_the_wait_for_copies(status, lease),
+            end_the_wait_for_copies(line, status, points, lease),
         ),
         Waiting::Gateways(gateways) => wait(
             format!(
@@ -134,7 +134,12 @@ fn for_points(
     }
 }
 
-fn for_vote(line: &Line, status: &Status, lease: &lease::Status) -> Option<Wait> {
+fn for_vote(
+    line: &Line,
+    status: &Status,
+    points: &points::Status,
+    lease: &lease::Status,
+) -> Option<Wait> {
     match lease.readiness {
         Readiness::Silent(_) => Some(wait("it keeps silent for one lease after a start", NOTHING)),
         Readiness::StandingIn(left) => Some(wait(
@@ -147,7 +152,7 @@ fn for_vote(line: &Line, status: &Status, lease: &lease::Status) -> Option<Wait>
         )),
         Readiness::Recalling(copies) | Readiness::Provisional(copies) => Some(wait(
             format!("it needs {} to say what the newest epoch is", names(line, copies.iter())),
-            end_the_wait_for_copies(status, lease),
+            end_the_wait_for_copies(line, status, points, lease),
         )),
         Readiness::CeilingsLost(copies) => Some(wait(
             format!(
@@ -260,17 +265,29 @@ fn why_no_token(status: &Status, lease: &lease::Status) -> Option<String> {
 }
 
 /// A token is named only if this copy can see that the line stands still.
-fn end_the_wait_for_copies(status: &Status, lease: &lease::Status) -> String {
+fn end_the_wait_for_copies(
+    line: &Line,
+    status: &Status,
+    points: &points::Status,
+    lease: &lease::Status,
+) -> String {
     let remedy = "start or reconnect them; one whose disk is gone can start with an empty one";
     let is_silent = matches!(lease.readiness, Readiness::Silent(_));
     if is_silent || status.holder.is_some() || why_no_token(status, lease).is_some() {
         return remedy.into();
     }
-    format!("{remedy}. To drive the line meanwhile, run `{}`", grant(status))
+    // A copy that has not restarted makes the better survivor, since its values are not in doubt.
+    let serving = points.peers.iter().find(|(_, standing)| *standing == Standing::Serving);
+    let survivor = serving.map_or(status.copy.as_str(), |&(copy, _)| line.name_of(copy));
+    format!("{remedy}. To drive the line meanwhile, run `{}`", grant_for(status, survivor))
 }
 
 fn grant(status: &Status) -> String {
-    format!("baton arbiter grant --line {} --survivor {}", status.line, status.copy)
+    grant_for(status, &status.copy)
+}
+
+fn grant_for(status: &Status, survivor: &str) -> String {
+    format!("baton arbiter grant --line {} --survivor {survivor}", status.line)
 }
 
 /// Only a survivor's token can be replaced by one that reseeds. A majority's disks are good enough.
@@ -297,7 +314,6 @@ mod tests {
     use std::time::Duration;
 
     use baton_model::{CopyId, Epoch};
-    use baton_points::Standing;
 
     use super::*;
 
