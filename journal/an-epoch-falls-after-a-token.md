@@ -9,6 +9,8 @@ A gateway co-signs nothing for 2 s after its start or a majority's new lease, an
 
 The epoch can still fall if the survivor's disk is rolled back too, and no sibling answers. That looks like any blackout, so to close it every such start would need the arbiter.
 
+**Tried.** At first a lone gateway also refused the word of a copy whose image had been found to be old. Then one restored copy in a blackout kept the line dark with every node up, and an image that nobody found still passed. So such a copy vouches, and only an empty or damaged one does not.
+
 **Test.** `a_lone_gateway_with_an_old_disk_waits_for_the_survivor`; `a_holder_does_not_vouch_for_a_gateway_that_had_time_for_the_quickest_token`.
 
 **Cost.** Availability: a line's only gateway that was off for over a second waits for `baton arbiter admit` while a copy is away, or has an empty disk and has not heard it since. A very prompt token waits for up to 2 s. The holder's word rests on clocks within the margin.

@@ -26,18 +26,22 @@ pub(super) struct Ceiling {
     is_missing: bool,
     /// Whether it is saved with the [`MARK`].
     is_marked: bool,
+    /// Whether it was missing or marked at our start, as opposed to found old since.
+    was_lost: bool,
 }
 
 impl Ceiling {
     pub fn new(on_disk: Option<Epoch>) -> Self {
         let saved = on_disk.map(unmarked);
+        let was_lost = on_disk.is_none_or(|ceiling| ceiling.0 & MARK != 0);
         Self {
             saved,
             wanted: saved.unwrap_or_default(),
             needed: Epoch::NONE,
             is_forgotten: false,
             is_missing: false,
-            is_marked: on_disk.is_none_or(|ceiling| ceiling.0 & MARK != 0),
+            is_marked: was_lost,
+            was_lost,
         }
     }
 
@@ -52,6 +56,10 @@ impl Ceiling {
 
     pub fn forget(&mut self) {
         (self.is_forgotten, self.is_missing, self.is_marked) = (true, true, true);
+    }
+
+    pub fn was_lost(&self) -> bool {
+        self.was_lost
     }
 
     pub fn is_marked(&self) -> bool {

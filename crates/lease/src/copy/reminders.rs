@@ -83,7 +83,11 @@ impl Elector {
         if generation > newest.generation() {
             newest = Epoch::of_token(generation, self.me).rounds_later(1);
         }
-        let may_have_forgotten = self.ceiling.is_marked() && !self.reminders.from.contains(asker);
+        // An image that nobody finds old vouches too. So to hold one that was found against a gateway
+        // with no sibling to turn to would not make its start certain, and would keep it dark.
+        let is_doubted = self.ceiling.was_lost() || self.out.roster.gateways > 1;
+        let may_have_forgotten =
+            is_doubted && self.ceiling.is_marked() && !self.reminders.from.contains(asker);
         // To have taken a token since, it would have had to hold off first, and keep silent after.
         let timing = &self.out.timing;
         let too_short = timing.least_on_another_clock(token::hold_off(timing) + timing.lease);

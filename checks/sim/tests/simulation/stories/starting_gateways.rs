@@ -157,3 +157,16 @@ fn gateways_that_all_restart_beside_a_dead_holder_are_driven_soon_after_their_si
         story.end();
     }
 }
+
+#[test]
+fn a_line_with_one_gateway_comes_back_unaided_from_a_blackout_in_which_a_copy_was_restored() {
+    let mut story = with_gateways(1);
+    story.back_up(B);
+    story.save(B);
+    story.wait(1_000);
+    let down = story.inject_at(&story.nodes(), Fault::PowerCut);
+    story.world.damage(B, Damage::Old);
+    story.heal(down);
+    story.within(5_000, |story| story.epoch_at(G1).is_some());
+    story.end();
+}
