@@ -113,6 +113,9 @@ pub struct Reading {
     /// What a survivor gave apart from the value, because no majority has it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unsaved: Option<f64>,
+    /// What a survivor that has restarted gave in place of a value.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_known: Option<f64>,
 }
 
 /// Where a reading's value came from.

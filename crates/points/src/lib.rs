@@ -38,6 +38,7 @@ pub use answer::{Acted, Error, MAX_ACTION_ID, MAX_BATCH, Quality, Reading, Ticke
 pub use effect::{Basis, Effect, Event};
 pub use exchange::{Notice, Request, Standing};
 pub use ledger::ACTION_RETENTION;
+pub use log::SaveNumber;
 pub use message::Message;
 pub use positions::KnownPositions;
 pub use publisher::Publisher;

@@ -10,9 +10,6 @@ use crate::version::COUNTER_STEP;
 /// The log is replaced by an image once it is this many times heavier.
 const GROWTH: usize = 8;
 
-/// How long a deferred record waits for another's sync before it gets its own.
-const DEFERRED_TICKS: u32 = 3;
-
 /// How far the ceiling is put above the counter. It is renewed when half is used, so on the busiest line
 /// every two seconds. Each start skips as much, which allows for sixteen million of them.
 const CEILING_LEAD: u64 = COUNTER_STEP << 16;
@@ -22,7 +19,7 @@ const STALLED_TICKS: u32 = 10;
 
 /// A save's place in this life's sequence of saves.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct SaveNumber(u64);
+pub struct SaveNumber(u64);
 
 /// The replica's side of its disk. One save is in flight at a time, and whatever is recorded
 /// meanwhile shares the next.
@@ -32,8 +29,6 @@ pub(crate) struct Log {
     records: Vec<Record>,
     /// Whether anything waits for a save that has not begun.
     dirty: bool,
-    /// How many more ticks deferred records may wait, if there are any.
-    deferred: Option<u32>,
     /// The weight that may yet be appended. Without any, the next save is an image.
     room: Option<usize>,
     least_room: usize,
@@ -55,7 +50,6 @@ impl Log {
             label,
             records: Vec::new(),
             dirty: true,
-            deferred: None,
             room: None,
             least_room: 2 * GROWTH * registers,
             begun: SaveNumber(0),
@@ -82,17 +76,6 @@ impl Log {
             // The image will hold all of it, which also bounds memory while the disk is stalled.
             None => self.records.clear(),
         }
-    }
-
-    /// Records something that a majority has already, and that can wait for another's sync.
-    pub fn defer(&mut self, record: Record) {
-        self.note(record);
-        self.deferred.get_or_insert(DEFERRED_TICKS);
-    }
-
-    /// Lets the next barrier cover what was deferred.
-    pub fn hasten_deferred(&mut self) {
-        self.dirty |= self.deferred.is_some();
     }
 
     /// Asks for an image, because something that was recorded no longer holds.
@@ -167,7 +150,7 @@ impl Log {
             self.room = Some(self.least_room.max(GROWTH * weight));
         }
         self.begun = self.barrier();
-        (self.dirty, self.deferred) = (false, None);
+        self.dirty = false;
         (self.in_flight, self.ticks_in_flight) = (Some(self.label.clone()), 0);
         let appended = mem::take(&mut self.records);
         let is_image = image.is_some();
@@ -198,10 +181,8 @@ impl Log {
         *ours = self.synced_label.position.max(*ours);
     }
 
-    /// Lets a failed disk be tried again, and deferred records grow due.
+    /// Lets a failed disk be tried again.
     pub fn tick(&mut self) {
-        self.deferred = self.deferred.map(|ticks| ticks.saturating_sub(1));
-        self.dirty |= self.deferred == Some(0);
         self.resting = false;
         self.ticks_in_flight = self.ticks_in_flight.saturating_add(1);
     }

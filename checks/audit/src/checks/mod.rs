@@ -6,6 +6,7 @@ mod epochs;
 mod leases;
 mod reads;
 mod resumption;
+mod survivors;
 mod write_index;
 mod writes;
 
@@ -26,6 +27,7 @@ pub(crate) fn all(records: &Records, output: &Output<'_>, verdicts: &mut Verdict
     writes::check(records, &index, verdicts);
     reads::check(records, &index, verdicts);
     continuity::check(records, &index, verdicts);
+    survivors::check(records, &index, verdicts);
     actions::check(records, verdicts);
 }
 

@@ -6,4 +6,5 @@ mod leases;
 mod points;
 mod reseeds;
 mod story;
+mod survivors;
 mod whole_logs;

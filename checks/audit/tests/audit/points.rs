@@ -41,6 +41,7 @@ impl Story {
     pub fn read(&mut self, copy: &str, span: Range<u64>, shown: &[Entry<'_>]) -> &mut Self {
         let reading = |&(point, value, v): &Entry<'_>| Reading {
             unsaved: None,
+            last_known: None,
             point: point.into(),
             origin: Origin::Written,
             value: Some(value),
@@ -52,7 +53,7 @@ impl Story {
     }
 
     /// Changes the last read.
-    fn but(&mut self, change: impl FnOnce(&mut Read)) -> &mut Self {
+    pub fn but(&mut self, change: impl FnOnce(&mut Read)) -> &mut Self {
         change(self.0.reads.last_mut().unwrap());
         self
     }

@@ -106,6 +106,7 @@ impl Judge {
             value: reading.value,
             version: reading.version.map(spell),
             unsaved: reading.unsaved,
+            last_known: reading.last_known,
         });
         let read =
             audit::Read { call: self.call(copy, t, t), state, settled, points: points.collect() };

@@ -11,15 +11,28 @@ use crate::thread::Input;
 
 impl World {
     /// Reads any points at a copy that runs. As in a real node, it first takes in what has come
-    /// quietly. The audit is not told.
+    /// quietly, and waits for a working disk to have that. The audit is not told.
     pub fn look(&mut self, copy: CopyId, points: &[PointId]) -> Result<Vec<Reading>, Error> {
         let at = copy.index();
         if self.hosts[at].thread(Plane::Points).is_some_and(|thread| !thread.unread.is_empty()) {
             self.run_to(self.now, &[]);
             self.run_thread(at, Plane::Points);
         }
+        self.await_disk(at);
         let (replica, now) = self.hosts[at].replica(self.now).expect("the copy runs");
         replica.read(now, points)
+    }
+
+    fn await_disk(&mut self, at: usize) {
+        let limit = self.now + self.setup.sync_time * 2;
+        let save = self.hosts[at].replica(self.now).and_then(|(replica, _)| replica.save_to_show());
+        let is_saving = |world: &mut Self| {
+            let replica = world.hosts[at].replica(world.now).zip(save);
+            replica.is_some_and(|((replica, _), save)| replica.is_saving(save))
+        };
+        while self.now < limit && is_saving(self) {
+            self.run_for(self.setup.sync_time / 10);
+        }
     }
 
     /// Asks something of a copy's points as its driving side would.

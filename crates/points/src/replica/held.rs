@@ -230,6 +230,10 @@ impl Held {
         &self.batch
     }
 
+    pub fn save(&self) -> SaveNumber {
+        self.save
+    }
+
     pub fn arrival(&self) -> u64 {
         self.arrival
     }

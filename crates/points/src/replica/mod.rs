@@ -7,7 +7,7 @@
 //! | Part | Owns |
 //! |---|---|
 //! | [`Context`] | the peers and rounds, the link to them, the log, tickets and effects |
-//! | [`values`] | the registers, a survivor's unsaved values, and what control was told |
+//! | [`values`] | the registers, a survivor's unsaved values, what readers get until our disk has synced, and what control was told |
 //! | [`reseeds`] | nothing: it keeps the log's label up to date with reseeds |
 //! | [`queries`] | writes that wait for their versions to be reserved |
 //! | [`pending`], [`held`] | batches that wait for a majority |
@@ -45,6 +45,7 @@ mod survivor;
 mod tests;
 mod tickets;
 mod unsaved;
+mod unsynced;
 mod validator;
 mod values;
 mod withdrawal;
@@ -72,7 +73,7 @@ use self::survivor::Survivor;
 use self::validator::Validator;
 use self::values::Values;
 use crate::ledger::Origin;
-use crate::log::Log;
+use crate::log::{Log, SaveNumber};
 use crate::message::Message;
 use crate::record::{Record, STEP};
 use crate::{
@@ -227,6 +228,7 @@ impl Replica {
         cx.log.finish(error);
         cx.log.remember_ours(cx.me);
         cx.link.release_synced(&cx.log);
+        self.state.values.unsynced.release_synced(&cx.log);
         // Our own disk may complete some majorities.
         self.propose_reserved();
         self.state.pending.proposed().into_iter().for_each(|version| self.finish_if_saved(version));
@@ -241,6 +243,7 @@ impl Replica {
         self.cx.log.is_dirty()
             || self.cx.standing < Standing::Serving
             || !self.cx.log.has_synced_ceiling(self.state.values.counter())
+            || self.state.values.unsynced.last_save().is_some()
             || self.survivor.is_syncing()
             || self.cx.link.is_withholding()
             || !self.state.actions.is_idle()
@@ -275,6 +278,7 @@ impl Replica {
     /// The next thing to do.
     pub fn poll_effect(&mut self) -> Option<Effect> {
         self.queries.flush(&mut self.cx);
+        self.quorum_read.note_settled(&self.state);
         self.cx.log.keep_ceiling_above(self.state.values.counter());
         if self.queries.is_idle()
             && self.state.pending.is_empty()
@@ -322,12 +326,23 @@ impl Replica {
 
     /// Whether every write that was saved before the last [quorum read](Self::begin_quorum_read) began is shown.
     pub fn has_read_quorum(&self) -> bool {
-        self.quorum_read.is_done(&self.state.pending)
+        self.quorum_read.is_done(&self.cx, &self.state)
     }
 
     /// How many batches have ceased to be pending in this life.
     pub fn settled_writes(&self) -> u64 {
         self.state.pending.arrivals() - self.state.pending.batches().len() as u64
+    }
+
+    /// The save after which readers get all that this copy now knows to be saved, if they lack any of it.
+    pub fn save_to_show(&self) -> Option<SaveNumber> {
+        self.state.values.unsynced.last_save()
+    }
+
+    /// Whether a reader does well to wait for this save: it has yet to end, and the disk seems to work.
+    pub fn is_saving(&self, save: SaveNumber) -> bool {
+        let log = &self.cx.log;
+        !log.has_synced(save) && log.error().is_none() && !log.is_stalled()
     }
 
     /// Reads points, all at one moment. An id that the catalog lacks has no value.

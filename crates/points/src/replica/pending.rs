@@ -1,7 +1,7 @@
 //! The second step of a write: have a majority sync it, and then show it.
 //!
 //! A client's write goes first to a [quorum](super::quorum), and to the rest only if that is slow.
-//! The rest otherwise learn of it once it is saved, which costs them no wake-up and no sync. Any
+//! The rest otherwise learn of it once it is saved, which costs them no wake-up. Any
 //! copy that holds a batch can finish saving it, and does so if the batch stays pending, unless
 //! its writer [withdraws](super::withdrawal) it.
 
@@ -15,6 +15,7 @@ use super::held::Held;
 use super::large::{REMEMBERED, ShownLarge};
 use super::quorum::Quorums;
 use super::values::Values;
+use crate::log::SaveNumber;
 use crate::message::{Part, Revocable};
 use crate::record::Record;
 use crate::registers::{Batch, Registers};
@@ -129,8 +130,6 @@ impl Pending {
             self.make_irrevocable(version);
         }
         if write_back || cx.is_caught_up() {
-            // If we show it or a later value already, that may not be on our disk yet.
-            cx.log.hasten_deferred();
             cx.link.send_once_synced(&cx.log, from, Part::Synced { round, version });
         }
     }
@@ -172,7 +171,7 @@ impl Pending {
     pub fn show_pending(&mut self, cx: &mut Context, values: &mut Values, version: Version) {
         let Some(held) = self.take(version) else { return };
         cx.log.note(Record::Saved(version));
-        self.show_batch(cx, values, held.batch());
+        self.show_batch(cx, values, held.save(), held.batch());
         if let Some(ticket) = held.ticket() {
             cx.answer_write(ticket, Ok(Written { version, saved: true }));
         }
@@ -184,16 +183,22 @@ impl Pending {
         if self.holds(version) {
             self.show_pending(cx, values, version);
         } else if !values.registers().cover(&batch) {
-            self.show_batch(cx, values, &batch);
-            cx.log.defer(Record::Pending(batch));
+            cx.log.record(Record::Pending(batch.clone()));
             cx.log.note(Record::Saved(version));
+            self.show_batch(cx, values, cx.log.barrier(), &batch);
         }
     }
 
-    fn show_batch(&mut self, cx: &mut Context, values: &mut Values, batch: &Batch) {
+    fn show_batch(
+        &mut self,
+        cx: &mut Context,
+        values: &mut Values,
+        save: SaveNumber,
+        batch: &Batch,
+    ) {
         self.note_shown(batch);
         for &(register, value) in &batch.values {
-            values.show(cx, register, batch.version, value);
+            values.show(cx, save, register, batch.version, value);
         }
     }
 }

@@ -3,6 +3,8 @@
 use super::context::Context;
 use super::pending::Pending;
 use super::pulls::{Pulls, Survey};
+use super::state::State;
+use crate::log::SaveNumber;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) enum QuorumRead {
@@ -11,6 +13,8 @@ pub(super) enum QuorumRead {
     Asking(Survey),
     /// Any of the first so many batches to become pending here may have been saved in time.
     Settling(u64),
+    /// Readers get the last of it after this save.
+    Syncing(SaveNumber),
 }
 
 impl QuorumRead {
@@ -29,7 +33,21 @@ impl QuorumRead {
         }
     }
 
-    pub fn is_done(self, pending: &Pending) -> bool {
-        matches!(self, Self::Settling(arrivals) if !pending.has_any_among(arrivals))
+    /// Later writes must not keep it waiting for our disk, so this is called after every input.
+    pub fn note_settled(&mut self, state: &State) {
+        *self = self.once_settled(state);
+    }
+
+    fn once_settled(self, state: &State) -> Self {
+        match self {
+            Self::Settling(arrivals) if !state.pending.has_any_among(arrivals) => {
+                Self::Syncing(state.values.unsynced.last_save().unwrap_or_default())
+            }
+            unchanged => unchanged,
+        }
+    }
+
+    pub fn is_done(self, cx: &Context, state: &State) -> bool {
+        matches!(self.once_settled(state), Self::Syncing(save) if cx.log.has_synced(save))
     }
 }

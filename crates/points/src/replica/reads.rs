@@ -2,7 +2,7 @@
 //!
 //! A `value` is given only if it is saved, and only by a life that has caught up. So every later life
 //! finds it at a majority before it gives any, and no read goes backward whatever befalls our own disk.
-//! A survivor may meet neither condition. What it has goes in other fields, which promise nothing.
+//! It also [waits for our own disk](super::unsynced). A survivor may meet neither condition. What it has goes in other fields, which promise nothing.
 
 use std::time::Duration;
 
@@ -11,6 +11,7 @@ use baton_model::{Now, PointId};
 use super::context::Context;
 use super::streams::Streams;
 use super::survivor::Survivor;
+use super::unsynced::Before;
 use super::values::Values;
 use crate::registers::Register;
 use crate::stream::Sample;
@@ -34,18 +35,13 @@ pub(super) struct Reader<'a> {
 
 impl Reader<'_> {
     pub fn read(&self, now: Now, points: &[PointId]) -> Vec<Reading> {
-        let level_age = self.cx.peers.level_age(now.local);
         // A survivor is cut off by definition, and hears its gateways as well as ever.
-        let (best_written, best_streamed) = match self.cx.is_surviving() {
-            true => (Quality::Unconfirmed, Quality::Good),
-            false => (self.best_at(self.written_age), self.best_at(level_age)),
+        let best_streamed = match self.cx.is_surviving() {
+            true => Quality::Good,
+            false => self.best_at(self.cx.peers.level_age(now.local)),
         };
         let read = |&point: &PointId| match self.values.registers().of_point(point) {
-            Some(register) => self.with_in_use(
-                point,
-                register,
-                self.read_written(register, self.written_age, best_written),
-            ),
+            Some(register) => self.with_in_use(point, register, self.read_written(now, register)),
             None => self.read_streamed(now, point, best_streamed),
         };
         points.iter().map(read).collect()
@@ -59,14 +55,22 @@ impl Reader<'_> {
         }
     }
 
-    fn read_written(&self, register: Register, age: Duration, best: Quality) -> Reading {
-        let (version, value) = self.values.registers().get(register);
+    fn read_written(&self, now: Now, register: Register) -> Reading {
+        let (mut age, (mut version, mut value)) =
+            (self.written_age, self.values.registers().get(register));
+        let mut unsaved = self.values.unsaved().value_of(register).map(|(_, unsaved)| unsaved);
         let saved = if self.cx.is_caught_up() {
-            Reading { value: Some(value), version: Some(version), quality: best, ..Reading::NONE }
+            if let Some(before) = self.values.unsynced.before(register) {
+                Before { version, value, .. } = before;
+                (age, unsaved) =
+                    (age.max(now.local - before.current_at), unsaved.or(before.unsaved));
+            }
+            let quality =
+                if self.cx.is_surviving() { Quality::Unconfirmed } else { self.best_at(age) };
+            Reading { value: Some(value), version: Some(version), quality, ..Reading::NONE }
         } else {
             Reading { last_known: Some(value), quality: Quality::Stale, ..Reading::NONE }
         };
-        let unsaved = self.values.unsaved().value_of(register).map(|(_, unsaved)| unsaved);
         let quality = unsaved.map_or(saved.quality, |_| Quality::Unsaved);
         Reading { unsaved, quality, age: Some(age), ..saved }
     }

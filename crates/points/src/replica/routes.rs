@@ -200,6 +200,7 @@ impl Replica {
             state.pending.put_off_write_backs(cx);
         }
         state.withdrawals.tell(cx);
+        state.note_age(cx);
         state.actions.sweep_ledger(cx);
         self.survivor.tick(cx, state, &self.pulls);
         for peer in cx.others() {
@@ -376,6 +377,7 @@ impl Replica {
         if standing == Standing::Serving {
             self.state.withdrawals.discard_set_aside(&mut self.cx, &self.state.values);
         }
+        self.state.note_age(&self.cx);
         self.streams.open(&self.state.values);
         self.advance_opening(true);
         self.cx.effects.notify(Notice::Standing(standing));

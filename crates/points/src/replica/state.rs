@@ -44,9 +44,10 @@ impl State {
     pub fn apply(&mut self, cx: &mut Context, record: Record) {
         match record {
             Record::Shown(register, version, value) => {
-                if self.values.show(cx, register, version, value) {
-                    self.pending.make_irrevocable(version);
+                if self.values.is_news(register, version) {
                     cx.log.record(record);
+                    self.values.show(cx, cx.log.barrier(), register, version, value);
+                    self.pending.make_irrevocable(version);
                 }
             }
             Record::Pending(batch) => self.pending.hold(cx, &mut self.values, batch),
@@ -92,6 +93,12 @@ impl State {
     /// We show every write that was saved longer ago than this.
     pub fn written_age(&self, cx: &Context, now: LocalTime) -> Duration {
         cx.peers.written_age(now, self.pending.doubt(cx, now))
+    }
+
+    /// Dates what readers will be given while newer values wait for our disk.
+    pub fn note_age(&mut self, cx: &Context) {
+        let now = cx.now.local;
+        self.values.unsynced.note_current_at(now - self.written_age(cx, now));
     }
 
     pub fn heartbeat(&self, cx: &Context, to: CopyId, public_standing: Standing) -> Heartbeat {

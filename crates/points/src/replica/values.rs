@@ -6,6 +6,8 @@ use baton_model::{CopyId, Epoch, Issued, Line, PointId, Stamp, Update};
 
 use super::context::Context;
 use super::unsaved::Unsaved;
+use super::unsynced::Unsynced;
+use crate::log::SaveNumber;
 use crate::registers::{Batch, Register, Registers};
 use crate::version::{COUNTER_STEP, step_after};
 use crate::{Error, MAX_BATCH, Version};
@@ -14,6 +16,7 @@ use crate::{Error, MAX_BATCH, Version};
 pub(super) struct Values {
     registers: Registers,
     unsaved: Unsaved,
+    pub unsynced: Unsynced,
     /// At or above the counter of every write that we hold, and every one that was reserved here.
     counter: u64,
     /// The highest counter of a write that we have held, or that control has.
@@ -31,6 +34,7 @@ impl Values {
         Self {
             registers: Registers::new(line, streams),
             unsaved: Unsaved::default(),
+            unsynced: Unsynced::default(),
             counter: 0,
             newest: 0,
             eras: vec![0; streams],
@@ -91,10 +95,21 @@ impl Values {
         values.extend(stamps.collect::<Vec<_>>());
     }
 
-    /// Shows a saved value unless a later one is shown, and says whether it did.
-    pub fn show(&mut self, cx: &mut Context, at: Register, version: Version, value: f64) -> bool {
-        if version <= self.registers.get(at).0 {
-            return false;
+    /// Shows a saved value unless a later one is shown. Readers get it once our disk has synced `save`.
+    pub fn show(
+        &mut self,
+        cx: &mut Context,
+        save: SaveNumber,
+        at: Register,
+        version: Version,
+        value: f64,
+    ) {
+        if !self.is_news(at, version) {
+            return;
+        }
+        if self.registers.point_of(at).is_some() {
+            let unsaved = self.unsaved.value_of(at).map(|(_, unsaved)| unsaved);
+            self.unsynced.hold_back(&cx.log, save, at, self.registers.get(at), unsaved);
         }
         self.note_version(at, version);
         self.tell_control(cx, at, version, value);
@@ -108,7 +123,10 @@ impl Values {
             cx.effects.report(conflict);
         }
         self.saved_eras.extend(self.registers.stream_of(at));
-        true
+    }
+
+    pub fn is_news(&self, at: Register, version: Version) -> bool {
+        version > self.registers.get(at).0
     }
 
     /// Shows a survivor's batch beside the saved values, and lets control use it.
@@ -147,7 +165,7 @@ impl Values {
                     .for_each(|it| cx.effects.tell_control(it));
             }
         }
-        self.unsaved = Unsaved::default();
+        (self.unsaved, self.unsynced) = Default::default();
     }
 
     /// A register's value as control takes it, if control has any use for it.

@@ -1,6 +1,6 @@
 //! What a survivor shows when it has restarted, and has nobody to catch up from.
 
-use baton_points::Reading;
+use baton_points::{Quality, Reading};
 
 use super::*;
 
@@ -39,13 +39,38 @@ fn survivor_of_a_blackout(after_ms: u64) -> (Reading, f64) {
 
 #[test]
 fn a_survivor_does_not_go_below_a_write_that_it_showed_just_before_a_blackout() {
-    assert_eq!(survivor_of_a_blackout(5).0.value, None);
+    for after_ms in [0, 5, 100] {
+        let (station, written) = survivor_of_a_blackout(after_ms);
+        assert_eq!((station.value, station.last_known), (None, Some(written)));
+    }
 }
 
 #[test]
 fn a_survivor_drives_on_a_write_that_it_showed_300_ms_before_a_blackout() {
     let (station, written) = survivor_of_a_blackout(300);
     assert_eq!((station.value, station.last_known), (None, Some(written)));
+}
+
+#[test]
+fn a_copy_whose_disk_fails_shows_what_that_has_as_stale_and_its_control_does_not_wait() {
+    for fault in [Fault::DiskFull(A), Fault::DiskStall(A)] {
+        let mut story = Story::driven(Setup::default());
+        let (kept, other) = (story.write_at(B).value(), story.world.writable_points()[1]);
+        story.wait(500);
+        let fault = story.inject(fault);
+        let later = story.write_at(B).value();
+        story.wait(1_500);
+        let [station, ..] = story.readings_at(A);
+        assert_eq!((station.value, station.quality), (Some(kept), Quality::Stale));
+        assert_eq!(story.world.look(copy(A), &[other]).unwrap()[0].quality, Quality::Good);
+        assert_eq!(story.world.last_accepted(GatewayId(0)).unwrap().station, later);
+
+        story.heal(fault);
+        story.wait(500);
+        let [station, ..] = story.readings_at(A);
+        assert_eq!((station.value, station.quality), (Some(later), Quality::Good));
+        story.end();
+    }
 }
 
 #[test]

@@ -189,16 +189,17 @@ fn only_a_token_that_says_so_lets_empty_copies_reseed() {
 }
 
 #[test]
-fn a_disk_that_hangs_does_not_blind_a_reader_nor_take_a_survivor_back() {
+fn a_copy_whose_disk_hangs_shows_nothing_that_it_would_lack_as_a_survivor() {
     let mut story = Story::serving(small(3));
     let hung = story.inject(Fault::DiskStall(C));
-    let value = story.save(A);
+    story.save(A);
     story.wait(5);
-    assert_eq!(story.shown(C), (value, Quality::Good));
+    let (shown, _) = story.shown(C);
     story.blackout();
     story.heal(hung);
     story.start(&[C, G1, G2]);
     story.survive(C, false);
-    assert_eq!(story.read(C, story.recipe(0)).unwrap().value, None);
+    let reading = story.read(C, story.recipe(0)).unwrap();
+    assert!(reading.value.is_none() && reading.last_known >= Some(shown), "{reading:?}");
     story.end();
 }

@@ -79,7 +79,8 @@ fn nothing_is_saved_or_shown_while_most_disks_fail_and_writes_resume_with_them()
     let saved = story.save(A);
     let full = story.inject(Fault::DiskFull(B));
     assert_eq!(story.write(A, &[story.recipe(0)]).1, Err(Error::NoMajority));
-    assert_eq!([A, B, C].map(|node| story.shown(node).0), [saved; 3]);
+    assert_eq!([A, B, C].map(|node| story.shown(node).0), [0.0, saved, saved]);
+    assert_eq!(story.shown(A).1, Quality::Stale, "its own disk lacks the saved write");
     assert!(story.status(B).disk_error.is_some());
 
     story.heal(full);

@@ -15,6 +15,9 @@ use crate::access::{Caller, Role};
 use crate::copy::change_log::{self, Change};
 use crate::copy::point_thread::{PointThread, Waiters};
 
+/// After this long a reader is given the older value, which by then reads as stale.
+const LONGEST_WAIT_FOR_DISK: Duration = Duration::from_secs(1);
+
 impl Service {
     /// Reads points by name.
     pub async fn read(&self, request: ReadRequest) -> Result<Readings, Refusal> {
@@ -37,8 +40,20 @@ impl Service {
         points: &[PointId],
     ) -> Result<(State, Vec<points::Reading>), Refusal> {
         self.await_last_look().await;
+        self.await_own_disk().await;
         self.look(|thread, now| Ok((open_state(thread, now)?, thread.replica.read(now, points)?)))
             .map_err(|error| self.refusal(error))
+    }
+
+    /// A value is shown only once this copy's disk has it. A client that has just saved one expects to see it.
+    async fn await_own_disk(&self) {
+        let Some(save) = self.look(|thread, _| thread.replica.save_to_show()) else { return };
+        let began = Instant::now();
+        while self.look(|thread, _| thread.replica.is_saving(save))
+            && began.elapsed() < LONGEST_WAIT_FOR_DISK
+        {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
     }
 
     /// Writes a batch, and waits until it is saved.

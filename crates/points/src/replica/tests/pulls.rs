@@ -52,9 +52,11 @@ fn a_quorum_read_waits_for_the_batches_that_it_found_pending_and_for_no_later_on
     state.apply(&mut cx, Record::Pending(found.clone()));
     read.advance(&cx, &state.pending, &pulls);
     state.apply(&mut cx, Record::Pending(write(2, B, 8.0)));
-    assert!(!read.is_done(&state.pending));
+    assert!(!read.is_done(&cx, &state));
     state.apply(&mut cx, Record::Saved(found.version));
-    assert!(read.is_done(&state.pending));
+    assert!(!read.is_done(&cx, &state), "readers do not have it until our disk does");
+    sync(&mut cx);
+    assert!(read.is_done(&cx, &state));
 }
 
 #[test]

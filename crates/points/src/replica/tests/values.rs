@@ -4,7 +4,9 @@ use super::*;
 use crate::{Error, Event, Notice};
 
 fn show(cx: &mut Context, state: &mut State, batch: &Batch) -> bool {
-    state.values.show(cx, POINT, batch.version, batch.values[0].1)
+    let before = state.values.registers().get(POINT);
+    state.values.show(cx, cx.log.barrier(), POINT, batch.version, batch.values[0].1);
+    state.values.registers().get(POINT) != before
 }
 
 #[test]
@@ -49,4 +51,20 @@ fn a_write_must_name_written_points_and_stay_in_their_spans() {
     assert_eq!(check(vec![(point, f64::NAN)]), Err(Error::OutOfRange(point)));
     assert_eq!(check(vec![(sensor, 1.0)]), Err(Error::NotWritable(sensor)));
     assert_eq!(check(vec![]), Err(Error::BatchSize));
+}
+
+#[test]
+fn readers_get_values_in_order_as_our_disk_takes_them_even_after_it_has_failed() {
+    let (mut cx, State { mut values, mut pending, .. }) = serving();
+    let mut save = |cx: &mut Context, counter, error: Option<&str>| {
+        cx.log.tick();
+        pending.learn(cx, &mut values, write(counter, B, counter as f64));
+        cx.log.begin(cx.log.wants_image().then(Vec::new));
+        pending.learn(cx, &mut values, write(counter + 1, B, counter as f64 + 1.0));
+        cx.log.finish(error.map(str::to_owned));
+        values.unsynced.release_synced(&cx.log);
+        values.unsynced.before(POINT).unwrap().value
+    };
+    let shown = [(1, None), (3, Some("full")), (5, Some("full")), (7, None)];
+    assert_eq!(shown.map(|(counter, error)| save(&mut cx, counter, error)), [1.0, 1.0, 1.0, 7.0]);
 }

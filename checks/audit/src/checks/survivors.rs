@@ -1,0 +1,59 @@
+//! G6 at a survivor: while its disk is sound, a restart takes back nothing that it had shown.
+
+use std::collections::HashMap;
+
+use super::Verdicts;
+use super::write_index::{Attempt, PointWrites, WriteIndex};
+use crate::{Origin, Promise, Read, Reading, Records, State};
+
+/// Holds each reading of a survivor against the last that its copy gave of that point.
+pub(super) fn check(records: &Records, index: &WriteIndex<'_>, verdicts: &mut Verdicts<'_>) {
+    let mut reads: Vec<_> = records.reads.iter().collect();
+    reads.sort_by_key(|read| read.call.begun);
+    let mut last = HashMap::new();
+    for read in reads {
+        for reading in read.points.iter().filter(|reading| reading.origin == Origin::Written) {
+            let before = last.insert((&read.call.copy, &reading.point), (read, reading));
+            let before = before.filter(|(earlier, _)| earlier.call.ended < read.call.begun);
+            if let (State::Survivor, Some((_, before)), Some(writes)) =
+                (read.state, before, index.of_point(&reading.point))
+            {
+                keeps_what_it_showed(read, reading, before, writes, verdicts);
+            }
+        }
+    }
+}
+
+fn keeps_what_it_showed(
+    read: &Read,
+    reading: &Reading,
+    before: &Reading,
+    writes: &PointWrites<'_>,
+    verdicts: &mut Verdicts<'_>,
+) {
+    let copy = &read.call.copy;
+    let Some(latest) = reading.unsaved.or(reading.value).or(reading.last_known) else { return };
+    let own = before.unsaved.and_then(|value| only_write_of(writes, value));
+    let own = own.filter(|write| write.write.call.copy == *copy);
+    let saved = before.version.as_ref().and_then(|version| writes.with_version(version));
+    let Some(shown) = own.or(saved) else { return };
+    let (since, until) = (shown.write.call.begun, read.call.ended);
+    let conditions = verdicts.conditions;
+    if conditions.was_damaged(copy, since, until) || conditions.may_be_given_up(since, until) {
+        return;
+    }
+    let is_replaced = own.is_some() && Some(latest) == before.value.or(before.last_known);
+    let is_older = saved.is_some_and(|saved| match only_write_of(writes, latest) {
+        Some(write) => write.version.is_some_and(|version| Some(version) < saved.version),
+        None => writes.with_value(latest).next().is_none(),
+    });
+    let goes_back = latest != shown.value && (is_replaced || is_older);
+    verdicts.test(Promise::G6, until, !goes_back, || {
+        format!("the survivor {copy} has {} = {latest}, after {}", reading.point, shown.value)
+    });
+}
+
+fn only_write_of<'a>(writes: &'a PointWrites<'a>, value: f64) -> Option<&'a Attempt<'a>> {
+    let mut all = writes.with_value(value);
+    all.next().filter(|_| all.next().is_none())
+}

@@ -1,0 +1,40 @@
+//! A survivor with a sound disk has all that it showed before it restarted.
+
+use baton_audit::Promise::G6;
+use baton_audit::WriteAnswer::{Saved, Unsaved};
+use baton_audit::*;
+
+use crate::story::*;
+
+/// Copy a shows 2, with 3 as its own unsaved write if it `has_written`. It restarts, and has only this.
+fn restarted_with(last_known: f64, has_written: bool) -> Story {
+    let mut story = Story::watched(9_000);
+    story.drive("a", 1, 0..9_000).write(100..110, Saved, &[("p", 1.0, "v1")]);
+    story.write(200..210, Saved, &[("p", 2.0, "v2")]).write(300..310, Unsaved, &[("p", 3.0, "")]);
+    story.read("a", 400..401, &[("p", 2.0, "v2")]).but(|read| {
+        (read.state, read.points[0].unsaved) = (State::Survivor, has_written.then_some(3.0));
+    });
+    story.fault(500..600, FaultKind::Down("a".into())).read("a", 700..701, &[("p", 0.0, "")]);
+    story.but(|read| {
+        read.state = State::Survivor;
+        (read.points[0].value, read.points[0].last_known) = (None, Some(last_known));
+    });
+    story
+}
+
+#[test]
+fn a_restarted_survivor_may_not_have_less_than_it_showed() {
+    restarted_with(2.0, false).keeps(G6);
+    restarted_with(1.0, false).breaks(&[G6]);
+    restarted_with(0.0, false).breaks(&[G6]);
+}
+
+#[test]
+fn nor_may_it_forget_its_own_write() {
+    restarted_with(2.0, true).breaks(&[G6]);
+}
+
+#[test]
+fn unless_its_disk_was_damaged() {
+    restarted_with(0.0, true).fault(550..551, FaultKind::DiskLost("a".into())).keeps(G6);
+}

@@ -1,0 +1,14 @@
+# A survivor drives on an older value than it has shown
+
+**Showed.** C showed a saved value. The power failed 100 ms later, or a minute later if C's disk was full. C returned alone, with a sound disk and a token, and drove the valve on the older value.
+
+**Cause.** A copy that had not helped to save a write showed it at once, and synced it up to 300 ms later, or never.
+
+**Fix.** It syncs the write at once, and readers get the older value until then (`replica/unsynced.rs`). Control and the other copies do not wait. A read waits for a working disk, so a client
+still sees what it has just saved. The audit now holds a restarted survivor's `last_known` and `unsaved` to what it had shown.
+
+**Test.** `a_survivor_does_not_go_below_a_write_that_it_showed_just_before_a_blackout`, which asks that again of any moment, and
+`a_copy_whose_disk_fails_shows_what_that_has_as_stale_and_its_control_does_not_wait`.
+
+**Cost.** One more sync for each group of writes at the copies that did not help, and a read there can wait for it. A copy whose disk is full or hangs gives an older value, as `stale`, for each point
+that has been written since, and cannot confirm a backup. Two stories that expected it to show the newer value now expect that.
