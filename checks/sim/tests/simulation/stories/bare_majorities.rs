@@ -31,6 +31,8 @@ impl Story {
     fn black_out_and_restore_b(&mut self) -> Vec<FaultId> {
         let mut down = self.inject_at(&self.nodes(), Fault::PowerCut);
         self.world.damage(B, Damage::Old);
+        // It is not synced, and would otherwise stop a second dose by itself.
+        self.world.lose_log(gateway(G1));
         self.reconnect();
         self.heal(down.split_off(1));
         self.wait(8_000);

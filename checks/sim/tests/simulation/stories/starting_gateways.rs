@@ -167,6 +167,7 @@ fn a_line_with_one_gateway_comes_back_unaided_from_a_blackout_in_which_a_copy_wa
     let down = story.inject_at(&story.nodes(), Fault::PowerCut);
     story.world.damage(B, Damage::Old);
     story.heal(down);
-    story.within(5_000, |story| story.epoch_at(G1).is_some());
+    story.wait(5_000);
+    assert!(story.epoch_at(G1).is_some());
     story.end();
 }
