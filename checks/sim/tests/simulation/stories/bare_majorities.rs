@@ -168,6 +168,6 @@ fn a_new_plant_waits_for_its_last_copy() {
     let a_is_down = story.kill(&[A]);
     assert_eq!(story.expect_stuck(B), Waiting::Copies(vec![copy(A)]));
     story.heal(a_is_down);
-    story.within(4_000, |story| story.holder().is_some());
+    story.within(4_000, |story| story.holder_at(G1).is_some());
     story.end();
 }
