@@ -15,6 +15,7 @@ A report says when a repeat last came, which shows that the gateway hears, and a
 and `a_copy_that_pulls_a_recipe_before_its_first_piece_has_come_gets_it_only_once`. On the saturated network, a deaf gateway now moves the line 4 times in 2,000, where it did 21 times in 1,000,
 and 600 minutes had 5 lapses, where 400 had 10. No recipe of 600 went twice, where 4 did.
 
-**Cost.** One more field in a report, in protocol 7. A link that returns and fails again at once is noticed up to 700 ms later. These stories still count rare events, so some draw will fail one.
+**Cost.** One more field in a report, in protocol 7. A link that returns and fails again at once is noticed up to 700 ms later. These stories still count rare events, and some draws still fail one:
+with `STORY_DRAWS=3` a busy network moves the line once needlessly, and with 5 one takeover on the saturated network takes 2.03 s.
 
 **Tried.** Not answering a pull while a batch is on its way was thought of and not built: a stream of recipes would keep a copy from converging.
