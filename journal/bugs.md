@@ -12,6 +12,7 @@ Those that are still open are in the README's known issues.
 - [A takeover fills the queue that it must pass](a-takeover-fills-its-own-queue.md)
 - [A state is handed over one piece at a time](a-state-is-handed-over-one-piece-at-a-time.md)
 - [Stories of bad networks pass by luck](two-stories-pass-by-luck.md)
+- [A drill of the unreleased work failed on a congested network](a-congested-network-stopped-a-switch.md)
 
 ## Saved data is lost
 - [Three ways in which a value can still surprise, and why no design can close them](what-no-design-can-save.md)
@@ -109,6 +110,7 @@ Those that are still open are in the README's known issues.
 - [A holder that goes deaf together with a gateway is replaced late](a-deaf-holder-with-a-gateway-is-replaced-late.md)
 - [A worse claimant holds up a better one](a-worse-claimant-holds-up-a-better-one.md)
 - [A standby whose disk hangs stops voting](a-standby-whose-disk-hangs-stops-voting.md)
+- [A recipe or a restart fills a deep queue](a-burst-fills-a-deep-queue.md)
 
 ## An answer is wrong
 

@@ -16,6 +16,10 @@ fn behind_a_deep_queue(gateways: u8, changes_per_s: usize, seed: u64) -> Story {
         changes_per_scan: changes_per_s / 10 / usize::from(gateways),
         ..full
     };
+    on_a_link_of_its_own(setup, seed)
+}
+
+fn on_a_link_of_its_own(setup: Setup, seed: u64) -> Story {
     let mut story = Story::seeded(setup, seed);
     story.wait(5_000);
     story.traffic_in(0);
@@ -61,4 +65,21 @@ fn a_takeover_does_not_fill_the_queue_that_it_must_pass() {
         story.darkest(&gateways)
     });
     assert!(gaps.iter().all(|&gap| gap < ms(2_000)), "{gaps:?}");
+}
+
+/// The point plane makes room only once the round trip is 400 ms, and commands are refused at 500.
+#[test]
+fn a_recipe_or_a_restart_does_not_fill_the_queue() {
+    baton_known::still_fails("a-burst-fills-a-deep-queue", "output stopped for", || {
+        let recipe = Setup { recipe_points: 1_199, encodes: false, ..Setup::default() };
+        let mut small = on_a_link_of_its_own(recipe, 0);
+        small.world.write(copy(B), &small.world.writable_points());
+        let mut full = behind_a_deep_queue(4, 200, 0);
+        full.restart(&[full.owner()]);
+        let gaps = [small, full].map(|mut story| {
+            story.wait(8_000);
+            story.gap()
+        });
+        assert!(gaps.iter().all(|&gap| gap < ms(2_000)), "output stopped for {gaps:?}");
+    });
 }
