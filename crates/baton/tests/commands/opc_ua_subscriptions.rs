@@ -35,3 +35,8 @@ fn a_subscription_goes_on_after_a_transfer_to_any_session_of_a_connection() {
 fn a_subscription_goes_on_when_its_session_signs_in_with_another_token() {
     play("change_of_user");
 }
+
+#[test]
+fn a_change_that_was_lost_with_a_connection_is_reported_again_on_the_next() {
+    play("lost_with_the_connection");
+}

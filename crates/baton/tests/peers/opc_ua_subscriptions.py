@@ -164,6 +164,18 @@ async def transfer():
     await display.shows(90)
 
 
+async def lost_with_the_connection():
+    """Like open62541, it takes its session up again and never asks for a message a second time."""
+    change, display = await witness(), await Display.open([RECIPE])
+    await change(90)
+    while not (await display.session.call(ua.PublishRequest)).Parameters.NotificationMessage.NotificationData:
+        pass
+    display.session.protocol.transport.close()
+    display.session = Bare(await connected("a"), display.session.secret)
+    await display.session.activate()
+    await display.shows(90)
+
+
 async def change_of_user():
     """The subscription goes on under the new token, and outlives the old one."""
     change = await witness()

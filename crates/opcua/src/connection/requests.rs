@@ -150,7 +150,7 @@ impl Connection<'_> {
         let services = self.services;
         let ([before, after], response) =
             services.handshake.activate_session(client, request, self).await?;
-        lock(&services.subscriptions).change_user(&before, &after, Instant::now());
+        lock(&services.subscriptions).handle_activation(&before, &after, Instant::now());
         after.user.into_iter().for_each(|user| self.place.recognise(user));
         Ok(response)
     }

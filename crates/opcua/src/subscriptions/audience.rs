@@ -108,9 +108,16 @@ impl Audience {
         self.notices.push_back((session, id, message));
     }
 
+    /// A session has been activated, which it must be on each new connection.
+    pub fn resume(&mut self, session: u64) {
+        let theirs = self.subscriptions.values_mut().filter(|it| it.session == session);
+        theirs.for_each(Subscription::resume);
+    }
+
     pub fn transfer(&mut self, id: u32, to: u64, now: Instant) -> Result<&mut Subscription> {
         let moved = self.subscriptions.get_mut(&id).ok_or(StatusCode::BadSubscriptionIdInvalid)?;
         let (from, sequence) = (std::mem::replace(&mut moved.session, to), moved.sequence);
+        moved.resume();
         self.notices.retain(|&(session, of, _)| (session, of) != (to, id));
         if from != to {
             self.give_notice(id, (from, sequence), StatusCode::GoodSubscriptionTransferred);
@@ -165,13 +172,14 @@ impl Audience {
         acknowledged: &SubscriptionAcknowledgement,
         now: Instant,
     ) -> Result<()> {
-        self.get(session, acknowledged.subscription_id, now)?;
+        self.get(session, acknowledged.subscription_id, now)?
+            .acknowledge(acknowledged.sequence_number);
         let before = self.kept.len();
         self.forget(|kept| kept.is(acknowledged.subscription_id, acknowledged.sequence_number));
         require(self.kept.len() < before, StatusCode::BadSequenceNumberUnknown)
     }
 
-    /// A client that has missed a message that is gone gets every newest value instead.
+    /// Every newest value follows, since the message may be gone, or be shown after a later one.
     pub fn republish(
         &mut self,
         (session, id): (u64, u32),
@@ -181,8 +189,8 @@ impl Audience {
         let kept = self.kept.iter().find(|kept| kept.is(id, sequence));
         let message = kept.map(|kept| kept.message.clone());
         let subscription = self.get(session, id, now)?;
-        if message.is_none() && sequence < subscription.sequence {
-            subscription.repeat(now);
+        if sequence < subscription.sequence {
+            subscription.repeat_soon();
         }
         message.ok_or(StatusCode::BadMessageNotAvailable)
     }

@@ -70,11 +70,15 @@ impl Subscriptions {
         }
     }
 
-    /// A session that has signed in as another keeps its subscriptions, if that user has room for them.
-    pub fn change_user(&mut self, before: &Session, after: &Session, now: Instant) {
-        if users::are_same(&before.user, &after.user) {
-            return;
+    pub fn handle_activation(&mut self, before: &Session, after: &Session, now: Instant) {
+        if !users::are_same(&before.user, &after.user) {
+            self.change_user(before, after, now);
         }
+        self.audience(after).resume(after.id);
+    }
+
+    /// A session that has signed in as another keeps its subscriptions, if that user has room for them.
+    fn change_user(&mut self, before: &Session, after: &Session, now: Instant) {
         for id in self.audience(before).ids_of(before.id) {
             let Some(moved) = self.audience(before).remove(id) else { continue };
             let fits = after.user.is_some() && moved.usage().fits_in(self.room(after));

@@ -45,6 +45,10 @@ pub struct Subscription {
     spoke: Option<Instant>,
     /// That of its next message.
     pub sequence: u32,
+    /// That of its last message with changes, until its client says that it has that.
+    unacknowledged: Option<u32>,
+    /// Whether its next sample is to report every item again.
+    is_to_repeat: bool,
     /// Boxed, since the nodes of a map whose keys only rise are half empty.
     items: BTreeMap<u32, Box<Item>>,
     usage: Usage,
@@ -88,6 +92,8 @@ impl Subscription {
             due: now + timing.interval,
             spoke: None,
             sequence: 1,
+            unacknowledged: None,
+            is_to_repeat: false,
             items: BTreeMap::new(),
             usage: Usage::default(),
             ready: BTreeSet::new(),
@@ -161,14 +167,32 @@ impl Subscription {
 
     /// Has every item's newest value reported again.
     pub fn repeat(&mut self, now: Instant) {
-        self.sample(now, Item::repeat);
+        self.repeat_soon();
+        self.sample(now, |_| ());
+    }
+
+    /// The same at its next sample, so that asking often costs no more.
+    pub fn repeat_soon(&mut self) {
+        self.is_to_repeat = true;
+    }
+
+    pub fn acknowledge(&mut self, sequence: u32) {
+        self.unacknowledged.take_if(|last| *last == sequence);
+    }
+
+    /// Its client is back, perhaps on another connection. Not every client asks for what the last one lost.
+    pub fn resume(&mut self) {
+        self.is_to_repeat |= self.unacknowledged.is_some();
     }
 
     /// `refresh` gives an item its newest value.
     pub fn sample(&mut self, now: Instant, mut refresh: impl FnMut(&mut Item)) {
-        let mut triggered = Vec::new();
+        let (mut triggered, repeats) = (Vec::new(), std::mem::take(&mut self.is_to_repeat));
         for (&id, item) in &mut self.items {
             refresh(item);
+            if repeats {
+                item.repeat();
+            }
             if item.sample(now) {
                 self.ready.extend(item.is_reporting().then_some(id));
                 triggered.extend(self.links.range((id, 0)..=(id, u32::MAX)).map(|&(_, to)| to));
@@ -191,6 +215,7 @@ impl Subscription {
         let message = if self.has_news() {
             let (changes, sequence) = (self.take_changes(bytes), self.sequence);
             self.sequence = sequence.checked_add(1).unwrap_or(1);
+            self.unacknowledged = Some(sequence);
             Some(NotificationMessage::data_change(sequence, DateTime::now(), changes, Vec::new()))
         } else {
             let is_time = self.spoke.is_none_or(|spoke| has_come(spoke + silence, now));

@@ -140,6 +140,35 @@ fn a_client_that_asks_for_a_message_that_is_gone_gets_the_newest_values() {
 }
 
 #[test]
+fn a_message_that_is_sent_again_is_followed_by_the_newest_values() {
+    let mut story = Story::of_one(item(1, 1, true));
+    for value in [1.0, 2.0] {
+        story.pass(&[value]);
+        assert_eq!(story.changes(), [(1, value, false)]);
+    }
+    story.audience.republish((SESSION, ID), 1, story.now).unwrap();
+    story.pass(&[2.0]);
+    assert_eq!(story.changes(), [(1, 2.0, false)]);
+}
+
+#[test]
+fn a_transfer_repeats_the_newest_values_unless_the_last_message_was_acknowledged() {
+    let after_acknowledging = |sequence_number| {
+        let mut story = Story::of_one(item(1, 1, true));
+        for value in [1.0, 2.0] {
+            story.pass(&[value]);
+            story.changes();
+        }
+        let acknowledged = SubscriptionAcknowledgement { subscription_id: ID, sequence_number };
+        story.audience.acknowledge(SESSION, &acknowledged, story.now).unwrap();
+        story.audience.transfer(ID, SESSION, story.now).unwrap();
+        story.pass(&[2.0]);
+        story.changes()
+    };
+    assert_eq!([1, 2].map(after_acknowledging), [vec![(1, 2.0, false)], vec![]]);
+}
+
+#[test]
 fn a_quiet_subscription_sends_keep_alives_and_one_that_nobody_asks_after_says_that_it_has_ended() {
     let mut story = Story::with(&[]);
     let spoke = [(); 7].map(|()| {
