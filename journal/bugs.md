@@ -125,6 +125,7 @@ Those that are still open are in the README's known issues.
 - [An OPC UA client that falls behind loses changes for good](opc-ua-backlog-loses-changes.md)
 - [A transferred OPC UA subscription goes deaf](transferred-opc-ua-subscription-goes-deaf.md)
 - [After a broken connection an OPC UA client shows an old value as good](opc-ua-change-is-lost-with-its-connection.md)
+- [The console's plant page froze when a line stopped answering](plant-page-freezes-on-a-silent-line.md)
 - [A command that fails exits with 0 if its reader has gone](failure-exits-0-on-a-closed-pipe.md)
 
 - [An id that was used again answered `done`, and nothing ran](a-reused-id-answered-done.md)

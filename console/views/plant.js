@@ -101,7 +101,7 @@ function tile({ line, overview, alarms, worst, condition }, size) {
     size === "large" &&
       overview &&
       h("small", `${overview.status.driven.length} of ${overview.status.gateways.length} gateways driven`),
-      overview.status.gateways.some(({ simulated }) => simulated) && h("small", "Simulated devices"),
+    overview?.status.gateways.some(({ simulated }) => simulated) && h("small", "Simulated devices"),
     size === "large" && overview && h("small", takeover),
   );
 }

@@ -47,6 +47,11 @@ fn six_hundred_lines_fit_one_screen_with_the_worst_listed_first() {
 }
 
 #[test]
+fn the_plants_page_shows_that_a_line_has_stopped_answering() {
+    in_chromium("silent_line");
+}
+
+#[test]
 fn a_link_signs_in_once_whatever_has_restarted_and_holds_no_token() {
     in_chromium("links");
 }

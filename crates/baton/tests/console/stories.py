@@ -142,6 +142,15 @@ def outage(plant, page):
     expect(shown(page, "R01-FT305")).to_contain_text("stale")
 
 
+def silent_line(plant, page):
+    expect(page.get_by_text("Live from copy")).to_be_visible()
+    go(page, "")
+    expect(figure(page, "Driven")).to_have_text("1 of 1")
+    plant.kill(*plant.copies)
+    expect(page.locator(".tile")).to_contain_text("No answer")
+    expect(figure(page, "Driven")).to_have_text("0 of 1")
+
+
 def crowd(plant, page):
     others = Crowd(plant, 600)
     go(page, "")
