@@ -9,7 +9,10 @@ the copy's key (`api/src/binding.rs`). So it is good at no other copy, and at no
 A keyed hash of the line's name would have been simpler, but a rotation could not have ended it, since nobody keeps the tokens. Prometheus gets a token for each line.
 A rotation also notes in `processes.json` when each copy's new certificate begins (`certified_since`), and commands refuse older ones.
 
-**Test.** `what_a_command_shows_one_copy_opens_no_other_and_nothing_after_a_rotation`, `the_console_shows_its_token_whole_to_no_copy_but_the_one_that_served_it`, `the_token_that_prometheus_shows_one_line_opens_no_other`,
+A second reading found a way round it. Once the copy that served the console had died, the page took its list of copies from any other, which could name itself as a copy of every line and be shown signatures for those.
+The page now keeps the list that its own copy gave it, and asks no other.
+
+**Test.** `no_other_copy_can_have_the_console_sign_for_a_copy_that_it_is_not`, `what_a_command_shows_one_copy_opens_no_other_and_nothing_after_a_rotation`, `the_console_shows_its_token_whole_to_no_copy_but_the_one_that_served_it`, `the_token_that_prometheus_shows_one_line_opens_no_other`,
 `commands_refuse_a_copy_that_shows_its_certificate_from_before_a_rotation`.
 
 **Cost.** Tokens have 64 characters, `api-tokens.toml` a `public_key` for each, and `processes.json` a `realm` for each copy. An earlier release refuses a file with such a token. Older tokens go on working, and are

@@ -10,28 +10,39 @@ const GLANCES_A_SECOND = 200;
 const AT_ONCE = 24;
 /** A line whose turn has not come for this many rounds is shown as not known. */
 const TRUSTED_ROUNDS = 5;
+/** The copies that are tried in turn, when the one that served the page is dead. */
+const MOST_TRIED = 15;
 
-/** Asks the copy that served the page or, if that has died since, one that we have heard of. */
+/** Asks the copy that served the page or, if that has died since, one that it has told us of. */
 export async function openPlant() {
-  const remembered = JSON.parse(localStorage.getItem("named copies")) ?? [];
-  const others = remembered.filter(([root]) => root !== location.origin);
-  others.forEach((copy) => introduce(...copy));
-  let failure;
-  for (const [root] of [[location.origin], ...others]) {
-    try {
-      const [directory, me] = await Promise.all([call(root, "/v1/plant"), call(root, "/v1/me")]);
-      const copiesOf = ([line, roots]) => Object.entries(roots).map(([copy, root]) => [root, line, copy]);
-      const copies = Object.entries(directory.lines).flatMap(copiesOf);
-      copies.forEach((copy) => introduce(...copy));
-      localStorage.setItem("named copies", JSON.stringify(copies.slice(0, 15)));
-      const names = Object.keys(directory.lines).sort(byName);
-      return { me, lines: names.map((name) => new Line(name, directory.lines[name])) };
-    } catch (error) {
-      if (error.status === 401) throw error;
-      failure = error;
-    }
+  const { directory, isCurrent } = await findDirectory();
+  const copiesOf = ([line, roots]) => Object.entries(roots).map(([copy, root]) => [root, line, copy]);
+  const copies = Object.entries(directory.lines).flatMap(copiesOf);
+  const others = copies.slice(0, MOST_TRIED).map(([root]) => root);
+  copies.forEach((copy) => introduce(...copy));
+  const me = await askWhoWeAre(isCurrent ? [location.origin] : others.filter((root) => root !== location.origin));
+  const names = Object.keys(directory.lines).sort(byName);
+  return { me, lines: names.map((name) => new Line(name, directory.lines[name])) };
+}
+
+/** It says whom we sign for at each address, so no other copy is believed: one could name itself as every copy. */
+async function findDirectory() {
+  try {
+    const directory = await call(location.origin, "/v1/plant");
+    localStorage.setItem("directory", JSON.stringify(directory));
+    return { directory, isCurrent: true };
+  } catch (error) {
+    const directory = JSON.parse(localStorage.getItem("directory"));
+    if (error.status === 401 || !directory) throw error;
+    return { directory, isCurrent: false };
   }
-  throw failure;
+}
+
+async function askWhoWeAre([root, ...others]) {
+  return call(root, "/v1/me").catch((error) => {
+    if (error.status === 401 || others.length === 0) throw error;
+    return askWhoWeAre(others);
+  });
 }
 
 /** Asks every line in turn, again and again. Gives an object whose `roundMs` says how often. */

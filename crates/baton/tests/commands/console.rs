@@ -62,6 +62,11 @@ fn the_console_shows_its_token_whole_to_no_copy_but_the_one_that_served_it() {
 }
 
 #[test]
+fn no_other_copy_can_have_the_console_sign_for_a_copy_that_it_is_not() {
+    in_chromium("false_directory");
+}
+
+#[test]
 fn a_stranger_sees_nothing_and_a_viewer_changes_nothing() {
     in_chromium("stranger");
 }

@@ -1,5 +1,6 @@
 """An operator at the console, in Chromium: `stories.py STORY PLANT`. `cargo test` runs each story."""
 
+import json
 import re
 import signal
 import shutil
@@ -199,6 +200,20 @@ def binding(plant, page):
             pass
     whole = {url for url, header in shown if plant.manifest["token"] in (header or "")}
     assert all(url.startswith(plant.nodes["a"]["http"] + "/") for url in whole), whole
+
+
+def false_directory(plant, page):
+    """The copy that served the page has died, and another says that it is a copy of a different line."""
+    thief, shown = plant.nodes["b"]["http"], set()
+    page.on("request", lambda request: request.url.startswith(thief + "/v1/") and shown.add(request.headers["authorization"]))
+    expect(page.get_by_text("Live from copy")).to_be_visible()
+    eventually(lambda: page.evaluate("caches.match('/main.js').then(Boolean)"), "the console to keep its files")
+    plant.kill("a")
+    (plant.directory / "plant.json").write_text(json.dumps({"lines": {"line-02": {"a": thief}}}))
+    page.reload()
+    with page.expect_response(thief + "/v1/overview"):
+        pass
+    assert len(shown) == 1, f"it was shown signatures for two copies: {shown}"
 
 
 def stranger(plant, page):
