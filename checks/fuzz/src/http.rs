@@ -1,7 +1,7 @@
 //! Any bytes as a request, with an engineer's token, to a real copy of a line that runs in this process.
 //!
 //! A case with an empty line is a method, a target and headers, and then a body, which is framed for
-//! it. Any other is sent as it is, with the token after its first line.
+//! it. Any other is sent as it is, with the token after its first line. Each is also read as a bound token.
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpStream};
@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
+use baton_api::binding::{self, Audience, BINDABLE_LENGTH, BoundToken};
 use baton_daemon::NodeOptions;
 use baton_files::layout::PlantDir;
 use baton_files::provision;
@@ -43,6 +44,15 @@ pub fn run(bytes: &[u8]) {
         }
     }
     assert!(!ask(bytes, PATIENCE_MS).starts_with(b"HTTP/1.1 500"));
+    assert!(!passes_for_bound(bytes), "a signature has been forged");
+}
+
+/// A copy reads only a request's first token, which is ours, so a bound one is checked here.
+fn passes_for_bound(case: &[u8]) -> bool {
+    BoundToken::parse(&String::from_utf8_lossy(case)).is_some_and(|bound| {
+        let audience = Audience { line: "example".into(), copy: "a".into(), realm: bound.realm };
+        bound.is_for(&audience, &binding::public_key(&"f".repeat(BINDABLE_LENGTH)).unwrap())
+    })
 }
 
 /// The start of the answer, if it comes in time.
