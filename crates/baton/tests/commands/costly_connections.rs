@@ -2,6 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::thread;
 
 use tokio_rustls::rustls::{ClientConnection, StreamOwned};
 
@@ -45,6 +46,20 @@ fn key_updates(tls: &mut ClientConnection) -> Vec<u8> {
     bytes
 }
 
+/// On many threads, since they cost as much to make as to read.
+fn floods_for(streams: &mut [Stream]) -> Vec<Vec<u8>> {
+    let each = streams.len().div_ceil(thread::available_parallelism().unwrap().get());
+    let make = |some: &mut [Stream]| {
+        // The plant's own threads come first.
+        rustix::process::nice(10).unwrap();
+        Vec::from_iter(some.iter_mut().map(|stream| key_updates(&mut stream.conn)))
+    };
+    thread::scope(|scope| {
+        let makers = streams.chunks_mut(each).map(|some| scope.spawn(move || make(some)));
+        Vec::from_iter(makers).into_iter().flat_map(|maker| maker.join().unwrap()).collect()
+    })
+}
+
 /// Gives copy a several seconds of work at once, while every write needs it for a majority.
 fn assert_writes_are_saved_beside(plant: &Plant, tokens: &[Option<&str>]) {
     allow_many_files();
@@ -52,7 +67,7 @@ fn assert_writes_are_saved_beside(plant: &Plant, tokens: &[Option<&str>]) {
     plant.kill(&["b"]);
     let tokens = tokens.repeat(CONNECTIONS_EACH);
     let mut streams: Vec<_> = tokens.into_iter().map(|token| connect(plant, token)).collect();
-    let floods: Vec<_> = streams.iter_mut().map(|stream| key_updates(&mut stream.conn)).collect();
+    let floods = floods_for(&mut streams);
     for (stream, flood) in streams.iter_mut().zip(floods) {
         // A stranger has only half a minute, which a slow machine may have used up.
         drop(stream.sock.write_all(&flood));

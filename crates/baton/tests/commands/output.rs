@@ -9,7 +9,7 @@ use baton_admin::supervisor::die_with_parent;
 use nix::sys::signal::Signal;
 use rustix::fs::{OFlags, fcntl_setfl};
 
-use crate::harness::{Plant, RECIPE, SMALL, Site, block_on, eventually, send};
+use crate::harness::{Plant, SMALL, Site, block_on, eventually, send};
 
 /// A process that is killed when the test ends.
 struct Process(Child);
@@ -93,7 +93,8 @@ fn a_command_keeps_its_exit_status_when_its_reader_has_gone() {
     let audit = "audit plant --max-gap-ms 1";
     eventually(|| (!plant.site.output(audit).status.success()).then_some(()).ok_or("a gap".into()));
     assert_eq!(code(audit), Some(1));
-    for sound in ["status", "completions bash", &format!("watch {RECIPE}")] {
+    // A sensor, since a process that another test is starting can hold the pipe open for a moment.
+    for sound in ["status", "completions bash", "watch R01-FT101"] {
         assert_eq!(code(sound), Some(0), "{sound}");
     }
 }

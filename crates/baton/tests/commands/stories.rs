@@ -27,7 +27,10 @@ impl Plant {
                 Some(("kill", node)) => self.supervisor.kill(&id(node)),
                 Some(("restart", node)) => self.supervisor.restart(&id(node)),
                 Some(("stop", node)) => self.supervisor.terminate(&id(node)),
-                Some(("pause", node)) => self.supervisor.pause(&id(node)),
+                Some(("pause", node)) => {
+                    self.freeze(node);
+                    Ok(())
+                }
                 Some(("resume", node)) => self.supervisor.resume(&id(node)),
                 _ => panic!("the story asks for `{order}`"),
             };

@@ -81,6 +81,16 @@ impl Plant {
         nodes.iter().for_each(|node| self.supervisor.restart(&id(node)).unwrap());
     }
 
+    /// Returns once the node has stopped. On a busy host its threads run on for a moment after the signal.
+    pub fn freeze(&self, node: &str) {
+        self.supervisor.pause(&id(node)).unwrap();
+        let stat = format!("/proc/{}/stat", self.supervisor.pid(&id(node)).unwrap());
+        let is_running = |stat: String| !stat.contains(") T ") && !stat.contains(") Z ");
+        while fs::read_to_string(&stat).is_ok_and(is_running) {
+            thread::sleep(Duration::from_millis(1));
+        }
+    }
+
     /// A gateway's log so far.
     pub fn log(&self, gateway: &str) -> Vec<LogEvent> {
         let dir = self.process(gateway).log.as_ref().unwrap();
