@@ -10,7 +10,7 @@ use std::io::{self, IoSlice};
 use std::net::IpAddr;
 use std::os::fd::RawFd;
 use std::pin::Pin;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
@@ -21,7 +21,7 @@ use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::JoinHandle;
 
-use super::fresh::{count_unread, holds_stale_bytes};
+use super::fresh::{STALE_AFTER, count_unread, wait_of_unread};
 
 /// Age is counted in sweeps, which no step of a clock can hurry.
 pub const SWEEP_EVERY: Duration = Duration::from_secs(5);
@@ -66,19 +66,34 @@ pub struct Connection {
     owner: Mutex<Option<(Caller, OwnedSemaphorePermit)>>,
     /// Only what we send counts as activity, so a request that trickles in buys no time.
     quiet_sweeps: AtomicU32,
-    is_late: AtomicBool,
+    longest_wait: Mutex<Duration>,
     effort: Mutex<Effort>,
 }
 
 impl Connection {
     pub fn new(from: IpAddr, socket: RawFd) -> Arc<Self> {
-        let (owner, quiet_sweeps, is_late, effort) = Default::default();
-        Arc::new(Self { from, socket, owner, quiet_sweeps, is_late, effort })
+        let (owner, quiet_sweeps, longest_wait, effort) = Default::default();
+        Arc::new(Self { from, socket, owner, quiet_sweeps, longest_wait, effort })
     }
 
-    /// Whether anything has [lain in it for too long](super::fresh).
-    pub fn is_late(&self) -> bool {
-        self.is_late.load(Ordering::Relaxed)
+    /// The longest that anything has [lain in it](super::fresh) since its last answer.
+    pub fn longest_wait(&self) -> Duration {
+        *lock(&self.longest_wait)
+    }
+
+    /// Notes that a request is answered, and says whether the connection is late. That it stays.
+    pub fn note_answer(&self) -> bool {
+        let mut wait = lock(&self.longest_wait);
+        let is_late = *wait >= STALE_AFTER;
+        if !is_late {
+            *wait = Duration::ZERO;
+        }
+        is_late
+    }
+
+    fn note_wait(&self, wait: Duration) {
+        let mut longest = lock(&self.longest_wait);
+        *longest = wait.max(*longest);
     }
 
     /// Counts the connection as this caller's from now on, unless that one has too many.
@@ -259,7 +274,7 @@ impl AsyncRead for TrackedStream {
             context.waker().wake_by_ref();
             return Poll::Pending;
         }
-        self.1.is_late.fetch_or(holds_stale_bytes(self.1.socket), Ordering::Relaxed);
+        self.1.note_wait(wait_of_unread(self.1.socket));
         let before = buffer.filled().len();
         let result = Pin::new(&mut self.0).poll_read(context, buffer);
         lock(&self.1.effort).bytes_read += buffer.filled().len() - before;

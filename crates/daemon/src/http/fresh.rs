@@ -5,7 +5,8 @@
 //!
 //! Not all of a request need be in the socket by then. What did not fit in its buffer, or waited for
 //! a TLS handshake, arrives only on waking and looks new. So a connection in which anything has lain
-//! for too long is *late*: it takes no change, and is closed after its next answer.
+//! for too long is *late*: it takes no change, and is closed after its next answer. A shorter wait
+//! counts against the patience of the next request, if that names one.
 
 use std::os::fd::RawFd;
 use std::sync::Arc;
@@ -21,7 +22,7 @@ use super::connections::Connection;
 use super::problem::{parse, read_body};
 
 /// The longest that a change may have lain in its socket.
-const STALE_AFTER: Duration = Duration::from_secs(1);
+pub const STALE_AFTER: Duration = Duration::from_secs(1);
 
 const TCP_ESTABLISHED: u8 = 1;
 
@@ -38,7 +39,8 @@ impl<T: DeserializeOwned> FromRequest<Service> for FreshBody<T> {
         let patience = patience_of(&request).map(|patience| patience.min(STALE_AFTER));
         let limit = patience.unwrap_or(STALE_AFTER);
         let bytes = read_body(request, service).await?;
-        let is_fresh = |&waited: &Duration| waited < limit && !connection.is_late();
+        let age = |waited: Duration| waited.max(connection.longest_wait());
+        let is_fresh = |&waited: &Duration| age(waited) < limit;
         let Some(waited) = client_has_waited(connection.socket).filter(is_fresh) else {
             service.count_refusal(TurnedAway::Stale);
             let detail = "this copy was stalled and saw the request too late; nothing has changed";
@@ -50,15 +52,14 @@ impl<T: DeserializeOwned> FromRequest<Service> for FreshBody<T> {
             let detail = "more changes are coming than this copy can take; nothing has changed";
             return Err(Problem::new(StatusCode::TOO_MANY_REQUESTS, detail));
         }
-        Ok(Self(parse(&bytes)?, patience.map(|patience| patience - waited)))
+        Ok(Self(parse(&bytes)?, patience.map(|patience| patience - age(waited))))
     }
 }
 
-/// Whether what is about to be read has lain for too long. A read lets more in, so ask before it.
-pub fn holds_stale_bytes(socket: RawFd) -> bool {
+/// How long what is about to be read has lain. A read lets more in, so ask before it.
+pub fn wait_of_unread(socket: RawFd) -> Duration {
     // In this order, or bytes that end a long silence just now would pass for old ones.
-    count_unread(socket) > 0
-        && client_has_waited(socket).is_some_and(|waited| waited >= STALE_AFTER)
+    (count_unread(socket) > 0).then(|| client_has_waited(socket)).flatten().unwrap_or_default()
 }
 
 /// The bytes that lie in a socket.

@@ -173,7 +173,8 @@ async fn converse(
         request.extensions_mut().insert(connection.clone());
         allow_other_origins(request, router.clone()).map_ok(|mut response| {
             response.headers_mut().insert(REALM_HEADER, service.access().newest_realm().into());
-            if connection.is_late() {
+            let is_late = connection.note_answer();
+            if is_late {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
             response
