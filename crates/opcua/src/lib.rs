@@ -54,6 +54,8 @@ use self::nodes::Nodes;
 use self::subscriptions::Subscriptions;
 use self::users::Users;
 
+/// The memory past which the server ends itself, unless it is told otherwise.
+pub const MEMORY_MIB: u64 = 800;
 /// How often subscribers are given what has changed, and the service level is set.
 const TICK: Duration = Duration::from_millis(100);
 /// A killed process keeps its port until the kernel has torn it down.

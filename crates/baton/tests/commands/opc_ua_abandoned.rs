@@ -1,6 +1,8 @@
 //! An OPC UA write that its client has given up never overwrites one that it has since saved elsewhere.
 
-use crate::harness::Plant;
+use baton_known::still_fails;
+
+use crate::harness::{Plant, RECIPE, block_on};
 
 fn play(story: &str) {
     Plant::start("--opcua").play("opc_ua_abandoned.py", story);
@@ -24,4 +26,14 @@ fn a_write_given_up_while_the_network_holds_it_is_not_made() {
 #[test]
 fn a_write_given_up_while_its_copy_hears_no_majority_is_not_made() {
     play("copy_without_a_majority");
+}
+
+#[test]
+fn a_write_given_up_sooner_than_its_request_says_is_not_made() {
+    let plant = Plant::start("--opcua");
+    plant.play("opc_ua_abandoned.py", "given_up_at_once");
+    let readings = block_on(plant.client("a").read_confirmed(&[RECIPE])).unwrap();
+    still_fails("a-hasty-opc-ua-client-is-overwritten", "was overwritten", || {
+        assert_eq!(readings.points[RECIPE].value, Some(22.0), "the later write was overwritten");
+    });
 }

@@ -44,18 +44,35 @@ async def frozen_copy():
     await fail_over(first, other, lambda: order("resume", frozen))
 
 
-async def held_on_its_way():
-    """As when a link is cut, and TCP delivers the write once it has healed."""
-    first, held = await connected("a"), []
-    transport = first.uaclient.protocol.transport
+def cut(session):
+    """As when a link is cut. Gives the way to heal it, whereupon TCP delivers all that was sent meanwhile."""
+    transport, held = session.uaclient.protocol.transport, []
     write, transport.write = transport.write, held.append
 
     def heal():
         transport.write = write
         write(b"".join(held))
 
-    await fail_over(first, "b", heal)
+    return heal
+
+
+async def held_on_its_way():
+    first = await connected("a")
+    await fail_over(first, "b", cut(first))
     await point(first).write_value(33.0)
+
+
+async def given_up_at_once():
+    """Its requests say that it waits longer. It tries again if this host is too slow to fail over in a second."""
+    first, second = await connected("a"), await connected("b")
+    for _ in range(20):
+        heal = cut(first)
+        old = asyncio.create_task(outcome(point(first).write_value(11.0)))
+        await asyncio.sleep(0.1)
+        await point(second).write_value(22.0)
+        heal()
+        if await old == "Good":
+            return
 
 
 async def copy_without_a_majority():

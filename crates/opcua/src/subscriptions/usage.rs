@@ -81,3 +81,23 @@ impl Sum for Usage {
         sum
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use baton_known::still_fails;
+
+    use super::*;
+
+    #[test]
+    fn the_items_of_any_number_of_tokens_fit_in_the_servers_memory() {
+        const BYTES_OF_AN_ITEM: usize = 400;
+        let mut taken = Vec::new();
+        for _token in 0..64 {
+            taken.push(Usage::limit(50_000, taken.iter().copied()));
+        }
+        let mib = (taken.into_iter().sum::<Usage>().items * BYTES_OF_AN_ITEM) >> 20;
+        still_fails("many-tokens-overwhelm-an-opc-ua-server", "may take", || {
+            assert!(mib as u64 <= crate::MEMORY_MIB, "their items may take {mib} MiB");
+        });
+    }
+}
