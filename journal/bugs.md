@@ -75,6 +75,7 @@ Those that are still open are in the README's known issues.
 - [A valve that its watchdog closed is reopened with no command](stale-correction-reopens-a-valve.md)
 - [One lost Modbus request undoes a manual move](one-lost-request-undoes-a-manual-move.md)
 - [A dose runs on while one input request goes unanswered](dose-runs-on-behind-one-dead-read.md)
+- [A motor starts seconds past its order's deadline, when its device returns](lost-start-outlives-its-order.md)
 - [A gateway that keeps crashing keeps its outputs where they were](crash-loop-feeds-the-watchdog.md)
 - [Commands are accepted but never reach the device](accepted-commands-never-leave.md)
 - [Machinery restarts when a full log disk has room again](machinery-restarts-after-a-full-log.md)

@@ -186,6 +186,9 @@ impl MotorBlock {
         let free = (interlocks, permissives) == (Verdict::Clear, Verdict::Clear) && !upset.is_lost;
         let on = self.is_wanted(scan, runs_on) && (runs_on || free);
         scan.drive(self.actuator, if on { 100.0 } else { 0.0 });
+        if on && !runs_on && self.command(scan) == Command::Run {
+            scan.note_order(self.actuator, scan.get(self.ordered_at));
+        }
         if on {
             scan.set(self.ordered_at, 0);
         }

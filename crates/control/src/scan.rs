@@ -76,6 +76,8 @@ pub struct Scan<'a> {
     /// The settings that clients have written since the last step, and when, if that was in time.
     pub written: Vec<(u32, Option<Millis>)>,
     pub last_serial: Cell<Serial>,
+    /// By position: when the order was given that put an actuator where it is, if one did.
+    pub orders: &'a [Cell<Millis>],
     /// Roughly how many words its blocks have changed so far.
     pub changed_words: usize,
 }
@@ -126,9 +128,19 @@ impl Scan<'_> {
 
     /// What is not a number moves nothing.
     pub fn drive(&mut self, actuator: Cell<f32>, percent: f64) {
-        if !percent.is_nan() {
-            self.set(actuator, percent.clamp(0.0, 100.0) as f32);
+        let percent = percent.clamp(0.0, 100.0) as f32;
+        if percent.is_nan() {
+            return;
         }
+        if self.get(actuator) != percent {
+            self.note_order(actuator, 0);
+        }
+        self.set(actuator, percent);
+    }
+
+    /// An actuator has just been driven for an order. Its gateway needs the date if the write is lost.
+    pub fn note_order(&mut self, actuator: Cell<f32>, given_at: Millis) {
+        self.set(self.orders[actuator.0 as usize], given_at);
     }
 
     /// The place of a written point's value in the order of writes.

@@ -58,6 +58,8 @@ pub struct Section {
     stations: Box<[Station]>,
     /// Those that other blocks watch, which a flood of the rest must not hold up, and the rest.
     alarms: [AlarmQueue; 2],
+    /// See [`Scan::orders`].
+    orders: Box<[Cell<Millis>]>,
 }
 
 /// What a state holds that belongs to no block.
@@ -114,6 +116,7 @@ impl Section {
             loops: outermost.map(|at| LoopBlock::new(layout, at)).collect(),
             stations: actuators.filter_map(|id| Station::of(layout, ActuatorId(id))).collect(),
             alarms: [alarms(layout, true), alarms(layout, false)],
+            orders: line.actuators_of(gateway).iter().map(|_| layout.cell()).collect(),
             words: layout.words as usize,
             busy_words: layout.busy_words(),
             signals: layout.signals().collect(),
@@ -163,6 +166,14 @@ impl Section {
     pub fn scanned(&self, state: &State) -> Stamp {
         let taken = LocalTime::default() + Duration::from_millis(state.get(self.header.taken));
         Stamp::new(BootId(state.get(self.header.life)), taken)
+    }
+
+    /// The positions of the actuators that an order has put where they are, and how old that is in `state`.
+    pub fn order_ages(&self, state: &State) -> impl Iterator<Item = (usize, Duration)> {
+        let now = state.get(self.header.clock);
+        let dates = self.orders.iter().map(|&cell| state.get(cell)).enumerate();
+        let age = move |(position, at)| (position, Duration::from_millis(now.saturating_sub(at)));
+        dates.filter(|&(_, at)| at != 0).map(age)
     }
 
     /// The written points that it uses.
@@ -236,7 +247,7 @@ impl Section {
     }
 
     /// Time is counted in the gateway's cycles, so a scan that was taken late adds no noise.
-    fn begin<'a>(&self, before: &'a State, step: &'a Step) -> Scan<'a> {
+    fn begin<'a>(&'a self, before: &'a State, step: &'a Step) -> Scan<'a> {
         let (Header { clock, number, life, .. }, sample) = (&self.header, &step.sample);
         let cycles = |count: u64| self.timing.cycle.saturating_mul(count.try_into().unwrap_or(!0));
         let is_start = before.get(*clock) == 0;
@@ -270,6 +281,7 @@ impl Section {
             upsets: vec![Upset::default(); self.rests.len()],
             written: Vec::new(),
             last_serial: self.header.last_serial,
+            orders: &self.orders,
             changed_words: 0,
         }
     }

@@ -4,7 +4,7 @@ use baton_model::{Leg, ROUNDING};
 
 use crate::layout::Layout;
 use crate::pid::glide;
-use crate::scan::{Scan, Upset};
+use crate::scan::{Millis, Scan, Upset};
 use crate::state::Cell;
 
 /// Positions this close, in percent, differ only by rounding.
@@ -37,6 +37,10 @@ impl Legs {
             scan.drive(*actuator, position(leg, output) + misfit);
             scan.set(cell, significant(glide(misfit, scan.timing.cycle.as_secs_f64())));
         }
+    }
+
+    pub fn note_order(&self, scan: &mut Scan<'_>, given_at: Millis) {
+        self.each.iter().for_each(|&(_, actuator)| scan.note_order(actuator, given_at));
     }
 
     /// Has the next output put every leg exactly in its place.

@@ -232,6 +232,9 @@ impl LoopBlock {
             moved.into_iter().for_each(|output| self.place(scan, output));
             self.controller.pause(scan);
         }
+        if let (Mode::Manual, Some(_), Downstream::Legs(legs)) = (mode, moved, &self.downstream) {
+            legs.note_order(scan, scan.issued(self.manual).unwrap_or_default());
+        }
         if moved.is_some() {
             scan.set(self.is_parked, mode == Mode::Tracking);
             scan.set(self.is_placed, true);

@@ -33,7 +33,8 @@ struct Actuator {
     has_interlocks: bool,
     /// Where its device's watchdog would put it.
     safe: Option<f32>,
-    /// Where it stands, apart from any action, and when a command last changed that.
+    /// Where it stands, apart from any action, and when a command last changed that, or the order
+    /// was given that led to it.
     commanded: f32,
     commanded_at: LocalTime,
     /// Whether it went to the safe state, and no command has moved it since.
@@ -140,6 +141,12 @@ impl Actuators {
         moves
     }
 
+    /// An order that was given at `given_at` has put this actuator where it is commanded.
+    pub fn date_order(&mut self, position: usize, given_at: LocalTime) {
+        let commanded_at = &mut self.each[position].commanded_at;
+        *commanded_at = given_at.min(*commanded_at);
+    }
+
     pub fn lose(&mut self, positions: &[usize]) {
         positions.iter().for_each(|&position| self.each[position].is_lost = true);
         self.doses.iter_mut().for_each(|dose| dose.is_lost |= positions.contains(&dose.position));
@@ -154,7 +161,7 @@ impl Actuators {
         let mut is_upset = has_tripped;
         for &Found { position, value, has_moved } in found {
             let actuator = &mut self.each[position];
-            // A command that never arrived is given again, but not once an order would be too old.
+            // A command that never arrived is given again, but not past the deadline of an order.
             let is_overdue = now - actuator.commanded_at >= self.timing.action_deadline
                 && (value - actuator.commanded).abs() > ROUNDING;
             let safe = actuator.safe.filter(|_| has_tripped);

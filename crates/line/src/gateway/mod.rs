@@ -74,6 +74,7 @@ pub struct Gateway {
     round_trip: RoundTrip,
     /// Whether its disk and its log show no life in which it was driven.
     is_blank: bool,
+    section: Section,
     states: States,
     transfers: Transfers,
     actuators: Actuators,
@@ -97,6 +98,7 @@ impl Gateway {
         let in_flight = line.timing.max_input_age.div_duration_f64(line.timing.cycle) as usize;
         let actuators = Actuators::new(&line, me, outputs, now.local);
         let moves = actuators.first_moves();
+        let section = Section::new(&line, me);
         let mut gateway = Self {
             me,
             gate: Gate::new(&line, me, boot, fence, notary, now),
@@ -106,7 +108,8 @@ impl Gateway {
             input_lag: Duration::ZERO,
             round_trip: RoundTrip::new(line.timing.cycle),
             is_blank: fence == Some(Epoch::NONE),
-            states: States::new(Section::new(&line, me).blank(), in_flight),
+            states: States::new(section.blank(), in_flight),
+            section,
             transfers: Transfers::new(boot),
             actuators,
             verdicts: Verdicts::new(boot, line.timing.action_deadline),
@@ -312,13 +315,16 @@ impl Gateway {
             return self.log_and_move(Record::Hold { epoch, cycle, input_age, values });
         };
         let is_approximate = computed.is_approximate && self.states.current().is_none();
-        self.states.commit(id, state, computed.base);
         self.history_keeper.obeyed(now, epoch, cause);
         let since_lost_s = if is_approximate { Some(0) } else { computed.since_lost_s };
         self.history_keeper.note_control(now, since_lost_s, computed.faulted);
         let read_at = now - input_age - computed.input_lag;
         let moves =
             self.actuators.command(now, read_at, outputs, computed.interlocked, &computed.forced);
+        for (position, age) in self.section.order_ages(&state) {
+            self.actuators.date_order(position, now - input_age - age);
+        }
+        self.states.commit(id, state, computed.base);
         let values = self.actuators.outputs();
         self.log_and_move(Record::Cycle { epoch, cycle, input_age, values, is_approximate });
         self.retreat(now, moves);

@@ -1,4 +1,4 @@
-//! Control's memory, which a gateway commits together with the outputs and does not read.
+//! Control's memory, which a gateway commits together with the outputs.
 
 use baton_control::State;
 use baton_model::Stamp;

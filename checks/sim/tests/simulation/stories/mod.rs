@@ -52,6 +52,7 @@ mod survivors;
 mod takeovers;
 mod timings;
 mod tokens;
+mod undelivered_orders;
 mod unsaved;
 mod writes;
 mod writing_again;
