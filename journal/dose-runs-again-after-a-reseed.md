@@ -9,9 +9,14 @@
 a second run.
 
 **Tried.** At first only actions that had run were kept. A run under load then showed a `refused` dose that ran after a reseed, so refusals and
-expiries are now logged and kept too.
+expiries are now logged and kept too. And the log was never synced, so a blackout could take the last half minute of ids with it. A thread now syncs it after each
+decision on an action.
 
 **Test.** `a_dose_that_is_asked_for_again_after_a_blackout_and_a_reseed_does_not_run_again`,
-`a_dose_that_has_ended_is_found_behind_later_files_and_lives_for_75_minutes_of_running`, `a_reseed_is_no_excuse_for_running_an_action_again`.
+`a_dose_that_has_ended_is_found_behind_later_files_and_lives_for_75_minutes_of_running`, `a_reseed_is_no_excuse_for_running_an_action_again`,
+`the_log_is_synced_after_a_decision_on_an_action_and_not_after_a_cycle`.
 
-**Cost.** Two new kinds of record, and a new field in the log of about 90 bytes for each action. The log is not synced, so a power cut can still lose its last actions.
+**Cost.** Two new kinds of record, and a new field in the log of about 90 bytes for each action. One sync for each action, which nothing waits for.
+
+**Open.** An id is still lost with the gateway's disk, which no design could help, and in a power cut that comes before the sync has ended. To wait for the sync would close the
+second case, but a slow disk would then delay or expire every dose, so it was not tried. See `a-forgotten-dose-can-run-again` in the README.

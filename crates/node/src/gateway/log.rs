@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -55,7 +56,16 @@ impl Log {
             self.file = LogFile::begin(&self.dir, t, start)?;
         }
         self.recent.note_record(t, record);
-        self.file.append(t, Entry::of(record, &self.line))
+        self.file.append(t, Entry::of(record, &self.line))?;
+        // After a blackout and a reseed, only these records keep an action from running again.
+        if matches!(
+            record,
+            Record::Action { .. } | Record::ActionRefused { .. } | Record::ActionExpired { .. }
+        ) {
+            // If the queue is full, a sync has yet to begin, and will cover this too.
+            _ = self.file.syncs.try_send(());
+        }
+        Ok(())
     }
 }
 
@@ -94,11 +104,14 @@ struct LogFile {
     file: File,
     begun: Duration,
     length: u64,
+    syncs: SyncSender<()>,
 }
 
 impl LogFile {
     fn begin(dir: &Path, t: Duration, start: Entry<'_>) -> io::Result<Self> {
-        let mut file = Self { file: log_files::create_next(dir)?, begun: t, length: 0 };
+        let file = log_files::create_next(dir)?;
+        let syncs = sync_in_background(dir.into(), file.try_clone()?);
+        let mut file = Self { file, begun: t, length: 0, syncs };
         file.append(t, start)?;
         tidy_in_background(dir.into());
         Ok(file)
@@ -116,6 +129,21 @@ impl LogFile {
         self.length += text.len() as u64;
         Ok(())
     }
+}
+
+/// Syncs the file whenever it is asked to, since a command must never wait for the disk.
+fn sync_in_background(dir: PathBuf, file: File) -> SyncSender<()> {
+    let (syncs, requests) = sync_channel(1);
+    let sync = move || {
+        for () in requests {
+            if let Err(error) = file.sync_data().and_then(|()| File::open(&dir)?.sync_all()) {
+                tracing::warn!("cannot sync the log in {}: {error}", dir.display());
+            }
+        }
+    };
+    // If there is no thread to be had, the kernel still writes the file in its own time.
+    drop(threads::spawn("log-sync", sync));
+    syncs
 }
 
 fn tidy_in_background(dir: PathBuf) {
@@ -276,6 +304,7 @@ impl<'a> Entry<'a> {
 
 #[cfg(test)]
 mod tests {
+    use baton_model::{Action, ActionId, ActuatorId, LocalTime, Stamp};
     use serde_json::{Value, json};
 
     use super::*;
@@ -325,6 +354,25 @@ mod tests {
         let logged = &files(&dir)[0][1];
         assert_eq!([&logged["kind"], &logged["holder"]], ["hold", "b"]);
         assert_eq!(last_epoch_obeyed(dir.path(), &line), Some(Epoch(9)));
+    }
+
+    #[test]
+    fn the_log_is_synced_after_a_decision_on_an_action_and_not_after_a_cycle() {
+        let (dir, line) = (tempfile::tempdir().unwrap(), Arc::new(baton_model::example(3)));
+        let mut log = Log::start(dir.path().into(), line, GatewayId(0), BootId(1), &[]).unwrap();
+        let (syncs, requests) = sync_channel(1);
+        log.file.syncs = syncs;
+        let (epoch, input_age, id) = (Epoch(9), Duration::ZERO, ActionId("dose".into()));
+        let cycle =
+            Record::Cycle { epoch, cycle: 1, input_age, values: vec![], is_approximate: false };
+        let (actuator, stamp) = (ActuatorId(1), Stamp::new(BootId(1), LocalTime::default()));
+        let action = Action { id: id.clone(), actuator, value: 80.0, duration: input_age, stamp };
+        let records = [cycle, Record::Action { epoch, action }, Record::ActionRefused { id }];
+        let is_synced = records.map(|record| {
+            log.write(host_time(), &record).unwrap();
+            requests.try_recv().is_ok()
+        });
+        assert_eq!(is_synced, [false, true, true]);
     }
 
     #[test]
