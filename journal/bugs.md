@@ -70,12 +70,13 @@ Those that are still open are in the README's known issues.
 - [Two lines drove one device](two-lines-drove-one-device.md)
 - [A pump restarts when a Modbus bridge stops answering with exceptions](pump-restarts-behind-a-bridge.md)
 - [A pump restarts after its gateway has stalled](pump-restarts-after-a-stall.md)
+- [A pump restarts after a trip that the gateway's clock did not show](pump-restarts-after-an-unseen-trip.md)
 - [A pump restarts when its gateway returns just before the watchdog trips](pump-restarts-after-a-reconnection.md)
 - [A dose opens its valve again after the watchdog has closed it](dose-opens-twice.md)
 - [A valve that its watchdog closed is reopened with no command](stale-correction-reopens-a-valve.md)
 - [One lost Modbus request undoes a manual move](one-lost-request-undoes-a-manual-move.md)
-- [A dose runs on while one input request goes unanswered](dose-runs-on-behind-one-dead-read.md)
 - [A motor starts seconds past its order's deadline, when its device returns](lost-start-outlives-its-order.md)
+- [A dose runs on while one input request goes unanswered](dose-runs-on-behind-one-dead-read.md)
 - [A gateway that keeps crashing keeps its outputs where they were](crash-loop-feeds-the-watchdog.md)
 - [Commands are accepted but never reach the device](accepted-commands-never-leave.md)
 - [Machinery restarts when a full log disk has room again](machinery-restarts-after-a-full-log.md)

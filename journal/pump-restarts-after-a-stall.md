@@ -9,4 +9,4 @@ first](pump-restarts-behind-a-bridge.md). A slow device is given heartbeats betw
 
 **Test.** `a_pump_that_its_watchdog_stopped_during_a_stall_stays_off`.
 
-**Cost.** A watchdog must be longer than two cycles and two timeouts. A stall in which the gateway's clocks stand still cannot be seen.
+**Cost.** A watchdog must be longer than two cycles and two timeouts. A stall in which the gateway's clocks stand still [is seen in another way](pump-restarts-after-an-unseen-trip.md).

@@ -2,9 +2,10 @@
 //!
 //! A device stands where it was put only for as long as its watchdog cannot have tripped and every
 //! write has been acknowledged. A new connection, a failed write and a pause in the feeding all end
-//! that, and then nothing but a read-back brings it back. Nothing else in the link decides this.
+//! that, as does an output that is seen to have stopped. Then nothing but a read-back brings it back.
+//! Nothing else in the link decides this.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_model::modbus::{Channel, Device};
@@ -37,6 +38,9 @@ pub struct Knowledge {
     pub outputs: BTreeMap<usize, Output>,
     /// The values of failed writes, which may have been applied all the same.
     attempted: BTreeMap<usize, f32>,
+    /// The outputs that have been read as running since they were last safe. Some devices are slow
+    /// to show a write, so only these can be seen to have stopped.
+    seen_running: BTreeSet<usize>,
     pub read_backs: u64,
 }
 
@@ -60,6 +64,7 @@ impl Knowledge {
             seen_at: moment(),
             outputs: BTreeMap::new(),
             attempted: BTreeMap::new(),
+            seen_running: BTreeSet::new(),
             read_backs: 0,
         }
     }
@@ -89,6 +94,21 @@ impl Knowledge {
 
     pub fn safe(&self, position: usize) -> Option<f32> {
         self.channels[&position].1
+    }
+
+    /// Whether an output was left so far from its safe value that no rounding could hide a trip.
+    pub fn is_running(&self, position: usize) -> bool {
+        let values = self.value(position).zip(self.safe(position));
+        values.is_some_and(|(value, safe)| (value - safe).abs() > ROUNDING)
+    }
+
+    /// Takes a reading of an output between two read-backs.
+    pub fn note_glimpse(&mut self, position: usize, found: f32) {
+        if self.is_running(position) && !self.is_safe(position, found) {
+            self.seen_running.insert(position);
+        } else if self.seen_running.contains(&position) {
+            self.doubt();
+        }
     }
 
     pub fn doubt(&mut self) {
@@ -172,6 +192,9 @@ impl Knowledge {
         let upset_at = self.outputs.get(&position).map_or(self.read_backs + 1, |it| it.upset_at);
         let last_move = Move { value, earliest, latest: moment() };
         self.outputs.insert(position, Output { last_move, upset_at });
+        if !self.is_running(position) {
+            self.seen_running.remove(&position);
+        }
     }
 
     /// Whether a device that was given `value` could read it back as `found`.

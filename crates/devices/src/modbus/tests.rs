@@ -116,6 +116,13 @@ fn written(device: &mut TcpStream) -> ((u8, u8), impl FnOnce(&mut TcpStream) + u
     ((request[9], request[14]), move |device: &mut _| answer(device, &request, &request[7..12]))
 }
 
+/// Answers the read with which a command begins while the valve is open.
+fn show_valve(device: &mut TcpStream, value: u8) {
+    let request = request(device);
+    assert_eq!((request[7], request[9]), (READ_HOLDING, 0));
+    answer(device, &request, &[READ_HOLDING, 2, 0, value]);
+}
+
 fn until(mut holds: impl FnMut() -> bool) {
     let deadline = deadline_in(AMPLE);
     while !holds() {
@@ -129,6 +136,7 @@ fn a_closing_window_waits_for_the_write_in_flight_and_drops_the_rest() {
     let (mut io, mut device) = connected(AMPLE);
     io.permit(Some(deadline_in(AMPLE * 2)));
     io.write(&[40.0, 1.0]);
+    show_valve(&mut device, 37);
     let (first, acknowledge) = written(&mut device);
     assert_eq!(first, (0, 40));
     io.write(&[41.0, 2.0]);
@@ -163,6 +171,7 @@ fn a_value_is_delivered_only_once_its_device_has_acknowledged_it() {
         let (mut io, mut device) = connected(AMPLE);
         io.permit(Some(deadline_in(AMPLE * 2)));
         io.write(&[40.0, 80.0]);
+        show_valve(&mut device, 37);
         written(&mut device).1(&mut device);
         let dose = request(&mut device);
         assert!(!stands_at(&io, 1, 80.0), "it has no answer yet");
@@ -177,6 +186,7 @@ fn an_unanswered_write_is_settled_by_resetting_its_connection() {
     let (mut io, mut device) = connected(Duration::from_secs(1));
     io.permit(Some(deadline_in(AMPLE)));
     io.write(&[40.0, 1.0]);
+    show_valve(&mut device, 37);
     assert_eq!(written(&mut device).0, (0, 40));
     until(|| io.is_settled());
     assert_eq!(device.read(&mut [0]).unwrap_err().kind(), ErrorKind::ConnectionReset);
@@ -188,6 +198,7 @@ fn the_safe_state_follows_a_write_that_lands_after_its_timeout() {
     let mut device = accept(&mut io, &listener, 37);
     io.permit(Some(deadline_in(AMPLE)));
     io.write(&[40.0, 0.0]);
+    show_valve(&mut device, 37);
     assert_eq!(written(&mut device).0, (0, 40));
     io.permit(None);
     io.retreat(&[(0, 0.0)]);
@@ -203,12 +214,28 @@ fn the_end_of_a_dose_is_not_withdrawn_with_a_command_that_agreed_with_it() {
     let (mut io, mut device) = connected(AMPLE);
     io.permit(Some(deadline_in(AMPLE * 2)));
     io.write(&[40.0, 80.0]);
+    show_valve(&mut device, 37);
     let (_, acknowledge) = written(&mut device);
     io.retreat(&[(1, 0.0)]);
     io.write(&[41.0, 0.0]);
     io.permit(None);
     acknowledge(&mut device);
     assert_eq!(written(&mut device).0, (10, 0));
+}
+
+#[test]
+fn an_output_that_reads_as_safe_stops_a_command_only_if_it_has_been_seen_running() {
+    for (shown_before, next_request) in [(0, WRITE_HOLDING), (37, READ_HOLDING)] {
+        let (mut io, mut device) = connected(AMPLE);
+        io.permit(Some(deadline_in(AMPLE * 2)));
+        io.write(&[40.0, 0.0]);
+        show_valve(&mut device, shown_before);
+        (0..2).for_each(|_| written(&mut device).1(&mut device));
+        io.write(&[40.0, 0.0]);
+        show_valve(&mut device, 0);
+        io.scan(&mut Vec::new());
+        assert_eq!(request(&mut device)[7], next_request);
+    }
 }
 
 #[test]

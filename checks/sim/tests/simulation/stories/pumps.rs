@@ -1,5 +1,6 @@
 //! A dose runs once at most.
 
+use baton_known::still_fails;
 use baton_line::Message;
 use baton_model::Takeover::Fence;
 use baton_model::{Cut, Outcome};
@@ -34,6 +35,17 @@ impl Story {
 
     pub(super) fn pump(&mut self) -> f32 {
         self.outputs(G1)[PUMP]
+    }
+
+    /// Two disks are destroyed in a blackout, and the line is reseeded from C's.
+    fn reseed_after_a_blackout(&mut self) {
+        self.blackout();
+        [A, B].into_iter().for_each(|node| self.world.damage(node, Damage::Empty));
+        self.reconnect();
+        self.start_all();
+        self.wait(2_000);
+        self.survive(C, true);
+        self.wait(10_000);
     }
 
     /// While this is on, no copy hears how an action ended, so each holder orders it again.
@@ -154,16 +166,38 @@ fn a_dose_that_is_asked_for_again_after_a_blackout_and_a_reseed_does_not_run_aga
     story.begin_dose();
     assert_eq!(story.doses_and_outcome(3), (1, Some(Outcome::Refused)));
     story.wait(2_000);
-    story.blackout();
-    [A, B].into_iter().for_each(|node| story.world.damage(node, Damage::Empty));
-    story.reconnect();
-    story.start_all();
-    story.wait(2_000);
-    story.survive(C, true);
-    story.wait(10_000);
+    story.reseed_after_a_blackout();
     assert_eq!([1, 3].map(|id| story.doses_and_outcome(id)), [(1, Some(Outcome::Reused)); 2]);
     assert_eq!(story.doses_and_outcome(2), (2, Some(Outcome::Running)));
     story.end();
+}
+
+#[test]
+fn a_dose_does_not_run_again_after_a_reseed_though_its_gateway_has_lost_the_record() {
+    still_fails("a-forgotten-dose-can-run-again", "has run twice", || {
+        let mut story = Story::of(3, Fence);
+        story.part(&[C], &[A, B, G1, G2]);
+        story.begin_dose();
+        story.wait(2_000);
+        story.world.lose_log(gateway(G1));
+        story.reseed_after_a_blackout();
+        assert_eq!(story.doses_and_outcome(1).0, 1, "the dose has run twice");
+    });
+}
+
+#[test]
+fn a_dose_that_runs_on_while_its_gateway_is_frozen_with_its_clock_is_not_done() {
+    still_fails("a-frozen-gateway-overdoses-unawares", "is called done", || {
+        let mut story = Story::of(3, Fence);
+        story.begin_dose();
+        let frozen = [Fault::Stall(G1, None), Fault::ClockRate(G1, -100)];
+        let frozen = frozen.map(|fault| story.inject(fault)).concat();
+        story.wait(2_000);
+        story.heal(frozen);
+        story.wait(2_000);
+        let (_, outcome) = story.doses_and_outcome(1);
+        assert_ne!(outcome, Some(Outcome::Done), "three times the dose is called done");
+    });
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! After any doubt about a device, the gateway learns where it stands before it writes.
 
+use baton_known::still_fails;
+
 use super::*;
 
 #[test]
@@ -26,6 +28,26 @@ fn a_pump_that_its_watchdog_stopped_just_after_a_read_back_stays_off() {
     rig.rack.reply_once(is_heartbeat, Reply::ServeTooLate, Reply::Serve);
     rig.plant.restart(&["g1"]);
     rig.assert_that_the_pump_trips();
+}
+
+/// So it is when the watchdog is very quick, or the gateway is frozen together with its clock.
+#[test]
+fn a_pump_that_its_watchdog_stopped_with_no_pause_on_the_gateways_clock_stays_off() {
+    let rig = Rig::pumping();
+    rig.wait_for_commands(2);
+    let is_heartbeat = |request: &rack::Request| request.writes(HEARTBEAT).is_some();
+    rig.rack.reply_once(is_heartbeat, Reply::ServeTooLate, Reply::Serve);
+    rig.assert_that_the_pump_trips();
+}
+
+#[test]
+fn a_pump_that_its_watchdog_stopped_just_ahead_of_a_write_stays_off() {
+    let rig = Rig::pumping();
+    let runs_on = |request: &rack::Request| request.writes(PUMP) > Some(0);
+    rig.rack.reply_once(runs_on, Reply::ServeTooLate, Reply::Serve);
+    still_fails("a-write-can-undo-a-watchdog", "the pump has started by itself", || {
+        rig.assert_that_the_pump_trips();
+    });
 }
 
 #[test]

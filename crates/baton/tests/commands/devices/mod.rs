@@ -11,7 +11,7 @@ use std::time::Duration;
 use baton_control::Trip;
 
 use self::rack::{DOSE, FLOW, HEARTBEAT, PRESSURE, PUMP, Rack, Reply, VALVE};
-use crate::harness::{Plant, Site, eventually, id};
+use crate::harness::{PATIENCE, Plant, Site, eventually, id};
 
 /// A line with a valve in manual, a pump and a dosing pump, all on one rack.
 struct Rig {
@@ -99,15 +99,19 @@ impl Rig {
         self.rack.state().watchdog = Duration::MAX;
     }
 
-    /// Freezes the gateway, if possible between two requests, so that its connection lasts.
-    fn stall(&self, during: impl FnOnce()) {
+    /// Returns as the rack takes the last of so many writes of its outputs.
+    fn wait_for_commands(&self, more: usize) {
         let (tell, told) = std::sync::mpsc::channel();
         self.rack.reply(move |request| {
             _ = request.moves().then(|| tell.send(()));
             Reply::Serve
         });
-        told.recv().unwrap();
-        std::thread::sleep(Duration::from_millis(20));
+        (0..more).for_each(|_| told.recv_timeout(PATIENCE).expect("a write of the outputs"));
+    }
+
+    /// Freezes the gateway just after a write, since one that is about to leave cannot be called back.
+    fn stall(&self, during: impl FnOnce()) {
+        self.wait_for_commands(1);
         self.plant.supervisor.pause(&id("g1")).unwrap();
         during();
         self.plant.supervisor.resume(&id("g1")).unwrap();

@@ -25,7 +25,7 @@ pub const RECIPE: &str = "R01-RCP001";
 pub const SMALL: &str = "--points 12000 --gateways 2";
 
 /// Only a test that fails waits this long.
-const PATIENCE: Duration = Duration::from_secs(60);
+pub const PATIENCE: Duration = Duration::from_secs(60);
 
 /// A program that `scripts/install-peers` provides: from its Python environment, or else the system's.
 pub fn peer(program: &str) -> Command {

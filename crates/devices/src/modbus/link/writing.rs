@@ -14,30 +14,60 @@ use crate::modbus::connection::Connection;
 const MOST_MISSED_CYCLES: u32 = 2;
 
 impl Link {
-    /// Each request leaves only if its whole timeout fits in the permit. So by the time a window has
-    /// expired, each of its writes has been answered or its connection has been reset.
     pub(super) async fn write_command(&mut self, connection: &mut Connection) -> Result<()> {
         let Some(_writing) = self.mailbox.take_command() else { return Ok(()) };
+        if self.prepare_request(connection).await?.is_none() {
+            return Ok(());
+        }
+        self.look_for_a_trip(connection).await?;
         let device = self.device.clone();
         for block in self.soundest_first(&device.outputs) {
-            self.write_retreats(connection).await?;
-            self.feed_if_due(connection).await?;
-            // A later command takes over from here, so that a slow device's last block is not starved.
-            let orders = self.mailbox.orders();
-            let Some(command) = &orders.command else { return Ok(()) };
-            if command.read_back != self.knowledge.read_backs || !self.knowledge.is_sure() {
-                return Ok(());
-            }
-            if left_until(command.until) <= device.timeout {
-                self.note_dropped();
-                return Ok(());
-            }
-            let value_at = |at| orders.retreats.get(&at).map_or(command.outputs[at], |it| it.value);
-            let result = self.write_outputs(connection, &block, value_at, false).await;
-            self.owe_refused_stops(&block, value_at);
+            let Some(values) = self.prepare_request(connection).await? else { return Ok(()) };
+            let result = self.write_outputs(connection, &block, |at| values[at], false).await;
+            self.owe_refused_stops(&block, |at| values[at]);
             result?;
         }
         (self.has_commanded, self.dropping_since, self.misses_commands) = (true, None, false);
+        Ok(())
+    }
+
+    /// Does what goes before each request of a command, and gives the outputs if one may leave now.
+    ///
+    /// It may only if its whole timeout fits in the permit. So by the time a window has expired, each
+    /// of its writes has been answered or its connection has been reset.
+    async fn prepare_request(&mut self, connection: &mut Connection) -> Result<Option<Vec<f32>>> {
+        self.write_retreats(connection).await?;
+        self.feed_if_due(connection).await?;
+        // A later command takes over from here, so that a slow device's last block is not starved.
+        let orders = self.mailbox.orders();
+        let Some(command) = &orders.command else { return Ok(None) };
+        if command.read_back != self.knowledge.read_backs || !self.knowledge.is_sure() {
+            return Ok(None);
+        }
+        if left_until(command.until) <= self.device.timeout {
+            self.note_dropped();
+            return Ok(None);
+        }
+        let mut values = command.outputs.to_vec();
+        orders.retreats.iter().for_each(|(&at, retreat)| values[at] = retreat.value);
+        Ok(Some(values))
+    }
+
+    /// The clock does not show every trip: the watchdog may be very quick, the device may have been reset
+    /// behind a bridge, or the gateway frozen together with its clock. One running output shows them all.
+    async fn look_for_a_trip(&mut self, connection: &mut Connection) -> Result<()> {
+        let device = self.device.clone();
+        let witness = channels::blocks(&device.outputs)
+            .find(|block| block.channels.iter().any(|&(at, _)| self.knowledge.is_running(at)));
+        let Some(block) = witness else { return Ok(()) };
+        match self.read(connection, &block).await? {
+            Ok(words) => {
+                for (&(at, _), (_, found)) in block.channels.iter().zip(block.decode(&words)) {
+                    self.knowledge.note_glimpse(at, found);
+                }
+            }
+            Err(_) => self.knowledge.doubt(),
+        }
         Ok(())
     }
 
