@@ -36,5 +36,6 @@ fn nor_may_it_forget_its_own_write() {
 
 #[test]
 fn unless_its_disk_was_damaged() {
-    restarted_with(0.0, true).fault(550..551, FaultKind::DiskLost("a".into())).keeps(G6);
+    let lost = FaultKind::DiskLost("a".into());
+    restarted_with(0.0, true).fault(550..551, lost).has(G6, Status::NotExercised);
 }
