@@ -52,6 +52,8 @@ fn layer_in(layers: &[&[&str]], part: &str) -> usize {
 fn sources(path: &Path) -> Vec<(PathBuf, String)> {
     match fs::read_dir(path) {
         Ok(entries) => entries.flat_map(|entry| sources(&entry.unwrap().path())).collect(),
+        // Samples of a format are no source.
+        Err(_) if path.extension().is_some_and(|extension| extension == "bin") => Vec::new(),
         Err(_) => vec![(path.into(), fs::read_to_string(path).unwrap())],
     }
 }
