@@ -17,6 +17,7 @@ pub(crate) struct Carousel {
     bytes_per_receipt: isize,
     bytes_per_turn: isize,
     receipt: Receipt,
+    receipt_came: LocalTime,
     /// The bytes that are paid for. A page is at least a block, and may leave a debt.
     credit: isize,
     /// The block at which the next turn begins.
@@ -38,6 +39,7 @@ impl Carousel {
             bytes_per_receipt,
             bytes_per_turn,
             receipt: Receipt::default(),
+            receipt_came: LocalTime::default(),
             credit: 0,
             next: 0,
             turns: 0,
@@ -57,6 +59,7 @@ impl Carousel {
             if receipt.pays_half { self.bytes_per_receipt / 2 } else { self.bytes_per_receipt };
         self.is_keeping_up = receipt.is_routine() && receipt.stalest() > self.receipt.stalest();
         (self.receipt, self.credit) = (receipt, most.min(self.credit + paid));
+        self.receipt_came = now;
         let question = self.receipt.question;
         question.map_or(Vec::new(), |_| self.spend(now, table, paid, question))
     }
@@ -74,11 +77,14 @@ impl Carousel {
     ) -> Vec<Part> {
         let pages = self.go_round(now, table, most.min(self.credit));
         let (relayed, count) = (self.receipt.relayed, pages.len());
+        let held_ms = (now - self.receipt_came).as_millis() as u64;
+        let not_before_ms = self.receipt.sent_ms.saturating_add(held_ms);
         let part = |(number, page)| {
             // An answer takes several datagrams, and any of them may be lost.
             self.turns = self.turns.wrapping_add(u8::from(number == 1 || answers.is_some()));
             let (turn, answers) = (self.turns, answers.filter(|_| number == count));
-            Part::Page { stream: self.stream, delivery: Delivery { page, relayed, turn, answers } }
+            let delivery = Delivery { page, relayed, turn, answers, not_before_ms };
+            Part::Page { stream: self.stream, delivery }
         };
         let parts: Vec<_> = (1..).zip(pages).map(part).collect();
         self.credit -= parts.iter().map(size_of_encoded).sum::<usize>() as isize;

@@ -17,6 +17,10 @@ const PROMPT: Duration = Duration::from_millis(30);
 /// After so long without a page from the origin, every block has to be filled again.
 const OUTAGE: Duration = Duration::from_secs(1);
 
+/// A receipt and its page may together take this long on a sound line, where each lies unread for up to
+/// a cycle or a tick. Whatever more they take counts toward the page's age.
+const USUAL_ROUND_TRIP: Duration = Duration::from_millis(400);
+
 /// For how many receipts a loss is remembered. They pay half while more than one loss is, which at
 /// 10% loss leaves about what the usual changes take, and at 1% is hardly felt.
 const LOSS_MEMORY: u8 = 5;
@@ -27,6 +31,7 @@ const LOSSY: u8 = 3;
 #[derive(Clone, Debug)]
 pub(crate) struct Mirror {
     pub table: Table,
+    started: LocalTime,
     /// The era in which we last heard the origin.
     pub era: u64,
     /// When we learned of that era, or last had a page from its origin.
@@ -51,6 +56,7 @@ impl Mirror {
         let table = Table::new(ids);
         Self {
             table,
+            started: now,
             era: 0,
             heard: now,
             unanswered: 0,
@@ -87,7 +93,12 @@ impl Mirror {
             self.loss_memory = memory.min(2 * LOSS_MEMORY);
         }
         self.was_prompt |= delivery.answers == Some(self.asked.0) && now - self.asked.1 < PROMPT;
-        self.table.apply(now, &delivery.page, delivery.relayed)
+        self.table.apply(now - self.lateness(now, delivery), &delivery.page, delivery.relayed)
+    }
+
+    fn lateness(&self, now: LocalTime, delivery: &Delivery) -> Duration {
+        let not_before = Duration::from_millis(delivery.not_before_ms);
+        (now - self.started).saturating_sub(not_before).saturating_sub(USUAL_ROUND_TRIP)
     }
 
     /// Takes all that an origin in this process holds.
@@ -165,6 +176,8 @@ impl Mirror {
         runs.sort_by_key(|run| run.blocks.start);
         let pays_half = self.loss_memory > LOSS_MEMORY;
         self.loss_memory = self.loss_memory.saturating_sub(u8::from(is_due));
-        Some(Receipt { relayed, question: is_filling.then_some(self.asked.0), pays_half, runs })
+        let question = is_filling.then_some(self.asked.0);
+        let sent_ms = (now - self.started).as_millis() as u64;
+        Some(Receipt { relayed, question, pays_half, sent_ms, runs })
     }
 }

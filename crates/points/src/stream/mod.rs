@@ -45,6 +45,8 @@ pub(crate) struct Receipt {
     /// If the copy has blocks to fill, it wants its bytes at once, and this number back.
     pub question: Option<u32>,
     pays_half: bool,
+    /// The copy's clock, in milliseconds since its start.
+    sent_ms: u64,
     /// In the order of the stream.
     runs: Vec<Run>,
 }
@@ -70,6 +72,8 @@ pub(crate) struct Delivery {
     turn: u8,
     /// The last page of an answer names its question.
     answers: Option<u32>,
+    /// The earliest at which it can have left, on the clock of the receipt that paid for it.
+    not_before_ms: u64,
 }
 
 /// Neighbouring blocks, and how far they have come.

@@ -1,7 +1,7 @@
-//! A written point that reads `good` shows every write that was saved over a second ago.
+//! A point that reads `good` is current. A written one shows every write that was saved over a second ago.
 
-use baton_model::Restart;
-use baton_points::Quality;
+use baton_model::{PointId, PointKind, Restart};
+use baton_points::{Quality, Reading};
 
 use super::clients::*;
 use super::*;
@@ -69,5 +69,25 @@ fn a_write_that_is_slow_to_be_saved_leaves_every_copy_good() {
     for _ in 0..60 {
         story.wait(50);
         assert_eq!([A, B, C].map(|node| story.shown(node).1), [Quality::Good; 3]);
+    }
+}
+
+/// Only the links from a point's source are slow, so the copy stays level with its majority.
+#[test]
+fn readings_that_spend_seconds_on_their_way_are_not_good() {
+    for (source, kind) in [(G1, PointKind::Measured(gateway(G1))), (A, PointKind::Computed)] {
+        let mut story = Story::driven(Setup::default()).once_serving();
+        let point = PointId(story.world.line().catalog.range_of(kind).start);
+        assert_eq!(story.read(C, point).unwrap().quality, Quality::Good);
+        let links = Links { from: vec![source], to: story.copies(), only: story.plane };
+        let delay = story.inject(Fault::Delay(links, ms(3_000)));
+        story.wait(1_500);
+        for _ in 0..100 {
+            let Reading { quality, age, .. } = story.read(C, point).unwrap();
+            assert_eq!(quality, Quality::Stale, "{kind:?} is said to be {age:?} old");
+            story.wait(100);
+        }
+        story.heal(delay);
+        story.within(4_000, |story| story.read(C, point).unwrap().quality == Quality::Good);
     }
 }
