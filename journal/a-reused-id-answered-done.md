@@ -8,4 +8,6 @@
 
 **Test.** `stories::old_ids`.
 
+**Tried.** At first a copy could drop an id that its witnesses did have. It had asked them while they were starting too, took their ids for recovered, and later asked only for changes. After a blackout, two copies of four that could not hear each other lost every id for good. A copy that catches up now counts all its ids as changed.
+
 **Cost.** That rewrite. A restarted copy that has ids always fetches a whole snapshot. A blackout still lengthens an id's time by up to five minutes, and time without power does not count.

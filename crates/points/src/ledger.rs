@@ -189,6 +189,12 @@ impl Ledger {
         }
     }
 
+    /// Counts every entry as changed, so that the next snapshot for each peer has them all.
+    pub fn mark_all_changed(&mut self) {
+        self.changes += 1;
+        self.entries.values_mut().for_each(|kept| kept.change = self.changes);
+    }
+
     /// Forgets what was recovered and no witness has, and returns those that were still being pursued.
     pub fn discard_recovered(&mut self) -> Vec<ActionId> {
         self.forget(|kept| kept.is_recovered)

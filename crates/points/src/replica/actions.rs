@@ -334,6 +334,11 @@ impl Actions {
         self.ledger.take_up_recovered();
     }
 
+    /// We have caught up. A starting peer took what we told it before for recovered, and would forget it.
+    pub fn vouch_for_ids(&mut self) {
+        self.ledger.mark_all_changed();
+    }
+
     /// Forgets those that were not taken up. Witnesses have every id that is still remembered.
     pub fn discard_recovered(&mut self, cx: &mut Context) {
         let before = self.ledger.len();

@@ -359,6 +359,7 @@ impl Replica {
             catch_up.begin_write_back(cx, &mut state.pending, basis);
         }
         if catch_up.poll_caught_up(cx, &state.pending, pulls) {
+            state.actions.vouch_for_ids();
             self.follow_standing();
         }
         self.advance_opening(false);

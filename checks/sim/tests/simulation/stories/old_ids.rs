@@ -2,7 +2,9 @@
 //! first action's answer. Until then it always does.
 
 use baton_model::Outcome;
+use baton_points::Standing;
 
+use super::clients::small;
 use super::*;
 
 const MINUTE: u64 = 60_000;
@@ -58,4 +60,18 @@ fn a_blackout_does_not_begin_an_ids_time_again() {
     assert_eq!(story.times(Path::ActionRun), 1);
     story.wait(20 * MINUTE);
     assert_that_the_id_is_new_or_refused(story, A);
+}
+
+/// C and D never hear each other, so they catch up from A and B, whom they asked while those were starting.
+#[test]
+fn an_id_is_not_forgotten_by_copies_whose_witnesses_started_with_them() {
+    let mut story = Story::serving(Setup { sync_time: ms(150), ..small(4) });
+    story.act(A, "dose", G1).unwrap();
+    story.wait(2_000);
+    story.part(&[C], &[D]);
+    story.restart(&story.nodes());
+    story.expect_all(Standing::Serving);
+    story.wait(3_000);
+    assert_eq!([A, B, C, D].map(|node| story.status(node).actions), [1; 4]);
+    story.end();
 }
