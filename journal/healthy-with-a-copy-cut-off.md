@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tried.** At first every wait counted, and so a line was `degraded` while its MQTT broker was away. `a_frozen_adapter_shows_everywhere…` caught that.
+**Tried.** At first every wait counted, and so a line was `degraded` while its MQTT broker was away. `a_frozen_adapter_shows_everywhere…` caught that. And a sound line was `degraded` for good if `renew_ms` was well under a cycle: a copy counted as absent after three such periods, though a holder renews only when a scan comes (`a_sound_line_is_healthy_though_it_is_told_to_renew_several_times_a_cycle`).

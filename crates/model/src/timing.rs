@@ -34,6 +34,11 @@ impl Timing {
         self.least_on_another_clock(self.lease)
     }
 
+    /// How often the holder really renews, since it does so only when a scan comes.
+    pub fn renewal_interval(&self) -> Duration {
+        self.cycle * self.renew.as_millis().div_ceil(self.cycle.as_millis()) as u32
+    }
+
     /// The least that another clock can count while one counts `span`.
     pub fn least_on_another_clock(&self, span: Duration) -> Duration {
         span * (100 - self.drift_percent) / (100 + self.drift_percent)

@@ -67,3 +67,10 @@ fn a_copy_that_wakes_does_not_take_what_lay_in_its_sockets_for_news() {
     }
     others.iter().for_each(|node| plant.supervisor.resume(&id(node)).unwrap());
 }
+
+/// A holder renews only when a scan comes, so it hears its voters less often than such a file says.
+#[test]
+fn a_sound_line_is_healthy_though_it_is_told_to_renew_several_times_a_cycle() {
+    let plant = Plant::start_whole(|_| "--points 12000 --gateways 1 --renew-ms 20".into());
+    plant.site.ok("status --wait 60s");
+}

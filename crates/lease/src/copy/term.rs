@@ -106,7 +106,9 @@ impl Term {
 
     /// The copies that have voted lately.
     pub fn present(&self, now: LocalTime, out: &Outbox) -> Copies {
-        let lately = |at: LocalTime| now - at < out.timing.renew * figures::ABSENT_RENEWALS;
+        // A renewal waits for a scan, however often the file asks for one.
+        let interval = out.timing.renew.max(out.timing.cycle);
+        let lately = |at: LocalTime| now - at < interval * figures::ABSENT_RENEWALS;
         out.roster
             .copy_ids()
             .filter(|copy| self.votes_at[copy.index()].is_some_and(lately))

@@ -77,9 +77,7 @@ fn check_ranges(timing: &Timing, keys: &file::Timing) -> Checked<()> {
 
 fn check_renewal(timing: &Timing, keys: &file::Timing) -> Checked<()> {
     let (cycle, usable) = (timing.cycle.as_millis(), timing.usable_lease().as_millis());
-    // A holder renews when a scan comes.
-    let interval = timing.renew.as_millis().next_multiple_of(cycle);
-    let needed = interval + timing.retry.as_millis() + RENEWAL_CYCLES * cycle;
+    let needed = (timing.renewal_interval() + timing.retry).as_millis() + RENEWAL_CYCLES * cycle;
     if usable > needed {
         return Ok(());
     }

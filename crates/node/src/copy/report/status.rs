@@ -68,7 +68,7 @@ impl PointThread {
             list.push(self.neighbour(node, link, silence));
         }
         // A new holder learns who votes for it from one renewal, and says so with the next.
-        let is_uncounted = self.viewed_at - self.counted_at > line.timing.renew * 2;
+        let is_uncounted = self.viewed_at - self.counted_at > line.timing.renewal_interval() * 2;
         let drive = DriveTroubles { is_stuck, is_uncounted };
         status.waiting = waits::all(line, &status, &points, &self.view.lease, drive);
         status
