@@ -64,6 +64,8 @@ pub enum Event {
     },
     /// A write that control asked for was not attempted.
     SaveRefused(Error),
+    /// A snapshot of so many bytes cannot be sent, so the copy that asked for it cannot catch up.
+    SnapshotTooLarge(usize),
     /// A message made no sense for this line's configuration, and was dropped.
     Misfit(NodeId),
 }

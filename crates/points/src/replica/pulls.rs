@@ -4,15 +4,16 @@
 use std::time::Duration;
 
 use baton_model::{CopyId, Epoch, LocalTime, Roster};
+use baton_wire::MAX_CARRIED;
 
 use super::TICK;
 use super::context::Context;
 use super::link::Subject;
 use super::state::State;
-use crate::Standing;
 use crate::message::{Cursor, Heartbeat, Part, Pull, Scope, Source};
 use crate::outbox::{ROUTINE_BYTES, size_of_encoded};
 use crate::retry::Retry;
+use crate::{Event, Standing};
 
 /// How long a snapshot may take before we ask again.
 const PULL_RETRY: Duration = Duration::from_millis(200);
@@ -222,6 +223,7 @@ impl Pulls {
     pub fn answer(&mut self, cx: &mut Context, state: &State, from: CopyId, pull: &Pull) {
         let subject = Subject::Snapshot(pull.number);
         let newest = &mut self.peers[from.index()].pulled;
+        let is_repeat = pull.number == *newest;
         *newest = pull.number.max(*newest);
         if pull.number < *newest || cx.link.has_in_hand(from, subject) {
             return;
@@ -233,10 +235,11 @@ impl Pulls {
             Subject::Batch(version) => snapshot.shown.iter().any(|it| it.version == *version),
         });
         let part = Part::Snapshot(Box::new(snapshot));
-        if size_of_encoded(&part) <= ROUTINE_BYTES {
-            cx.link.send(from, part);
-        } else {
-            cx.link.send_large(cx.now.local, from, subject, &part);
+        match size_of_encoded(&part) {
+            ..=ROUTINE_BYTES => cx.link.send(from, part),
+            size if size <= MAX_CARRIED => cx.link.send_large(cx.now.local, from, subject, &part),
+            _ if is_repeat => {}
+            size => cx.effects.report(Event::SnapshotTooLarge(size)),
         }
     }
 

@@ -4,8 +4,9 @@ use baton_model::{Action, ActionId, ActuatorId, Line, LocalTime, Outcome, Stamp}
 
 use super::*;
 use crate::ledger::{Entry, MAX_IDS};
+use crate::message::Pull;
 use crate::record::Record;
-use crate::{ACTION_RETENTION, MAX_ACTION_ID, MAX_BATCH};
+use crate::{ACTION_RETENTION, Event, MAX_ACTION_ID, MAX_BATCH};
 
 /// As many as five copies may have in flight.
 const PENDING_BATCHES: usize = 40;
@@ -30,4 +31,18 @@ fn the_largest_snapshot_that_a_file_allows_can_be_carried() {
         + MAX_IDS * size(&dose)
         + PENDING_BATCHES * size(&batch(MAX_BATCH));
     assert!(total <= baton_wire::MAX_CARRIED, "{total} bytes");
+}
+
+#[test]
+fn one_that_is_too_large_all_the_same_is_reported_once() {
+    let (mut cx, mut state) = serving();
+    let mut batch = write(1, B, 0.0);
+    batch.values = batch.values.repeat(baton_wire::MAX_CARRIED / size_of::<f64>());
+    state.apply(&mut cx, Record::Pending(batch));
+    let (since, has, has_set_aside) = Default::default();
+    let pull = Pull { number: 1, scope: Scope::Pending, since, digest: 1, has, has_set_aside };
+    let mut pulls = Pulls::new(cx.roster(), cx.now.local);
+    (0..2).for_each(|_| pulls.answer(&mut cx, &state, C, &pull));
+    let is_report = |it: &Effect| matches!(it, Effect::Event(Event::SnapshotTooLarge(_)));
+    assert_eq!(effects(&mut cx).into_iter().filter(is_report).count(), 1);
 }
