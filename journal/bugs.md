@@ -131,6 +131,7 @@ Those that are still open are in the README's known issues.
 - [A command that fails exits with 0 if its reader has gone](failure-exits-0-on-a-closed-pipe.md)
 
 - [An id that was used again answered `done`, and nothing ran](a-reused-id-answered-done.md)
+- [A line was `healthy` though a gateway did not hear a standby](healthy-with-a-standby-unheard.md)
 - [A reading that had been seconds on its way read `good`](a-delayed-reading-read-good.md)
 - [A line was `healthy` though a copy lacked saved writes](healthy-with-a-stale-copy.md)
 - [A line was `healthy` though its disks hung](healthy-when-disks-hung.md)

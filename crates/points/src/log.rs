@@ -17,6 +17,9 @@ const CEILING_LEAD: u64 = COUNTER_STEP << 16;
 /// A save that has taken so many ticks has left too little time for a write that waits for it.
 const STALLED_TICKS: u32 = 10;
 
+/// After so many ticks without a save we make an empty one, to find a failed disk before a write needs it.
+const PROBE_TICKS: u32 = 100;
+
 /// A save's place in this life's sequence of saves.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SaveNumber(u64);
@@ -37,7 +40,8 @@ pub(crate) struct Log {
     /// The label of the save in flight.
     in_flight: Option<Label>,
     synced_label: Label,
-    ticks_in_flight: u32,
+    /// Since the last save began.
+    ticks_since_save: u32,
     error: Option<String>,
     resting: bool,
 }
@@ -56,7 +60,7 @@ impl Log {
             synced: SaveNumber(0),
             in_flight: None,
             synced_label: Label::default(),
-            ticks_in_flight: 0,
+            ticks_since_save: 0,
             error: None,
             resting: false,
         }
@@ -126,7 +130,7 @@ impl Log {
 
     /// Whether the disk seems to hang.
     pub fn is_stalled(&self) -> bool {
-        self.in_flight.is_some() && self.ticks_in_flight > STALLED_TICKS
+        self.in_flight.is_some() && self.ticks_since_save > STALLED_TICKS
     }
 
     /// Whether something waits for a save that has not begun.
@@ -135,7 +139,8 @@ impl Log {
     }
 
     pub fn wants_save(&self) -> bool {
-        self.dirty && self.in_flight.is_none() && !self.resting
+        let is_due = self.dirty || self.ticks_since_save >= PROBE_TICKS;
+        is_due && self.in_flight.is_none() && !self.resting
     }
 
     pub fn wants_image(&self) -> bool {
@@ -149,9 +154,11 @@ impl Log {
             let weight: usize = image.iter().map(Record::weight).sum();
             self.room = Some(self.least_room.max(GROWTH * weight));
         }
+        // Probes must not grow the file for ever.
+        self.room = self.room.and_then(|room| room.checked_sub(usize::from(!self.dirty)));
         self.begun = self.barrier();
         self.dirty = false;
-        (self.in_flight, self.ticks_in_flight) = (Some(self.label.clone()), 0);
+        (self.in_flight, self.ticks_since_save) = (Some(self.label.clone()), 0);
         let appended = mem::take(&mut self.records);
         let is_image = image.is_some();
         Save {
@@ -184,6 +191,6 @@ impl Log {
     /// Lets a failed disk be tried again.
     pub fn tick(&mut self) {
         self.resting = false;
-        self.ticks_in_flight = self.ticks_in_flight.saturating_add(1);
+        self.ticks_since_save = self.ticks_since_save.saturating_add(1);
     }
 }

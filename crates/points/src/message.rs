@@ -101,6 +101,9 @@ pub(crate) enum Part {
 
     /// The first part of every message of a copy that has heard of a reseed. Most lines never pay for it.
     Reseeds(Reseeds),
+
+    /// From a gateway, with every scan: I have not heard you for a while.
+    Unheard,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,8 +1,11 @@
 //! The point plane in a gateway.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use baton_model::{BootId, CopyId, Epoch, GatewayId, Line, NodeId, Now, PointId, Roster};
+use baton_model::{
+    BootId, CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, PointId, Roster,
+};
 
 use crate::message::{Message, Part};
 use crate::outbox::Outbox;
@@ -16,6 +19,9 @@ const LIFE_BITS: u32 = 32;
 
 /// Earlier releases put a token's generation in the highest bits, and disks may still hold those.
 pub(crate) const GENERATION_SHIFT: u32 = Epoch::LAST_GENERATION.leading_zeros() + u32::BITS;
+
+/// A copy sends a report every second, and usually five receipts.
+const UNHEARD_AFTER: Duration = Duration::from_millis(1_500);
 
 /// Spreads one gateway's readings to every copy, and remembers the copies' log positions so that
 /// one which returns with an old disk is found out.
@@ -33,6 +39,8 @@ pub struct Publisher {
     newest: Mark,
     /// One for each copy.
     carousels: Vec<Carousel>,
+    /// When each copy was last heard.
+    heard: Vec<LocalTime>,
     positions: Positions,
     outbox: Outbox,
 }
@@ -50,6 +58,7 @@ impl Publisher {
             table: Table::new(line.gateways[gateway.index()].sensors.clone()),
             newest: Mark::default(),
             carousels: vec![carousel; roster.copies.into()],
+            heard: vec![LocalTime::default(); roster.copies.into()],
             positions: Positions::new(roster.copies.into()),
             outbox: Outbox::new(roster, boot),
         }
@@ -83,6 +92,10 @@ impl Publisher {
             } else if parts.is_empty() {
                 parts.push(Part::Newest { stream: self.stream, mark: self.newest });
             }
+            // A standby sends no commands, so it would not find out until it had to take over.
+            if self.outbox.has_met(copy) && now.local - self.heard[copy.index()] >= UNHEARD_AFTER {
+                parts.push(Part::Unheard);
+            }
             parts.into_iter().for_each(|part| self.outbox.post(copy, part));
         }
     }
@@ -90,6 +103,7 @@ impl Publisher {
     /// Takes a message from a copy.
     pub fn handle_message(&mut self, now: Now, from: NodeId, message: Message) {
         let Some(copy) = self.roster.copy_ids().find(|&copy| from == copy.into()) else { return };
+        self.heard[copy.index()] = now.local;
         let mut introduce = self.outbox.meet(from, message.from);
         for part in message.parts {
             match part {

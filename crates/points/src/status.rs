@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_model::{CopyId, GatewayId};
+use baton_model::{CopyId, GatewayId, Gateways};
 
 use crate::{Loss, Standing};
 
@@ -28,6 +28,8 @@ pub struct Status {
     pub is_stale: bool,
     /// The other copies that it hears, and their standing.
     pub peers: Vec<(CopyId, Standing)>,
+    /// The gateways that have just said that they do not hear it.
+    pub unheard_by: Gateways,
     /// Why its disk does not count, if it has lost data.
     pub loss: Option<Loss>,
     /// Why its disk refuses writes, if it does.

@@ -300,7 +300,10 @@ impl Replica {
         if !cx.log.wants_save() {
             return None;
         }
-        catch_up::advance_position(cx, reports);
+        // An image of our disk from before a mere probe lacks nothing.
+        if cx.log.is_dirty() {
+            catch_up::advance_position(cx, reports);
+        }
         let image = cx.log.wants_image().then(|| {
             let unsaved = self.survivor.batches(&state.values).cloned().map(Record::Unsaved);
             state.image(cx).chain(unsaved).collect()
@@ -370,6 +373,7 @@ impl Replica {
             age: cx.peers.level_age(now.local),
             is_stale: state.written_age(cx, now.local) >= reads::STALE_AFTER,
             peers: cx.peers.public_standings(cx.now.local).collect(),
+            unheard_by: self.reports.unheard_by(now.local),
             loss: cx.log.label.loss(),
             disk_error: cx.log.error().map(str::to_owned),
             is_disk_stalled: cx.log.is_stalled(),

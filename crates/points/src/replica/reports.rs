@@ -1,8 +1,9 @@
 //! What we tell the gateways: log positions to remember, and incarnations to stay above.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_model::{GatewayId, LocalTime, Roster};
+use baton_model::{GatewayId, Gateways, LocalTime, Roster};
 
 use super::TICK;
 use super::context::Context;
@@ -14,10 +15,15 @@ use crate::outbox::Outbox;
 /// How often gateways are told a position that has not changed, in case they missed it.
 const REPORT_AGAIN: Duration = Duration::from_secs(1);
 
+/// A gateway says with every scan that it does not hear us, and scans at least twice in this time.
+const UNHEARD_LASTS: Duration = Duration::from_millis(500);
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Reports {
     /// For each gateway that has told this life what positions it remembers, whether it vouches for us.
     answers: Vec<Option<bool>>,
+    /// When each last said that it does not hear us.
+    unheard: BTreeMap<GatewayId, LocalTime>,
     at: LocalTime,
     position: u64,
     /// When the last save of a write or an action began.
@@ -32,6 +38,15 @@ impl Reports {
     /// A gateway has said what positions it remembers.
     pub fn note_answer(&mut self, from: GatewayId, vouches: bool) {
         self.answers[from.index()] = Some(vouches);
+    }
+
+    pub fn note_unheard(&mut self, now: LocalTime, by: GatewayId) {
+        self.unheard.insert(by, now);
+    }
+
+    pub fn unheard_by(&self, now: LocalTime) -> Gateways {
+        let lately = self.unheard.iter().filter(|&(_, &at)| now - at < UNHEARD_LASTS);
+        lately.map(|(&gateway, _)| gateway).collect()
     }
 
     pub fn gateways_have_answered(&self) -> bool {

@@ -146,7 +146,7 @@ impl Replica {
             Part::Page { stream, delivery } => self.take_page(stream, &delivery),
             Part::Newest { stream, mark } => self.take_newest(stream, mark),
             Part::Reseeds(_) => {}
-            Part::Report { .. } | Part::Remembered { .. } => {
+            Part::Report { .. } | Part::Remembered { .. } | Part::Unheard => {
                 cx.effects.report(Event::Misfit(from.into()));
             }
         }
@@ -178,6 +178,7 @@ impl Replica {
                     self.remember(&positions);
                     self.reports.note_answer(from, vouches);
                 }
+                Part::Unheard => self.reports.note_unheard(self.cx.now.local, from),
                 _ => self.cx.effects.report(Event::Misfit(from.into())),
             }
         }

@@ -54,6 +54,7 @@ mod timings;
 mod tokens;
 mod undelivered_orders;
 mod unsaved;
+mod unused_parts;
 mod writes;
 mod writing_again;
 

@@ -54,7 +54,7 @@ pub fn all(
         adapters::troubles(&status.adapters).map(|(_, reason, remedy)| wait(reason, remedy));
     own.into_iter()
         .flatten()
-        .chain(for_serving(status, points, drive.is_uncounted))
+        .chain(for_serving(line, status, points, drive.is_uncounted))
         .chain(for_neighbours(line, status, lease))
         .chain(devices::troubles(status).map(|(_, wait)| wait))
         .chain(adapters)
@@ -70,7 +70,12 @@ fn for_disk(points: &points::Status) -> Option<Wait> {
 }
 
 /// A copy goes on saying `serving` when it has fallen out of step, and then it is no standby to rely on.
-fn for_serving(status: &Status, points: &points::Status, is_uncounted: bool) -> Vec<Wait> {
+fn for_serving(
+    line: &Line,
+    status: &Status,
+    points: &points::Status,
+    is_uncounted: bool,
+) -> Vec<Wait> {
     if status.state != State::Serving || points.cut_off {
         return Vec::new();
     }
@@ -91,7 +96,13 @@ fn for_serving(status: &Status, points: &points::Status, is_uncounted: bool) -> 
     let unheard = (!silent.is_empty()).then(|| {
         wait(format!("it does not hear {}", silent.join(", ")), "start or reconnect them")
     });
-    [stale, uncounted, unheard].into_iter().flatten().collect()
+    let unheard_by = (!points.unheard_by.is_empty()).then(|| {
+        wait(
+            format!("it is not heard by {}", names(line, points.unheard_by.iter())),
+            "check that its datagrams reach them, or it cannot take them over",
+        )
+    });
+    [stale, uncounted, unheard, unheard_by].into_iter().flatten().collect()
 }
 
 fn for_points(
@@ -351,6 +362,7 @@ mod tests {
             age: Duration::from_secs(5),
             is_stale: false,
             peers: Vec::new(),
+            unheard_by: Default::default(),
             loss: None,
             disk_error: None,
             is_disk_stalled: false,
@@ -378,6 +390,14 @@ mod tests {
     fn a_serving_copy_that_lacks_saved_writes_says_so() {
         let waits = waits_after(State::Serving, Readiness::Voting, |it, _| it.is_stale = true);
         assert!(waits.iter().any(|wait| wait.reason.contains("may lack saved writes")));
+    }
+
+    #[test]
+    fn a_serving_copy_that_a_gateway_does_not_hear_says_so() {
+        let waits = waits_after(State::Serving, Readiness::Voting, |it, _| {
+            it.unheard_by.insert(baton_model::GatewayId(0));
+        });
+        assert!(waits.iter().any(|wait| wait.reason == "it is not heard by g1"));
     }
 
     #[test]

@@ -1,0 +1,13 @@
+# A line was `healthy` though a gateway did not hear a standby
+
+**Showed.** A standby's datagrams to one gateway were lost, so it could not have taken that gateway over. It heard the gateway as ever, and found nothing amiss.
+
+**Cause.** A standby sends no commands, and nothing answered what it does send.
+
+**Fix.** A gateway that has not heard a copy's point plane for 1.5 s tells it so with every scan, and the copy lists that among its waits.
+
+**Test.** `a_standby_learns_that_a_gateway_does_not_hear_it`, `a_serving_copy_that_a_gateway_does_not_hear_says_so`.
+
+**Cost.** One new part on the wire, which a sound line never sends.
+
+**Still open.** If only a lease port is blocked, between two standbys or from a standby to a gateway, nothing shows it (`a-blocked-lease-port-goes-unseen`). Those links would need probes of their own, which have not been tried.
