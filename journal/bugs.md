@@ -66,6 +66,7 @@ Those that are still open are in the README's known issues.
 - [A reset starts a motor](a-reset-starts-a-motor.md)
 - [An older order undoes a lock-out](an-older-order-undoes-a-lock-out.md)
 - [A late order undoes a saved stop](a-late-order-undoes-a-saved-stop.md)
+- [A stop that is overtaken undoes the start that followed it](an-overtaken-stop-undoes-a-later-start.md)
 
 - [Two lines drove one device](two-lines-drove-one-device.md)
 - [A pump restarts when a Modbus bridge stops answering with exceptions](pump-restarts-behind-a-bridge.md)

@@ -138,6 +138,9 @@ impl MotorBlock {
     pub fn take_orders(&self, scan: &mut Scan<'_>) {
         let (command, trip) = (&self.command, &self.trip);
         [command, trip].into_iter().for_each(|halt| halt.take_news(scan));
+        if self.is_halted(scan) {
+            [command, trip].into_iter().for_each(|halt| halt.reconsider_release(scan));
+        }
         let lock_out = trip.is_news(scan).then(|| scan.setting(trip.mark));
         let was_tripped = lock_out.is_some() || trip.point.value(scan.before) != 0.0;
         if !self.is_tripped(scan) && trip.take_release(scan, lock_out) && was_tripped {

@@ -74,11 +74,14 @@ pub struct Halt {
     pub point: Slot,
     pub mark: Slot,
     pub cutoff: Cutoff,
+    /// When the last order that counted was given, in this life of the gateway.
+    released_at: Cell<Millis>,
 }
 
 impl Halt {
     pub fn new(layout: &mut Layout<'_>, point: PointId, mark: PointId) -> Self {
-        Self { point: layout.slot(point), mark: layout.slot(mark), cutoff: Cutoff::new(layout) }
+        let (point, mark) = (layout.slot(point), layout.slot(mark));
+        Self { point, mark, cutoff: Cutoff::new(layout), released_at: layout.cell() }
     }
 
     /// Whether this step is the first to know of a halt.
@@ -87,20 +90,34 @@ impl Halt {
     }
 
     pub fn take_news(&self, scan: &mut Scan<'_>) {
+        if scan.is_new_life {
+            scan.set(self.released_at, 0);
+        }
         if self.is_news(scan) {
             self.cutoff.move_to_write(scan, self.mark);
+        }
+    }
+
+    /// Writes at different copies can overtake each other. So when a halt arrives, an order that is
+    /// still within its deadline is judged again, as if the two had come together.
+    pub fn reconsider_release(&self, scan: &mut Scan<'_>) {
+        let released_at = scan.get(self.released_at);
+        let stands = !scan.is_written(self.point) && !scan.rank(self.point).is_reply();
+        if stands && scan.now.saturating_sub(released_at) < scan.deadline() {
+            scan.written.push((self.point.index, Some(released_at)));
         }
     }
 
     /// Returns whether the point's value is a new order that counts. If it is not, the point goes
     /// back to `halted`, if there is a halt to go back to, or else to what it was.
     pub fn take_release(&self, scan: &mut Scan<'_>, halted: Option<f64>) -> bool {
-        match (self.cutoff.judge(scan, self.point), halted) {
-            (Order::Timely, _) => return true,
+        let order = self.cutoff.judge(scan, self.point);
+        match (order, halted) {
+            (Order::Timely, _) => scan.set(self.released_at, scan.issued(self.point).unwrap_or(0)),
             (_, Some(halted)) => scan.reply(self.point, halted),
             (Order::Late, None) => scan.put_back(self.point),
             (Order::None, None) => {}
         }
-        false
+        order == Order::Timely
     }
 }

@@ -143,6 +143,23 @@ fn an_order_from_before_a_stop_or_a_lock_out_does_not_undo_it() {
 }
 
 #[test]
+fn a_halt_that_arrives_after_the_next_order_is_judged_by_when_each_was_given() {
+    for (point, value, trip) in [(CMD, 0.0, 0.0), (TRIP, 1.0, 1.0)] {
+        let (runs, is_halted) = ((100.0, 1.0, 0.0), (0.0, 0.0, trip));
+        // The order's age when it arrives, how much later the halt does, and the halt's age then.
+        let timings =
+            [(0.0, 0.4, 0.5, runs), (0.6, 0.4, 0.5, is_halted), (0.0, 6.0, 6.1, is_halted)];
+        for (order_s, later_s, halt_s, outcome) in timings {
+            let mut rig = Rig::unit(MIXER);
+            rig.set_together(&[(TRIP, 0.0), (CMD, 1.0)], order_s);
+            rig.run(later_s);
+            rig.set_overtaken(point, value, halt_s);
+            assert_eq!(soon(&mut rig), outcome, "{point} {order_s} {later_s}");
+        }
+    }
+}
+
+#[test]
 fn a_command_from_before_the_reset_starts_nothing() {
     for come_back in [Rig::take_over, Rig::restart] {
         let mut rig = tripped(MIXER);

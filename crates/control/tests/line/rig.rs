@@ -173,10 +173,18 @@ impl Rig {
         self.write_batch(batch.collect(), ago_s);
     }
 
-    fn write_batch(&mut self, mut batch: BTreeMap<PointId, f64>, ago_s: f64) {
-        batch.extend(self.line.marks(|id| batch.get(&id).copied()));
+    /// Saves a write whose version is just before that of the last.
+    pub fn set_overtaken(&mut self, name: &str, value: f64, ago_s: f64) {
+        self.save_batch([(self.id(name), value)].into(), Rank::new(self.counter - 1, 1), ago_s);
+    }
+
+    fn write_batch(&mut self, batch: BTreeMap<PointId, f64>, ago_s: f64) {
         self.counter += 1;
-        let rank = Rank::new(self.counter, 0);
+        self.save_batch(batch, Rank::new(self.counter, 0), ago_s);
+    }
+
+    fn save_batch(&mut self, mut batch: BTreeMap<PointId, f64>, rank: Rank, ago_s: f64) {
+        batch.extend(self.line.marks(|id| batch.get(&id).copied()));
         // The rig's gateways share one clock, and restart together.
         let stamp = self.stamp(GatewayId(0), self.cycles - u64::from(cycles(ago_s)));
         for (id, value) in batch {

@@ -29,3 +29,21 @@ fn a_stop_that_is_saved_while_its_gateway_is_cut_off_outlasts_a_late_order() {
         }
     }
 }
+
+#[test]
+fn a_start_stands_when_the_stop_before_it_reaches_the_holder_last() {
+    for halt in [("T1-M.CMD", 0.0), ("T1-M.TRIP", 1.0)] {
+        let mut story = Story::steady(Setup { has_logic: true, ..Setup::default() }, 0);
+        story.world.set_sensor("T1-TE", 50.0);
+        story.order(A, &[("T1-M.CMD", 1.0)]);
+        story.wait(1_000);
+
+        story.inject(Fault::Delay(Links { from: vec![B], to: vec![A], only: None }, ms(400)));
+        story.order(B, &[halt]);
+        story.wait(30);
+        story.order(C, &[("T1-M.TRIP", 0.0), ("T1-M.CMD", 1.0)]);
+        story.wait(3_000);
+        assert_eq!((story.outputs(G1)[MOTOR], story.value_at(B, "T1-M.CMD")), (100.0, Some(1.0)));
+        story.end();
+    }
+}
