@@ -9,8 +9,11 @@ a pump.
 fence and still holds none, since nobody else can then have driven. It has this head start once: a fence ends it, so a copy that cannot drive does not
 keep winning.
 
-**Test.** `the_last_holder_gives_a_restarted_line_of_gateways_their_states_back`, and
-`a_holder_that_missed_a_successor_does_not_bring_back_its_old_state` for the other side.
+At first the gateway's fence was the only evidence. A gateway with an old disk and no log forgot a successor, and the holder before that one brought back its old state. So
+the holder's claims must also have followed one another round by round: had a majority elected another copy, it would have skipped one.
 
-**Cost.** If the holder has died too, its successor stands a cycle later. If the holder is slower than that to stand, the start is still approximate,
+**Test.** `the_last_holder_gives_a_restarted_line_of_gateways_their_states_back`, and
+`a_holder_that_missed_a_successor_does_not_bring_back_its_old_state` and `nor_does_it_when_the_gateway_has_forgotten_that_successor` for the other side.
+
+**Cost.** If the holder has died too, its successor stands a cycle later. If the holder is slower than that to stand, or needs a token, the start is still approximate,
 and says so.

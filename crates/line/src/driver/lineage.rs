@@ -11,6 +11,7 @@ use baton_control::State;
 use baton_lease::Report;
 use baton_model::{BootId, Epoch, LocalTime, Stamp};
 
+use super::claims::Claims;
 use crate::StateId;
 
 /// A state with its name. The blank one has none.
@@ -27,8 +28,8 @@ pub(super) struct Lineage {
     /// It is good under this fence alone: under any other, another copy may have driven.
     pub epoch: Epoch,
     pub life: BootId,
-    /// But if a later life of the gateway has started under that fence, nobody drove in between. For as
-    /// long as that life holds no state, nobody has since, whoever has been elected.
+    /// But a later life of the gateway that has started under that fence knows of nobody who drove in
+    /// between. For as long as that life holds no state, nobody has since.
     heir: Option<BootId>,
     /// What the steps in flight start from, and whether the gateway has said that it holds that.
     anchor: Named,
@@ -85,6 +86,12 @@ impl Lineage {
             self.heir = Some(life);
         }
         fence <= self.epoch || self.heir == Some(life)
+    }
+
+    /// Whether it may be of use in this epoch. A gateway with an old disk can have forgotten a
+    /// successor of ours, so the voters must know of none either.
+    pub fn reaches(&self, epoch: Epoch, claims: Option<Claims>) -> bool {
+        self.epoch == epoch || claims.is_some_and(|claims| claims.are_unbroken_since(self.epoch))
     }
 
     /// The last state that we computed or learned.

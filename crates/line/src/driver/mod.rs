@@ -1,5 +1,6 @@
 //! The side of a copy that drives: it votes, and while it holds the line it runs the loops.
 
+mod claims;
 mod clock_bound;
 mod lineage;
 mod pending_actions;
@@ -16,6 +17,7 @@ use baton_lease::{self as lease, Cause, Certificate, Elector, Event, Notary, Rep
 use baton_model::{BootId, CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, Reply};
 use baton_points::{Notice, Request, Standing};
 
+use self::claims::Claims;
 use self::lineage::Named;
 use self::pending_actions::PendingActions;
 use self::task::{Context, Followed, Task};
@@ -80,9 +82,7 @@ pub struct Driver {
     journal_repeats_at: LocalTime,
     time_of_day: Option<Duration>,
     is_traced: bool,
-    /// When we first made our newest epoch known. A starting gateway can learn it from the voters,
-    /// long before we send it as a fence.
-    announced: (Epoch, LocalTime),
+    claims: Claims,
     /// When we last did what was due. Whatever has yet to be sent leaves after that.
     now: LocalTime,
     /// The newest epoch for which the point plane has delivered every saved setting, and when it did.
@@ -115,7 +115,7 @@ impl Driver {
             journal_repeats_at: now.local,
             time_of_day: None,
             is_traced: false,
-            announced: (Epoch::NONE, now.local),
+            claims: Claims::default(),
             now: now.local,
             refreshed: (Epoch::NONE, now.local),
             in_touch_at: None,
@@ -262,8 +262,8 @@ impl Driver {
     }
 
     fn follow(&mut self, now: LocalTime, epoch: Epoch, gateway: GatewayId) {
-        let announced_at = (self.announced.0 == epoch).then_some(self.announced.1);
-        match self.tasks[gateway.index()].follow(epoch, announced_at, &self.line.timing) {
+        let claims = Some(self.claims).filter(|claims| claims.newest == epoch);
+        match self.tasks[gateway.index()].follow(epoch, claims, &self.line.timing) {
             Some(Followed::Committed(states)) => {
                 if let Some(made_at) = states.last().and_then(|state| state.made_at) {
                     self.elector.handle_obeyed(gateway, epoch, made_at);
@@ -368,9 +368,8 @@ impl Driver {
                 lease::Effect::Send(to, message) => {
                     if let lease::Message::Claim(epoch)
                     | lease::Message::Fence(Certificate { body: epoch, .. }) = message
-                        && epoch > self.announced.0
                     {
-                        self.announced = (epoch, self.now);
+                        self.claims.announce(epoch, self.now);
                     }
                     DriverEffect::Send(to, Message::Lease(message))
                 }

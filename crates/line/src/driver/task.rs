@@ -7,6 +7,7 @@ use baton_control::{Aged, Section, Settings, Step, Stepped};
 use baton_lease::{Cause, Certificate, Lease, Proof, Report};
 use baton_model::{BootId, Epoch, GatewayId, Line, LocalTime, PointId, Stamp, Timing, Update};
 
+use super::claims::Claims;
 use super::clock_bound::ClockBound;
 use super::lineage::{Lineage, Named};
 use super::reporter::Reporter;
@@ -132,11 +133,11 @@ impl Task {
         self.lineage.take_if(|lineage| !lineage.outlasts(report));
     }
 
-    /// Brings our states into line with the newest scan. `announced_at` is when we first made this epoch known.
+    /// Brings our states into line with the newest scan. `claims` end in this epoch, if we claimed it.
     pub fn follow(
         &mut self,
         epoch: Epoch,
-        announced_at: Option<LocalTime>,
+        claims: Option<Claims>,
         timing: &Timing,
     ) -> Option<Followed> {
         // A scan from before our fence may name a state that the old holder has since replaced.
@@ -145,7 +146,8 @@ impl Task {
             return None;
         }
         let (report, named, stamp) = (scan.report, scan.state, scan.report.quote.stamp);
-        announced_at.into_iter().for_each(|at| self.clock_bound.learn(stamp, at, timing));
+        claims.into_iter().for_each(|it| self.clock_bound.learn(stamp, it.announced_at, timing));
+        self.lineage.take_if(|lineage| !lineage.reaches(epoch, claims));
         let is_ours =
             |lineage: &&mut Lineage| (lineage.epoch, lineage.life) == (epoch, stamp.boot());
         let Some(lineage) = self.lineage.as_mut().filter(is_ours) else {

@@ -43,3 +43,22 @@ fn a_holder_that_missed_a_successor_does_not_bring_back_its_old_state() {
     assert!(story.is_approximate(G1));
     story.end();
 }
+
+#[test]
+fn nor_does_it_when_the_gateway_has_forgotten_that_successor() {
+    let mut story = Story::steady(Setup { gateways: 1, has_logic: true, ..Setup::default() }, 0);
+    story.back_up(G1);
+    story.part(&[A], &[B, C, G1]);
+    story.within(1_000, |story| story.holder_at(G1) == Some(B));
+    story.kill(&[B]);
+    story.restart_with(G1, Damage::Old);
+    story.reconnect();
+    story.part(&[C], &[G1]);
+    let apart = story.part(&[A], &[C]);
+    story.wait(2_000);
+    story.heal(apart);
+    story.within(8_000, |story| story.holder_at(G1) == Some(A));
+    story.wait(500);
+    assert!(story.is_approximate(G1));
+    story.end();
+}
