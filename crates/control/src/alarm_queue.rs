@@ -39,8 +39,8 @@ impl AlarmQueue {
         Self { blocks: blocks.into(), backlogs, first: layout.cell() }
     }
 
-    pub fn run(&self, scan: &mut Scan<'_>) {
-        let (room, count) = (scan.room(), self.blocks.len());
+    pub fn run(&self, scan: &mut Scan<'_>, room_words: usize) {
+        let (room, count) = (scan.room(room_words), self.blocks.len());
         let first = (scan.get(self.first) as usize).min(count);
         let mut first_to_wait = None;
         for at in (first..count).chain(0..first) {

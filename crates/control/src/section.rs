@@ -13,7 +13,7 @@ use crate::alarm_queue::AlarmQueue;
 use crate::layout::{Layout, Mirror, Signal, Slot, Source, behind, watched_points};
 use crate::motor::MotorBlock;
 use crate::pid_loop::LoopBlock;
-use crate::scan::{Millis, Scan, Upset};
+use crate::scan::{Millis, ROOM_WORDS, Scan, URGENT_ROOM_WORDS, Upset};
 use crate::state::Cell;
 use crate::station::Station;
 use crate::{AlarmState, Offer, State, Step, Stepped};
@@ -146,8 +146,10 @@ impl Section {
         self.motors.iter().for_each(|block| block.run(&mut scan));
         self.loops.iter().for_each(|block| block.run(&mut scan));
         self.stations.iter().for_each(|block| block.run(&mut scan));
-        self.alarms.iter().for_each(|queue| queue.run(&mut scan));
-        let room = scan.room();
+        let [watched, others] = &self.alarms;
+        watched.run(&mut scan, URGENT_ROOM_WORDS);
+        others.run(&mut scan, ROOM_WORDS);
+        let room = scan.room(ROOM_WORDS);
         self.motors.iter().for_each(|block| block.save_marks(&mut scan, room));
         scan.next
     }

@@ -80,3 +80,17 @@ fn nor_does_an_order_to_shelve() {
     read_for(&mut rig, 95.0, 1);
     assert!(rig.get("U2000-XA.SHELVED") > 0.0 && count(&rig, Shelved) == 1);
 }
+
+#[test]
+fn no_interlock_waits_when_five_hundred_alarms_with_interlocks_rise_together() {
+    let mut rig = Rig::unit(
+        "[[unit]]\nname = 'U{001..500}'\ngateways = ['g1']
+         actuators = [{ name = 'M', safe = 0, rest = 100 }]
+         alarms = [{ name = 'XA', when = 'T-S1 > 90', on_delay_s = 0, text = 'Trip' }]
+         motors = [{ actuator = 'M', command = 'run', interlocks = ['XA.ACTIVE = 1'] }]",
+    );
+    assert_eq!(rig.outputs(), [100.0; 500]);
+    rig.force("T-S1", 95.0);
+    rig.run(0.2);
+    assert_eq!(rig.outputs(), [0.0; 500]);
+}

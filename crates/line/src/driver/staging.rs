@@ -43,12 +43,23 @@ impl Staging {
         step: &Step,
         next: &State,
     ) -> bool {
-        let is_unusual = step.offers.len() > DATAGRAM_SETTINGS || base.is_none();
+        let exceeds =
+            |base: &State, most| next.largest_patch() > most && next.since(base).bytes() > most;
         let with_a_surge = (section.ordinary_patch() + SURGE_BYTES).min(LARGEST_BYTES);
-        let most = if is_unusual { DATAGRAM_BYTES } else { with_a_surge };
-        let bytes =
-            || base.map_or_else(|| next.since(&section.blank()), |it| next.since(it)).bytes();
-        !matches!(self, Self::Ready { .. }) && next.largest_patch() > most && bytes() > most
+        match (self, base) {
+            // One surge can set off another, which this snapshot knows nothing of.
+            (Self::Ready { state, .. }, _) => exceeds(state, LARGEST_BYTES),
+            (_, None) => exceeds(&section.blank(), DATAGRAM_BYTES),
+            (_, Some(base)) if step.offers.len() > DATAGRAM_SETTINGS => {
+                exceeds(base, DATAGRAM_BYTES)
+            }
+            (_, Some(base)) => exceeds(base, with_a_surge),
+        }
+    }
+
+    /// Whether a new snapshot may be sent: no other is on its way, or the base of a step in flight.
+    pub fn is_free(&self) -> bool {
+        matches!(self, Self::Idle | Self::Ready { first_use: None, .. })
     }
 
     /// Learns how the snapshot has fared. One that was given up is begun again if it is still needed.

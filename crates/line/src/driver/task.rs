@@ -353,7 +353,7 @@ impl Task {
         if !self.staging.is_needed(&self.section, base.as_deref(), &step, &stepped.state) {
             return Some((step, stepped));
         }
-        if let Staging::Idle = self.staging {
+        if self.staging.is_free() {
             let id = self.next_id(epoch);
             let snapshot = || Snapshot { id, patch: stepped.state.since(&self.section.blank()) };
             transfers.send(now, to, id, patience, snapshot);

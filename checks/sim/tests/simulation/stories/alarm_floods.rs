@@ -1,25 +1,44 @@
-//! No number of alarms or trips makes a command too large to arrive.
+//! A flood of alarms, trips or orders makes no command too large to arrive.
 
 use super::*;
 
 const ALARM: &str = "alarms = [{ name = 'XA', when = 'T1-TE > 90', text = 'Upset' }]";
 const MOTOR: &str = "actuators = [{ name = 'M', safe = 'hold', rest = 100 }]
     motors = [{ actuator = 'M', command = 'run', interlocks = ['T1-TE > 90'] }]";
+const INTERLOCKING_ALARM: &str = "actuators = [{ name = 'M', safe = 'hold', rest = 100 }]
+    alarms = [{ name = 'XA', when = 'T1-TE > 90', text = 'Upset' }]
+    motors = [{ actuator = 'M', command = 'run', interlocks = ['XA.ACTIVE = 1'] }]";
 
-/// So many units behind G1 watch one sensor, which takes this reading while 10% of datagrams are
-/// lost. No gap may last 2 s, and in the end the last unit's point must have this value.
-fn flood(units: usize, tables: &str, reading: f32, (point, value): (&str, f64)) {
+/// A driven line, with so many more units behind G1.
+fn with_units(units: usize, tables: &str, seed: u64) -> Story {
     let text =
         format!("[[unit]]\nname = 'U{{0001..{units:04}}}'\ngateways = ['g1']\n{tables}\n[[copy]]");
     let amendments = &*vec![("[[copy]]", &*text.leak())].leak();
+    let mut story = Story::seeded(Setup { amendments, ..Setup::default() }, seed);
+    story.world.set_sensor("T1-TE", 50.0);
+    story.wait(5_000);
+    story.forget();
+    story
+}
+
+/// So many units watch one sensor, which takes this reading.
+fn flood(units: usize, tables: &str, reading: f32, outcome: (&str, f64)) {
+    surge(units, tables, |story| story.world.set_sensor("T1-TE", reading), outcome);
+}
+
+/// Something befalls so many units while 10% of datagrams are lost. No gap may last 2 s,
+/// and in the end the last unit's point must have this value.
+fn surge(
+    units: usize,
+    tables: &str,
+    upset: impl Fn(&mut Story) + Sync,
+    (point, value): (&str, f64),
+) {
     let gaps = over_seeds(6, |seed| {
-        let mut story = Story::seeded(Setup { amendments, ..Setup::default() }, seed);
-        story.world.set_sensor("T1-TE", 50.0);
-        story.wait(5_000);
-        story.forget();
+        let mut story = with_units(units, tables, seed);
         let lossy = story.inject(Fault::Network(Conditions::LOSSY));
         story.wait(2_000);
-        story.world.set_sensor("T1-TE", reading);
+        upset(&mut story);
         story.wait(15_000);
         let gap = story.gap();
         story.heal(lossy);
@@ -42,4 +61,50 @@ fn so_does_an_interlock_that_trips_hundreds_of_motors() {
     for motors in [100, 200, 400, 700] {
         flood(motors, MOTOR, 95.0, ("M.TRIP", 10.0));
     }
+}
+
+#[test]
+fn so_do_hundreds_of_alarms_that_each_trip_a_motor() {
+    for units in [80, 400] {
+        flood(units, INTERLOCKING_ALARM, 95.0, ("M.TRIP", 10.0));
+    }
+}
+
+#[test]
+fn so_does_one_write_that_gives_hundreds_of_orders() {
+    const STANDING_ALARM: &str = "alarms = [{ name = 'XA', when = 'T1-TE < 90', text = 'Low' }]";
+    let orders = [
+        (1_000, STANDING_ALARM, ("XA.ACKED", 1.0)),
+        (1_000, STANDING_ALARM, ("XA.SHELVE", 2.0)),
+        (400, MOTOR, ("M.CMD", 0.0)),
+        (400, MOTOR, ("M.TRIP", 1.0)),
+    ];
+    for (units, tables, (point, value)) in orders {
+        let names: Vec<_> = (1..=units).map(|unit| format!("U{unit:04}-{point}")).collect();
+        let batch: Vec<_> = names.iter().map(|name| (name.as_str(), value)).collect();
+        surge(units, tables, |story| _ = story.order(A, &batch), (point, value));
+    }
+}
+
+/// The same as a [`flood`], with no loss, but with a round trip of over a cycle.
+fn flood_on_a_slow_network(units: usize, tables: &str) {
+    let mut story = with_units(units, tables, 0);
+    story.inject(Fault::Delay(Links { from: vec![G1], to: vec![A, B, C], only: None }, ms(120)));
+    story.wait(2_000);
+    story.world.set_sensor("T1-TE", 95.0);
+    story.wait(8_000);
+    assert!(story.gap() < ms(2_000), "output stopped for {:?}", story.gap());
+    assert_eq!(story.value_at(A, &format!("U{units:04}-M.TRIP")), Some(10.0));
+}
+
+#[test]
+fn trips_that_follow_a_surge_of_alarms_before_it_is_confirmed_make_no_command_too_large() {
+    flood_on_a_slow_network(1_000, INTERLOCKING_ALARM);
+}
+
+#[test]
+fn thousands_of_trips_on_a_slow_network_stop_output_for_under_two_seconds() {
+    baton_known::still_fails("thousands-of-trips-at-once", "output stopped for", || {
+        flood_on_a_slow_network(3_900, MOTOR);
+    });
 }
