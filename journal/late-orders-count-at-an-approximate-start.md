@@ -6,12 +6,12 @@ was lost too.
 **Cause.** With no state, a late order looks like one that was carried out last week.
 
 **Fix.** A reset is judged by [`.LOCKED`](a-late-order-undoes-a-saved-stop.md). A shelf for which nothing has been paid into `.SHELVED` never began,
-and is taken back. **Still open:** an acknowledgement, and a new length for a shelf that had begun.
+and is taken back. For each alarm control saves `.TAKEN`, which says whether it awaits an acknowledgement, or how long a shelf it is counting. A blank
+state goes back to that. Its first value claims nothing, so an upgrade keeps every acknowledgement and shelf.
 
-**Test.** `a_trip_stands_when_its_reset_comes_too_late`, `a_shelving_that_control_never_saw_is_taken_back_by_an_approximate_start`.
-`so_is_an_acknowledgement_and_a_longer_shelf` is expected to fail.
+**Test.** `a_trip_stands_when_its_reset_comes_too_late`, `a_shelving_that_control_never_saw_is_taken_back_by_an_approximate_start`,
+`so_is_an_acknowledgement_or_another_length_for_a_shelf_but_none_that_it_carried_out`, `an_earlier_release_keeps_its_acknowledgements_and_shelves`.
+`no_successor_raises_it_again_or_forgets_it` required the bug, since it lost the state before control had seen its acknowledgement. Control now has one cycle.
 
-**Cost.** A shelf that begins just as the state is lost may be taken back.
-
-**Tried.** On paper only. If control signed each acknowledgement by writing it again, an upgrade would find every earlier one unsigned, and ask for
-them all again. A mark like a motor's would work, but adds a fifth written point to every alarm.
+**Cost.** A fifth written point for each alarm, so a flood is worked off at 280 alarms a second, not 350. An acknowledgement or a shelf that is carried
+out just as the state is lost may be taken back.

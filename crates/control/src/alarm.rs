@@ -79,6 +79,8 @@ pub struct AlarmBlock {
     acknowledged: Slot,
     shelve: Slot,
     shelved: Slot,
+    /// What an approximate start knows of the orders that were carried out.
+    taken: Slot,
 
     /// How long the condition has disagreed with `.ACTIVE`.
     changing: Timer,
@@ -102,6 +104,7 @@ impl AlarmBlock {
             acknowledged: layout.slot(config.acknowledged),
             shelve: layout.slot(config.shelve),
             shelved: layout.slot(config.shelved),
+            taken: layout.slot(config.taken),
             changing: Timer::new(layout),
             shelf: Timer::new(layout),
             raised_at: layout.cell(),
@@ -109,21 +112,41 @@ impl AlarmBlock {
         }
     }
 
-    /// To acknowledge and to shelve are orders. The other two points are not a client's to change.
+    /// To acknowledge and to shelve are orders. The other points are not a client's to change.
     pub fn take_orders(&self, scan: &mut Scan<'_>) {
         // The copy that takes an unshelving marks the whole shelf as spent.
         let was_unshelved = scan.is_written(self.shelved) && !scan.rank(self.shelved).is_reply();
-        scan.put_back(self.active);
-        scan.put_back(self.shelved);
+        [self.active, self.shelved, self.taken].into_iter().for_each(|slot| scan.put_back(slot));
+        if scan.is_start {
+            return self.take_back_unseen_orders(scan);
+        }
         if scan.setting(self.acknowledged) >= 0.5 {
             scan.refuse_if_late(self.acknowledged, scan.get(self.raised_at));
         }
         if scan.setting(self.shelve) > 0.0 {
             let order = scan.refuse_if_late(self.shelve, 0);
-            // Control pays for a shelf as it begins, so even a blank state knows one that never did.
-            let never_began = scan.is_start && scan.setting(self.shelved) == 0.0;
-            if order == Order::Late && was_unshelved || order == Order::None && never_began {
+            if order == Order::Late && was_unshelved {
                 scan.reply(self.shelve, 0.0);
+            }
+        }
+    }
+
+    /// In a blank state, an order that came too late looks like one that was carried out last week.
+    /// Only what control has saved tells them apart.
+    fn take_back_unseen_orders(&self, scan: &mut Scan<'_>) {
+        let is_old = |slot| scan.order(slot, 0) != Order::Timely;
+        let (is_old_acknowledgement, is_old_shelf) =
+            (is_old(self.acknowledged), is_old(self.shelve));
+        let taken = scan.setting(self.taken);
+        if is_old_acknowledgement && taken == Alarm::AWAITS_ACKNOWLEDGEMENT {
+            scan.reply(self.acknowledged, 0.0);
+        }
+        if is_old_shelf && scan.setting(self.shelve) > 0.0 {
+            // Control pays for a shelf as it begins. Earlier releases saved nothing else of it.
+            if scan.setting(self.shelved) == 0.0 {
+                scan.reply(self.shelve, 0.0);
+            } else if taken > 0.0 {
+                scan.reply(self.shelve, taken);
             }
         }
     }
@@ -161,6 +184,9 @@ impl AlarmBlock {
             scan.reply(self.acknowledged, 0.0);
             scan.set(self.raised_at, scan.now);
         }
+        let awaits = scan.setting(self.acknowledged) < 0.5;
+        let taken = if awaits { Alarm::AWAITS_ACKNOWLEDGEMENT } else { scan.setting(self.shelve) };
+        scan.reply(self.taken, taken);
         if self.state(&scan.next.state) != self.state(scan.before) {
             scan.set(self.watched, self.when.value(scan).map(|value| value as f32));
         }

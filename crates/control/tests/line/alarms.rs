@@ -61,12 +61,14 @@ fn it_is_normal_only_once_it_has_both_cleared_and_been_acknowledged() {
 
 #[test]
 fn no_successor_raises_it_again_or_forgets_it() {
-    for succeed in [Rig::take_over, Rig::restart] {
+    // An order that its gateway has not carried out before it restarts is taken back.
+    for (succeed, seen_for_s) in [(Rig::take_over as fn(&mut Rig), 0.0), (Rig::restart, 0.1)] {
         let mut rig = Rig::new();
         after(&mut rig, 2.0, 510.0);
         succeed(&mut rig);
         assert_eq!(after(&mut rig, 10.0, 510.0), Unacknowledged);
         rig.set("R01-PAH204.ACKED", 1.0);
+        rig.run(seen_for_s);
         succeed(&mut rig);
         assert_eq!(after(&mut rig, 10.0, 495.0), Acknowledged);
         assert_eq!(history(&rig), [Unacknowledged, Acknowledged]);
@@ -228,24 +230,39 @@ fn a_shelving_that_control_never_saw_is_taken_back_by_an_approximate_start() {
 }
 
 #[test]
-fn so_is_an_acknowledgement_and_a_longer_shelf() {
-    let orders = [(0.0, "R01-PAH204.ACKED", 1.0), (1.0, "R01-PAH204.SHELVE", 24.0)];
-    baton_known::still_fails(
-        "late-acknowledgement-after-lost-state",
-        "[1.0, 24.0] were kept",
-        || {
-            let values = orders.map(|(shelf_h, point, value)| {
-                let mut rig = Rig::new();
-                rig.set("R01-PAH204.SHELVE", shelf_h);
-                after(&mut rig, 2.0, 510.0);
-                rig.set(point, value);
-                rig.restart();
-                after(&mut rig, 1.0, 510.0);
-                rig.get(point)
-            });
-            assert!(values[0] == 0.0 && values[1] <= 1.0, "{values:?} were kept");
-        },
-    );
+fn so_is_an_acknowledgement_or_another_length_for_a_shelf_but_none_that_it_carried_out() {
+    let orders = [
+        (0.0, "R01-PAH204.ACKED", 0.0, 1.0),
+        (1.0, "R01-PAH204.SHELVE", 1.0, 24.0),
+        (1.0, "R01-PAH204.SHELVE", 1.0, 0.5),
+    ];
+    for (shelf_h, point, old, new) in orders {
+        for (seen_for_s, kept) in [(0.0, old), (0.1, new)] {
+            let mut rig = Rig::new();
+            rig.set("R01-PAH204.SHELVE", shelf_h);
+            after(&mut rig, 2.0, 510.0);
+            rig.set(point, new);
+            rig.run(seen_for_s);
+            rig.restart();
+            after(&mut rig, 1.0, 510.0);
+            assert_eq!(rig.get(point), kept, "{point} = {new}, seen for {seen_for_s} s");
+        }
+    }
+}
+
+#[test]
+fn an_earlier_release_keeps_its_acknowledgements_and_shelves() {
+    const ALARM: &str = "alarms = [{ name = 'A', when = 'S1 > 40', text = 'High' }]";
+    for (point, state) in [("T-A.ACKED", Acknowledged), ("T-A.SHELVE", Shelved)] {
+        let mut earlier = Rig::unit(ALARM);
+        earlier.run(1.0);
+        earlier.set(point, 1.0);
+        earlier.run(1.0);
+        let mut upgraded = Rig::unit(ALARM);
+        upgraded.start_on_the_disks_of(&earlier, |name| name != "T-A.TAKEN");
+        upgraded.run(2.0);
+        assert_eq!(upgraded.panel().alarms()[0].state, state);
+    }
 }
 
 #[test]

@@ -36,6 +36,9 @@ pub struct Alarm {
     pub shelve: PointId,
     /// `.SHELVED`, written by control: how many of those hours are spent.
     pub shelved: PointId,
+    /// `.TAKEN`, written by control: what the orders that it has carried out come to. That is the
+    /// length of a shelf, [`Self::AWAITS_ACKNOWLEDGEMENT`], or 0. A shelved alarm awaits none.
+    pub taken: PointId,
 }
 
 impl Alarm {
@@ -43,6 +46,8 @@ impl Alarm {
     pub const MAX: usize = u16::MAX as usize;
     /// The longest that an alarm can be shelved, in hours.
     pub const LONGEST_SHELF_H: f64 = 24.0;
+    /// The value of `.TAKEN` until control has carried out an acknowledgement.
+    pub const AWAITS_ACKNOWLEDGEMENT: f64 = -1.0;
 
     /// What the journal knows it by, wherever it stands in the file: a hash of its tag, as a whole
     /// number of 53 bits.
@@ -51,8 +56,8 @@ impl Alarm {
     }
 
     /// Its own points.
-    pub fn points(&self) -> [PointId; 4] {
-        [self.active, self.acknowledged, self.shelve, self.shelved]
+    pub fn points(&self) -> [PointId; 5] {
+        [self.active, self.acknowledged, self.shelve, self.shelved, self.taken]
     }
 }
 

@@ -125,6 +125,7 @@ impl Resolver<'_> {
             acknowledged: self.own(&name, "ACKED"),
             shelve: self.own(&name, "SHELVE"),
             shelved: self.own(&name, "SHELVED"),
+            taken: self.own(&name, "TAKEN"),
             name,
         };
         self.line.alarms.push(alarm);

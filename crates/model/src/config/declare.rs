@@ -179,6 +179,7 @@ impl<'a, 'b> Block<'a, 'b> {
         self.written("ACKED", Scale::up_to(1), 1.0);
         self.written("SHELVE", hours, 0.0);
         self.written("SHELVED", hours, 0.0);
+        self.written("TAKEN", Scale { min: Alarm::AWAITS_ACKNOWLEDGEMENT, ..hours }, 0.0);
     }
 
     fn tuning(&mut self, suffix: &str, unit: &'a str, value: Option<Positive>) {

@@ -136,7 +136,7 @@ fn engineers_points(line: &Line) -> Vec<PointId> {
     let holds =
         holds.chain(line.motors.iter().flat_map(|it| [Some(it.held), Some(it.locked), it.on]));
     let holds = holds.flatten();
-    let alarms = line.alarms.iter().flat_map(|alarm| [alarm.active, alarm.shelved]);
+    let alarms = line.alarms.iter().flat_map(|alarm| [alarm.active, alarm.shelved, alarm.taken]);
     let journal = line.journal.iter().flat_map(|journal| journal.slots().flatten());
     let mut points: Vec<_> = tuning.chain(holds).chain(alarms).chain(journal).collect();
     points.sort_unstable();
