@@ -8,7 +8,12 @@
 calls for it to run.
 
 **Test.** `a_pump_in_automatic_that_is_found_off_trips`, `a_pump_whose_start_and_trip_were_never_saved_trips_at_its_first_reading`.
-`a_pump_keeps_its_sump_between_the_thresholds_through_takeovers` loses the state every second, and now requires that trip in just that case.
+`a_pump_keeps_its_sump_between_the_thresholds_through_takeovers` used to lose the state every second. It now keeps it, and allows no trip. Its twin
+loses it, and requires that trip in just that case.
 
 **Cost.** One more written point for each automatic motor, saved at each switch. An idle pump whose level reaches its threshold while the state is
-lost needs a reset. A trip of an idle pump that was never saved cannot be known, and is lost with the state.
+lost needs a reset.
+
+**Still open,** as `an-idle-pumps-unsaved-trip-is-lost`. If an idle pump's trip was never saved and its cause has gone, the saved points and the devices
+are just as they would be had it never tripped. So a start must treat both alike, and to trip both would leave every sump unpumped after each blackout.
+Only a gateway that kept trips on its own disk could tell them apart.

@@ -28,6 +28,21 @@ fn flood_the_sump(rig: &mut Rig, seconds: f64) {
 fn a_pump_keeps_its_sump_between_the_thresholds_through_takeovers() {
     let mut rig = Rig::new();
     let mut switches = Vec::new();
+    for second in 0..3_000 {
+        let before = rig.output("R01-P404");
+        [Rig::take_over, Rig::restart_gateways][second % 2](&mut rig);
+        rig.run(1.0);
+        if rig.output("R01-P404") != before {
+            switches.push((rig.get("R01-LT404") / 2.0).round() * 2.0);
+        }
+    }
+    assert_eq!(switches, [70.0, 20.0, 70.0, 20.0]);
+}
+
+#[test]
+fn so_it_does_through_lost_states_with_a_reset_whenever_it_is_found_off_and_called_for() {
+    let mut rig = Rig::new();
+    let mut switches = Vec::new();
     for _ in 0..3_000 {
         let before = rig.output("R01-P404");
         rig.restart();

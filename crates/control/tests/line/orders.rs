@@ -252,6 +252,21 @@ fn a_pump_whose_start_and_trip_were_never_saved_trips_at_its_first_reading() {
 }
 
 #[test]
+fn a_pump_that_tripped_while_idle_stays_tripped_though_that_was_never_saved() {
+    baton_known::still_fails("an-idle-pumps-unsaved-trip-is-lost", "it started", || {
+        let mut rig = Rig::unit(PUMP);
+        rig.loses_saves = true;
+        read_for(&mut rig, "T-S3", 90.0, 0.1);
+        read_for(&mut rig, "T-S3", 50.0, 1.0);
+        rig.loses_saves = false;
+        rig.restart();
+        rig.run(1.0);
+        read_for(&mut rig, "T-S1", 90.0, 1.0);
+        assert!(rig.output("T-M") == 0.0, "it started");
+    });
+}
+
+#[test]
 fn a_pump_that_was_idle_stays_in_automatic() {
     for come_back in RETURNS {
         let mut rig = Rig::unit(PUMP);
