@@ -130,6 +130,20 @@ fn a_majority_drives_a_gateway_that_returns_beside_a_dead_machine() {
 }
 
 #[test]
+fn a_majority_drives_a_lone_gateway_that_restarts_at_once_as_its_holder_dies() {
+    let mut story = with_gateways(1);
+    let absent = story.kill(&[story.owner()]);
+    story.restart(&[G1]);
+    story.wait(5_000);
+    baton_known::still_fails("a-gateway-stays-dark-beside-a-dead-copy", "it stays dark", || {
+        assert!(story.epoch_at(G1).is_some(), "it stays dark");
+    });
+    story.heal(absent);
+    story.within(4_000, |story| story.epoch_at(G1).is_some());
+    story.end();
+}
+
+#[test]
 fn an_epoch_does_not_fall_though_the_gateway_and_the_survivor_both_come_back_from_images() {
     baton_known::still_fails("a-token-is-forgotten-by-all", "went back to an older epoch", || {
         let (mut story, _) = after_a_token(1);
