@@ -7,6 +7,7 @@
 **Fix.** Each request gets an age (`opcua/src/lateness.rs`): from when its socket was last seen empty, and from the client's own timestamps. A write that is a second old, or older than its `TimeoutHint`, is answered `BadOutOfService`. A younger one tells the copy how much of that time is left, and the copy drops it if a majority has not reserved its version by then. The adapter now serves Write itself, so a connection that ends takes its HTTP requests with it.
 
 A second reading found that the time left was counted afresh after a TLS handshake with a frozen copy, so that a write of a client who waits 300 ms was made after 750. A copy now counts the longest that anything has lain in the connection since its last answer.
+It also found that a young write was made although its client had hung up, if other requests lay between the write and the end of the stream. The adapter now asks the kernel first.
 
 **Tried.** Nothing failed, but `TCP_INFO` was passed over: it dates only the last byte, and a hot-redundant client sends keep-alives behind its write.
 
@@ -14,5 +15,5 @@ A second reading found that the time left was counted afresh after a TLS handsha
 
 **Cost.** A write that waits a second in an overloaded adapter is refused, where it used to be made late, and so is one for which a majority takes that long to answer. A client whose clock steps back can be refused for two seconds. One new HTTP header, `baton-patience-ms`.
 
-**Still open.** `a-hasty-opc-ua-client-is-overwritten`. A client that gives up sends nothing, so its request is byte for byte that of one who still waits, and only `TimeoutHint` can tell them apart. Taking every client
+**Still open.** `a-hasty-opc-ua-client-is-overwritten`. A client that gives up and stays connected sends nothing, so its request is byte for byte that of one who still waits, and only `TimeoutHint` can tell them apart. Taking every client
 to wait less would refuse sound writes on a busy host, and still leave a quicker one exposed. A freeze of the adapter between its last look at the clock and its sending is not seen either, and has no test of its own.

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
 use opcua::types::StatusCode;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -55,6 +56,12 @@ impl Socket {
             sent.or(Err(CLOSED))?.or(Err(CLOSED))?;
         }
         Ok(())
+    }
+
+    /// Whether the peer has closed its end, even if some of its requests are still unread.
+    pub fn has_hung_up(&self) -> bool {
+        let mut ours = [PollFd::new(&self.stream, PollFlags::RDHUP)];
+        poll(&mut ours, Some(&Timespec::default())) == Ok(1)
     }
 
     /// Notes that nothing waits to be read, if that is so. A chunk is taken to be as old as the last look.

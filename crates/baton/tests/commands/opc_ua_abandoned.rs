@@ -14,6 +14,11 @@ fn a_write_given_up_at_a_briefly_frozen_adapter_is_not_made_even_if_a_keep_alive
 }
 
 #[test]
+fn a_write_whose_client_has_hung_up_is_not_made_however_young_it_is() {
+    play("hung_up");
+}
+
+#[test]
 fn a_write_given_up_while_the_adapter_waits_for_its_copy_is_not_made() {
     play("frozen_copy");
 }

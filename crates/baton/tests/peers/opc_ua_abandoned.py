@@ -25,6 +25,15 @@ async def fail_over(first, other, release, meanwhile=None):
     assert plant.value(other) == 22.0
 
 
+async def saves_another(session):
+    """One copy's writes are saved in order, so no earlier one can follow this."""
+
+    async def does():
+        return await outcome(point(session, "R01-RCP002").write_value(1.0)) == "Good"
+
+    await plant.eventually(does)
+
+
 async def frozen_adapter():
     first, reads = await connected("a"), []
 
@@ -34,6 +43,23 @@ async def frozen_adapter():
 
     order("pause", "a.opcua")
     await fail_over(first, "b", lambda: order("resume", "a.opcua"), keep_alive)
+
+
+async def hung_up():
+    """At once, with other requests behind the write, and at a server that wakes within the second."""
+    second = await connected("b")
+    for _ in range(5):
+        first = await connected("a")
+        order("pause", "a.opcua")
+        requests = [point(first).write_value(11.0), *(first.create_subscription(100, None) for _ in range(100))]
+        sent = asyncio.gather(*requests, return_exceptions=True)
+        await asyncio.sleep(0.1)
+        first.uaclient.protocol.transport.write_eof()
+        await point(second).write_value(22.0)
+        order("resume", "a.opcua")
+        await sent
+        await saves_another(await connected("a"))
+        assert plant.value("a") == 22.0
 
 
 async def frozen_copy():
@@ -83,12 +109,7 @@ async def copy_without_a_majority():
     await asyncio.sleep(PATIENCE)
     order("resume", "a", "b")
     assert await old in ("BadTimeout", "BadOutOfService")
-
-    async def saves_another():
-        return await outcome(point(session, "R01-RCP002").write_value(1.0)) == "Good"
-
-    # One copy's writes are saved in order.
-    await plant.eventually(saves_another)
+    await saves_another(session)
     assert plant.value("c") == before != 11.0
 
 

@@ -14,6 +14,7 @@ use super::{Caller, Connection};
 use crate::handshake::{self, Ask};
 use crate::library::Library;
 use crate::sessions::Session;
+use crate::socket::CLOSED;
 use crate::subscriptions::{NewItems, Subscriptions};
 use crate::transport::chunk::Message;
 use crate::transport::{Result, messages, require};
@@ -124,6 +125,7 @@ impl Connection<'_> {
             RequestMessage::Write(request) => {
                 let user = self.use_session(&request.request_header).await?.user;
                 let user = user.ok_or(StatusCode::BadUserAccessDenied)?;
+                require(!self.client.has_hung_up(), CLOSED)?;
                 let (nodes, from, since) = (services.nodes.clone(), self.place.from, raw.sent);
                 self.writes.spawn(async move {
                     let writer = Writer { user: &user, from, since };
