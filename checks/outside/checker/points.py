@@ -15,12 +15,12 @@ NO_EFFECT = ("catching up", "nothing has changed", "nothing was changed")
 
 
 class Saved:
-    """For each point, the highest version that had been confirmed as saved before a given time."""
+    """For each point, the highest version that had been confirmed as saved before a given time. With 202 among the `codes`, a survivor's count too."""
 
-    def __init__(self, record):
+    def __init__(self, record, codes=(200,)):
         confirmations = defaultdict(list)
-        for write in record.answered("write"):
-            for point, version in write.answer["versions"].items():
+        for write in (write for write in record.all("write") if write.code in codes):
+            for point, version in write.answer.get("versions", {}).items():
                 confirmations[point].append((write.ended, version))
         self._points = {}
         for point, pairs in confirmations.items():
@@ -49,20 +49,28 @@ def returning_copy_has_saved_writes(record, tally):
     tally.exercised = len(lives)
 
 
-def shown_before(record, write, point, since):
-    reads = (read for read in record.answered("read") if read.copy == write.copy and since < read.begun and read.ended < write.begun)
-    return max((read.points[point][1] or "" for read in reads if point in read.points and read.state == "survivor"), default="")
+def known_to_survivor(record, write, point):
+    """The highest version that the write's copy had shown, or taken as a survivor, since its disk was last spoiled."""
+    spoiling = record.last_spoiling(write.copy, write.begun)
+    since = spoiling.t if spoiling else 0
+
+    def earlier(kind, code):
+        return (c for c in record.all(kind) if (c.copy, c.code) == (write.copy, code) and since < c.begun and c.ended < write.begun)
+
+    shown = (read.points[point][1] for read in earlier("read", 200) if point in read.points)
+    taken = (own.answer.get("versions", {}).get(point) for own in earlier("write", 202))
+    return max(filter(None, [*shown, *taken]), default="")
 
 
 @promise("P3 A write begun after another was saved is later", "such pairs")
 def order_follows_time(record, tally):
-    saved, writes = Saved(record), {write.value: write for write in record.all("write")}
+    """A majority's write follows a survivor's too. A survivor's need only follow what the survivor had."""
+    taken, writes = Saved(record, codes=(200, 202)), {write.value: write for write in record.all("write")}
     for (point, value), version in versions_seen(record).items():
         if write := writes.get(value):
-            # A survivor's write need only follow what the survivor has shown under its token.
-            tokens = [g.begun for g in record.all("grant") if g.survivor == write.copy and g.begun < write.ended]
-            was_alone = write.code in (202, None) and tokens
-            if earlier := shown_before(record, write, point, tokens[-1]) if was_alone else saved.before(point, write.begun):
+            had_token = any(g.survivor == write.copy and g.begun < write.ended for g in record.all("grant"))
+            was_alone = write.code in (202, None) and had_token
+            if earlier := known_to_survivor(record, write, point) if was_alone else taken.before(point, write.begun):
                 tally.exercised += 1
                 tally.require(version > earlier, write.ended, lambda: f"{point}={value} got {version} after {earlier}")
 
