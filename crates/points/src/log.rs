@@ -111,6 +111,11 @@ impl Log {
         self.synced_label.reseeds.heard
     }
 
+    /// Whether that is the latest that we have heard of.
+    pub fn has_synced_reseed(&self) -> bool {
+        self.synced_reseed() == self.label.reseeds.heard
+    }
+
     /// Raises the ceiling well before a counter reaches it.
     pub fn keep_ceiling_above(&mut self, counter: u64) {
         if counter + CEILING_LEAD / 2 > self.label.counter_ceiling {

@@ -219,7 +219,7 @@ impl Answers<'_> {
         let latest = cx.log.label.reseeds.heard;
         let sources = cx.others().filter_map(|peer| pulls.merged_from(peer, survey));
         let have_heard = sources.filter(|source| source.synced_reseed == latest);
-        cx.log.synced_reseed() == latest && cx.is_majority(have_heard.count(), true)
+        cx.log.has_synced_reseed() && cx.is_majority(have_heard.count(), true)
     }
 
     /// Whether most disks look sound, ours among them, and some copies are absent.

@@ -147,7 +147,9 @@ impl Held {
     pub fn announce_if_saved(&self, cx: &mut Context, holder: Option<CopyId>) -> bool {
         let Self { synced, save, ticket, ref batch, .. } = *self;
         let synced = synced.unwrap_or_default();
-        if !cx.is_majority(synced.len(), cx.log.has_synced(save)) {
+        // A disk that has yet to hear of a reseed may have its values dropped.
+        let we_count = cx.log.has_synced(save) && cx.log.has_synced_reseed();
+        if !cx.is_majority(synced.len(), we_count) {
             return false;
         }
         for peer in cx.others() {

@@ -1,5 +1,6 @@
 use super::*;
 use crate::Written;
+use crate::replica::reseeds;
 use crate::replica::tickets::Asker;
 
 /// Proposes a client's write of 7 to B.
@@ -42,6 +43,18 @@ fn an_acknowledgement_counts_only_in_its_round() {
     sync(&mut cx);
     assert!(!is_saved(&mut cx, &mut state, version));
     assert!(state.pending.take_synced(&mut cx, B, 1, version));
+    assert!(is_saved(&mut cx, &mut state, version));
+}
+
+#[test]
+fn our_own_disk_counts_only_once_it_has_heard_of_the_latest_reseed() {
+    let (mut cx, mut state) = serving();
+    let version = propose(&mut cx, &mut state);
+    sync(&mut cx);
+    reseeds::learn(&mut cx, &mut state.values, Reseeds { heard: 1, done: 0 });
+    assert!(state.pending.take_synced(&mut cx, B, 0, version));
+    assert!(!is_saved(&mut cx, &mut state, version), "our next life would drop it");
+    sync(&mut cx);
     assert!(is_saved(&mut cx, &mut state, version));
 }
 
