@@ -138,6 +138,11 @@ impl Log {
         self.in_flight.is_some() && self.ticks_since_save > STALLED_TICKS
     }
 
+    /// Whether the disk neither fails nor hangs.
+    pub fn seems_to_work(&self) -> bool {
+        self.error.is_none() && !self.is_stalled()
+    }
+
     /// Whether something waits for a save that has not begun.
     pub fn is_dirty(&self) -> bool {
         self.dirty

@@ -82,6 +82,7 @@ async fn holders(State(service): State<Service>) -> Json<Vec<Tenure>> {
     responses((status = OK, body = Alarms, description = "The alarms.")),
 )]
 async fn alarms(State(service): State<Service>) -> Result<Response, Problem> {
+    service.await_own_disk().await;
     let alarms = service.alarms()?;
     Ok(Json(alarms).into_response())
 }
@@ -105,6 +106,7 @@ async fn faceplates(
     selection: Result<Query<Selection>, QueryRejection>,
 ) -> Result<Response, Problem> {
     let selection = selection.map_err(|error| Problem::new(error.status(), error.body_text()))?;
+    service.await_own_disk().await;
     let plates = service.faceplates(&selection.prefix)?;
     Ok(Json(plates).into_response())
 }

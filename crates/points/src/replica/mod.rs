@@ -344,8 +344,7 @@ impl Replica {
 
     /// Whether a reader does well to wait for this save: it has yet to end, and the disk seems to work.
     pub fn is_saving(&self, save: SaveNumber) -> bool {
-        let log = &self.cx.log;
-        !log.has_synced(save) && log.error().is_none() && !log.is_stalled()
+        !self.cx.log.has_synced(save) && self.cx.log.seems_to_work()
     }
 
     /// Reads points, all at one moment. An id that the catalog lacks has no value.

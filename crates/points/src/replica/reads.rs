@@ -2,7 +2,8 @@
 //!
 //! A `value` is given only if it is saved, and only by a life that has caught up. So every later life
 //! finds it at a majority before it gives any, and no read goes backward whatever befalls our own disk.
-//! It also [waits for our own disk](super::unsynced). A survivor may meet neither condition. What it has goes in other fields, which promise nothing.
+//! A survivor may meet neither condition. What it has goes in other fields, and is no older than what
+//! it has shown if its disk is sound, because a value also [waits for our own disk](super::unsynced).
 
 use std::time::Duration;
 
@@ -60,13 +61,20 @@ impl Reader<'_> {
             (self.written_age, self.values.registers().get(register));
         let mut unsaved = self.values.unsaved().value_of(register).map(|(_, unsaved)| unsaved);
         let saved = if self.cx.is_caught_up() {
-            if let Some(before) = self.values.unsynced.before(register) {
+            let before = self.values.unsynced.before(register);
+            if let Some(before) = before {
                 Before { version, value, .. } = before;
                 (age, unsaved) =
                     (age.max(now.local - before.current_at), unsaved.or(before.unsaved));
             }
-            let quality =
-                if self.cx.is_surviving() { Quality::Unconfirmed } else { self.best_at(age) };
+            let quality = if self.cx.is_surviving() {
+                Quality::Unconfirmed
+            } else if before.is_some() && !self.cx.log.seems_to_work() {
+                // The reader has not waited for the newer value, which it may have just saved itself.
+                Quality::Stale
+            } else {
+                self.best_at(age)
+            };
             Reading { value: Some(value), version: Some(version), quality, ..Reading::NONE }
         } else {
             Reading { last_known: Some(value), quality: Quality::Stale, ..Reading::NONE }

@@ -191,15 +191,20 @@ fn only_a_token_that_says_so_lets_empty_copies_reseed() {
 #[test]
 fn a_copy_whose_disk_hangs_shows_nothing_that_it_would_lack_as_a_survivor() {
     let mut story = Story::serving(small(3));
+    let kept = story.save(A);
+    story.wait(200);
     let hung = story.inject(Fault::DiskStall(C));
     story.save(A);
     story.wait(5);
-    let (shown, _) = story.shown(C);
+    assert_eq!(story.shown(C).0, kept);
+    story.wait(1_000);
+    assert_eq!(story.shown(C), (kept, Quality::Stale));
+    assert_eq!(story.read(C, story.recipe(1)).unwrap().quality, Quality::Good);
     story.blackout();
     story.heal(hung);
     story.start(&[C, G1, G2]);
     story.survive(C, false);
     let reading = story.read(C, story.recipe(0)).unwrap();
-    assert!(reading.value.is_none() && reading.last_known >= Some(shown), "{reading:?}");
+    assert_eq!((reading.value, reading.last_known), (None, Some(kept)));
     story.end();
 }

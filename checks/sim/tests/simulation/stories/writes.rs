@@ -90,6 +90,15 @@ fn nothing_is_saved_or_shown_while_most_disks_fail_and_writes_resume_with_them()
 }
 
 #[test]
+fn a_client_that_saves_through_a_full_disk_is_not_told_that_the_value_it_replaced_is_good() {
+    let mut story = Story::serving(small(3));
+    story.inject(Fault::DiskFull(A));
+    story.save(A);
+    assert_eq!(story.shown(A), (0.0, Quality::Stale));
+    story.end();
+}
+
+#[test]
 fn a_write_waits_for_a_sync_and_not_merely_for_a_copy() {
     let mut story = Story::serving(small(3));
     story.inject(Fault::DiskStall(B));

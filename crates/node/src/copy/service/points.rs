@@ -46,7 +46,7 @@ impl Service {
     }
 
     /// A value is shown only once this copy's disk has it. A client that has just saved one expects to see it.
-    async fn await_own_disk(&self) {
+    pub async fn await_own_disk(&self) {
         let Some(save) = self.look(|thread, _| thread.replica.save_to_show()) else { return };
         let began = Instant::now();
         while self.look(|thread, _| thread.replica.is_saving(save))
