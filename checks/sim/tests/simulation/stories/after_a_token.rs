@@ -1,7 +1,8 @@
 //! Where a survivor's writes, and those that a reseed gave up, stand against later ones.
 
+use baton_known::still_fails;
 use baton_model::Restart;
-use baton_points::{Event, Standing};
+use baton_points::{Event, Request, Standing};
 
 use super::clients::*;
 use super::*;
@@ -40,6 +41,15 @@ impl Story {
             story.restart(&[G1, G2]);
         });
         self.reseed_from_c();
+    }
+
+    /// After a blackout, from A.
+    fn reseed_without_c(&mut self) {
+        self.start(&[A, B, G1, G2]);
+        self.wait(2_000);
+        self.survive(A, true);
+        self.expect(B, Standing::Serving);
+        self.within(10_000, |story| !story.status(A).surviving);
     }
 
     fn reseed_from_c(&mut self) {
@@ -178,4 +188,103 @@ fn a_reseeding_token_that_no_majority_hears_of_gives_nothing_up() {
     let saved = story.save(A);
     story.reconnect();
     story.end_with_all_on(saved);
+}
+
+#[test]
+fn a_write_saved_while_a_copy_returns_is_kept_however_far_the_reseed_had_come() {
+    for (copies, after_ms) in
+        [3, 4, 5].into_iter().flat_map(|n| [0, 3, 100, 2_000].map(|ms| (n, ms)))
+    {
+        let mut story = line(copies, Restart::Strict);
+        let all = story.copies();
+        let (away, rest) = all.split_at((all.len() - 1) / 2);
+        let (seed, lost) = (rest[0], &rest[1..]);
+        story.part(&[seed], &[away, lost].concat());
+        story.save(A);
+        story.inject_at(lost, Fault::PowerCut);
+        lost.iter().for_each(|&node| story.world.damage(node, Damage::Empty));
+        story.reconnect();
+        story.part(away, &[rest, &[G1, G2]].concat());
+        story.start_all();
+        story.survive(seed, true);
+        story.wait(after_ms);
+        story.reconnect();
+        let saved = (0..100).find_map(|_| {
+            let (value, answer) = story.write(A, &[story.recipe(0)]);
+            story.wait(30);
+            answer.is_ok_and(|written| written.saved).then_some(value)
+        });
+        story.end_with_all_on(saved.expect("no write was saved"));
+    }
+}
+
+#[test]
+fn a_second_reseed_from_the_copy_that_missed_the_first_costs_no_later_write() {
+    let mut story = line(3, Restart::Strict);
+    story.reseed_from_c_while_a_is_down();
+    story.save(C);
+    story.blackout();
+    story.world.damage(B, Damage::Empty);
+    story.reseed_without_c();
+    let saved = story.save(A);
+    story.start_all();
+    story.end_with_all_on(saved);
+}
+
+#[test]
+fn a_reseed_that_is_only_begun_at_the_copy_that_missed_the_first_costs_no_write() {
+    let mut story = line(3, Restart::Strict);
+    story.reseed_from_c_while_a_is_down();
+    let saved = story.save(C);
+    story.part(&[B, C], &[A, G1, G2]);
+    story.start(&[A]);
+    story.survive(A, true);
+    story.wait(2_000);
+    story.reconnect();
+    story.end_with_all_on(saved);
+}
+
+#[test]
+fn a_second_survivors_write_replaces_the_firsts_even_if_it_has_missed_a_saved_one() {
+    still_fails("a-second-survivor-can-lose-to-the-first", "the earlier write has won", || {
+        let mut story = line(3, Restart::Strict);
+        story.part(&[B], &[A, C]);
+        story.save(C);
+        story.inject(Fault::PowerCut(A));
+        story.survive(C, false);
+        let earlier = story.write_as_survivor(C);
+        story.inject(Fault::PowerCut(C));
+        story.restart(&[G1, G2]);
+        story.wait(4_000);
+        story.survive(B, false);
+        let later = story.write_as_survivor(B);
+        story.reconnect();
+        story.start_all();
+        story.wait(10_000);
+        assert_ne!(story.shown(B).0, earlier, "the earlier write has won");
+        story.end_with_all_on(later);
+    });
+}
+
+#[test]
+fn a_reseed_that_a_thief_made_up_does_not_outrank_a_later_one_from_an_empty_disk() {
+    still_fails("a-thiefs-reseed-outranks-a-later-one", "a saved write is gone", || {
+        let mut story = line(3, Restart::Strict);
+        story.inject(Fault::PowerCut(C));
+        let made_up = Request::Survive { epoch: Epoch::of_token(1_000, copy(A)), reseed: true };
+        story.world.slip_in_request(copy(A), made_up);
+        story.restart(&[B]);
+        story.expect(B, Standing::Serving);
+        story.blackout();
+        story.start_all();
+        story.expect_all(Standing::Serving);
+
+        story.blackout();
+        [A, B].into_iter().for_each(|node| story.world.damage(node, Damage::Empty));
+        story.reseed_without_c();
+        let saved = story.save(A);
+        story.start_all();
+        story.wait(10_000);
+        assert_eq!(story.shown(A).0, saved, "a saved write is gone");
+    });
 }
