@@ -3,8 +3,9 @@
 //! Every message says which reseed its sender has heard of, and which it knows to be done. One is done
 //! only when a majority's disks have heard of it. Any write that is saved after that is saved by copies
 //! that have heard, and any before is among what the reseed merged, unless its disks were lost.
-//! So a copy that first hears of a reseed when it is done holds nothing that is still owed. It drops its
-//! values and catches up, and until then nothing that it says is taken.
+//! So a copy that first hears of a reseed when it is done holds no saved write that is still owed. It drops
+//! its values, but for those that it has since taken as a survivor, and catches up. Until then nothing that
+//! it says is taken.
 
 use baton_model::{Epoch, SanityLimit};
 

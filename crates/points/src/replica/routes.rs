@@ -84,8 +84,7 @@ impl Replica {
         if self.catch_up.start_over(&mut self.cx, &self.pulls) {
             self.follow_standing();
         }
-        self.survivor.give_up_writes();
-        self.state.give_up_values(&mut self.cx);
+        self.survivor.give_up_writes(&mut self.cx, &mut self.state);
     }
 
     /// Every acknowledgement, promise and vote must be given again.

@@ -47,6 +47,11 @@ pub(super) struct Token {
     generation: u32,
 }
 
+/// How far into a gap the writes under a token of this generation begin.
+fn first_place(generation: u32) -> u64 {
+    (u64::from(generation) * ROOM_FOR_A_TOKEN).min(COUNTER_STEP / 2)
+}
+
 impl Survivor {
     pub fn begin(&self, cx: &mut Context, state: &mut State, epoch: Epoch, reseed: bool) {
         cx.token = Some(Token { reseed, generation: epoch.generation() });
@@ -61,8 +66,16 @@ impl Survivor {
         self.in_use.clear();
     }
 
-    pub fn give_up_writes(&mut self) {
-        self.syncing.clear();
+    /// Drops the writes from before a reseed that we missed. A survivor under a later token may have known
+    /// nothing of it, if only because its disk was lost, and what that took is still owed.
+    pub fn give_up_writes(&mut self, cx: &mut Context, state: &mut State) {
+        let least = first_place(cx.log.label.reseeds.done + 1);
+        let is_later = |batch: &Batch| batch.version.major % COUNTER_STEP >= least;
+        self.syncing.retain(|(.., batch)| is_later(batch));
+        let owed: Vec<_> =
+            state.values.unsaved().batches().filter(|it| is_later(it)).cloned().collect();
+        state.give_up_values(cx);
+        owed.into_iter().for_each(|batch| state.show_unsaved(cx, batch, false));
     }
 
     pub fn note_in_use(&mut self, settings: Vec<(PointId, Setting)>) {
@@ -96,8 +109,7 @@ impl Survivor {
         if self.batches(values).map(Batch::weight).sum::<usize>() > MAX_WEIGHT {
             return Err(Error::Busy);
         }
-        let generation = cx.token.map_or(0, |token| token.generation.into());
-        let least = (generation * ROOM_FOR_A_TOKEN).min(COUNTER_STEP / 2);
+        let least = first_place(cx.token.map_or(0, |token| token.generation));
         let version = values.next_version_in_gap(cx, least).ok_or(Error::SurvivorIsFull)?;
         let ticket = cx.tickets.issue(cx.now.local, Asker::Writer)?;
         let batch = Batch { version, values: written };

@@ -180,6 +180,45 @@ fn nor_with_a_backup_from_before_the_reseed() {
 }
 
 #[test]
+fn nor_with_an_earlier_survivor() {
+    let mut story = line(3, Restart::Strict);
+    story.part(&[A], &[B, C]);
+    story.part(&[B], &[C]);
+    story.survive(A, false);
+    story.write_as_survivor(A);
+    story.blackout();
+    story.world.damage(B, Damage::Empty);
+    story.reconnect();
+    story.start(&[B, C, G1, G2]);
+    story.reseed_from_c();
+    story.start_all();
+    story.end_with_all_on(0.0);
+}
+
+#[test]
+fn a_later_survivor_keeps_its_writes_although_its_disk_knew_nothing_of_the_reseed() {
+    for (has_lost_its_disk, restarts) in [(false, false), (true, false), (true, true)] {
+        let mut story = line(3, Restart::Strict);
+        story.reseed_from_c_while_a_is_down();
+        if has_lost_its_disk {
+            story.start_all();
+            story.expect(A, Standing::Serving);
+            story.inject(Fault::PowerCut(A));
+            story.world.damage(A, Damage::Empty);
+        }
+        story.part(&[B, C], &[A, G1, G2]);
+        story.start(&[A]);
+        story.survive(A, false);
+        let unsaved = story.write_as_survivor(A);
+        if restarts {
+            story.restart(&[A]);
+        }
+        story.reconnect();
+        story.end_with_all_on(unsaved);
+    }
+}
+
+#[test]
 fn a_reseeding_token_that_no_majority_hears_of_gives_nothing_up() {
     let mut story = line(3, Restart::Strict);
     story.part(&[A, B], &[C, G1, G2]);
