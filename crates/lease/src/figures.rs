@@ -72,6 +72,13 @@ pub const UNCORROBORATED_COMPLAINTS: u32 = 6;
 /// Any longer, and a takeover that then waits out a lease would miss its 2 s.
 pub const LONE_LINK_CYCLES: u32 = 7;
 
+/// So many complaints count only if they are nearly a timeout apart, by the slowest gateway's. One that
+/// has yet to learn that the network has slowed complains faster, and so does one that a sibling has
+/// made ask just before its scan. A slow network has no time to spare, so a cycle always does.
+pub fn least_span(complaints: u32, timeout: Duration, cycle: Duration) -> Duration {
+    (timeout * complaints.saturating_sub(1) * 9 / 10).min(detection_cycle(cycle))
+}
+
 /// Where a takeover waits out the lease, a mistaken one costs cycles and haste gains nothing.
 pub fn patience_when_waiting(timing: &Timing) -> Duration {
     timing.lease / 5

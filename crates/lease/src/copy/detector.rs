@@ -283,9 +283,11 @@ impl Detector {
         if suspect.is_token() {
             return Some(Suspicion::proven(suspect, reach, Cause::MajorityReturned));
         }
+        let least = figures::least_span(enough, self.response_timeout(now), self.timing.cycle)
+            .max(self.queued);
         let unserved_for = |span: Duration| {
             self.those(now, |heard| {
-                heard.complaints >= enough && heard.complained_for() >= span.max(self.queued)
+                heard.complaints >= enough && heard.complained_for() >= span.max(least)
             })
         };
         let unserved = unserved_for(match self.takeover {

@@ -169,3 +169,30 @@ fn a_token_beyond_the_sanity_limit_never_reaches_the_ceiling() {
     let token = terms.sign(|text| Seal(Signer::Arbiter).sign(text));
     assert_eq!(copy.elector.handle_token(copy.now, token), Err(TokenError::Malformed));
 }
+
+#[test]
+fn complaints_count_only_if_they_are_as_far_apart_as_the_slowest_gateway_expects_answers() {
+    let stands_after_complaints_every = |interval: u64| {
+        let mut copy = Copy::voting(Some(Epoch::NONE));
+        for number in 1..=6 {
+            let millis = 1_500 + interval * u64::from(number);
+            copy.now = at(millis);
+            for (gateway, timeout) in [(G1, 16), (G2, 40)] {
+                let report = Report {
+                    quote: Quote { gateway, ..quote(THEIRS, millis, epoch(5, C)) },
+                    ready: true,
+                    complaint: Some(Complaint { outage: 1, number }),
+                    response_timeout: ms(timeout),
+                    ..Gate::new(&line(), gateway, THEIRS, None, seal_of(gateway), at(0))
+                        .report(at(0).local)
+                };
+                copy.elector.handle_report(copy.now, gateway, report);
+            }
+        }
+        copy.elector.handle_timeout(copy.now);
+        std::iter::from_fn(|| copy.elector.poll_effect())
+            .any(|effect| matches!(effect, Effect::Send(_, Message::PreVote(_))))
+    };
+    assert!(stands_after_complaints_every(40));
+    assert!(!stands_after_complaints_every(16));
+}
