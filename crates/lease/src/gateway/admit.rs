@@ -78,6 +78,9 @@ impl Gate {
             return Err(Rejection::Unsettled);
         }
         if self.token_stands(now, lease) {
+            // The wait is ours, and complaints would only bring a new holder, who begins it again.
+            self.owes_news |= self.pulse.relieve(false);
+            self.schedule(now);
             return Err(Rejection::TokenStands);
         }
         // The lease is good even if the command that brought it is too late to obey.

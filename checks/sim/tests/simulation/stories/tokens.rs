@@ -37,6 +37,27 @@ fn a_majority_that_returns_to_one_gateway_waits_until_the_survivor_has_lost_the_
     ends_with_the_majority_at_g1(story);
 }
 
+/// The wait is timed by one copy's leases, so each new holder would begin it again.
+#[test]
+fn a_gateway_that_waits_out_its_co_signature_does_not_have_the_holder_replaced() {
+    let mut story = Story::driven(Setup { copies: 5, ..Setup::default() });
+    let away = story.part(&[A, B, D, E], &[C, G1, G2]);
+    story.wait(2_000);
+    let token = story.token_for(C, MINUTE);
+    story.world.present(copy(C), token);
+    story.wait(500);
+    assert_eq!(story.holder_at(G1), Some(C));
+    story.kill(&[C, G2]);
+    story.heal(away);
+    let dark = story.darkest_of(&[G1]);
+    assert!(
+        story.elections() == 1 && dark < ms(2_000),
+        "{} elections, {dark:?}",
+        story.elections()
+    );
+    story.end();
+}
+
 #[test]
 fn a_gateway_that_restarts_still_waits_out_its_co_signature() {
     let (mut story, away) = survival(MINUTE);
