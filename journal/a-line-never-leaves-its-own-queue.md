@@ -10,7 +10,7 @@ repeats four times and not ten, and a copy that nothing answers backs off. Compl
 
 **Test.** `a_line_in_which_nothing_fails_does_not_fill_its_own_queue`. The link's sudden arrival stopped its lines for 2.6 to 3.0 s, and now for 0.3 to 0.7.
 
-**Cost.** The protocol's version is 7, since a scan carries the round trip. When a quiet network turns congested all at once, about 2.4% of lines change hands needlessly, where 0.6% did: until its first loss, such a network looks like a queue.
+**Cost.** The protocol's version is 7, since a scan carries the round trip. It also brought [needless takeovers](congestion-sets-in-and-the-line-moves.md) and [later displays](a-lost-page-is-sent-again-late.md), since mended.
 One story's set-up may now take 15 s and not 5 to fill a stopped link's queue, because the line sends so much less into it. What it asserts is unchanged.
 
 **Tried.** With the measured round trips alone, the link's arrival still stopped output for 2.0 to 2.5 s: the first 300 ms of blind repeats fill the queue. Letting each gateway's own word hold back its commands

@@ -21,9 +21,11 @@ const OUTAGE: Duration = Duration::from_secs(1);
 /// a cycle or a tick. Whatever more they take counts toward the page's age.
 const USUAL_ROUND_TRIP: Duration = Duration::from_millis(400);
 
-/// For how many receipts a loss is remembered. They pay half while more than one loss is, which at
-/// 10% loss leaves about what the usual changes take, and at 1% is hardly felt.
+/// Each loss adds this much to a memory of losses, which each receipt lessens by one.
 const LOSS_MEMORY: u8 = 5;
+/// Receipts pay half while it is above this. At 10% loss that leaves about what the usual changes
+/// take. At 1% it takes two losses within half a second, and is hardly felt.
+const HEAVY_LOSS: u8 = 7;
 
 /// So many losses make a network lossy. Pages that only overtake one another seldom seem to be so many.
 const LOSSY: u8 = 3;
@@ -174,7 +176,7 @@ impl Mirror {
         }
         runs.truncate(MOST_RUNS);
         runs.sort_by_key(|run| run.blocks.start);
-        let pays_half = self.loss_memory > LOSS_MEMORY;
+        let pays_half = self.loss_memory > HEAVY_LOSS;
         self.loss_memory = self.loss_memory.saturating_sub(u8::from(is_due));
         let question = is_filling.then_some(self.asked.0);
         let sent_ms = (now - self.started).as_millis() as u64;

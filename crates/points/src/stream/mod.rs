@@ -54,7 +54,14 @@ pub(crate) struct Receipt {
 impl Receipt {
     /// Whether it is for the origin, from a copy that lacks no block and is not losing pages.
     fn is_routine(&self) -> bool {
-        !self.relayed && self.question.is_none() && !self.pays_half
+        !self.relayed && self.question.is_none() && !self.pays_half && !self.shows_a_hole()
+    }
+
+    /// A queue delays all blocks alike, and a receipt may fall in the middle of a turn. Any block
+    /// that is further behind the others than that has lost a page, or is still owed one.
+    fn shows_a_hole(&self) -> bool {
+        let freshest = self.runs.iter().map(|run| run.mark.tick).max().unwrap_or_default();
+        self.runs.iter().any(|run| freshest - run.mark.tick > 1)
     }
 
     fn stalest(&self) -> Option<Mark> {

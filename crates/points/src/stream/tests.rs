@@ -60,3 +60,30 @@ fn a_page_of_any_span_brings_a_table_level_and_knows_its_size() {
     }
     assert!(newest.tick > u32::MAX.into());
 }
+
+#[test]
+fn a_block_that_a_receipt_shows_to_lag_is_sent_again_at_the_next_turn() {
+    let (now, mark) = (LocalTime::default(), |tick| Mark { era: 1, tick });
+    let receipt = |first, rest| Receipt {
+        runs: vec![
+            Run { blocks: 0..1, mark: mark(first) },
+            Run { blocks: 1..BLOCKS, mark: mark(rest) },
+        ],
+        ..Receipt::default()
+    };
+    let [mut origin, mut ours] = [(); 2].map(|()| Table::new(0..POINTS));
+    origin.record(now, mark(2), &Vec::from_iter((0..POINTS).map(|id| (PointId(id), 0.0))));
+    ours.apply(now, &origin.page(now, 0..1, Mark::default(), usize::MAX), false);
+    origin.record(now, mark(3), &[(PointId(0), 1.0)]);
+    origin.record(now, mark(9), &[]);
+    let mut carousel = Carousel::new(0, 100_000, RECEIPT_PERIOD);
+    carousel.take_receipt(now, &origin, receipt(1, 1));
+    carousel.turn(now, &origin);
+
+    carousel.take_receipt(now, &origin, receipt(2, 9));
+    for part in carousel.turn(now, &origin) {
+        let crate::message::Part::Page { delivery, .. } = part else { unreachable!() };
+        ours.apply(now, &delivery.page, false);
+    }
+    assert_eq!(ours.get(now, PointId(0)).unwrap().value, 1.0);
+}
