@@ -402,7 +402,11 @@ impl<'a> Chance<'a> {
     fn has_majority_for(&self, gateway: &Name) -> bool {
         let Run { copies, gateways, .. } = self.run;
         // A gateway that no possible holder reaches is as good as dead, and the others must carry on.
-        let could_drive = |g: &Name, c: &Name| self.are_linked(c, g) && self.could_be_elected(c);
+        // One that is still driven at the end has a holder, perhaps through a link that came back.
+        let is_driven = |g: &Name| self.has_obeyed(g, self.until - LIMIT / 10, self.until);
+        let could_drive = |g: &Name, c: &Name| {
+            self.are_linked(c, g) && (self.could_be_elected(c) || is_driven(g))
+        };
         let is_needed = |g: &&Name| *g == gateway || copies.iter().any(|c| could_drive(g, c));
         let is_able = |copy: &&Name| {
             self.is_fit(copy)

@@ -271,6 +271,15 @@ fn a_gateway_that_only_a_minority_reaches_excuses_no_gap_at_the_others() {
 }
 
 #[test]
+fn no_takeover_is_owed_that_would_leave_dark_a_gateway_that_is_being_driven() {
+    let mut story = Story::watched(9000);
+    story.drive("a", 1, 0..1000).drive_at("g1", "a", 1, 1000..3300);
+    story.cut(1000..9000, &["a"], &["g2"]).cut(1000..3300, &["b", "c"], &["g1"]);
+    story.cut(1000..1400, &["a"], &["b", "c"]);
+    story.drive("b", 2, 3300..9000).keeps(G4);
+}
+
+#[test]
 fn a_starting_gateway_of_three_is_owed_output_once_it_reaches_a_sibling_or_every_copy() {
     let never_driven = |absent: &[&str], cut_off: &[&str]| {
         let mut story = Story::watched(9000);
