@@ -118,6 +118,11 @@ Those that are still open are in the README's known issues.
 - [A worse claimant holds up a better one](a-worse-claimant-holds-up-a-better-one.md)
 - [A standby whose disk hangs stops voting](a-standby-whose-disk-hangs-stops-voting.md)
 - [A recipe or a restart fills a deep queue](a-burst-fills-a-deep-queue.md)
+- [A spell of loss after a lease is waited out makes output late](loss-after-a-waited-lease.md)
+- [A standby with a half-working link makes a takeover late on a bad network](a-half-working-link-under-congestion.md)
+- [The line changes hands again and again while a token stands](the-line-changes-hands-while-a-token-stands.md)
+- [Congestion sets in, and the line moves needlessly](congestion-sets-in-and-the-line-moves.md)
+- [A lost page of sensors is sent again late](a-lost-page-is-sent-again-late.md)
 
 ## An answer is wrong
 

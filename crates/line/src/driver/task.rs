@@ -17,8 +17,8 @@ use crate::{Command, Computed, Scan, StateId, Trace};
 
 /// A holder that has had nothing to compute from for this many scans falls silent, so that another copy may try.
 const MOST_HOLDS: u32 = 15;
-/// Or for so many, if what it lacks is a state that a quiet network should have brought at once.
-const MOST_QUIET_HOLDS: u32 = 3;
+/// Or for so many, if what it lacks is a state that a network which is not slow should have brought by then.
+const MOST_HOLDS_FOR_A_STATE: u32 = 3;
 
 /// A gateway that has obeyed none of an epoch's first so many commands is deaf, and not unlucky. They
 /// outlast the first steps' scans, since one burst of loss can make all of those steps too old.
@@ -284,8 +284,8 @@ impl Task {
         let is_current = |last: &&Answer| {
             (last.id.epoch, last.scan) == (certificate.body.epoch, scan.sample.taken)
         };
-        let is_state_overdue = self.lineage.is_none() && scan.report.is_quiet(timing.cycle);
-        let most_holds = if is_state_overdue { MOST_QUIET_HOLDS } else { MOST_HOLDS };
+        let is_state_overdue = self.lineage.is_none() && !scan.report.is_slow(timing.cycle);
+        let most_holds = if is_state_overdue { MOST_HOLDS_FOR_A_STATE } else { MOST_HOLDS };
         let last = self.last.as_ref().filter(is_current).filter(|last| last.holds <= most_holds)?;
         self.is_answered = true;
         let is_piling_up = self.lineage.as_ref().is_some_and(|it| it.in_flight().len() > 1);

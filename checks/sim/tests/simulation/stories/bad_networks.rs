@@ -51,11 +51,13 @@ impl Story {
     pub(super) fn darkest_of(&mut self, gateways: &[NodeId]) -> Duration {
         self.forget();
         self.wait(4_000);
-        let dark = |&gateway| {
-            let times = self.commands(gateway).map(|(t, _)| t).chain([self.world.now()]);
-            times.fold((self.since, ms(0)), |(last, most), t| (t, most.max(t - last))).1
-        };
-        gateways.iter().map(dark).max().unwrap()
+        gateways.iter().map(|&gateway| self.longest_wait_at(gateway)).max().unwrap()
+    }
+
+    /// The longest that it has gone without a command, counting the wait for the first.
+    pub(super) fn longest_wait_at(&self, gateway: NodeId) -> Duration {
+        let times = self.commands(gateway).map(|(t, _)| t).chain([self.world.now()]);
+        times.fold((self.since, ms(0)), |(last, most), t| (t, most.max(t - last))).1
     }
 
     /// The same, as the end of the story.

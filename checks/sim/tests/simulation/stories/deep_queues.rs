@@ -68,18 +68,18 @@ fn a_takeover_does_not_fill_the_queue_that_it_must_pass() {
 }
 
 /// The point plane makes room only once the round trip is 400 ms, and commands are refused at 500.
+/// That befalls three restarts in four, and one recipe in fifteen.
 #[test]
 fn a_recipe_or_a_restart_does_not_fill_the_queue() {
     baton_known::still_fails("a-burst-fills-a-deep-queue", "output stopped for", || {
-        let recipe = Setup { recipe_points: 1_199, encodes: false, ..Setup::default() };
-        let mut small = on_a_link_of_its_own(recipe, 0);
-        small.world.write(copy(B), &small.world.writable_points());
-        let mut full = behind_a_deep_queue(4, 200, 0);
-        full.restart(&[full.owner()]);
-        let gaps = [small, full].map(|mut story| {
-            story.wait(8_000);
-            story.gap()
+        let gaps = over_seeds(12, |seed| {
+            let recipe = Setup { recipe_points: 1_199, encodes: false, ..Setup::default() };
+            let mut small = on_a_link_of_its_own(recipe, seed);
+            small.world.write(copy(B), &small.world.writable_points());
+            let mut full = behind_a_deep_queue(4, 200, seed);
+            full.restart(&[full.owner()]);
+            [small, full].map(|mut story| story.darkest_of(&story.gateways()))
         });
-        assert!(gaps.iter().all(|&gap| gap < ms(2_000)), "output stopped for {gaps:?}");
+        assert!(gaps.iter().flatten().all(|&gap| gap < ms(2_000)), "output stopped for {gaps:?}");
     });
 }

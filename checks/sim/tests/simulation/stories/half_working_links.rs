@@ -73,6 +73,32 @@ fn standbys_that_get_no_long_datagram_give_way_to_one_that_can_drive() {
     }
 }
 
+/// On that network the holder dies, and the next standby gets none of the gateways' long datagrams.
+fn assert_a_standby_without_states_gives_way_in_time(network: Conditions) {
+    let gaps = over_seeds(12, |seed| {
+        let mut story = line(3, 2, seed);
+        story.inject(Fault::Network(network));
+        story.wait(2_000);
+        let holder = story.owner();
+        story.narrow(&[G1, G2], &[story.next_after(holder)], 1_000);
+        story.kill(&[holder]);
+        story.darkest(&[G1, G2])
+    });
+    assert!(gaps.iter().all(|&gap| gap < G4_LIMIT), "output stopped for {gaps:?}");
+}
+
+#[test]
+fn a_standby_that_gets_no_state_gives_way_in_time_on_a_busy_network() {
+    assert_a_standby_without_states_gives_way_in_time(Conditions::BUSY);
+}
+
+#[test]
+fn a_standby_that_gets_no_state_gives_way_in_time_on_a_congested_network() {
+    baton_known::still_fails("a-half-working-link-under-congestion", "output stopped for", || {
+        assert_a_standby_without_states_gives_way_in_time(Conditions::CONGESTED_LINKS);
+    });
+}
+
 #[test]
 fn a_standby_that_is_far_from_the_gateway_does_not_keep_the_line_dark() {
     for (millis, seed) in (100..=800).step_by(20).zip(0..) {

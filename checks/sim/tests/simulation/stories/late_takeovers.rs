@@ -56,6 +56,26 @@ fn a_state_of_real_size_is_handed_over_in_time_when_the_holder_dies_with_a_gatew
     assert!(late.len() <= 3, "{late:?}");
 }
 
+/// This is the spell that the stories above meet about once in a thousand. It makes one in eight late.
+#[test]
+fn a_spell_of_loss_just_after_a_lease_is_waited_out_does_not_make_output_late() {
+    baton_known::still_fails("loss-after-a-waited-lease", "late: ", || {
+        let late = late_of(120, |seed| {
+            let mut story =
+                line(Conditions::SATURATED, Setup { gateways: 4, ..Setup::default() }, seed);
+            story.inject_at(&[story.owner(), G4], Fault::PowerCut);
+            story.forget();
+            story.until(Path::Leased);
+            let spell = story.cut(&story.copies(), &[G1]);
+            story.wait(350);
+            story.heal(spell);
+            story.wait(1_000);
+            story.longest_wait_at(G1)
+        });
+        assert!(late.is_empty(), "late: {late:?}");
+    });
+}
+
 /// From the heal on, the holder and two other copies reach each other and every gateway.
 #[test]
 fn a_claimant_that_reaches_half_the_gateways_does_not_hold_up_one_that_reaches_all() {
