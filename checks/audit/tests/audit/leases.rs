@@ -276,7 +276,8 @@ fn no_takeover_is_owed_that_would_leave_dark_a_gateway_that_is_being_driven() {
     story.drive("a", 1, 0..1000).drive_at("g1", "a", 1, 1000..3300);
     story.cut(1000..9000, &["a"], &["g2"]).cut(1000..3300, &["b", "c"], &["g1"]);
     story.cut(1000..1400, &["a"], &["b", "c"]);
-    story.drive("b", 2, 3300..9000).keeps(G4);
+    let report = story.drive("b", 2, 3300..9000).0.judge();
+    assert!(report.is_clean(), "{report}");
 }
 
 #[test]
