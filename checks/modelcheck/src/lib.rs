@@ -10,6 +10,7 @@ pub mod action;
 pub mod commit;
 pub mod drift;
 pub mod ending;
+pub mod handback;
 pub mod lease;
 pub mod order;
 pub mod points;

@@ -95,8 +95,12 @@ impl Gate {
     fn end_recall(&mut self, least: Epoch) {
         let Some(recall) = self.recall.take() else { return };
         self.fence = recall.newest().max(self.fence).max(least);
-        // Our last life may have co-signed for it, and our silence was timed on our own clock.
-        let token = [self.fence].into_iter().chain(self.saved_fence).find(|it| it.is_token());
+        // Our last life may have co-signed for a token, and our silence was timed on our own clock.
+        // Our disk would then hold its epoch, or have forgotten its whole generation.
+        let saved = self.saved_fence.unwrap_or_default();
+        let generation = self.fence.generation();
+        let may_have_signed = saved.is_token() || saved.generation() < generation;
+        let token = may_have_signed.then(|| Epoch::of_generation(generation).max(saved));
         let (all, began) =
             (self.out.roster.gateway_ids().collect(), self.out.stamp(LocalTime::default()));
         self.handback = token.map(|token| Handback::new(token, all, began));

@@ -71,3 +71,22 @@ fn a_fast_gateway_does_not_let_a_majority_drive_beside_a_survivor() {
         }
     }
 }
+
+#[test]
+fn nor_does_one_that_is_restored_from_an_image_while_it_waits() {
+    for phase in (0..300).step_by(60) {
+        let (mut story, away) = outage();
+        story.back_up(G1);
+        story.make_survivor(C);
+        story.wait(1_000 + phase);
+        story.heal(away);
+        story.until(Path::Claimed);
+        story.part(&[C], &[G1]);
+        story.wait(20);
+        story.inject(Fault::ClockRate(G1, 400));
+        story.restart_with(G1, Damage::Old);
+        story.within(5_000, |story| story.epoch_at(G1).is_some_and(|it| !it.is_token()));
+        story.wait(2_000);
+        story.end();
+    }
+}
