@@ -94,6 +94,7 @@ Those that are still open are in the README's known issues.
 - [A takeover beside a restarting standby is late on a congested network](a-restarting-standby-is-late-under-congestion.md)
 - [Gateways that all restart wait needlessly for a dead copy](restarted-gateways-wait-for-a-dead-copy.md)
 - [An epoch falls after a token, at a line's only gateway](an-epoch-falls-after-a-token.md)
+- [A holder whose clock stood still lets a gateway's epoch fall](a-frozen-holder-vouches-for-an-old-gateway.md)
 - [A gateway with an empty disk confirms a sibling's old one](a-blank-sibling-counts-as-a-witness.md)
 - [A gateway stays dark beside a dead machine](half-the-gateways-stay-dark.md)
 - [A line's only gateway stays dark if it restarts just as its holder dies](a-lone-gateway-stays-dark-when-its-holder-dies-too.md)

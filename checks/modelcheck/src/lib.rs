@@ -17,6 +17,7 @@ pub mod points;
 pub mod reseed;
 pub mod rollback;
 pub mod token;
+pub mod vouching;
 
 mod explore;
 mod faults;

@@ -82,6 +82,8 @@ pub enum Memory {
     },
     /// As `Live`, from a copy that the asking gateway obeyed so lately that no token can have come since.
     JustDriven(Epoch),
+    /// As `Live`, from a copy that has heard it obey another as lately. Reports can be late, so this only seconds that.
+    JustSeenDriven(Epoch),
 }
 
 impl Memory {
@@ -89,6 +91,7 @@ impl Memory {
         match self {
             Self::Live(epoch)
             | Self::JustDriven(epoch)
+            | Self::JustSeenDriven(epoch)
             | Self::Restarted(epoch)
             | Self::Incomplete(epoch)
             | Self::Reseed(epoch) => Some(epoch),

@@ -66,7 +66,10 @@ impl Recall {
     }
 
     pub fn is_live(&self, source: impl Into<NodeId>) -> bool {
-        matches!(self.answer_of(source), Some(Memory::Live(_) | Memory::JustDriven(_)))
+        matches!(
+            self.answer_of(source),
+            Some(Memory::Live(_) | Memory::JustDriven(_) | Memory::JustSeenDriven(_))
+        )
     }
 
     pub fn answers(&self) -> impl Iterator<Item = Memory> + Clone {

@@ -202,9 +202,7 @@ impl Elector {
             && self.detector.hear(now, report)
         {
             self.witnesses.hear_report(&report, &self.out);
-            if report.ready {
-                self.reminders.hear_at_work(from, report.quote.fence);
-            }
+            self.reminders.hear_report(now.local, &report);
             let survival = self.survival.as_mut().map(|survival| &mut survival.term);
             for term in self.term.iter_mut().chain(survival) {
                 term.handle_report(now.local, &report, &self.detector);

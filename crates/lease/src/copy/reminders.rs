@@ -13,7 +13,7 @@ use baton_model::{Epoch, GatewayId, Gateways, LocalTime, Now};
 
 use super::Elector;
 use crate::message::Memory;
-use crate::{Message, Pass, PassError, token};
+use crate::{Message, Pass, PassError, Quote, Report, token};
 
 /// The gateways that have told this life their fence, and the highest of those.
 #[derive(Debug, Default)]
@@ -23,6 +23,8 @@ pub(super) struct Reminders {
     at_work: Gateways,
     /// For each, when we asked for the last lease of a majority's that it is known to have obeyed.
     leased_at: BTreeMap<GatewayId, LocalTime>,
+    /// For each, when it last obeyed a majority, if its reports came at once.
+    obeyed_at: BTreeMap<GatewayId, LocalTime>,
     newest: Epoch,
     next_ask: LocalTime,
 }
@@ -33,7 +35,17 @@ impl Reminders {
         self.hear_at_work(from, fence);
     }
 
-    pub fn hear_at_work(&mut self, from: GatewayId, fence: Epoch) {
+    pub fn hear_report(&mut self, now: LocalTime, report: &Report) {
+        let Quote { gateway, fence, .. } = report.quote;
+        if report.ready {
+            self.hear_at_work(gateway, fence);
+        }
+        if let Some(idle) = report.idle.filter(|_| !fence.is_token()) {
+            self.obeyed_at.insert(gateway, now - idle);
+        }
+    }
+
+    fn hear_at_work(&mut self, from: GatewayId, fence: Epoch) {
         self.at_work.insert(from);
         self.newest = self.newest.max(fence);
     }
@@ -96,6 +108,8 @@ impl Elector {
             Memory::JustDriven(newest)
         } else if may_have_forgotten {
             Memory::Incomplete(newest)
+        } else if self.reminders.obeyed_at.get(&asker).is_some_and(is_recent) {
+            Memory::JustSeenDriven(newest)
         } else if self.reminders.at_work.contains(asker) {
             Memory::Live(newest)
         } else {

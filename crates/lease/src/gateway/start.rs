@@ -4,7 +4,7 @@
 //! It was saved by its survivor, by each gateway that it named, and by the arbiter, but a gateway
 //! that has forgotten it cannot tell which nodes those were.
 
-use baton_model::{Epoch, LocalTime, Now, Restart};
+use baton_model::{Epoch, LocalTime, Now, Restart, Roster};
 
 use super::Gate;
 use super::handback::Handback;
@@ -79,9 +79,8 @@ impl Gate {
         // Our disk may be old, but one dead node must not keep a sound one dark.
         let is_lone = roster.gateways == 1;
         let most_have_answered = 2 * absent.gateways.len() < roster.gateways.into();
-        let was_just_driven = recall.answers().any(|it| matches!(it, Memory::JustDriven(_)));
         let waited = recall.asked_for(now);
-        if most_have_answered && !is_lone || was_just_driven {
+        if most_have_answered && !is_lone || was_just_driven(recall, roster) {
             let have_all_confirmed = !is_lone && absent.gateways.is_empty();
             let asks = if have_all_confirmed { 1 } else { ASKS_BEFORE_MOST_WILL_DO };
             return waited >= timing.retry * asks;
@@ -107,4 +106,12 @@ impl Gate {
         self.save_fence();
         self.out.tell(Event::Recalled(self.fence));
     }
+}
+
+/// Whether our holder says that no token can have come since it drove us. That rests on its clock, which
+/// may have stood still, so the rest of a majority must say the same by theirs.
+fn was_just_driven(recall: &Recall, roster: Roster) -> bool {
+    let holders = recall.answers().filter(|it| matches!(it, Memory::JustDriven(_))).count();
+    let others = recall.answers().filter(|it| matches!(it, Memory::JustSeenDriven(_))).count();
+    holders > 0 && holders + others >= roster.majority()
 }

@@ -55,7 +55,9 @@ fn nor_does_it_when_the_gateway_has_forgotten_that_successor() {
     story.reconnect();
     story.part(&[C], &[G1]);
     let apart = story.part(&[A], &[C]);
-    story.wait(2_000);
+    story.wait(1_700);
+    story.world.admit(copy(A), gateway(G1));
+    story.wait(300);
     story.heal(apart);
     story.within(8_000, |story| story.holder_at(G1) == Some(A));
     story.wait(500);

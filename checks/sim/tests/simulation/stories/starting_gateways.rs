@@ -185,3 +185,36 @@ fn a_line_with_one_gateway_comes_back_unaided_from_a_blackout_in_which_a_copy_wa
     assert!(story.epoch_at(G1).is_some());
     story.end();
 }
+
+/// C drives under a token while A and B are cut off, and the `frozen` ones stand still with their
+/// clocks. Then C dies and G1 is restored. They wake as it ends its silence.
+fn after_a_token_that_took_no_time_for(frozen: &[NodeId]) -> (Story, Epoch, Vec<FaultId>) {
+    let mut story = with_gateways(1);
+    story.back_up(G1);
+    story.part(&[A, B], &[C, G1]);
+    let stalls = story.inject_at(frozen, |node| Fault::Stall(node, None));
+    let clocks = story.inject_at(frozen, |node| Fault::ClockRate(node, -100));
+    story.wait(3_000);
+    story.make_survivor(C);
+    let (token, absent) = (story.epoch(), story.kill(&[C]));
+    story.restart_with(G1, Damage::Old);
+    story.wait(1_500);
+    story.heal([clocks, stalls].concat());
+    (story, token, absent)
+}
+
+#[test]
+fn a_holder_whose_clock_stood_still_through_a_token_cannot_vouch_for_a_gateway() {
+    let (story, token, absent) = after_a_token_that_took_no_time_for(&[A]);
+    waits_and_then_goes_on_above(story, token, absent);
+}
+
+#[test]
+fn nor_can_a_whole_majority_whose_clocks_stood_still() {
+    let (mut story, token, _) = after_a_token_that_took_no_time_for(&[A, B]);
+    story.reconnect();
+    story.wait(5_000);
+    baton_known::still_fails("a-frozen-majority-misses-a-token", "the epoch fell", || {
+        assert!(story.epoch_at(G1).is_none_or(|epoch| epoch > token), "the epoch fell");
+    });
+}
