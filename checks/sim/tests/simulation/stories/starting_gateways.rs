@@ -218,3 +218,28 @@ fn nor_can_a_whole_majority_whose_clocks_stood_still() {
         assert!(story.epoch_at(G1).is_none_or(|epoch| epoch > token), "the epoch fell");
     });
 }
+
+#[test]
+fn any_one_node_comes_back_unaided_on_any_disk_while_the_others_run() {
+    let disks = [None, Some(Damage::Empty), Some(Damage::Corrupt), Some(Damage::Old)];
+    for (gateways, damage) in [1, 2, 4].into_iter().flat_map(|it| disks.map(|disk| (it, disk))) {
+        for off_for in [0, 4_000] {
+            let mut story = with_gateways(gateways);
+            // Each restart meets whatever the ones before it have left behind.
+            for node in [A, G1, C, G1] {
+                story.back_up(node);
+                story.save(B);
+                story.wait(1_000);
+                let down = story.inject(Fault::PowerCut(node));
+                damage.into_iter().for_each(|damage| story.world.damage(node, damage));
+                story.wait(off_for);
+                story.heal(down);
+                story.wait(4_500);
+                let case = format!("{node:?} on {damage:?}, {gateways} gateways, {off_for} ms");
+                assert!(story.epoch_at(G1).is_some(), "{case}");
+                story.expect_all(baton_points::Standing::Serving);
+            }
+            story.end();
+        }
+    }
+}
