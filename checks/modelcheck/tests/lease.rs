@@ -52,6 +52,11 @@ fn a_copy_with_an_old_disk_may_learn_the_epoch_from_the_gateways() {
 }
 
 #[test]
+fn so_may_two_and_each_may_back_any_claim_meanwhile() {
+    common::holds(Leases { gateways: 1, copy_restarts: AtMost(2), ..WITNESSED });
+}
+
+#[test]
 fn on_any_clocks_epochs_never_fall_if_one_copy_restarts_on_the_gateways_word() {
     common::holds(Leases { clocks: Clocks::Wild, gateways: 1, ..ONE_WITNESSED });
 }

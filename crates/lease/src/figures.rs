@@ -152,8 +152,8 @@ pub const LONGEST_QUEUED_CYCLES: u32 = 5;
 
 // Voters.
 
-/// A starting copy backs a candidate for this long either side of the end of its silence. That one
-/// repeats its claim for as long as both together.
+/// A starting copy backs a candidate for this long either side of the end of its silence, which is
+/// when the gateways' word is due.
 pub const EARLY_BACKING_CYCLES: u32 = OVERDUE_CYCLES / 2;
 
 /// A claimant that could drive is left to it for a cycle and this: its fence, lease and first command.

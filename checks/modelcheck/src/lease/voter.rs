@@ -15,8 +15,12 @@ impl Leases {
         epoch: u8,
         seen: &mut Observer,
     ) -> Option<()> {
-        require(!state.won.contains(epoch) && epoch >= state.voters[voter].promised)?;
-        self.promise(&mut state.voters[voter], epoch, seen)?;
+        require(!state.won.contains(epoch))?;
+        // A copy that is asking the gateways backs any claim, and is not bound by that.
+        if state.voters[voter].learning.is_none() || !self.gateways_witness {
+            require(epoch >= state.voters[voter].promised)?;
+            self.promise(&mut state.voters[voter], epoch, seen)?;
+        }
         state.voters[voter].backed.insert(epoch);
         let backers = state.voters.iter().filter(|voter| voter.backed.contains(epoch));
         if backers.count() >= self.majority() {

@@ -65,8 +65,8 @@ pub struct Elector {
     witnesses: Witnesses,
     /// Whether another copy has asked this life for a vote.
     is_vote_wanted: bool,
-    /// One that came just before we could vote.
-    early_claim: Option<Epoch>,
+    /// The last request for a lease that came just before we could vote.
+    early_request: Option<(CopyId, Message)>,
     ceiling: Ceiling,
     reminders: Reminders,
     detector: Detector,
@@ -117,7 +117,7 @@ impl Elector {
             is_caught_up: false,
             stand_in: StandIn::No,
             is_vote_wanted: false,
-            early_claim: None,
+            early_request: None,
             ceiling,
             reminders: Reminders::default(),
             detector: Detector::new(line, me),
@@ -341,7 +341,10 @@ impl Elector {
                 voter.handle_withdrawal(epoch);
             }
             (None, _, Message::Claim(epoch)) if epoch.owner() == from && is_about_to_vote => {
-                self.early_claim = self.early_claim.max(Some(epoch));
+                out.send(from, Message::Promise { epoch, signature: out.sign(&epoch) });
+            }
+            (None, _, request @ Message::Renew { .. }) if is_about_to_vote => {
+                self.early_request = Some((from, request));
             }
             // A straggler. No gateway would obey it, and no fence could release our grant.
             (_, _, Message::Renew { lease, .. })

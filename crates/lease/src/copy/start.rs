@@ -10,7 +10,7 @@ use super::stand_in::StandIn;
 use super::witnesses::Witnesses;
 use crate::message::Memory;
 use crate::recall::Recall;
-use crate::{Closure, Event, Message, figures};
+use crate::{Closure, Event, figures};
 
 impl Elector {
     /// Whether the copy's points have caught up, so that it may vote. If they no longer have, it
@@ -69,13 +69,14 @@ impl Elector {
         self.ceiling.covers(voter.promised(), &mut self.out);
         self.begin_standing_in(now.local);
         self.out.tell(Event::Recalled(promised));
-        if let Some(claim) = self.early_claim.take() {
-            self.handle_peer(now, claim.owner(), Message::Claim(claim));
+        if let Some((from, request)) = self.early_request.take() {
+            self.handle_peer(now, from, request);
         }
     }
 
-    /// Whether to back a candidate though we cannot vote yet, which commits nobody. Its claim is then
-    /// waiting for us, and a line that stands still gains a round trip.
+    /// Whether to back a candidate, and its claim, though we cannot vote yet. That lets it fence, which
+    /// is always safe, and not drive. Its request for a lease is then waiting for us, and a line that
+    /// stands still gains two round trips.
     pub(super) fn is_about_to_vote(&self, now: Now) -> bool {
         let span = self.out.timing.cycle * figures::EARLY_BACKING_CYCLES;
         let is_near = |recall: &Recall| recall.silence_left(now).max(recall.asked_for(now)) < span;

@@ -107,17 +107,64 @@ fn a_standby_whose_disk_hangs_still_votes_after_a_thousand_takeovers() {
     assert!(story.darkest_of(&[G1, G2]) < G4_LIMIT);
 }
 
-/// The standby's silence leaves a quarter of the 2 s. A long spell of loss makes about 1 in 500 late.
+/// The holder dies just after a standby has restarted. Any `dead` gateways are the last ones.
+fn holder_dies_beside_a_restart(restart: Restart, dead: &[NodeId], seed: u64) -> Duration {
+    let more_loops = LOOPS_OF_A_REAL_STATE;
+    let setup = Setup { gateways: 4, more_loops, restart, ..Setup::default() };
+    let mut story = line(Conditions::congested(HEALTHY_RATE), setup, seed);
+    if !dead.is_empty() {
+        story.kill(dead);
+        story.wait(3_000);
+    }
+    let holder = story.owner();
+    story.restart(&[story.next_after(holder)]);
+    story.wait(seed % 100);
+    story.inject(Fault::PowerCut(holder));
+    story.darkest_of(&[G1, G2, G3, G4][..4 - dead.len()])
+}
+
+/// The wait for the gateways' word leaves a third of the 2 s, which a long spell of loss can use up.
 #[test]
 fn output_is_back_in_time_beside_a_restarting_standby_on_a_congested_network() {
-    let late = late_of(300, |seed| {
-        let setup = Setup { gateways: 4, more_loops: LOOPS_OF_A_REAL_STATE, ..Setup::default() };
-        let mut story = line(Conditions::congested(HEALTHY_RATE), setup, seed);
-        let holder = story.owner();
-        story.restart(&[story.next_after(holder)]);
-        story.wait(seed % 100);
-        story.inject(Fault::PowerCut(holder));
-        story.darkest_of(&[G1, G2, G3, G4])
+    let late = late_of(300, |seed| holder_dies_beside_a_restart(Restart::Strict, &[], seed));
+    assert!(late.len() <= 1, "{late:?}");
+}
+
+#[test]
+fn a_candidate_is_elected_while_the_restarting_standby_still_waits_for_the_gateways() {
+    let mut story = Story::steady(Setup::default(), 0);
+    story.wait(1_000);
+    story.restart(&[C]);
+    story.inject(Fault::PowerCut(A));
+    let is_fenced = |story: &mut Story| {
+        story.lease_status(B).gateways[0].is_some_and(|it| it.report.quote.fence.owner() == copy(B))
+    };
+    story.within(2_000, is_fenced);
+    assert!(!matches!(story.readiness(C), baton_lease::Readiness::StandingIn(_)));
+    assert_eq!(story.holder(), None);
+    story.within(500, |story| story.holder() == Some(B));
+    story.end();
+}
+
+#[test]
+fn a_long_spell_of_loss_as_a_standby_restarts_does_not_make_a_takeover_late() {
+    let mut story = Story::steady(Setup::default(), 0);
+    story.wait(1_000);
+    let spell = story.cut(&[G2], &[C]);
+    story.restart(&[C]);
+    story.inject(Fault::PowerCut(A));
+    story.wait(850);
+    story.heal(spell);
+    story.wait(3_000);
+    baton_known::still_fails("late-beside-a-restarting-standby", "it is late", || {
+        assert!(story.gap() < G4_LIMIT, "it is late");
     });
-    assert!(late.len() <= 3, "{late:?}");
+}
+
+#[test]
+fn nor_does_a_dead_gateway_on_a_congested_line_that_may_be_provisional() {
+    let late = late_of(120, |seed| holder_dies_beside_a_restart(Restart::Provisional, &[G4], seed));
+    baton_known::still_fails("late-beside-a-restarting-standby", "are late", || {
+        assert!(late.is_empty(), "{late:?} are late");
+    });
 }
