@@ -8,8 +8,9 @@ use super::*;
 /// A dies as C restarts. Healing the fault returned brings A back.
 fn one_dead_and_one_restarted(setup: Setup) -> (Story, Vec<FaultId>) {
     let mut story = Story::steady(setup, 0);
-    story.wait(1_000);
+    // A gap runs from a command, so the last before the faults must not be forgotten.
     story.forget();
+    story.wait(1_000);
     story.restart(&[C]);
     let a_is_down = story.inject(Fault::PowerCut(A));
     (story, a_is_down)
