@@ -10,6 +10,8 @@ A gateway co-signs nothing for 2 s after its start or a majority's new lease, an
 The epoch can still fall if the survivor's disk is rolled back too, and no sibling answers. That looks like any blackout, so to close it every such start would need the arbiter.
 
 **Tried.** At first a lone gateway also refused the word of a copy whose image had been found to be old. Then one restored copy in a blackout kept the line dark with every node up, and an image that nobody found still passed. So such a copy vouches, and only an empty or damaged one does not.
+That is a trade. Nearly every real image is found, so waiting would close most of what is left, and the epoch can now fall though the line knows its witness to be unsound. But that takes a token and two restored nodes, and the survivor has stopped by then.
+Waiting would cost every such line its output for one restored disk. The two runs look the same to every node, so no rule gives both. `nor_at_a_lone_gateway_when_the_survivors_image_is_found_out` is expected to fail.
 
 **Test.** `a_lone_gateway_with_an_old_disk_waits_for_the_survivor`; `a_holder_does_not_vouch_for_a_gateway_that_had_time_for_the_quickest_token`.
 

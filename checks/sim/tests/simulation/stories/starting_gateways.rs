@@ -156,6 +156,25 @@ fn an_epoch_does_not_fall_though_the_gateway_and_the_survivor_both_come_back_fro
 }
 
 #[test]
+fn nor_at_a_lone_gateway_when_the_survivors_image_is_found_out() {
+    let mut story = with_gateways(1);
+    story.back_up(C);
+    story.back_up(G1);
+    story.save(C);
+    story.wait(1_000);
+    story.part(&[A, B], &[C, G1]);
+    story.wait(2_000);
+    story.make_survivor(C);
+    story.restart_with(C, Damage::Old);
+    story.restart_with(G1, Damage::Old);
+    story.reconnect();
+    story.wait(10_000);
+    baton_known::still_fails("a-token-is-forgotten-by-all", "went back to an older epoch", || {
+        story.end()
+    });
+}
+
+#[test]
 fn gateways_that_all_restart_beside_a_dead_holder_are_driven_soon_after_their_silence() {
     for seed in 0..12 {
         let mut story = Story::steady(Setup { gateways: 4, ..Setup::default() }, seed);
