@@ -15,6 +15,7 @@ Those that are still open are in the README's known issues.
 - [A drill of the unreleased work failed on a congested network](a-congested-network-stopped-a-switch.md)
 
 ## Saved data is lost
+
 - [Three ways in which a value can still surprise, and why no design can close them](what-no-design-can-save.md)
 - [A second survivor's write loses to the first one's](a-second-survivor-loses-to-the-first.md)
 - [A reseed that a thief made up outranks a later one](a-thiefs-reseed-outranks-a-later-one.md)
@@ -35,20 +36,18 @@ Those that are still open are in the README's known issues.
 - [A dose runs twice after a blackout, on an old image](a-dose-runs-twice-on-an-old-image.md)
 - [A write that failed lands long after, when its copy restarts](a-failed-write-lands-after-a-restart.md)
 - [Going back to an earlier release erases saved writes](going-back-a-release-erases-writes.md)
-
 - [A large write that waited at a frozen copy overwrote a newer one](large-write-outlasts-a-freeze.md)
-
 - [An OPC UA write that was given up overwrites one that was saved later](abandoned-opc-ua-write-lands-later.md)
-
 - [A new plant never started on hosts that had run one of the same name](a-new-plant-never-started-on-used-hosts.md)
 - [Listing the copies in another order left the line dark](reordered-copies-left-the-line-dark.md)
 - [A node ran on a file that `baton check` refused, and the line had two holders](a-node-ran-on-a-refused-file.md)
 - [A long message never arrived among short ones](a-long-message-never-arrived.md)
 - [Large batches starved catching up, and then control](large-batches-starved-catching-up.md)
+
 ## Machinery moves when it should not
+
 - [Restarting a line's only gateway trips its motors, when a standby is down](a-lone-gateways-restart-trips-its-motors.md)
 - [A refused token ends the one that works](a-refused-token-ends-the-working-one.md)
-
 - [Late orders count at an approximate start](late-orders-count-at-an-approximate-start.md)
 - [A takeover cuts doses](a-takeover-cuts-doses.md)
 - [A loop with derivative but no integral action loses its bias](a-loop-with-derivative-action-loses-its-bias.md)
@@ -70,7 +69,6 @@ Those that are still open are in the README's known issues.
 - [An older order undoes a lock-out](an-older-order-undoes-a-lock-out.md)
 - [A late order undoes a saved stop](a-late-order-undoes-a-saved-stop.md)
 - [A stop that is overtaken undoes the start that followed it](an-overtaken-stop-undoes-a-later-start.md)
-
 - [Two lines drove one device](two-lines-drove-one-device.md)
 - [A pump restarts when a Modbus bridge stops answering with exceptions](pump-restarts-behind-a-bridge.md)
 - [A pump restarts after its gateway has stalled](pump-restarts-after-a-stall.md)
@@ -90,7 +88,9 @@ Those that are still open are in the README's known issues.
 - [A reading from another gateway grows old on its way to the valve](remote-reading-grows-old-on-its-way.md)
 - [A watchdog that stops a barely turning pump goes unnoticed](watchdog-is-missed-at-a-small-output.md)
 - [The simulated plant obeys a command whose lease has run out](simulated-plant-obeys-after-its-lease.md)
+
 ## An epoch falls, or output is late
+
 - [A takeover beside a restarting standby is late on a congested network](a-restarting-standby-is-late-under-congestion.md)
 - [Gateways that all restart wait needlessly for a dead copy](restarted-gateways-wait-for-a-dead-copy.md)
 - [An epoch falls after a token, at a line's only gateway](an-epoch-falls-after-a-token.md)
@@ -101,7 +101,6 @@ Those that are still open are in the README's known issues.
 - [A gateway with a fast clock lets a majority drive beside a survivor](a-fast-gateway-lets-two-copies-drive.md)
 - [A token leaves out a gateway that nobody has isolated](a-token-leaves-out-a-gateway-unasked.md)
 - [An epoch falls, with no token ever granted](an-epoch-falls-with-no-token.md)
-
 - [Hundreds of trips in one cycle stop output](hundreds-of-trips-stop-output.md)
 - [A flood of alarms stops output](an-alarm-flood-stops-output.md)
 - [On a very large line, a restarted copy never caught up](a-very-large-line-never-caught-up.md)
@@ -140,7 +139,6 @@ Those that are still open are in the README's known issues.
 - [After a broken connection an OPC UA client shows an old value as good](opc-ua-change-is-lost-with-its-connection.md)
 - [The console's plant page froze when a line stopped answering](plant-page-freezes-on-a-silent-line.md)
 - [A command that fails exits with 0 if its reader has gone](failure-exits-0-on-a-closed-pipe.md)
-
 - [An id that was used again answered `done`, and nothing ran](a-reused-id-answered-done.md)
 - [A line was `healthy` though a gateway did not hear a standby](healthy-with-a-standby-unheard.md)
 - [A reading that had been seconds on its way read `good`](a-delayed-reading-read-good.md)
@@ -159,10 +157,11 @@ Those that are still open are in the README's known issues.
 - [The Sparkplug node goes on showing old values when its stream from the copy has stalled](sparkplug-watch-goes-silent.md)
 - [A restarted Sparkplug adapter repeats its `bdSeq`](sparkplug-repeats-its-birth-number.md)
 - [The audit excuses gaps in which output was owed](the-audit-excuses-gaps-that-are-owed.md)
+- [The guides promise shorter gaps than were seen](the-guides-promise-shorter-gaps.md)
 
 ## Security, crashes and hangs
-- [A stolen key lifts counters and log positions for good](a-stolen-key-lifts-counters-and-positions-for-good.md)
 
+- [A stolen key lifts counters and log positions for good](a-stolen-key-lifts-counters-and-positions-for-good.md)
 - [A used link to the console worked again on a replaced host](used-link-after-replacement.md)
 - [One line's host learned a token that opened every line](one-host-opens-every-line.md)
 - [An old disk's adapter token read recipes after a rotation](rotation-leaves-the-adapters-token.md)
@@ -182,7 +181,8 @@ Those that are still open are in the README's known issues.
 - [An anonymous client's monitored items end the OPC UA adapter](anonymous-opc-ua-items-stop-the-server.md)
 - [One browse path stops the OPC UA server](one-browse-path-stops-the-opc-ua-server.md)
 - [An OPC UA client can grow its adapter until it restarts](opc-ua-client-grows-its-adapter.md)
-- [`baton up` dies of its output, or hangs on it](up-dies-or-hangs-on-its-output.md)
+- [`baton up` dies of its output](up-dies-of-its-output.md)
+- [`baton up` hangs while nobody reads its output](up-hangs-on-its-output.md)
 - [A node or an adapter cannot end while nobody reads its diagnostics](sigterm-hangs-on-stalled-diagnostics.md)
 - [`baton up --respawn` gives a node up after one failed start](up-gives-up-respawning.md)
 - [The OPC UA server's RSA takes a time that depends on its secrets](opc-ua-rsa-is-not-constant-time.md)
