@@ -51,13 +51,18 @@ fn connected(timeout: Duration) -> (Modbus, TcpStream) {
 fn accept(io: &mut Modbus, listener: &TcpListener, valve: u8) -> TcpStream {
     io.scan(&mut Vec::new());
     let mut device = listener.accept().unwrap().0;
+    show_outputs(io, &mut device, valve);
+    device
+}
+
+/// Answers a read-back, whose result the gateway must then be given.
+fn show_outputs(io: &mut Modbus, device: &mut TcpStream, valve: u8) {
     for value in [valve, 0] {
-        let request = request(&mut device);
-        answer(&mut device, &request, &[READ_HOLDING, 2, 0, value]);
+        let request = request(device);
+        answer(device, &request, &[READ_HOLDING, 2, 0, value]);
     }
     let found = until_found(io);
     assert_eq!((found[0].value, found[1].value), (valve.into(), 0.0));
-    device
 }
 
 fn until_found(io: &mut Modbus) -> Vec<Found> {
@@ -207,6 +212,24 @@ fn the_safe_state_follows_a_write_that_lands_after_its_timeout() {
     io.scan(&mut Vec::new());
     let mut device = listener.accept().unwrap().0;
     assert_eq!(written(&mut device).0, (0, 0));
+}
+
+#[test]
+fn a_write_that_lands_even_after_the_safe_state_is_found() {
+    let (mut io, listener) = gateway(Duration::from_secs(1));
+    let mut device = accept(&mut io, &listener, 37);
+    io.permit(Some(deadline_in(AMPLE)));
+    io.write(&[40.0, 0.0]);
+    show_valve(&mut device, 37);
+    let ((_, late), _never) = written(&mut device);
+    io.permit(None);
+    io.retreat(&[(0, 0.0)]);
+    until(|| io.is_settled());
+
+    io.scan(&mut Vec::new());
+    let mut device = listener.accept().unwrap().0;
+    written(&mut device).1(&mut device);
+    show_outputs(&mut io, &mut device, late);
 }
 
 #[test]
