@@ -50,7 +50,7 @@ def returning_copy_has_saved_writes(record, tally):
 
 
 def known_to_survivor(record, write, point):
-    """The highest version that the write's copy had shown, or taken as a survivor, since its disk was last spoiled."""
+    """The highest version that the write's copy had shown, or taken as a survivor, since its disk was last spoiled, or had saved in this life."""
     spoiling = record.last_spoiling(write.copy, write.begun)
     since = spoiling.t if spoiling else 0
 
@@ -59,7 +59,9 @@ def known_to_survivor(record, write, point):
 
     shown = (read.points[point][1] for read in earlier("read", 200) if point in read.points)
     taken = (own.answer.get("versions", {}).get(point) for own in earlier("write", 202))
-    return max(filter(None, [*shown, *taken]), default="")
+    started = record.world.started(write.copy, write.ended)
+    saved = (own.answer["versions"].get(point) for own in earlier("write", 200) if own.begun > started)
+    return max(filter(None, [*shown, *taken, *saved]), default="")
 
 
 @promise("P3 A write begun after another was saved is later", "such pairs")

@@ -85,6 +85,7 @@ DOCTORED = [
     ("P3", "a saved write is ordered before a survivor's", add("clients", write(22_000, "c", ["R"], 31, "v25"))),
     ("P3", "a survivor's write is ordered before what it showed", add("clients", write(16_200, "b", ["P"], 31, "v15", code=202))),
     ("P3", "a survivor's write is ordered before its last", add("clients", write(16_200, "b", ["R"], 31, "v25", code=202))),
+    ("P3", "a survivor's write is ordered before one that it saved", add("clients", write(9500, "b", ["R"], 29, "v4"))),
     ("P4", "half a batch shows", edit("clients", "read", 9100, points={"P": [2, "v2", "good"], "Q": [1, "v1", "good"]})),
     ("P5", "a refused write shows", add("clients", read(3500, "c", 9, "v9"))),
     ("P5", "a write shows though nothing was to change", edit("clients", "write", 3100, code=503, answer={"detail": "nothing has changed"})),
