@@ -10,6 +10,7 @@
 //! | `modbus` | | talks to the devices, if it has any |
 //! | `point-log` | syncs the point log | |
 //! | `positions` | | syncs how far each copy's log has come |
+//! | `log-sync` | | syncs the log after an action |
 //! | `log-tidy` | | compresses and removes old logs |
 //! | `changes` | syncs the record of who changed what | |
 //! | `housekeeping` | takes up changed keys, tokens and certificates | takes up changed keys |
