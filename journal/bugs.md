@@ -5,6 +5,7 @@ Those that are still open are in the README's known issues.
 
 ## A test fails now and then
 
+- [The console's takeover test skipped a handover](the-consoles-takeover-test-skipped-a-handover.md)
 - [The test of a dead gateway's pump fails on a slow disk](pump-test-fails-on-a-slow-disk.md)
 - [A takeover beside a restarting standby waits for disks](a-takeover-beside-a-restart-waits-for-disks.md)
 - [The simulator's judge raises false alarms](the-judge-raises-false-alarms.md)

@@ -92,6 +92,8 @@ def takeover(plant, page):
         if plant.wait_until_whole() != to:
             confirm(page, page.locator(f'[data-copy="{to}"]').get_by_role("button"))
         expect(figure(page, "Holder")).to_have_text(f"Copy {to}")
+        # The page asks every copy, and may know of it a cycle before the one that we ask.
+        eventually(lambda: plant.wait_until_whole() == to, "copy a to know the new holder")
     newest = page.get_by_role("region", name="Holders").locator("tbody tr").first
     expect(newest).to_contain_text("Planned handover")
     plant.wait_until_whole()
