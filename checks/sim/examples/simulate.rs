@@ -22,6 +22,7 @@ struct Args {
     #[arg(long, default_value_t = 20)]
     most_failures: usize,
     /// Have only these hazards: Noise, NamedNetworks, Flapping, LargeBatches, Logic, RealState. It may name none.
+    /// Watchdogs and LateWrites strike only if they are named.
     #[arg(long, num_args = 0.., value_parser = hazard)]
     hazards: Option<Vec<Hazard>>,
     /// Run only this seed, and print its trace.
@@ -34,7 +35,7 @@ struct Args {
 
 fn hazard(name: &str) -> Result<Hazard, &'static str> {
     let is_named = |hazard: &Hazard| format!("{hazard:?}").eq_ignore_ascii_case(name);
-    Hazard::ALL.iter().copied().find(is_named).ok_or("no such hazard")
+    Hazard::ALL.iter().chain(Hazard::ON_REQUEST).copied().find(is_named).ok_or("no such hazard")
 }
 
 fn main() -> ExitCode {

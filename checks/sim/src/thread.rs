@@ -94,7 +94,7 @@ impl Thread {
         self.stepped = (t, now);
         if let (Machine::Gateway { gateway, .. }, Some(field)) = (&mut self.machine, &field) {
             gateway.handle_moves(now, |position| Some(field.devices.last_moves[position]));
-            gateway.handle_settled(now, !field.devices.is_stalled);
+            gateway.handle_settled(now, field.devices.is_settled());
         }
         for input in self.unread.drain(..).chain(self.inbox.drain(..)) {
             self.outbox.extend(self.machine.feed(now, input));

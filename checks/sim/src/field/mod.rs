@@ -6,7 +6,7 @@ mod sensors;
 use baton_model::{Finding, LocalTime, PointId};
 
 pub use self::devices::Device;
-pub(crate) use self::devices::Devices;
+pub(crate) use self::devices::{Devices, Mover, TICK};
 pub(crate) use self::sensors::Sensors;
 
 pub(crate) struct Field {

@@ -17,9 +17,9 @@ use crate::field::Devices;
 use crate::setup::{MOTOR, PUMP, SPAN, STATION, Tank, VALVE};
 
 /// How far a takeover or an approximate start may move a loop's output, in percent of span.
-const MOST_BUMP: f32 = 1.0;
+pub(super) const MOST_BUMP: f32 = 1.0;
 /// How fast the integral moves that output, with the flow ten percent below its setpoint.
-const CREEP_PER_S: f32 = 1.0;
+pub(super) const CREEP_PER_S: f32 = 1.0;
 
 /// A reading is dated by what its gateway's clock has counted since a command, a lease ago at most.
 const DATED_FOR: Duration = Duration::from_millis(1_500);
@@ -189,7 +189,7 @@ impl Judge {
         // One whose device was out of reach may have been running all along.
         if self.line.motors.len() > gateway.index()
             && was.get(MOTOR) == Some(&0.0)
-            && devices.known[MOTOR] == 0.0
+            && (devices.known[MOTOR] == 0.0 || self.is_astray(gateway, MOTOR))
             && values[MOTOR] > 0.0
         {
             self.check_start(t, gateway);

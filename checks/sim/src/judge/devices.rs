@@ -7,6 +7,7 @@ use baton_line::Record;
 use baton_model::GatewayId;
 
 use super::Judge;
+use crate::field::{Devices, Mover};
 use crate::ms;
 use crate::setup::{MOTOR, PUMP};
 
@@ -19,22 +20,41 @@ pub(super) struct Pulse {
     asked_for: Duration,
     opened_at: Option<Time>,
     closed_at: Option<Time>,
+    /// Whether a late write had opened the pump before the dose came. That opening may not be its own.
+    was_open: bool,
 }
 
 impl Judge {
-    /// A gateway or a watchdog has changed an output.
-    pub fn device_moved(&mut self, t: Time, gateway: GatewayId, position: usize, value: f32) {
+    /// An output has changed. What a late write does is nobody's choice: only what follows is judged.
+    pub fn device_moved(&mut self, t: Time, gateway: GatewayId, change: (usize, f32, Mover)) {
+        let (position, value, mover) = change;
+        let is_motor = position == MOTOR && self.line.motors.len() > gateway.index();
         if position == PUMP {
-            self.pump_moved(t, gateway, value > 0.0);
-        } else if position == MOTOR && value > 0.0 && self.line.motors.len() > gateway.index() {
+            self.pump_moved(t, gateway, value > 0.0, mover);
+        } else if is_motor && value > 0.0 && mover != Mover::LateWrite {
             self.check_start(t, gateway);
+            self.use_up_order(t, gateway);
         }
+        self.watch_machinery(t, gateway, change);
     }
 
-    pub(super) fn watch_doses(&mut self, t: Time, gateway: GatewayId, record: &Record) {
+    /// For how long a gateway may hold its pump open for the last dose that it accepted.
+    pub(super) fn longest_dose(&self, gateway: GatewayId) -> Option<Duration> {
+        self.pulses.get(&gateway).map(|pulse| pulse.asked_for + ON_TIME)
+    }
+
+    pub(super) fn watch_doses(
+        &mut self,
+        t: Time,
+        gateway: GatewayId,
+        record: &Record,
+        devices: &Devices,
+    ) {
         match record {
             Record::Action { action, .. } => {
-                let pulse = Pulse { asked_for: action.duration, opened_at: None, closed_at: None };
+                let was_open = devices.outputs[PUMP] > 0.0 && self.is_astray(gateway, PUMP);
+                let (asked_for, opened_at) = (action.duration, was_open.then_some(t));
+                let pulse = Pulse { asked_for, opened_at, closed_at: None, was_open };
                 self.pulses.insert(gateway, pulse);
             }
             Record::ActionEnded { cut: None, id, .. } if !self.was_on_time(gateway) => {
@@ -47,13 +67,16 @@ impl Judge {
         }
     }
 
-    fn pump_moved(&mut self, t: Time, gateway: GatewayId, is_open: bool) {
+    fn pump_moved(&mut self, t: Time, gateway: GatewayId, is_open: bool, mover: Mover) {
         match self.pulses.get_mut(&gateway) {
             Some(Pulse { opened_at: first @ None, .. }) if is_open => *first = Some(t),
+            Some(pulse @ Pulse { was_open: true, .. }) if is_open => {
+                *pulse = Pulse { opened_at: Some(t), closed_at: None, was_open: false, ..*pulse };
+            }
             Some(Pulse { opened_at: Some(_), closed_at, .. }) if !is_open => {
                 closed_at.get_or_insert(t);
             }
-            _ if is_open => {
+            _ if is_open && mover != Mover::LateWrite => {
                 let name = self.name(gateway);
                 self.accuse(t, format!("G8: {name}'s pump opened again, or with no dose"));
             }
@@ -62,7 +85,7 @@ impl Judge {
     }
 
     fn was_on_time(&self, gateway: GatewayId) -> bool {
-        let Some(&Pulse { asked_for, opened_at: Some(opened), closed_at: Some(closed) }) =
+        let Some(&Pulse { asked_for, opened_at: Some(opened), closed_at: Some(closed), .. }) =
             self.pulses.get(&gateway)
         else {
             return false;

@@ -11,7 +11,8 @@ impl Judge {
     /// `devices` are as they stand before the record takes effect.
     pub fn logged(&mut self, t: Time, gateway: GatewayId, record: Record, devices: &Devices) {
         self.watch_outputs(t, gateway, &record, devices);
-        self.watch_doses(t, gateway, &record);
+        self.watch_doses(t, gateway, &record, devices);
+        self.watch_commands(t, gateway, &record);
         match record {
             Record::Cycle { epoch, .. } | Record::Hold { epoch, .. } => {
                 self.lost_since_token.retain(|&token, _| epoch.is_token() || token > epoch);
@@ -80,6 +81,7 @@ impl Judge {
     pub(super) fn log_start(&mut self, t: Time, gateway: GatewayId, boot: BootId) {
         self.windows.remove(&gateway);
         self.forget_state(gateway);
+        self.watch_start(t, gateway);
         let event = LogEvent::Start {
             line: Name::new(&self.line.name),
             gateway: self.name(gateway),

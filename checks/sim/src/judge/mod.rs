@@ -5,6 +5,7 @@ mod calls;
 mod control;
 mod devices;
 mod logs;
+mod machinery;
 mod reference;
 mod scrutiny;
 
@@ -64,6 +65,8 @@ pub(crate) struct Judge {
     outages: BTreeMap<NodeId, FaultId>,
     windows: BTreeMap<GatewayId, Epoch>,
     pulses: BTreeMap<GatewayId, devices::Pulse>,
+    /// By gateway.
+    machinery: Vec<machinery::Machinery>,
     /// Each token's epoch, with each gateway that it leaves out.
     left_out: BTreeSet<(Epoch, GatewayId)>,
     /// Whether a copy's clock has been too fast, or a gateway's too slow.
@@ -100,6 +103,7 @@ impl Judge {
             outages: BTreeMap::new(),
             windows: BTreeMap::new(),
             pulses: BTreeMap::new(),
+            machinery: tanks.iter().map(|_| machinery::Machinery::default()).collect(),
             left_out: BTreeSet::new(),
             has_had_unsafe_clock: false,
             damaged: BTreeMap::new(),

@@ -45,10 +45,14 @@ pub enum Hazard {
     Logic,
     /// Each gateway has 90 more loops on noisy meters, so its commands and its state are of a real size.
     RealState,
+    /// The devices have watchdogs that run out by themselves.
+    Watchdogs,
+    /// Some writes are slow, some are lost, and some land after their gateway has given them up.
+    LateWrites,
 }
 
 impl Hazard {
-    /// Every hazard.
+    /// Every hazard that a seed draws by itself.
     pub const ALL: &[Self] = &[
         Self::Noise,
         Self::NamedNetworks,
@@ -58,6 +62,10 @@ impl Hazard {
         Self::RealState,
     ];
 
+    /// A seed has these only if they are asked for, and then always. They would tell every recorded
+    /// seed's story anew.
+    pub const ON_REQUEST: &[Self] = &[Self::Watchdogs, Self::LateWrites];
+
     /// In one of how many seeds it appears.
     fn rarity(self) -> u32 {
         match self {
@@ -65,6 +73,7 @@ impl Hazard {
             Self::NamedNetworks | Self::Flapping => 4,
             // These are slow to simulate.
             Self::LargeBatches | Self::RealState => 40,
+            Self::Watchdogs | Self::LateWrites => 1,
         }
     }
 }
@@ -94,12 +103,14 @@ impl Hazards {
         if drawn.contains(&Hazard::LargeBatches) && !drawn.contains(&Hazard::NamedNetworks) {
             drawn.extend(dice.one_in(2).then_some(Hazard::NamedNetworks));
         }
+        drawn.extend(Hazard::ON_REQUEST);
         drawn.retain(|hazard| enabled.contains(hazard));
         let mut agenda = Agenda::new();
         for &hazard in
             drawn.iter().filter(|&&hazard| !matches!(hazard, Hazard::Noise | Hazard::RealState))
         {
-            agenda.push(Time(0) + dice.up_to(ms(5_000)), Task::Strike(hazard));
+            let wait = if hazard == Hazard::Watchdogs { ms(0) } else { dice.up_to(ms(5_000)) };
+            agenda.push(Time(0) + wait, Task::Strike(hazard));
         }
         Self { dice, drawn, agenda }
     }
@@ -134,14 +145,16 @@ impl Hazards {
         while let Some((now, task)) = self.agenda.pop(world.now()) {
             match task {
                 Task::Heal(id) => world.heal(id),
+                Task::Strike(Hazard::Watchdogs) => self.fit_watchdogs(world),
                 Task::Strike(hazard) => {
                     let pause = match hazard {
                         Hazard::NamedNetworks => self.spoil_network(world),
                         Hazard::Flapping => self.lose_device(world),
                         Hazard::LargeBatches => self.write_recipe(world),
                         Hazard::Logic => self.give_order(world),
-                        Hazard::Noise | Hazard::RealState => {
-                            unreachable!("it is there from the start")
+                        Hazard::LateWrites => self.delay_write(world),
+                        Hazard::Noise | Hazard::RealState | Hazard::Watchdogs => {
+                            unreachable!("it stays")
                         }
                     };
                     self.agenda.push(now + pause, Task::Strike(hazard));
@@ -150,7 +163,13 @@ impl Hazards {
         }
     }
 
-    /// This and the next three return the pause before their next turn.
+    fn fit_watchdogs(&mut self, world: &mut World) {
+        for gateway in world.line.roster().gateway_ids() {
+            world.fit_watchdogs(gateway, ms(self.dice.pick(&[700, 1_000, 3_000])));
+        }
+    }
+
+    /// This and the next four return the pause before their next turn.
     fn spoil_network(&mut self, world: &mut World) -> Duration {
         let conditions = self.dice.pick(&[
             Conditions::BUSY,
@@ -172,6 +191,14 @@ impl Hazards {
             world.trip_watchdog(gateway, device);
         }
         self.dice.up_to(ms(1_500))
+    }
+
+    fn delay_write(&mut self, world: &mut World) -> Duration {
+        let gateways: Vec<GatewayId> = world.line.roster().gateway_ids().collect();
+        let (gateway, device) = (self.dice.pick(&gateways), self.dice.pick(&Device::BOTH));
+        let delays = [self.dice.up_to(ms(200)), self.dice.up_to(ms(4_000)), Duration::MAX];
+        world.delay_next_write(gateway, device, self.dice.pick(&delays));
+        self.dice.up_to(ms(1_000))
     }
 
     fn write_recipe(&mut self, world: &mut World) -> Duration {

@@ -176,6 +176,9 @@ fn reseed(world: &mut World, copies: &[CopyId]) -> bool {
 /// A new dose runs. Another follows one that meets a busy pump, or that a straggler from the storm
 /// may have bound to a gateway's earlier life.
 fn doses(world: &mut World, copy: CopyId, gateway: GatewayId, storm_ended: Time) -> Progress {
+    if world.has_late_writes(gateway) {
+        eventually(world, |world| check(!world.has_late_writes(gateway), || "late writes".into()))?;
+    }
     let mut number = 1_000_000;
     let mut call = world.dose(copy, gateway, number);
     eventually(world, |world| {

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_audit::Time;
-use baton_model::{BootId, Line, NodeId};
+use baton_model::{BootId, GatewayId, Line, NodeId};
 use fastrand::Rng;
 
 use self::host::Host;
@@ -79,6 +79,8 @@ enum Event {
     Wake(usize, Plane),
     /// That plane's file may have been synced.
     Sync(usize, Plane, BootId),
+    /// The devices behind a gateway look at their timers.
+    Tick(GatewayId),
 }
 
 impl World {
@@ -207,6 +209,7 @@ impl World {
                     self.run_thread(at, plane);
                 }
             }
+            Event::Tick(gateway) => self.tick_devices(gateway),
             Event::Hand(..) | Event::Sync(..) => {}
         }
     }

@@ -33,7 +33,9 @@ impl World {
     /// Writes values of the caller's choosing. The audit can judge that only if the write is refused.
     pub fn write_values(&mut self, copy: CopyId, batch: &[(PointId, f64)]) -> CallId {
         let (points, values): (Vec<_>, _) = batch.iter().copied().unzip();
-        self.write_batch(copy, &points, |_| values)
+        let call = self.write_batch(copy, &points, |_| values);
+        self.judge.values_written(call, batch);
+        call
     }
 
     fn write_batch(

@@ -1,10 +1,12 @@
 //! What can be seen and done on the plant's floor.
 
+use std::time::Duration;
+
 use baton_model::{GatewayId, Line, LocalTime, PointId};
 
-use super::{World, trace};
-use crate::Device;
-use crate::field::Field;
+use super::{Event, World, trace};
+use crate::field::{Field, Mover, TICK};
+use crate::{Device, Plane};
 
 impl World {
     /// The line's configuration.
@@ -34,7 +36,7 @@ impl World {
     }
 
     /// From now on, a gateway's readings are this old when it scans them, as a slow device's are.
-    pub fn set_reading_lag(&mut self, gateway: GatewayId, lag: std::time::Duration) {
+    pub fn set_reading_lag(&mut self, gateway: GatewayId, lag: Duration) {
         self.field(gateway).sensors.lag = lag;
     }
 
@@ -56,6 +58,25 @@ impl World {
         self.judge_devices(gateway);
     }
 
+    /// From now on, each device of this gateway trips its watchdog when it has not been scanned for so long.
+    pub fn fit_watchdogs(&mut self, gateway: GatewayId, time: Duration) {
+        trace!(self, Story, Some(gateway.into()), "its devices have watchdogs of {time:?}");
+        self.field(gateway).devices.fit_watchdogs(time);
+        self.keep_time_at(gateway);
+    }
+
+    /// The device applies its next write only after so long, or at [`Duration::MAX`] never. Its gateway
+    /// waits 200 ms for the answer, and then gives the write up.
+    pub fn delay_next_write(&mut self, gateway: GatewayId, device: Device, by: Duration) {
+        trace!(self, Story, Some(gateway.into()), "the next write to {device:?} takes {by:?}");
+        self.field(gateway).devices.delay_next_write(device, by);
+        self.keep_time_at(gateway);
+    }
+
+    pub(crate) fn has_late_writes(&mut self, gateway: GatewayId) -> bool {
+        self.field(gateway).devices.has_late_writes()
+    }
+
     /// Until when, on its own clock, a gateway lets the holder's writes leave.
     pub fn permit(&mut self, gateway: GatewayId) -> Option<LocalTime> {
         self.field(gateway).devices.permit
@@ -64,13 +85,35 @@ impl World {
     /// What a gateway's clock read at its last step.
     pub fn time_at(&self, gateway: GatewayId) -> Option<LocalTime> {
         let process = self.hosts[self.position(gateway)].process.as_ref()?;
-        Some(process.threads[crate::Plane::Lease as usize].stepped.1.local)
+        Some(process.threads[Plane::Lease as usize].stepped.1.local)
     }
 
     /// Shows the judge what has moved behind a gateway.
     pub(super) fn judge_devices(&mut self, gateway: GatewayId) {
-        for (position, value) in std::mem::take(&mut self.field(gateway).devices.unjudged) {
-            self.judge.device_moved(self.now, gateway, position, value);
+        for change in std::mem::take(&mut self.field(gateway).devices.unjudged) {
+            if let (position, value, mover @ (Mover::Watchdog | Mover::LateWrite)) = change {
+                trace!(self, Story, Some(gateway.into()), "{mover:?} moves {position} to {value}");
+            }
+            self.judge.device_moved(self.now, gateway, change);
+        }
+    }
+
+    pub(super) fn tick_devices(&mut self, gateway: GatewayId) {
+        let at = self.position(gateway);
+        let host = &self.hosts[at];
+        let now = host.process.is_some().then(|| host.drive_time(self.now));
+        if self.field(gateway).devices.tick(now) {
+            self.wake_after(at, Plane::Lease, Duration::ZERO);
+        }
+        self.judge_devices(gateway);
+        let field = self.hosts[at].field.as_ref().expect("every gateway has a field");
+        self.judge.devices_ticked(self.now, gateway, &field.devices);
+        self.agenda.push(self.now + TICK, Event::Tick(gateway));
+    }
+
+    fn keep_time_at(&mut self, gateway: GatewayId) {
+        if !std::mem::replace(&mut self.field(gateway).devices.is_ticking, true) {
+            self.agenda.push(self.now + TICK, Event::Tick(gateway));
         }
     }
 

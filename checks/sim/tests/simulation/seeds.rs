@@ -18,6 +18,12 @@ fn a_fixed_set_of_seeds_breaks_no_promise_and_reaches_every_path() {
 }
 
 #[test]
+fn machinery_behind_watchdogs_and_late_writes_moves_only_as_it_was_asked_to() {
+    let hazards = [&[Hazard::Flapping, Hazard::Logic], Hazard::ON_REQUEST].concat();
+    run_all(0..300, &hazards);
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("../../failed-seeds.txt").lines();
     let numbers = lines.flat_map(|line| line.split('#').next().unwrap().split_whitespace());

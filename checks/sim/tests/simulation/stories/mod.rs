@@ -55,6 +55,7 @@ mod tokens;
 mod undelivered_orders;
 mod unsaved;
 mod unused_parts;
+mod watchdogs;
 mod writes;
 mod writing_again;
 

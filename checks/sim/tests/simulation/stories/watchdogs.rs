@@ -1,0 +1,169 @@
+//! Devices have watchdogs that run out, and writes to them are slow, lost or late.
+
+use baton_known::still_fails;
+use baton_model::{Cut, Outcome};
+use baton_sim::{Device, MOTOR};
+
+use super::*;
+
+const NEVER: Duration = Duration::MAX;
+
+impl Story {
+    /// G1's motor runs, and its devices have watchdogs of a second.
+    fn with_a_running_motor() -> Self {
+        let mut story = Self::steady(Setup { has_logic: true, ..Setup::default() }, 0);
+        story.world.fit_watchdogs(gateway(G1), ms(1_000));
+        story.world.set_sensor("T1-TE", 50.0);
+        story.order(B, &[("T1-M.CMD", 1.0)]);
+        story.within(500, |story| story.motor_runs());
+        story
+    }
+
+    fn motor_runs(&mut self) -> bool {
+        self.outputs(G1)[MOTOR] > 0.0
+    }
+
+    fn delay_next_write(&mut self, by: Duration) {
+        self.world.delay_next_write(gateway(G1), Device::Pump, by);
+    }
+
+    /// The motor is stopped, and then a write from before the stop starts it again.
+    fn stop_before_a_late_write(&mut self) {
+        self.delay_next_write(ms(2_000));
+        self.wait(500);
+        self.order(B, &[("T1-M.CMD", 0.0)]);
+        self.within(500, |story| !story.motor_runs());
+    }
+}
+
+/// Each of these keeps G1 from its devices.
+fn silences() -> [Fault; 4] {
+    let lost = Fault::DeviceLost(gateway(G1), Device::Pump);
+    [Fault::Kill(G1), Fault::Stall(G1, None), Fault::Suspend(G1), lost]
+}
+
+#[test]
+fn a_motor_that_its_watchdog_has_stopped_stays_off_until_it_is_given_a_new_order() {
+    for silence in silences() {
+        let mut story = Story::with_a_running_motor();
+        let silent = story.inject(silence.clone());
+        story.within(1_010, |story| !story.motor_runs());
+        story.heal(silent);
+        story.wait(4_000);
+        assert!(!story.motor_runs(), "after {silence:?}");
+        story.order(B, &[("T1-M.TRIP", 0.0), ("T1-M.CMD", 1.0)]);
+        story.within(500, |story| story.motor_runs());
+        story.end();
+    }
+}
+
+#[test]
+fn a_motor_runs_on_through_a_silence_that_is_shorter_than_its_watchdog() {
+    for silence in silences() {
+        let mut story = Story::with_a_running_motor();
+        let silent = story.inject(silence.clone());
+        story.wait(700);
+        story.heal(silent);
+        story.wait(4_000);
+        assert!(story.motor_runs(), "after {silence:?}");
+        story.end();
+    }
+}
+
+#[test]
+fn a_gateway_that_keeps_restarting_does_not_keep_its_motor_running() {
+    let mut story = Story::with_a_running_motor();
+    for _ in 0..12 {
+        story.restart(&[G1]);
+        story.wait(500);
+    }
+    assert!(!story.motor_runs());
+    story.end();
+}
+
+#[test]
+fn a_stop_whose_write_is_slow_or_lost_is_carried_out() {
+    for delay in [ms(50), ms(190), ms(250), ms(2_000), NEVER] {
+        let mut story = Story::with_a_running_motor();
+        story.wait_until_after_a_command(10);
+        story.order(B, &[("T1-M.CMD", 0.0)]);
+        story.wait(50);
+        story.delay_next_write(delay);
+        story.within(500, |story| !story.motor_runs());
+        story.wait(3_000);
+        assert!(!story.motor_runs(), "{delay:?}");
+        story.end();
+    }
+}
+
+#[test]
+fn a_dose_whose_end_is_lost_on_its_way_is_ended_again_and_is_not_done() {
+    let mut story = Story::of(3, Takeover::Fence);
+    story.begin_dose();
+    story.wait(999);
+    story.delay_next_write(NEVER);
+    story.wait(150);
+    assert_eq!(story.pump(), 100.0);
+    story.within(200, |story| story.pump() == 0.0);
+    story.wait(200);
+    let (_, outcome) = story.doses_and_outcome(1);
+    assert!(matches!(outcome, Some(Outcome::Cut { why: Cut::Late, .. })), "{outcome:?}");
+    story.end();
+}
+
+#[test]
+fn a_motor_that_a_late_write_has_started_is_stopped_by_the_next_command() {
+    let mut story = Story::with_a_running_motor();
+    story.stop_before_a_late_write();
+    story.within(2_000, |story| story.motor_runs());
+    story.within(110, |story| !story.motor_runs());
+    story.end();
+}
+
+#[test]
+fn a_motor_that_a_late_write_has_started_is_stopped_though_its_device_was_away_then() {
+    let mut story = Story::with_a_running_motor();
+    story.stop_before_a_late_write();
+    story.wait(1_000);
+    let away = story.inject(Fault::DeviceLost(gateway(G1), Device::Pump));
+    story.within(800, |story| story.motor_runs());
+    story.heal(away);
+    story.within(300, |story| !story.motor_runs());
+    story.end();
+}
+
+#[test]
+fn a_motor_that_a_late_write_has_started_is_stopped_though_its_gateway_restarts_then() {
+    let mut story = Story::with_a_running_motor();
+    story.stop_before_a_late_write();
+    story.within(2_000, |story| story.motor_runs());
+    story.restart(&[G1]);
+    story.within(3_000, |story| !story.motor_runs());
+    story.end();
+}
+
+#[test]
+fn a_write_that_was_given_up_does_not_open_a_doses_valve_a_second_time() {
+    still_fails("a-late-write-moves-machinery-again", "opened twice", || {
+        let mut story = Story::of(3, Takeover::Fence);
+        story.begin_dose();
+        story.delay_next_write(ms(2_000));
+        story.within(1_200, |story| story.pump() == 0.0);
+        for _ in 0..2_000 {
+            story.wait(1);
+            assert_eq!(story.pump(), 0.0, "the valve has opened twice");
+        }
+    });
+}
+
+#[test]
+fn a_restart_does_not_put_off_the_safe_state() {
+    still_fails("a-restart-puts-off-the-safe-state", "still runs", || {
+        let mut story = Story::with_a_running_motor();
+        story.kill(&[A, B, C]);
+        story.wait(2_800);
+        story.restart(&[G1]);
+        story.wait(1_500);
+        assert!(!story.motor_runs(), "it still runs over 4 s after the last command");
+    });
+}
