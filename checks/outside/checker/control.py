@@ -34,7 +34,7 @@ def bias_stands(record, tally):
                 tally.exercised += after.holder != before.holder
                 steps = steps_between(before, after)
                 fitting = [new for new in found if any(abs(new - old * GLIDE**steps) < ROUNDING + abs(old) * steps / 1000 for old in offsets)]
-                tally.require(fitting or before.rig["INTEGRAL"] >= TOP, after.t,
+                tally.require(fitting or has_climbed_to_top(stretch, before), after.t,
                               lambda: f"{after.gateway}, {before.holder} to {after.holder}: MIRROR was {offsets} off its line, and now {found}")
             offsets = offsets and fitting or found
 
@@ -43,7 +43,7 @@ def bias_stands(record, tally):
 def integral_and_ramp_go_on(record, tally):
     """Both climb by a whole number of steps: at least one for each command, and no more than there was time for."""
     for stretch in stretches(record):
-        for before, after in pairwise(cycle for cycle in stretch[1:] if cycle.rig["INTEGRAL"] < TOP):
+        for before, after in pairwise(cycle for cycle in stretch[1:] if not has_climbed_to_top(stretch, cycle)):
             tally.exercised += after.holder != before.holder
             steps, most = steps_between(before, after), (scanned(after) - scanned(before)) * 1.1 / CYCLE + 1
             integral, ramp = (after.rig[name] - before.rig[name] - steps * STEP for name in ("INTEGRAL", "RAMP"))
@@ -71,6 +71,18 @@ def delays_go_on(record, tally):
                 if after.rig["RAISED"] or not is_on_time:
                     tally.exercised += began[1].epoch != after.epoch
                     began = None
+    for gateway in record.gateways:
+        delays_outlast_restarts(record, gateway, tally)
+
+
+def delays_outlast_restarts(record, gateway, tally):
+    """An approximate start counts a delay as over. One whose holder has run on must not."""
+    driven, delay = cycles(record, gateway), record.true_span(ALARM_DELAY, gateway)
+    for first in first_cycles_after_restarts(record, gateway):
+        calm = [cycle for cycle in between(driven, 0, first.t) if not cycle.rig["ASKED"] and not cycle.rig["RAISED"]]
+        if calm and has_kept_state(record, first):
+            for cycle in between(driven, first.t, scanned(calm[-1]) + delay - CYCLE // 2):
+                tally.require(not cycle.rig["RAISED"], cycle.t, lambda: f"{gateway}, {cycle.holder}: RAISED comes early after a restart")
 
 
 @promise("C4 A start without control's state raises its alarm, and nothing else does", "gateways that had such a start")
@@ -81,12 +93,13 @@ def approximate_starts_are_announced(record, tally):
     for gateway in record.gateways:
         driven, restarts = cycles(record, gateway), list(first_cycles_after_restarts(record, gateway))
         losses = [cycle.t for cycle in restarts if has_lost_state(record, cycle)]
+        doubts = [cycle.t for cycle in restarts if not has_kept_state(record, cycle)]
         tally.exercised += bool(losses)
         for overview in overviews:
             is_named = gateway in overview.approximate
             if is_named:
-                tally.require(any(cycle.t < overview.ended + DISPLAY_LAG for cycle in restarts), overview.ended,
-                              lambda: f"{gateway} has not restarted, but {overview}")
+                tally.require(any(t < overview.ended + DISPLAY_LAG for t in doubts), overview.ended,
+                              lambda: f"{gateway} has not restarted, or only under a holder that ran on, but {overview}")
             elif any(t + DISPLAY_LAG < overview.begun < t + ALARM_STANDS for t in losses):
                 recent = between(driven, overview.begun - DISPLAY_LAG, overview.ended)
                 is_holder = (len(recent) >= 15 and all(cycle.holder == overview.copy for cycle in recent)
@@ -101,7 +114,7 @@ def old_inputs_are_not_used(record, tally):
     neighbours = dict(zip(record.gateways, record.gateways[1:] + record.gateways[:1]))
     for stretch in stretches(record):
         neighbour, blind = neighbours[stretch[0].gateway], 0
-        for before, after in pairwise(cycle for cycle in stretch if cycle.rig["REMOTE"] < TOP):
+        for before, after in pairwise(cycle for cycle in stretch if not has_climbed_to_top(stretch, cycle, "REMOTE")):
             states = record.world.during(scanned(after) - record.timing.max_input_age, after.t)
             blind = blind + 1 if all(is_silent(record, neighbour, state) for state in states) else 0
             has_climbed = after.rig["REMOTE"] > before.rig["REMOTE"] + ROUNDING
@@ -112,6 +125,11 @@ def old_inputs_are_not_used(record, tally):
         climbs = {cycle.rig["REMOTE"] for cycle in stretch}
         has_had_readings = len(stretch) > 100 and any(is_heard(record, neighbour, cycle) for cycle in stretch[::10])
         tally.require(len(climbs) > 1 or not has_had_readings, stretch[-1].t, lambda: f"{stretch[0].gateway} never used {neighbour}'s sensor")
+
+
+def has_climbed_to_top(stretch, cycle, name="INTEGRAL"):
+    """An output that is there before it has had the time has jumped, and is still judged. Clocks may be 10% fast."""
+    return cycle.rig[name] >= TOP and (cycle.t - stretch[0].t) * 1.1 / CYCLE * STEP >= TOP - 1
 
 
 def readings(earlier, cycle):
@@ -137,6 +155,11 @@ def first_cycles_after_restarts(record, gateway):
             if has_restarted:
                 yield entry
             has_run, has_restarted = True, False
+
+
+def has_kept_state(record, cycle):
+    """Whether its holder surely had the state: it gave the last command of the gateway's last life too, in the same epoch."""
+    return between(cycles(record, cycle.gateway), 0, cycle.t)[-1].epoch == cycle.epoch
 
 
 def has_lost_state(record, cycle):

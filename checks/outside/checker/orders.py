@@ -19,18 +19,21 @@ def settings_reach_actuators(record, tally):
     """SETTING shows which write is in use. Only a survivor may lack one that was saved."""
     settings, saved = {key(s.value): s for s in record.all("setting")}, record.answered("setting")
     for gateway in record.gateways:
-        driven, used, owed = cycles(record, gateway), INITIAL_SETTING, set()
+        driven, used, owed, first_used = cycles(record, gateway), INITIAL_SETTING, set(), {}
         for cycle in driven:
             value = cycle.rig["SETTING"]
             setting = settings.get(key(value))
             is_genuine = key(value) == key(INITIAL_SETTING) or setting and setting.begun < cycle.t and not was_refused(setting)
             tally.require(is_genuine, cycle.t, lambda: f"{gateway}, {cycle.holder}, uses {value}, from {setting}")
-            # A write that failed may take effect later, so only one that was saved is known to be earlier.
-            if (not setting or setting.code == 200) and not is_under_token(record, cycle):
-                tally.require(value > used - ROUNDING, cycle.t, lambda: f"{gateway}, {cycle.holder}, went back from {used} to {value}")
-                used = value
+            if not is_under_token(record, cycle):
+                # A write that failed may take effect later. It is known to be earlier only than those that began once it was in use.
+                has_failed, since = setting and setting.code != 200, first_used.setdefault(key(value), cycle.t)
+                if not has_failed:
+                    tally.require(value > used - ROUNDING, cycle.t, lambda: f"{gateway}, {cycle.holder}, went back from {used} to {value}")
+                    used = value
                 count = bisect_left(saved, cycle.t - REACHING, key=lambda each: each.ended)
-                if count and is_steady(record, driven, cycle.t - REACHING, cycle.t):
+                is_later = count and (not has_failed or saved[count - 1].begun > since)
+                if is_later and is_steady(record, driven, cycle.t - REACHING, cycle.t):
                     owed.add(count)
                     tally.require(value > saved[count - 1].value - ROUNDING, cycle.t,
                                   lambda: f"{gateway}, {cycle.holder}, uses {value}, long after {saved[count - 1]}")

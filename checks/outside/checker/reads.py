@@ -27,14 +27,14 @@ def reads_do_not_go_backward(record, tally):
             if point in written:
                 may_lack_value = read.state == "survivor" and apart and not past.has_value_in_this_life
             else:
-                may_lack_value = not past.has_value_in_this_life or (apart or quality == "bad") and has_been_survivor(record, read)
+                may_lack_value = not past.has_value_in_this_life or (apart or quality == "bad") and has_been_survivor(record, read.copy, read.ended)
             if version is not None or value is not None or not may_lack_value:
                 tally.require((version or "") >= past.highest, read.ended,
                               lambda: f"{read.copy}, {read.state}, shows {point} at {version} ({quality}) after {past.highest}")
                 past.highest, past.has_value_in_this_life = max(past.highest, version or ""), True
 
 
-def has_been_survivor(record, read):
+def has_been_survivor(record, copy, t):
     """In this life. Its live readings have no version, and so neither has a failed sensor."""
-    started = record.world.started(read.copy, read.ended)
-    return any(grant.survivor == read.copy and started < grant.begun < read.ended for grant in record.all("grant"))
+    started = record.world.started(copy, t)
+    return any(grant.survivor == copy and started < grant.begun < t for grant in record.all("grant"))

@@ -19,12 +19,21 @@ def by(amount):
     return lambda value: value + amount
 
 
+def b_runs_on(files):
+    """g2 then restarts under one holder."""
+    for entry in files["gateway-g1"] + files["gateway-g2"]:
+        if entry.get("holder") == "c":
+            entry.update(epoch=2, holder="b")
+
+
 END = 21_000
 
 DOCTORED_RIG = [
     ("C1", "a takeover moves the bias by a thousandth", move(5100, END, MIRROR=by(0.001))),
     ("C1", "a successor repeats the last output", move(5100, 5100, MIRROR=100 - 41)),
     ("C1", "the loops do nothing", move(0, END, SHAKER=50, MIRROR=50)),
+    ("C1", "the bias is lost as the integral leaps to the top", both(move(5100, END, INTEGRAL=100), move(6000, END, MIRROR=by(1)))),
+    ("C2", "a takeover throws the integral to the top", move(5100, END, INTEGRAL=100)),
     ("C2", "a takeover loses a step of the integral", move(5100, END, INTEGRAL=by(-0.01))),
     ("C2", "a ramp starts again", move(5100, END, RAMP=by(-0.3))),
     ("C2", "a successor makes up steps", move(5100, END, INTEGRAL=by(0.02), RAMP=by(0.02))),
@@ -34,15 +43,20 @@ DOCTORED_RIG = [
     ("C3", "a takeover counts a delay as over", move(5100, 9600, RAISED=50)),
     ("C3", "a delay is two cycles late", move(9600, 9700, RAISED=0)),
     ("C3", "or three early", move(9300, 9600, RAISED=50)),
+    ("C3", "a gateway's restart counts a delay as over, though its holder runs on", both(b_runs_on, move(16_000, END, "g2", ASKED=100, RAISED=50))),
+    ("C4", "a gateway's restart is approximate, though its holder runs on", b_runs_on),
     ("C4", "the holder keeps quiet", edit("clients", "overview", 18_500, approximate="")),
     ("C4", "a standby never hears of it", add("clients", overview(20_500, "a"))),
     ("C4", "a plain takeover is approximate", edit("clients", "overview", 6000, approximate="g1")),
     ("C5", "a dead gateway's reading is used", move(11_600, END, REMOTE=by(0.01))),
+    ("C5", "and throws its loop to the top", move(11_600, END, REMOTE=100)),
     ("C5", "an interlock never trips", move(13_000, 14_000, GUARDED=100)),
     ("C5", "a reading is never used", move(0, END, REMOTE=0)),
     ("C6", "a successor goes back to an old setting", move(8000, 8100, SETTING=10.005, TRACKER=10.005)),
     ("C6", "a saved setting never arrives", move(7500, END, SETTING=10.005, TRACKER=10.005)),
     ("C6", "a setting reaches a point and not a loop", move(7500, END, TRACKER=10.005)),
+    ("C6", "control stays on a write that failed", both(add("clients", setting(4500, 10.007, 503)), move(4600, END, SETTING=10.007, TRACKER=10.007),
+                                                       move(4600, END, "g2", SETTING=10.007, TRACKER=10.007))),
     ("C6", "a refused setting is used", both(add("clients", setting(19_000, 10.015, 503, "nothing has changed")),
                                              move(19_100, END, SETTING=10.015, TRACKER=10.015))),
     ("C7", "a successor restarts a tripped pump", move(12_100, 12_500, PUMP=100)),

@@ -25,7 +25,7 @@ macro_rules! named {
 pub const NAMED: &[(&str, &str)] = &named! {
     "stalled-holder" "congested-network" "catch-up" "deep-queue"
     "kill" "power-cut" "partition" "no-majority" "brief-stall" "frozen-holder"
-    "stuck-drive" "rolling-restart" "restarting-standby"
+    "stuck-drive" "rolling-restart" "restarting-standby" "new-holder"
     "one-way-cuts" "lost-gateways" "deaf-copy" "flapping-copy" "dead-gateway" "two-of-four"
     "stalled-disks" "full-disk" "lost-copy-disk" "lost-gateway-disk" "unconfirmed-rollback"
     "blackout" "old-image" "provisional" "strict" "arbiter" "two-tokens" "reseed" "restarted-survivor"
@@ -86,6 +86,9 @@ pub enum Step {
     /// Heals everything and waits until all copies serve and all gateways are driven. Roles are
     /// then given out anew.
     Recover,
+    /// Waits only for the first command of another holder at each gateway, and gives out the roles
+    /// anew. Nothing is healed.
+    Takeover,
     /// Goes through some steps again and again.
     Repeat {
         /// How often.

@@ -24,6 +24,8 @@ use crate::faults::{Far, Fault, Injected, NodeFault};
 /// A line that has not got there after this long is stuck.
 const PATIENCE: Duration = Duration::from_secs(60);
 const POLL: Duration = Duration::from_millis(100);
+/// A small part of a cycle, so that a new holder is struck before its second command.
+const QUICK_POLL: Duration = Duration::from_millis(5);
 
 pub struct LineRun<'a> {
     plant: &'a PlantRun<'a>,
@@ -99,6 +101,7 @@ impl<'a> LineRun<'a> {
             Step::Handover(to) => self.hand_over(to)?,
             Step::Grant(grant) => self.grant(grant)?,
             Step::Recover => self.recover()?,
+            Step::Takeover => self.await_takeover()?,
             Step::Repeat { times, steps } => (0..*times).try_for_each(|_| self.follow(steps))?,
             Step::Await { state, of } => {
                 let names = self.roles.names(of)?;
@@ -168,6 +171,22 @@ impl<'a> LineRun<'a> {
         }
         // The next fault lands at any phase of the cycle and of the renewals.
         thread::sleep(timing.renew.mul_f64(self.rng.f64()));
+        Ok(())
+    }
+
+    fn await_takeover(&mut self) -> Result<()> {
+        let old = self.roles.name(&Who("holder".into()))?;
+        let successor = || {
+            let latest = self.plant.log_tails.gateways(self.line).into_iter();
+            let mut holders = latest.map(|latest| Some(latest?.holder.to_string()));
+            let first = holders.next()?.filter(|holder| *holder != old)?;
+            holders.all(|holder| holder.as_ref() == Some(&first)).then_some(first)
+        };
+        let expected = format!("another copy than {old} to drive every gateway");
+        let holder = self.wait_for(expected, QUICK_POLL, successor)?;
+        self.say(&format!("taken over by {holder}"));
+        let (copies, gateways) = self.nodes();
+        self.roles = Roles::new(copies, gateways, &holder);
         Ok(())
     }
 
