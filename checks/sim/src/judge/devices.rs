@@ -20,7 +20,7 @@ pub(super) struct Pulse {
     asked_for: Duration,
     opened_at: Option<Time>,
     closed_at: Option<Time>,
-    /// Whether a late write had opened the pump before the dose came. That opening may not be its own.
+    /// Whether a late write opened the pump. That may have been an earlier dose's, and this one's opening be yet to come.
     was_open: bool,
 }
 
@@ -69,11 +69,14 @@ impl Judge {
 
     fn pump_moved(&mut self, t: Time, gateway: GatewayId, is_open: bool, mover: Mover) {
         match self.pulses.get_mut(&gateway) {
-            Some(Pulse { opened_at: first @ None, .. }) if is_open => *first = Some(t),
-            Some(pulse @ Pulse { was_open: true, .. }) if is_open => {
+            Some(pulse @ Pulse { opened_at: None, .. }) if is_open => {
+                (pulse.opened_at, pulse.was_open) = (Some(t), mover == Mover::LateWrite);
+            }
+            Some(pulse @ Pulse { was_open: true, .. }) if is_open && mover == Mover::Gateway => {
                 *pulse = Pulse { opened_at: Some(t), closed_at: None, was_open: false, ..*pulse };
             }
-            Some(Pulse { opened_at: Some(_), closed_at, .. }) if !is_open => {
+            Some(Pulse { opened_at: Some(_), closed_at, was_open, .. }) if !is_open => {
+                *was_open &= mover != Mover::Watchdog;
                 closed_at.get_or_insert(t);
             }
             _ if is_open && mover != Mover::LateWrite => {

@@ -65,6 +65,8 @@ pub(crate) struct Devices {
     watchdogs: [Option<Watchdog>; 2],
     /// Whether the watchdog has tripped since the device was last read back.
     has_tripped: [bool; 2],
+    /// Whether a write has been given up since then.
+    has_given_up: [bool; 2],
     /// How long the next write is to take.
     delays: [Option<Duration>; 2],
     /// The write whose answer the gateway waits for. It sends no other meanwhile.
@@ -99,6 +101,7 @@ impl Devices {
             was_away: [false; 2],
             watchdogs: [None; 2],
             has_tripped: [false; 2],
+            has_given_up: [false; 2],
             delays: [None; 2],
             awaited: [None, None],
             strays: Default::default(),
@@ -187,7 +190,8 @@ impl Devices {
         self.retreats.clear();
         self.standing_retreats.clear();
         for position in 0..self.outputs.len() {
-            let value = if self.is_away(position) { f32::NAN } else { self.outputs[position] };
+            let is_reached = self.is_ready(Device::of(position));
+            let value = if is_reached { self.outputs[position] } else { f32::NAN };
             self.last_moves[position] = moved(value, LocalTime::default());
         }
     }
@@ -240,7 +244,7 @@ impl Devices {
         let may_be_undone = attempted != landed && self.has_tripped[Device::of(position) as usize];
         let has_moved = self.last_moves[position].value != value || may_be_undone;
         // A command that was lost is given again, so control goes on from that.
-        if has_moved || attempted.is_none() {
+        if has_moved || !self.has_given_up[Device::of(position) as usize] {
             self.known[position] = value;
         }
         self.put(now, position, value);
@@ -259,16 +263,17 @@ impl Devices {
         }
         self.give_up(device);
         let mut found: Vec<_> = positions.map(|at| self.read_back(now, at)).collect();
-        (self.was_away[at], self.has_tripped[at]) = (false, false);
+        (self.was_away[at], self.has_tripped[at], self.has_given_up[at]) = (false, false, false);
         if self.is_ticking {
             self.make_owed_retreats(now, &mut found);
         }
         Some(Finding::Found(found))
     }
 
-    /// Whether a write to this position would be missed.
+    /// Whether this position is out of reach. One whose write is only late or lost is not.
     pub fn is_away(&self, position: usize) -> bool {
-        !self.is_ready(Device::of(position))
+        let at = Device::of(position) as usize;
+        self.was_away[at] && (self.is_lost[at] || !self.has_given_up[at])
     }
 
     fn positions(&self, device: Device) -> Range<usize> {

@@ -54,7 +54,7 @@ impl Devices {
     /// The device may still apply the write, so the gateway reads back before it writes another.
     pub(super) fn give_up(&mut self, device: Device) {
         let Some(request) = self.awaited[device as usize].take() else { return };
-        self.was_away[device as usize] = true;
+        (self.was_away[device as usize], self.has_given_up[device as usize]) = (true, true);
         for &(position, value) in &request.moves {
             if self.last_moves[position].value != value {
                 self.attempted.insert(position, (value, request.sent));
