@@ -10,7 +10,7 @@ use crate::ledger::Entry;
 use crate::record::{Label, Record, Reseeds};
 use crate::registers::Batch;
 use crate::stream::{Delivery, Mark, Receipt};
-use crate::{Standing, Version};
+use crate::{Landmarks, Standing, Version};
 
 /// Everything that one node has to say to another at one moment.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -95,9 +95,15 @@ pub(crate) enum Part {
     Newest { stream: usize, mark: Mark },
 
     /// From a copy to a gateway: log positions, and the gateway's highest known incarnation.
-    Report { remembered: Vec<u64>, era: u64, wants_answer: bool, is_caught_up: bool },
+    Report {
+        remembered: Vec<u64>,
+        era: u64,
+        wants_answer: bool,
+        is_caught_up: bool,
+        landmarks: Landmarks,
+    },
     /// From a gateway: log positions, and whether it would know if this copy's disk were old.
-    Remembered { positions: Vec<u64>, vouches: bool },
+    Remembered { positions: Vec<u64>, vouches: bool, landmarks: Landmarks },
 
     /// The first part of every message of a copy that has heard of a reseed. Most lines never pay for it.
     Reseeds(Reseeds),

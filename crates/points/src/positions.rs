@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use baton_model::{Copies, CopyId, Epoch, LocalTime, SanityLimit};
 
+use crate::Landmarks;
+
 /// A busy line's positions move at every scan, so each is saved only this often. An image that was
 /// taken this soon before a blackout can pass for the disk itself.
 const SAVE_EVERY: Duration = Duration::from_millis(250);
@@ -41,6 +43,8 @@ pub struct KnownPositions {
     /// Those for which it may vouch: it has forgotten nothing that they told it. After the loss of
     /// its disk, a copy is among them again once it has reported while it was caught up.
     pub witnessed: Copies,
+    /// What earlier tokens have left in them.
+    pub landmarks: Landmarks,
 }
 
 #[derive(Clone, Debug)]
@@ -48,18 +52,21 @@ pub(crate) struct Positions {
     known: KnownPositions,
     /// What we last gave out to be saved, and when a change of each is next worth a save.
     saved: Vec<(u64, LocalTime)>,
-    has_new_witnessed: bool,
+    /// Whether something other than a position has changed, which is rare and is saved at once.
+    has_news: bool,
     limit: PositionLimit,
+    landmark_limit: SanityLimit,
 }
 
 impl Positions {
     pub fn new(copies: usize) -> Self {
-        let known = KnownPositions { each: vec![0; copies], witnessed: Copies::default() };
+        let known = KnownPositions { each: vec![0; copies], ..KnownPositions::default() };
         Self {
             known,
             saved: vec![Default::default(); copies],
-            has_new_witnessed: false,
+            has_news: false,
             limit: PositionLimit::default(),
+            landmark_limit: SanityLimit::new(Epoch::NONE, LocalTime::default()),
         }
     }
 
@@ -68,17 +75,24 @@ impl Positions {
     }
 
     /// Takes what our own disk had, which an earlier life believed.
-    pub fn recover(&mut self, positions: &[u64]) {
-        let each = self.known.each.iter_mut().zip(positions);
+    pub fn recover(&mut self, saved: &KnownPositions) {
+        let each = self.known.each.iter_mut().zip(&saved.each);
         each.for_each(|(known, &saved)| *known = saved);
+        self.known.landmarks = saved.landmarks;
     }
 
     pub fn hear(&mut self, now: LocalTime, positions: &[u64]) {
         self.limit.remember(now, &mut self.known.each, positions);
     }
 
+    pub fn hear_landmarks(&mut self, now: LocalTime, theirs: Landmarks) {
+        let before = self.known.landmarks;
+        self.known.landmarks.hear(now, &mut self.landmark_limit, theirs);
+        self.has_news |= self.known.landmarks != before;
+    }
+
     pub fn witness(&mut self, copy: CopyId) {
-        self.has_new_witnessed |= !self.known.witnessed.contains(copy);
+        self.has_news |= !self.known.witnessed.contains(copy);
         self.known.witnessed.insert(copy);
     }
 
@@ -87,7 +101,7 @@ impl Positions {
         let pairs = self.known.each.iter().zip(&mut self.saved);
         let moved: Vec<_> = pairs.filter(|(known, (saved, _))| *known != saved).collect();
         let is_due = moved.iter().any(|(_, (_, due))| now >= *due);
-        if !std::mem::take(&mut self.has_new_witnessed) && !is_due {
+        if !std::mem::take(&mut self.has_news) && !is_due {
             return None;
         }
         moved.into_iter().for_each(|(&known, saved)| *saved = (known, now + SAVE_EVERY));

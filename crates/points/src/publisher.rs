@@ -26,7 +26,7 @@ const UNHEARD_AFTER: Duration = Duration::from_millis(1_500);
 /// Spreads one gateway's readings to every copy, and remembers the copies' log positions so that
 /// one which returns with an old disk is found out.
 ///
-/// It needs no timer, since scans clock it. Its disk holds only the positions, for after a blackout:
+/// It needs no timer, since scans clock it. Its disk holds only the positions and the [landmarks](crate::Landmarks), for after a blackout:
 /// the copies save its incarnation.
 #[derive(Clone, Debug)]
 pub struct Publisher {
@@ -67,7 +67,7 @@ impl Publisher {
     /// Takes the copies' log positions that an earlier life saved. Call this before any other input.
     /// A gateway that `is_new`, and has never been fenced, has had nothing to forget.
     pub fn handle_recovered(&mut self, positions: &KnownPositions, is_new: bool) {
-        self.positions.recover(&positions.each);
+        self.positions.recover(positions);
         for copy in self.roster.copy_ids() {
             if is_new || positions.witnessed.contains(copy) {
                 self.positions.witness(copy);
@@ -107,8 +107,10 @@ impl Publisher {
         let mut introduce = self.outbox.meet(from, message.from);
         for part in message.parts {
             match part {
-                Part::Report { remembered, era, wants_answer, is_caught_up } => {
+                Part::Report { remembered, era, wants_answer, is_caught_up, landmarks } => {
                     self.positions.hear(now.local, &remembered);
+                    self.positions.hear_landmarks(now.local, landmarks);
+                    introduce |= landmarks.join(self.positions.known().landmarks) != landmarks;
                     // A report to an earlier life of ours may be older than what that life knew.
                     if is_caught_up && message.to == Some(self.boot) {
                         self.positions.witness(copy);
@@ -138,9 +140,9 @@ impl Publisher {
     }
 
     fn introduce(&mut self, to: CopyId) {
-        let KnownPositions { each, witnessed } = self.positions.known();
+        let KnownPositions { each, witnessed, landmarks } = self.positions.known();
         let (positions, vouches) = (each.clone(), witnessed.contains(to));
-        self.outbox.greet(to, Part::Remembered { positions, vouches });
+        self.outbox.greet(to, Part::Remembered { positions, vouches, landmarks: *landmarks });
         self.outbox.greet(to, Part::Newest { stream: self.stream, mark: self.newest });
     }
 }

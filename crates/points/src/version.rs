@@ -2,12 +2,23 @@
 
 use std::fmt;
 
-use baton_model::{BootId, CopyId, Rank, Serial, Setting};
+use baton_model::{BootId, CopyId, Epoch, Rank, Serial, Setting};
 use serde::{Deserialize, Serialize};
 
 /// A majority's writes take counters that are this far apart, which leaves room for 2^40 of them below
 /// the [limit of belief](baton_model::SanityLimit). A survivor counts in the gap between two.
 pub(crate) const COUNTER_STEP: u64 = 1 << 20;
+
+/// Each kind of number is believed up to so many generations, which are the high bits of an epoch.
+pub(crate) const EPOCH_SHIFT: u32 = Epoch::of_generation(1).0.trailing_zeros();
+
+/// Earlier releases kept a token's generation above this many bits of a counter.
+pub(crate) const COUNTER_SHIFT: u32 = 44;
+
+/// The epoch that is as far along its range as this number.
+pub(crate) fn as_epoch(number: u64, generation_shift: u32) -> Epoch {
+    Epoch(number >> (generation_shift - EPOCH_SHIFT))
+}
 
 /// The first whole step above a counter.
 pub(crate) fn step_after(counter: u64) -> u64 {

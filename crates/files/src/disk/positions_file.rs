@@ -2,13 +2,14 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::str::FromStr;
 use std::sync::{Arc, Mutex};
 use std::thread::{self, Thread};
 use std::time::Duration;
 
 use baton_model::{CopyId, Foreign, GatewayId, Line, NodeId, Owner};
 use baton_os::threads;
-use baton_points::KnownPositions;
+use baton_points::{KnownPositions, Landmarks};
 
 use super::checked;
 
@@ -19,6 +20,10 @@ const RETRY: Duration = Duration::from_millis(250);
 /// What stands between a copy's name and its position.
 const WITNESSED: char = '=';
 const HEARSAY: char = '~';
+
+/// What begins the words that hold the landmarks. A line that has had no token has none.
+const RESEED: &str = "reseed:";
+const COUNTER: &str = "counter:";
 
 /// A thread of its own does the saving, so that a disk that hangs holds up no reading.
 pub struct PositionsFile {
@@ -54,16 +59,23 @@ impl PositionsFile {
         KnownPositions {
             each: self.copies.iter().map(either).collect(),
             witnessed: witnessed.map(|(copy, _)| copy).collect(),
+            landmarks: Landmarks {
+                reseed: number_after(RESEED, &text),
+                counter: number_after(COUNTER, &text),
+            },
         }
     }
 
     /// Has these positions saved, or later ones, however many tries that takes.
-    pub fn save(&self, KnownPositions { each, witnessed }: &KnownPositions) {
+    pub fn save(&self, KnownPositions { each, witnessed, landmarks }: &KnownPositions) {
         // Every position takes the same room, so that the file can be written in place.
         let entries = self.copies().zip(each).map(|((copy, name), at)| {
             format!("{name}{}{at:020}", if witnessed.contains(copy) { WITNESSED } else { HEARSAY })
         });
-        let text = format!("{} {}", self.owner, entries.collect::<Vec<_>>().join(" "));
+        let mut text = format!("{} {}", self.owner, entries.collect::<Vec<_>>().join(" "));
+        if *landmarks != Landmarks::default() {
+            text += &format!(" {RESEED}{} {COUNTER}{}", landmarks.reseed, landmarks.counter);
+        }
         *self.unsaved.lock().expect("nobody panics") = Some(text);
         self.saver.unpark();
     }
@@ -71,6 +83,10 @@ impl PositionsFile {
     fn copies(&self) -> impl Iterator<Item = (CopyId, &String)> {
         (0..).map(CopyId).zip(&self.copies)
     }
+}
+
+fn number_after<T: FromStr + Default>(prefix: &str, text: &str) -> T {
+    text.split(' ').find_map(|word| word.strip_prefix(prefix)?.parse().ok()).unwrap_or_default()
 }
 
 /// Checks that the file in a data directory, if there is one, is this node's.
@@ -116,6 +132,7 @@ mod tests {
         let known = |each: &[u64], witnessed: &[u8]| KnownPositions {
             each: each.into(),
             witnessed: witnessed.iter().copied().map(CopyId).collect(),
+            landmarks: Landmarks::default(),
         };
         file.save(&known(&[1, 2, 3, u64::MAX], &[0, 2]));
         thread::sleep(RETRY);
@@ -129,5 +146,20 @@ mod tests {
             shorter.load() == known(&[2, 3, u64::MAX], &[1])
         };
         assert!((0..100).any(is_saved));
+    }
+
+    #[test]
+    fn landmarks_are_found_again() {
+        let (data, line) = (tempfile::tempdir().unwrap(), baton_model::example(3));
+        let file = PositionsFile::start(data.path(), &line, GatewayId(0)).unwrap();
+        let landmarks = Landmarks { reseed: 7, counter: 1 << 60 };
+        let known = KnownPositions { each: vec![1, 2, 3], landmarks, ..KnownPositions::default() };
+        file.save(&known);
+        let is_saved = |_| {
+            thread::sleep(RETRY);
+            file.load() == known
+        };
+        assert!((0..100).any(is_saved));
+        assert!(check_owner(data.path(), &line, GatewayId(0).into()).is_ok());
     }
 }

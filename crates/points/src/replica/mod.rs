@@ -278,6 +278,7 @@ impl Replica {
     /// The next thing to do.
     pub fn poll_effect(&mut self) -> Option<Effect> {
         self.queries.flush(&mut self.cx);
+        self.reports.set_landmarks(&mut self.cx, &self.state.values);
         self.quorum_read.note_settled(&self.state);
         self.cx.log.keep_ceiling_above(self.state.values.counter());
         if self.queries.is_idle()

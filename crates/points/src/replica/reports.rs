@@ -1,4 +1,4 @@
-//! What we tell the gateways: log positions to remember, and incarnations to stay above.
+//! What we tell the gateways: log positions and landmarks to remember, and incarnations to stay above.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -8,9 +8,10 @@ use baton_model::{GatewayId, Gateways, LocalTime, Roster};
 use super::TICK;
 use super::context::Context;
 use super::values::Values;
-use crate::Standing;
 use crate::message::Part;
 use crate::outbox::Outbox;
+use crate::version::COUNTER_STEP;
+use crate::{Landmarks, Standing};
 
 /// How often gateways are told a position that has not changed, in case they missed it.
 const REPORT_AGAIN: Duration = Duration::from_secs(1);
@@ -28,6 +29,8 @@ pub(super) struct Reports {
     position: u64,
     /// When the last save of a write or an action began.
     saved_at: LocalTime,
+    /// The highest that a gateway has told us of, or that we have set.
+    pub landmarks: Landmarks,
 }
 
 impl Reports {
@@ -64,6 +67,18 @@ impl Reports {
             .filter(|&(_, &answer)| answer != Some(true))
             .map(|(id, _)| GatewayId(id))
             .collect()
+    }
+
+    /// Tells the gateways at once of a reseed, or of the gap in which we count as a survivor, since we may
+    /// not live until the next tick.
+    pub fn set_landmarks(&mut self, cx: &mut Context, values: &Values) {
+        let counter = if cx.is_surviving() { values.newest() } else { 0 };
+        let before = self.landmarks;
+        self.landmarks = before.join(Landmarks { reseed: cx.log.label.reseeds.heard, counter });
+        let coarsely = |it: Landmarks| (it.reseed, it.counter / COUNTER_STEP);
+        if coarsely(self.landmarks) != coarsely(before) {
+            cx.roster().gateway_ids().for_each(|gateway| self.report_to(cx, values, gateway));
+        }
     }
 
     pub fn tick(&mut self, cx: &mut Context, values: &Values) {
@@ -117,6 +132,7 @@ impl Reports {
             era: values.era_of(gateway.index()),
             wants_answer: self.answers[gateway.index()].is_none(),
             is_caught_up: cx.is_caught_up(),
+            landmarks: self.landmarks,
         }
     }
 }

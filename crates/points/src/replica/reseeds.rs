@@ -12,6 +12,7 @@ use baton_model::{Epoch, SanityLimit};
 use super::context::Context;
 use super::validator::counter_at;
 use super::values::Values;
+use crate::Landmarks;
 use crate::record::Reseeds;
 use crate::version::COUNTER_STEP;
 
@@ -23,10 +24,12 @@ const COUNTER_LEAP: u64 = COUNTER_STEP << 30;
 const MOST_LEAPS_BY_GENERATION: u64 = 512;
 
 /// Our token allows reseeding.
-pub(super) fn announce(cx: &mut Context, token: Epoch) {
+pub(super) fn announce(cx: &mut Context, token: Epoch, landmarks: Landmarks) {
     let heard = &mut cx.log.label.reseeds.heard;
-    // A stolen key may have told us of a later generation than the arbiter has reached.
-    *heard = token.generation().max(*heard + 1).min(Epoch::LAST_GENERATION);
+    // A stolen key may have told the line of a later one than the arbiter has reached. If our disk has
+    // lost that, the gateways remember.
+    let latest = landmarks.reseed.max(*heard);
+    *heard = token.generation().max(latest + 1).min(Epoch::LAST_GENERATION);
     cx.log.touch();
 }
 

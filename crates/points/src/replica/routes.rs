@@ -57,7 +57,7 @@ impl Replica {
     pub(super) fn survive(&mut self, token: Epoch, reseed: bool) {
         self.survivor.begin(&mut self.cx, &mut self.state, token, reseed);
         if reseed {
-            reseeds::announce(&mut self.cx, token);
+            reseeds::announce(&mut self.cx, token, self.reports.landmarks);
             self.begin_round();
         }
     }
@@ -173,7 +173,9 @@ impl Replica {
             match part {
                 Part::Page { stream, delivery } => self.take_page(stream, &delivery),
                 Part::Newest { stream, mark } => self.take_newest(stream, mark),
-                Part::Remembered { positions, vouches } => {
+                Part::Remembered { positions, vouches, landmarks } => {
+                    self.validator.hear_landmarks(&self.cx, &mut self.reports.landmarks, landmarks);
+                    self.state.values.note_written(self.reports.landmarks.counter);
                     self.remember(&positions);
                     self.reports.note_answer(from, vouches);
                 }

@@ -1,7 +1,7 @@
 //! Writes under the arbiter's token: shown without a majority, and saved when one returns.
 //!
-//! A majority's counters go up in steps, and a survivor counts in the gap above the newest write that it
-//! or control has. Its writes then outrank all that it has seen, and yield to whatever a majority saves
+//! A majority's counters go up in steps, and a survivor counts in the gap above the newest write that it,
+//! control or [an earlier survivor](crate::Landmarks) has held. Its writes then outrank all that it has seen, and yield to whatever a majority saves
 //! later, whether or not that has heard of the token. No node can tell such a write from one that was saved
 //! just before the token and that the survivor missed, so they yield to that too.
 //!

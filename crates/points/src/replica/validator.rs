@@ -6,18 +6,13 @@ use baton_model::{Epoch, LocalTime, Roster, SanityLimit};
 use super::context::Context;
 use super::streams::Streams;
 use super::values::Values;
-use crate::Version;
 use crate::ledger::Entry;
 use crate::message::Part;
 use crate::publisher::GENERATION_SHIFT as INCARNATION_SHIFT;
 use crate::record::{Label, Record, Reseeds};
 use crate::registers::{Batch, Register};
-
-/// Each kind of number is measured in generations, which are the high bits of an epoch.
-const EPOCH_SHIFT: u32 = Epoch::of_generation(1).0.trailing_zeros();
-
-/// Earlier releases kept a token's generation above this many bits of a counter.
-const COUNTER_SHIFT: u32 = 44;
+use crate::version::{COUNTER_SHIFT, EPOCH_SHIFT, as_epoch};
+use crate::{Landmarks, Version};
 
 #[derive(Clone, Debug)]
 pub(super) struct Validator {
@@ -72,6 +67,11 @@ impl Validator {
     fn believes_reseeds(&mut self, cx: &Context, reseeds: Reseeds) -> bool {
         reseeds.is_possible()
             && self.sanity_limit.admits(cx.now.local, Epoch::of_generation(reseeds.heard))
+    }
+
+    /// Adds to our landmarks those of a gateway's that can be believed.
+    pub fn hear_landmarks(&mut self, cx: &Context, ours: &mut Landmarks, theirs: Landmarks) {
+        ours.hear(cx.now.local, &mut self.sanity_limit, theirs);
     }
 
     pub fn believes_counter(&mut self, cx: &Context, counter: u64) -> bool {
@@ -132,8 +132,4 @@ fn entry_fits(cx: &Context, entry: &Entry) -> bool {
 /// The counter that is as far along its range as this epoch.
 pub(super) fn counter_at(epoch: Epoch) -> u64 {
     epoch.0 << (COUNTER_SHIFT - EPOCH_SHIFT)
-}
-
-fn as_epoch(number: u64, generation_shift: u32) -> Epoch {
-    Epoch(number >> (generation_shift - EPOCH_SHIFT))
 }

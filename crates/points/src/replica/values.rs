@@ -19,7 +19,7 @@ pub(super) struct Values {
     pub unsynced: Unsynced,
     /// At or above the counter of every write that we hold, and every one that was reserved here.
     counter: u64,
-    /// The highest counter of a write that we have held, or that control has.
+    /// The highest counter of a write that we have held, or that control or another survivor has.
     newest: u64,
     /// Each stream's highest era that we hold, saved or pending.
     eras: Vec<u64>,
@@ -178,6 +178,10 @@ impl Values {
 
     pub fn counter(&self) -> u64 {
         self.counter
+    }
+
+    pub fn newest(&self) -> u64 {
+        self.newest
     }
 
     pub fn raise_counter(&mut self, counter: u64) {

@@ -283,47 +283,117 @@ fn a_reseed_that_is_only_begun_at_the_copy_that_missed_the_first_costs_no_write(
     story.end_with_all_on(saved);
 }
 
+impl Story {
+    /// C takes a write as a survivor, and dies. B, which has missed a saved write that C had, takes the next.
+    fn end_with_two_survivors(mut self, in_between: impl FnOnce(&mut Self)) {
+        self.part(&[B], &[A, C]);
+        self.save(C);
+        self.inject(Fault::PowerCut(A));
+        self.survive(C, false);
+        let earlier = self.write_as_survivor(C);
+        self.inject(Fault::PowerCut(C));
+        in_between(&mut self);
+        self.wait(4_000);
+        self.survive(B, false);
+        let later = self.write_as_survivor(B);
+        self.reconnect();
+        self.start_all();
+        self.wait(10_000);
+        assert_ne!(self.shown(B).0, earlier, "the earlier write has won");
+        self.end_with_all_on(later);
+    }
+
+    /// A thief makes up a reseed while C is down, and C returns. Later there is a blackout, in which these
+    /// nodes lose their disks, and a true reseed without C.
+    fn end_with_a_reseed_after_a_thiefs(mut self, emptied: &[NodeId]) {
+        self.inject(Fault::PowerCut(C));
+        let made_up = Request::Survive { epoch: Epoch::of_token(1_000, copy(A)), reseed: true };
+        self.world.slip_in_request(copy(A), made_up);
+        self.restart(&[B]);
+        self.expect(B, Standing::Serving);
+        self.blackout();
+        self.start_all();
+        self.expect_all(Standing::Serving);
+
+        self.blackout();
+        emptied.iter().for_each(|&node| self.world.damage(node, Damage::Empty));
+        self.start(&[A, B, G1, G2]);
+        self.admit_waiting_gateways(A);
+        self.reseed_without_c();
+        let saved = self.save(A);
+        self.start_all();
+        self.wait(10_000);
+        assert_eq!(self.shown(A).0, saved, "a saved write is gone");
+    }
+
+    fn admit_waiting_gateways(&mut self, by: NodeId) {
+        self.wait(3_000);
+        for node in [G1, G2] {
+            if self.world.awaited_by(gateway(node), copy(by)).is_some() {
+                self.world.admit(copy(by), gateway(node));
+            }
+        }
+    }
+}
+
 #[test]
 fn a_second_survivors_write_replaces_the_firsts_even_if_it_has_missed_a_saved_one() {
+    line(3, Restart::Strict).end_with_two_survivors(|story| story.restart(&[G1, G2]));
+}
+
+#[test]
+fn so_it_does_if_the_second_has_restarted_and_one_gateway_has_lost_its_disk() {
+    line(3, Restart::Strict).end_with_two_survivors(|story| {
+        story.restart(&[B, G2]);
+        story.restart_with(G1, Damage::Empty);
+        story.admit_waiting_gateways(B);
+    });
+}
+
+#[test]
+fn so_it_does_if_the_first_has_taken_thousands_of_writes() {
+    let mut story = line(3, Restart::Strict);
+    story.inject(Fault::PowerCut(A));
+    story.part(&[B], &[C]);
+    story.survive(C, false);
+    for _ in 0..2_500 {
+        story.world.write(copy(C), &[story.recipe(1)]);
+        story.world.run_for(ms(1) / 4);
+    }
+    story.write_as_survivor(C);
+    story.wait(300);
+    story.inject(Fault::PowerCut(C));
+    story.restart(&[G1, G2]);
+    story.wait(4_000);
+    story.survive(B, false);
+    let later = story.write_as_survivor(B);
+    story.reconnect();
+    story.start_all();
+    story.end_with_all_on(later);
+}
+
+#[test]
+fn a_second_survivors_write_replaces_the_firsts_even_if_every_gateway_has_lost_its_disk() {
     still_fails("a-second-survivor-can-lose-to-the-first", "the earlier write has won", || {
-        let mut story = line(3, Restart::Strict);
-        story.part(&[B], &[A, C]);
-        story.save(C);
-        story.inject(Fault::PowerCut(A));
-        story.survive(C, false);
-        let earlier = story.write_as_survivor(C);
-        story.inject(Fault::PowerCut(C));
-        story.restart(&[G1, G2]);
-        story.wait(4_000);
-        story.survive(B, false);
-        let later = story.write_as_survivor(B);
-        story.reconnect();
-        story.start_all();
-        story.wait(10_000);
-        assert_ne!(story.shown(B).0, earlier, "the earlier write has won");
-        story.end_with_all_on(later);
+        line(3, Restart::Strict).end_with_two_survivors(|story| {
+            story.inject_at(&[B, G1, G2], Fault::PowerCut);
+            [G1, G2].into_iter().for_each(|node| story.world.damage(node, Damage::Empty));
+            story.start(&[B, G1, G2]);
+            story.admit_waiting_gateways(B);
+        });
     });
 }
 
 #[test]
 fn a_reseed_that_a_thief_made_up_does_not_outrank_a_later_one_from_an_empty_disk() {
-    still_fails("a-thiefs-reseed-outranks-a-later-one", "a saved write is gone", || {
-        let mut story = line(3, Restart::Strict);
-        story.inject(Fault::PowerCut(C));
-        let made_up = Request::Survive { epoch: Epoch::of_token(1_000, copy(A)), reseed: true };
-        story.world.slip_in_request(copy(A), made_up);
-        story.restart(&[B]);
-        story.expect(B, Standing::Serving);
-        story.blackout();
-        story.start_all();
-        story.expect_all(Standing::Serving);
+    for emptied in [&[A, B][..], &[A, B, G1]] {
+        line(3, Restart::Strict).end_with_a_reseed_after_a_thiefs(emptied);
+    }
+}
 
-        story.blackout();
-        [A, B].into_iter().for_each(|node| story.world.damage(node, Damage::Empty));
-        story.reseed_without_c();
-        let saved = story.save(A);
-        story.start_all();
-        story.wait(10_000);
-        assert_eq!(story.shown(A).0, saved, "a saved write is gone");
+#[test]
+fn nor_does_it_if_every_gateway_has_lost_its_disk_too() {
+    still_fails("a-thiefs-reseed-outranks-a-later-one", "a saved write is gone", || {
+        line(3, Restart::Strict).end_with_a_reseed_after_a_thiefs(&[A, B, G1, G2]);
     });
 }

@@ -1,0 +1,52 @@
+//! What one token leaves with the gateways for the next.
+//!
+//! Two survivors need never have met, and the second may have an empty disk. But every token needs the gateways.
+
+use baton_model::{Epoch, LocalTime, SanityLimit};
+use serde::{Deserialize, Serialize};
+
+use crate::version::{COUNTER_SHIFT, as_epoch};
+
+/// The highest numbers that were used without a majority's say. Each only rises.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Landmarks {
+    /// The latest reseed that any copy has heard of. The next goes above it, even if it was made up.
+    pub reseed: u32,
+    /// The newest write that any survivor has held. The next survivor counts on from it.
+    pub counter: u64,
+}
+
+impl Landmarks {
+    pub(crate) fn join(self, other: Self) -> Self {
+        Self { reseed: self.reseed.max(other.reseed), counter: self.counter.max(other.counter) }
+    }
+
+    /// The higher of the two, on the scale of a [`SanityLimit`].
+    pub(crate) fn height(self) -> Epoch {
+        let reseed = Epoch::of_generation(self.reseed.min(Epoch::LAST_GENERATION + 1));
+        reseed.max(as_epoch(self.counter, COUNTER_SHIFT))
+    }
+
+    /// Takes another node's, if they leave room for the next.
+    pub(crate) fn hear(&mut self, now: LocalTime, limit: &mut SanityLimit, theirs: Self) {
+        limit.extend_to(self.height());
+        if limit.admits(now, theirs.height()) {
+            *self = self.join(theirs);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn numbers_that_leave_no_room_are_not_kept() {
+        let (mut ours, now) = (Landmarks::default(), LocalTime::default());
+        let mut limit = SanityLimit::new(Epoch::NONE, now);
+        for (reseed, counter) in [(u32::MAX, 0), (1 << 28, 0), (0, u64::MAX), (7, 0), (1, 9)] {
+            ours.hear(now, &mut limit, Landmarks { reseed, counter });
+        }
+        assert_eq!(ours, Landmarks { reseed: 7, counter: 9 });
+    }
+}
