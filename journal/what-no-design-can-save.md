@@ -20,4 +20,6 @@ A further phase only moves the doubt to its own last message. [The cases in whic
 
 **Showed.** A and B save a write. After a blackout B returns on an image that nobody knows to be old, and A is replaced with an empty disk. The line starts without the write, and asks for no reseed.
 
-**Cause.** No disk has the write any more. The line looks just like one in which it was never made and only A's disk was lost, which must start unaided. The promises cover a minority of disks.
+**Cause.** No disk has the write any more. The line looks just like one in which it was never made and only A's disk was lost, which must start unaided. To stop and ask in both would make every
+replaced disk at a cold start need a token, and would not help against two images. To call a write saved only once the gateways know of it would refuse writes that a majority has acknowledged.
+[The gateways are now asked](copies-start-before-the-gateways-and-overlook-an-old-disk.md), so it takes an image that they too do not know to be old, or that they are absent while no disk looks bad. The promises cover a minority of disks.

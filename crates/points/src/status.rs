@@ -55,6 +55,8 @@ pub enum Waiting {
     Copies(Vec<CopyId>),
     /// It could be Provisional once more of these gateways vouch for its disk.
     Gateways(Vec<GatewayId>),
+    /// Every copy has answered. These gateways have yet to say how far the logs had come, in case one is old.
+    Positions(Vec<GatewayId>),
     /// Every copy has answered, but these have lost data and too few have not. Only a token that
     /// allows reseeding gets the line going again.
     Reseed(Vec<CopyId>),

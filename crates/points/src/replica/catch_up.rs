@@ -203,7 +203,7 @@ impl Answers<'_> {
         let is_seeded = cx.is_seed() || sources().any(|source| source.is_seed);
         if serving >= cx.roster().witnesses() {
             Some(Basis::Witnesses)
-        } else if self.most_are_sound() && self.unmerged().next().is_none() {
+        } else if self.all_answered_and_most_are_sound() && self.has_asked_gateways(reports) {
             Some(Basis::ColdStart)
         } else if is_seeded && self.rest_are_silent_for(lease) && self.most_have_heard_of_reseed() {
             Some(Basis::Reseed)
@@ -211,6 +211,27 @@ impl Answers<'_> {
             let may_guess = cx.line.restart == Restart::Provisional && cx.uptime() >= lease;
             (may_guess && self.is_bare_majority(reports)).then_some(Basis::BareMajority)
         }
+    }
+
+    fn all_answered_and_most_are_sound(self) -> bool {
+        self.unmerged().next().is_none() && self.most_are_sound()
+    }
+
+    /// Only the gateways may know that a disk is old, so they get the time for which we are silent anyway.
+    /// Beside a lost disk, an old one can cost a write. We then wait until there is a gateway to drive.
+    fn has_asked_gateways(self, reports: &Reports) -> bool {
+        let may_go_without = self.lost_disks().is_empty() || reports.has_any_answer();
+        reports.gateways_have_answered()
+            || may_go_without && self.cx.uptime() >= self.cx.line.timing.lease
+    }
+
+    /// Ours and the merged peers', if they are known to have lost data.
+    fn lost_disks(self) -> Vec<CopyId> {
+        let is_lost = |&copy: &CopyId| match copy == self.cx.me {
+            true => self.cx.log.label.loss().is_some(),
+            false => self.is_sound(copy) == Some(false),
+        };
+        self.cx.roster().copy_ids().filter(is_lost).collect()
     }
 
     /// Whether a majority's disks, ours among them, have heard of the latest [reseed](super::reseeds).
@@ -244,15 +265,14 @@ impl Answers<'_> {
 
     fn waiting(self, reports: &Reports) -> Waiting {
         let Self { cx, .. } = self;
-        let with = |sound| cx.others().filter(move |&p| self.is_sound(p) == Some(sound));
-        let is_sound = cx.log.label.loss().is_none();
         let unmerged: Vec<_> = self.unmerged().collect();
         let could_be_provisional = cx.line.restart == Restart::Provisional
-            && (is_sound && cx.is_majority(with(true).count(), true));
-        if unmerged.is_empty() {
-            let mut lost: Vec<_> = with(false).chain((!is_sound).then_some(cx.me)).collect();
-            lost.sort();
-            Waiting::Reseed(lost)
+            && cx.log.label.loss().is_none()
+            && self.most_are_sound();
+        if self.all_answered_and_most_are_sound() {
+            Waiting::Positions(reports.unanswered_gateways())
+        } else if unmerged.is_empty() {
+            Waiting::Reseed(self.lost_disks())
         } else if could_be_provisional && !reports.gateways_vouch() {
             Waiting::Gateways(reports.silent_gateways())
         } else {

@@ -56,17 +56,26 @@ impl Reports {
         2 * self.answers.iter().flatten().count() >= self.answers.len()
     }
 
+    pub fn has_any_answer(&self) -> bool {
+        self.answers.iter().any(Option::is_some)
+    }
+
     pub fn gateways_vouch(&self) -> bool {
         2 * self.silent_gateways().len() <= self.answers.len()
     }
 
     /// Those that have not answered, or cannot tell whether our disk is old.
     pub fn silent_gateways(&self) -> Vec<GatewayId> {
-        (0..)
-            .zip(&self.answers)
-            .filter(|&(_, &answer)| answer != Some(true))
-            .map(|(id, _)| GatewayId(id))
-            .collect()
+        self.gateways_where(|answer| answer != Some(true))
+    }
+
+    pub fn unanswered_gateways(&self) -> Vec<GatewayId> {
+        self.gateways_where(|answer| answer.is_none())
+    }
+
+    fn gateways_where(&self, test: impl Fn(Option<bool>) -> bool) -> Vec<GatewayId> {
+        let answers = (0..).map(GatewayId).zip(&self.answers);
+        answers.filter_map(|(gateway, &answer)| test(answer).then_some(gateway)).collect()
     }
 
     /// Tells the gateways at once of a reseed, or of the gap in which we count as a survivor, since we may

@@ -52,6 +52,7 @@ mod survivors;
 mod takeovers;
 mod timings;
 mod tokens;
+mod two_bad_disks;
 mod undelivered_orders;
 mod unsaved;
 mod unused_parts;

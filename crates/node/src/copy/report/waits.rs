@@ -130,6 +130,13 @@ fn for_points(
             ),
             "start or reconnect the missing copies, or those gateways unless they have lost their disks",
         ),
+        Waiting::Positions(gateways) => wait(
+            format!(
+                "it needs a gateway to say whether any copy's disk is old, and lacks {}",
+                names(line, gateways.iter().copied())
+            ),
+            "start or reconnect them; one whose disk is gone can start with an empty one",
+        ),
         Waiting::Reseed(copies) => wait(
             format!(
                 "too many disks have lost data: those of {}",
