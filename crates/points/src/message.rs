@@ -67,7 +67,7 @@ pub(crate) enum Part {
     /// A saved batch, for a copy that has not acknowledged it.
     Learn(Batch),
 
-    /// These writes of mine have failed, and I count no acknowledgement that you gave for them.
+    /// These writes have failed, and their writers count no acknowledgement that you gave for them.
     Withdraw(Vec<Version>),
     /// I have heard that.
     Withdrawn(Vec<Version>),

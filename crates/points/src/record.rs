@@ -22,6 +22,8 @@ pub(crate) enum Record {
     Unsaved(Batch),
     /// What is known of an action's id, and for how long it has been.
     Action(ActionId, Box<Entry>, Duration),
+    /// The write of this version has failed, and some copy may not know that yet.
+    Withdrawn(Version),
 }
 
 impl Record {
@@ -36,7 +38,7 @@ impl Record {
     /// Roughly its size, in values.
     pub fn weight(&self) -> usize {
         match self {
-            Self::Shown(..) | Self::Saved(_) => 2,
+            Self::Shown(..) | Self::Saved(_) | Self::Withdrawn(_) => 2,
             Self::Pending(batch) | Self::Unsaved(batch) => batch.weight(),
             Self::Action(..) => 8,
         }

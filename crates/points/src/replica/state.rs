@@ -52,6 +52,7 @@ impl State {
             }
             Record::Pending(batch) => self.pending.hold(cx, &mut self.values, batch),
             Record::Saved(version) => self.pending.show_pending(cx, &mut self.values, version),
+            Record::Withdrawn(version) => self.withdrawals.remember(cx, version),
             Record::Unsaved(batch) => self.show_unsaved(cx, batch, false),
             Record::Action(id, entry, age) => {
                 self.actions.take_record(cx, &id, &entry, age, Origin::Running)
@@ -179,7 +180,7 @@ impl State {
     /// All that our disk must hold, but for a survivor's batches.
     pub fn image(&self, cx: &Context) -> impl Iterator<Item = Record> {
         let all = self.records(cx, Cursor::default(), Scope::All { open_since: 0 });
-        all.chain(self.withdrawals.batches().cloned().map(Record::Pending))
+        all.chain(self.withdrawals.records())
     }
 
     /// What we know to be saved after a cursor, and all that may be saved within a scope.

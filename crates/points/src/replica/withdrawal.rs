@@ -5,7 +5,8 @@
 //!
 //! - **Its writer says so.** Only the writer counts the acknowledgements of its own proposals, and it
 //!   stops when it tells its client of the failure. So a copy that has given no others may let go.
-//!   Every copy remembers that, lest it fetch the batch again from one that has yet to hear.
+//!   Every copy remembers that, lest it fetch the batch again from one that has yet to hear. It also passes
+//!   that on, and keeps it on disk until all have heard, since the writer may not live to tell them.
 //! - **Enough witnesses lack it.** A starting copy that catches up from them needs nothing from its own
 //!   disk, so it sets aside what is pending there, and takes that up only if it finds too few.
 
@@ -31,7 +32,7 @@ const MOST_IN_A_MESSAGE: usize = 48;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Withdrawals {
-    /// Our writes that have failed, and who has yet to confirm that it knows.
+    /// Writes that have failed, ours or others', and who has yet to confirm that it knows.
     untold: BTreeMap<Version, Copies>,
     /// The latest withdrawals that we know of, ours or others'.
     known: BTreeSet<Version>,
@@ -43,6 +44,12 @@ impl Withdrawals {
     /// Those that are set aside.
     pub fn batches(&self) -> impl Iterator<Item = &Batch> {
         self.set_aside.values()
+    }
+
+    /// What our disk must hold.
+    pub fn records(&self) -> impl Iterator<Item = Record> {
+        let untold = self.untold.keys().copied().map(Record::Withdrawn);
+        self.batches().cloned().map(Record::Pending).chain(untold)
     }
 
     pub fn batch(&self, version: Version) -> Option<&Batch> {
@@ -64,11 +71,7 @@ impl Withdrawals {
         let failed = pending.failed(|ticket| !cx.tickets.is_open(ticket));
         for &version in &failed {
             let_go(cx, pending, version);
-            self.remember(version);
-            self.untold.insert(version, cx.others().collect());
-        }
-        while self.untold.len() > MAX_UNTOLD {
-            self.untold.pop_first();
+            self.remember(cx, version);
         }
         !failed.is_empty()
     }
@@ -85,7 +88,7 @@ impl Withdrawals {
         }
     }
 
-    /// Takes a writer's withdrawal.
+    /// Takes withdrawals, from their writer or from a copy that has heard it.
     pub fn take(
         &mut self,
         cx: &mut Context,
@@ -93,19 +96,27 @@ impl Withdrawals {
         from: CopyId,
         versions: Vec<Version>,
     ) {
-        for &version in versions.iter().filter(|version| version.writer() == from) {
-            self.remember(version);
+        for &version in &versions {
+            self.remember(cx, version);
             if pending.is_revocable(version) {
                 let_go(cx, pending, version);
             }
         }
+        self.take_withdrawn(from, &versions);
         cx.link.send(from, Part::Withdrawn(versions));
     }
 
-    fn remember(&mut self, version: Version) {
-        self.known.insert(version);
-        if self.known.len() > MAX_UNTOLD {
-            self.known.pop_first();
+    /// If it is news, the others must hear it too. One that is too old to be kept is not passed on, or it
+    /// would go round for ever.
+    pub fn remember(&mut self, cx: &mut Context, version: Version) {
+        if self.known.insert(version) {
+            cx.log.record(Record::Withdrawn(version));
+            self.untold.insert(version, cx.others().collect());
+        }
+        if self.known.len() > MAX_UNTOLD
+            && let Some(oldest) = self.known.pop_first()
+        {
+            self.untold.remove(&oldest);
         }
     }
 

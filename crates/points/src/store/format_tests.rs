@@ -24,6 +24,9 @@ const FORMAT_3: &[u8] = include_bytes!("formats/format-3.bin");
 /// The [`saves`] below.
 const FORMAT_4: &[u8] = include_bytes!("formats/format-4.bin");
 
+/// The same, and then a withdrawal.
+const FORMAT_5: &[u8] = include_bytes!("formats/format-5.bin");
+
 const POINTS: [&str; 4] = ["BEFORE", "ALONE", "AFTER", "UNSAVED"];
 
 fn line() -> Line {
@@ -66,7 +69,7 @@ fn a_file_of_format_3_opens_with_every_value_and_the_next_write_outranks_them() 
     assert_eq!(latest(&replica), [55.0; 4]);
 }
 
-/// An image and one more save, with every field set and every kind of record.
+/// An image and one more save, with every field set and every kind of record that format 4 has.
 fn saves() -> [Save; 2] {
     let version = |counter| Version::written(counter, CopyId(1), BootId(2));
     let batch = |counter| Batch { version: version(counter), values: vec![(Register(1), 0.5)] };
@@ -100,18 +103,32 @@ fn saves() -> [Save; 2] {
     })
 }
 
-#[test]
-fn format_4_is_written_and_read_as_it_always_was() {
-    let line = Line { identity: Some(Identity(18)), ..line() };
-    let (mut store, _) = Store::open(MemoryDisk::default(), &line, A).unwrap();
-    saves().iter().for_each(|save| store.save(save).unwrap());
-    assert_eq!(store.disk.read().unwrap(), FORMAT_4);
+fn owned_line() -> Line {
+    Line { identity: Some(Identity(18)), ..line() }
+}
 
-    let ([image, last], recovered) = (saves(), open(FORMAT_4, &line));
+#[track_caller]
+fn assert_that_it_holds(file: &[u8], [image, last]: [Save; 2]) {
+    let recovered = open(file, &owned_line());
     assert_eq!(
         (recovered.label, recovered.records),
         (last.label, [image.records, last.records].concat())
     );
+}
+
+#[test]
+fn format_4_is_read_as_it_always_was() {
+    assert_that_it_holds(FORMAT_4, saves());
+}
+
+#[test]
+fn format_5_is_written_and_read_as_it_always_was() {
+    let mut saves = saves();
+    saves[1].records.push(Record::Withdrawn(Version::written(19, CopyId(1), BootId(2))));
+    let (mut store, _) = Store::open(MemoryDisk::default(), &owned_line(), A).unwrap();
+    saves.iter().for_each(|save| store.save(save).unwrap());
+    assert_eq!(store.disk.read().unwrap(), FORMAT_5);
+    assert_that_it_holds(FORMAT_5, saves);
 }
 
 /// How many variants the enum has that comes after `prefix`. Zeros will do for all their fields.
@@ -123,9 +140,9 @@ fn variants<T: DeserializeOwned>(prefix: &[u8]) -> usize {
 
 /// One more variant changes no byte of an old file, and is still more than an earlier release can read.
 #[test]
-fn format_4_has_these_variants_and_no_more() {
+fn format_5_has_these_variants_and_no_more() {
     let one_register = [1];
     assert_eq!(variants::<Names>(&one_register), 4);
-    assert_eq!([variants::<Record>(&[]), variants::<Entry>(&[]), variants::<Loss>(&[])], [5, 2, 4]);
+    assert_eq!([variants::<Record>(&[]), variants::<Entry>(&[]), variants::<Loss>(&[])], [6, 2, 4]);
     assert_eq!([variants::<Outcome>(&[]), variants::<Cut>(&[])], [7, 5]);
 }

@@ -57,6 +57,7 @@ mod undelivered_orders;
 mod unsaved;
 mod unused_parts;
 mod watchdogs;
+mod withdrawals;
 mod writes;
 mod writing_again;
 

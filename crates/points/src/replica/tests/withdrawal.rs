@@ -18,14 +18,29 @@ fn a_write_is_withdrawn_when_its_client_is_told_that_it_failed_and_until_each_pe
 }
 
 #[test]
-fn only_its_writer_can_withdraw_a_batch_and_not_after_a_write_back() {
-    for (from, write_back, is_let_go) in [(B, false, true), (C, false, false), (B, true, false)] {
+fn a_batch_is_let_go_whoever_brings_its_withdrawal_but_not_after_a_write_back() {
+    for (from, write_back) in [(B, false), (C, false), (B, true), (C, true)] {
         let (mut cx, State { mut values, mut pending, mut withdrawals, .. }) = serving();
         let batch = write(1, B, 7.0);
         pending.take_proposal(&mut cx, &mut values, B, 0, batch.clone(), write_back);
         withdrawals.take(&mut cx, &mut pending, from, vec![batch.version]);
-        assert_eq!(pending.is_empty(), is_let_go);
+        assert_eq!(pending.is_empty(), !write_back);
     }
+}
+
+#[test]
+fn a_withdrawal_is_passed_on_once_and_kept_on_disk_until_all_have_heard() {
+    let (mut cx, mut state) = serving();
+    let version = write(1, B, 7.0).version;
+    state.withdrawals.take(&mut cx, &mut state.pending, B, vec![version]);
+    state.withdrawals.tell(&mut cx);
+    let passed_on = (C.into(), Part::Withdraw(vec![version]));
+    assert_eq!(sent(&mut cx), [(B.into(), Part::Withdrawn(vec![version])), passed_on]);
+    assert!(state.image(&cx).eq([Record::Withdrawn(version)]));
+
+    state.withdrawals.take_withdrawn(C, &[version]);
+    state.withdrawals.take(&mut cx, &mut state.pending, B, vec![version]);
+    assert_eq!(state.image(&cx).count(), 0);
 }
 
 #[test]

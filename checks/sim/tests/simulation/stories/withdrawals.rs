@@ -1,0 +1,58 @@
+//! That a write has failed outlives its writer, if any copy or the writer's disk has heard so.
+
+use super::failed_writes::line_of;
+use super::*;
+
+/// B's write reaches C's disk, and fails. C is cut off from the others, and has not heard that.
+fn with_a_failed_write_at_c(copies: u8) -> Story {
+    let mut story = line_of(copies);
+    let rest: Vec<_> = story.copies().into_iter().filter(|it| ![B, C].contains(it)).collect();
+    let write = story.stamp_write_at_b();
+    let from_b = story.part(&[B], &rest);
+    story.part(&[C], &rest);
+    story.cut(&[C], &[B]);
+    story.within(500, |story| story.status(C).pending == 1);
+    story.cut(&[B], &[C]);
+    story.await_failure(write);
+    story.wait(200);
+    story.heal(from_b);
+    story
+}
+
+#[test]
+fn a_failed_write_stays_failed_if_its_writer_told_anybody_before_it_died() {
+    for (copies, phase) in [3, 4, 5].into_iter().flat_map(|n| [0, 30, 60].map(|ms| (n, ms))) {
+        let mut story = with_a_failed_write_at_c(copies);
+        story.wait(1_000);
+        story.inject(Fault::PowerCut(B));
+        story.wait(10_000 + phase);
+        story.reconnect();
+        story.wait(3_000);
+        story.start_all();
+        story.end_with_station_at(0.0);
+    }
+}
+
+#[test]
+fn a_failed_write_stays_failed_if_its_writer_restarts_before_it_has_told_anybody() {
+    for (copies, phase) in [3, 4, 5].into_iter().flat_map(|n| [0, 30, 60].map(|ms| (n, ms))) {
+        let mut story = with_a_failed_write_at_c(copies);
+        story.restart(&[B]);
+        story.wait(10_000 + phase);
+        story.reconnect();
+        story.end_with_station_at(0.0);
+    }
+}
+
+#[test]
+fn so_it_does_if_all_who_knew_have_restarted() {
+    let mut story = with_a_failed_write_at_c(5);
+    story.wait(1_000);
+    story.inject(Fault::PowerCut(B));
+    story.restart(&[A, D, E]);
+    story.wait(10_000);
+    story.reconnect();
+    story.wait(3_000);
+    story.start_all();
+    story.end_with_station_at(0.0);
+}
