@@ -22,6 +22,7 @@ Those that are still open are in the README's known issues.
 - [Three ways in which a value can still surprise, and why no design can close them](what-no-design-can-save.md)
 - [Copies that start before the gateways overlook an old disk](copies-start-before-the-gateways-and-overlook-an-old-disk.md)
 - [A write's withdrawal dies with its writer](a-withdrawal-dies-with-its-writer.md)
+- [A survivor with a lost disk drives on old settings](a-survivor-with-a-lost-disk-drives-on-old-settings.md)
 - [A second survivor's write loses to the first one's](a-second-survivor-loses-to-the-first.md)
 - [A reseed that a thief made up outranks a later one](a-thiefs-reseed-outranks-a-later-one.md)
 - [On a line that was once reseeded, a survivor's writes vanish](a-survivors-writes-vanish-on-a-reseeded-line.md)

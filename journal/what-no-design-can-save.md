@@ -14,9 +14,9 @@ B cannot answer more truly, since its 503 already says that the write may take e
 
 ## A survivor with a bad disk goes back
 
-**Showed.** C shows a saved value. After a blackout it returns alone, on an empty disk or an old image, and under a token it drives on an older value.
+**Showed.** C shows a saved value. After a blackout it returns alone, on an image that no gateway knows to be old, and under a token it drives on an older value.
 
-**Cause.** It looks like a copy that never had the value, and nobody who has it runs. It gives no `value`, so no read goes backward, but `last_known` and the valves do. With a sound disk [they do not](a-survivor-loses-what-it-showed.md).
+**Cause.** It looks like a sound copy that never had the value, which a token must let drive, and nobody who has it runs. [A disk that is known to be bad is refused](a-survivor-with-a-lost-disk-drives-on-old-settings.md). It gives no `value`, so no read goes backward, but `last_known` and the valves do. With a sound disk [they do not](a-survivor-loses-what-it-showed.md).
 
 ## Two bad disks of three lose a write, and nobody is told
 

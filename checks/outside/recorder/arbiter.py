@@ -14,7 +14,7 @@ class Arbiter:
         flags = [*(f"--isolated={gateway}" for gateway in isolated), *["--reseed"] * reseed]
         begun = now()
         result = self._run("grant", self._plant, "--line", self._line, "--survivor", survivor,
-                           "--duration", f"{duration_s}s", "--yes", "--json", *flags)
+                           "--duration", f"{duration_s}s", "--yes", "--accept-lost-disk", "--json", *flags)
         epoch = json.loads(result.stdout)["epoch"] if result.returncode == 0 else None
         self._journal.write("grant", begun=begun, ended=now(), survivor=survivor, duration_s=duration_s,
                             isolated=list(isolated), reseed=reseed, epoch=epoch, said=result.stderr)
@@ -26,7 +26,8 @@ class Arbiter:
 
     def sign_and_keep(self, survivor):
         """Has a token signed by way of files, and does not deliver it."""
-        self._run("request", self._plant, "--line", self._line, "--survivor", survivor).check_returncode()
+        self._run("request", self._plant, "--line", self._line, "--survivor", survivor,
+                  "--accept-lost-disk").check_returncode()
         self._run("sign", self._plant, "request.json", "--yes").check_returncode()
 
     def deliver_too_late(self):

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use baton_lease::{Pass, Petition, Token};
 use baton_model::Epoch;
 use tokio::time::{Instant, sleep};
 
-use crate::client::{CopyClient, Error, LineClient, Link, Status};
+use crate::client::{CopyClient, Error, LineClient, Link, State, Status};
 
 /// Covers a last lease running out, or a node's silent start, with time to spare.
 const SETTLING: Duration = Duration::from_secs(5);
@@ -20,7 +20,12 @@ const POLL: Duration = Duration::from_millis(100);
 /// A gateway refuses a token if it has obeyed a majority since its stamp. A petition fetched in the
 /// last second of a dying majority's lease would therefore be signed in vain. The gateways'
 /// windows count, since a holder gives up its lease a little before they close.
-pub async fn request(line: &LineClient, survivor: &str, isolated: &[String]) -> Result<Petition> {
+pub async fn request(
+    line: &LineClient,
+    survivor: &str,
+    isolated: &[String],
+    accepts_lost_disk: bool,
+) -> Result<Petition> {
     let copy = line.copy(survivor)?;
     let deadline = Instant::now() + SETTLING;
     loop {
@@ -38,10 +43,26 @@ pub async fn request(line: &LineClient, survivor: &str, isolated: &[String]) -> 
                     line.name()
                 );
             }
+            if !accepts_lost_disk {
+                check_disk(&status)?;
+            }
             return copy.petition().await.map_err(|error| unreachable(copy, &error));
         }
         sleep(POLL).await;
     }
+}
+
+/// Such a survivor could move valves back to settings that it has itself shown to be replaced. One that
+/// drives already has been accepted.
+fn check_disk(status: &Status) -> Result<()> {
+    ensure!(
+        !status.lost_disk || status.state == State::Survivor,
+        "{}'s disk has lost data, so it would drive on settings that may be old, or on the \
+         configured ones. Choose a copy with a sound disk; or give --accept-lost-disk, and \
+         restore the setpoints at once",
+        status.copy
+    );
+    Ok(())
 }
 
 /// Hands a token to its survivor, and returns that copy's status once it is really driving.

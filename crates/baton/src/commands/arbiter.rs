@@ -70,6 +70,9 @@ enum Step {
         /// The gateway that shall be admitted
         #[arg(long, conflicts_with = "survivor")]
         gateway: Option<String>,
+        /// Go on though the survivor's disk has lost data, so that its settings may be old
+        #[arg(long, conflicts_with = "gateway")]
+        accept_lost_disk: bool,
         /// Where to write the request
         #[arg(short, long, value_name = "FILE", default_value = "request.json")]
         out: PathBuf,
@@ -106,6 +109,9 @@ struct Survivor {
     /// The copy that shall drive alone
     #[arg(long = "survivor", value_name = "COPY")]
     copy: String,
+    /// Go on though its disk has lost data, so that its settings may be old. --reseed implies this
+    #[arg(long)]
+    accept_lost_disk: bool,
 }
 
 #[derive(clap::Args)]
@@ -139,7 +145,7 @@ pub fn run(Args { step, line_epoch, format }: Args) -> Result<ExitCode> {
     match step {
         Step::Grant { dir, survivor, terms } => {
             let arbiter = open(&dir)?;
-            let token = sign(&arbiter, request(&dir, &survivor, &terms.isolated)?, &terms)?;
+            let token = sign(&arbiter, request(&dir, &survivor, &terms)?, &terms)?;
             deliver(&dir, &token, format)?;
         }
         Step::Admit { dir, line, gateway, yes } => {
@@ -147,11 +153,16 @@ pub fn run(Args { step, line_epoch, format }: Args) -> Result<ExitCode> {
             let petition = block_on(arbiter::request_for_gateway(&line, &gateway))?;
             deliver_pass(&dir, &sign_pass(&arbiter, &petition, &gateway, yes)?, format)?;
         }
-        Step::Request { dir, line, survivor, gateway, out } => {
+        Step::Request { dir, line, survivor, gateway, accept_lost_disk, out } => {
             let line = client(&dir, line.as_deref())?;
             let petition = match &gateway {
                 Some(gateway) => block_on(arbiter::request_for_gateway(&line, gateway))?,
-                None => block_on(arbiter::request(&line, &survivor.unwrap_or_default(), &[]))?,
+                None => block_on(arbiter::request(
+                    &line,
+                    &survivor.unwrap_or_default(),
+                    &[],
+                    accept_lost_disk,
+                ))?,
             };
             files::write_json(&out, &petition)?;
             let (file, flag) = (out.display(), gateway.map(|name| format!(" --gateway {name}")));
@@ -180,9 +191,10 @@ pub fn run(Args { step, line_epoch, format }: Args) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn request(dir: &Path, survivor: &Survivor, isolated: &[String]) -> Result<Petition> {
+fn request(dir: &Path, survivor: &Survivor, terms: &Terms) -> Result<Petition> {
     let line = client(dir, survivor.line.as_deref())?;
-    block_on(arbiter::request(&line, &survivor.copy, isolated))
+    let accepts_lost_disk = survivor.accept_lost_disk || terms.reseed;
+    block_on(arbiter::request(&line, &survivor.copy, &terms.isolated, accepts_lost_disk))
 }
 
 fn sign(arbiter: &Arbiter, petition: Petition, terms: &Terms) -> Result<Token> {

@@ -223,8 +223,42 @@ fn survive_on_an_empty_disk(plant: &Plant) {
     plant.kill(&["a", "b", "c"]);
     fs::remove_dir_all(&plant.process("a").data).unwrap();
     plant.restart(&["a"]);
-    let grant = "arbiter grant plant --line line-01 --survivor a --yes";
+    let grant = "arbiter grant plant --line line-01 --survivor a --yes --accept-lost-disk";
     eventually(|| plant.site.output(grant).status.success().then_some(()).ok_or("a token".into()));
+}
+
+#[test]
+fn a_copy_whose_disk_is_lost_or_old_gets_no_token_unless_the_operator_accepts_that() {
+    for is_image in [false, true] {
+        let plant = Plant::start("");
+        let log = plant.process("a").data.join("points.log");
+        let image = fs::read(&log).unwrap();
+        plant.site.ok(&format!("set {RECIPE}=77"));
+        wait_for_value_at_every_copy(&plant, 77.0);
+        // It reports its position to the gateways before it can serve again.
+        plant.kill(&["a"]);
+        plant.restart(&["a"]);
+        plant.site.wait_for_health("healthy");
+        plant.kill(&["a", "b", "c"]);
+        if is_image { fs::write(&log, image) } else { fs::remove_file(&log) }.unwrap();
+        plant.restart(&["a"]);
+        eventually(|| {
+            let status = plant.site.status()["copies"][0]["status"].clone();
+            (status["lost_disk"] == true).then_some(()).ok_or(status.to_string())
+        });
+
+        for step in ["grant plant --yes", "request plant"] {
+            eventually(|| {
+                let output = plant.site.output(&format!("arbiter {step} --survivor a"));
+                let said = String::from_utf8_lossy(&output.stderr).into_owned();
+                assert!(!output.status.success(), "{said}");
+                said.contains("--accept-lost-disk").then_some(()).ok_or(said)
+            });
+        }
+        plant.site.ok("arbiter grant plant --yes --survivor a --accept-lost-disk");
+        // Its token can be renewed as any other.
+        plant.site.ok("arbiter grant plant --yes --survivor a");
+    }
 }
 
 #[test]

@@ -213,7 +213,8 @@ impl<'a> LineRun<'a> {
     fn grant(&mut self, Grant { survivor, lasting, reseed }: &Grant) -> Result<()> {
         let survivor = self.roles.name(survivor)?;
         let duration = format!("{}ms", lasting.as_millis());
-        let mut words = vec!["arbiter", "grant", "--yes", "--survivor", &survivor];
+        let mut words =
+            vec!["arbiter", "grant", "--yes", "--accept-lost-disk", "--survivor", &survivor];
         words.extend(["--duration", &duration].into_iter().chain(reseed.then_some("--reseed")));
         let survivor = survivor.as_str().into();
         self.operate(

@@ -35,16 +35,20 @@ fn a_failed_write_stays_failed_even_if_its_writer_dies() {
 }
 
 #[test]
-fn a_survivor_drives_on_what_it_showed_even_if_its_disk_is_lost() {
+fn a_survivor_drives_on_what_it_showed_even_if_its_disk_is_old_and_nobody_knows() {
     still_fails("a-survivor-with-a-bad-disk-goes-back", "drives on an older value", || {
         let mut story = Story::serving(small(3));
+        story.part(&[A, B, C], &[G1, G2]);
+        story.back_up(C);
         let saved = story.save(A);
         story.wait(500);
         story.assert_that_all_show(saved);
         story.blackout();
-        story.world.damage(C, Damage::Empty);
+        story.reconnect();
+        story.world.damage(C, Damage::Old);
         story.start(&[C, G1, G2]);
         story.make_survivor(C);
+        assert_eq!(story.status(C).loss, None, "`baton arbiter` would have refused it");
         let driven = valve(&story);
         story.end();
         assert_eq!(driven, saved, "the survivor drives on an older value than it has shown");

@@ -55,6 +55,7 @@ impl PointThread {
             keys: self.transport.editions(),
             waiting: Vec::new(),
             adapters: self.adapters.statuses(now.local),
+            lost_disk: points.loss.is_some(),
             peers: Vec::new(),
             gateways: Vec::new(),
             driven: driven.map(|gateway| line.name_of(gateway).to_owned()).collect(),

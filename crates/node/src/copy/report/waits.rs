@@ -358,6 +358,7 @@ mod tests {
             gateways: Vec::new(),
             driven: Vec::new(),
             adapters: Vec::new(),
+            lost_disk: false,
         };
         let mut points = points::Status {
             standing: Standing::Serving,
