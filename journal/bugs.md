@@ -23,6 +23,8 @@ Those that are still open are in the README's known issues.
 - [Copies that start before the gateways overlook an old disk](copies-start-before-the-gateways-and-overlook-an-old-disk.md)
 - [A write's withdrawal dies with its writer](a-withdrawal-dies-with-its-writer.md)
 - [A survivor with a lost disk drives on old settings](a-survivor-with-a-lost-disk-drives-on-old-settings.md)
+- [After a blackout in a reseed, a valve never takes a saved write](a-blackout-in-a-reseed-leaves-the-line-dark.md)
+- [With most ceilings lost, the status advises reconnecting connected copies](status-advises-reconnecting-connected-copies.md)
 - [A second survivor's write loses to the first one's](a-second-survivor-loses-to-the-first.md)
 - [A reseed that a thief made up outranks a later one](a-thiefs-reseed-outranks-a-later-one.md)
 - [On a line that was once reseeded, a survivor's writes vanish](a-survivors-writes-vanish-on-a-reseeded-line.md)

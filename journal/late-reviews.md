@@ -39,7 +39,7 @@ In a trial, random seeds drew it too, in place of gateways' stalled disks and at
 - An acknowledgement is sealed before its sync. If 1,984 datagrams to that peer overtake it, it is dropped as a replay, and the write is proposed again.
   The simulator does not seal, so it cannot show this.
 - A copy that learns of its old disk only when it is already `serving` stays so while its ceiling is removed and saved again.
-- A majority of lost ceilings beside sound point logs is beyond the assumptions. The status then advises reconnecting copies that are connected.
+- A majority of lost ceilings beside sound point logs is beyond the assumptions. The status then advised reconnecting copies that were connected, [until that was mended](status-advises-reconnecting-connected-copies.md).
 
 ## Tests that were changed after they failed
 

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use baton_audit::{State, Time};
+use baton_lease::Readiness;
 use baton_model::{CopyId, GatewayId, NodeId, Outcome, PointId, PointKind, Restart};
 use baton_points::{Quality, Reading, Waiting};
 
@@ -161,7 +162,9 @@ fn serves(world: &mut World, copies: &[CopyId]) -> Progress {
 
 fn reseed(world: &mut World, copies: &[CopyId]) -> bool {
     let statuses: Vec<_> = copies.iter().filter_map(|&c| Some((c, world.status(c)?))).collect();
-    let is_asked = statuses.iter().any(|(_, s)| matches!(s.waiting, Some(Waiting::Reseed(_))));
+    let lack_points = statuses.iter().any(|(_, s)| matches!(s.waiting, Some(Waiting::Reseed(_))));
+    let mut readiness = copies.iter().filter_map(|&c| Some(world.lease_status(c)?.readiness));
+    let is_asked = lack_points || readiness.any(|it| matches!(it, Readiness::CeilingsLost(_)));
     let best = statuses.iter().max_by_key(|(_, status)| (status.standing, status.loss.is_none()));
     let terms =
         best.filter(|_| is_asked).and_then(|&(copy, _)| world.petition(copy, PATIENCE, true));

@@ -20,6 +20,7 @@ mod forgetting;
 mod half_working_links;
 mod holder_histories;
 mod holders;
+mod interrupted_reseeds;
 mod large_batches;
 mod late_takeovers;
 mod ledger;
