@@ -5,7 +5,7 @@ Those that are still open are in the README's known issues.
 
 ## A test fails now and then
 
-- [Breaches that the outside check and the drills would have passed](gaps-in-the-checks.md)
+- [Breaches that the checks would have passed](gaps-in-the-checks.md)
 - [The simulator's devices had no clocks](devices-that-keep-time.md)
 - [The console's takeover test skipped a handover](the-consoles-takeover-test-skipped-a-handover.md)
 - [The test of a dead gateway's pump fails on a slow disk](pump-test-fails-on-a-slow-disk.md)

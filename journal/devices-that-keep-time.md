@@ -12,4 +12,6 @@ They showed two bugs:
 
 **Test.** `stories/watchdogs.rs`, and `machinery_behind_watchdogs_and_late_writes_moves_only_as_it_was_asked_to`.
 
+With the noticing of a trip, the shared hold or the ending of a dead life's dose taken out, the new judge failed seeds 0, 24 and 100. With them in, 4,000 fresh seeds passed.
+
 **Cost.** None.

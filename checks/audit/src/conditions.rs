@@ -68,8 +68,7 @@ impl<'a> Conditions<'a> {
             Promise::Windows | Promise::G4 => false,
             Promise::G3 => self.unsafe_clocks.contains(t),
             Promise::G2 => self.unsafe_clocks.contains(t) || self.misled <= t,
-            Promise::G1 | Promise::G5 | Promise::G6 | Promise::G7 => self.misled <= t,
-            _ => self.disks_failed <= t,
+            Promise::G1 | Promise::G5 | Promise::G6 | Promise::G7 | Promise::G8 => self.misled <= t,
         }
     }
 

@@ -109,7 +109,10 @@ fn was_in_time(
     let answered = story.attempts.iter().filter(|attempt| attempt.answer.is_some());
     let Some(saved) = answered.map(|attempt| attempt.call.ended).min() else { return };
     let is_in_time = ran.t - ran.clock_error <= saved + on_slowest_clock(deadline);
-    if !is_in_time && verdicts.conditions.wrong_clocks.overlaps(saved, ran.t) {
+    let conditions = verdicts.conditions;
+    let is_excused =
+        conditions.wrong_clocks.overlaps(saved, ran.t) || conditions.may_be_given_up(saved, ran.t);
+    if !is_in_time && is_excused {
         return verdicts.excuse(Promise::G8);
     }
     verdicts.test(Promise::G8, ran.t, is_in_time, || {
@@ -133,6 +136,12 @@ fn answers_were_true(id: &Name, story: &Story<'_>, verdicts: &mut Verdicts<'_>) 
                 verdicts.test(Promise::G8, t, ended_so, || {
                     format!("{copy} answered {told:?} for {id}, but its log shows {:?}", story.ends)
                 });
+            }
+            // A reseed may have given that answer up, and its gateway's log have lost it too.
+            Some(ActionAnswer::Expired | ActionAnswer::Refused)
+                if ran.is_some_and(|ran| verdicts.conditions.may_be_given_up(t, ran.t)) =>
+            {
+                verdicts.excuse(Promise::G8)
             }
             Some(never @ (ActionAnswer::Expired | ActionAnswer::Refused)) => {
                 verdicts.test(

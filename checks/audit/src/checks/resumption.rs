@@ -309,8 +309,17 @@ impl<'a> Chance<'a> {
     }
 
     fn is_fit(&self, node: &Name) -> bool {
+        // A gateway obeys nothing that it cannot log. A copy needs its disk only in order to start.
+        let is_gateway = self.run.gateways.contains(node);
         !self.faults.iter().any(|fault| {
-            fault.what.halts(node) || matches!(&fault.what, FaultKind::DiskFull(n) if n == node)
+            fault.what.halts(node)
+                || is_gateway && matches!(&fault.what, FaultKind::DiskFull(n) if n == node)
+        })
+    }
+
+    fn has_working_disk(&self, copy: &Name) -> bool {
+        !self.faults.iter().any(|fault| {
+            matches!(&fault.what, FaultKind::DiskStalled(of) | FaultKind::DiskFull(of) if of == copy)
         })
     }
 
@@ -319,10 +328,9 @@ impl<'a> Chance<'a> {
     }
 
     /// Whether a copy is running on a disk that lacks nothing, with half the gateways there to say
-    /// so, and nothing keeps it from fetching the saved writes, or the others from syncing its ceiling.
+    /// so, and nothing keeps it from fetching the saved writes.
     fn restarts_soundly(&self, copy: &Name) -> bool {
-        let hinders =
-            |fault: &&Fault| matches!(fault.what, FaultKind::DiskStalled(_) | FaultKind::Points(_));
+        let hinders = |fault: &&Fault| matches!(fault.what, FaultKind::Points(_));
         // A simulated disk can be lost in the very instant of an answer.
         let last_served = self.conditions.last_served(copy, self.from) - Duration::from_nanos(1);
         // Without every gateway's word a provisional copy asks and syncs after its silence, and on a
@@ -410,15 +418,22 @@ impl<'a> Chance<'a> {
         let is_needed = |g: &&Name| *g == gateway || copies.iter().any(|c| could_drive(g, c));
         let is_able = |copy: &&Name| {
             self.is_fit(copy)
-                && (self.conditions.was_caught_up(copy, self.from, self.until)
-                    || self.restarts_soundly(copy))
+                && (self.is_caught_up(copy) || self.restarts_soundly(copy))
                 && gateways.iter().filter(is_needed).all(|g| self.are_linked(copy, g))
         };
-        let able: Vec<_> = copies.iter().filter(is_able).collect();
+        let able = || copies.iter().filter(is_able);
+        // A majority that has a restarting copy in it must sync a new ceiling.
+        self.has_majority_among(able().filter(|copy| self.is_caught_up(copy)).collect())
+            || self.has_majority_among(able().filter(|copy| self.has_working_disk(copy)).collect())
+    }
+
+    fn is_caught_up(&self, copy: &Name) -> bool {
+        self.conditions.was_caught_up(copy, self.from, self.until)
+    }
+
+    fn has_majority_among(&self, able: Vec<&Name>) -> bool {
         // If all of them are restarting, it is a blackout, and they wait a little for the rest.
-        let is_caught_up =
-            |copy: &&&Name| self.conditions.was_caught_up(copy, self.from, self.until);
-        able.iter().filter(is_caught_up).any(|first| {
+        able.iter().filter(|copy| self.is_caught_up(copy)).any(|first| {
             let others = able.iter().filter(|c| c != &first && self.are_linked(first, c));
             self.has_clique(&others.copied().collect::<Vec<_>>(), self.run.majority() - 1)
         })

@@ -95,3 +95,17 @@ fn a_reseed_is_no_excuse_for_running_an_action_again() {
     story.ask(100, Some(Running)).run(150, 50.0).fault(1000..2000, reseed).keeps(G8);
     story.run(3000, 50.0).breaks(&[G8]);
 }
+
+#[test]
+fn after_a_reseed_only_an_answer_from_before_it_may_have_been_given_up() {
+    let reseeded = || {
+        let mut story = line();
+        let reseed = FaultKind::Token { survivor: "a".into(), without: vec![], reseed: true };
+        story.fault(1000..2000, reseed);
+        story
+    };
+    reseeded().ask(100, Some(Refused)).ask(9000, Some(Running)).run(9050, 50.0).keeps(G8);
+    reseeded().ask(3000, Some(Refused)).run(3050, 50.0).breaks(&[G8]);
+    reseeded().ask(3000, Some(Done)).breaks(&[G8]);
+    reseeded().ask(3000, Some(Pending)).run(9000, 50.0).breaks(&[G8]);
+}

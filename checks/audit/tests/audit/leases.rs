@@ -209,6 +209,22 @@ fn a_restarting_copy_counts_unless_its_disk_is_bad_or_it_catches_up_slowly() {
     slow.has(G4, Status::NotExercised);
 }
 
+#[test]
+fn a_stalled_or_full_disk_excuses_a_gap_only_in_a_majority_that_needs_a_restarting_copy() {
+    for fault in [FaultKind::DiskStalled, FaultKind::DiskFull] {
+        resumes_at(4000).fault(0..9000, fault("b".into())).breaks(&[G4]);
+        let beside_a_restart = |node: &str| {
+            let mut story = resumes_at(6000);
+            story.fault(400..450, FaultKind::Down("c".into())).status("c", 500, State::CatchingUp);
+            story.fault(0..9000, fault(node.into()));
+            story
+        };
+        beside_a_restart("a").breaks(&[G4]);
+        beside_a_restart("b").has(G4, Status::NotExercised);
+        beside_a_restart("c").has(G4, Status::NotExercised);
+    }
+}
+
 fn stalled_points(node: &str) -> FaultKind {
     FaultKind::Points(FaultKind::Stalled(node.into()).into())
 }

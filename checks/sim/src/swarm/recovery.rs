@@ -95,6 +95,7 @@ fn works(world: &mut World, copies: &[CopyId], gateways: &[GatewayId]) -> Progre
     let probe = [*world.writable_points().last().expect("there are points")];
     let mut writes: Vec<Option<CallId>> = vec![None; copies.len()];
     eventually(world, |world| {
+        check_accounts(world, copies[0], gateways);
         admit_where_needed(world, copies, gateways);
         let mut progress = Ok(());
         for (&copy, write) in copies.iter().zip(&mut writes) {
@@ -134,6 +135,24 @@ fn admit_where_needed(world: &mut World, copies: &[CopyId], gateways: &[GatewayI
             have_all_answered || if awaited.has_forgotten { !are_all } else { !are_enough };
         if is_needed {
             world.admit(copies[0], gateway);
+        }
+    }
+}
+
+/// A gateway's own account of why it waits is believed only as far as the faults bear it out.
+fn check_accounts(world: &mut World, asked: CopyId, gateways: &[GatewayId]) {
+    let roster = world.line.roster();
+    // A line's only gateway has no sibling to ask, so it relies on the copies' disks too.
+    let matters = |node: &NodeId| matches!(node, NodeId::Gateway(_)) || roster.gateways == 1;
+    let is_any_damaged = roster.node_ids().filter(matters).any(|node| world.has_had_damage(node));
+    for &gateway in gateways {
+        let Some(awaited) = world.awaited_by(gateway, asked) else { continue };
+        let have_all_answered = awaited.copies.is_empty() && awaited.gateways.is_empty();
+        if awaited.has_forgotten && !world.has_had_damage(gateway.into())
+            || have_all_answered && !is_any_damaged
+        {
+            let what = format!("needless wait: {gateway:?} has a sound disk, but says {awaited:?}");
+            world.judge.accuse(world.now(), what);
         }
     }
 }

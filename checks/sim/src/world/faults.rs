@@ -163,6 +163,11 @@ impl World {
         }
     }
 
+    /// Whether a node's disk has been damaged at any time.
+    pub(crate) fn has_had_damage(&self, node: NodeId) -> bool {
+        self.hosts[self.position(node)].disk.was_damaged
+    }
+
     /// Whether a gateway has lost its disk, and has yet to save that it has heard a copy caught up.
     pub(crate) fn has_forgotten(&self, gateway: GatewayId, copy: CopyId) -> bool {
         let disk = &self.hosts[self.position(gateway)].disk;
