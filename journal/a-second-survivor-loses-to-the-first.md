@@ -8,7 +8,9 @@
 Every token needs the gateways, so this does not depend on the two survivors having met. It also lifts the limit of a thousand writes by the first.
 A majority's later writes still win: the `order` model lets a survivor count on from any write that has a version, another survivor's included.
 
-**Test.** `a_second_survivors_write_replaces_the_firsts_even_if_it_has_missed_a_saved_one`, and the two after it.
+**Tried.** At first every copy raised its counter to the gateways'. One with an empty disk then leapt from there when it learned of a reseed, further than the count of tokens allows for.
+
+**Test.** `a_second_survivors_write_replaces_the_firsts_even_if_it_has_missed_a_saved_one`, and the two after it. For the leap, `to_replace_a_disk_after_a_reseed_and_a_token_makes_no_counter_leap`.
 
 **Cost.** Two numbers in a copy's reports, in a gateway's answers and in its `positions`. A second survivor's write now also replaces a saved one that the first had and it has missed, which is the order in which they were made.
 

@@ -5,9 +5,10 @@
 **Cause.** Copies [order reseeds by number](a-write-that-a-reseed-gave-up-comes-back.md), and take each other's word for it. A seed goes above whatever its disk has heard of, so only one without a disk goes too low.
 
 **Fix.** Copies tell the gateways the latest reseed that they have heard of, and the gateways keep it on disk. A seed goes above that too. A rotation needs every node running, so the gateways have heard any lie by its end.
+If the seed hears no node whose disk is sound, gateway or copy, it waits for every copy before it picks a number. Only an image from before the theft, which nobody knows to be old, can still mislead it, as [such an image can anyway](what-no-design-can-save.md#two-bad-disks-of-three-lose-a-write-and-nobody-is-told).
 
-**Test.** `a_reseed_that_a_thief_made_up_does_not_outrank_a_later_one_from_an_empty_disk`.
+**Tried.** On paper, the arbiter's signature on each reseed. A rotation replaces the arbiter's key, so a copy with an empty disk could not check an honest reseed from before it.
 
-**Cost.** One number in a copy's reports, in a gateway's answers and in its `positions`.
+**Test.** `a_reseed_that_a_thief_made_up_does_not_outrank_a_later_one_from_an_empty_disk`, and `if_no_node_that_runs_could_remember_a_reseed_the_next_waits_for_the_absent_copy`.
 
-**What remains.** Every gateway may have lost its disk as well. `nor_does_it_if_every_gateway_has_lost_its_disk_too` is expected to fail.
+**Cost.** One number in a copy's reports, in a gateway's answers and in its `positions`. When every node that runs has lost its disk, a reseed waits until the absent copy returns or is replaced.

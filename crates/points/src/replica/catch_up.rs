@@ -95,6 +95,16 @@ impl CatchUp {
         Answers { cx, pulls, survey }.basis(reports).filter(|basis| basis.standing() > cx.standing)
     }
 
+    /// Whether our own disk is sound, or we have merged one that is, or every disk.
+    pub fn has_sound_disk_or_all(&self, cx: &Context, pulls: &Pulls) -> bool {
+        let has_merged_enough = |answers: Answers| {
+            cx.others().any(|peer| answers.is_sound(peer) == Some(true))
+                || answers.unmerged().next().is_none()
+        };
+        cx.log.label.loss().is_none()
+            || matches!(self.stage, Stage::Merging(survey) if has_merged_enough(Answers { cx, pulls, survey }))
+    }
+
     /// Says once that only a bare majority is there, so that the copy may lend its vote meanwhile.
     pub fn tell_if_held_up(&mut self, cx: &mut Context, pulls: &Pulls, reports: &Reports) {
         let Stage::Merging(survey) = self.stage else { return };

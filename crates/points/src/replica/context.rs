@@ -8,7 +8,7 @@ use baton_model::{BootId, CopyId, Line, Now, Roster};
 use super::effects::Effects;
 use super::link::Link;
 use super::peers::Peers;
-use super::survivor::Token;
+use super::survivor::{Reseed, Token};
 use super::tickets::Tickets;
 use crate::log::Log;
 use crate::message::Part;
@@ -25,7 +25,7 @@ pub(super) struct Context {
     pub now: Now,
     /// Set only by [`CatchUp`](super::catch_up::CatchUp).
     pub standing: Standing,
-    /// Set only by [`Survivor`](super::survivor::Survivor).
+    /// Set only by [`Survivor`](super::survivor::Survivor) and [`reseeds`](super::reseeds).
     pub token: Option<Token>,
     pub peers: Peers,
     pub link: Link,
@@ -75,7 +75,7 @@ impl Context {
 
     /// Whether we are a survivor from which copies with lost disks may start.
     pub fn is_seed(&self) -> bool {
-        self.token.is_some_and(|token| token.reseed)
+        self.token.is_some_and(|token| token.reseed == Reseed::Announced)
     }
 
     pub fn uptime(&self) -> Duration {

@@ -60,6 +60,11 @@ impl Reports {
         self.answers.iter().any(Option::is_some)
     }
 
+    /// Whether some gateway has forgotten nothing that we told it.
+    pub fn any_vouches(&self) -> bool {
+        self.answers.contains(&Some(true))
+    }
+
     pub fn gateways_vouch(&self) -> bool {
         2 * self.silent_gateways().len() <= self.answers.len()
     }

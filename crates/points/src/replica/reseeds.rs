@@ -10,6 +10,7 @@
 use baton_model::{Epoch, SanityLimit};
 
 use super::context::Context;
+use super::survivor::Reseed;
 use super::validator::counter_at;
 use super::values::Values;
 use crate::Landmarks;
@@ -23,13 +24,19 @@ const COUNTER_LEAP: u64 = COUNTER_STEP << 30;
 /// So many leaps take half of the counters that are believed outright.
 const MOST_LEAPS_BY_GENERATION: u64 = 512;
 
-/// Our token allows reseeding.
-pub(super) fn announce(cx: &mut Context, token: Epoch, landmarks: Landmarks) {
+/// Whether our token allows a reseed that we have yet to announce.
+pub(super) fn is_due(cx: &Context) -> bool {
+    cx.token.is_some_and(|token| token.reseed == Reseed::Allowed)
+}
+
+pub(super) fn announce(cx: &mut Context, landmarks: Landmarks) {
+    let Some(token) = &mut cx.token else { return };
+    token.reseed = Reseed::Announced;
     let heard = &mut cx.log.label.reseeds.heard;
     // A stolen key may have told the line of a later one than the arbiter has reached. If our disk has
     // lost that, the gateways remember.
     let latest = landmarks.reseed.max(*heard);
-    *heard = token.generation().max(latest + 1).min(Epoch::LAST_GENERATION);
+    *heard = token.generation.max(latest + 1).min(Epoch::LAST_GENERATION);
     cx.log.touch();
 }
 

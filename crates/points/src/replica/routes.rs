@@ -56,8 +56,24 @@ impl Replica {
 
     pub(super) fn survive(&mut self, token: Epoch, reseed: bool) {
         self.survivor.begin(&mut self.cx, &mut self.state, token, reseed);
-        if reseed {
-            reseeds::announce(&mut self.cx, token, self.reports.landmarks);
+        self.count_on_from_last_survivor();
+    }
+
+    /// Only a survivor does. Any other copy's counter would leap from there when it learned of a reseed.
+    fn count_on_from_last_survivor(&mut self) {
+        if self.cx.is_surviving() {
+            self.state.values.note_written(self.reports.landmarks.counter);
+        }
+    }
+
+    /// A copy that is away may know of a reseed with a higher number than our token's, and would make us
+    /// drop all that was saved since. So we wait for it, unless some node that runs would know too.
+    fn announce_reseed(&mut self) {
+        let Self { cx, catch_up, pulls, reports, .. } = self;
+        if reseeds::is_due(cx)
+            && (reports.any_vouches() || catch_up.has_sound_disk_or_all(cx, pulls))
+        {
+            reseeds::announce(cx, reports.landmarks);
             self.begin_round();
         }
     }
@@ -175,7 +191,7 @@ impl Replica {
                 Part::Newest { stream, mark } => self.take_newest(stream, mark),
                 Part::Remembered { positions, vouches, landmarks } => {
                     self.validator.hear_landmarks(&self.cx, &mut self.reports.landmarks, landmarks);
-                    self.state.values.note_written(self.reports.landmarks.counter);
+                    self.count_on_from_last_survivor();
                     self.remember(&positions);
                     self.reports.note_answer(from, vouches);
                 }
@@ -345,6 +361,7 @@ impl Replica {
     }
 
     pub(super) fn advance_catch_up(&mut self) {
+        self.announce_reseed();
         let Self { cx, state, catch_up, pulls, .. } = self;
         if self.opening.public_standing(cx) == Standing::Serving {
             return;

@@ -43,8 +43,17 @@ pub(super) struct Survivor {
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Token {
-    pub reseed: bool,
-    generation: u32,
+    pub reseed: Reseed,
+    pub generation: u32,
+}
+
+/// How far a token's reseed has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Reseed {
+    NotAllowed,
+    /// It has no number until we are sure to know of every earlier one.
+    Allowed,
+    Announced,
 }
 
 /// How far into a gap the writes under a token of this generation begin.
@@ -54,6 +63,7 @@ fn first_place(generation: u32) -> u64 {
 
 impl Survivor {
     pub fn begin(&self, cx: &mut Context, state: &mut State, epoch: Epoch, reseed: bool) {
+        let reseed = if reseed { Reseed::Allowed } else { Reseed::NotAllowed };
         cx.token = Some(Token { reseed, generation: epoch.generation() });
         // Nobody can tell us whether these were saved, so they are the best that we have.
         state.take_up_set_aside(cx);

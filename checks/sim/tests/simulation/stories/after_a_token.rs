@@ -2,7 +2,7 @@
 
 use baton_known::still_fails;
 use baton_model::Restart;
-use baton_points::{Event, Request, Standing};
+use baton_points::{Event, Request, Standing, Waiting};
 
 use super::clients::*;
 use super::*;
@@ -304,8 +304,8 @@ impl Story {
     }
 
     /// A thief makes up a reseed while C is down, and C returns. Later there is a blackout, in which these
-    /// nodes lose their disks, and a true reseed without C.
-    fn end_with_a_reseed_after_a_thiefs(mut self, emptied: &[NodeId]) {
+    /// nodes lose their disks, and after which C stays down.
+    fn lose_disks_after_a_thiefs_reseed(&mut self, emptied: &[NodeId]) {
         self.inject(Fault::PowerCut(C));
         let made_up = Request::Survive { epoch: Epoch::of_token(1_000, copy(A)), reseed: true };
         self.world.slip_in_request(copy(A), made_up);
@@ -319,11 +319,6 @@ impl Story {
         emptied.iter().for_each(|&node| self.world.damage(node, Damage::Empty));
         self.start(&[A, B, G1, G2]);
         self.admit_waiting_gateways(A);
-        self.reseed_without_c();
-        let saved = self.save(A);
-        self.start_all();
-        self.wait(10_000);
-        assert_eq!(self.shown(A).0, saved, "a saved write is gone");
     }
 
     fn admit_waiting_gateways(&mut self, by: NodeId) {
@@ -386,14 +381,57 @@ fn a_second_survivors_write_replaces_the_firsts_even_if_every_gateway_has_lost_i
 
 #[test]
 fn a_reseed_that_a_thief_made_up_does_not_outrank_a_later_one_from_an_empty_disk() {
-    for emptied in [&[A, B][..], &[A, B, G1]] {
-        line(3, Restart::Strict).end_with_a_reseed_after_a_thiefs(emptied);
+    for emptied in [&[A, B][..], &[A, B, G1], &[A, G1, G2], &[B, G1, G2]] {
+        let mut story = line(3, Restart::Strict);
+        story.lose_disks_after_a_thiefs_reseed(emptied);
+        story.reseed_without_c();
+        let saved = story.save(A);
+        story.start_all();
+        story.wait(10_000);
+        assert_eq!(story.shown(A).0, saved, "a saved write is gone");
     }
 }
 
 #[test]
-fn nor_does_it_if_every_gateway_has_lost_its_disk_too() {
-    still_fails("a-thiefs-reseed-outranks-a-later-one", "a saved write is gone", || {
-        line(3, Restart::Strict).end_with_a_reseed_after_a_thiefs(&[A, B, G1, G2]);
-    });
+fn if_no_node_that_runs_could_remember_a_reseed_the_next_waits_for_the_absent_copy() {
+    for is_replaced in [false, true] {
+        let mut story = line(3, Restart::Strict);
+        story.lose_disks_after_a_thiefs_reseed(&[A, B, G1, G2]);
+        story.survive(A, true);
+        assert_eq!(story.expect_stuck(B), Waiting::Copies(ids(&[C])));
+        assert_eq!(story.holder_at(G1), Some(A));
+        if is_replaced {
+            story.world.damage(C, Damage::Empty);
+        }
+        story.start_all();
+        story.expect_all(Standing::Serving);
+        story.within(10_000, |story| !story.status(A).surviving);
+        let saved = story.save(A);
+        story.wait(10_000);
+        story.assert_that_all_show(saved);
+    }
+}
+
+/// A reseed after the loss of every disk can tell how far counters have leapt only by the count of tokens.
+#[test]
+fn to_replace_a_disk_after_a_reseed_and_a_token_makes_no_counter_leap() {
+    let mut story = line(3, Restart::Strict);
+    story.reseed_from_c_while_a_is_down();
+    story.save(C);
+    story.inject(Fault::PowerCut(B));
+    story.survive(C, false);
+    story.start_all();
+    story.expect_all(Standing::Serving);
+    let highest_digits = |story: &mut Story| {
+        story.write(A, &[story.recipe(0)]).1.unwrap().version.to_string()[..4].to_owned()
+    };
+    let before = highest_digits(&mut story);
+    story.inject(Fault::PowerCut(B));
+    story.world.damage(B, Damage::Empty);
+    let cut = story.part(&[B], &[A, C]);
+    story.start_all();
+    story.wait(500);
+    story.heal(cut);
+    story.expect(B, Standing::Serving);
+    assert_eq!(highest_digits(&mut story), before);
 }
