@@ -134,6 +134,7 @@ Those that are still open are in the README's known issues.
 
 ## An answer is wrong
 
+- [A line was `healthy` though a blocked lease port would have spoiled a takeover](healthy-with-a-lease-port-blocked.md)
 - [The journal names other alarms after the file is edited](the-journal-names-other-alarms.md)
 - [A second fault has no alarm](a-second-fault-has-no-alarm.md)
 - [The audit left out a log that was a symbolic link](the-audit-skipped-a-linked-log.md)

@@ -9,5 +9,3 @@
 **Test.** `a_standby_learns_that_a_gateway_does_not_hear_it`, `a_serving_copy_that_a_gateway_does_not_hear_says_so`.
 
 **Cost.** One new part on the wire, which a sound line never sends.
-
-**Still open.** If only a lease port is blocked, between two standbys or from a standby to a gateway, nothing shows it (`a-blocked-lease-port-goes-unseen`). Those links would need probes of their own, which have not been tried.

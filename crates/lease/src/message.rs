@@ -60,6 +60,11 @@ pub enum Message {
     Offer(Box<Token>),
     /// It would, for the token of this epoch.
     WouldCosign(Epoch),
+
+    /// A standby tries a link that it would need in a takeover.
+    Ping,
+    /// The answer.
+    Pong,
 }
 
 /// What a node knows of past epochs.

@@ -8,6 +8,7 @@ mod quoting;
 mod reminders;
 mod request;
 mod role;
+mod spare_links;
 mod stand_in;
 mod start;
 mod status;
@@ -30,6 +31,7 @@ use self::handover::Handover;
 pub use self::handover::HandoverError;
 use self::reminders::Reminders;
 use self::role::Role;
+use self::spare_links::SpareLinks;
 use self::stand_in::StandIn;
 pub use self::status::{GatewayView, Readiness, Status};
 pub use self::succession::Cause;
@@ -70,6 +72,7 @@ pub struct Elector {
     ceiling: Ceiling,
     reminders: Reminders,
     detector: Detector,
+    spare_links: SpareLinks,
 
     /// A majority's lease.
     term: Option<Term>,
@@ -121,6 +124,7 @@ impl Elector {
             ceiling,
             reminders: Reminders::default(),
             detector: Detector::new(line, me),
+            spare_links: SpareLinks::new(line.roster(), me, now.local),
             term: None,
             campaign: None,
             suspecting_since: None,
@@ -153,6 +157,8 @@ impl Elector {
             self.out.round_trips.note_answer(now.local, from, took);
         }
         match (from, message) {
+            (_, Message::Ping) => self.out.send(from, Message::Pong),
+            (_, Message::Pong) => self.spare_links.hear_pong(now.local, from),
             (_, Message::Recall { asker }) => {
                 if let Some(memory) = self.memory_for(now, from, asker) {
                     self.out.send(from, Message::Memory { asker, memory });
@@ -242,6 +248,7 @@ impl Elector {
     /// Does what is due.
     pub fn handle_timeout(&mut self, now: Now) {
         self.allow_for_a_queue(now.local);
+        self.spare_links.step(now.local, self.held_epoch(now).map(Epoch::owner), &mut self.out);
         loop {
             self.out.deadline = now.local + self.out.timing.renew;
             self.step_start(now);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_model::{Copies, CopyId, Epoch, Now};
+use baton_model::{Copies, CopyId, Epoch, NodeId, Now};
 
 use super::Elector;
 use super::role::Role;
@@ -25,8 +25,10 @@ pub struct Status {
     pub token_refusal: Option<TokenError>,
     /// What is left of this copy's own lease.
     pub lease_left: Option<Duration>,
-    /// The copies that vote for the holder.
+    /// The copies that vote for the holder, and whose votes this one could ask for.
     pub present: Copies,
+    /// The nodes that do not answer on links which a takeover would need.
+    pub blocked: Vec<NodeId>,
     /// The last word from each gateway, by id.
     pub gateways: Vec<Option<GatewayView>>,
 }
@@ -71,6 +73,8 @@ impl Elector {
             Some(GatewayView { report: heard.report, age: now.local - heard.at })
         };
         let leased_until = self.terms().filter_map(|term| term.leased_until(&self.out)).max();
+        let blocked = Vec::from_iter(self.spare_links.blocked());
+        let present = self.present(now.local).iter().filter(|&it| !blocked.contains(&it.into()));
         Status {
             readiness: self.readiness(now),
             epoch: held.unwrap_or(self.detector.newest_fence()),
@@ -78,7 +82,8 @@ impl Elector {
             token_used: self.token_used,
             token_refusal: self.token_refusal,
             lease_left: leased_until.map(|until| until - now.local),
-            present: self.present(now.local),
+            present: present.collect(),
+            blocked,
             gateways: self.out.roster.gateway_ids().map(view).collect(),
         }
     }

@@ -116,6 +116,9 @@ impl Gate {
         {
             return;
         }
+        if message == Message::Ping {
+            return self.out.send(from, Message::Pong);
+        }
         if self.is_silent(now) {
             return;
         }

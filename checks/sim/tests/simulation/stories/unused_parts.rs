@@ -11,7 +11,7 @@ fn a_disk_that_fails_while_nothing_is_written_is_noticed() {
     let position = story.status(A).position;
     story.inject(Fault::DiskStall(B));
     story.inject(Fault::DiskFull(C));
-    story.wait(11_500);
+    story.wait(2_000);
     assert!(story.status(B).is_disk_stalled && story.status(C).disk_error.is_some());
     assert_eq!(story.status(A).position, position, "an image that lacks nothing would seem old");
 }
@@ -38,7 +38,50 @@ fn two_standbys_learn_that_only_their_lease_ports_are_cut_apart() {
         let peers = story.status(us).peers;
         !present.contains(copy(them)) || peers.iter().all(|&(peer, _)| peer != copy(them))
     };
-    baton_known::still_fails("a-blocked-lease-port-goes-unseen", "neither knows", || {
-        assert!(misses(&mut story, B, C) || misses(&mut story, C, B), "neither knows");
-    });
+    assert!(misses(&mut story, B, C) || misses(&mut story, C, B), "neither knows");
+}
+
+fn blocked(story: &mut Story, standby: NodeId) -> Vec<NodeId> {
+    story.world.lease_status(copy(standby)).unwrap().blocked
+}
+
+#[test]
+fn a_standby_names_a_lease_port_that_is_blocked_one_way_within_two_seconds() {
+    for (copies, from, to) in [(3, C, G2), (3, B, C), (5, E, G1), (5, D, B)] {
+        for phase in [0, 200, 400] {
+            let mut story = on_the_lease_plane(Story::driven(small(copies)));
+            story.wait(phase);
+            let cut = story.cut(&[from], &[to]);
+            story.within(2_000, |story| blocked(story, from) == [to]);
+            story.heal(cut);
+            story.within(1_000, |story| blocked(story, from).is_empty());
+        }
+    }
+}
+
+#[test]
+fn a_blocked_lease_port_is_not_forgotten_at_a_handover() {
+    let mut story = on_the_lease_plane(Story::driven(small(3)));
+    story.cut(&[C], &[G2]);
+    story.wait(2_000);
+    story.world.hand_over(copy(A), Some(copy(B)));
+    for _ in 0..100 {
+        story.wait(20);
+        assert_eq!([A, B, C].map(|it| blocked(&mut story, it)), [vec![], vec![], vec![G2]]);
+    }
+    assert_eq!(story.holder_at(G1), Some(B));
+}
+
+#[test]
+fn no_link_is_called_blocked_for_loss_or_congestion() {
+    for conditions in [Conditions::BUSY, Conditions::LOSSY, Conditions::CONGESTED_LINKS] {
+        over_seeds(6, |seed| {
+            let mut story = Story::steady(small(5), seed);
+            story.inject(Fault::Network(conditions));
+            for _ in 0..600 {
+                story.wait(100);
+                assert_eq!([A, B, C, D, E].map(|it| blocked(&mut story, it)).concat(), []);
+            }
+        });
+    }
 }

@@ -54,7 +54,7 @@ pub fn all(
         adapters::troubles(&status.adapters).map(|(_, reason, remedy)| wait(reason, remedy));
     own.into_iter()
         .flatten()
-        .chain(for_serving(line, status, points, drive.is_uncounted))
+        .chain(for_serving(line, status, points, lease, drive.is_uncounted))
         .chain(for_neighbours(line, status, lease))
         .chain(devices::troubles(status).map(|(_, wait)| wait))
         .chain(adapters)
@@ -74,6 +74,7 @@ fn for_serving(
     line: &Line,
     status: &Status,
     points: &points::Status,
+    lease: &lease::Status,
     is_uncounted: bool,
 ) -> Vec<Wait> {
     if status.state != State::Serving || points.cut_off {
@@ -102,7 +103,15 @@ fn for_serving(
             "check that its datagrams reach them, or it cannot take them over",
         )
     });
-    [stale, uncounted, unheard, unheard_by].into_iter().flatten().collect()
+    let blocked = lease.blocked.iter().map(|&node| line.name_of(node));
+    let blocked: Vec<_> = blocked.filter(|name| !silent.contains(name)).collect();
+    let blocked = (!blocked.is_empty()).then(|| {
+        wait(
+            format!("it gets no answer from the lease port of {}", blocked.join(", ")),
+            "check that datagrams pass between their lease ports, both ways, or a takeover may fail",
+        )
+    });
+    [stale, uncounted, unheard, unheard_by, blocked].into_iter().flatten().collect()
 }
 
 fn for_points(
@@ -345,6 +354,14 @@ mod tests {
         readiness: Readiness,
         mishap: impl FnOnce(&mut points::Status, &mut DriveTroubles),
     ) -> Vec<Wait> {
+        waits_with(state, readiness, |points, _, drive| mishap(points, drive))
+    }
+
+    fn waits_with(
+        state: State,
+        readiness: Readiness,
+        mishap: impl FnOnce(&mut points::Status, &mut lease::Status, &mut DriveTroubles),
+    ) -> Vec<Wait> {
         let line = baton_model::example(3);
         let status = Status {
             line: line.name.clone(),
@@ -379,7 +396,7 @@ mod tests {
             unsaved: 0,
             actions: 0,
         };
-        let lease = lease::Status {
+        let mut lease = lease::Status {
             readiness,
             epoch: Epoch(status.epoch),
             holder: None,
@@ -387,10 +404,11 @@ mod tests {
             token_refusal: None,
             lease_left: None,
             present: Default::default(),
+            blocked: Vec::new(),
             gateways: Vec::new(),
         };
         let mut drive = DriveTroubles::default();
-        mishap(&mut points, &mut drive);
+        mishap(&mut points, &mut lease, &mut drive);
         all(&line, &status, &points, &lease, drive)
     }
 
@@ -406,6 +424,14 @@ mod tests {
             it.unheard_by.insert(baton_model::GatewayId(0));
         });
         assert!(waits.iter().any(|wait| wait.reason == "it is not heard by g1"));
+    }
+
+    #[test]
+    fn a_serving_copy_names_the_nodes_whose_lease_ports_do_not_answer() {
+        let waits = waits_with(State::Serving, Readiness::Voting, |_, lease, _| {
+            lease.blocked = vec![CopyId(2).into(), baton_model::GatewayId(0).into()];
+        });
+        assert_eq!(waits[0].reason, "it gets no answer from the lease port of c, g1");
     }
 
     #[test]
