@@ -109,6 +109,9 @@ pub struct Neighbour {
     /// Whether it is a gateway that last said it simulates its devices.
     #[serde(default)]
     pub simulated: bool,
+    /// Whether it is a gateway whose disk hangs, or takes no writes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub disk_fails: bool,
     /// A gateway's devices that are `silent`, or `refuses_writes`, `refuses_reads` or `misses_commands`, by name.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     #[schema(value_type = BTreeMap<String, String>)]

@@ -9,7 +9,7 @@
 //! | `epoch-file` | syncs the ceiling | syncs the fence |
 //! | `modbus` | | talks to the devices, if it has any |
 //! | `point-log` | syncs the point log | |
-//! | `positions` | | syncs how far each copy's log has come |
+//! | `positions` | | syncs how far each copy's log has come, and so tries the disk |
 //! | `log-sync` | | syncs the log after an action |
 //! | `log-tidy` | | compresses and removes old logs |
 //! | `changes` | syncs the record of who changed what | |

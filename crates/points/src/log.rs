@@ -17,8 +17,9 @@ const CEILING_LEAD: u64 = COUNTER_STEP << 16;
 /// A save that has taken so many ticks has left too little time for a write that waits for it.
 const STALLED_TICKS: u32 = 10;
 
-/// After so many ticks without a save we make an empty one, to find a failed disk before a write needs it.
-const PROBE_TICKS: u32 = 100;
+/// After so many ticks without a save we make an empty one. With the time that it takes to call that
+/// stalled, an idle disk that has failed shows within 2 s.
+const PROBE_TICKS: u32 = 7;
 
 /// A save's place in this life's sequence of saves.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

@@ -136,6 +136,13 @@ pub struct Save {
     pub then_send: Vec<(NodeId, Message)>,
 }
 
+impl Save {
+    /// Whether it holds nothing but the label, as one that only tries the disk does.
+    pub fn is_label_only(&self) -> bool {
+        !self.is_image && self.records.is_empty()
+    }
+}
+
 /// What a disk held when it was opened.
 #[derive(Clone, Debug, Default)]
 pub struct Recovered {

@@ -59,6 +59,7 @@ paths! {
     TokenBesideMajority: "a token is refused: a majority drives",
     TokenInvalid: "a token is refused: forged, or for another line or copy",
     PointSaveBegun: "points are on their way to the disk",
+    LabelSaveBegun: "a save without points is on its way to the disk",
     PointsSynced: "points are synced, and nobody has been told",
     WriteSaved: "a client is told that its write is saved",
     WriteInDoubt: "a client is told that no majority answered",

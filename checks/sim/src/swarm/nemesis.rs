@@ -26,7 +26,7 @@ const AMBUSHES: &[&[Path]] = {
         &[Recalled, RecalledCeiling, GatewayReady],
         &[EpochSaveBegun],
         &[Cosigned, Surviving],
-        &[PointSaveBegun],
+        &[PointSaveBegun, LabelSaveBegun],
         &[PointsSynced],
         &[WriteSaved, WroteBack, WrittenAgain],
         &[CaughtUpFromWitnesses, CaughtUpCold, CaughtUpProvisional, DiskFoundOld, DiskFoundEmpty],

@@ -1,6 +1,7 @@
 //! `healthy` and `good` are said only when they are true.
 
 use std::fs;
+use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -45,6 +46,25 @@ fn a_line_whose_disks_hang_is_degraded_and_says_why() {
         is_told.then_some(()).ok_or(status)
     });
     drop(held);
+    plant.site.wait_for_health("healthy");
+}
+
+#[test]
+fn an_idle_line_is_degraded_while_a_gateways_disk_hangs() {
+    let plant = Plant::start("");
+    // The thread spends its time between saves, so it is the file that must hang: a pipe that nobody reads.
+    let file = plant.process("g2").data.join("positions");
+    let pipe = file.with_file_name("pipe");
+    assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    eventually(|| {
+        _ = fs::hard_link(&pipe, pipe.with_extension("link"));
+        fs::rename(pipe.with_extension("link"), &file).unwrap();
+        let status = plant.site.status().to_string();
+        let is_told = status.contains("degraded") && status.contains("disk of gateway g2 hangs");
+        is_told.then_some(()).ok_or(status)
+    });
+    fs::remove_file(file).unwrap();
+    let _ends_the_wait = fs::File::options().read(true).write(true).open(pipe).unwrap();
     plant.site.wait_for_health("healthy");
 }
 

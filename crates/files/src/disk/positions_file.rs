@@ -3,9 +3,9 @@
 use std::io;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, Thread};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use baton_model::{CopyId, Foreign, GatewayId, Line, NodeId, Owner};
 use baton_os::threads;
@@ -16,6 +16,11 @@ use super::checked;
 const NAME: &str = "positions";
 
 const RETRY: Duration = Duration::from_millis(250);
+
+/// The file is saved at least this often, to find a failed disk before a fence needs it. With
+/// [`STALLED_AFTER`] and a scan to tell the copies, that takes under 2 s.
+const PROBE_EVERY: Duration = Duration::from_millis(600);
+const STALLED_AFTER: Duration = Duration::from_secs(1);
 
 /// What stands between a copy's name and its position.
 const WITNESSED: char = '=';
@@ -30,21 +35,28 @@ pub struct PositionsFile {
     path: PathBuf,
     owner: Owner,
     copies: Vec<String>,
-    unsaved: Arc<Unsaved>,
+    progress: Arc<Mutex<Progress>>,
     saver: Thread,
 }
 
-type Unsaved = Mutex<Option<String>>;
+#[derive(Default)]
+struct Progress {
+    /// What the file is to hold.
+    text: Option<String>,
+    /// When the save in flight began.
+    began: Option<Instant>,
+    has_failed: bool,
+}
 
 impl PositionsFile {
     /// The file in a gateway's data directory.
     pub fn start(data: &Path, line: &Line, us: GatewayId) -> io::Result<Self> {
-        let (path, unsaved) = (data.join(NAME), Arc::<Unsaved>::default());
-        let theirs = (path.clone(), unsaved.clone());
+        let (path, progress) = (data.join(NAME), Arc::<Mutex<Progress>>::default());
+        let theirs = (path.clone(), progress.clone());
         let saver = threads::spawn("positions", move || keep_saving(&theirs.0, &theirs.1))?;
         let copies = line.copies.iter().map(|copy| copy.name.clone()).collect();
         let owner = Owner::of(line, us);
-        Ok(Self { path, owner, copies, unsaved, saver: saver.thread().clone() })
+        Ok(Self { path, owner, copies, progress, saver: saver.thread().clone() })
     }
 
     /// Each copy's position, which is zero if the file is missing or damaged, or does not name it.
@@ -76,8 +88,14 @@ impl PositionsFile {
         if *landmarks != Landmarks::default() {
             text += &format!(" {RESEED}{} {COUNTER}{}", landmarks.reseed, landmarks.counter);
         }
-        *self.unsaved.lock().expect("nobody panics") = Some(text);
+        lock(&self.progress).text = Some(text);
         self.saver.unpark();
+    }
+
+    /// Whether the last save has failed, or the present one seems to hang.
+    pub fn is_failing(&self) -> bool {
+        let Progress { began, has_failed, .. } = *lock(&self.progress);
+        has_failed || began.is_some_and(|began| began.elapsed() > STALLED_AFTER)
     }
 
     fn copies(&self) -> impl Iterator<Item = (CopyId, &String)> {
@@ -100,29 +118,62 @@ pub(super) fn check_owner(data: &Path, line: &Line, us: NodeId) -> Result<(), Fo
     Owner::of(line, us).accept(&writer)
 }
 
-fn keep_saving(path: &Path, unsaved: &Unsaved) {
-    let (mut is_in_place, mut is_failing) = (false, false);
+fn keep_saving(path: &Path, progress: &Mutex<Progress>) {
+    let mut is_in_place = false;
     loop {
-        let Some(text) = unsaved.lock().expect("nobody panics").take() else {
-            thread::park();
-            continue;
-        };
+        thread::park_timeout(PROBE_EVERY);
+        let Some(text) = lock(progress).begin() else { continue };
         let save = if is_in_place { checked::overwrite } else { checked::replace };
         let saved = save(path, &text);
-        if let Err(error) = &saved {
-            unsaved.lock().expect("nobody panics").get_or_insert(text);
-            if !is_failing {
+        is_in_place = saved.is_ok();
+        let was_failing = lock(progress).finish(saved.is_err());
+        if let Err(error) = saved {
+            if !was_failing {
                 tracing::error!("cannot save {}: {error}", path.display());
             }
             thread::sleep(RETRY);
+            thread::current().unpark();
         }
-        (is_in_place, is_failing) = (saved.is_ok(), saved.is_err());
     }
+}
+
+impl Progress {
+    fn begin(&mut self) -> Option<String> {
+        self.began = self.text.is_some().then(Instant::now);
+        self.text.clone()
+    }
+
+    /// Returns whether the save before had failed.
+    fn finish(&mut self, has_failed: bool) -> bool {
+        self.began = None;
+        std::mem::replace(&mut self.has_failed, has_failed)
+    }
+}
+
+fn lock(progress: &Mutex<Progress>) -> MutexGuard<'_, Progress> {
+    progress.lock().expect("nobody panics")
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_disk_that_fails_while_no_position_moves_is_noticed() {
+        let (root, line) = (tempfile::tempdir().unwrap(), baton_model::example(3));
+        let (data, away) = (root.path().join("data"), root.path().join("away"));
+        std::fs::create_dir(&data).unwrap();
+        let file = PositionsFile::start(&data, &line, GatewayId(0)).unwrap();
+        let wait_until = |holds: &dyn Fn() -> bool| {
+            assert!((0..1_000).inspect(|_| thread::sleep(RETRY / 10)).any(|_| holds()));
+        };
+        file.save(&KnownPositions { each: vec![1; 3], ..Default::default() });
+        wait_until(&|| file.load().each == [1; 3] && !file.is_failing());
+        std::fs::rename(&data, &away).unwrap();
+        wait_until(&|| file.is_failing());
+        std::fs::rename(&away, &data).unwrap();
+        wait_until(&|| !file.is_failing());
+    }
 
     #[test]
     fn a_save_is_tried_until_it_works_and_is_found_again_by_the_copies_names() {

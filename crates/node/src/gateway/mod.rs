@@ -52,6 +52,7 @@ pub fn start(node: Node, options: &NodeOptions) -> Result<PointThread> {
     let point_thread = PointThread {
         roster: node.line.roster(),
         telemetry,
+        told: None,
         publisher,
         positions,
         transport: Transport::bind(&node, Plane::Points, &traffic)?,

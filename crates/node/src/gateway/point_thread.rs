@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use baton_files::disk::PositionsFile;
-use baton_model::{PointId, Roster};
+use baton_model::{LocalTime, PointId, Roster};
 use baton_os::clock::SystemClock;
 use baton_os::threads::{AsyncWaiter, Waker};
 use baton_points::Publisher;
@@ -23,6 +23,8 @@ pub struct PointThread {
     pub scans: queue::Receiver<Changed>,
     pub roster: Roster,
     pub telemetry: queue::Receiver<Box<Telemetry>>,
+    /// What the copies were last told.
+    pub told: Option<Box<Telemetry>>,
     pub waker: Waker,
 }
 
@@ -46,11 +48,19 @@ impl PointThread {
             if let Some(positions) = self.publisher.poll_positions(clock.now()) {
                 self.positions.save(positions);
             }
-            if let Some(telemetry) = self.telemetry.drain().last() {
-                let payload = Payload::Telemetry(telemetry);
-                self.roster.copy_ids().for_each(|to| self.transport.post(now, to.into(), &payload));
-            }
+            self.send_telemetry(now);
             waiter.wait(self.transport.patience(now, now + Duration::MAX)).await;
         }
+    }
+
+    /// News of the disk does not wait for the drive thread's next telemetry.
+    fn send_telemetry(&mut self, now: LocalTime) {
+        let is_disk_failing = self.positions.is_failing();
+        let outdated = self.told.take_if(|told| told.is_disk_failing != is_disk_failing);
+        let Some(mut telemetry) = self.telemetry.drain().last().or(outdated) else { return };
+        telemetry.is_disk_failing = is_disk_failing;
+        let payload = Payload::Telemetry(telemetry.clone());
+        self.roster.copy_ids().for_each(|to| self.transport.post(now, to.into(), &payload));
+        self.told = Some(telemetry);
     }
 }

@@ -32,6 +32,8 @@ pub struct Telemetry {
     /// Its own file decides these two, and a copy's may say otherwise.
     pub is_simulated: bool,
     pub faulty_devices: Vec<(String, DeviceFault)>,
+    /// Whether the disk of its data directory hangs, or takes no writes.
+    pub is_disk_failing: bool,
 }
 
 /// A histogram.

@@ -106,6 +106,7 @@ impl PointThread {
             silent_ms,
             keys: telemetry.as_ref().map(|telemetry| telemetry.keys),
             simulated: telemetry.as_ref().is_some_and(|telemetry| telemetry.is_simulated),
+            disk_fails: link == Link::Up && telemetry.as_ref().is_some_and(|it| it.is_disk_failing),
             faulty_devices: telemetry
                 .filter(|_| link == Link::Up)
                 .into_iter()

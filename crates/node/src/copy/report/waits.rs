@@ -242,7 +242,10 @@ fn for_neighbours(line: &Line, status: &Status, lease: &lease::Status) -> Vec<Wa
             }),
         }
     });
-    different.chain(gateways).collect()
+    let disks = status.gateways.iter().filter(|gateway| gateway.disk_fails).map(|gateway| {
+        wait(format!("the disk of gateway {} hangs, or takes no writes", gateway.name), CHECK_DISK)
+    });
+    different.chain(gateways).chain(disks).collect()
 }
 
 fn for_starting_gateway(line: &Line, gateway: &str, awaited: Awaited) -> Wait {
