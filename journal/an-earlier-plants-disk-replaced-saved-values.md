@@ -4,7 +4,7 @@
 
 **Cause.** A disk was known by the names of its line and node alone, and the earlier plant's counters were higher.
 
-**Fix.** `init` draws an identity for each line, and `rotate` keeps it. It is in `points.log`, `ceiling`, `fence`, `positions` and the gateway's log. A node refuses any of them that has another, or that has none when its line has one. Two plants that were both made by an earlier release cannot be told apart, since their disks hold nothing to go by. That is among the known issues.
+**Fix.** `init` draws an identity for each line, and `rotate` keeps it. It is in `points.log`, `ceiling`, `fence`, `positions` and the gateway's log. A node refuses any of them that has another, or that has none when its line has one. Plants that an earlier release made have [an entry of their own](an-old-plant-took-another-old-plants-disk.md).
 
 **Test.** `any_file_that_an_earlier_plant_of_the_same_name_has_left_is_refused`, `a_point_log_is_refused_by_another_plant_and_by_a_line_whose_copies_have_been_reordered`.
 

@@ -19,6 +19,8 @@ Those that are still open are in the README's known issues.
 
 ## Saved data is lost
 
+- [A plant that is older than identities took the disk of another such plant](an-old-plant-took-another-old-plants-disk.md)
+- [A backup held half of a batch](a-backup-held-half-a-batch.md)
 - [Three ways in which a value can still surprise, and why no design can close them](what-no-design-can-save.md)
 - [Copies that start before the gateways overlook an old disk](copies-start-before-the-gateways-and-overlook-an-old-disk.md)
 - [A write's withdrawal dies with its writer](a-withdrawal-dies-with-its-writer.md)

@@ -26,6 +26,7 @@ impl Line {
             alarms,
             // Nodes of two lines have no keys in common.
             identity: _,
+            predates_identities: _,
             // It follows from the catalog.
             journal: _,
             // These decide how soon a copy drives, but not what it commands.
@@ -98,7 +99,8 @@ pub(crate) fn fingerprint(value: &impl Serialize) -> u64 {
     fingerprint_of_bytes(&postcard::to_stdvec(value).expect("configuration is plain data"))
 }
 
-pub(crate) fn fingerprint_of_bytes(bytes: &[u8]) -> u64 {
+/// FNV-1a.
+pub fn fingerprint_of_bytes(bytes: &[u8]) -> u64 {
     let mix = |hash: u64, &byte: &u8| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3);
     bytes.iter().fold(0xcbf2_9ce4_8422_2325, mix)
 }

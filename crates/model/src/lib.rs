@@ -32,6 +32,7 @@ pub use blocks::{
 pub use catalog::{Catalog, Point, PointKind};
 pub use config::{ConfigError, device_addresses, example};
 pub use epoch::Epoch;
+pub use fingerprint::fingerprint_of_bytes;
 pub use founding::{Founding, Member};
 pub use ids::{ActuatorId, BootId, CopyId, GatewayId, NodeId, PointId, Roster};
 pub use io::{DeviceFault, Finding, Found, Io, Move, ROUNDING, stands_safe};

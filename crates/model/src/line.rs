@@ -17,8 +17,9 @@ pub struct Line {
     /// Its name in the plant.
     pub name: String,
     /// What tells it from others of that name. It comes from the line's keys, and not from its file.
-    /// A line that an earlier release made has none.
     pub identity: Option<Identity>,
+    /// Whether an earlier release made it, so that its own disks may name no identity.
+    pub predates_identities: bool,
     /// Its timing.
     pub timing: Timing,
     /// How a successor ends the old lease.

@@ -24,6 +24,9 @@ pub struct Owner {
     identity: Option<Identity>,
     /// Earlier releases did not record it.
     members: Option<Members>,
+    /// Whether a file that names no identity may be its own.
+    #[serde(skip)]
+    adopts: bool,
 }
 
 /// The names of a line's nodes, in order.
@@ -74,12 +77,12 @@ impl Owner {
             gateways: Vec::from_iter(line.gateways.iter().map(|it| &*it.name)).join(","),
         };
         let named = Self::named(&line.name, line.name_of(node), line.identity);
-        Self { members: Some(members), ..named }
+        Self { members: Some(members), adopts: line.predates_identities, ..named }
     }
 
     /// The owner of a file that does not list the line's nodes.
     pub fn named(line: &str, node: &str, identity: Option<Identity>) -> Self {
-        Self { line: line.into(), node: node.into(), identity, members: None }
+        Self { line: line.into(), node: node.into(), identity, members: None, adopts: false }
     }
 
     /// Reads the one word that [`Display`](fmt::Display) gives, or that earlier releases wrote.
@@ -102,8 +105,7 @@ impl Owner {
         if (&writer.line, &writer.node) != (&self.line, &self.node) {
             return Err(Foreign::Node(name()));
         }
-        // A line that has an identity has always had it, so a file without one is not its own.
-        if writer.identity != self.identity {
+        if writer.identity != self.identity && !(self.adopts && writer.identity.is_none()) {
             return Err(Foreign::Plant(name()));
         }
         match &writer.members {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use baton_model::Founding;
+use baton_model::{Founding, Identity};
 use ring::hmac;
 use ring::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use serde::{Deserialize, Serialize};
@@ -166,6 +166,8 @@ pub struct PublicKeys {
     pub edition: u32,
     /// The plant's arbiter.
     pub arbiter: PublicKey,
+    /// The identity of a line that has no `founding`, once a rotation has replaced the keys that gave it.
+    pub identity: Option<Identity>,
     /// The line's nodes, by name.
     pub nodes: BTreeMap<String, NodePublic>,
     /// The line that they belong to, in every edition. Earlier releases did not record it.
@@ -186,7 +188,15 @@ pub struct Editions {
 impl PublicKeys {
     /// The keys of a new line.
     pub fn first(arbiter: PublicKey, nodes: BTreeMap<String, NodePublic>) -> Self {
-        Self { edition: 0, arbiter, nodes, founding: None, also: None }
+        Self { edition: 0, arbiter, identity: None, nodes, founding: None, also: None }
+    }
+
+    /// What tells the line from every other. If it was founded without one, its oldest keys give it one.
+    pub fn line_identity(&self) -> Identity {
+        let oldest =
+            self.also.as_deref().filter(|also| also.edition < self.edition).unwrap_or(self);
+        let of_keys = Identity(oldest.nodes.values().fold(0, |all, key| all ^ key.realm()));
+        self.founding.as_ref().map(|it| it.identity).or(self.identity).unwrap_or(of_keys)
     }
 
     /// The editions that these are.

@@ -13,6 +13,7 @@ mod greeting;
 mod keyring;
 mod keys;
 mod link;
+mod origins;
 mod reliable;
 mod replay;
 mod session;
@@ -25,6 +26,7 @@ pub use keys::{
     ArbiterKey, Editions, KeyError, NodeKey, NodePublic, PublicKey, PublicKeys, Signature,
 };
 pub use link::LinkState;
+pub use origins::{Origin, Origins};
 pub use reliable::{MAX_CARRIED, Packet, Patience, ReliableTransport};
 
 /// The first byte of every datagram. It changes whenever the encoding of any message does.

@@ -136,7 +136,7 @@ impl Credentials {
         }
         let edition = old.edition + 1;
         let (arbiter, founding) = (arbiter.unwrap_or(old.arbiter), old.founding.clone());
-        let new = PublicKeys { edition, arbiter, nodes, founding, also: None };
+        let new = PublicKeys { edition, founding, ..PublicKeys::first(arbiter, nodes) };
         self.publish_keys(line, &PublicKeys { also: Some(new.into()), ..old })
     }
 
@@ -176,8 +176,10 @@ impl Credentials {
         files::write_private(&path, (kept.to_text() + more).as_bytes())
     }
 
+    /// A line that has its identity from its keys must go on having it when those are gone.
     fn publish_keys(&self, line: &str, keys: &PublicKeys) -> Result<()> {
-        self.publish(line, LineDir::public_keys, &keys.to_text())
+        let identity = keys.founding.is_none().then_some(self.public_keys(line)?.line_identity());
+        self.publish(line, LineDir::public_keys, &PublicKeys { identity, ..keys.clone() }.to_text())
     }
 
     fn next_arbiter_path(&self) -> PathBuf {

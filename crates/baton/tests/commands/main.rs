@@ -25,6 +25,7 @@ mod linking;
 mod modbus;
 mod monitoring;
 mod nodes;
+mod old_plants;
 mod opc_ua;
 mod opc_ua_abandoned;
 mod opc_ua_shares;

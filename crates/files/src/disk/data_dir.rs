@@ -5,11 +5,12 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use baton_model::{Epoch, Line, NodeId};
+use baton_model::{Epoch, Line, NodeId, fingerprint_of_bytes};
 use baton_os::retry::once_released;
-use baton_points::{FileDisk, Store};
+use baton_points::{Disk, FileDisk, Store};
+use baton_wire::{Origin, Origins};
 
-use super::{EpochFile, positions_file, sync_entry};
+use super::{EpochFile, OriginsFile, positions_file, sync_entry};
 
 /// A node's data directory, which no other process can open while this exists.
 #[derive(Debug)]
@@ -46,6 +47,9 @@ impl DataDir {
             lock => lock.with_context(|| format!("cannot open the data directory {shown}"))?,
         };
         check_owner(&path, line, node)?;
+        if line.predates_identities {
+            adopt(&path, line, node).with_context(|| format!("cannot adopt {shown}"))?;
+        }
         Ok(Self { epoch_file: EpochFile::new(&path, line, node), path, _lock: lock })
     }
 
@@ -65,7 +69,24 @@ fn check_owner(path: &Path, line: &Line, node: NodeId) -> Result<()> {
     if let NodeId::Copy(copy) = node {
         Store::check_owner(FileDisk::new(path), line, copy).with_context(|| cannot_use(path))?;
     }
+    OriginsFile::new(path, line, node).check_owner().with_context(|| cannot_use(path))?;
     positions_file::check_owner(path, line, node).with_context(|| cannot_use(path))
+}
+
+/// If the node's state names no identity, notes what it was before the node's first save gives it one.
+/// A crash in between does no harm, since the next life finds the same.
+fn adopt(path: &Path, line: &Line, node: NodeId) -> io::Result<()> {
+    let strict = Line { predates_identities: false, ..line.clone() };
+    let epoch_file = EpochFile::new(path, &strict, node);
+    let state = match node {
+        NodeId::Copy(copy) if Store::check_owner(FileDisk::new(path), &strict, copy).is_err() => {
+            FileDisk::new(path).read()?
+        }
+        NodeId::Gateway(_) if epoch_file.check_owner().is_err() => fs::read(epoch_file.path())?,
+        _ => return Ok(()),
+    };
+    let (file, ours) = (OriginsFile::new(path, line, node), fingerprint_of_bytes(&state));
+    file.save(&Origins { ours: Origin::Adopted(ours), ..file.load() })
 }
 
 fn cannot_use(path: &Path) -> String {

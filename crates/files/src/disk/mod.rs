@@ -4,6 +4,7 @@ mod checked;
 mod data_dir;
 mod epoch_file;
 mod epoch_saver;
+mod origins_file;
 mod positions_file;
 
 use std::fs::{self, File};
@@ -16,6 +17,7 @@ use anyhow::{Context, Result};
 pub use data_dir::DataDir;
 pub use epoch_file::EpochFile;
 pub use epoch_saver::{EpochSaver, Forgotten};
+pub use origins_file::OriginsFile;
 pub use positions_file::PositionsFile;
 
 /// The mode of a file that only its owner may read.

@@ -19,7 +19,8 @@ pub fn line(dir: &LineDir) -> Result<Line> {
     let line = Line::load(dir.config())?;
     let keys = public_keys(dir)?;
     edits::check(dir, &line, &keys)?;
-    Ok(Line { identity: keys.founding.map(|founding| founding.identity), ..line })
+    let (identity, predates_identities) = (Some(keys.line_identity()), keys.founding.is_none());
+    Ok(Line { identity, predates_identities, ..line })
 }
 
 /// Checks all else that a node reads of its plant's directory when it starts.
@@ -63,7 +64,7 @@ pub fn keys(dir: &LineDir, line: &Line, us: NodeId) -> Result<Keyring> {
     let public_keys = public_keys(dir)?;
     // With a new plant's keys, a running node would carry its epochs and values into that plant.
     ensure!(
-        public_keys.founding.as_ref().map(|founding| founding.identity) == line.identity,
+        Some(public_keys.line_identity()) == line.identity,
         "{} is another plant's, which this node joins only if it is restarted",
         public.display()
     );

@@ -48,6 +48,7 @@ fn resolve(file: &file::File) -> Checked<Line> {
     let mut line = Line {
         name: names::plain(&file.name)?.to_owned(),
         identity: None,
+        predates_identities: false,
         timing: timing::resolve(&file.timing)?,
         takeover: file.takeover,
         restart: file.restart,

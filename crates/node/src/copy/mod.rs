@@ -31,7 +31,7 @@ pub use self::service::{Refusal, Service};
 use crate::access::Access;
 use crate::node::{Node, NodeOptions};
 use crate::queue;
-use crate::transport::{TrafficMetrics, Transport};
+use crate::transport::{Adoption, TrafficMetrics, Transport};
 
 /// Starts a copy's other threads, and gives what the calling thread is to run.
 pub fn start(
@@ -49,8 +49,9 @@ pub fn start(
 
 fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
     let traffic = TrafficMetrics::default();
-    let lease_transport = Transport::bind(node, Plane::Lease, &traffic)?;
-    let transport = Transport::bind(node, Plane::Points, &traffic)?;
+    let adoption = Adoption::start(node, &data);
+    let lease_transport = Transport::bind(node, Plane::Lease, &adoption.origins(), &traffic)?;
+    let transport = Transport::bind(node, Plane::Points, &adoption.origins(), &traffic)?;
     let (store, recovered) = Store::open(FileDisk::new(&data.path), &node.line, me)
         .with_context(|| format!("cannot use {}", data.path.display()))?;
     let ceiling = data.epoch_file.load();
@@ -84,6 +85,7 @@ fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
         me,
         replica: Replica::new(node.line.clone(), me, boot, random::number(), recovered, now),
         transport,
+        adoption,
         read_at: now.local,
         clock,
         log,

@@ -17,7 +17,7 @@ use super::point_log::PointLog;
 use super::report::{Adapters, History, Metrics, events};
 use super::start::Start;
 use crate::queue;
-use crate::transport::{Payload, Transport};
+use crate::transport::{Adoption, Payload, Transport};
 
 /// A turn comes at least once a tick. After four without one, the thread has been stalled.
 const LONGEST_IN_SOCKET: Duration = Duration::from_millis(400);
@@ -30,6 +30,7 @@ pub struct PointThread {
     pub me: CopyId,
     pub replica: Replica,
     pub transport: Transport,
+    pub adoption: Adoption,
     /// When the sockets were last read.
     pub read_at: LocalTime,
     pub clock: SystemClock,

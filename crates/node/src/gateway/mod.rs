@@ -28,7 +28,7 @@ use self::point_thread::PointThread;
 use self::simulated::Simulated;
 use crate::node::{Node, NodeOptions};
 use crate::queue;
-use crate::transport::{TrafficMetrics, Transport};
+use crate::transport::{Adoption, TrafficMetrics, Transport};
 
 /// Starts the drive thread, and gives what the calling thread is to run.
 pub fn start(node: Node, options: &NodeOptions) -> Result<PointThread> {
@@ -42,7 +42,8 @@ pub fn start(node: Node, options: &NodeOptions) -> Result<PointThread> {
     std::fs::create_dir_all(&log_dir)
         .with_context(|| format!("cannot create the log directory {}", log_dir.display()))?;
 
-    let traffic = TrafficMetrics::default();
+    let (traffic, adoption) = (TrafficMetrics::default(), Adoption::start(&node, &data));
+    let origins = adoption.origins();
     let (drive_waker, waker) = (Waker::new()?, Waker::new()?);
     let (scans_in, scans) = queue::to(&waker);
     let (telemetry_in, telemetry) = queue::to(&waker);
@@ -55,14 +56,15 @@ pub fn start(node: Node, options: &NodeOptions) -> Result<PointThread> {
         told: None,
         publisher,
         positions,
-        transport: Transport::bind(&node, Plane::Points, &traffic)?,
+        transport: Transport::bind(&node, Plane::Points, &origins, &traffic)?,
+        adoption,
         scans,
         waker,
     };
     let drive_thread = DriveThread {
         me,
         io: open_io(&node, me, &drive_waker)?,
-        transport: Transport::bind(&node, Plane::Lease, &traffic)?,
+        transport: Transport::bind(&node, Plane::Lease, &origins, &traffic)?,
         clock: SystemClock::start(),
         fence_saver: EpochSaver::start(data.epoch_file.clone(), drive_waker.clone())?,
         waker: drive_waker,

@@ -11,7 +11,7 @@ use baton_os::threads::{AsyncWaiter, Waker};
 use baton_points::Publisher;
 
 use crate::queue;
-use crate::transport::{Payload, Telemetry, Transport};
+use crate::transport::{Adoption, Payload, Telemetry, Transport};
 
 /// The readings that changed in one scan.
 pub type Changed = Vec<(PointId, f32)>;
@@ -20,6 +20,7 @@ pub struct PointThread {
     pub publisher: Publisher,
     pub positions: PositionsFile,
     pub transport: Transport,
+    pub adoption: Adoption,
     pub scans: queue::Receiver<Changed>,
     pub roster: Roster,
     pub telemetry: queue::Receiver<Box<Telemetry>>,
@@ -38,6 +39,7 @@ impl PointThread {
                     self.publisher.handle_message(clock.now(), from, message);
                 }
             }
+            self.adoption.follow(&self.transport)?;
             for scan in self.scans.drain() {
                 self.publisher.handle_scan(clock.now(), &scan);
             }

@@ -1,5 +1,6 @@
 //! One plane's socket, and for the point plane a second, quiet one that wakes nobody.
 
+mod adoption;
 mod counters;
 mod flood_filter;
 mod payload;
@@ -17,12 +18,13 @@ use anyhow::Result;
 use baton_model::{BootId, Line, LocalTime, NodeId};
 use baton_os::{random, retry};
 use baton_wire::{
-    Datagram, Editions, Endpoint, Keyring, LinkState, MAX_DATAGRAM, Plane, is_greeting,
+    Datagram, Editions, Endpoint, Keyring, LinkState, MAX_DATAGRAM, Origins, Plane, is_greeting,
 };
 use nix::sys::socket::{setsockopt, sockopt};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use self::adoption::Adoption;
 pub use self::counters::{Traffic, TrafficMetrics};
 use self::flood_filter::FloodFilter;
 pub use self::payload::{Buckets, Payload, Telemetry};
@@ -56,7 +58,12 @@ pub struct Transport {
 }
 
 impl Transport {
-    pub fn bind(node: &Node, plane: Plane, traffic: &TrafficMetrics) -> Result<Self> {
+    pub fn bind(
+        node: &Node,
+        plane: Plane,
+        origins: &Origins,
+        traffic: &TrafficMetrics,
+    ) -> Result<Self> {
         let socket = Arc::new(bind(address(&node.line, plane, node.id))?);
         let peers = node.line.roster().node_ids().filter(|&peer| peer != node.id);
         let senders = senders::open(&socket, peers)?;
@@ -72,11 +79,13 @@ impl Transport {
         let (boot, keys) = (BootId(random::number()), node.keys.load_full());
         let nodes = node.line.roster().node_ids().map(|id| address(&node.line, plane, id));
         let flood_filter = FloodFilter::new(quiet.iter().chain([&*socket]), nodes)?;
+        let mut endpoint = Endpoint::new(&keys, plane, node.line.fingerprint(), boot);
+        endpoint.handle_origins(origins);
         Ok(Self {
             socket,
             quiet: quiet.map(Arc::new),
             senders,
-            endpoint: Endpoint::new(&keys, plane, node.line.fingerprint(), boot),
+            endpoint,
             keys: node.keys.clone(),
             keys_in_use: keys,
             line: node.line.clone(),

@@ -105,7 +105,11 @@ impl Service {
             AsyncWaiter::new(thread.waker.clone(), thread.transport.as_fd())?
         };
         loop {
-            let patience = self.lock().turn();
+            let patience = {
+                let mut thread = self.lock();
+                thread.adoption.follow(&thread.transport)?;
+                thread.turn()
+            };
             tokio::select! {
                 biased;
                 () = waiter.wait(patience) => {}
