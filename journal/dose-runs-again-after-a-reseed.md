@@ -14,7 +14,7 @@ decision on an action.
 
 **Test.** `a_dose_that_is_asked_for_again_after_a_blackout_and_a_reseed_does_not_run_again`,
 `a_dose_that_has_ended_is_found_behind_later_files_and_lives_for_75_minutes_of_running`, `a_reseed_is_no_excuse_for_running_an_action_again`,
-`the_log_is_synced_after_a_decision_on_an_action_and_not_after_a_cycle`.
+`the_log_is_synced_after_a_decision_on_an_action_and_not_after_a_cycle`, `a_gateway_has_the_kernel_sync_its_log_after_an_action`.
 
 **Cost.** Two new kinds of record, and a new field in the log of about 90 bytes for each action. One sync for each action, which nothing waits for.
 

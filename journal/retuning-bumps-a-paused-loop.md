@@ -7,6 +7,6 @@
 **Fix.** If the tuning changes during a pause, the state keeps the old one until the controller runs again. At other times those words are zero, and
 cost nothing to send.
 
-**Test.** `tuning_that_changes_during_a_short_bad_reading_does_not_bump`.
+**Test.** `tuning_that_changes_during_a_short_bad_reading_does_not_bump`, `tuning_that_changes_while_the_valve_is_briefly_out_of_reach_does_not_bump`.
 
 **Cost.** None.

@@ -12,10 +12,10 @@ use nix::unistd::Pid;
 use crate::harness::{Plant, RECIPE, block_on, eventually, id};
 
 /// One thread of a node, which stands still until this is dropped.
-struct Held(Pid);
+pub struct Held(pub Pid);
 
 impl Held {
-    fn new(plant: &Plant, node: &str, name: &str) -> Self {
+    pub fn new(plant: &Plant, node: &str, name: &str) -> Self {
         let tasks = format!("/proc/{}/task", plant.supervisor.pid(&id(node)).unwrap());
         let is_named = |task: &fs::DirEntry| {
             fs::read_to_string(task.path().join("comm")).is_ok_and(|it| it.trim() == name)

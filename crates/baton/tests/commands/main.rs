@@ -44,4 +44,5 @@ mod sparkplug;
 mod stolen_hosts;
 mod stopping;
 mod stories;
+mod syncs;
 mod up;

@@ -139,6 +139,18 @@ fn tuning_that_changes_during_a_short_bad_reading_does_not_bump() {
 }
 
 #[test]
+fn tuning_that_changes_while_the_valve_is_briefly_out_of_reach_does_not_bump() {
+    let rig = &mut tuned("gain = 1, integral_s = 600, derivative_s = 1");
+    let before = after(rig, "T-S1", 40.0, 5.0);
+    rig.lose("T-V", true);
+    rig.run(0.3);
+    rig.set("T-C.GAIN", 6.0);
+    rig.run(0.3);
+    rig.lose("T-V", false);
+    assert_near(after(rig, "T-S1", 40.0, 0.2), before, 0.1);
+}
+
+#[test]
 fn a_loop_with_derivative_but_no_integral_action_keeps_its_bias_through_a_bad_reading() {
     let rig = &mut tuned("gain = 2, derivative_s = 4");
     after(rig, "T-S1", f32::NAN, 3.0);

@@ -87,3 +87,25 @@ fn a_block_that_a_receipt_shows_to_lag_is_sent_again_at_the_next_turn() {
     }
     assert_eq!(ours.get(now, PointId(0)).unwrap().value, 1.0);
 }
+
+#[test]
+fn a_stream_is_halved_for_two_losses_within_half_a_second_and_not_for_two_within_a_second() {
+    let now = LocalTime::default();
+    let mut origin = Table::new(0..POINTS);
+    origin.record(now, Mark { era: 1, tick: 1 }, &[(PointId(0), 1.0)]);
+    let halved_receipts = |receipts_between: usize| {
+        let mut mirror = Mirror::new(0..POINTS, now);
+        let mut take_turn = |turn, receipts| {
+            let page = origin.page(now, 0..1, Mark::default(), usize::MAX);
+            mirror.take(
+                now,
+                &Delivery { page, relayed: false, turn, answers: None, not_before_ms: 0 },
+            );
+            let receipts =
+                (0..receipts).filter_map(|_| mirror.receipt(now, 1, BLOCKS, false, true));
+            receipts.filter(|receipt| receipt.pays_half).count()
+        };
+        take_turn(0, 1) + take_turn(2, receipts_between) + take_turn(4, 10)
+    };
+    assert_eq!([0, 1, 2, 3, 4].map(halved_receipts), [3, 2, 1, 0, 0]);
+}
