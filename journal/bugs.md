@@ -101,6 +101,7 @@ Those that are still open are in the README's known issues.
 
 ## An epoch falls, or output is late
 
+- [A gateway that has missed a renewal is taken for lost, and the line moves](a-lost-renewal-moves-the-line.md)
 - [A takeover beside a restarting standby is late on a congested network](a-restarting-standby-is-late-under-congestion.md)
 - [Gateways that all restart wait needlessly for a dead copy](restarted-gateways-wait-for-a-dead-copy.md)
 - [An epoch falls after a token, at a line's only gateway](an-epoch-falls-after-a-token.md)

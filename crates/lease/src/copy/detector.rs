@@ -39,6 +39,8 @@ pub(super) struct Heard {
     is_just_restarted: bool,
     complaints: u32,
     first_complaint: Stamp,
+    /// How long it had gone without a command, if we have seen this life have one.
+    uncommanded_for: Option<Duration>,
 }
 
 impl Heard {
@@ -116,6 +118,9 @@ impl Detector {
         let is_untouched = |last: Heard| !last.report.ready || !is_just_fenced;
         let is_just_restarted = report.idle.is_none()
             && last.map_or(slot.is_some(), |last| last.is_just_restarted && is_untouched(last));
+        let uncommanded_for = report
+            .idle
+            .or_else(|| Some(last?.uncommanded_for? + stamp.since(last?.report.quote.stamp)?));
         *slot = Some(Heard {
             report,
             at: now,
@@ -124,6 +129,7 @@ impl Detector {
             is_just_restarted,
             complaints,
             first_complaint,
+            uncommanded_for,
         });
         self.newest_fence = self.newest_fence.max(report.quote.fence);
         if report.idle.is_some() && report.quote.fence > self.newest_obeyed {
@@ -295,7 +301,9 @@ impl Detector {
             Takeover::Wait => figures::patience_when_waiting(&self.timing),
         });
         let span = figures::detection_cycle(self.timing.cycle) * cycles;
-        let lost = unserved_for(span);
+        // One gateway also complains while its commands come, if loss has cost it a renewal.
+        let commanded = self.those(now, |it| it.uncommanded_for.is_some_and(|idle| idle < span));
+        let lost = unserved_for(span).without(commanded);
         let is_one_lost = (1..reach.len()).contains(&lost.len());
         // Complaints of a dead holder begin unevenly, so haste needs a sign that it lives.
         let lately = unserved_for(span / 2);
