@@ -163,15 +163,3 @@ pub const FIRST_COMMAND_TIMEOUTS: u32 = 3;
 pub fn renewal_is_believed_for(timing: &Timing) -> Duration {
     timing.lease / 2
 }
-
-// The links that only a takeover would use. These do not follow the cycle, since what they serve is
-// the promise that a line stops being called healthy within 2 s.
-
-/// A link that has not answered for this long is blocked. A standby looks at least every 200 ms.
-pub const BLOCKED_AFTER: Duration = Duration::from_millis(1_750);
-/// A sound link costs two of the shortest datagrams this often.
-pub const PING_EVERY: Duration = Duration::from_millis(600);
-/// By now an answer has been lost. What is left outlasts two bursts of loss...
-pub const PONG_IS_MISSED_AFTER: Duration = Duration::from_millis(750);
-/// ...and in it the link is tried with every cycle, or at most this often.
-pub const PING_AGAIN: Duration = Duration::from_millis(60);

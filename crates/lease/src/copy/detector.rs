@@ -34,7 +34,7 @@ pub(super) struct Heard {
     pub at: LocalTime,
     patiently_at: PatientTime,
     /// When it last showed that it hears us, by an echo, our fence, or taking our command.
-    heard_us_at: Option<LocalTime>,
+    pub heard_us_at: Option<LocalTime>,
     /// Whether we knew an earlier life of it, and nobody has fenced or driven this one.
     is_just_restarted: bool,
     complaints: u32,

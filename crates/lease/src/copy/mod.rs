@@ -248,7 +248,8 @@ impl Elector {
     /// Does what is due.
     pub fn handle_timeout(&mut self, now: Now) {
         self.allow_for_a_queue(now.local);
-        self.spare_links.step(now.local, self.held_epoch(now).map(Epoch::owner), &mut self.out);
+        let holder = self.held_epoch(now).map(Epoch::owner);
+        self.spare_links.step(now.local, holder, &self.detector, &mut self.out);
         loop {
             self.out.deadline = now.local + self.out.timing.renew;
             self.step_start(now);

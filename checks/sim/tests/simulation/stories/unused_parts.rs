@@ -60,6 +60,14 @@ fn a_standby_names_a_lease_port_that_is_blocked_one_way_within_two_seconds() {
 }
 
 #[test]
+fn a_holder_that_a_blocked_lease_port_has_cost_the_line_names_it_within_two_seconds() {
+    let mut story = on_the_lease_plane(Story::driven(small(3)));
+    story.cut(&[A], &[G2]);
+    story.within(2_000, |story| blocked(story, A) == [G2]);
+    assert_ne!(story.holder_at(G2), Some(A));
+}
+
+#[test]
 fn a_blocked_lease_port_is_not_forgotten_at_a_handover() {
     let mut story = on_the_lease_plane(Story::driven(small(3)));
     story.cut(&[C], &[G2]);
