@@ -137,6 +137,7 @@ Those that are still open are in the README's known issues.
 
 ## An answer is wrong
 
+- [A line was `healthy` though a blocked points port kept a copy from saving writes](healthy-with-a-points-port-blocked.md)
 - [A line was `healthy` for 11 s after an idle disk failed, and for good if the disk was a gateway's](healthy-with-an-idle-disk-failed.md)
 - [A line was `healthy` though a blocked lease port would have spoiled a takeover](healthy-with-a-lease-port-blocked.md)
 - [The journal names other alarms after the file is edited](the-journal-names-other-alarms.md)

@@ -1,13 +1,16 @@
 //! `healthy` and `good` are said only when they are true.
 
 use std::fs;
+use std::net::{SocketAddr, UdpSocket};
 use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
+use baton_model::Line;
 use nix::sys::ptrace;
 use nix::sys::wait::{WaitPidFlag, waitpid};
 use nix::unistd::Pid;
+use rustix::process;
 
 use crate::harness::{Plant, RECIPE, block_on, eventually, id};
 
@@ -66,6 +69,29 @@ fn an_idle_line_is_degraded_while_a_gateways_disk_hangs() {
     fs::remove_file(file).unwrap();
     let _ends_the_wait = fs::File::options().read(true).write(true).open(pipe).unwrap();
     plant.site.wait_for_health("healthy");
+}
+
+#[test]
+fn an_idle_line_names_a_points_port_that_takes_nothing() {
+    let plant = Plant::start("");
+    let line = Line::load(plant.site.path("plant/lines/line-01/line.toml")).unwrap();
+    let socket = socket_of(&plant, "c", line.copies[2].points);
+    // A socket that is connected to itself takes nothing from anyone else.
+    socket.connect(line.copies[2].points).unwrap();
+    eventually(|| {
+        let status = plant.site.status().to_string();
+        let is_told = status.contains("degraded") && status.contains("quiet port of c");
+        is_told.then_some(()).ok_or(status)
+    });
+}
+
+/// Our own handle on the UDP socket that a node has at this address.
+fn socket_of(plant: &Plant, node: &str, address: SocketAddr) -> UdpSocket {
+    let pid = process::Pid::from_raw(plant.supervisor.pid(&id(node)).unwrap().cast_signed());
+    let node = process::pidfd_open(pid.unwrap(), process::PidfdFlags::empty()).unwrap();
+    let take = |number| process::pidfd_getfd(&node, number, process::PidfdGetfdFlags::empty());
+    let mut sockets = (0..100).filter_map(|number| take(number).ok()).map(UdpSocket::from);
+    sockets.find(|socket| socket.local_addr().is_ok_and(|it| it == address)).unwrap()
 }
 
 #[test]

@@ -13,7 +13,7 @@ mod start;
 use anyhow::{Context, Result};
 use baton_files::disk::{DataDir, EpochSaver};
 use baton_line::Driver;
-use baton_model::{BootId, CopyId};
+use baton_model::{BootId, CopyId, Pings};
 use baton_os::clock::SystemClock;
 use baton_os::random;
 use baton_os::threads::{self, Waker};
@@ -31,7 +31,7 @@ pub use self::service::{Refusal, Service};
 use crate::access::Access;
 use crate::node::{Node, NodeOptions};
 use crate::queue;
-use crate::transport::{Adoption, TrafficMetrics, Transport};
+use crate::transport::{Adoption, Port, TrafficMetrics, Transport};
 
 /// Starts a copy's other threads, and gives what the calling thread is to run.
 pub fn start(
@@ -80,10 +80,12 @@ fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
         let _locked = data;
         drive_thread.run();
     })?;
+    let ports = transport.links().flat_map(|(it, ..)| [(it, Port::Points), (it, Port::Quiet)]);
     Ok(PointThread {
         line: node.line.clone(),
         me,
         replica: Replica::new(node.line.clone(), me, boot, random::number(), recovered, now),
+        pings: ports.map(|port| (port, Pings::new(now.local))).collect(),
         transport,
         adoption,
         read_at: now.local,

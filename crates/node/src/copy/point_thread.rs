@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_lease::Status;
-use baton_model::{CopyId, Line, LocalTime, NodeId, Now};
+use baton_model::{CopyId, Line, LocalTime, NodeId, Now, Pings};
 use baton_os::clock::SystemClock;
 use baton_os::threads::Waker;
 use baton_points::{Acted, Effect, Error, Notice, Replica, Request, Ticket, Written};
@@ -17,7 +17,7 @@ use super::point_log::PointLog;
 use super::report::{Adapters, History, Metrics, events};
 use super::start::Start;
 use crate::queue;
-use crate::transport::{Adoption, Payload, Transport};
+use crate::transport::{Adoption, Payload, Port, Transport};
 
 /// A turn comes at least once a tick. After four without one, the thread has been stalled.
 const LONGEST_IN_SOCKET: Duration = Duration::from_millis(400);
@@ -31,6 +31,8 @@ pub struct PointThread {
     pub replica: Replica,
     pub transport: Transport,
     pub adoption: Adoption,
+    /// For each port of each other node.
+    pub pings: BTreeMap<(NodeId, Port), Pings>,
     /// When the sockets were last read.
     pub read_at: LocalTime,
     pub clock: SystemClock,
@@ -62,8 +64,15 @@ impl PointThread {
             match payload {
                 Payload::Points(message) => self.replica.handle_message(now, from, message),
                 Payload::Telemetry(telemetry) => self.metrics.gateways.hear(from, *telemetry),
+                Payload::Ping(port) => {
+                    self.transport.send_to(now.local, from, port, &Payload::Pong(port))
+                }
+                Payload::Pong(port) => {
+                    self.pings.entry((from, port)).and_modify(|pings| pings.hear_pong(now.local));
+                }
             }
         }
+        self.send_pings(now.local);
         if let Some(result) = self.log.take_result() {
             self.replica.handle_saved(self.clock.now(), result);
         }
@@ -80,6 +89,14 @@ impl PointThread {
             return Duration::ZERO;
         }
         self.transport.patience(self.clock.now().local, self.replica.deadline())
+    }
+
+    fn send_pings(&mut self, now: LocalTime) {
+        for (&(node, port), pings) in &mut self.pings {
+            if pings.poll(now) {
+                self.transport.send_to(now, node, port, &Payload::Ping(port));
+            }
+        }
     }
 
     /// A client that has gone may be writing a newer value elsewhere. This comes before any message that

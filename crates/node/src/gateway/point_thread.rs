@@ -35,8 +35,12 @@ impl PointThread {
         let mut clock = SystemClock::start();
         loop {
             for (from, payload) in self.transport.drain(clock.now().local) {
-                if let Payload::Points(message) = payload {
-                    self.publisher.handle_message(clock.now(), from, message);
+                match payload {
+                    Payload::Points(it) => self.publisher.handle_message(clock.now(), from, it),
+                    Payload::Ping(port) => {
+                        self.transport.send_to(clock.now().local, from, port, &Payload::Pong(port))
+                    }
+                    Payload::Telemetry(_) | Payload::Pong(_) => {}
                 }
             }
             self.adoption.follow(&self.transport)?;

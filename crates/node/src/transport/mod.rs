@@ -27,7 +27,7 @@ use serde::de::DeserializeOwned;
 pub use self::adoption::Adoption;
 pub use self::counters::{Traffic, TrafficMetrics};
 use self::flood_filter::FloodFilter;
-pub use self::payload::{Buckets, Payload, Telemetry};
+pub use self::payload::{Buckets, Payload, Port, Telemetry};
 use self::senders::Senders;
 use crate::node::{Live, Node};
 
@@ -111,9 +111,14 @@ impl Transport {
 
     /// Sends or posts a message of the point plane, as it asks.
     pub fn send_points(&mut self, now: LocalTime, to: NodeId, message: baton_points::Message) {
-        match message.is_quiet() {
-            true => self.post(now, to, &Payload::Points(message)),
-            false => self.send(now, to, &Payload::Points(message)),
+        let port = if message.is_quiet() { Port::Quiet } else { Port::Points };
+        self.send_to(now, to, port, &Payload::Points(message));
+    }
+
+    pub fn send_to(&mut self, now: LocalTime, to: NodeId, port: Port, payload: &Payload) {
+        match port {
+            Port::Points => self.send(now, to, payload),
+            Port::Quiet => self.post(now, to, payload),
         }
     }
 

@@ -12,6 +12,17 @@ use strum::EnumCount;
 pub enum Payload {
     Points(baton_points::Message),
     Telemetry(Box<Telemetry>),
+    /// From a copy, to this port. What arrives at the one hides that the other is blocked.
+    Ping(Port),
+    /// The answer, to the same port of that copy.
+    Pong(Port),
+}
+
+/// One of a node's two ports on this plane.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Port {
+    Points,
+    Quiet,
 }
 
 /// What a gateway says of itself. It serves no HTTP, so the copies publish this for it.

@@ -1,5 +1,6 @@
 //! What a copy says of itself, put together from both planes.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use baton_api::{CopyState, Link, Neighbour, State, Status};
@@ -72,6 +73,9 @@ impl PointThread {
         let is_uncounted = self.viewed_at - self.counted_at > line.timing.renewal_interval() * 2;
         let drive = DriveTroubles { is_stuck, is_uncounted };
         status.waiting = waits::all(line, &status, &points, &self.view.lease, drive);
+        let blocked = self.pings.iter().filter(|(_, pings)| pings.is_blocked());
+        let blocked = BTreeSet::from_iter(blocked.map(|(&(node, _), _)| node));
+        status.waiting.extend(waits::for_points_ports(line, &status, blocked.into_iter()));
         status
     }
 

@@ -103,15 +103,39 @@ fn for_serving(
             "check that its datagrams reach them, or it cannot take them over",
         )
     });
-    let blocked = lease.blocked.iter().map(|&node| line.name_of(node));
-    let blocked: Vec<_> = blocked.filter(|name| !silent.contains(name)).collect();
-    let blocked = (!blocked.is_empty()).then(|| {
+    let blocked = heard_among(line, status, lease.blocked.iter().copied()).map(|nodes| {
         wait(
-            format!("it gets no answer from the lease port of {}", blocked.join(", ")),
+            format!("it gets no answer from the lease port of {nodes}"),
             "check that datagrams pass between their lease ports, both ways, or a takeover may fail",
         )
     });
     [stale, uncounted, unheard, unheard_by, blocked].into_iter().flatten().collect()
+}
+
+/// What is amiss if these nodes do not answer pings on the point plane.
+pub fn for_points_ports(
+    line: &Line,
+    status: &Status,
+    blocked: impl Iterator<Item = NodeId>,
+) -> Option<Wait> {
+    heard_among(line, status, blocked).map(|nodes| {
+        wait(
+            format!("it gets no answer from a points port or quiet port of {nodes}"),
+            "check that datagrams pass between their points ports and their quiet ports, both ways",
+        )
+    })
+}
+
+/// The names of those that are heard, if any is. The others have waits of their own.
+fn heard_among(
+    line: &Line,
+    status: &Status,
+    nodes: impl Iterator<Item = NodeId>,
+) -> Option<String> {
+    let neighbours = || status.peers.iter().chain(&status.gateways);
+    let is_unheard =
+        |node| neighbours().any(|it| it.name == line.name_of(node) && it.link != Link::Up);
+    Some(names(line, nodes.filter(|&node| !is_unheard(node)))).filter(|names| !names.is_empty())
 }
 
 fn for_points(
