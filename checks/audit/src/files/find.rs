@@ -8,7 +8,7 @@ use std::{fs, io};
 use serde::{Deserialize, Serialize};
 
 use super::read::Lines;
-use super::{FileError, Options};
+use super::{FileError, Options, whole};
 use crate::{LogEvent, LogRecord, Name, Record, Time};
 
 /// The line of a log that has no `start` record.
@@ -96,7 +96,15 @@ pub(super) fn sources(paths: &[impl AsRef<Path>], options: &Options) -> Result<F
     if found.lines.is_empty() && found.flaws.is_empty() {
         return Err(FileError::NothingFound);
     }
+    for list in &search.process_lists {
+        found.flaws.extend(whole::missing_logs(list, &found.lines)?);
+    }
     Ok(found)
+}
+
+pub(super) fn is_readable(path: &Path) -> bool {
+    let name = path.to_string_lossy();
+    name.ends_with(".jsonl") || name.ends_with(".jsonl.gz")
 }
 
 pub(super) fn is_compressed(path: &Path) -> bool {
@@ -118,6 +126,7 @@ struct Search {
     /// The name that each file was found by, by its real path.
     files: BTreeMap<PathBuf, PathBuf>,
     entered: BTreeSet<PathBuf>,
+    process_lists: Vec<PathBuf>,
     flaws: Vec<String>,
 }
 
@@ -140,12 +149,20 @@ impl Search {
         let entries =
             fs::read_dir(directory).and_then(|it| it.map(|entry| Ok(entry?.path())).collect());
         let paths: BTreeSet<PathBuf> = entries.map_err(FileError::at(directory))?;
+        if let Some(number) = whole::missing_file(&paths) {
+            self.flaws.push(format!(
+                "{}: this log has no .jsonl or .jsonl.gz file with the number {number}",
+                directory.display()
+            ));
+        }
         for path in paths {
             let name = path.to_string_lossy();
             if path.is_symlink() && !path.exists() {
                 self.flaws.push(format!("{name}: this link leads nowhere, and may hide a log"));
-            } else if path.is_dir() || name.ends_with(".jsonl") || name.ends_with(".jsonl.gz") {
+            } else if path.is_dir() || is_readable(&path) {
                 self.take(&path)?;
+            } else if path.ends_with(whole::PROCESSES) {
+                self.process_lists.push(path);
             }
         }
         Ok(())

@@ -2,6 +2,7 @@
 
 mod find;
 mod read;
+mod whole;
 
 use std::collections::BTreeMap;
 use std::io;

@@ -99,3 +99,32 @@ fn a_link_that_leads_nowhere_may_hide_a_log_and_fails_the_audit() {
     symlink(root.path().join("not mounted"), root.path().join("g2")).unwrap();
     assert!(audit(&root).flaws.iter().any(|flaw| flaw.contains("g2")));
 }
+
+fn flaws_of(files: &[(&str, String)]) -> Vec<String> {
+    audit(directory(files)).flaws
+}
+
+#[test]
+fn a_plant_fails_if_a_gateway_that_it_lists_has_no_log() {
+    let process = |kind, id| json!({"line": "one", "kind": kind, "id": id, "address": "::1"});
+    let all = [process("copy", "a"), process("gateway", "g1"), process("gateway", "g2")];
+    let beside_g1 = |name, text| {
+        let list = ("processes.json", json!({"token": "", "processes": all}).to_string());
+        flaws_of(&[list, ("g1/log/1.jsonl", driven("g1", 1..=2)), (name, text)])
+    };
+    assert_eq!(beside_g1("collected/1.jsonl", driven("g2", 1..=2)), [""; 0]);
+    for name in ["g2/log/1.jsonl", "g2/node.key"] {
+        let [flaw] = &beside_g1(name, String::new())[..] else { panic!("g2 has no log") };
+        assert!(flaw.contains("one/g2"), "{flaw}");
+    }
+}
+
+#[test]
+fn a_log_fails_if_it_lacks_a_file_after_its_oldest() {
+    let with = |names: [&str; 2]| {
+        flaws_of(&[(names[0], driven("g1", 1..=1)), (names[1], cycle(2, "a", 1))])
+    };
+    assert_eq!(with(["0000000007-T.jsonl.gz", "0000000008-T.jsonl"]), [""; 0]);
+    assert!(with(["0000000007-T.jsonl.gz", "0000000009-T.jsonl"])[0].contains("number 8"));
+    assert!(with(["0000000007-T.jsonl", "0000000008-T.jsonl.xz"])[0].contains("number 8"));
+}

@@ -27,14 +27,15 @@ pub const KEEP_BYTES: u64 = 1 << 30;
 /// Its number is what orders it, since the wall clock can step back. The time is there for people.
 pub fn create_next(dir: &Path) -> io::Result<File> {
     fs::create_dir_all(dir)?;
-    let newest = list(dir)?.pop();
-    // A full disk leaves an empty file at every try, and these must not pile up.
-    if let Some((_, path)) = &newest
-        && fs::metadata(path)?.len() == 0
-    {
-        fs::remove_file(path)?;
-    }
-    let number = newest.map_or(0, |(number, _)| number) + 1;
+    // A full disk leaves an empty file at every try. These must neither pile up, nor leave a gap in
+    // the numbers, which the audit would take for a lost file.
+    let number = match list(dir)?.pop() {
+        Some((number, path)) if fs::metadata(&path)?.len() == 0 => {
+            fs::remove_file(path)?;
+            number
+        }
+        newest => newest.map_or(0, |(number, _)| number) + 1,
+    };
     let time = humantime::format_rfc3339_seconds(clock::wall()).to_string();
     let name = format!("{number:0DIGITS$}-{}.{PLAIN}", time.replace(['-', ':'], ""));
     File::options().append(true).create_new(true).open(dir.join(name))
@@ -143,6 +144,13 @@ mod tests {
         let mut paths: Vec<_> = fs::read_dir(&dir).unwrap().map(|e| e.unwrap().path()).collect();
         paths.sort();
         assert_eq!(fs::read_to_string(&paths[1]).unwrap(), "second");
+    }
+
+    #[test]
+    fn an_empty_file_leaves_no_gap_in_the_numbers() {
+        let dir = tempfile::tempdir().unwrap();
+        ["a", "", "", "b"].into_iter().for_each(|text| add(dir.path(), text, 0));
+        assert_eq!(Vec::from_iter(list(dir.path()).unwrap().iter().map(|file| file.0)), [1, 2]);
     }
 
     #[test]
