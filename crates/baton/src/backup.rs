@@ -9,6 +9,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::points;
 
+/// A batch that is written between two reads is caught in part, so any usual line is read in one. This
+/// many of the longest names fit in a request.
+const POINTS_AT_ONCE: usize = 25_000;
+
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Backup {
@@ -40,7 +44,7 @@ pub fn purpose(point: &CatalogPoint) -> Option<Purpose> {
 /// The settings that control uses, leaving out any that are only last known. `copy` is the line's
 /// [current one](baton_admin::client::LineClient::current_copy).
 pub async fn read(copy: &CopyClient, names: &[&str]) -> Result<BTreeMap<String, f64>> {
-    let readings = points::read(copy, names).await?;
+    let readings = points::read_in_parts(copy, names, POINTS_AT_ONCE).await?;
     points::warn_unless_serving(readings.state);
     Ok(readings
         .points

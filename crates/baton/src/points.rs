@@ -46,8 +46,17 @@ fn no_such_point(catalog: &Catalog, wanted: &str) -> anyhow::Error {
 
 /// Reads from one copy, since what another shows has not been confirmed with it.
 pub async fn read(copy: &CopyClient, names: &[&str]) -> Result<Readings, Error> {
+    read_in_parts(copy, names, POINTS_PER_READ).await
+}
+
+/// The same, so many points at each moment.
+pub async fn read_in_parts(
+    copy: &CopyClient,
+    names: &[&str],
+    at_once: usize,
+) -> Result<Readings, Error> {
     let mut all = Readings { state: State::Serving, points: Default::default() };
-    for names in names.chunks(POINTS_PER_READ) {
+    for names in names.chunks(at_once) {
         let Readings { state, points } = copy.read(names).await?;
         all.points.extend(points);
         if state != State::Serving {

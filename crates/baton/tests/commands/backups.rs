@@ -1,7 +1,9 @@
 //! `backup`, `restore` and `get` go by every saved value, or say that they cannot.
 
-use std::fs;
+use std::time::Duration;
+use std::{fs, thread};
 
+use baton_admin::files::read_json;
 use baton_admin::manifest::Manifest;
 use serde_json::Value;
 
@@ -66,4 +68,25 @@ fn under_a_token_the_commands_read_from_the_survivor_and_not_from_its_companion(
         assert_eq!(backed_up(&plant.site, ""), 70.0);
         assert_eq!(plant.site.json(&format!("get {RECIPE}"))["state"], "survivor");
     }
+}
+
+#[test]
+fn a_backup_has_all_of_a_batch_or_none() {
+    let (plant, last) = (Plant::start(""), "R20-RCP120");
+    thread::scope(|scope| {
+        let backups = scope.spawn(|| {
+            for _ in 0..15 {
+                let first = backed_up(&plant.site, "");
+                let file: Value = read_json(&plant.site.path("backup.json"), "a backup").unwrap();
+                assert_eq!(file["points"][last], first);
+            }
+        });
+        let client = plant.client("b");
+        block_on(async {
+            for value in (0..100).cycle().map(f64::from).take_while(|_| !backups.is_finished()) {
+                _ = client.write(&[(RECIPE, value), (last, value)]).await;
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+        });
+    });
 }
