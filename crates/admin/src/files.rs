@@ -5,7 +5,7 @@ use std::io::Write;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tempfile::NamedTempFile;
@@ -23,6 +23,8 @@ pub fn write_public(path: &Path, bytes: &[u8]) -> Result<()> {
 fn write_as(path: &Path, bytes: &[u8], mode: u32) -> Result<()> {
     let write = || -> Result<()> {
         let path = std::path::absolute(path)?;
+        let is_special = fs::metadata(&path).is_ok_and(|old| !old.is_file());
+        ensure!(!is_special, "it is not an ordinary file, and would be replaced by one");
         let dir = path.parent().context("it is not a file")?;
         create_dir(dir)?;
         let mut file = NamedTempFile::new_in(dir)?;
@@ -55,8 +57,34 @@ pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
     write_private(path, (serde_json::to_string_pretty(value)? + "\n").as_bytes())
 }
 
+/// Like [`write_json`], to a path that a user has named. If that is a link, it is its file that is meant.
+pub fn write_named(path: &Path, value: &impl Serialize) -> Result<()> {
+    write_json(&path.canonicalize().unwrap_or_else(|_| path.into()), value)
+}
+
 /// Reads a JSON file. `what` says what it should be, as in "a token".
 pub fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> Result<T> {
     let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
     serde_json::from_slice(&bytes).with_context(|| format!("{} is not {what}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::symlink;
+    use std::os::unix::net::UnixListener;
+
+    use super::*;
+
+    #[test]
+    fn a_named_link_is_followed_and_what_is_no_ordinary_file_is_left_alone() {
+        let dir = tempfile::tempdir().unwrap();
+        let [link, file, socket] = ["link", "file", "socket"].map(|name| dir.path().join(name));
+        write_named(&file, &1).unwrap();
+        symlink(&file, &link).unwrap();
+        write_named(&link, &2).unwrap();
+        assert_eq!(read_json::<u8>(&file, "a number").unwrap(), 2);
+
+        let _listener = UnixListener::bind(&socket).unwrap();
+        assert!(write_named(&socket, &3).is_err() && !socket.is_file());
+    }
 }

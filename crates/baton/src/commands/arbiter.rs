@@ -164,7 +164,7 @@ pub fn run(Args { step, line_epoch, format }: Args) -> Result<ExitCode> {
                     accept_lost_disk,
                 ))?,
             };
-            files::write_json(&out, &petition)?;
+            files::write_named(&out, &petition)?;
             let (file, flag) = (out.display(), gateway.map(|name| format!(" --gateway {name}")));
             let next = format!("Carry {file} to the arbiter: baton arbiter sign DIR {file}");
             format.report(&json!({ "request": out }), next + &flag.unwrap_or_default())?;
@@ -173,11 +173,11 @@ pub fn run(Args { step, line_epoch, format }: Args) -> Result<ExitCode> {
             let petition = files::read_json(&request, "a survivor's request")?;
             let arbiter = open(&dir)?;
             let signed = if let Some(gateway) = gateway {
-                files::write_json(&out, &sign_pass(&arbiter, &petition, &gateway, terms.yes)?)?;
+                files::write_named(&out, &sign_pass(&arbiter, &petition, &gateway, terms.yes)?)?;
                 json!({ "pass": out })
             } else {
                 let token = sign(&arbiter, petition, &terms)?;
-                files::write_json(&out, &token)?;
+                files::write_named(&out, &token)?;
                 json!({ "token": out, "epoch": token.terms.epoch })
             };
             let next = format!("Carry {0} back: baton arbiter deliver DIR {0}", out.display());

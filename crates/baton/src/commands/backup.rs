@@ -40,7 +40,7 @@ pub fn run(Args { file, target, format }: Args) -> Result<ExitCode> {
         }
         Ok(Backup { line: line.name().into(), taken, points })
     })?;
-    files::write_json(&file, &backup)?;
+    files::write_named(&file, &backup)?;
 
     let Backup { line, points, .. } = backup;
     let text = format!(
