@@ -12,6 +12,8 @@ A switch to a partner takes further round trips out of that half second, and is 
 
 **Fix.** None in the tree, which has no pairs. That work should not return without a shorter way to switch after a takeover.
 Its changes to failure detection and to transfers were read for fixes to carry over. Two ideas are here in another form: repeats that slow down while nothing answers, and waits that allow for a queue.
+Its journal and most of its other changes to the programs of `f9d109e` were searched later. The fixes found there are in the tree: [an arbiter's unknown gateway](a-token-leaves-out-a-gateway-unasked.md), [shares that a change of tokens reset](token-change-resets-every-share.md),
+[a pump that a woken gateway restarts](pump-restarts-after-a-stall.md), [alarms known by their places](the-journal-names-other-alarms.md), and [a gain that changes in a pause](retuning-bumps-a-paused-loop.md).
 
 **Test.** `a_state_of_real_size_is_handed_over_in_time_when_the_holder_dies_with_a_gateway` has the same kind of fault, on a worse network.
 

@@ -92,6 +92,7 @@ Those that are still open are in the README's known issues.
 - [A gateway that keeps crashing keeps its outputs where they were](crash-loop-feeds-the-watchdog.md)
 - [Commands are accepted but never reach the device](accepted-commands-never-leave.md)
 - [Machinery restarts when a full log disk has room again](machinery-restarts-after-a-full-log.md)
+- [A latched heater and a pump start again when a gateway's log disk has room](a-heater-restarts-after-a-full-log.md)
 - [A dose runs again after a blackout and a reseed](dose-runs-again-after-a-reseed.md)
 - [A dose starts on an interlock that is out of date](dose-on-a-stale-interlock.md)
 - [An old Modbus reading is used as good](old-modbus-reading-used-as-good.md)
@@ -101,6 +102,7 @@ Those that are still open are in the README's known issues.
 
 ## An epoch falls, or output is late
 
+- [Sixty lines once collapsed together on a bad network](sixty-lines-collapsed-on-a-bad-network.md)
 - [A gateway that has missed a renewal is taken for lost, and the line moves](a-lost-renewal-moves-the-line.md)
 - [A takeover beside a restarting standby is late on a congested network](a-restarting-standby-is-late-under-congestion.md)
 - [Gateways that all restart wait needlessly for a dead copy](restarted-gateways-wait-for-a-dead-copy.md)
@@ -167,6 +169,7 @@ Those that are still open are in the README's known issues.
 - [A dose that its device never ended is done](endless-dose-is-done.md)
 - [A dose that ran for too long is done](dose-overruns-and-is-done.md)
 - [A dose that the watchdog ended during a stall is done](dose-through-a-stall-is-done.md)
+- [A dose of 6 s that ran for 3 s is reported done](a-cut-dose-is-reported-done.md)
 - [A line whose device ignores writes is healthy](unanswered-writes-look-healthy.md)
 - [A long dose turns unknown while it runs](running-dose-turns-unknown.md)
 - [The guide says that a watchdog trips more motors than it does](watchdog-trips-only-its-own-motors.md)
