@@ -200,8 +200,10 @@ fn a_copy_whose_disk_hangs_shows_nothing_that_it_would_lack_as_a_survivor() {
     story.wait(1_000);
     assert_eq!(story.shown(C), (kept, Quality::Stale));
     assert_eq!(story.read(C, story.recipe(1)).unwrap().quality, Quality::Good);
+    // Otherwise it is a matter of chance whether the save that hangs gets through as the power fails.
+    let full = story.inject(Fault::DiskFull(C));
     story.blackout();
-    story.heal(hung);
+    story.heal([hung, full].concat());
     story.start(&[C, G1, G2]);
     story.survive(C, false);
     let reading = story.read(C, story.recipe(0)).unwrap();
