@@ -94,6 +94,7 @@ Those that are still open are in the README's known issues.
 - [Machinery restarts when a full log disk has room again](machinery-restarts-after-a-full-log.md)
 - [A latched heater and a pump start again when a gateway's log disk has room](a-heater-restarts-after-a-full-log.md)
 - [A dose runs again after a blackout and a reseed](dose-runs-again-after-a-reseed.md)
+- [A dose that everybody has forgotten runs again](a-forgotten-dose-runs-again.md)
 - [A dose starts on an interlock that is out of date](dose-on-a-stale-interlock.md)
 - [An old Modbus reading is used as good](old-modbus-reading-used-as-good.md)
 - [A reading from another gateway grows old on its way to the valve](remote-reading-grows-old-on-its-way.md)

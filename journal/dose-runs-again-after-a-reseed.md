@@ -18,5 +18,4 @@ decision on an action.
 
 **Cost.** Two new kinds of record, and a new field in the log of about 90 bytes for each action. One sync for each action, which nothing waits for.
 
-**Open.** An id is still lost with the gateway's disk, which no design could help, and in a power cut that comes before the sync has ended. To wait for the sync would close the
-second case, but a slow disk would then delay or expire every dose, so it was not tried. See `a-forgotten-dose-can-run-again` in the README.
+An id could still be lost with the gateway's disk, or in a power cut before the sync had ended. [The line now stops there](a-forgotten-dose-runs-again.md).

@@ -8,7 +8,7 @@ use baton_audit::Time;
 use baton_lease::{Pass, Token, TokenError};
 use baton_line::{Driver, DriverEffect, Gateway, GatewayEffect, Inputs};
 use baton_model::{Clock, CopyId, Epoch, LocalTime, NodeId, Now, PointId, Stamp};
-use baton_points::{Effect, KnownPositions, Notice, Publisher, Replica, Request, Ticket};
+use baton_points::{Effect, Heard, KnownPositions, Notice, Publisher, Replica, Request, Ticket};
 
 use crate::field::Field;
 use crate::judge::Dose;
@@ -33,7 +33,7 @@ pub(crate) enum Input {
     Pass(Box<Pass>),
     Write(CallId, Vec<(PointId, f64)>, Vec<Option<Stamp>>),
     HangUp(CallId),
-    Act(CallId, Dose, Option<Stamp>),
+    Act(CallId, Dose, Option<Heard>),
 }
 
 #[derive(Debug)]
@@ -229,8 +229,8 @@ fn feed_replica(
         Input::Write(call, batch, stamps) => {
             return Some((call, replica.handle_write(now, batch, &stamps)));
         }
-        Input::Act(call, Dose { id, pump, value, duration }, stamp) => {
-            return Some((call, replica.handle_action(now, id, pump, value, duration, stamp)));
+        Input::Act(call, Dose { id, pump, value, duration }, heard) => {
+            return Some((call, replica.handle_action(now, id, pump, value, duration, heard)));
         }
         input => unreachable!("{input:?} is not for a replica"),
     }

@@ -324,6 +324,10 @@ pub struct ActionRequest {
     /// For how long: an hour at most.
     #[schema(minimum = 1, maximum = 3_600_000)]
     pub duration_ms: u64,
+    /// The client's word that it never gave this id before the line was last reseeded. It is needed
+    /// only when the line cannot tell, and says so with 409. An id that the line knows never runs again.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub fresh: bool,
 }
 
 /// The answer to an action.

@@ -131,6 +131,8 @@ pub struct Report {
     pub ready: bool,
     /// Whether it has obeyed a command since it started. If so, no earlier life obeyed a later epoch.
     pub has_obeyed: bool,
+    /// Whether it is sure to know of every action that it has decided, for as long as an id is kept.
+    pub knows_its_actions: bool,
     /// What it waits for, until it is ready.
     pub awaited: Option<Awaited>,
     /// The time since the last command, if the window of the fence's epoch is open.

@@ -15,6 +15,7 @@ mod transfer;
 
 pub use driver::{Driver, DriverEffect, Trace};
 pub use gateway::{
-    Gateway, GatewayEffect, HolderHistory, Inputs, LoggedAction, RecentActions, Record, Tenure,
+    Gateway, GatewayEffect, HolderHistory, Inputs, LoggedAction, LoggedActions, RecentActions,
+    Record, Tenure,
 };
 pub use message::{Command, Computed, Message, Scan, StateId};

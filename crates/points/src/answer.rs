@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_model::{Outcome, PointId};
+use baton_model::{Outcome, PointId, Stamp};
 
 use crate::Version;
 
@@ -23,6 +23,15 @@ pub struct Written {
     pub version: Version,
     /// Whether a majority has synced it. Only a survivor says no.
     pub saved: bool,
+}
+
+/// What a new action needs from its gateway.
+#[derive(Clone, Copy, Debug)]
+pub struct Heard {
+    /// The gateway's newest stamp.
+    pub stamp: Stamp,
+    /// Whether that life would know the id if it had been used, or the client says that it has not.
+    pub is_vouched_for: bool,
 }
 
 /// An action that is saved.
@@ -108,6 +117,13 @@ pub enum Error {
     /// The action is new, and cannot be given a deadline without its gateway's stamp.
     #[error("the actuator's gateway is not heard; the action was not started")]
     GatewayUnheard,
+    /// The action looks new, but both the copies and its gateway may have lost an earlier one of its id.
+    #[error(
+        "the line has been reseeded and the gateway's log may be incomplete, so nobody knows whether \
+         this id has been used; nothing has run now. Check the process, and mark the request as \
+         fresh if it is to run"
+    )]
+    Untraceable,
     /// The batch holds only orders, and none could be given a deadline that has not passed.
     #[error(
         "the block's gateway is not heard; nothing was changed, give the order when it is back"

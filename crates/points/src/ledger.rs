@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_model::{Action, ActionId, Outcome, PatientTime};
+use baton_model::{Action, ActionId, BootId, CopyId, Outcome, PatientTime};
 use serde::{Deserialize, Serialize};
 
 use crate::Version;
@@ -21,6 +21,8 @@ pub const ACTION_RETENTION: Duration = Duration::from_secs(75 * 60);
 
 /// New ids are refused while this many are remembered.
 pub(crate) const MAX_IDS: usize = 65_536;
+
+const GAP: ActionId = ActionId(String::new());
 
 /// An acceptor's state for one id.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -136,6 +138,18 @@ pub(crate) struct Ledger {
 }
 
 impl Ledger {
+    /// The entry that says that a reseed may have given up ids. It is a promise under the empty id,
+    /// which no client can use, so it is logged and recovered like those ids, and ends when they would have.
+    pub fn gap(generation: u32) -> (ActionId, Entry) {
+        let promised = Version::written(generation.into(), CopyId(0), BootId(0));
+        (GAP, Entry::Open { promised, proposal: None })
+    }
+
+    /// Whether an id that it lacks may have been used all the same.
+    pub fn has_gap(&self) -> bool {
+        self.entries.contains_key(&GAP)
+    }
+
     pub fn len(&self) -> usize {
         self.entries.len()
     }

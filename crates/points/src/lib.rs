@@ -35,7 +35,9 @@ mod store;
 mod stream;
 mod version;
 
-pub use answer::{Acted, Error, MAX_ACTION_ID, MAX_BATCH, Quality, Reading, Ticket, Written};
+pub use answer::{
+    Acted, Error, Heard, MAX_ACTION_ID, MAX_BATCH, Quality, Reading, Ticket, Written,
+};
 pub use effect::{Basis, Effect, Event};
 pub use exchange::{Notice, Request, Standing};
 pub use landmarks::Landmarks;

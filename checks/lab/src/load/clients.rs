@@ -141,7 +141,8 @@ impl Clients {
         let actuator = &self.targets.dosers[rng.usize(..self.targets.dosers.len())];
         let value = rng.u8(10..=100).into();
         let duration_ms = DOSES_MS[rng.usize(..DOSES_MS.len())];
-        let request = ActionRequest { actuator: actuator.clone(), value, duration_ms };
+        let request =
+            ActionRequest { actuator: actuator.clone(), value, duration_ms, fresh: false };
         let mut outcomes = 0;
         for copy in self.in_turn(rng).cycle().take(ACTION_ATTEMPTS) {
             let (call, answer) = self.ask(copy, async |c| c.act(&id, &request).await).await;

@@ -58,7 +58,9 @@ impl Judge {
                 },
             },
             Record::Rejected { count, .. } => LogEvent::Rejected { count },
-            Record::ActionRefused { .. } | Record::ActionExpired { .. } => LogEvent::Other,
+            Record::ActionRefused { .. } | Record::ActionExpired { .. } | Record::LogGap => {
+                LogEvent::Other
+            }
             Record::SafeState => LogEvent::SafeState,
         };
         self.records.push_log(self.line.name_of(gateway), LogRecord { t, event });

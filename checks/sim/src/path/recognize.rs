@@ -88,7 +88,8 @@ impl Path {
             | Record::Hold { .. }
             | Record::ActionEnded { .. }
             | Record::ActionRefused { .. }
-            | Record::ActionExpired { .. } => return None,
+            | Record::ActionExpired { .. }
+            | Record::LogGap => return None,
         })
     }
 

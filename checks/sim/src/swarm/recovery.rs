@@ -203,11 +203,13 @@ fn doses(world: &mut World, copy: CopyId, gateway: GatewayId, storm_ended: Time)
     }
     let mut number = 1_000_000;
     let mut call = world.dose(copy, gateway, number);
+    let mut ask: fn(&mut World, _, _, _) -> _ = World::dose;
     eventually(world, |world| {
         let answer = world.answer(call);
         match answer {
             Some(Answer::Acted(Some(Outcome::Done))) => return Ok(()),
             Some(Answer::Acted(Some(Outcome::Refused))) => number += 1,
+            Some(Answer::Failed(baton_points::Error::Untraceable)) => ask = World::dose_afresh,
             Some(Answer::Acted(Some(Outcome::Unknown)))
                 if world.now() - storm_ended < LONGEST_STRAGGLE =>
             {
@@ -216,7 +218,7 @@ fn doses(world: &mut World, copy: CopyId, gateway: GatewayId, storm_ended: Time)
             _ => {}
         }
         if answer.is_some() {
-            call = world.dose(copy, gateway, number);
+            call = ask(world, copy, gateway, number);
         }
         Err(format!("no dose runs through {copy:?}: {answer:?}"))
     })

@@ -102,10 +102,8 @@ impl Host {
                 let outputs = &field.devices.outputs;
                 let mut gateway = Gateway::new(line.clone(), me, boot, epoch, outputs, notary, now);
                 self.logged.into_iter().for_each(|epoch| gateway.handle_logged(epoch));
-                self.action_log
-                    .begin_life(t, boot)
-                    .into_iter()
-                    .for_each(|a| gateway.handle_logged_action(now, a));
+                let actions = self.action_log.begin_life(t, boot, epoch == Some(Epoch::NONE));
+                gateway.handle_logged_actions(now, actions);
                 let safe_at = *self.safe_at.get_or_insert(t + line.timing.hold);
                 gateway.handle_uncommanded(line.timing.hold - (safe_at.max(t) - t));
                 let mut publisher = Publisher::new(line.clone(), me, boot);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use baton_audit::State;
 use baton_lease::{Awaited, Notary, Pass, Signer, Terms, Token};
 use baton_model::{ActionId, CopyId, GatewayId, PointId};
-use baton_points::{Reading, Status};
+use baton_points::{Heard, Reading, Status};
 
 use super::effects::state;
 use super::{World, trace};
@@ -82,13 +82,37 @@ impl World {
         self.dose_named(copy, gateway, &format!("dose-{}-{number}", gateway.0 + 1), duration)
     }
 
-    /// The same, under an id of the caller's choosing.
+    /// What an operator does when told that an id cannot be traced, if this gateway's log has given cause for that.
+    pub(crate) fn dose_afresh(&mut self, copy: CopyId, gateway: GatewayId, number: u32) -> CallId {
+        let is_fresh = self.hosts[self.position(gateway)].action_log.has_had_a_gap;
+        self.ask_for_dose(
+            copy,
+            gateway,
+            &format!("fresh-{}-{number}", gateway.0 + 1),
+            ms(200),
+            is_fresh,
+        )
+    }
+
+    /// A dose under an id of the caller's choosing.
     pub fn dose_named(
         &mut self,
         copy: CopyId,
         gateway: GatewayId,
         id: &str,
         duration: Duration,
+    ) -> CallId {
+        self.ask_for_dose(copy, gateway, id, duration, false)
+    }
+
+    /// The same, from a client that says that its id `is_fresh`.
+    fn ask_for_dose(
+        &mut self,
+        copy: CopyId,
+        gateway: GatewayId,
+        id: &str,
+        duration: Duration,
+        is_fresh: bool,
     ) -> CallId {
         let id = ActionId(id.into());
         let pump = self.tanks[gateway.index()].pump;
@@ -97,8 +121,11 @@ impl World {
         trace!(self, Story, Some(copy.into()), "call {}: {}", call.0, dose.id.0);
         let status = self.lease_status(copy);
         let view = status.and_then(|status| status.gateways[gateway.index()]);
-        let stamp = view.filter(|view| view.age < STAMP_AGE).map(|view| view.report.quote.stamp);
-        self.ask(copy, Plane::Points, Input::Act(call, dose, stamp));
+        let heard = view.filter(|view| view.age < STAMP_AGE).map(|view| Heard {
+            stamp: view.report.quote.stamp,
+            is_vouched_for: view.report.knows_its_actions || is_fresh,
+        });
+        self.ask(copy, Plane::Points, Input::Act(call, dose, heard));
         call
     }
 

@@ -33,6 +33,9 @@ pub struct Args {
     /// The action's name. The same name never runs twice [default: a new one]
     #[arg(long, value_parser = parse_id)]
     id: Option<String>,
+    /// Run it even if the line, after a reseed, cannot tell whether this id has been used
+    #[arg(long, requires = "id")]
+    fresh: bool,
     /// Return when it has ended, not when it has begun
     #[arg(long)]
     wait: bool,
@@ -43,8 +46,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let Args { actuator, value, duration_ms, id, wait, target, format } = args;
-    let action = ActionRequest { actuator, value, duration_ms };
+    let Args { actuator, value, duration_ms, id, fresh, wait, target, format } = args;
+    let action = ActionRequest { actuator, value, duration_ms, fresh: fresh || id.is_none() };
     let id = id.unwrap_or_else(|| format!("act-{:016x}", fastrand::u64(..)));
     let answer = block_on(async {
         let line = target.connect().await?;
@@ -61,7 +64,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 fn describe(answer: ActionAnswer, action: &ActionRequest) -> String {
-    let ActionRequest { actuator, value, duration_ms } = action;
+    let ActionRequest { actuator, value, duration_ms, .. } = action;
     match answer.state {
         ActionState::Done if answer.running => format!(
             "started: {actuator} at {value}%, and its gateway has not yet said how it ended; \

@@ -25,7 +25,7 @@ fn status_of<T>(request: impl Future<Output = Result<T, Error>>) -> u16 {
 }
 
 fn dose(duration_ms: u64) -> ActionRequest {
-    ActionRequest { actuator: "R01-DP401".into(), value: 80.0, duration_ms }
+    ActionRequest { actuator: "R01-DP401".into(), value: 80.0, duration_ms, fresh: false }
 }
 
 /// Sends bytes on a connection of their own, and gives the start of the answer.

@@ -35,7 +35,12 @@ fn dosing() -> Plant {
 
 /// Every copy, the command and the log agree that it was cut, and after how long.
 fn assert_cut(plant: &Plant, why: Cut) -> u64 {
-    let request = ActionRequest { actuator: "T1-PUMP".into(), value: 80.0, duration_ms: 600_000 };
+    let request = ActionRequest {
+        actuator: "T1-PUMP".into(),
+        value: 80.0,
+        duration_ms: 600_000,
+        fresh: false,
+    };
     let cut_at = |copy| {
         eventually(|| match block_on(plant.client(copy).act("charge", &request)) {
             Ok(answer) if answer.state == ActionState::Cut => Ok((answer.ran_ms, answer.why)),
@@ -96,7 +101,8 @@ fn an_id_that_is_given_again_after_a_blackout_is_answered_as_a_repeat() {
     plant.site.ok("set T1-LID=1");
     assert_cut(&plant, Cut::Interlock);
     plant.site.ok("set T1-LID=0");
-    let request = ActionRequest { actuator: "T1-PUMP".into(), value: 80.0, duration_ms: 1 };
+    let request =
+        ActionRequest { actuator: "T1-PUMP".into(), value: 80.0, duration_ms: 1, fresh: false };
     let mut ids = (0..).map(|number| format!("daily-{number}"));
     let id = eventually(|| {
         let id = ids.next().unwrap();
@@ -119,4 +125,33 @@ fn an_id_that_is_given_again_after_a_blackout_is_answered_as_a_repeat() {
     assert!(said.starts_with("done when this id was first given"), "{said}");
     assert!(!block_on(plant.client("a").act("another", &request)).is_ok_and(|first| first.repeat));
     plant.assert_audit_is_clean();
+}
+
+#[test]
+fn after_a_reseed_and_a_lost_log_only_a_fresh_id_runs() {
+    let plant = dosing();
+    plant.kill(&["a", "b", "c"]);
+    for copy in ["a", "b", "c"] {
+        fs::remove_dir_all(&plant.process(copy).data).unwrap();
+    }
+    plant.kill(&["g1"]);
+    fs::remove_dir_all(plant.process("g1").log.as_ref().unwrap()).unwrap();
+    plant.restart(&["a", "b", "c", "g1"]);
+    let said = |command: &str, words: &str| {
+        eventually(|| {
+            let output = plant.site.output(command);
+            let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+            if said.contains(words) { Ok(()) } else { Err(said) }
+        });
+    };
+    eventually(|| {
+        let grant =
+            plant.site.output("arbiter grant plant --line line-01 --survivor c --reseed --yes");
+        grant.status.success().then_some(()).ok_or(format!("{grant:?}"))
+    });
+    plant.site.wait_for_health("healthy");
+
+    said(DOSE, "nobody knows whether this id has been used");
+    assert_eq!(cycles_on(&plant), 0);
+    said(&format!("{DOSE} --fresh"), "started");
 }

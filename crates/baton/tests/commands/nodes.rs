@@ -97,7 +97,8 @@ fn a_copy_without_its_disk_answers_only_its_status_until_it_has_every_saved_writ
     let names_b = |status: &Status| status.waiting.iter().any(|w| w.reason.contains("points of b"));
     assert_eq!(wait_for_status(&plant, "c", names_b).state, State::CatchingUp);
     let client = plant.client("c");
-    let dose = ActionRequest { actuator: "R01-DP401".into(), value: 1.0, duration_ms: 1 };
+    let dose =
+        ActionRequest { actuator: "R01-DP401".into(), value: 1.0, duration_ms: 1, fresh: false };
     let read = block_on(client.read(&[RECIPE])).err();
     let write = block_on(client.write(&[(RECIPE, 8.0)])).err();
     for refusal in [read, write, block_on(client.act("dose", &dose)).err()] {

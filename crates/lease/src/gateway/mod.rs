@@ -252,6 +252,8 @@ impl Gate {
             },
             ready: self.recall.is_none(),
             has_obeyed: self.last_command.is_some(),
+            // The gate keeps no actions. Whoever does may know better.
+            knows_its_actions: false,
             awaited: self.recall.as_ref().map(|recall| self.awaited(recall)),
             idle: self.last_command.filter(|_| is_open).map(|last| now - last.at),
             reminded: self

@@ -28,7 +28,7 @@ use self::dose::Ended;
 use self::history::HistoryKeeper;
 pub use self::history::{HolderHistory, Tenure};
 pub use self::inputs::Inputs;
-pub use self::recent::{LoggedAction, RecentActions};
+pub use self::recent::{LoggedAction, LoggedActions, RecentActions};
 pub use self::record::Record;
 use self::record::Rejections;
 use self::round_trip::RoundTrip;
@@ -128,8 +128,14 @@ impl Gateway {
         self.is_blank = false;
     }
 
-    /// An earlier life's log shows this action. If it shows no end, the restart has ended it.
-    pub fn handle_logged_action(&mut self, now: Now, logged: LoggedAction) {
+    /// The log of earlier lives shows these actions.
+    pub fn handle_logged_actions(&mut self, now: Now, logged: LoggedActions) {
+        self.verdicts.note_gap(now.local + logged.gap);
+        logged.each.into_iter().for_each(|action| self.inherit(now, action));
+    }
+
+    /// If the log shows no end, the restart has ended it.
+    fn inherit(&mut self, now: Now, logged: LoggedAction) {
         let LoggedAction { boot, id, outcome, age } = logged;
         if outcome.is_final() {
             let taken_until = now.local + ACTION_RETENTION.saturating_sub(age);
@@ -177,13 +183,13 @@ impl Gateway {
                 let is_fence = matches!(message, lease::Message::Fence(_));
                 let fence = self.fence(now.local);
                 self.gate.handle_message(now, from, message);
-                self.drain_gate();
+                self.drain_gate(now.local);
                 // The successor need not ask: its state is there before the scan that names it.
                 if let Some(id) = self.states.current().filter(|_| self.fence(now.local) > fence) {
                     self.hand_over(now.local, id);
                 }
                 if is_fence && !self.send_scan(now.local, from) {
-                    self.send(from, Message::Beacon(self.gate.report(now.local)));
+                    self.send(from, Message::Beacon(self.report(now.local)));
                 }
             }
             (NodeId::Copy(_), Message::WantHistory) => self.history_keeper.tell_soon(),
@@ -216,7 +222,7 @@ impl Gateway {
     /// other input, and when it becomes so.
     pub fn handle_settled(&mut self, now: Now, is_settled: bool) {
         self.gate.handle_settled(now, is_settled);
-        self.drain_gate();
+        self.drain_gate(now.local);
     }
 
     /// Takes the I/O's word on each actuator's last move, by position. Call this before every other
@@ -271,7 +277,7 @@ impl Gateway {
             command.proof.scan = stale;
         }
         let admission = self.gate.admit(now, from, &command.proof);
-        self.drain_gate();
+        self.drain_gate(now.local);
         match admission {
             Ok(Admission::Obey(input_age)) => self.obey(now.local, command, input_age),
             Ok(Admission::Repeat) => {}
@@ -366,7 +372,7 @@ impl Gateway {
             return self.send(from, Message::Outcome(action.id, outcome));
         }
         let epoch = epoch.filter(|&epoch| self.gate.is_open_to(now, from, epoch));
-        self.drain_gate();
+        self.drain_gate(now);
         let (Some(epoch), Some(is_free)) = (epoch, self.actuators.is_free(now, position)) else {
             return;
         };
@@ -405,7 +411,7 @@ impl Gateway {
     /// Does what the passing of time calls for, so that it comes before whatever happens now.
     fn catch_up(&mut self, now: LocalTime) {
         self.gate.expire(now);
-        self.drain_gate();
+        self.drain_gate(now);
         let moves = self.actuators.end_actions(now);
         self.retreat(now, moves);
         if let Some(moves) = self.actuators.fall_safe(now) {
@@ -420,7 +426,7 @@ impl Gateway {
         if self.gate.is_silent(now) {
             return;
         }
-        let report = self.gate.report(now.local);
+        let report = self.report(now.local);
         let wants_answer = self.gate.awaits_command() || report.complaint.is_some();
         let copies = self.line.roster().copy_ids();
         let holder =
@@ -448,9 +454,23 @@ impl Gateway {
         self.is_blank && self.fence(now) < Epoch::NONE.rounds_later(2)
     }
 
+    fn report(&self, now: LocalTime) -> Report {
+        let report = self.gate.report(now);
+        let knows_its_actions = self.verdicts.are_complete(now) && (report.ready || !self.is_blank);
+        Report { knows_its_actions, ..report }
+    }
+
+    /// A blank disk in a line that has long been running may be an image from before its first life.
+    fn doubt_a_blank_log(&mut self, now: LocalTime) {
+        if self.is_blank && !self.is_new(now) {
+            self.verdicts.note_gap(now + ACTION_RETENTION);
+            self.effects.push_back(GatewayEffect::Log(Record::LogGap));
+        }
+    }
+
     fn scan(&self, now: LocalTime) -> Option<Scan> {
         Some(Scan {
-            report: self.gate.report(now),
+            report: self.report(now),
             sample: Sample {
                 taken: self.scanned?,
                 number: self.scan_timer.number,
@@ -467,7 +487,7 @@ impl Gateway {
         })
     }
 
-    fn drain_gate(&mut self) {
+    fn drain_gate(&mut self, now: LocalTime) {
         while let Some(effect) = self.gate.poll_effect() {
             let effect = match effect {
                 lease::Effect::Send(to, message) => {
@@ -480,7 +500,10 @@ impl Gateway {
                     self.history_keeper.tell_soon();
                     GatewayEffect::Log(Record::WindowClosed { epoch, why })
                 }
-                lease::Effect::Event(lease::Event::Recalled(fence)) => GatewayEffect::Ready(fence),
+                lease::Effect::Event(lease::Event::Recalled(fence)) => {
+                    self.doubt_a_blank_log(now);
+                    GatewayEffect::Ready(fence)
+                }
                 lease::Effect::Event(event) => unreachable!("{event:?} happens only to a copy"),
             };
             self.effects.push_back(effect);

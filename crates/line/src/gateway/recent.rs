@@ -22,18 +22,41 @@ pub struct LoggedAction {
     pub age: Duration,
 }
 
+/// All that a log shows of the actions that are running or whose ids are still taken.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct LoggedActions {
+    /// Those that it shows.
+    pub each: Vec<LoggedAction>,
+    /// For how much longer an action that it has lost would have been among them.
+    pub gap: Duration,
+}
+
+impl LoggedActions {
+    /// Only a gateway whose disk `is_blank`, as `init` left it, has had no log to lose.
+    pub fn of_no_log(is_blank: bool) -> Self {
+        if is_blank { Self::default() } else { Self::default().with_gap() }
+    }
+
+    /// The same, from a log that may have lost its end.
+    pub fn with_gap(self) -> Self {
+        Self { gap: ACTION_RETENTION, ..self }
+    }
+}
+
 /// The actions that are running or whose ids are still taken. Times are on the log's clock.
 #[derive(Debug)]
 pub struct RecentActions {
     boot: BootId,
     /// Each with the time at which it had that age.
     actions: BTreeMap<ActionId, (LoggedAction, Duration)>,
+    gap_until: Duration,
 }
 
 impl RecentActions {
     /// Goes on in the life `boot`, from what was known at `t`.
-    pub fn new(t: Duration, boot: BootId, earlier: &[LoggedAction]) -> Self {
-        Self { boot, actions: earlier.iter().map(|it| (it.id.clone(), (it.clone(), t))).collect() }
+    pub fn new(t: Duration, boot: BootId, earlier: &LoggedActions) -> Self {
+        let actions = earlier.each.iter().map(|it| (it.id.clone(), (it.clone(), t))).collect();
+        Self { boot, actions, gap_until: t + earlier.gap }
     }
 
     /// Takes a record of this life.
@@ -43,6 +66,7 @@ impl RecentActions {
             Record::ActionEnded { ref id, ran, cut } => self.note(t, id, ending(ran, cut)),
             Record::ActionRefused { ref id } => self.note(t, id, Outcome::Refused),
             Record::ActionExpired { ref id } => self.note(t, id, Outcome::Expired),
+            Record::LogGap => self.note_gap(t),
             _ => {}
         }
     }
@@ -56,9 +80,14 @@ impl RecentActions {
         self.actions.insert(id.clone(), (action, t));
     }
 
+    /// Any action from before `t` may be missing.
+    pub fn note_gap(&mut self, t: Duration) {
+        self.gap_until = t + ACTION_RETENTION;
+    }
+
     /// Forgets those that ended too long ago, and gives the rest as they stand at `t`. If they are
     /// too many, those that never ran go first: a flood of refusals must not free a dose's id.
-    pub fn list(&mut self, t: Duration) -> Vec<LoggedAction> {
+    pub fn list(&mut self, t: Duration) -> LoggedActions {
         let aged = |(mut action, as_of): (LoggedAction, Duration)| {
             if action.outcome.is_final() || action.boot == self.boot {
                 action.age += t.saturating_sub(as_of);
@@ -71,9 +100,13 @@ impl RecentActions {
         actions.sort_by_key(|LoggedAction { outcome, age, .. }| {
             (outcome.is_final(), matches!(outcome, Outcome::Refused | Outcome::Expired), *age)
         });
-        actions.truncate(MOST_REMEMBERED);
-        *self = Self::new(t, self.boot, &actions);
-        actions
+        if actions.len() > MOST_REMEMBERED {
+            actions.truncate(MOST_REMEMBERED);
+            self.note_gap(t);
+        }
+        let logged = LoggedActions { each: actions, gap: self.gap_until.saturating_sub(t) };
+        *self = Self::new(t, self.boot, &logged);
+        logged
     }
 }
 
@@ -84,12 +117,13 @@ mod tests {
     #[test]
     fn a_flood_of_refusals_does_not_push_out_a_dose_that_ran() {
         let (dose, later) = (ActionId("dose".into()), Duration::from_secs(1));
-        let mut recent = RecentActions::new(Duration::ZERO, BootId(1), &[]);
+        let mut recent = RecentActions::new(Duration::ZERO, BootId(1), &LoggedActions::default());
         recent.note(Duration::ZERO, &dose, Outcome::Done);
         for n in 0..2 * MOST_REMEMBERED {
             recent.note(later, &ActionId(n.to_string()), Outcome::Refused);
         }
-        let actions = recent.list(later);
+        let LoggedActions { each: actions, gap } = recent.list(later);
+        assert_eq!(gap, ACTION_RETENTION);
         assert_eq!((actions.len(), &actions[0].id), (MOST_REMEMBERED, &dose));
     }
 }

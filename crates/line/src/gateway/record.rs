@@ -23,6 +23,8 @@ pub enum Record {
     ActionRefused { id: ActionId },
     /// An action that will never run, since it came too late.
     ActionExpired { id: ActionId },
+    /// The log has turned out not to reach back to the gateway's first action.
+    LogGap,
     /// The end of a window.
     WindowClosed { epoch: Epoch, why: Closure },
     /// Commands that were not obeyed.

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use baton_model::{Action, ActionId, BootId, Cut, LocalTime, Outcome, Stamp};
+use baton_points::ACTION_RETENTION;
 
 use super::Record;
 
@@ -22,6 +23,8 @@ pub(super) struct Verdicts {
     /// The final verdicts, and when each became so. One that is running is never forgotten.
     in_order: VecDeque<(ActionId, Stamp, LocalTime)>,
     forgotten_up_to: Option<LocalTime>,
+    /// Until then an id that should still be taken may be one that the log has lost.
+    gap_until: LocalTime,
     /// The records of actions that will never run. A later life must know of those too.
     pub unlogged: Vec<Record>,
 }
@@ -43,6 +46,7 @@ impl Verdicts {
             earlier: BTreeMap::new(),
             in_order: VecDeque::new(),
             forgotten_up_to: None,
+            gap_until: LocalTime::default(),
             unlogged: Vec::new(),
         }
     }
@@ -55,6 +59,15 @@ impl Verdicts {
         taken_until: LocalTime,
     ) {
         self.earlier.insert(id, Inherited { boot, outcome, taken_until });
+    }
+
+    pub fn note_gap(&mut self, until: LocalTime) {
+        self.gap_until = self.gap_until.max(until);
+    }
+
+    /// Whether every id that should still be taken is.
+    pub fn are_complete(&self, now: LocalTime) -> bool {
+        now >= self.gap_until
     }
 
     /// What has become of the action, or `None` if it has not run and still may.
@@ -101,6 +114,7 @@ impl Verdicts {
             uses.retain(|&(used, _)| used != stamp);
             self.by_id.extend((!uses.is_empty()).then_some((id, uses)));
             self.forgotten_up_to = Some(final_at);
+            self.note_gap(final_at + ACTION_RETENTION);
         }
     }
 
@@ -154,6 +168,7 @@ mod tests {
         }
         assert_eq!(verdicts.outcome(now, &action(0, now)), Some(Outcome::Unknown));
         assert_eq!(verdicts.outcome(now, &action(1, now)), Some(Outcome::Done));
+        assert!(!verdicts.are_complete(at(2)) && verdicts.are_complete(now + ACTION_RETENTION));
     }
 
     #[test]

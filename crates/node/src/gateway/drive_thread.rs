@@ -6,8 +6,8 @@ use std::os::fd::AsFd;
 use std::path::PathBuf;
 
 use baton_files::disk::{DataDir, EpochSaver};
-use baton_line::{Gateway, GatewayEffect, Inputs};
-use baton_model::{BootId, GatewayId, Io, Move, Now};
+use baton_line::{Gateway, GatewayEffect, Inputs, LoggedActions};
+use baton_model::{BootId, Epoch, GatewayId, Io, Move, Now};
 use baton_os::clock::{SystemClock, host_time, time_of_day};
 use baton_os::random;
 use baton_os::threads::Waker;
@@ -71,18 +71,19 @@ impl DriveThread {
 
     fn begin_life(&mut self, is_safe: bool) -> io::Result<Life> {
         let (line, boot) = (self.node.line.clone(), BootId(random::number()));
-        let actions = logged_actions::read(&self.log_dir);
+        let fence = self.data.epoch_file.load();
+        let actions = logged_actions::read(&self.log_dir)
+            .unwrap_or_else(|| LoggedActions::of_no_log(fence == Some(Epoch::NONE)));
         let hold = line.timing.hold;
         let uncommanded = if is_safe { hold } else { uncommanded_for(&self.log_dir, hold) };
         let log = Log::start(self.log_dir.clone(), line.clone(), self.me, boot, &actions)?;
-        let fence = self.data.epoch_file.load();
         tracing::info!(fence = fence.map(|fence| fence.0), "gateway {} starts", self.node.name());
         let (notary, now) = (self.node.notary(), self.clock.now());
         let mut gateway = Gateway::new(line, self.me, boot, fence, self.io.outputs(), notary, now);
         if let Some(epoch) = log::last_epoch_obeyed(&self.log_dir, &self.node.line) {
             gateway.handle_logged(epoch);
         }
-        actions.into_iter().for_each(|action| gateway.handle_logged_action(now, action));
+        gateway.handle_logged_actions(now, actions);
         gateway.handle_uncommanded(uncommanded);
         Ok(Life { gateway, log })
     }

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Context;
-use baton_line::{LoggedAction, RecentActions, Record};
+use baton_line::{LoggedActions, RecentActions, Record};
 use baton_model::{BootId, Cut, Epoch, GatewayId, Identity, Line, Owner};
 use baton_os::clock::{self, host_time};
 use baton_os::{random, threads};
@@ -39,20 +39,24 @@ impl Log {
         line: Arc<Line>,
         me: GatewayId,
         boot: BootId,
-        earlier: &[LoggedAction],
+        earlier: &LoggedActions,
     ) -> io::Result<Self> {
         let t = host_time();
         let mut recent = RecentActions::new(t, boot, earlier);
-        let file =
-            LogFile::begin(&dir, t, Entry::start(&line, me, boot, Summary::of(&recent.list(t))))?;
+        let actions = recent.list(t);
+        let file = LogFile::begin(&dir, t, |file| {
+            Entry::start(&line, me, boot, Summary::of(actions, file))
+        })?;
         Ok(Self { dir, line, me, boot, file, recent })
     }
 
     /// Logs what was decided at `t`, on the host's clock.
     pub fn write(&mut self, t: Duration, record: &Record) -> io::Result<()> {
         if t.saturating_sub(self.file.begun) >= ROTATE_AFTER {
-            let start =
-                Entry::start(&self.line, self.me, self.boot, Summary::of(&self.recent.list(t)));
+            let actions = self.recent.list(t);
+            let start = |file: &File| {
+                Entry::start(&self.line, self.me, self.boot, Summary::of(actions, file))
+            };
             self.file = LogFile::begin(&self.dir, t, start)?;
         }
         self.recent.note_record(t, record);
@@ -108,8 +112,13 @@ struct LogFile {
 }
 
 impl LogFile {
-    fn begin(dir: &Path, t: Duration, start: Entry<'_>) -> io::Result<Self> {
+    fn begin<'a>(
+        dir: &Path,
+        t: Duration,
+        start: impl FnOnce(&File) -> Entry<'a>,
+    ) -> io::Result<Self> {
         let file = log_files::create_next(dir)?;
+        let start = start(&file);
         let syncs = sync_in_background(dir.into(), file.try_clone()?);
         let mut file = Self { file, begun: t, length: 0, syncs };
         file.append(t, start)?;
@@ -223,6 +232,7 @@ enum Entry<'a> {
     ActionExpired {
         id: &'a str,
     },
+    LogGap,
     WindowClosed {
         epoch: Epoch,
         holder: &'a str,
@@ -297,6 +307,7 @@ impl<'a> Entry<'a> {
             Record::Rejected { epoch, holder, why, count } => {
                 Self::Rejected { epoch, holder: line.name_of(holder), why: why.into(), count }
             }
+            Record::LogGap => Self::LogGap,
             Record::SafeState => Self::SafeState,
         }
     }
@@ -319,8 +330,15 @@ mod tests {
     #[test]
     fn the_last_epoch_obeyed_is_found_behind_rejections_torn_lines_and_idle_lives() {
         let (dir, line) = (tempfile::tempdir().unwrap(), Arc::new(baton_model::example(3)));
-        let start =
-            |boot| Log::start(dir.path().into(), line.clone(), GatewayId(0), BootId(boot), &[]);
+        let start = |boot| {
+            Log::start(
+                dir.path().into(),
+                line.clone(),
+                GatewayId(0),
+                BootId(boot),
+                &Default::default(),
+            )
+        };
         let mut log = start(1).unwrap();
         assert_eq!(last_epoch_obeyed(dir.path(), &line), None);
 
@@ -345,8 +363,14 @@ mod tests {
     #[test]
     fn a_hold_is_no_cycle_but_its_epoch_was_obeyed() {
         let (dir, line) = (tempfile::tempdir().unwrap(), Arc::new(baton_model::example(3)));
-        let mut log =
-            Log::start(dir.path().into(), line.clone(), GatewayId(0), BootId(1), &[]).unwrap();
+        let mut log = Log::start(
+            dir.path().into(),
+            line.clone(),
+            GatewayId(0),
+            BootId(1),
+            &Default::default(),
+        )
+        .unwrap();
         let hold =
             Record::Hold { epoch: Epoch(9), cycle: 1, input_age: Duration::ZERO, values: vec![] };
         log.write(host_time(), &hold).unwrap();
@@ -359,7 +383,9 @@ mod tests {
     #[test]
     fn the_log_is_synced_after_a_decision_on_an_action_and_not_after_a_cycle() {
         let (dir, line) = (tempfile::tempdir().unwrap(), Arc::new(baton_model::example(3)));
-        let mut log = Log::start(dir.path().into(), line, GatewayId(0), BootId(1), &[]).unwrap();
+        let mut log =
+            Log::start(dir.path().into(), line, GatewayId(0), BootId(1), &Default::default())
+                .unwrap();
         let (syncs, requests) = sync_channel(1);
         log.file.syncs = syncs;
         let (epoch, input_age, id) = (Epoch(9), Duration::ZERO, ActionId("dose".into()));
@@ -378,8 +404,15 @@ mod tests {
     #[test]
     fn every_file_begins_with_a_start_and_a_restart_begins_a_file() {
         let (dir, line) = (tempfile::tempdir().unwrap(), Arc::new(baton_model::example(3)));
-        let start =
-            |boot| Log::start(dir.path().into(), line.clone(), GatewayId(0), BootId(boot), &[]);
+        let start = |boot| {
+            Log::start(
+                dir.path().into(),
+                line.clone(),
+                GatewayId(0),
+                BootId(boot),
+                &Default::default(),
+            )
+        };
         let (input_age, values) = (Duration::from_micros(1500), vec![0.1, 100.0]);
         let cycle =
             Record::Cycle { epoch: Epoch(9), cycle: 4, input_age, values, is_approximate: false };

@@ -2,8 +2,9 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use baton_files::disk::sync_entry;
 use baton_os::clock;
@@ -69,6 +70,25 @@ pub fn read_backward(dir: &Path) -> impl Iterator<Item = Vec<u8>> + use<> {
         _ = open(&path).and_then(|mut file| file.read_to_end(&mut text));
         text
     })
+}
+
+/// Tells this very file, in this life of the machine, from a copy of it and from what a power cut
+/// leaves of it. Either of those may lack its last records.
+pub fn mark_of(file: &File) -> Option<String> {
+    // The units' sandbox hides the kernel's file, so systemd passes its value on.
+    let host = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok();
+    let host = host.or_else(|| std::env::var("BATON_HOST_BOOT").ok())?;
+    let metadata = file.metadata().ok()?;
+    // An inode's number is used again, but not every file system keeps a time of birth.
+    let born = metadata.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
+    Some(format!("{}-{}-{}", host.trim(), metadata.ino(), born.unwrap_or_default().as_nanos()))
+}
+
+/// The [mark](mark_of) of the last file that anything was written to.
+pub fn last_mark(dir: &Path) -> Option<String> {
+    let mut files = list(dir).ok()?.into_iter().rev().map(|(_, path)| File::open(path).ok());
+    let is_empty = |file: &File| file.metadata().is_ok_and(|metadata| metadata.len() == 0);
+    mark_of(&files.find(|file| !file.as_ref().is_some_and(is_empty))??)
 }
 
 /// Opens a file that may have been compressed since it was listed, as happens just after a start.

@@ -3,10 +3,11 @@
 //! An action may outlast a dozen files. So may the time for which its id must start nothing. So each
 //! file's `start` lists both kinds, and a starting gateway reads only the last.
 
+use std::fs::File;
 use std::path::Path;
 use std::time::Duration;
 
-use baton_line::{LoggedAction, RecentActions};
+use baton_line::{LoggedAction, LoggedActions, RecentActions};
 use baton_model::{ActionId, BootId, Cut, Outcome};
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +21,12 @@ pub struct Summary {
     running: Vec<Running>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     ended: Vec<Ended>,
+    /// For how much longer those lists may lack an action.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    gap_ms: Option<u64>,
+    /// The [mark](log_files::mark_of) of the file that this was written to.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    file: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -40,9 +47,10 @@ struct Ended {
 }
 
 impl Summary {
-    pub fn of(actions: &[LoggedAction]) -> Self {
-        let mut summary = Self::default();
-        for LoggedAction { boot, id, outcome, age } in actions.iter().cloned() {
+    pub fn of(actions: LoggedActions, file: &File) -> Self {
+        let gap_ms = Some(actions.gap.as_millis() as u64).filter(|&gap| gap > 0);
+        let mut summary = Self { gap_ms, file: log_files::mark_of(file), ..Self::default() };
+        for LoggedAction { boot, id, outcome, age } in actions.each {
             let (boot, millis) = (format!("{:016x}", boot.0), age.as_millis() as u64);
             if outcome.is_final() {
                 summary.ended.push(Ended { id, boot, outcome, ago_ms: millis });
@@ -53,7 +61,7 @@ impl Summary {
         summary
     }
 
-    fn actions(self) -> Option<Vec<LoggedAction>> {
+    fn actions(self) -> Option<LoggedActions> {
         let running =
             self.running.into_iter().map(|it| (it.id, it.boot, Outcome::Running, it.ran_ms));
         let ended = self.ended.into_iter().map(|it| (it.id, it.boot, it.outcome, it.ago_ms));
@@ -61,13 +69,15 @@ impl Summary {
             let (boot, age) = (parse_boot(&boot)?, Duration::from_millis(millis));
             Some(LoggedAction { boot, id, outcome, age })
         };
-        running.chain(ended).map(action).collect()
+        let each = running.chain(ended).map(action).collect::<Option<_>>()?;
+        Some(LoggedActions { each, gap: Duration::from_millis(self.gap_ms.unwrap_or_default()) })
     }
 }
 
 /// The actions of the last file that was begun.
-pub fn read(dir: &Path) -> Vec<LoggedAction> {
-    log_files::read_backward(dir).find_map(|file| of_file(&file)).unwrap_or_default()
+pub fn read(dir: &Path) -> Option<LoggedActions> {
+    let last_mark = log_files::last_mark(dir);
+    log_files::read_backward(dir).find_map(|file| of_file(&file, last_mark.as_deref()))
 }
 
 /// As much of any record as matters here.
@@ -98,9 +108,11 @@ impl Logged {
     }
 }
 
-fn of_file(file: &[u8]) -> Option<Vec<LoggedAction>> {
+fn of_file(file: &[u8], last_mark: Option<&str>) -> Option<LoggedActions> {
     let lines = file.split(|&byte| byte == b'\n');
-    let earlier = serde_json::from_slice::<Summary>(lines.clone().next()?).ok()?.actions()?;
+    let summary: Summary = serde_json::from_slice(lines.clone().next()?).ok()?;
+    let is_whole = last_mark.is_some() && summary.file.as_deref() == last_mark;
+    let earlier = summary.actions()?;
     let mut records = lines.filter_map(|text| serde_json::from_slice::<Logged>(text).ok());
     let start = records.next()?;
     let mut t = Duration::from_nanos(start.t);
@@ -109,9 +121,11 @@ fn of_file(file: &[u8]) -> Option<Vec<LoggedAction>> {
         t = Duration::from_nanos(record.t);
         if let Some((id, outcome)) = record.id.as_ref().zip(record.outcome()) {
             recent.note(t, id, outcome);
+        } else if record.kind == "log_gap" {
+            recent.note_gap(t);
         }
     }
-    Some(recent.list(t))
+    Some(if is_whole { recent.list(t) } else { recent.list(t).with_gap() })
 }
 
 fn parse_boot(text: &str) -> Option<BootId> {
@@ -133,7 +147,7 @@ mod tests {
     fn a_dose_is_found_behind_later_files_and_behind_a_life_that_logged_nothing() {
         let (dir, line) = (tempfile::tempdir().unwrap(), Arc::new(baton_model::example(3)));
         let start = |boot| {
-            let earlier = read(dir.path());
+            let earlier = read(dir.path()).unwrap_or_default();
             Log::start(dir.path().into(), line.clone(), GatewayId(0), BootId(boot), &earlier)
                 .unwrap()
         };
@@ -150,18 +164,18 @@ mod tests {
         let (ran, cut) = (minutes(12), Some(Cut::GatewayRestart));
         let found =
             LoggedAction { boot: BootId(1), id: id.clone(), outcome: Outcome::Running, age: ran };
-        assert_eq!(read(dir.path()), std::slice::from_ref(&found));
+        assert_eq!(read(dir.path()).unwrap().each, std::slice::from_ref(&found));
 
         log.write(host_time(), &Record::ActionEnded { id, ran, cut }).unwrap();
         let (outcome, age) = (Outcome::Cut { ran, why: Cut::GatewayRestart }, Duration::ZERO);
-        assert_eq!(read(dir.path()), [LoggedAction { outcome, age, ..found }]);
+        assert_eq!(read(dir.path()).unwrap().each, [LoggedAction { outcome, age, ..found }]);
     }
 
     #[test]
     fn a_dose_that_has_ended_is_found_behind_later_files_and_lives_for_75_minutes_of_running() {
         let (dir, line) = (tempfile::tempdir().unwrap(), Arc::new(baton_model::example(3)));
         let live = |boot, records: &[Record], minutes: u64| {
-            let (line, earlier) = (line.clone(), read(dir.path()));
+            let (line, earlier) = (line.clone(), read(dir.path()).unwrap_or_default());
             let log = Log::start(dir.path().into(), line, GatewayId(0), BootId(boot), &earlier);
             let (mut log, t) = (log.unwrap(), host_time());
             records.iter().for_each(|record| log.write(t, record).unwrap());
@@ -181,12 +195,39 @@ mod tests {
         live(3, &[], 30);
         let in_tens_of_minutes = |age: Duration| (age.as_secs_f32() / 600.0).round();
         let found = read(dir.path())
+            .unwrap()
+            .each
             .into_iter()
             .map(|it| (it.boot, it.outcome, in_tens_of_minutes(it.age)));
         let outcomes = [Outcome::Done, Outcome::Expired, Outcome::Refused];
         assert_eq!(found.collect::<Vec<_>>(), outcomes.map(|outcome| (BootId(1), outcome, 6.0)));
 
         live(4, &[], 25);
-        assert_eq!(read(dir.path()), []);
+        assert_eq!(read(dir.path()).unwrap().each, []);
+    }
+
+    #[test]
+    fn a_log_from_an_image_or_from_before_a_power_cut_has_a_gap_for_75_minutes_of_running() {
+        let restore: fn(&Path) = |file| {
+            std::fs::copy(file, file.with_file_name("image")).unwrap();
+            std::fs::rename(file.with_file_name("image"), file).unwrap();
+        };
+        let cut_the_power: fn(&Path) = |file| {
+            let text = std::fs::read_to_string(file).unwrap();
+            std::fs::write(file, text.replace(r#""file":""#, r#""file":"an-earlier-"#)).unwrap();
+        };
+        for befall in [restore, cut_the_power] {
+            let (dir, line) = (tempfile::tempdir().unwrap(), Arc::new(baton_model::example(3)));
+            let gap_after_a_life_of = |minutes: u64| {
+                let (line, earlier) = (line.clone(), read(dir.path()).unwrap_or_default());
+                let log = Log::start(dir.path().into(), line, GatewayId(0), BootId(1), &earlier);
+                let end = host_time() + Duration::from_secs(60 * minutes);
+                log.unwrap().write(end, &Record::SafeState).unwrap();
+                read(dir.path()).unwrap().gap.as_secs().div_ceil(60)
+            };
+            assert_eq!(gap_after_a_life_of(0), 0);
+            befall(&dir.path().read_dir().unwrap().next().unwrap().unwrap().path());
+            assert_eq!([0, 30, 45].map(gap_after_a_life_of), [75, 45, 0]);
+        }
     }
 }

@@ -45,6 +45,7 @@ impl Meter {
             | Record::Action { .. }
             | Record::ActionRefused { .. }
             | Record::ActionExpired { .. }
+            | Record::LogGap
             | Record::WindowClosed { .. } => {}
         }
     }

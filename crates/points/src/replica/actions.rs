@@ -4,9 +4,7 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
-use baton_model::{
-    Action, ActionId, ActuatorId, Copies, CopyId, LocalTime, Outcome, PatientTime, Stamp,
-};
+use baton_model::{Action, ActionId, ActuatorId, Copies, CopyId, LocalTime, Outcome, PatientTime};
 
 use super::context::Context;
 use super::tickets::Asker;
@@ -15,7 +13,7 @@ use crate::log::SaveNumber;
 use crate::message::Part;
 use crate::record::Record;
 use crate::retry::Retry;
-use crate::{Acted, Error, MAX_ACTION_ID, Notice, Ticket, Version};
+use crate::{Acted, Error, Heard, MAX_ACTION_ID, Notice, Ticket, Version};
 
 /// How long a client waits for a saved action's outcome before it is told "pending".
 const WAIT_FOR_OUTCOME: Duration = Duration::from_secs(1);
@@ -46,7 +44,7 @@ struct Client {
     ticket: Ticket,
     since: LocalTime,
     command: Command,
-    stamp: Option<Stamp>,
+    heard: Option<Heard>,
     /// Whether we knew of a record of its id when it came.
     is_known: bool,
 }
@@ -66,14 +64,15 @@ impl Client {
     /// Whether the record should have been forgotten, by the gateway's clock. A copy that was down
     /// meanwhile brings it back, and its outcome must not pass for that of a new request.
     fn comes_long_after(&self, action: &Action) -> bool {
-        let age = self.stamp.and_then(|stamp| stamp.since(action.stamp));
+        let age = self.heard.and_then(|heard| heard.stamp.since(action.stamp));
         age.is_some_and(|age| age > ACTION_RETENTION)
     }
 
     /// A record that we learned of only later is another request's unless it has this one's stamp.
     fn answer(&self, action: &Action, outcome: Option<Outcome>) -> Acted {
         let outcome = if self.comes_long_after(action) { Some(Outcome::Reused) } else { outcome };
-        Acted { outcome, is_repeat: self.is_known || self.stamp != Some(action.stamp) }
+        let is_ours = self.heard.is_some_and(|heard| heard.stamp == action.stamp);
+        Acted { outcome, is_repeat: self.is_known || !is_ours }
     }
 }
 
@@ -106,7 +105,7 @@ impl Actions {
         cx: &mut Context,
         id: ActionId,
         command: Command,
-        stamp: Option<Stamp>,
+        heard: Option<Heard>,
     ) -> Result<Ticket, Error> {
         let Command { actuator, value, duration } = command;
         let is_allowed = (1..=MAX_ACTION_ID).contains(&id.0.len())
@@ -123,7 +122,7 @@ impl Actions {
         }
         let ticket = cx.tickets.issue(cx.now.local, Asker::Actor)?;
         let is_known = self.ledger.get(&id).and_then(Entry::action).is_some();
-        let client = Client { ticket, since: cx.now.local, command, stamp, is_known };
+        let client = Client { ticket, since: cx.now.local, command, heard, is_known };
         self.clients.entry(id.clone()).or_default().push(client);
         if self.ledger.get(&id).is_some_and(Entry::is_saved) {
             self.answer_actors(cx, &id);
@@ -217,7 +216,8 @@ impl Actions {
             None => {
                 self.attempts.remove(id);
                 for client in self.clients.remove(id).unwrap_or_default() {
-                    cx.answer_action(client.ticket, Err(Error::GatewayUnheard));
+                    let error = client.heard.map_or(Error::GatewayUnheard, |_| Error::Untraceable);
+                    cx.answer_action(client.ticket, Err(error));
                 }
             }
         }
@@ -225,9 +225,16 @@ impl Actions {
 
     fn new_action(&self, id: &ActionId) -> Option<Action> {
         self.clients.get(id)?.iter().find_map(|client| {
-            let Client { command: Command { actuator, value, duration }, stamp, .. } = *client;
-            Some(Action { id: id.clone(), actuator, value, duration, stamp: stamp? })
+            let Client { command: Command { actuator, value, duration }, heard, .. } = *client;
+            let heard = heard.filter(|heard| heard.is_vouched_for || !self.ledger.has_gap())?;
+            Some(Action { id: id.clone(), actuator, value, duration, stamp: heard.stamp })
         })
+    }
+
+    /// The reseed of this generation may give up ids.
+    pub fn note_reseed(&mut self, cx: &mut Context, generation: u32) {
+        let (id, entry) = Ledger::gap(generation);
+        self.learn_entry(cx, &id, &entry);
     }
 
     pub fn take_outcome(&mut self, cx: &mut Context, id: ActionId, outcome: Outcome) {

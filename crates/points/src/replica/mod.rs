@@ -77,7 +77,8 @@ use crate::log::{Log, SaveNumber};
 use crate::message::Message;
 use crate::record::{Record, STEP};
 use crate::{
-    Effect, Error, Event, Reading, Recovered, Request, Save, Standing, Status, Ticket, Waiting,
+    Effect, Error, Event, Heard, Reading, Recovered, Request, Save, Standing, Status, Ticket,
+    Waiting,
 };
 
 /// How often a replica sends heartbeats and looks over its work.
@@ -166,8 +167,8 @@ impl Replica {
         self.queries.abandon(&mut self.cx, ticket);
     }
 
-    /// Saves an action under its id, or finds the one that is saved. `stamp` is the newest from
-    /// the actuator's gateway. The answer is an [`Effect::Acted`].
+    /// Saves an action under its id, or finds the one that is saved. `heard` is from the
+    /// actuator's gateway. The answer is an [`Effect::Acted`].
     pub fn handle_action(
         &mut self,
         now: Now,
@@ -175,11 +176,11 @@ impl Replica {
         actuator: ActuatorId,
         value: f32,
         duration: Duration,
-        stamp: Option<Stamp>,
+        heard: Option<Heard>,
     ) -> Result<Ticket, Error> {
         self.cx.now = now;
         self.opening.check_answering(&self.cx)?;
-        self.state.actions.begin(&mut self.cx, id, Command { actuator, value, duration }, stamp)
+        self.state.actions.begin(&mut self.cx, id, Command { actuator, value, duration }, heard)
     }
 
     /// Takes a message from another node of the line.

@@ -51,6 +51,10 @@ impl Replica {
         if theirs.heard > ours.heard {
             // Those who have acknowledged a write may miss the reseed, and then drop it.
             self.begin_round();
+            // One that is done may be years old. If it is not, catching up brings its gap.
+            if theirs.done < theirs.heard {
+                self.state.actions.note_reseed(&mut self.cx, theirs.heard);
+            }
         }
     }
 
@@ -74,6 +78,7 @@ impl Replica {
             && (reports.any_vouches() || catch_up.has_sound_disk_or_all(cx, pulls))
         {
             reseeds::announce(cx, reports.landmarks);
+            self.state.actions.note_reseed(cx, cx.log.label.reseeds.heard);
             self.begin_round();
         }
     }

@@ -4,6 +4,7 @@ use baton_known::still_fails;
 use baton_line::Message;
 use baton_model::Takeover::Fence;
 use baton_model::{Cut, Outcome};
+use baton_points::Error;
 use baton_sim::{Answer, CallId, Device, PUMP};
 
 use super::*;
@@ -174,15 +175,62 @@ fn a_dose_that_is_asked_for_again_after_a_blackout_and_a_reseed_does_not_run_aga
 
 #[test]
 fn a_dose_does_not_run_again_after_a_reseed_though_its_gateway_has_lost_the_record() {
-    still_fails("a-forgotten-dose-can-run-again", "has run twice", || {
-        let mut story = Story::of(3, Fence);
-        story.part(&[C], &[A, B, G1, G2]);
-        story.begin_dose();
-        story.wait(2_000);
-        story.world.lose_log(gateway(G1));
-        story.reseed_after_a_blackout();
-        assert_eq!(story.doses_and_outcome(1).0, 1, "the dose has run twice");
-    });
+    let mut story = Story::of(3, Fence);
+    story.part(&[C], &[A, B, G1, G2]);
+    story.begin_dose();
+    story.wait(2_000);
+    story.world.lose_log(gateway(G1));
+    story.reseed_after_a_blackout();
+    assert_eq!(story.doses_and_outcome(1).0, 1, "the dose has run twice");
+}
+
+/// C misses a dose that runs and one that is refused, and the line is reseeded from it.
+fn after_a_reseed_that_gave_up_doses() -> Story {
+    let mut story = Story::of(3, Fence);
+    story.part(&[C], &[A, B, G1, G2]);
+    story.begin_dose();
+    assert_eq!(story.doses_and_outcome(2), (1, Some(Outcome::Refused)));
+    story.wait(2_000);
+    story.reseed_after_a_blackout();
+    story
+}
+
+#[test]
+fn a_gateway_that_loses_its_log_after_a_reseed_starts_no_id_that_the_copies_lack() {
+    let mut story = after_a_reseed_that_gave_up_doses();
+    story.world.lose_log(gateway(G1));
+    for restarted in [vec![G1], vec![A], story.nodes()] {
+        story.restart(&restarted);
+        story.wait(10_000);
+        for node in [A, B, C] {
+            let calls = [1, 2].map(|id| story.dose_at(node, id));
+            story.wait(500);
+            let refusal = Some(Answer::Failed(Error::Untraceable));
+            calls.into_iter().for_each(|call| assert_eq!(story.world.answer(call), refusal));
+        }
+    }
+    assert_eq!(story.times(Path::ActionRun), 1);
+    assert!(story.act(A, "elsewhere", G2).is_ok(), "the other gateway has lost nothing");
+    story.end();
+}
+
+#[test]
+fn a_lost_log_alone_stops_no_dose() {
+    let mut story = Story::of(3, Fence);
+    story.world.lose_log(gateway(G1));
+    story.restart(&[G1]);
+    story.wait(5_000);
+    assert_eq!(story.doses_and_outcome(1), (1, Some(Outcome::Running)));
+}
+
+#[test]
+fn doses_run_again_once_the_ids_that_a_reseed_gave_up_would_have_been_forgotten() {
+    let mut story = after_a_reseed_that_gave_up_doses();
+    story.wait(76 * 60_000);
+    story.world.lose_log(gateway(G1));
+    story.restart(&[G1]);
+    story.wait(5_000);
+    assert_eq!(story.doses_and_outcome(3), (2, Some(Outcome::Running)));
 }
 
 #[test]

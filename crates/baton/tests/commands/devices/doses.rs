@@ -7,7 +7,7 @@ use super::*;
 use crate::harness::block_on;
 
 fn request(duration_ms: u64) -> ActionRequest {
-    ActionRequest { actuator: "T-DOSE".into(), value: 80.0, duration_ms }
+    ActionRequest { actuator: "T-DOSE".into(), value: 80.0, duration_ms, fresh: false }
 }
 
 impl Rig {

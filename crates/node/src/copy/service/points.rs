@@ -7,7 +7,7 @@ use baton_api::{
     ActionAnswer, ActionRequest, ActionState, ReadRequest, Reading, Readings, State, Written,
 };
 use baton_model::{ActionId, ActuatorId, Now, Outcome, PointId};
-use baton_points::{self as points, Acted, Error, MAX_ACTION_ID, Ticket};
+use baton_points::{self as points, Acted, Error, Heard, MAX_ACTION_ID, Ticket};
 use tokio::sync::oneshot;
 
 use super::{Refusal, Service};
@@ -137,8 +137,11 @@ impl Service {
             // Taken before the id is looked up. An old stamp would only make the action expire.
             let gateway = thread.gateway(line.actuators[actuator.index()].gateway, now);
             let heard = gateway.filter(|gateway| gateway.age < line.timing.lease);
-            let stamp = heard.map(|gateway| gateway.report.quote.stamp);
-            let ticket = thread.replica.handle_action(now, id, actuator, value, duration, stamp)?;
+            let heard = heard.map(|gateway| Heard {
+                stamp: gateway.report.quote.stamp,
+                is_vouched_for: gateway.report.knows_its_actions || request.fresh,
+            });
+            let ticket = thread.replica.handle_action(now, id, actuator, value, duration, heard)?;
             Ok(enlist(ticket, &mut thread.actions))
         });
         action_answer(wait_for(answer).await.map_err(|error| self.refusal(error))?)
@@ -159,7 +162,7 @@ impl Service {
                 Refusal::Invalid(format!("{}: {words}, {} to {}", point.name, point.min, point.max))
             }
             Error::BatchSize | Error::BadAction => Refusal::Invalid(words),
-            Error::Conflict => Refusal::Conflict(words),
+            Error::Conflict | Error::Untraceable => Refusal::Conflict(words),
             Error::Busy => Refusal::Busy(words),
             Error::CatchingUp
             | Error::Swamped

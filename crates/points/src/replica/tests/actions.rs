@@ -17,7 +17,14 @@ fn dose(cx: &Context, value: f32) -> Action {
 
 fn begin(cx: &mut Context, actions: &mut Actions, value: f32) {
     let Action { actuator, duration, stamp, .. } = dose(cx, value);
-    actions.begin(cx, id(), Command { actuator, value, duration }, Some(stamp)).unwrap();
+    actions
+        .begin(
+            cx,
+            id(),
+            Command { actuator, value, duration },
+            Some(crate::Heard { stamp, is_vouched_for: true }),
+        )
+        .unwrap();
 }
 
 /// B grants what was last asked of it. It may have voted for something earlier.
