@@ -12,5 +12,4 @@ everything is read back. An output that has never been seen running proves nothi
 
 **Cost.** One more request for each command while any output is running, so writes, and the opening of a dose, come one round trip later.
 
-**Open.** A trip between that read and the write is still undone, and Modbus has no conditional write (`a-write-can-undo-a-watchdog`). A trip before an output has been seen running, which takes one
-command, is left to the clock. And a dose that no watchdog ends while its gateway's clock stands still leaves no trace at the device (`a-frozen-gateway-overdoses-unawares`).
+**See also.** [A trip between that read and the write](a-write-undoes-a-watchdog.md).

@@ -15,6 +15,9 @@ use baton_os::clock::{moment, since};
 use super::channels::rounded;
 use super::mailbox::Output;
 
+/// Some devices are slow to show a write. One that has not shown it after so long has undone it.
+const SHOWN_WITHIN: Duration = Duration::from_secs(1);
+
 #[derive(Clone, Copy, PartialEq)]
 enum Certainty {
     Doubt,
@@ -38,9 +41,11 @@ pub struct Knowledge {
     pub outputs: BTreeMap<usize, Output>,
     /// The values of failed writes, which may have been applied all the same.
     attempted: BTreeMap<usize, f32>,
-    /// The outputs that have been read as running since they were last safe. Some devices are slow
-    /// to show a write, so only these can be seen to have stopped.
+    /// The outputs that have been read as running since they were last safe. Only these can be seen
+    /// at once to have stopped.
     seen_running: BTreeSet<usize>,
+    /// The outputs that were last read as running, but not as they were put.
+    astray: BTreeSet<usize>,
     pub read_backs: u64,
 }
 
@@ -65,6 +70,7 @@ impl Knowledge {
             outputs: BTreeMap::new(),
             attempted: BTreeMap::new(),
             seen_running: BTreeSet::new(),
+            astray: BTreeSet::new(),
             read_backs: 0,
         }
     }
@@ -102,11 +108,26 @@ impl Knowledge {
         values.is_some_and(|(value, safe)| (value - safe).abs() > ROUNDING)
     }
 
+    /// Whether it was left running, at just this value.
+    pub fn runs_at(&self, position: usize, value: f32) -> bool {
+        self.is_running(position) && self.value(position) == Some(value)
+    }
+
+    pub fn is_astray(&self, position: usize) -> bool {
+        self.astray.contains(&position)
+    }
+
     /// Takes a reading of an output between two read-backs.
     pub fn note_glimpse(&mut self, position: usize, found: f32) {
-        if self.is_running(position) && !self.is_safe(position, found) {
+        self.astray.remove(&position);
+        let Some(output) = self.outputs.get(&position).filter(|_| self.is_running(position)) else {
+            return;
+        };
+        let Move { value, latest, .. } = output.last_move;
+        if !self.is_safe(position, found) {
             self.seen_running.insert(position);
-        } else if self.seen_running.contains(&position) {
+            self.astray.extend((!self.explains(position, value, found)).then_some(position));
+        } else if self.seen_running.contains(&position) || since(latest) > SHOWN_WITHIN {
             self.doubt();
         }
     }

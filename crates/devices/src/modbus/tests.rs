@@ -262,6 +262,18 @@ fn an_output_that_reads_as_safe_stops_a_command_only_if_it_has_been_seen_running
 }
 
 #[test]
+fn an_output_that_is_on_is_written_again_only_if_it_is_found_elsewhere() {
+    for (shown, first_write) in [(100, (10, 0)), (60, (0, 100))] {
+        let (mut io, listener) = gateway(AMPLE);
+        let mut device = accept(&mut io, &listener, 100);
+        io.permit(Some(deadline_in(AMPLE * 2)));
+        io.write(&[100.0, 0.0]);
+        show_valve(&mut device, shown);
+        assert_eq!(written(&mut device).0, first_write);
+    }
+}
+
+#[test]
 fn a_device_out_of_reach_is_lost_at_every_scan_so_that_a_new_life_doses_nothing_into_it() {
     let (mut io, _never_answers) = gateway(AMPLE);
     for _ in 0..2 {

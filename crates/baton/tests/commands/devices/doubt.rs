@@ -43,10 +43,20 @@ fn a_pump_that_its_watchdog_stopped_with_no_pause_on_the_gateways_clock_stays_of
 #[test]
 fn a_pump_that_its_watchdog_stopped_just_ahead_of_a_write_stays_off() {
     let rig = Rig::pumping();
-    let runs_on = |request: &rack::Request| request.writes(PUMP) > Some(0);
-    rig.rack.reply_once(runs_on, Reply::ServeTooLate, Reply::Serve);
-    still_fails("a-write-can-undo-a-watchdog", "the pump has started by itself", || {
-        rig.assert_that_the_pump_trips();
+    rig.rack.reply_once(rack::Request::moves, Reply::ServeTooLate, Reply::Serve);
+    rig.assert_that_the_pump_trips();
+}
+
+#[test]
+fn so_does_a_valve_that_the_write_was_to_move() {
+    let rig = Rig::idle();
+    rig.plant.site.ok("set T-FIC.MAN=40");
+    rig.wait_for_output(VALVE, 4000);
+    rig.rack.reply_once(|it| it.writes(VALVE) == Some(5000), Reply::ServeTooLate, Reply::Serve);
+    rig.plant.site.ok("set T-FIC.MAN=50");
+    eventually(|| (rig.rack.state().trips > 0).then_some(()).ok_or("the watchdog".into()));
+    still_fails("a-write-can-undo-a-watchdog", "the valve has opened again", || {
+        assert!(rig.rack.openings(VALVE) == 1, "the valve has opened again");
     });
 }
 

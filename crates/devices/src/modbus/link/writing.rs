@@ -16,12 +16,17 @@ const MOST_MISSED_CYCLES: u32 = 2;
 impl Link {
     pub(super) async fn write_command(&mut self, connection: &mut Connection) -> Result<()> {
         let Some(_writing) = self.mailbox.take_command() else { return Ok(()) };
-        if self.prepare_request(connection).await?.is_none() {
-            return Ok(());
-        }
-        self.look_for_a_trip(connection).await?;
+        let Some(values) = self.prepare_request(connection).await? else { return Ok(()) };
         let device = self.device.clone();
-        for block in self.soundest_first(&device.outputs) {
+        for block in self.witnesses(&device.outputs, &values) {
+            self.look_for_a_trip(connection, &block).await?;
+            if self.prepare_request(connection).await?.is_none() {
+                return Ok(());
+            }
+        }
+        let mut outputs = device.outputs.clone();
+        outputs.retain(|&(at, _)| !self.stays_on(at, values[at]) || self.knowledge.is_astray(at));
+        for block in self.soundest_first(&outputs) {
             let Some(values) = self.prepare_request(connection).await? else { return Ok(()) };
             let result = self.write_outputs(connection, &block, |at| values[at], false).await;
             self.owe_refused_stops(&block, |at| values[at]);
@@ -55,12 +60,34 @@ impl Link {
 
     /// The clock does not show every trip: the watchdog may be very quick, the device may have been reset
     /// behind a bridge, or the gateway frozen together with its clock. One running output shows them all.
-    async fn look_for_a_trip(&mut self, connection: &mut Connection) -> Result<()> {
-        let device = self.device.clone();
-        let witness = channels::blocks(&device.outputs)
-            .find(|block| block.channels.iter().any(|&(at, _)| self.knowledge.is_running(at)));
-        let Some(block) = witness else { return Ok(()) };
-        match self.read(connection, &block).await? {
+    /// Those that the command leaves as they are must be read too, since no write will mend them.
+    fn witnesses<'a>(
+        &self,
+        outputs: &'a [(usize, Channel)],
+        values: &[f32],
+    ) -> Vec<Block<'a, usize>> {
+        let runs = |&(at, _): &(usize, _)| self.knowledge.is_running(at);
+        let runs_on = |&(at, _): &(usize, _)| self.stays_on(at, values[at]);
+        let running = channels::blocks(outputs).filter(|block| block.channels.iter().any(runs));
+        let needed =
+            running.enumerate().filter(|(n, it)| *n == 0 || it.channels.iter().any(runs_on));
+        needed.map(|(_, block)| block).collect()
+    }
+
+    /// A watchdog may trip after the last look, and a write may land long after it was given up. Either
+    /// way it would start again what has been stopped, so a motor or a dose is switched on only once.
+    /// An output that modulates is always written: only that shows that its device still takes writes.
+    fn stays_on(&self, position: usize, value: f32) -> bool {
+        let is_switch = self.dosed.contains(&position) || [0.0, 100.0].contains(&value);
+        is_switch && self.knowledge.runs_at(position, value)
+    }
+
+    async fn look_for_a_trip(
+        &mut self,
+        connection: &mut Connection,
+        block: &Block<'_, usize>,
+    ) -> Result<()> {
+        match self.read(connection, block).await? {
             Ok(words) => {
                 for (&(at, _), (_, found)) in block.channels.iter().zip(block.decode(&words)) {
                     self.knowledge.note_glimpse(at, found);

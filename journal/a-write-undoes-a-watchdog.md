@@ -1,0 +1,20 @@
+# A write starts again what a watchdog has just stopped
+
+**Showed.** A rack's watchdog tripped between the gateway's look at the outputs and its write, and the write started the pump again. Nobody saw the trip.
+
+**Cause.** Every command wrote every output, also those that it did not change.
+
+**Fix.** An output that is already on (a motor, a dose, anything at the unsafe end of its span) is read and not written. So a trip stays, and the next command finds it.
+One that has not shown its write within a second counts as stopped too.
+
+**Tried.** The same for every steady output. `a_device_that_refuses_writes_degrades_its_line_until_it_takes_them` and five other tests then waited in vain for a write: a steady loop would no longer show that its device takes them.
+And a loop's output seldom stands still, so it would have closed little.
+
+**Test.** `a_pump_that_its_watchdog_stopped_just_ahead_of_a_write_stays_off`, whose trip now comes ahead of any write of outputs, since none names the pump any more;
+`an_output_that_is_on_is_written_again_only_if_it_is_found_elsewhere`.
+
+**Cost.** A running motor splits a write in two, and each block with one is read for each command. A watchdog that only writes of outputs feed may no longer be fed.
+
+**Still open,** as `a-write-can-undo-a-watchdog`, for modulating outputs. Take two runs in which a valve goes from 40% to 50%. In one the watchdog trips just ahead of the write.
+Every answer that the gateway gets, before and after, is the same in both, and Modbus has no write that depends on what it replaces. To look again only moves the instant, and to refuse is never to move a valve.
+Only the device can close this, by latching its trip.
