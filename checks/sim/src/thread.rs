@@ -93,8 +93,8 @@ impl Thread {
         let now = self.clock.advance(readings);
         self.stepped = (t, now);
         if let (Machine::Gateway { gateway, .. }, Some(field)) = (&mut self.machine, &field) {
-            gateway.handle_moves(now, |position| Some(field.devices.last_moves[position]));
             gateway.handle_settled(now, field.devices.is_settled());
+            gateway.handle_moves(now, |position| Some(field.devices.last_moves[position]));
         }
         for input in self.unread.drain(..).chain(self.inbox.drain(..)) {
             self.outbox.extend(self.machine.feed(now, input));

@@ -37,6 +37,8 @@ struct Actuator {
     /// was given that led to it.
     commanded: f32,
     commanded_at: LocalTime,
+    /// Whether its device has yet to be looked at for that change, once it is overdue.
+    is_unchecked: bool,
     /// Whether it went to the safe state, and no command has moved it since.
     stays_safe: bool,
     /// Since the last command: whether something else has placed it, and whether that was the safe
@@ -57,6 +59,7 @@ impl Actuators {
             safe: config.safe,
             commanded: config.fallback().filter(|_| config.actions).unwrap_or(found),
             commanded_at: now,
+            is_unchecked: false,
             stays_safe: false,
             is_upset: true,
             was_safe: false,
@@ -128,7 +131,7 @@ impl Actuators {
     ) -> Vec<(usize, f32)> {
         for (actuator, value) in self.each.iter_mut().zip(values) {
             if actuator.commanded != value {
-                actuator.commanded_at = now;
+                (actuator.commanded_at, actuator.is_unchecked) = (now, true);
             }
             actuator.stays_safe &= actuator.safe == Some(value);
             (actuator.commanded, actuator.is_upset, actuator.was_safe) = (value, false, false);
@@ -178,6 +181,29 @@ impl Actuators {
         self.upsets = self.upsets.wrapping_add(is_upset.into());
         self.controlled_from.take_if(|_| is_upset);
         found.iter().filter_map(|found| self.correction(found)).collect()
+    }
+
+    /// A command that has not reached its device by the deadline of an order never will, however soon
+    /// the next one comes. Control is to go on from where the device stands. No write may be on its way.
+    pub fn give_up_overdue(
+        &mut self,
+        now: LocalTime,
+        last_move: impl Fn(usize) -> Option<Move<LocalTime>>,
+    ) {
+        for (position, actuator) in self.each.iter_mut().enumerate() {
+            let is_overdue = now - actuator.commanded_at >= self.timing.action_deadline;
+            if !(is_overdue && std::mem::take(&mut actuator.is_unchecked))
+                || actuator.is_pinned()
+                || actuator.is_lost
+            {
+                continue;
+            }
+            let stands = last_move(position).map(|last| last.value);
+            if let Some(value) = stands.filter(|it| (it - actuator.commanded).abs() > ROUNDING) {
+                (actuator.commanded, actuator.is_upset) = (value, true);
+                (self.controlled_from, self.upsets) = (None, self.upsets.wrapping_add(1));
+            }
+        }
     }
 
     pub fn window_closed(&mut self) {

@@ -74,6 +74,7 @@ pub struct Gateway {
     round_trip: RoundTrip,
     /// Whether its disk and its log show no life in which it was driven.
     is_blank: bool,
+    is_settled: bool,
     section: Section,
     states: States,
     transfers: Transfers,
@@ -108,6 +109,7 @@ impl Gateway {
             input_lag: Duration::ZERO,
             round_trip: RoundTrip::new(line.timing.cycle),
             is_blank: fence == Some(Epoch::NONE),
+            is_settled: true,
             states: States::new(section.blank(), in_flight),
             section,
             transfers: Transfers::new(boot),
@@ -221,13 +223,17 @@ impl Gateway {
     /// Takes the I/O's word on whether it is settled. Unless it always is, call this before every
     /// other input, and when it becomes so.
     pub fn handle_settled(&mut self, now: Now, is_settled: bool) {
+        self.is_settled = is_settled;
         self.gate.handle_settled(now, is_settled);
         self.drain_gate(now.local);
     }
 
     /// Takes the I/O's word on each actuator's last move, by position. Call this before every other
-    /// input, and when an actuator that takes actions has moved.
+    /// input but that, and when an actuator that takes actions has moved.
     pub fn handle_moves(&mut self, now: Now, last_move: impl Fn(usize) -> Option<Move<LocalTime>>) {
+        if self.is_settled {
+            self.actuators.give_up_overdue(now.local, &last_move);
+        }
         self.actuators.note_moves(last_move);
         self.report_ended_actions(now.local);
     }

@@ -119,12 +119,12 @@ impl DriveThread {
     fn decide(&mut self, life: &mut Life, input: impl FnOnce(&mut Gateway, Now)) -> io::Result<()> {
         // In this order, a stall between the two cannot make a timely command look late.
         let (t, now) = (host_time(), self.clock.now());
+        life.gateway.handle_settled(now, self.io.is_settled());
         life.gateway.handle_moves(now, |position| {
             let Move { value, earliest, latest } = self.io.last_move(position)?;
             let [earliest, latest] = [earliest, latest].map(|at| self.clock.time_of(at));
             Some(Move { value, earliest, latest })
         });
-        life.gateway.handle_settled(now, self.io.is_settled());
         input(&mut life.gateway, now);
         while let Some(effect) = life.gateway.poll_effect() {
             match effect {

@@ -97,6 +97,18 @@ fn a_command_that_never_arrived_stands_only_for_as_long_as_an_order_would() {
 }
 
 #[test]
+fn a_pause_in_the_commands_after_the_read_back_adds_nothing_to_that_time() {
+    for (stands, now, output) in [(50.0, 4_999, 80.0), (50.0, 5_000, 50.0), (80.0, 5_000, 80.0)] {
+        let mut actuators = driven(80.0);
+        actuators.find(at(4_000), &valve(50.0, false));
+        let upsets = actuators.upsets();
+        let last_move = Move { value: stands, earliest: at(0), latest: at(0) };
+        actuators.give_up_overdue(at(now), |_| Some(last_move));
+        assert_eq!((actuators.outputs()[0], actuators.upsets() > upsets), (output, output != 80.0));
+    }
+}
+
+#[test]
 fn a_pump_that_barely_turns_is_told_from_one_that_its_watchdog_has_stopped() {
     for (found, safe) in [(0.45, vec![]), (0.0, vec![0])] {
         let mut actuators = driven(0.45);
