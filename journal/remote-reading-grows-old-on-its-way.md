@@ -11,4 +11,4 @@ few commands are rejected, the holder calls a value bad one round trip sooner.
 
 **Cost.** Remote values need a round trip of under about 150 ms, not 250, unless `max_input_age_ms` is raised. In ten simulated minutes on each network, a loop had a
 good remote reading in 99.6% of its cycles on congested links (99.9% before), and in 78% on saturated ones (99%), where it also had 4% fewer cycles. Busy and lossy networks showed no real change.
-A dose whose interlock is behind another gateway is refused in those cycles: of 360, 5 did not run on a congested network and 96 on saturated links. None of 24 running doses was cut in 95 s on either.
+A dose whose interlock is behind another gateway was refused in those cycles, until it was [made to wait](a-blink-refuses-a-dose.md): of 360, 5 did not run on a congested network and 96 on saturated links. None of 24 running doses was cut in 95 s on either.

@@ -18,6 +18,7 @@ pub(super) struct Actuators {
     timing: Timing,
     /// As of the last command.
     interlocked: Vec<u16>,
+    forced: Vec<u16>,
     /// If control has had its say in the open window: when the inputs of its last command were read.
     controlled_from: Option<LocalTime>,
     doses: Vec<Dose>,
@@ -70,6 +71,7 @@ impl Actuators {
             safe_state: line.safe_state(gateway),
             timing: line.timing,
             interlocked: Vec::new(),
+            forced: Vec::new(),
             controlled_from: None,
             doses: Vec::new(),
             hold_until: Some(now + line.timing.hold),
@@ -138,7 +140,7 @@ impl Actuators {
         }
         let is_forced = |dose: &Dose| forced.contains(&(dose.position as u16));
         let moves = self.end(now, Some(Cut::Interlock), is_forced);
-        self.interlocked = interlocked;
+        (self.interlocked, self.forced) = (interlocked, forced.into());
         self.controlled_from = Some(read_at);
         self.hold_until = Some(now + self.timing.hold);
         moves
@@ -214,10 +216,12 @@ impl Actuators {
     pub fn is_free(&self, now: LocalTime, position: usize) -> Option<bool> {
         let actuator = &self.each[position];
         let is_old = now - self.controlled_from? > self.timing.max_input_age;
-        let is_interlocked = self.interlocked.contains(&(position as u16));
+        let is_in_doubt =
+            self.interlocked.contains(&(position as u16)) || is_old && actuator.has_interlocks;
+        let is_forced = self.forced.contains(&(position as u16));
         let is_busy = self.doses.iter().any(|dose| dose.position == position);
-        let is_free = !is_interlocked && !is_busy && !actuator.is_lost;
-        (!(is_free && is_old && actuator.has_interlocks)).then_some(is_free)
+        let is_free = !is_forced && !is_busy && !actuator.is_lost;
+        (!(is_free && is_in_doubt)).then_some(is_free)
     }
 
     pub fn start_action(&mut self, now: LocalTime, position: usize, action: Action) {

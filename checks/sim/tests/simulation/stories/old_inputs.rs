@@ -1,5 +1,7 @@
 //! G10: an input's age counts from when it was read, wherever it is used.
 
+use baton_model::Outcome;
+
 use super::*;
 
 #[test]
@@ -63,4 +65,23 @@ fn a_command_that_is_held_up_moves_no_valve_on_a_remote_reading_that_has_grown_o
     story.wait(500);
     assert_eq!(story.outputs(G2)[VALVE], before, "it moved on a reading over 500 ms old");
     story.end();
+}
+
+const REMOTE_INTERLOCK: &[(&str, &str)] =
+    &[("actions = true", "actions = true, interlocks = ['T2-FT > 90']")];
+
+#[test]
+fn a_dose_waits_for_an_interlock_in_doubt_and_is_refused_only_if_that_lasts() {
+    for (away_for, expected) in [(1_500, (1, Outcome::Done)), (3_500, (0, Outcome::Refused))] {
+        let mut story = Story::driven(Setup { amendments: REMOTE_INTERLOCK, ..Setup::default() });
+        story.part(&[G2], &[A, B, C, G1]);
+        story.wait(1_000);
+        story.dose_at(A, 1);
+        story.wait(away_for - 1_000);
+        assert_eq!(story.pump(), 0.0);
+        story.reconnect();
+        story.wait(3_000);
+        assert_eq!(story.doses_and_outcome(1), (expected.0, Some(expected.1)));
+        story.end();
+    }
 }
