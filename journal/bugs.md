@@ -72,6 +72,7 @@ Those that are still open are in the README's known issues.
 - [An outer loop leaves its tracked output](an-outer-loop-leaves-its-tracked-output.md)
 - [A latch is lost with the state](a-latch-is-lost-with-the-state.md)
 - [An interlock trusts a block on a dead device](an-interlock-trusts-a-block-on-a-dead-device.md)
+- [An interlock waits for its gateway to start](an-interlock-waits-for-its-gateway.md)
 - [A pump in automatic restarts by itself](a-pump-in-automatic-restarts-by-itself.md)
 - [A waiting start outlives its deadline](a-waiting-start-outlives-its-deadline.md)
 - [Going to manual moves the output](going-to-manual-moves-the-output.md)

@@ -34,6 +34,18 @@ pub enum Message {
     Packet(BootId, Packet),
     /// From a copy that has just started, and would show no alarms until the next history was due.
     WantHistory,
+    /// From the holder, with its own stamp, to a gateway whose sensors others need and whose scans are not coming.
+    WantInputs(Stamp),
+    /// The answer of one that is starting. It may not be driven for seconds, but it can read.
+    Inputs {
+        /// The holder's stamp.
+        asked: Stamp,
+        /// How old the oldest good reading is now.
+        #[serde(deserialize_with = "baton_model::bounded::span")]
+        age: Duration,
+        /// What it last read.
+        sample: Sample,
+    },
 }
 
 /// One reading of a gateway's inputs. It is sent again until its command comes.

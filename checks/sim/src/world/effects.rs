@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use baton_audit::{State, Time};
 use baton_lease::Readiness;
-use baton_line::{DriverEffect, GatewayEffect, Message, Record};
+use baton_line::{DriverEffect, GatewayEffect, Message, Record, Scan};
 use baton_model::{CopyId, Epoch, GatewayId, NodeId};
 use baton_points::{Effect, Notice, Standing};
 
@@ -176,8 +176,10 @@ impl World {
                 if let Message::Lease(baton_lease::Message::Vote { .. }) = message {
                     self.reach(Path::Cosigned, node);
                 }
-                if let Message::Scan(scan) = &message {
-                    self.judge.scan_sent(decided, gateway, &scan.sample);
+                if let Message::Scan(Scan { sample, .. }) | Message::Inputs { sample, .. } =
+                    &message
+                {
+                    self.judge.scan_sent(decided, gateway, sample);
                 }
                 self.send(at, to, Plane::Lease, message, Input::Lease);
             }

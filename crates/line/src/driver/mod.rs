@@ -8,13 +8,13 @@ mod reporter;
 mod staging;
 mod task;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use baton_control::{Journal, Step};
 use baton_lease::{self as lease, Cause, Certificate, Elector, Event, Notary, Report};
-use baton_model::{BootId, CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, Reply};
+use baton_model::{BootId, CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, Reply, Stamp};
 use baton_points::{Notice, Request, Standing};
 
 use self::claims::Claims;
@@ -73,8 +73,11 @@ pub struct Trace {
 /// commands, so after a pause it answers the newest scan and not the backlog.
 pub struct Driver {
     line: Arc<Line>,
+    boot: BootId,
     elector: Elector,
     tasks: Vec<Task>,
+    /// The gateways whose sensors the blocks of another read.
+    read_remotely: BTreeSet<GatewayId>,
     /// By gateway, whether it has been asked for its history in this life.
     is_asked: Vec<bool>,
     transfers: Transfers,
@@ -106,9 +109,14 @@ impl Driver {
         notary: Box<dyn Notary>,
         now: Now,
     ) -> Self {
+        let tasks: Vec<_> = line.roster().gateway_ids().map(|id| Task::new(&line, id)).collect();
+        let remote = tasks.iter().flat_map(|task| task.section.remote_points());
+        let sensors = remote.filter(|(point, of)| line.gateways[of.index()].inputs.contains(point));
         Self {
+            boot,
             elector: Elector::new(&line, me, boot, ceiling, notary, now),
-            tasks: line.roster().gateway_ids().map(|gateway| Task::new(&line, gateway)).collect(),
+            read_remotely: sensors.map(|(_, of)| of).collect(),
+            tasks,
             is_asked: vec![false; line.gateways.len()],
             transfers: Transfers::new(boot),
             journal: Journal::of(&line),
@@ -162,6 +170,14 @@ impl Driver {
                 self.handle_report(now, gateway, scan.report);
                 if self.elector.knows_life(gateway, scan.sample.taken.boot()) {
                     self.tasks[gateway.index()].handle_scan(now.local, scan, &self.line.timing);
+                }
+            }
+            (NodeId::Gateway(gateway), Message::Inputs { asked, age, sample })
+                if sample.inputs.len() == self.line.gateways[gateway.index()].inputs.len() =>
+            {
+                if let Some(waited) = asked.age(self.boot, now.local) {
+                    let read_at = now.local - (waited + self.line.timing.on_another_clock(age));
+                    self.tasks[gateway.index()].handle_inputs(sample.inputs, read_at);
                 }
             }
             (NodeId::Gateway(gateway), Message::Packet(life, packet)) => {
@@ -234,6 +250,7 @@ impl Driver {
             // Sections read each other, so all are brought up to date before any runs.
             self.line.roster().gateway_ids().for_each(|id| self.follow(now.local, epoch, id));
             self.line.roster().gateway_ids().for_each(|id| self.drive(now.local, id));
+            self.ask_for_inputs(now.local);
         }
         let packets = self.transfers.poll(now.local);
         self.effects.extend(packets.map(|(to, message)| DriverEffect::Send(to, message)));
@@ -299,6 +316,16 @@ impl Driver {
         let cause = self.cause.filter(|_| !epoch.is_token());
         if let Some(command) = task.command(now, certificate, cause, in_flight_for, timing) {
             self.effects.push_back(DriverEffect::Send(gateway.into(), Message::Command(command)));
+        }
+    }
+
+    /// An interlock must not go unwatched for as long as its sensor's gateway takes to start.
+    fn ask_for_inputs(&mut self, now: LocalTime) {
+        for &gateway in &self.read_remotely {
+            if self.tasks[gateway.index()].wants_inputs(now, &self.line.timing) {
+                let message = Message::WantInputs(Stamp::new(self.boot, now));
+                self.effects.push_back(DriverEffect::Send(gateway.into(), message));
+            }
         }
     }
 

@@ -31,6 +31,9 @@ const STARVED_CYCLES: u32 = 4;
 /// size of the scan that asks for it, and if the cause is a queue, repeats would keep that full.
 const SPACING_PER_BYTE: Duration = Duration::from_micros(50);
 
+/// A gateway whose scans have not come for so many cycles may have restarted.
+const MISSED_SCANS: u32 = 3;
+
 #[derive(Debug)]
 pub(super) struct Task {
     gateway: GatewayId,
@@ -38,7 +41,10 @@ pub(super) struct Task {
     pub settings: Settings,
     /// The newest scan, and when it came.
     scan: Option<(Scan, LocalTime)>,
-    /// Whether that sending of it has been looked at, and whether it has had its command.
+    /// What it read while it was starting, and the earliest that it can have.
+    inputs: Option<(Vec<f32>, LocalTime)>,
+    inputs_wanted_at: LocalTime,
+    /// Whether that sending of the scan has been looked at, and whether it has had its command.
     is_followed: bool,
     is_answered: bool,
     reminded_at: LocalTime,
@@ -94,6 +100,8 @@ impl Task {
             settings: Settings::new(&section),
             section,
             scan: None,
+            inputs: None,
+            inputs_wanted_at: LocalTime::default(),
             is_followed: true,
             is_answered: true,
             reminded_at: LocalTime::default(),
@@ -121,6 +129,24 @@ impl Task {
         };
         if !self.scan.as_ref().is_some_and(is_overtaken) {
             (self.scan, self.is_followed, self.is_answered) = (Some((scan, now)), false, false);
+        }
+    }
+
+    /// Whether to ask now for the inputs, which a starting gateway sends in no scan that could be dated.
+    pub fn wants_inputs(&mut self, now: LocalTime, timing: &Timing) -> bool {
+        let is_driven = self.scan.as_ref().is_some_and(|(scan, came)| {
+            scan.state.is_some() && now - *came < timing.cycle * MISSED_SCANS
+        });
+        let is_due = !is_driven && now - self.inputs_wanted_at >= timing.cycle / 2;
+        if is_due {
+            self.inputs_wanted_at = now;
+        }
+        is_due
+    }
+
+    pub fn handle_inputs(&mut self, inputs: Vec<f32>, read_at: LocalTime) {
+        if self.inputs.as_ref().is_none_or(|(_, newest)| *newest < read_at) {
+            self.inputs = Some((inputs, read_at));
         }
     }
 
@@ -173,9 +199,11 @@ impl Task {
     pub fn tell(&self, now: LocalTime, line: &Line, point: PointId) -> Option<Aged> {
         let age_of = |stamp| self.clock_bound.age(now, stamp, &line.timing);
         if let Ok(position) = line.gateways[self.gateway.index()].inputs.binary_search(&point) {
-            let (scan, _) = self.scan.as_ref()?;
-            let value = Some(scan.sample.inputs[position]);
-            return Some(Aged { value, age: age_of(scan.read())? });
+            let scanned = (self.scan.as_ref())
+                .and_then(|(scan, _)| Some((&scan.sample.inputs, age_of(scan.read())?)));
+            let asked = self.inputs.as_ref().map(|(inputs, read_at)| (inputs, now - *read_at));
+            let (inputs, age) = scanned.into_iter().chain(asked).min_by_key(|&(_, age)| age)?;
+            return Some(Aged { value: Some(inputs[position]), age });
         }
         let Named { state, made_at, .. } = self.lineage.as_ref()?.committed()?;
         let age = made_at.map(|at| now - at).or_else(|| age_of(self.section.scanned(state)))?;

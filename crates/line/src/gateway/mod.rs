@@ -176,6 +176,10 @@ impl Gateway {
 
     /// Takes a message from a node of this line.
     pub fn handle_message(&mut self, now: Now, from: NodeId, message: Message) {
+        // Readings commit it to nothing, so they need not wait for its silence to end.
+        if let Message::WantInputs(asked) = message {
+            return self.send_inputs(now.local, from, asked);
+        }
         if self.gate.is_silent(now) {
             return;
         }
@@ -453,6 +457,18 @@ impl Gateway {
             self.send(to, Message::Scan(scan));
         }
         is_of_use
+    }
+
+    /// Once it is driven its scans say the same, and on a congested link this would only delay them.
+    fn send_inputs(&mut self, now: LocalTime, to: NodeId, asked: Stamp) {
+        if let Some(scan) = self.scan(now).filter(|scan| scan.state.is_none())
+            && let Some(age) = scan.report.quote.stamp.since(scan.sample.taken)
+        {
+            self.send(
+                to,
+                Message::Inputs { asked, age: age + scan.input_lag, sample: scan.sample },
+            );
+        }
     }
 
     /// A blank gateway may be new, or have lost all trace of a life. Only the line's first holder is sure to know.

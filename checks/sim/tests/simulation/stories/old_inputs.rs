@@ -85,3 +85,17 @@ fn a_dose_waits_for_an_interlock_in_doubt_and_is_refused_only_if_that_lasts() {
         story.end();
     }
 }
+
+#[test]
+fn an_interlock_acts_at_once_while_the_gateway_that_reads_it_is_starting() {
+    let mut story = Story::driven(Setup { amendments: REMOTE_INTERLOCK, ..Setup::default() });
+    story.world.dose_for(copy(A), gateway(G1), 1, ms(10_000));
+    story.wait(500);
+    story.restart(&[G2]);
+    story.wait(300);
+    assert_eq!(story.pump(), 100.0);
+    story.world.set_sensor("T2-FT", 95.0);
+    story.wait(400);
+    assert_eq!((story.epoch_at(G2), story.pump()), (None, 0.0));
+    story.end();
+}
