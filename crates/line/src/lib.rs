@@ -8,6 +8,7 @@
 //! So the gateways clock the cycle, not the holder. The rhythm at an actuator does not depend on
 //! who drives, and a gateway knows to the millisecond when its command is late.
 
+mod clock_bound;
 mod driver;
 mod gateway;
 mod message;

@@ -22,8 +22,8 @@ pub enum Message {
     /// From the holder to a gateway.
     Command(Command),
     /// From any copy to a gateway: how did this action end? The holder adds its epoch, which makes
-    /// it an order to run the action if it has not.
-    Pursue(Action, Option<Epoch>),
+    /// it an order to run the action if it has not. The stamp is the copy's own.
+    Pursue(Action, Option<Epoch>, Stamp),
     /// From a gateway to a copy.
     Outcome(ActionId, Outcome),
     /// From a gateway to every copy, for operators to see.
@@ -45,6 +45,15 @@ pub enum Message {
         age: Duration,
         /// What it last read.
         sample: Sample,
+    },
+    /// From a gateway that is timing an action to every copy, in case its own clock stands still.
+    WantTime(Stamp),
+    /// The answer.
+    Time {
+        /// The gateway's stamp.
+        asked: Stamp,
+        /// The copy's.
+        at: Stamp,
     },
 }
 

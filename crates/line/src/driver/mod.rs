@@ -1,7 +1,6 @@
 //! The side of a copy that drives: it votes, and while it holds the line it runs the loops.
 
 mod claims;
-mod clock_bound;
 mod lineage;
 mod pending_actions;
 mod reporter;
@@ -180,6 +179,10 @@ impl Driver {
                     self.tasks[gateway.index()].handle_inputs(sample.inputs, read_at);
                 }
             }
+            (NodeId::Gateway(_), Message::WantTime(asked)) => {
+                let time = Message::Time { asked, at: Stamp::new(self.boot, now.local) };
+                self.effects.push_back(DriverEffect::Send(from, time));
+            }
             (NodeId::Gateway(gateway), Message::Packet(life, packet)) => {
                 let snapshot = self.transfers.handle_packet(now.local, (from, life), packet);
                 snapshot.into_iter().for_each(|it| self.tasks[gateway.index()].handle_snapshot(it));
@@ -256,8 +259,8 @@ impl Driver {
         self.effects.extend(packets.map(|(to, message)| DriverEffect::Send(to, message)));
         for action in self.pending_actions.due(now.local, epoch.is_some(), &self.line.timing) {
             let gateway = self.line.actuators[action.actuator.index()].gateway;
-            self.effects
-                .push_back(DriverEffect::Send(gateway.into(), Message::Pursue(action, epoch)));
+            let message = Message::Pursue(action, epoch, Stamp::new(self.boot, now.local));
+            self.effects.push_back(DriverEffect::Send(gateway.into(), message));
         }
     }
 

@@ -8,10 +8,10 @@ use baton_lease::{Cause, Certificate, Lease, Proof, Report};
 use baton_model::{BootId, Epoch, GatewayId, Line, LocalTime, PointId, Stamp, Timing, Update};
 
 use super::claims::Claims;
-use super::clock_bound::ClockBound;
 use super::lineage::{Lineage, Named};
 use super::reporter::Reporter;
 use super::staging::Staging;
+use crate::clock_bound::ClockBound;
 use crate::transfer::{self, Snapshot, Transfers};
 use crate::{Command, Computed, Scan, StateId, Trace};
 

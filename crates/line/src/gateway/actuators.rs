@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use baton_control::{Readback, State};
 use baton_model::{
-    Action, Cut, Found, GatewayId, Line, LocalTime, Move, ROUNDING, Timing, stands_safe,
+    Action, BootId, Cut, Found, GatewayId, Line, LocalTime, Move, ROUNDING, Stamp, Timing,
+    stands_safe,
 };
 
 use super::dose::{Dose, Ended};
+use super::timekeepers::Testimony;
 
 #[derive(Debug)]
 pub(super) struct Actuators {
@@ -228,6 +230,18 @@ impl Actuators {
         self.doses.push(Dose::new(now, position, action));
     }
 
+    /// Whether any dose wants the copies asked for their time now, under this stamp.
+    pub fn ask_the_time(&mut self, now: LocalTime, stamp: Stamp) -> bool {
+        self.doses.iter_mut().map(|dose| dose.asks_the_time(now, stamp)).max() == Some(true)
+    }
+
+    pub fn hear_the_time(&mut self, now: LocalTime, boot: BootId, said: Testimony) {
+        // What is older than a dose says nothing of the time that it has run.
+        for dose in self.doses.iter_mut().filter(|dose| !said.ours.precedes(dose.action.stamp)) {
+            dose.timekeepers.hear(now, boot, said, &self.timing);
+        }
+    }
+
     pub fn note_moves(&mut self, last_move: impl Fn(usize) -> Option<Move<LocalTime>>) {
         for dose in &mut self.doses {
             let rest = self.each[dose.position].commanded;
@@ -264,7 +278,8 @@ impl Actuators {
     }
 
     pub fn deadline(&self) -> Option<LocalTime> {
-        self.doses.iter().filter_map(Dose::until).chain(self.hold_until).min()
+        let questions = self.doses.iter().map(|dose| dose.timekeepers.ask_at);
+        self.doses.iter().filter_map(Dose::until).chain(questions).chain(self.hold_until).min()
     }
 
     /// Orders the actuators of some doses back, and returns those moves.

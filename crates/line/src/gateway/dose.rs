@@ -5,7 +5,9 @@
 
 use std::time::Duration;
 
-use baton_model::{Action, Cut, LocalTime, Move};
+use baton_model::{Action, Cut, LocalTime, Move, Stamp};
+
+use super::timekeepers::Timekeepers;
 
 /// How much longer or shorter than asked a dose may have run and be `done`. Two requests to a
 /// slow device take as long, and it bounds the error whatever the line's cycle.
@@ -24,6 +26,7 @@ pub(super) struct Dose {
     closed: Option<Move<LocalTime>>,
     /// Whether its device has been out of reach, or was found elsewhere.
     pub is_lost: bool,
+    pub timekeepers: Timekeepers,
 }
 
 /// The gateway has ordered the actuator back.
@@ -44,7 +47,22 @@ pub(super) struct Ended {
 impl Dose {
     pub fn new(now: LocalTime, position: usize, action: Action) -> Self {
         let (opened, ending, closed) = (None, None, None);
-        Self { position, action, accepted_at: now, opened, ending, closed, is_lost: false }
+        let timekeepers = Timekeepers::new(now);
+        Self {
+            position,
+            action,
+            accepted_at: now,
+            opened,
+            ending,
+            closed,
+            is_lost: false,
+            timekeepers,
+        }
+    }
+
+    /// Whether to ask the copies for their time now, under this stamp.
+    pub fn asks_the_time(&mut self, now: LocalTime, stamp: Stamp) -> bool {
+        self.timekeepers.ask(now, stamp, self.closed.is_some())
     }
 
     /// Whether the actuator is still to be held at the action's value.
@@ -55,7 +73,8 @@ impl Dose {
     /// When to order the actuator back, unless that has been done.
     pub fn until(&self) -> Option<LocalTime> {
         let given_up_at = self.accepted_at + self.action.duration.min(OPEN_WITHIN);
-        let until = self.opened.map_or(given_up_at, |it| it.earliest + self.action.duration);
+        let left = self.action.duration.saturating_sub(self.timekeepers.lost);
+        let until = self.opened.map_or(given_up_at, |it| it.earliest + left);
         self.is_held().then_some(until)
     }
 
@@ -96,7 +115,8 @@ impl Dose {
             (Some(opened), None) if self.is_lost => (now - opened.earliest, Some(Cut::DeviceLost)),
             (Some(_), None) => return None,
         };
-        Some(Ended { action: self.action.clone(), ran, cut })
+        let is_final = cut.is_some() || self.timekeepers.have_spoken(now);
+        is_final.then(|| Ended { action: self.action.clone(), ran, cut })
     }
 
     fn judge(
@@ -105,10 +125,13 @@ impl Dose {
         closed: Move<LocalTime>,
         ending: Ending,
     ) -> (Duration, Option<Cut>) {
-        let least = closed.earliest - opened.latest;
-        let most = closed.latest.max(ending.at) - opened.earliest;
+        let lost = self.timekeepers.lost;
+        let least = closed.earliest - opened.latest + lost;
+        let most = closed.latest.max(ending.at) - opened.earliest + lost;
         match ending.cut {
             Some(cut) => (least, Some(cut)),
+            // The clock may have stood still for longer than the copies can prove.
+            None if !lost.is_zero() => (most, Some(Cut::Late)),
             None if least + ON_TIME < self.action.duration => (least, Some(Cut::DeviceLost)),
             None if most > self.action.duration + ON_TIME => (most, Some(Cut::Late)),
             None => (most, None),

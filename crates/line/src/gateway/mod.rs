@@ -9,6 +9,7 @@ mod record;
 mod round_trip;
 mod scan_timer;
 mod states;
+mod timekeepers;
 mod verdicts;
 
 use std::collections::VecDeque;
@@ -34,6 +35,7 @@ use self::record::Rejections;
 use self::round_trip::RoundTrip;
 use self::scan_timer::ScanTimer;
 use self::states::States;
+use self::timekeepers::Testimony;
 use self::verdicts::{Verdicts, ending};
 use crate::transfer::{self, Transfers};
 use crate::{Command, Message, Scan, StateId};
@@ -212,8 +214,13 @@ impl Gateway {
             (NodeId::Copy(copy), Message::Command(command)) => {
                 self.handle_command(now, copy, command)
             }
-            (NodeId::Copy(copy), Message::Pursue(action, epoch)) => {
+            (NodeId::Copy(copy), Message::Pursue(action, epoch, theirs)) => {
+                let ours = action.stamp;
                 self.handle_action(now.local, copy, action, epoch);
+                self.hear_the_time(now.local, Testimony { copy, theirs, ours });
+            }
+            (NodeId::Copy(copy), Message::Time { asked: ours, at: theirs }) => {
+                self.hear_the_time(now.local, Testimony { copy, theirs, ours });
             }
             _ => {}
         }
@@ -408,13 +415,22 @@ impl Gateway {
         }
     }
 
-    /// Logs and tells the verdicts that have been reached.
+    fn hear_the_time(&mut self, now: LocalTime, said: Testimony) {
+        self.actuators.hear_the_time(now, self.gate.report(now).quote.stamp.boot(), said);
+        self.catch_up(now);
+    }
+
+    /// Logs and tells the verdicts that have been reached, and asks for what the rest need.
     fn report_ended_actions(&mut self, now: LocalTime) {
         for Ended { action, ran, cut } in self.actuators.take_ended(now) {
             let (id, outcome) = (action.id.clone(), ending(ran, cut));
             self.effects.push_back(GatewayEffect::Log(Record::ActionEnded { id, ran, cut }));
             self.verdicts.end(now, &action, outcome);
             self.tell_outcome(&action.id, outcome);
+        }
+        let stamp = self.gate.report(now).quote.stamp;
+        if self.actuators.ask_the_time(now, stamp) {
+            self.line.roster().copy_ids().for_each(|it| self.send(it, Message::WantTime(stamp)));
         }
     }
 

@@ -235,15 +235,46 @@ fn doses_run_again_once_the_ids_that_a_reseed_gave_up_would_have_been_forgotten(
 
 #[test]
 fn a_dose_that_runs_on_while_its_gateway_is_frozen_with_its_clock_is_not_done() {
+    let mut story = Story::of(3, Fence);
+    story.begin_dose();
+    let frozen = [Fault::Stall(G1, None), Fault::ClockRate(G1, -100)];
+    let frozen = frozen.map(|fault| story.inject(fault)).concat();
+    story.wait(2_000);
+    story.heal(frozen);
+    story.wait(2_000);
+    let (_, outcome) = story.doses_and_outcome(1);
+    assert_ne!(outcome, Some(Outcome::Done), "three times the dose is called done");
+}
+
+/// G1 and some copies are frozen with their clocks, this far into a dose of a second, and hear nothing.
+fn outcome_of_a_frozen_dose(copies: &[NodeId], after: u64) -> Option<Outcome> {
+    let mut story = Story::of(3, Fence);
+    story.begin_dose();
+    story.wait(after);
+    story.part(&[G1], &[A, B, C, G2]);
+    let freeze = |&node: &NodeId| [Fault::Stall(node, None), Fault::ClockRate(node, -100)];
+    let frozen = copies.iter().chain(&[G1]).flat_map(freeze);
+    let frozen = frozen.flat_map(|fault| story.inject(fault)).collect();
+    story.wait(2_000);
+    story.reconnect();
+    story.heal(frozen);
+    story.wait(3_000);
+    story.doses_and_outcome(1).1
+}
+
+#[test]
+fn one_copys_clock_shows_the_freeze_even_at_the_very_end_of_the_dose() {
+    for (copies, after) in [(&[][..], 10), (&[], 995), (&[A, B], 500)] {
+        let outcome = outcome_of_a_frozen_dose(copies, after);
+        let Some(Outcome::Cut { ran, why: Cut::Late }) = outcome else { panic!("{outcome:?}") };
+        assert!(ran > ms(1_600), "over a fifth less than the freeze: {ran:?}");
+    }
+}
+
+#[test]
+fn a_dose_that_runs_on_while_every_clock_of_its_line_stands_still_is_not_done() {
+    let outcome = outcome_of_a_frozen_dose(&[A, B, C], 500);
     still_fails("a-frozen-gateway-overdoses-unawares", "is called done", || {
-        let mut story = Story::of(3, Fence);
-        story.begin_dose();
-        let frozen = [Fault::Stall(G1, None), Fault::ClockRate(G1, -100)];
-        let frozen = frozen.map(|fault| story.inject(fault)).concat();
-        story.wait(2_000);
-        story.heal(frozen);
-        story.wait(2_000);
-        let (_, outcome) = story.doses_and_outcome(1);
         assert_ne!(outcome, Some(Outcome::Done), "three times the dose is called done");
     });
 }

@@ -1,4 +1,4 @@
-//! How long ago a gateway can have issued a stamp, on our own clock.
+//! How long ago another node can have issued a stamp, on our own clock.
 //!
 //! When a scan arrived says nothing of that: it may have lain in a queue for ten seconds. But a gateway that
 //! shows our epoch, or names our command, stamped that report after we had made them known.
@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use baton_model::{LocalTime, Stamp, Timing};
 
-/// One of a gateway's stamps, and the earliest that it can have been issued.
+/// One of another node's stamps, and the earliest that it can have been issued.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct ClockBound(Option<(Stamp, LocalTime)>);
+pub(crate) struct ClockBound(Option<(Stamp, LocalTime)>);
 
 impl ClockBound {
     /// `stamp` was issued no sooner than `earliest`.
@@ -30,6 +30,11 @@ impl ClockBound {
     /// The longest ago that `stamp` can have been issued, if anything is known of its life.
     pub fn age(&self, now: LocalTime, stamp: Stamp, timing: &Timing) -> Option<Duration> {
         Some(now - self.earliest(stamp, timing)?)
+    }
+
+    /// By how much our clock has fallen behind, if `stamp` has arrived before it can have been issued.
+    pub fn lost(&self, now: LocalTime, stamp: Stamp, timing: &Timing) -> Option<Duration> {
+        Some(self.earliest(stamp, timing)? - now)
     }
 
     fn earliest(&self, stamp: Stamp, timing: &Timing) -> Option<LocalTime> {
