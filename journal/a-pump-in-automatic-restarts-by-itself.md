@@ -14,6 +14,4 @@ loses it, and requires that trip in just that case.
 **Cost.** One more written point for each automatic motor, saved at each switch. An idle pump whose level reaches its threshold while the state is
 lost needs a reset.
 
-**Still open,** as `an-idle-pumps-unsaved-trip-is-lost`. If an idle pump's trip was never saved and its cause has gone, the saved points and the devices
-are just as they would be had it never tripped. So a start must treat both alike, and to trip both would leave every sump unpumped after each blackout.
-Only a gateway that kept trips on its own disk could tell them apart.
+[An idle pump's unsaved trip](an-idle-pumps-trip-is-lost.md) was closed later.

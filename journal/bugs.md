@@ -74,6 +74,7 @@ Those that are still open are in the README's known issues.
 - [An interlock trusts a block on a dead device](an-interlock-trusts-a-block-on-a-dead-device.md)
 - [An interlock waits for its gateway to start](an-interlock-waits-for-its-gateway.md)
 - [A pump in automatic restarts by itself](a-pump-in-automatic-restarts-by-itself.md)
+- [An idle pump's unsaved trip is lost](an-idle-pumps-trip-is-lost.md)
 - [A waiting start outlives its deadline](a-waiting-start-outlives-its-deadline.md)
 - [Going to manual moves the output](going-to-manual-moves-the-output.md)
 - [A reset starts a motor](a-reset-starts-a-motor.md)

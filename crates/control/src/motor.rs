@@ -44,7 +44,7 @@ pub enum Trip {
     LockedOut,
     /// Commands stopped, and the gateway switched it off.
     SafeState,
-    /// It should have been running, and was found off when its gateway or its device came back.
+    /// It was found off when its gateway or its device came back, and should have been running, or may have tripped.
     FoundStopped,
     /// It was switched on, and did not confirm that in time, or ceased to.
     NotRunning,
@@ -165,6 +165,9 @@ impl MotorBlock {
         let is_long_lost = self.lost.has_lasted(scan, upset.is_lost, GRACE_S);
         scan.set(self.is_sound, !upset.is_lost);
         let (interlocks, permissives) = (self.interlocks.check(scan), self.permissives.check(scan));
+        if let Some(cause) = self.trip_before_the_start(scan) {
+            self.latch(scan, Some(cause));
+        }
         if !is_known && upset.is_lost {
             // The gateway tells of the safe state only once.
             let cause = self.is_stopped_by_safe_state(scan).then_some(Trip::SafeState);
@@ -222,6 +225,26 @@ impl MotorBlock {
     pub fn shown(&self, state: &State) -> Shown {
         let value = state.get(self.state).filter(|_| state.get(self.is_sound));
         Shown { point: self.point, value, deadband: 0.0 }
+    }
+
+    pub fn trip_to_log(&self, state: &State) -> Option<(u16, u8)> {
+        let trip = Trip::of(self.trip.point.value(state)).filter(|_| self.auto.is_some())?;
+        Some((self.actuator.0 as u16, trip.value() as u8))
+    }
+
+    /// A trip that was lost with the state, or may have been. One that was saved has left its mark.
+    fn trip_before_the_start(&self, scan: &Scan<'_>) -> Option<Trip> {
+        if !(scan.is_start && scan.is_approximate) || scan.setting(self.trip.mark) != 0.0 {
+            return None;
+        }
+        let Some(trips) = &scan.step.sample.readback.as_ref()?.trips else {
+            let is_idle = scan.setting(self.on?) == 0.0 && scan.output(self.actuator) < 50.0;
+            let is_in_doubt =
+                is_idle && self.command(scan) == Command::Auto && !self.is_ordered(scan);
+            return is_in_doubt.then_some(Trip::FoundStopped);
+        };
+        let (_, value) = trips.iter().find(|&&(at, _)| u32::from(at) == self.actuator.0)?;
+        Trip::of((*value).into())
     }
 
     /// Whether it should be running, and something else has switched it off. `has_stopped` says that

@@ -16,7 +16,7 @@ use crate::pid_loop::LoopBlock;
 use crate::scan::{Millis, ROOM_WORDS, Scan, URGENT_ROOM_WORDS, Upset};
 use crate::state::Cell;
 use crate::station::Station;
-use crate::{AlarmState, Offer, State, Step, Stepped};
+use crate::{AlarmState, Offer, State, Step, Stepped, Trips};
 
 /// After a longer silence than this many cycles, the error seen now says little of the time between.
 const LONGEST_STEP_CYCLES: u32 = 5;
@@ -176,6 +176,12 @@ impl Section {
         let dates = self.orders.iter().map(|&cell| state.get(cell)).enumerate();
         let age = move |(position, at)| (position, Duration::from_millis(now.saturating_sub(at)));
         dates.filter(|&(_, at)| at != 0).map(age)
+    }
+
+    /// The motors with automatic control that are tripped in `state`. Nothing at the device shows that an
+    /// idle one is, and the trip may never be saved, so the gateway logs it.
+    pub fn trips(&self, state: &State) -> Trips {
+        self.motors.iter().filter_map(|block| block.trip_to_log(state)).collect()
     }
 
     /// The written points that it uses.

@@ -33,7 +33,12 @@ pub struct Readback {
     pub outputs: Vec<f32>,
     /// Those that have been in the safe state.
     pub safe: Vec<u16>,
+    /// The [trips](crate::Section::trips) of the last command of an earlier life, if its log is sure of them.
+    pub trips: Option<Trips>,
 }
+
+/// Motors by position, each with the value of its `.TRIP`.
+pub type Trips = Vec<(u16, u8)>;
 
 /// A value from behind another gateway.
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -159,7 +159,11 @@ mod tests {
                 inputs: vec![0.0; gateway.most_inputs()],
                 lost: all(),
                 upsets: u32::MAX,
-                readback: Some(Readback { outputs: vec![0.0; actuators.into()], safe: all() }),
+                readback: Some(Readback {
+                    outputs: vec![0.0; actuators.into()],
+                    safe: all(),
+                    trips: Some(all().into_iter().map(|at| (at, u8::MAX)).collect()),
+                }),
                 is_new: false,
             };
             let size = postcard::to_stdvec(&sample).unwrap().len();

@@ -247,23 +247,49 @@ fn a_pump_whose_start_and_trip_were_never_saved_trips_at_its_first_reading() {
         rig.restart();
         read_for(&mut rig, "T-S1", first_reading, 0.5);
         rig.force("T-S1", 90.0);
+        assert_eq!(soon(&mut rig), (0.0, 0.0, 10.0), "the log has its first cause");
+    }
+}
+
+#[test]
+fn so_does_one_that_was_switched_off_before_any_trip_could_be_logged() {
+    for first_reading in [90.0, f32::NAN] {
+        let mut rig = Rig::unit(PUMP);
+        rig.loses_saves = true;
+        read_for(&mut rig, "T-S1", 90.0, 1.0);
+        rig.find("T-M", 0.0);
+        rig.loses_saves = false;
+        rig.restart();
+        read_for(&mut rig, "T-S1", first_reading, 0.5);
+        rig.force("T-S1", 90.0);
         assert_eq!(soon(&mut rig), (0.0, 0.0, 3.0));
     }
 }
 
 #[test]
 fn a_pump_that_tripped_while_idle_stays_tripped_though_that_was_never_saved() {
-    baton_known::still_fails("an-idle-pumps-unsaved-trip-is-lost", "it started", || {
+    let mut rig = Rig::unit(PUMP);
+    rig.loses_saves = true;
+    read_for(&mut rig, "T-S3", 90.0, 0.1);
+    read_for(&mut rig, "T-S3", 50.0, 1.0);
+    rig.loses_saves = false;
+    rig.restart();
+    rig.run(1.0);
+    read_for(&mut rig, "T-S1", 90.0, 1.0);
+    assert!(rig.output("T-M") == 0.0, "it started");
+}
+
+#[test]
+fn with_its_gateways_log_lost_too_an_idle_pump_trips_and_a_running_one_runs_on() {
+    for (level, expected) in [(50.0, (0.0, 0.0, 3.0)), (90.0, (100.0, 2.0, 0.0))] {
         let mut rig = Rig::unit(PUMP);
-        rig.loses_saves = true;
-        read_for(&mut rig, "T-S3", 90.0, 0.1);
-        read_for(&mut rig, "T-S3", 50.0, 1.0);
-        rig.loses_saves = false;
+        read_for(&mut rig, "T-S1", level, 1.0);
+        rig.lose_logs();
         rig.restart();
         rig.run(1.0);
-        read_for(&mut rig, "T-S1", 90.0, 1.0);
-        assert!(rig.output("T-M") == 0.0, "it started");
-    });
+        rig.force("T-S1", 90.0);
+        assert_eq!(soon(&mut rig), expected);
+    }
 }
 
 #[test]

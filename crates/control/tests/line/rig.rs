@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_control::panel::Panel;
-use baton_control::{Aged, Journal, Readback, Sample, Section, Settings, State, Step, Stepped};
+use baton_control::{
+    Aged, Journal, Readback, Sample, Section, Settings, State, Step, Stepped, Trips,
+};
 use baton_model::{
     BootId, CopyId, Epoch, GatewayId, Io, Issued, Line, LocalTime, Mode, PointId, PointKind, Rank,
     Reply, Serial, Setting, Stamp, Update,
@@ -50,6 +52,8 @@ struct Gateway {
     /// Whether it has yet to report where its outputs stand, and that they are in the safe state.
     is_upset: bool,
     is_safe: bool,
+    /// What its log shows.
+    trips: Option<Trips>,
 }
 
 impl Rig {
@@ -95,7 +99,15 @@ impl Rig {
         let ids = line.roster().gateway_ids();
         let gateway = |id: GatewayId| {
             let process = Simulator::new(&line, id, id.0.into());
-            Gateway { process, life: 0, born: 0, upsets: 0, is_upset: true, is_safe: false }
+            Gateway {
+                process,
+                life: 0,
+                born: 0,
+                upsets: 0,
+                is_upset: true,
+                is_safe: false,
+                trips: Some(Vec::new()),
+            }
         };
         let mut rig = Self {
             loses_saves: false,
@@ -298,6 +310,10 @@ impl Rig {
         }
     }
 
+    pub fn lose_logs(&mut self) {
+        self.gateways.iter_mut().for_each(|gateway| gateway.trips = None);
+    }
+
     pub fn state(&mut self, gateway: usize) -> &mut State {
         &mut self.last[gateway].state
     }
@@ -330,7 +346,8 @@ impl Rig {
         let section = &self.sections[at];
         let next = section.step(&self.last[at].state, &step);
         self.patch_bytes[at] = next.state.since(&self.last[at].state).bytes();
-        let Gateway { process, is_upset, is_safe, .. } = &mut self.gateways[at];
+        let Gateway { process, is_upset, is_safe, trips, .. } = &mut self.gateways[at];
+        *trips = Some(section.trips(&next.state));
         process.write(&next.state.outputs(section.actuators()));
         (*is_upset, *is_safe) = (false, false);
         let shown = section.shown(&next.state).into_iter();
@@ -359,6 +376,7 @@ impl Rig {
         let readback = Readback {
             outputs: gateway.process.outputs().to_vec(),
             safe: positions().filter(|_| gateway.is_safe).map(|(_, at)| at).collect(),
+            trips: gateway.trips.clone(),
         };
         let remote =
             |(point, _)| Some(Aged { value: Some(self.value(point) as f32), age: self.remote_age });

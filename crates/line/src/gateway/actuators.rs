@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use baton_control::{Readback, State};
+use baton_control::{Readback, State, Trips};
 use baton_model::{
     Action, BootId, Cut, Found, GatewayId, Line, LocalTime, Move, ROUNDING, Stamp, Timing,
     stands_safe,
@@ -28,6 +28,8 @@ pub(super) struct Actuators {
     hold_until: Option<LocalTime>,
     /// How often something other than control has placed an actuator, the start included.
     upsets: u32,
+    /// What the log shows of earlier lives, until this one has been commanded.
+    pub trips: Option<Trips>,
 }
 
 #[derive(Debug)]
@@ -78,6 +80,7 @@ impl Actuators {
             doses: Vec::new(),
             hold_until: Some(now + line.timing.hold),
             upsets: 1,
+            trips: None,
         }
     }
 
@@ -120,6 +123,7 @@ impl Actuators {
         self.each.iter().any(|it| it.is_upset || it.was_safe).then(|| Readback {
             outputs: self.each.iter().map(output).collect(),
             safe: self.positions(|actuator| actuator.was_safe),
+            trips: self.trips.clone(),
         })
     }
 
@@ -143,7 +147,7 @@ impl Actuators {
         let is_forced = |dose: &Dose| forced.contains(&(dose.position as u16));
         let moves = self.end(now, Some(Cut::Interlock), is_forced);
         (self.interlocked, self.forced) = (interlocked, forced.into());
-        self.controlled_from = Some(read_at);
+        (self.controlled_from, self.trips) = (Some(read_at), None);
         self.hold_until = Some(now + self.timing.hold);
         moves
     }

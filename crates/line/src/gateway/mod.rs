@@ -16,7 +16,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_control::{Sample, Section};
+use baton_control::{Sample, Section, Trips};
 use baton_lease::{self as lease, Admission, Audience, Gate, Notary, Quote, Rejection, Report};
 use baton_model::{
     Action, ActionId, BootId, CopyId, Cut, Epoch, Finding, GatewayId, Line, LocalTime, Move,
@@ -130,6 +130,11 @@ impl Gateway {
     pub fn handle_logged(&mut self, epoch: Epoch) {
         self.gate.handle_logged(epoch);
         self.is_blank = false;
+    }
+
+    /// The log is sure that these were the trips of the last command that was obeyed.
+    pub fn handle_logged_trips(&mut self, trips: Trips) {
+        self.actuators.trips = Some(trips);
     }
 
     /// The log of earlier lives shows these actions.
@@ -347,9 +352,10 @@ impl Gateway {
         for (position, age) in self.section.order_ages(&state) {
             self.actuators.date_order(position, now - input_age - age);
         }
+        let trips = self.section.trips(&state);
         self.states.commit(id, state, computed.base);
         let values = self.actuators.outputs();
-        self.log_and_move(Record::Cycle { epoch, cycle, input_age, values, is_approximate });
+        self.log_and_move(Record::Cycle { epoch, cycle, input_age, values, trips, is_approximate });
         self.retreat(now, moves);
     }
 

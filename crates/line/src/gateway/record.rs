@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use baton_control::Trips;
 use baton_lease::{Closure, Rejection};
 use baton_model::{Action, ActionId, CopyId, Cut, Epoch, LocalTime};
 
@@ -12,7 +13,14 @@ use baton_model::{Action, ActionId, CopyId, Cut, Epoch, LocalTime};
 pub enum Record {
     /// An accepted command that was computed from a scan, with the outputs that it led to.
     /// It `is_approximate` if control began again with it, having lost its memory.
-    Cycle { epoch: Epoch, cycle: u64, input_age: Duration, values: Vec<f32>, is_approximate: bool },
+    Cycle {
+        epoch: Epoch,
+        cycle: u64,
+        input_age: Duration,
+        values: Vec<f32>,
+        trips: Trips,
+        is_approximate: bool,
+    },
     /// An accepted command that only kept the outputs where they were. It ends no gap.
     Hold { epoch: Epoch, cycle: u64, input_age: Duration, values: Vec<f32> },
     /// An accepted one-shot action.

@@ -83,6 +83,9 @@ impl DriveThread {
         if let Some(epoch) = log::last_epoch_obeyed(&self.log_dir, &self.node.line) {
             gateway.handle_logged(epoch);
         }
+        if let Some(trips) = log::last_trips(&self.log_dir, &self.node.line, self.me) {
+            gateway.handle_logged_trips(trips);
+        }
         gateway.handle_logged_actions(now, actions);
         gateway.handle_uncommanded(uncommanded);
         Ok(Life { gateway, log })

@@ -1,5 +1,6 @@
 //! A gateway's log: one JSON object a line, handed to the kernel before the actuators move.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -8,6 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Context;
+use baton_control::Trips;
 use baton_line::{LoggedActions, RecentActions, Record};
 use baton_model::{BootId, Cut, Epoch, GatewayId, Identity, Line, Owner};
 use baton_os::clock::{self, host_time};
@@ -60,7 +62,7 @@ impl Log {
             self.file = LogFile::begin(&self.dir, t, start)?;
         }
         self.recent.note_record(t, record);
-        self.file.append(t, Entry::of(record, &self.line))?;
+        self.file.append(t, Entry::of(record, &self.line, self.me))?;
         // After a blackout and a reseed, only these records keep an action from running again.
         if matches!(
             record,
@@ -102,6 +104,23 @@ pub fn last_epoch_obeyed(dir: &Path, line: &Line) -> Option<Epoch> {
         (matches!(&*kind, "cycle" | "hold") && line.roster().could_draw(epoch)).then_some(epoch)
     };
     log_files::read_backward(dir).find_map(|file| file.rsplit(|&b| b == b'\n').find_map(obeyed))
+}
+
+/// The trips of the last cycle that was obeyed, unless the log may have lost that.
+pub fn last_trips(dir: &Path, line: &Line, me: GatewayId) -> Option<Trips> {
+    #[derive(Deserialize)]
+    struct Logged {
+        kind: String,
+        #[serde(default)]
+        tripped: BTreeMap<String, u8>,
+    }
+    let cycle = |text: &[u8]| {
+        serde_json::from_slice::<Logged>(text).ok().filter(|logged| logged.kind == "cycle")
+    };
+    let mut files = log_files::read_marked(dir).take_while(|(_, is_whole)| *is_whole);
+    let last = files.find_map(|(file, _)| file.rsplit(|&b| b == b'\n').find_map(cycle))?;
+    let actuators = (0..).zip(line.actuators_of(me));
+    Some(actuators.filter_map(|(at, it)| Some((at, *last.tripped.get(&it.name)?))).collect())
 }
 
 struct LogFile {
@@ -201,6 +220,8 @@ enum Entry<'a> {
         approximate: bool,
         input_age_ms: f64,
         values: &'a [f32],
+        #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+        tripped: BTreeMap<&'a str, u8>,
     },
     Hold {
         epoch: Epoch,
@@ -260,11 +281,19 @@ impl<'a> Entry<'a> {
         }
     }
 
-    fn of(record: &'a Record, line: &'a Line) -> Self {
+    fn of(record: &'a Record, line: &'a Line, me: GatewayId) -> Self {
+        let name_at = |at: u16| &*line.actuators_of(me)[usize::from(at)].name;
         let owner = |epoch: Epoch| line.name_of(epoch.owner());
         let ms = |age: Duration| age.as_micros() as f64 / 1e3;
         match *record {
-            Record::Cycle { epoch, cycle, input_age, ref values, is_approximate: approximate } => {
+            Record::Cycle {
+                epoch,
+                cycle,
+                input_age,
+                ref values,
+                ref trips,
+                is_approximate: approximate,
+            } => {
                 let (holder, input_age_ms) = (owner(epoch), ms(input_age));
                 Self::Cycle {
                     epoch,
@@ -274,6 +303,7 @@ impl<'a> Entry<'a> {
                     approximate,
                     input_age_ms,
                     values,
+                    tripped: trips.iter().map(|&(at, trip)| (name_at(at), trip)).collect(),
                 }
             }
             Record::Hold { epoch, cycle, input_age, ref values } => Self::Hold {
@@ -348,6 +378,7 @@ mod tests {
                 cycle: 1,
                 input_age: Duration::ZERO,
                 values: vec![],
+                trips: vec![],
                 is_approximate: false,
             };
             log.write(host_time(), &cycle).unwrap();
@@ -358,6 +389,38 @@ mod tests {
         log.file.file.write_all(br#"{"kind":"cycle","epoch":3"#).unwrap();
         start(2).unwrap();
         assert_eq!(last_epoch_obeyed(dir.path(), &line), Some(Epoch(17)));
+    }
+
+    #[test]
+    fn the_last_cycles_trips_are_found_behind_an_idle_life_but_not_in_a_copy_of_its_file() {
+        let (dir, line) = (tempfile::tempdir().unwrap(), Arc::new(baton_model::example(3)));
+        let start = || {
+            Log::start(
+                dir.path().into(),
+                line.clone(),
+                GatewayId(0),
+                BootId(1),
+                &Default::default(),
+            )
+        };
+        let (mut log, input_age) = (start().unwrap(), Duration::ZERO);
+        let file = dir.path().read_dir().unwrap().next().unwrap().unwrap().path();
+        for trips in [vec![(0, 2)], vec![(1, 6)]] {
+            let cycle = Record::Cycle {
+                epoch: Epoch(9),
+                cycle: 1,
+                input_age,
+                values: vec![],
+                trips,
+                is_approximate: false,
+            };
+            log.write(host_time(), &cycle).unwrap();
+        }
+        start().unwrap();
+        assert_eq!(last_trips(dir.path(), &line, GatewayId(0)), Some(vec![(1, 6)]));
+        std::fs::copy(&file, dir.path().join("image")).unwrap();
+        std::fs::rename(dir.path().join("image"), &file).unwrap();
+        assert_eq!(last_trips(dir.path(), &line, GatewayId(0)), None);
     }
 
     #[test]
@@ -389,8 +452,14 @@ mod tests {
         let (syncs, requests) = sync_channel(1);
         log.file.syncs = syncs;
         let (epoch, input_age, id) = (Epoch(9), Duration::ZERO, ActionId("dose".into()));
-        let cycle =
-            Record::Cycle { epoch, cycle: 1, input_age, values: vec![], is_approximate: false };
+        let cycle = Record::Cycle {
+            epoch,
+            cycle: 1,
+            input_age,
+            values: vec![],
+            trips: vec![],
+            is_approximate: false,
+        };
         let (actuator, stamp) = (ActuatorId(1), Stamp::new(BootId(1), LocalTime::default()));
         let action = Action { id: id.clone(), actuator, value: 80.0, duration: input_age, stamp };
         let records = [cycle, Record::Action { epoch, action }, Record::ActionRefused { id }];
@@ -414,8 +483,14 @@ mod tests {
             )
         };
         let (input_age, values) = (Duration::from_micros(1500), vec![0.1, 100.0]);
-        let cycle =
-            Record::Cycle { epoch: Epoch(9), cycle: 4, input_age, values, is_approximate: false };
+        let cycle = Record::Cycle {
+            epoch: Epoch(9),
+            cycle: 4,
+            input_age,
+            values,
+            trips: vec![],
+            is_approximate: false,
+        };
         let mut log = start(1).unwrap();
         let later = host_time() + ROTATE_AFTER;
         log.write(later, &cycle).unwrap();

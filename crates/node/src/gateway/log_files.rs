@@ -11,6 +11,7 @@ use baton_os::clock;
 use flate2::Compression;
 use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
+use serde::Deserialize;
 
 const PLAIN: &str = "jsonl";
 const COMPRESSED: &str = "gz";
@@ -65,11 +66,7 @@ pub fn tidy(dir: &Path, keep_bytes: u64) -> io::Result<()> {
 
 /// What each file holds, newest first. One that cannot be read gives as much as could be.
 pub fn read_backward(dir: &Path) -> impl Iterator<Item = Vec<u8>> + use<> {
-    list(dir).unwrap_or_default().into_iter().rev().map(|(_, path)| {
-        let mut text = Vec::new();
-        _ = open(&path).and_then(|mut file| file.read_to_end(&mut text));
-        text
-    })
+    list(dir).unwrap_or_default().into_iter().rev().map(|(_, path)| read(&path))
 }
 
 /// Tells this very file, in this life of the machine, from a copy of it and from what a power cut
@@ -84,11 +81,28 @@ pub fn mark_of(file: &File) -> Option<String> {
     Some(format!("{}-{}-{}", host.trim(), metadata.ino(), born.unwrap_or_default().as_nanos()))
 }
 
-/// The [mark](mark_of) of the last file that anything was written to.
-pub fn last_mark(dir: &Path) -> Option<String> {
-    let mut files = list(dir).ok()?.into_iter().rev().map(|(_, path)| File::open(path).ok());
-    let is_empty = |file: &File| file.metadata().is_ok_and(|metadata| metadata.len() == 0);
-    mark_of(&files.find(|file| !file.as_ref().is_some_and(is_empty))??)
+/// What each file holds that is not empty, newest first, and whether it still has the [mark](mark_of)
+/// that its first record gives it.
+pub fn read_marked(dir: &Path) -> impl Iterator<Item = (Vec<u8>, bool)> + use<> {
+    #[derive(Deserialize)]
+    struct Start {
+        file: String,
+    }
+    let is_whole = |path: &Path, text: &[u8]| {
+        let start: Start = serde_json::from_slice(text.split(|&b| b == b'\n').next()?).ok()?;
+        Some(start.file == mark_of(&File::open(path).ok()?)?)
+    };
+    list(dir).unwrap_or_default().into_iter().rev().filter_map(move |(_, path)| {
+        let text = read(&path);
+        let is_whole = is_whole(&path, &text) == Some(true);
+        (!text.is_empty()).then_some((text, is_whole))
+    })
+}
+
+fn read(path: &Path) -> Vec<u8> {
+    let mut text = Vec::new();
+    _ = open(path).and_then(|mut file| file.read_to_end(&mut text));
+    text
 }
 
 /// Opens a file that may have been compressed since it was listed, as happens just after a start.

@@ -76,8 +76,12 @@ impl Summary {
 
 /// The actions of the last file that was begun.
 pub fn read(dir: &Path) -> Option<LoggedActions> {
-    let last_mark = log_files::last_mark(dir);
-    log_files::read_backward(dir).find_map(|file| of_file(&file, last_mark.as_deref()))
+    let mut has_gap = false;
+    let actions = log_files::read_marked(dir).find_map(|(file, is_whole)| {
+        has_gap |= !is_whole;
+        of_file(&file)
+    })?;
+    Some(if has_gap { actions.with_gap() } else { actions })
 }
 
 /// As much of any record as matters here.
@@ -108,11 +112,9 @@ impl Logged {
     }
 }
 
-fn of_file(file: &[u8], last_mark: Option<&str>) -> Option<LoggedActions> {
+fn of_file(file: &[u8]) -> Option<LoggedActions> {
     let lines = file.split(|&byte| byte == b'\n');
-    let summary: Summary = serde_json::from_slice(lines.clone().next()?).ok()?;
-    let is_whole = last_mark.is_some() && summary.file.as_deref() == last_mark;
-    let earlier = summary.actions()?;
+    let earlier = serde_json::from_slice::<Summary>(lines.clone().next()?).ok()?.actions()?;
     let mut records = lines.filter_map(|text| serde_json::from_slice::<Logged>(text).ok());
     let start = records.next()?;
     let mut t = Duration::from_nanos(start.t);
@@ -125,7 +127,7 @@ fn of_file(file: &[u8], last_mark: Option<&str>) -> Option<LoggedActions> {
             recent.note_gap(t);
         }
     }
-    Some(if is_whole { recent.list(t) } else { recent.list(t).with_gap() })
+    Some(recent.list(t))
 }
 
 fn parse_boot(text: &str) -> Option<BootId> {
