@@ -102,6 +102,7 @@ Those that are still open are in the README's known issues.
 - [A dose starts on an interlock that is out of date](dose-on-a-stale-interlock.md)
 - [An old Modbus reading is used as good](old-modbus-reading-used-as-good.md)
 - [A reading from another gateway grows old on its way to the valve](remote-reading-grows-old-on-its-way.md)
+- [A blink of a remote interlock refuses a dose](a-blink-refuses-a-dose.md)
 - [A watchdog that stops a barely turning pump goes unnoticed](watchdog-is-missed-at-a-small-output.md)
 - [The simulated plant obeys a command whose lease has run out](simulated-plant-obeys-after-its-lease.md)
 

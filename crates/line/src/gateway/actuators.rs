@@ -36,6 +36,8 @@ pub(super) struct Actuators {
 struct Actuator {
     takes_actions: bool,
     has_interlocks: bool,
+    /// Whether any is not a sensor of this gateway's. A slow network puts those in doubt for a few cycles at a time.
+    has_distant_interlocks: bool,
     /// Where its device's watchdog would put it.
     safe: Option<f32>,
     /// Where it stands, apart from any action, and when a command last changed that, or the order
@@ -56,11 +58,13 @@ struct Actuator {
 impl Actuators {
     /// Takes the outputs as found, except that a dose cut off by a crash must not run on.
     pub fn new(line: &Line, gateway: GatewayId, found: &[f32], now: LocalTime) -> Self {
-        let configs = line.actuators_of(gateway);
+        let (configs, inputs) =
+            (line.actuators_of(gateway), &line.gateways[gateway.index()].inputs);
         assert_eq!(found.len(), configs.len(), "the I/O has other actuators than the line");
         let each = configs.iter().zip(found).map(|(config, &found)| Actuator {
             takes_actions: config.actions,
             has_interlocks: !config.interlocks.is_empty(),
+            has_distant_interlocks: config.interlocks.iter().any(|it| !inputs.contains(&it.point)),
             safe: config.safe,
             commanded: config.fallback().filter(|_| config.actions).unwrap_or(found),
             commanded_at: now,
@@ -222,12 +226,14 @@ impl Actuators {
     pub fn is_free(&self, now: LocalTime, position: usize) -> Option<bool> {
         let actuator = &self.each[position];
         let is_old = now - self.controlled_from? > self.timing.max_input_age;
-        let is_in_doubt =
-            self.interlocked.contains(&(position as u16)) || is_old && actuator.has_interlocks;
-        let is_forced = self.forced.contains(&(position as u16));
+        let is_interlocked = self.interlocked.contains(&(position as u16));
+        let may_clear =
+            actuator.has_distant_interlocks && !self.forced.contains(&(position as u16));
         let is_busy = self.doses.iter().any(|dose| dose.position == position);
-        let is_free = !is_forced && !is_busy && !actuator.is_lost;
-        (!(is_free && is_in_doubt)).then_some(is_free)
+        if is_interlocked && !may_clear || is_busy || actuator.is_lost {
+            return Some(false);
+        }
+        (!(is_interlocked || is_old && actuator.has_interlocks)).then_some(true)
     }
 
     pub fn start_action(&mut self, now: LocalTime, position: usize, action: Action) {

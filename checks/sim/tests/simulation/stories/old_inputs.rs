@@ -87,6 +87,19 @@ fn a_dose_waits_for_an_interlock_in_doubt_and_is_refused_only_if_that_lasts() {
 }
 
 #[test]
+fn nearly_every_dose_with_a_remote_interlock_runs_on_saturated_links() {
+    let mut story = Story::driven(Setup { amendments: REMOTE_INTERLOCK, ..Setup::default() });
+    story.inject(Fault::Network(Conditions::SATURATED));
+    for number in 0..100 {
+        story.world.dose_for(copy(A), gateway(G1), number, ms(100));
+        story.wait(6_000);
+    }
+    let runs = story.times(Path::ActionRun);
+    println!("RUNS {runs}");
+    assert!(runs >= 90, "{runs}");
+}
+
+#[test]
 fn an_interlock_acts_at_once_while_the_gateway_that_reads_it_is_starting() {
     let mut story = Story::driven(Setup { amendments: REMOTE_INTERLOCK, ..Setup::default() });
     story.world.dose_for(copy(A), gateway(G1), 1, ms(10_000));
