@@ -94,6 +94,7 @@ Those that are still open are in the README's known issues.
 - [A pause in the commands lengthens the life of a lost start](a-pause-lengthens-a-lost-start.md)
 - [A dose runs on while one input request goes unanswered](dose-runs-on-behind-one-dead-read.md)
 - [A gateway that keeps crashing keeps its outputs where they were](crash-loop-feeds-the-watchdog.md)
+- [A restart puts off the safe state](a-restart-puts-off-the-safe-state.md)
 - [Commands are accepted but never reach the device](accepted-commands-never-leave.md)
 - [Machinery restarts when a full log disk has room again](machinery-restarts-after-a-full-log.md)
 - [A latched heater and a pump start again when a gateway's log disk has room](a-heater-restarts-after-a-full-log.md)

@@ -58,9 +58,10 @@ impl Judge {
                 },
             },
             Record::Rejected { count, .. } => LogEvent::Rejected { count },
-            Record::ActionRefused { .. } | Record::ActionExpired { .. } | Record::LogGap => {
-                LogEvent::Other
-            }
+            Record::ActionRefused { .. }
+            | Record::ActionExpired { .. }
+            | Record::LogGap
+            | Record::Uncommanded => LogEvent::Other,
             Record::SafeState => LogEvent::SafeState,
         };
         self.records.push_log(self.line.name_of(gateway), LogRecord { t, event });

@@ -89,7 +89,8 @@ impl Path {
             | Record::ActionEnded { .. }
             | Record::ActionRefused { .. }
             | Record::ActionExpired { .. }
-            | Record::LogGap => return None,
+            | Record::LogGap
+            | Record::Uncommanded => return None,
         })
     }
 

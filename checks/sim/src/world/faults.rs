@@ -82,7 +82,7 @@ impl World {
     pub fn lose_log(&mut self, gateway: GatewayId) {
         let at = self.position(gateway);
         let host = &mut self.hosts[at];
-        (host.logged, host.action_log, host.safe_at) = Default::default();
+        (host.logged, host.action_log, host.safe_at, host.commanded) = Default::default();
     }
 
     /// The ceiling or fence that is on a node's disk.

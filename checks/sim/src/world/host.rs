@@ -31,6 +31,8 @@ pub(super) struct Host {
     pub action_log: ActionLog,
     /// By a gateway's log: when the safe state is due, if a life has begun or it has come since the last command.
     pub safe_at: Option<Time>,
+    /// By the same: when the last command came, and for how long that life then waited for another.
+    pub commanded: (Time, Duration),
     pub faults: HostFaults,
     pub process: Option<Process>,
     pub spins: [u32; 2],
@@ -76,6 +78,7 @@ impl Host {
             logged: None,
             action_log: ActionLog::default(),
             safe_at: None,
+            commanded: Default::default(),
             faults: HostFaults::default(),
             process: None,
             spins: [0; 2],
@@ -104,7 +107,9 @@ impl Host {
                 self.logged.into_iter().for_each(|epoch| gateway.handle_logged(epoch));
                 let actions = self.action_log.begin_life(t, boot, epoch == Some(Epoch::NONE));
                 gateway.handle_logged_actions(now, actions);
-                let safe_at = *self.safe_at.get_or_insert(t + line.timing.hold);
+                let safe_at = *self
+                    .safe_at
+                    .get_or_insert(t + line.timing.hold.saturating_sub(self.commanded.1));
                 gateway.handle_uncommanded(line.timing.hold - (safe_at.max(t) - t));
                 let mut publisher = Publisher::new(line.clone(), me, boot);
                 publisher.handle_recovered(&self.disk.positions, epoch == Some(Epoch::NONE));
@@ -124,7 +129,8 @@ impl Host {
     pub fn note_logged(&mut self, t: Time, record: &Record) {
         self.action_log.note(t, record);
         match record {
-            Record::Cycle { .. } => self.safe_at = None,
+            Record::Cycle { .. } => (self.safe_at, self.commanded) = (None, (t, Duration::ZERO)),
+            Record::Uncommanded => self.commanded.1 = t - self.commanded.0,
             Record::SafeState => self.safe_at = Some(t),
             _ => {}
         }

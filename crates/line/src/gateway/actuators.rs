@@ -12,6 +12,9 @@ use baton_model::{
 use super::dose::{Dose, Ended};
 use super::timekeepers::Testimony;
 
+/// A restart puts the safe state off by up to this much. It is longer than an ordinary takeover, which so logs nothing.
+const NOTE_WAIT_EVERY: Duration = Duration::from_millis(300);
+
 #[derive(Debug)]
 pub(super) struct Actuators {
     /// By position.
@@ -26,6 +29,8 @@ pub(super) struct Actuators {
     doses: Vec<Dose>,
     /// When the safe state comes, unless a command does first.
     hold_until: Option<LocalTime>,
+    /// The last command, or the last time since that the want of one was logged.
+    wait_noted_at: Option<LocalTime>,
     /// How often something other than control has placed an actuator, the start included.
     upsets: u32,
     /// What the log shows of earlier lives, until this one has been commanded.
@@ -83,6 +88,7 @@ impl Actuators {
             controlled_from: None,
             doses: Vec::new(),
             hold_until: Some(now + line.timing.hold),
+            wait_noted_at: None,
             upsets: 1,
             trips: None,
         }
@@ -152,7 +158,7 @@ impl Actuators {
         let moves = self.end(now, Some(Cut::Interlock), is_forced);
         (self.interlocked, self.forced) = (interlocked, forced.into());
         (self.controlled_from, self.trips) = (Some(read_at), None);
-        self.hold_until = Some(now + self.timing.hold);
+        (self.hold_until, self.wait_noted_at) = (Some(now + self.timing.hold), Some(now));
         moves
     }
 
@@ -272,6 +278,16 @@ impl Actuators {
     pub fn take_ended(&mut self, now: LocalTime) -> Vec<Ended> {
         let over = self.doses.extract_if(.., |dose| dose.verdict(now).is_some());
         over.filter_map(|dose| dose.verdict(now)).collect()
+    }
+
+    /// Whether it is time to log that the hold is being used up.
+    pub fn notes_the_wait(&mut self, now: LocalTime) -> bool {
+        let is_due = self.hold_until.is_some()
+            && self.wait_noted_at.is_some_and(|at| now - at >= NOTE_WAIT_EVERY);
+        if is_due {
+            self.wait_noted_at = Some(now);
+        }
+        is_due
     }
 
     /// Returns the moves to the safe state, if its time has just come.

@@ -450,6 +450,9 @@ impl Gateway {
             self.effects.push_back(GatewayEffect::Log(Record::SafeState));
             self.retreat(now, moves);
         }
+        if self.actuators.notes_the_wait(now) {
+            self.effects.push_back(GatewayEffect::Log(Record::Uncommanded));
+        }
         self.effects.extend(self.rejections.sums(now).map(GatewayEffect::Log));
     }
 

@@ -37,6 +37,8 @@ pub enum Record {
     WindowClosed { epoch: Epoch, why: Closure },
     /// Commands that were not obeyed.
     Rejected { epoch: Epoch, holder: CopyId, why: Rejection, count: u64 },
+    /// Commands have stopped, and the outputs are being held. A later life must know for how long they were.
+    Uncommanded,
     /// Commands have stopped for so long that the outputs go to their safe state.
     SafeState,
 }

@@ -265,6 +265,7 @@ enum Entry<'a> {
         why: &'a str,
         count: u64,
     },
+    Uncommanded,
     SafeState,
 }
 
@@ -338,6 +339,7 @@ impl<'a> Entry<'a> {
                 Self::Rejected { epoch, holder: line.name_of(holder), why: why.into(), count }
             }
             Record::LogGap => Self::LogGap,
+            Record::Uncommanded => Self::Uncommanded,
             Record::SafeState => Self::SafeState,
         }
     }

@@ -15,15 +15,20 @@ struct Logged {
     kind: String,
 }
 
-/// How long ago a life began that has been followed by no computed command, or `hold` if the
-/// outputs have gone to their safe state since the last. After an ordinary stop it is zero.
+/// For how long a life went on after the last computed command, and how long ago the next began.
+/// It is `hold` if the outputs have gone to their safe state since, and zero after an ordinary stop.
 pub fn uncommanded_for(dir: &Path, hold: Duration) -> Duration {
     let mut span = Duration::ZERO;
     for file in log_files::read_backward(dir) {
+        let mut last_wait = None;
         let lines = file.rsplit(|&byte| byte == b'\n');
         for record in lines.filter_map(|text| serde_json::from_slice::<Logged>(text).ok()) {
             match &*record.kind {
-                "cycle" => return span,
+                "cycle" => {
+                    let waited = last_wait.map_or(0, |t: u64| t.saturating_sub(record.t));
+                    return hold.min(span + Duration::from_nanos(waited));
+                }
+                "uncommanded" => last_wait = last_wait.or(Some(record.t)),
                 "safe_state" => span = hold,
                 "start" => span = span.max(record.age()),
                 _ => {}
@@ -75,5 +80,18 @@ mod tests {
         assert_eq!(after(&[driven]), 0);
         assert_eq!(after(&[driven, (&["start", "hold"], 40), (&["start"], 20)]), 40);
         assert_eq!(after(&[(&["start", "cycle", "safe_state", "hold"], 0)]), 60);
+    }
+
+    #[test]
+    fn so_does_the_life_that_obeyed_the_last() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut file = log_files::create_next(dir.path()).unwrap();
+        for (minute, kind) in
+            [(1, "uncommanded"), (2, "cycle"), (3, "uncommanded"), (7, "uncommanded")]
+        {
+            let t = (MINUTE * minute).as_nanos();
+            writeln!(file, r#"{{"t":{t},"wall":"","kind":"{kind}"}}"#).unwrap();
+        }
+        assert_eq!(uncommanded_for(dir.path(), HOLD), MINUTE * 5);
     }
 }
