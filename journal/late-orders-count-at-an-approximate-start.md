@@ -15,3 +15,7 @@ state goes back to that. Its first value claims nothing, so an upgrade keeps eve
 
 **Cost.** A fifth written point for each alarm, so a flood is worked off at 280 alarms a second, not 350. An acknowledgement or a shelf that is carried
 out just as the state is lost may be taken back.
+
+**Still open,** as `an-acknowledgement-can-be-taken-back`. Take two runs in which an acknowledgement is saved and every node then loses its memory. In one, control had carried it out. In the other the alarm
+had cleared and been raised again, so control had refused it. If neither reply was saved, and the gateway's log has lost its end, every disk is the same. To keep it in both hides an alarm that nobody has seen, so both ask again.
+Control cannot wait for its reply to be saved, since it never waits for a disk. To log each alarm's state at the gateway, [as is done for trips](an-idle-pumps-trip-is-lost.md), would close the cases without a power cut. That was not built.

@@ -251,6 +251,21 @@ fn so_is_an_acknowledgement_or_another_length_for_a_shelf_but_none_that_it_carri
 }
 
 #[test]
+fn an_acknowledgement_that_was_carried_out_stands_though_control_could_not_save_that() {
+    let mut rig = Rig::new();
+    after(&mut rig, 2.0, 510.0);
+    rig.loses_saves = true;
+    rig.set("R01-PAH204.ACKED", 1.0);
+    rig.run(0.1);
+    rig.loses_saves = false;
+    rig.restart();
+    after(&mut rig, 1.0, 510.0);
+    baton_known::still_fails("an-acknowledgement-can-be-taken-back", "it was taken back", || {
+        assert!(rig.get("R01-PAH204.ACKED") == 1.0, "it was taken back");
+    });
+}
+
+#[test]
 fn an_earlier_release_keeps_its_acknowledgements_and_shelves() {
     const ALARM: &str = "alarms = [{ name = 'A', when = 'S1 > 40', text = 'High' }]";
     for (point, state) in [("T-A.ACKED", Acknowledged), ("T-A.SHELVE", Shelved)] {
