@@ -18,3 +18,6 @@ And a loop's output seldom stands still, so it would have closed little.
 **Still open,** as `a-write-can-undo-a-watchdog`, for modulating outputs. Take two runs in which a valve goes from 40% to 50%. In one the watchdog trips just ahead of the write.
 Every answer that the gateway gets, before and after, is the same in both, and Modbus has no write that depends on what it replaces. To look again only moves the instant, and to refuse is never to move a valve.
 Only the device can close this, by latching its trip.
+
+The same fix narrows `a-late-write-moves-machinery-again`: of all the writes during a dose or a motor's run, only the first now says "on" (`a_write_that_was_given_up_does_not_open_a_doses_valve_a_second_time`).
+If that one is held up and lands later, nothing that the gateway sends can call it back. Not to repeat it would lose a dose or a start at every lost request, and it would still land when nobody wants it.

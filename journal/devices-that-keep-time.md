@@ -5,7 +5,7 @@
 **Fix.** Devices now look at their timers every 10 ms, once they are given a watchdog or a write is delayed, and [a judge watches what they do](../docs/simulator.md#devices).
 The hazards `Watchdogs` and `LateWrites` strike only when they are named, so every recorded seed and story keeps its draws.
 
-They showed two bugs:
+They showed two bugs, of which [the first](a-restart-puts-off-the-safe-state.md) has since been fixed, and [the second](a-write-undoes-a-watchdog.md) narrowed:
 
 - **A restart put off the safe state**, in 2 of the first 300 seeds. A gateway counts its hold from its first start after the last command, and forgets how long its last life had waited.
 - **A late write opens a dose's valve again.** Each command writes every output, so any of a dose's commands can be the one that is held up. The guide admitted that, but no test showed it.

@@ -24,6 +24,8 @@ pub(super) struct Machinery {
     /// When the gateway last obeyed a command, and when it first started after that.
     commanded_at: Option<Time>,
     started_at: Option<Time>,
+    /// For how long the life that obeyed it is known to have waited for another.
+    waited: Duration,
     /// The writes that told the motor to run, less one for each start.
     unused_orders: BTreeSet<CallId>,
     /// When the watchdog last stopped the motor.
@@ -59,9 +61,14 @@ impl Judge {
     }
 
     pub(super) fn watch_commands(&mut self, t: Time, gateway: GatewayId, record: &Record) {
-        if matches!(record, Record::Cycle { .. }) {
-            let machinery = &mut self.machinery[gateway.index()];
-            (machinery.commanded_at, machinery.started_at) = (Some(t), None);
+        let Machinery { commanded_at, started_at, waited, .. } =
+            &mut self.machinery[gateway.index()];
+        match record {
+            Record::Cycle { .. } => {
+                (*commanded_at, *started_at, *waited) = (Some(t), None, Duration::ZERO)
+            }
+            Record::Uncommanded => *waited = commanded_at.map(|at| t - at).unwrap_or_default(),
+            _ => {}
         }
     }
 
@@ -109,11 +116,13 @@ impl Judge {
     }
 
     /// From when, and for how long, a gateway may keep an output away from its safe value.
-    /// Its lives that obey no command share one hold.
+    /// All its lives since the last command share one hold.
     fn time_to_run(&self, gateway: GatewayId, position: usize) -> (Time, Duration) {
-        let Machinery { last_moves, commanded_at, started_at, .. } =
+        let Machinery { last_moves, commanded_at, started_at, waited, .. } =
             &self.machinery[gateway.index()];
-        let hold = (started_at.or(*commanded_at).unwrap_or(Time(0)), self.line.timing.hold);
+        let left =
+            self.line.timing.hold.saturating_sub(started_at.map_or(Duration::ZERO, |_| *waited));
+        let hold = (started_at.or(*commanded_at).unwrap_or(Time(0)), left);
         match (last_moves.get(&position), self.longest_dose(gateway)) {
             (Some(&(opened_at, _)), Some(dose)) if position == PUMP => (opened_at, dose),
             (Some(&(moved_at, Mover::LateWrite)), _) if moved_at > hold.0 + hold.1 => {

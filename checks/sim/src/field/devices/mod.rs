@@ -154,7 +154,8 @@ impl Devices {
         for device in Device::BOTH {
             // A write leaves only if its whole timeout fits in the permit, unless it takes no time.
             if self.is_ready(device) && (has_time || self.delays[device as usize].is_none()) {
-                let moves = self.positions(device).map(|at| (at, outputs[at])).collect();
+                let due = self.positions(device).filter(|&at| !self.stays_on(at, outputs[at]));
+                let moves = due.map(|at| (at, outputs[at])).collect();
                 self.send(now, device, moves, false);
             }
         }
@@ -194,6 +195,12 @@ impl Devices {
             let value = if is_reached { self.outputs[position] } else { f32::NAN };
             self.last_moves[position] = moved(value, LocalTime::default());
         }
+    }
+
+    /// A motor or a dose that is on is not switched on again.
+    fn stays_on(&self, position: usize, value: f32) -> bool {
+        let is_on = value == 100.0 && self.safe[position].is_some_and(|safe| safe != value);
+        is_on && [self.last_moves[position].value, self.outputs[position]] == [value; 2]
     }
 
     fn is_ready(&self, device: Device) -> bool {

@@ -95,8 +95,7 @@ fn nearly_every_dose_with_a_remote_interlock_runs_on_saturated_links() {
         story.wait(6_000);
     }
     let runs = story.times(Path::ActionRun);
-    println!("RUNS {runs}");
-    assert!(runs >= 90, "{runs}");
+    assert!(runs >= 95, "{runs}");
 }
 
 #[test]

@@ -27,10 +27,17 @@ impl Story {
         self.world.delay_next_write(gateway(G1), Device::Pump, by);
     }
 
-    /// The motor is stopped, and then a write from before the stop starts it again.
+    /// The motor is stopped, and then a write from before the stop starts it again. Only the write
+    /// that starts it says "run", so it is started afresh for that.
     fn stop_before_a_late_write(&mut self) {
+        self.order(B, &[("T1-M.CMD", 0.0)]);
+        self.wait(1_000);
+        self.wait_until_after_a_command(10);
+        self.order(B, &[("T1-M.CMD", 1.0)]);
+        self.wait(50);
         self.delay_next_write(ms(2_000));
         self.wait(500);
+        assert!(self.motor_runs());
         self.order(B, &[("T1-M.CMD", 0.0)]);
         self.within(500, |story| !story.motor_runs());
     }
@@ -144,11 +151,26 @@ fn a_motor_that_a_late_write_has_started_is_stopped_though_its_gateway_restarts_
 
 #[test]
 fn a_write_that_was_given_up_does_not_open_a_doses_valve_a_second_time() {
+    let mut story = Story::of(3, Takeover::Fence);
+    story.begin_dose();
+    story.delay_next_write(ms(2_000));
+    story.within(1_200, |story| story.pump() == 0.0);
+    for _ in 0..2_000 {
+        story.wait(1);
+        assert_eq!(story.pump(), 0.0, "the valve has opened twice");
+    }
+}
+
+#[test]
+fn nor_does_the_very_write_that_opened_it_if_that_was_given_up_and_repeated() {
+    let mut story = Story::of(3, Takeover::Fence);
+    story.wait_until_after_a_command(10);
+    // It lands between two commands.
+    story.delay_next_write(ms(2_030));
+    story.dose_at(B, 1);
+    story.within(600, |story| story.pump() == 100.0);
+    story.within(1_200, |story| story.pump() == 0.0);
     still_fails("a-late-write-moves-machinery-again", "opened twice", || {
-        let mut story = Story::of(3, Takeover::Fence);
-        story.begin_dose();
-        story.delay_next_write(ms(2_000));
-        story.within(1_200, |story| story.pump() == 0.0);
         for _ in 0..2_000 {
             story.wait(1);
             assert_eq!(story.pump(), 0.0, "the valve has opened twice");
@@ -158,12 +180,10 @@ fn a_write_that_was_given_up_does_not_open_a_doses_valve_a_second_time() {
 
 #[test]
 fn a_restart_does_not_put_off_the_safe_state() {
-    still_fails("a-restart-puts-off-the-safe-state", "still runs", || {
-        let mut story = Story::with_a_running_motor();
-        story.kill(&[A, B, C]);
-        story.wait(2_800);
-        story.restart(&[G1]);
-        story.wait(1_500);
-        assert!(!story.motor_runs(), "it still runs over 4 s after the last command");
-    });
+    let mut story = Story::with_a_running_motor();
+    story.kill(&[A, B, C]);
+    story.wait(2_800);
+    story.restart(&[G1]);
+    story.wait(1_500);
+    assert!(!story.motor_runs(), "it still runs over 4 s after the last command");
 }
