@@ -3,6 +3,9 @@
 //! A scan names the last state that the gateway committed. On a slow network that is some steps behind
 //! what has been sent, so the holder goes on from its last step, and each command carries all the changes
 //! since the named state. Whichever of those commands arrive, the gateway's states form one line.
+//!
+//! A successor's first steps are the exception: each begins from the state that it inherited. They end a
+//! gap, and one that rested on an earlier would be refused once a spell of loss had made that one too old.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -94,8 +97,19 @@ impl Lineage {
         self.epoch == epoch || claims.is_some_and(|claims| claims.are_unbroken_since(self.epoch))
     }
 
+    /// Whether the gateway still holds the state that we inherited, as far as we know. It commits at most
+    /// one of the steps in flight, and holds its outputs for the rest.
+    fn is_inherited(&self) -> bool {
+        self.is_held && self.anchor.made_at.is_none()
+    }
+
+    /// What the next step begins from.
+    pub fn parent(&self) -> &Named {
+        if self.is_inherited() { &self.anchor } else { self.tip() }
+    }
+
     /// The last state that we computed or learned.
-    pub fn tip(&self) -> &Named {
+    fn tip(&self) -> &Named {
         self.in_flight.last().map_or(&self.anchor, |(step, _)| step)
     }
 
@@ -104,9 +118,14 @@ impl Lineage {
         self.is_held.then_some(&self.anchor)
     }
 
-    /// Each step in flight: its command's number, and the stamp of its oldest reading.
-    pub fn in_flight(&self) -> Vec<(u64, Stamp)> {
-        self.in_flight.iter().filter_map(|(step, scan)| Some((step.id?.cycle, *scan))).collect()
+    /// Each step in flight on which the next rests: its command's number, and the stamp of its oldest reading.
+    pub fn by_way_of(&self) -> Vec<(u64, Stamp)> {
+        let steps = self.in_flight.iter().filter(|_| !self.is_inherited());
+        steps.filter_map(|(step, scan)| Some((step.id?.cycle, *scan))).collect()
+    }
+
+    pub fn steps_in_flight(&self) -> usize {
+        self.in_flight.len()
     }
 
     pub fn push(&mut self, step: Named, scan: Stamp) {
@@ -120,19 +139,26 @@ impl Lineage {
             return Some(Vec::new());
         }
         let at = self.in_flight.iter().position(|(step, _)| step.id == Some(id))?;
-        let committed: Vec<_> = self.in_flight.drain(..=at).map(|(step, _)| step).collect();
-        (self.anchor, self.is_held, self.is_approximate) = (committed[at].clone(), true, false);
+        let anchor = self.in_flight[at].0.clone();
+        let committed = if self.is_inherited() {
+            self.in_flight.clear();
+            vec![anchor.clone()]
+        } else {
+            self.in_flight.drain(..=at).map(|(step, _)| step).collect()
+        };
+        (self.anchor, self.is_held, self.is_approximate) = (anchor, true, false);
         Some(committed)
     }
 
-    /// The gateway commits no step whose scan is too old. So if it had not committed the first one in
-    /// flight by then, none of them ever happened. Returns whether that is so.
+    /// The gateway commits no step whose scan is too old. So one that it had not committed by then never
+    /// happened, nor did any that rests on it. Returns whether that was the end of all in flight.
     pub fn drop_expired(&mut self, reported: Stamp, max_input_age: Duration) -> bool {
-        let age = self.in_flight.first().and_then(|&(_, scan)| reported.since(scan));
-        let is_expired = age > Some(max_input_age);
-        if is_expired {
-            self.in_flight.clear();
+        let is_expired = |&(_, scan): &(Named, Stamp)| reported.since(scan) > Some(max_input_age);
+        if !self.in_flight.first().is_some_and(is_expired) {
+            return false;
         }
-        is_expired
+        let stand_alone = self.is_inherited();
+        self.in_flight.retain(|step| stand_alone && !is_expired(step));
+        self.in_flight.is_empty()
     }
 }

@@ -245,14 +245,14 @@ impl Task {
         }
         let id = self.next_id(epoch);
         let lineage = self.lineage.as_mut()?;
-        let (origin, parent) = (lineage.committed(), lineage.tip().id);
+        let (origin, parent) = (lineage.committed(), lineage.parent().id);
         let held = origin.and_then(|origin| Some((origin.id?, origin.state.clone())));
         let (base, state) = self.staging.base_for(id).or(held).unzip();
         let since_lost = self.section.since_lost(&stepped.state);
         let input_lag = input_lag.max(stepped.remote_lag);
         let computed = Computed {
             origin: origin.and_then(|origin| origin.id),
-            by_way_of: lineage.in_flight(),
+            by_way_of: lineage.by_way_of(),
             input_lag,
             base,
             patch: stepped.state.since(&state.unwrap_or_else(|| self.section.blank().into())),
@@ -316,7 +316,7 @@ impl Task {
         let most_holds = if is_state_overdue { MOST_HOLDS_FOR_A_STATE } else { MOST_HOLDS };
         let last = self.last.as_ref().filter(is_current).filter(|last| last.holds <= most_holds)?;
         self.is_answered = true;
-        let is_piling_up = self.lineage.as_ref().is_some_and(|it| it.in_flight().len() > 1);
+        let is_piling_up = self.lineage.as_ref().is_some_and(|it| it.steps_in_flight() > 1);
         let patch = last.computed.as_ref().map(|it| &it.patch).filter(|_| is_piling_up);
         let spacing = SPACING_PER_BYTE * patch.map_or(0, |patch| patch.bytes() as u32);
         let spacing = spacing.max(in_flight_for);
@@ -362,7 +362,7 @@ impl Task {
         // With no state, the saved settings are all that there is to start from.
         let lineage =
             self.lineage.as_ref().filter(|it| context.is_refreshed || !it.is_approximate)?;
-        let (parent, base) = (lineage.tip().clone(), lineage.committed().cloned());
+        let (parent, base) = (lineage.parent().clone(), lineage.committed().cloned());
         let age = self.clock_bound.age(now, scan.sample.taken, timing);
         let mut step = Step {
             sample: scan.sample.clone(),
