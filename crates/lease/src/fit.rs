@@ -39,6 +39,7 @@ impl Message {
             | Self::WouldCosign(epoch)
             | Self::Promise { epoch, .. }
             | Self::Outranked(epoch)
+            | Self::ClaimAbove(epoch)
             | Self::TokenRefused { epoch, .. }
             | Self::Invite { epoch, .. } => roster.could_draw(*epoch),
         }
@@ -65,6 +66,7 @@ impl Message {
             | Self::Promise { epoch, .. }
             | Self::Vote { epoch, .. }
             | Self::Outranked(epoch)
+            | Self::ClaimAbove(epoch)
             | Self::TokenRefused { epoch, .. }
             | Self::Invite { epoch, .. } => *epoch,
         }

@@ -65,6 +65,9 @@ pub enum Message {
     Ping,
     /// The answer.
     Pong,
+
+    /// As `Outranked`, but nobody has asked the voter for anything in that epoch. It is usually a ceiling.
+    ClaimAbove(Epoch),
 }
 
 /// What a node knows of past epochs.

@@ -125,6 +125,21 @@ impl Campaign {
         }
     }
 
+    /// Whether a majority has signed a lease, so that it only waits for older grants to end.
+    pub fn has_its_votes(&self, out: &Outbox) -> bool {
+        let Phase::Elected { term, .. } = &self.phase else { return false };
+        term.requests().any(|it| it.certificate.signature_count() >= out.roster.majority())
+    }
+
+    /// A voter has taken this epoch as promised, with no rival behind it. If we gave up, our backers would
+    /// go on waiting for us, and the next candidate might meet the same.
+    pub fn claim_above(&mut self, now: LocalTime, promised: Epoch) {
+        if self.epoch().is_some_and(|ours| ours < promised) {
+            let claim = Certificate::unsigned(promised.next_for(self.me));
+            (self.phase, self.phase_began, self.next_retry) = (Phase::Claiming(claim), now, now);
+        }
+    }
+
     /// `needed_for` is how long the line has needed a new holder.
     pub fn step(
         mut self,

@@ -374,6 +374,12 @@ impl Elector {
                 campaign.handle_promise(from.into(), epoch, signature);
             }
             (_, _, Message::Outranked(epoch)) => self.outranked_by = self.outranked_by.max(epoch),
+            // It can move above that once it drives, which costs no cycle.
+            (_, Some(campaign), Message::ClaimAbove(_)) if campaign.has_its_votes(out) => {}
+            (_, campaign, Message::ClaimAbove(epoch)) => {
+                self.outranked_by = self.outranked_by.max(epoch);
+                campaign.iter_mut().for_each(|campaign| campaign.claim_above(now.local, epoch));
+            }
             (_, _, Message::Invite { epoch, if_in_touch }) if is_in_touch || !if_in_touch => {
                 self.invitation = Some((epoch, now.local))
             }

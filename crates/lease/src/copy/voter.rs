@@ -189,7 +189,9 @@ impl Voter {
         out: &mut Outbox,
     ) -> bool {
         if epoch < self.promised {
-            out.send(epoch.owner(), Message::Outranked(self.promised));
+            let is_claimed = self.claimant_heard_at.is_some();
+            let refusal = if is_claimed { Message::Outranked } else { Message::ClaimAbove };
+            out.send(epoch.owner(), refusal(self.promised));
             return false;
         }
         if epoch.is_token() || !ceiling.covers(epoch, out) {
