@@ -208,6 +208,12 @@ impl Detector {
         self.those(now, |heard| self.shows_service(&heard.report) && by(heard.report.quote.fence))
     }
 
+    /// Whether every gateway in reach has gone without a command for longer than a takeover usually takes.
+    pub fn is_output_overdue(&self, now: LocalTime) -> bool {
+        let span = figures::detection_cycle(self.timing.cycle) * figures::OVERDUE_CYCLES;
+        self.ready(now).all(|heard| heard.report.idle.is_none_or(|idle| idle >= span))
+    }
+
     /// The gateways that have shown, since that time, that they hear us. One that we hear may be deaf.
     pub fn listening(&self, since: LocalTime) -> Gateways {
         let listening = self.gateways.iter().flatten().filter(|h| h.heard_us_at >= Some(since));

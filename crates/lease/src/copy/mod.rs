@@ -336,8 +336,10 @@ impl Elector {
             (_, _, Message::PreVote(pre_vote))
                 if pre_vote.suspect.is_token() && !self.is_caught_up => {}
             (None, _, Message::PreVote(PreVote { attempt, .. })) if is_about_to_vote => {
-                let (promised, bound) = (self.detector.newest_fence(), Gateways::default());
-                out.send(from, Message::PreVoteReply { attempt, promised, bound });
+                if let Some(promised) = self.expected_promise(now.local) {
+                    let bound = Gateways::default();
+                    self.out.send(from, Message::PreVoteReply { attempt, promised, bound });
+                }
             }
             (Some(voter), _, Message::PreVote(pre_vote)) => {
                 voter.handle_pre_vote(now, from, pre_vote, &self.detector, out);
@@ -349,6 +351,8 @@ impl Elector {
                 voter.handle_withdrawal(epoch);
             }
             (None, _, Message::Claim(epoch)) if epoch.owner() == from && is_about_to_vote => {
+                // If it has to rise, it is synced by the time of our vote.
+                ceiling.covers(epoch, out);
                 out.send(from, Message::Promise { epoch, signature: out.sign(&epoch) });
             }
             (None, _, request @ Message::Renew { .. }) if is_about_to_vote => {

@@ -83,8 +83,18 @@ impl Elector {
         self.role.recall().is_some_and(is_near)
             && (self.is_caught_up || self.would_stand_in())
             && self.asks_gateways()
-            && self.witnesses.have_all_answered()
+            && (self.witnesses.have_all_answered() || self.restart == Restart::Provisional)
             && self.is_line_dark(now.local)
+    }
+
+    /// What we expect to take as promised, for such a candidate to claim above. Without the gateways' word
+    /// that is our ceiling, which costs every voter a sync, so we wait until it is plain that we are needed.
+    pub(super) fn expected_promise(&self, now: LocalTime) -> Option<Epoch> {
+        if self.witnesses.have_all_answered() {
+            Some(self.detector.newest_fence())
+        } else {
+            self.ceiling_found.filter(|_| self.detector.is_output_overdue(now))
+        }
     }
 
     fn is_line_dark(&self, now: LocalTime) -> bool {
@@ -118,7 +128,7 @@ impl Elector {
     /// live voter, and stands still for want of us, has only 2 s.
     fn patience(&self, now: Now, recall: &Recall) -> Duration {
         let has_stopped = recall.answers().any(|memory| matches!(memory, Memory::Live(_)))
-            && self.detector.suspicion(now.local).is_some();
+            && (self.early_request.is_some() || self.detector.suspicion(now.local).is_some());
         if has_stopped { self.out.timing.cycle / 2 } else { self.out.timing.lease / 3 }
     }
 
