@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::Elector;
 use super::campaign::{Campaign, Progress};
 use super::detector::Suspicion;
+use super::voter::Renewal;
 use crate::figures;
 use crate::{Closure, Event};
 
@@ -130,7 +131,18 @@ impl Elector {
         let invitation = self.invitation.filter(is_open);
         invitation
             .map(|(epoch, _)| for_all(epoch, Cause::Handover))
-            .or(self.detector.suspicion(now))
+            .or(self.detector.suspicion(now).map(|it| self.with_all_that_will_lapse(now, it)))
+    }
+
+    /// A holder that says that it hears no majority keeps its gateways only until its lease runs out.
+    /// They are no reason to put off an election, which would then come on top of the wait for that lease.
+    fn with_all_that_will_lapse(&self, now: LocalTime, suspicion: Suspicion) -> Suspicion {
+        let renewal = self.role.voter().and_then(|voter| voter.last_renewal(now, &self.out));
+        let is_deaf = renewal.is_some_and(|Renewal { epoch, present, .. }| {
+            epoch == self.detector.newest_obeyed() && present.len() < self.out.roster.majority()
+        });
+        let unserved = if is_deaf { self.detector.reach(now) } else { suspicion.unserved };
+        Suspicion { unserved, ..suspicion }
     }
 
     /// Candidates come forward one by one, beginning after the holder or the last that tried, and passing
