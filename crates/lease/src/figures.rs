@@ -99,6 +99,9 @@ pub const DOWN_CYCLES: u32 = 5;
 /// a claimant, an invitation, or a gateway's new life against stragglers from its last.
 pub const CURRENT_CYCLES: u32 = 3;
 
+/// A network that has lost a report counts as lossy for so long. The busy one loses two in that time.
+pub const LOSSY_CYCLES: u32 = 100;
+
 // Candidates.
 
 /// Each has this long before the next comes forward: the round trips of its pre-vote and its claim.
@@ -124,6 +127,9 @@ pub const QUIET_UNHEARD_FENCE_CYCLES: u32 = 3;
 pub const REST_CYCLES: u32 = 2;
 /// After this long a takeover is overdue. A pre-vote or a claim starts afresh, and any candidate will do.
 pub const OVERDUE_CYCLES: u32 = 8;
+/// A candidate that has had no long probe answered stands after so long. By then each of four has had its
+/// turn and its election on a slow network. One that lacks only some answers stands once it is overdue.
+pub const NO_PROOF_CYCLES: u32 = 12;
 /// A takeover that may have to wait out a lease is given up only after so many.
 pub const TAKEOVER_LEASES: u32 = 2;
 

@@ -9,7 +9,12 @@ impl Message {
     pub(crate) fn fits(&self, roster: Roster) -> bool {
         let has_all = |gateways: &Gateways| gateways.iter().all(|id| has(roster, id));
         match self {
-            Self::Recall { .. } | Self::Probe(_) | Self::Ping | Self::Pong => true,
+            Self::Recall { .. }
+            | Self::Probe(_)
+            | Self::Ping
+            | Self::Pong
+            | Self::LongProbe(..)
+            | Self::LongEcho(..) => true,
             Self::Memory { memory, .. } => memory.epoch().is_none_or(|e| roster.could_draw(e)),
             Self::Admit(pass) => pass.terms.generation <= Epoch::LAST_GENERATION,
             Self::PreVote(pre_vote) => {
@@ -48,7 +53,12 @@ impl Message {
     /// The highest epoch in it, which must be within its recipient's sanity limit.
     pub(crate) fn highest_epoch(&self) -> Epoch {
         match self {
-            Self::Recall { .. } | Self::Probe(_) | Self::Ping | Self::Pong => Epoch::NONE,
+            Self::Recall { .. }
+            | Self::Probe(_)
+            | Self::Ping
+            | Self::Pong
+            | Self::LongProbe(..)
+            | Self::LongEcho(..) => Epoch::NONE,
             Self::Memory { memory, .. } => memory.epoch().unwrap_or_default(),
             Self::Admit(pass) => pass.terms.fence(),
             Self::Offer(token) => token.terms.epoch,

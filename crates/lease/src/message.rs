@@ -68,6 +68,33 @@ pub enum Message {
 
     /// As `Outranked`, but nobody has asked the voter for anything in that epoch. It is usually a ceiling.
     ClaimAbove(Epoch),
+
+    /// A candidate asks a gateway whether their link carries datagrams as long as a command or a state needs.
+    LongProbe(Stamp, Padding),
+    /// It does, both ways.
+    LongEcho(Stamp, Padding),
+}
+
+/// Bytes that say nothing, and fill a datagram.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<u8>", into = "Vec<u8>")]
+pub struct Padding;
+
+impl Padding {
+    /// What the longest stamp leaves of a datagram.
+    const BYTES: usize = 1_148;
+}
+
+impl From<Padding> for Vec<u8> {
+    fn from(_: Padding) -> Self {
+        vec![0; Padding::BYTES]
+    }
+}
+
+impl From<Vec<u8>> for Padding {
+    fn from(_: Vec<u8>) -> Self {
+        Self
+    }
 }
 
 /// What a node knows of past epochs.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use baton_model::{Copies, CopyId, Epoch, Gateways, LocalTime, NodeId, Now, Stamp, Takeover};
 
 use super::detector::{Detector, Suspicion};
+use super::links::Links;
 use super::term::Term;
 use crate::figures;
 use crate::grants::Release;
@@ -21,6 +22,7 @@ pub(super) struct Campaign {
     suspicion: Suspicion,
     /// The gateways that we heard at our last step.
     reach: Gateways,
+    pub links: Box<Links>,
     suspect_still_drives: bool,
     /// Whether our points have long been out of touch with a majority.
     pub is_out_of_touch: bool,
@@ -65,6 +67,7 @@ impl Campaign {
             began: now,
             suspicion,
             reach: Gateways::default(),
+            links: Box::new(Links::new(now)),
             suspect_still_drives: false,
             is_out_of_touch: false,
             bound,
@@ -229,7 +232,23 @@ impl Campaign {
         };
         if out.fires(now, &mut self.next_retry, retry) {
             self.ask(now, overdue, detector, out);
+            self.probe(now, needed_for, detector, out);
         }
+    }
+
+    fn probe(
+        &mut self,
+        now: LocalTime,
+        needed_for: Duration,
+        detector: &Detector,
+        out: &mut Outbox,
+    ) {
+        let Phase::PreVoting { .. } = self.phase else { return };
+        let unproven = self.links.unproven(now, needed_for, detector, &out.timing);
+        unproven.iter().for_each(|gateway| self.links.probe(now, gateway, out));
+        let unanswered = detector.reach(now).without(detector.listening(self.began));
+        let doubted: Gateways = unanswered.iter().chain(unproven.iter()).collect();
+        doubted.iter().for_each(|gateway| out.probe(now, gateway));
     }
 
     fn next_phase(
@@ -249,7 +268,10 @@ impl Campaign {
                     >= figures::detection_cycle(out.timing.cycle) * figures::BETTER_COPY_CYCLES
                     && reach.len() - unanswered.len()
                         > reach.without(self.suspicion.unserved).len();
-                let is_heard = !reach.is_empty() && (unanswered.is_empty() || is_enough);
+                let unproven = self.links.unproven(now, needed_for, detector, &out.timing);
+                let is_heard = !reach.is_empty()
+                    && (unanswered.is_empty() || is_enough)
+                    && unproven.without(unanswered).is_empty();
                 let epoch = detector.newest_fence().max(*newest).next_for(self.me);
                 (self.suspicion.is_proven && is_heard && backers.len() >= out.roster.majority())
                     .then(|| Phase::Claiming(Certificate::unsigned(epoch)))
@@ -311,9 +333,6 @@ impl Campaign {
                 };
                 for copy in copies.filter(|&copy| !backers.contains(copy)) {
                     out.send(copy, Message::PreVote(pre_vote));
-                }
-                for gateway in reach.without(detector.listening(self.began)).iter() {
-                    out.probe(now, gateway);
                 }
             }
             Phase::Claiming(claim) => {

@@ -24,6 +24,8 @@ pub(super) struct Detector {
     /// The newest epoch that any gateway has been seen to obey, and when that was first seen.
     newest_obeyed: Epoch,
     newest_obeyed_since: LocalTime,
+    /// When a gateway's reports last skipped a cycle.
+    missed_report_at: Option<LocalTime>,
     /// The round trip, while a queue stands. Complaints that are no longer show only the queue.
     pub queued: Duration,
 }
@@ -76,6 +78,7 @@ impl Detector {
             newest_fence: Epoch::NONE,
             newest_obeyed: Epoch::NONE,
             newest_obeyed_since: LocalTime::default(),
+            missed_report_at: None,
             queued: Duration::ZERO,
         }
     }
@@ -98,6 +101,10 @@ impl Detector {
         };
         if last.is_none() && slot.is_some_and(is_current) {
             return false;
+        }
+        let since_last = last.and_then(|last| stamp.since(last.report.quote.stamp));
+        if since_last > Some(self.timing.cycle * 3 / 2) {
+            self.missed_report_at = Some(now);
         }
         let earlier = last.and_then(|last| Some((last, last.report.complaint?)));
         let (complaints, first_complaint) = match (report.complaint, earlier) {
@@ -252,6 +259,11 @@ impl Detector {
 
     pub fn is_quiet(&self, now: LocalTime) -> bool {
         figures::is_quiet(self.response_timeout(now), self.timing.cycle)
+    }
+
+    /// Whether the network has lately lost a report. A deep queue only delays them.
+    pub fn is_lossy(&self, now: LocalTime) -> bool {
+        self.missed_report_at.is_some_and(|at| now - at < self.timing.cycle * figures::LOSSY_CYCLES)
     }
 
     /// How often to renew. A slow network spends part of each lease in delivering it, so that less is

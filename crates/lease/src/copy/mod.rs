@@ -4,6 +4,7 @@ mod campaign;
 mod ceiling;
 mod detector;
 mod handover;
+mod links;
 mod quoting;
 mod reminders;
 mod request;
@@ -22,6 +23,7 @@ use std::time::Duration;
 
 use baton_model::{
     BootId, CopyId, Epoch, GatewayId, Gateways, Line, LocalTime, NodeId, Now, Restart, SanityLimit,
+    Stamp,
 };
 
 use self::campaign::Campaign;
@@ -150,7 +152,8 @@ impl Elector {
             return;
         }
         self.out.wake_at(now.local);
-        if let Message::Vote { asked, .. } | Message::Echo(asked, _) = message
+        if let Message::Vote { asked, .. } | Message::Echo(asked, _) | Message::LongEcho(asked, _) =
+            message
             && let Some(took) = asked.age(self.out.boot, now.local)
             && from != self.me.into()
         {
@@ -178,11 +181,18 @@ impl Elector {
             (NodeId::Gateway(gateway), Message::Echo(asked, report)) => {
                 self.handle_report(now, gateway, report);
                 self.witnesses.hear_echo(now.local, gateway, asked, report.quote.stamp);
-                // A slower one is no sign that we could drive it, since it refuses a command that takes so long.
-                let age = asked.age(self.out.boot, now.local);
-                if age.is_some_and(|age| age <= self.out.timing.max_input_age) {
+                if self.is_prompt(now.local, asked) {
                     self.detector.hear_echo(now.local, gateway);
                 }
+                if let Some(campaign) = self.campaign.as_mut().filter(|it| it.epoch().is_none()) {
+                    campaign.links.hear_short_echo(now.local, gateway, asked, &mut self.out);
+                }
+            }
+            (NodeId::Gateway(gateway), Message::LongEcho(asked, _))
+                if self.is_prompt(now.local, asked) =>
+            {
+                self.detector.hear_echo(now.local, gateway);
+                self.campaign.iter_mut().for_each(|it| it.links.proven.insert(gateway));
             }
             (NodeId::Gateway(gateway), Message::Memory { asker, memory: Memory::Live(fence) })
                 if asker == self.out.boot =>
@@ -304,6 +314,11 @@ impl Elector {
             let is_ours = |epoch: Epoch| epoch.owner() == self.me && epoch.is_token() == is_token;
             assert!(epoch.is_none_or(is_ours), "{epoch:?} is not ours to use in that way");
         }
+    }
+
+    /// A slower echo is no sign that we could drive its gateway, which refuses a command that takes so long.
+    fn is_prompt(&self, now: LocalTime, asked: Stamp) -> bool {
+        asked.age(self.out.boot, now).is_some_and(|age| age <= self.out.timing.max_input_age)
     }
 
     fn allow_for_a_queue(&mut self, now: LocalTime) {

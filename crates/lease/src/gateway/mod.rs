@@ -141,6 +141,9 @@ impl Gate {
             (NodeId::Copy(_), Message::Probe(asked)) => {
                 self.out.send(from, Message::Echo(asked, self.report(now.local)));
             }
+            (NodeId::Copy(_), Message::LongProbe(asked, padding)) => {
+                self.out.send(from, Message::LongEcho(asked, padding));
+            }
             (NodeId::Copy(_), Message::Fence(claim)) => self.handle_fence(&claim),
             (NodeId::Copy(copy), Message::Offer(token)) => {
                 self.handle_offer(now.local, copy, &token)

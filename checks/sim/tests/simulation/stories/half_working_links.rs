@@ -1,5 +1,6 @@
 //! Links that carry a copy's votes and probes, and not its commands: too slow, or only for short datagrams.
 
+use baton_lease::Event;
 use baton_line::Record;
 
 use super::*;
@@ -94,9 +95,34 @@ fn a_standby_that_gets_no_state_gives_way_in_time_on_a_busy_network() {
 
 #[test]
 fn a_standby_that_gets_no_state_gives_way_in_time_on_a_congested_network() {
-    baton_known::still_fails("a-half-working-link-under-congestion", "output stopped for", || {
-        assert_a_standby_without_states_gives_way_in_time(Conditions::CONGESTED_LINKS);
+    assert_a_standby_without_states_gives_way_in_time(Conditions::CONGESTED_LINKS);
+}
+
+/// Each loses long datagrams one way or the other, from the moment of the holder's death.
+#[test]
+fn standbys_that_could_not_drive_every_gateway_are_not_even_elected_on_a_bad_network() {
+    let networks = [Conditions::LOSSY, Conditions::CONGESTED_LINKS];
+    let wrongly_elected = over_seeds(48, |seed| {
+        let mut story = line(5, 4, seed);
+        story.inject(Fault::Network(networks[seed as usize % 2]));
+        story.wait(4_000);
+        let holder = story.owner();
+        let first = story.next_after(holder);
+        let useless = [first, story.next_after(first)];
+        story.narrow(&[G2], &useless[..1], 1_000);
+        story.narrow(&useless[1..], &story.gateways(), 600);
+        story.kill(&[holder]);
+        let dark = story.darkest_of(&story.gateways());
+        assert!(dark < G4_LIMIT, "seed {seed}: {dark:?}");
+        let events = story.world.history().lease_events.iter();
+        let is_wrong = |(t, at, event): &&(Time, CopyId, Event)| {
+            *t >= story.since
+                && useless.contains(&(*at).into())
+                && matches!(event, Event::Elected(..))
+        };
+        events.filter(is_wrong).count()
     });
+    assert!(wrongly_elected.iter().sum::<usize>() <= 1, "{wrongly_elected:?}");
 }
 
 #[test]

@@ -1,0 +1,76 @@
+//! A candidate's proof that it could drive each gateway.
+//!
+//! A link may carry votes and probes, and lose every datagram as long as a command or a piece of a state.
+//! It would take a whole takeover to find that out, so a candidate first has a long probe answered.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_model::{GatewayId, Gateways, LocalTime, Stamp, Timing};
+
+use super::detector::Detector;
+use crate::outbox::Outbox;
+use crate::{Message, Padding, figures};
+
+#[derive(Debug)]
+pub(super) struct Links {
+    began: LocalTime,
+    pub proven: Gateways,
+    /// When each gateway was last sent a long probe.
+    probed: BTreeMap<GatewayId, Stamp>,
+}
+
+impl Links {
+    pub fn new(now: LocalTime) -> Self {
+        Self { began: now, proven: Gateways::default(), probed: BTreeMap::new() }
+    }
+
+    /// The gateways whose long echoes we still wait for. A network that loses nothing may be a slow link
+    /// with a deep queue, which has room for only one. That shows at least that our own port is sound.
+    /// It goes to a gateway that hears us, if any does.
+    pub fn unproven(
+        &self,
+        now: LocalTime,
+        needed_for: Duration,
+        detector: &Detector,
+        timing: &Timing,
+    ) -> Gateways {
+        let cycles =
+            if self.proven.is_empty() { figures::NO_PROOF_CYCLES } else { figures::OVERDUE_CYCLES };
+        let wanted = match detector.is_lossy(now) {
+            _ if needed_for >= figures::detection_cycle(timing.cycle) * cycles => 0,
+            true => usize::MAX,
+            false => usize::from(self.proven.is_empty()),
+        };
+        let mut unproven: Vec<_> = detector.reach(now).without(self.proven).iter().collect();
+        unproven.sort_by_key(|&gateway| !detector.listening(self.began).contains(gateway));
+        unproven.into_iter().take(wanted).collect()
+    }
+
+    /// Sends the gateway its first long probe, if it has had none.
+    pub fn probe(&mut self, now: LocalTime, gateway: GatewayId, out: &mut Outbox) {
+        if !self.probed.contains_key(&gateway) {
+            self.send(now, gateway, out);
+        }
+    }
+
+    /// A long probe is repeated only when a later short one has overtaken it. On a timer, the repeats
+    /// would fill a deep queue in which it was merely waiting.
+    pub fn hear_short_echo(
+        &mut self,
+        now: LocalTime,
+        from: GatewayId,
+        asked: Stamp,
+        out: &mut Outbox,
+    ) {
+        let is_overtaken = self.probed.get(&from).is_some_and(|long| long.precedes(asked));
+        if is_overtaken && !self.proven.contains(from) {
+            self.send(now, from, out);
+        }
+    }
+
+    fn send(&mut self, now: LocalTime, gateway: GatewayId, out: &mut Outbox) {
+        self.probed.insert(gateway, out.stamp(now));
+        out.send(gateway, Message::LongProbe(out.stamp(now), Padding));
+    }
+}
