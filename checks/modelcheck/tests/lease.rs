@@ -115,4 +115,5 @@ common::each_rule_is_needed! {
     without_every_gateway_as_a_witness: EveryGatewayWitnesses keeps NoOverlap in ONE_WITNESSED;
     without_witnesses_that_have_obeyed: WitnessHasObeyed keeps NoOverlap in ONE_WITNESSED;
     without_witnesses_that_outlast_old_leases: WitnessOutlastsLeases keeps NoOverlap in ONE_WITNESSED;
+    without_witnesses_that_bar_later_leases: WitnessBarsLeases keeps NoOverlap in ONE_WITNESSED;
 }

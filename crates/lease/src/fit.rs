@@ -13,6 +13,7 @@ impl Message {
             | Self::Probe(_)
             | Self::Ping
             | Self::Pong
+            | Self::Witness(_)
             | Self::LongProbe(..)
             | Self::LongEcho(..) => true,
             Self::Memory { memory, .. } => memory.epoch().is_none_or(|e| roster.could_draw(e)),
@@ -25,7 +26,9 @@ impl Message {
             Self::PreVoteReply { promised, bound, .. } => {
                 roster.could_draw(*promised) && has_all(bound)
             }
-            Self::Echo(_, report) => report.fits(roster, report.quote.gateway),
+            Self::Echo(_, report) | Self::Word(_, report) => {
+                report.fits(roster, report.quote.gateway)
+            }
             Self::Fence(certificate) => roster.could_draw(certificate.body),
             Self::Renew { lease, reach, serving, present, .. } => {
                 lease.fits(roster)
@@ -57,13 +60,14 @@ impl Message {
             | Self::Probe(_)
             | Self::Ping
             | Self::Pong
+            | Self::Witness(_)
             | Self::LongProbe(..)
             | Self::LongEcho(..) => Epoch::NONE,
             Self::Memory { memory, .. } => memory.epoch().unwrap_or_default(),
             Self::Admit(pass) => pass.terms.fence(),
             Self::Offer(token) => token.terms.epoch,
             Self::PreVote(pre_vote) => pre_vote.suspect,
-            Self::Echo(_, report) => report.quote.fence,
+            Self::Echo(_, report) | Self::Word(_, report) => report.quote.fence,
             Self::Fence(certificate) => certificate.body,
             Self::Renew { lease, .. } | Self::Cosign { lease, .. } => {
                 lease.quotes.iter().map(|quote| quote.fence).fold(lease.epoch, Epoch::max)

@@ -73,6 +73,11 @@ pub enum Message {
     LongProbe(Stamp, Padding),
     /// It does, both ways.
     LongEcho(Stamp, Padding),
+
+    /// A starting copy asks a gateway for its word on the newest epoch, at this time on the copy's clock.
+    Witness(Stamp),
+    /// It will obey no epoch above this report's fence on a stamp that it has issued so far.
+    Word(Stamp, Report),
 }
 
 /// Bytes that say nothing, and fill a datagram.

@@ -98,6 +98,8 @@ pub enum Rule {
     WitnessHasObeyed,
     /// Its word counts only once the stamps that it issued before the copy's start have expired.
     WitnessOutlastsLeases,
+    /// If it gives its word at once, it obeys no later epoch on a stamp that it has issued by then.
+    WitnessBarsLeases,
 }
 
 /// What can happen. Copies, gateways and requests are numbered from 0.
@@ -130,6 +132,8 @@ pub enum Step {
     Rejoin { copy: usize, from: Set },
     /// A gateway shows its fence to a starting copy, a usable lease after it first answered it.
     Witness { copy: usize, gateway: usize },
+    /// It shows its fence at once, and bars the later epochs' leases that are on their way.
+    WitnessAtOnce { copy: usize, gateway: usize },
     /// A starting copy votes on the gateways' word.
     RejoinByGateways { copy: usize },
     /// A gateway restarts, with no fence.
@@ -198,8 +202,9 @@ impl Specification for Leases {
             steps.extend(others.map(|(copy, from)| Step::Hear { copy, from }));
         }
         if self.gateways_witness {
-            let links = pairs(self.copies, self.gateways);
-            steps.extend(links.map(|(copy, gateway)| Step::Witness { copy, gateway }));
+            steps.extend(pairs(self.copies, self.gateways).flat_map(|(copy, gateway)| {
+                [Step::Witness { copy, gateway }, Step::WitnessAtOnce { copy, gateway }]
+            }));
             steps.extend((0..self.copies).map(|copy| Step::RejoinByGateways { copy }));
         }
         for epoch in 1..=self.epochs {
@@ -232,6 +237,7 @@ impl Specification for Leases {
             Step::Hear { copy, from } => self.hear(state, copy, from),
             Step::Rejoin { copy, from } => self.rejoin(state, copy, from, seen),
             Step::Witness { copy, gateway } => self.witness(state, copy, gateway),
+            Step::WitnessAtOnce { copy, gateway } => self.witness_at_once(state, copy, gateway),
             Step::RejoinByGateways { copy } => self.rejoin_by_gateways(state, copy, seen),
             Step::RestartGateway { gateway } => self.restart_gateway(state, gateway),
         }

@@ -83,18 +83,43 @@ impl Leases {
     /// The gateway times its wait on its own clock, so whatever the copy signed in an earlier life
     /// has expired there, though perhaps nowhere else.
     pub(super) fn witness(&self, state: &mut State, copy: usize, index: usize) -> Option<()> {
-        let gateway = state.gateways[index];
-        require(gateway.has_obeyed || !self.keeps(Rule::WitnessHasObeyed))?;
-        let learning = state.voters[copy].learning.as_mut()?;
-        require(!learning.witnesses.contains(index))?;
-        learning.witnesses.insert(index);
-        learning.fence = learning.fence.max(gateway.fence);
+        self.take_word(state, copy, index)?;
         for slot in 0..self.requests {
             let is_forgotten = state.voters[copy].votes[slot] == Vote::Forgotten;
             if is_forgotten && self.keeps(Rule::WitnessOutlastsLeases) {
                 state.unquote(slot, index);
             }
         }
+        Some(())
+    }
+
+    /// Leases of the fence's epoch stand, so the copy still keeps its silence. The gateway bars those that
+    /// the copy never signed too, which only makes fewer runs.
+    pub(super) fn witness_at_once(
+        &self,
+        state: &mut State,
+        copy: usize,
+        index: usize,
+    ) -> Option<()> {
+        self.take_word(state, copy, index)?;
+        let fence = state.gateways[index].fence;
+        for slot in 0..self.requests {
+            let is_forgotten = state.voters[copy].votes[slot] == Vote::Forgotten;
+            let is_later = state.requests[slot].is_some_and(|it| it.holder.epoch > fence);
+            if is_forgotten && is_later && self.keeps(Rule::WitnessBarsLeases) {
+                state.unquote(slot, index);
+            }
+        }
+        Some(())
+    }
+
+    fn take_word(&self, state: &mut State, copy: usize, index: usize) -> Option<()> {
+        let gateway = state.gateways[index];
+        require(gateway.has_obeyed || !self.keeps(Rule::WitnessHasObeyed))?;
+        let learning = state.voters[copy].learning.as_mut()?;
+        require(!learning.witnesses.contains(index))?;
+        learning.witnesses.insert(index);
+        learning.fence = learning.fence.max(gateway.fence);
         Some(())
     }
 

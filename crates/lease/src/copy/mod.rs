@@ -180,13 +180,18 @@ impl Elector {
             }
             (NodeId::Gateway(gateway), Message::Echo(asked, report)) => {
                 self.handle_report(now, gateway, report);
-                self.witnesses.hear_echo(now.local, gateway, asked, report.quote.stamp);
                 if self.is_prompt(now.local, asked) {
                     self.detector.hear_echo(now.local, gateway);
                 }
                 if let Some(campaign) = self.campaign.as_mut().filter(|it| it.epoch().is_none()) {
                     campaign.links.hear_short_echo(now.local, gateway, asked, &mut self.out);
                 }
+            }
+            (NodeId::Gateway(gateway), Message::Word(asked, report))
+                if report.quote.gateway == gateway =>
+            {
+                self.handle_report(now, gateway, report);
+                self.witnesses.hear_word(now.local, asked, &report);
             }
             (NodeId::Gateway(gateway), Message::LongEcho(asked, _))
                 if self.is_prompt(now.local, asked) =>

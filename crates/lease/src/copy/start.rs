@@ -58,7 +58,7 @@ impl Elector {
         }
         // The gateways' word shows what the silence is to make sure of, and usually a little sooner.
         let is_silent = recall.is_silent(now);
-        if is_silent && !(self.witnesses.newest().is_some() && self.is_line_dark(now.local)) {
+        if is_silent && !(self.witnesses.newest(true).is_some() && self.is_line_dark(now.local)) {
             return;
         }
         let reseed = (!is_silent).then(|| self.reseed_for(self.me, self.out.boot)).flatten();
@@ -116,7 +116,7 @@ impl Elector {
         // Unless somebody waits for our vote, the gateways' word is only a last resort.
         let is_stuck = guess.is_some() && is_short && self.restart == Restart::Strict;
         let needs_gateways = self.asks_gateways() && (self.is_vote_wanted || is_stuck);
-        let by_gateways = self.witnesses.newest().filter(|_| needs_gateways);
+        let by_gateways = self.witnesses.newest(recall.is_silent(now)).filter(|_| needs_gateways);
         if let Some(epoch) = by_gateways.or_else(|| certain(recall, ours, roster)) {
             return Some((epoch, true));
         }

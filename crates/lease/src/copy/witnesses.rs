@@ -4,12 +4,16 @@
 //! a usable lease later, on that gateway's own clock, none of it can be obeyed there. Once that is so
 //! at *every* gateway, each epoch that the copy helped to drive is at or below some fence. Those in
 //! reach are not enough: one that is unheard may have obeyed a later epoch than all of them.
+//!
+//! A spell of loss can put the first echo off, and the vote with it. So a gateway that answers also bars
+//! the leases of any later epoch than its fence. Its word then counts once the copy's own silence has
+//! outlasted the rest, however late it came.
 
 use baton_model::{Epoch, GatewayId, Gateways, LocalTime, Stamp};
 
 use super::detector::Detector;
 use crate::outbox::Outbox;
-use crate::{Message, Report, figures};
+use crate::{Message, Quote, Report, figures};
 
 #[derive(Debug)]
 pub(super) struct Witnesses {
@@ -29,6 +33,8 @@ enum Word {
     Echoed {
         stamp: Stamp,
         at: LocalTime,
+        /// Its latest fence since, if it has obeyed.
+        fence: Option<Epoch>,
     },
     /// It showed this fence a usable lease later.
     Given(Epoch),
@@ -58,20 +64,27 @@ impl Witnesses {
         };
         let due: Gateways = out.roster.gateway_ids().filter(is_due).collect();
         if !due.is_empty() && out.fires(now, &mut self.next_probe, detector.retry(now)) {
-            due.iter().for_each(|gateway| out.send(gateway, Message::Probe(out.stamp(now))));
+            for gateway in due.iter() {
+                // Each new word would bar the first lease of a takeover that is under way.
+                let is_first = matches!(self.words[gateway.index()], Word::Unheard);
+                let question = if is_first { Message::Witness } else { Message::Probe };
+                out.send(gateway, question(out.stamp(now)));
+            }
         }
     }
 
-    pub fn hear_echo(&mut self, now: LocalTime, from: GatewayId, asked: Stamp, answered: Stamp) {
+    pub fn hear_word(&mut self, now: LocalTime, asked: Stamp, report: &Report) {
+        let Quote { gateway, stamp, fence } = report.quote;
         let is_ours = asked.boot() == self.began.boot() && !asked.precedes(self.began);
-        if is_ours && let word @ Word::Unheard = &mut self.words[from.index()] {
-            *word = Word::Echoed { stamp: answered, at: now };
+        if is_ours && let word @ Word::Unheard = &mut self.words[gateway.index()] {
+            *word = Word::Echoed { stamp, at: now, fence: report.has_obeyed.then_some(fence) };
         }
     }
 
     pub fn hear_report(&mut self, report: &Report, out: &Outbox) {
         let (word, stamp) = (&mut self.words[report.quote.gateway.index()], report.quote.stamp);
-        let Word::Echoed { stamp: echoed, .. } = *word else { return };
+        let Word::Echoed { stamp: echoed, ref mut fence, .. } = *word else { return };
+        *fence = (*fence).max(report.has_obeyed.then_some(report.quote.fence));
         if stamp.boot() != echoed.boot() {
             *word = Word::Unheard;
         } else if report.has_obeyed && stamp.since(echoed) >= Some(out.timing.usable_lease()) {
@@ -84,9 +97,10 @@ impl Witnesses {
     }
 
     /// The highest fence, once every gateway has given its word.
-    pub fn newest(&self) -> Option<Epoch> {
+    pub fn newest(&self, is_silent: bool) -> Option<Epoch> {
         self.words.iter().try_fold(Epoch::NONE, |newest, word| match word {
             Word::Given(fence) => Some(newest.max(*fence)),
+            Word::Echoed { fence: Some(fence), .. } if !is_silent => Some(newest.max(*fence)),
             _ => None,
         })
     }

@@ -48,7 +48,7 @@ pub enum Rejection {
     StaleEpoch,
     /// The epoch belongs to another copy, or to another life of this one.
     WrongHolder,
-    /// Its lease quotes no stamp from this life of this gateway.
+    /// Its lease quotes no stamp from this life of this gateway, or one that its word to a starting copy has barred.
     NotCovered,
     /// Its lease, or the token behind it, has run out on this gateway's clock.
     LeaseExpired,
@@ -128,7 +128,8 @@ impl Gate {
         if from != lease.epoch.owner() || self.last_command.is_some_and(other_life) {
             return Err(Rejection::WrongHolder);
         }
-        let age = lease.quote_of(self.me).and_then(|q| q.stamp.age(self.out.boot, now.local));
+        let quote = lease.quote_of(self.me).filter(|it| !self.bars.bar(lease.epoch, it.stamp));
+        let age = quote.and_then(|quote| quote.stamp.age(self.out.boot, now.local));
         let age = age.ok_or(Rejection::NotCovered)?;
         let mut until = now.local + self.out.timing.usable_lease().saturating_sub(age);
         let voters = if lease.epoch.is_token() {

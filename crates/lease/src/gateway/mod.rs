@@ -1,6 +1,7 @@
 //! A gateway's side of the lease plane.
 
 mod admit;
+mod bars;
 mod cosign;
 mod handback;
 mod pulse;
@@ -11,6 +12,7 @@ use baton_model::{
 };
 
 pub use self::admit::{Admission, Proof, Rejection};
+use self::bars::Bars;
 use self::cosign::HeldToken;
 use self::handback::Handback;
 use self::pulse::Pulse;
@@ -46,6 +48,7 @@ pub struct Gate {
     cosigned: Grants,
     /// Present while a survivor may be driving elsewhere on our signature.
     handback: Option<Handback>,
+    bars: Bars,
     pulse: Pulse,
     /// The latest scan, until its command comes.
     unanswered: Option<Stamp>,
@@ -103,6 +106,7 @@ impl Gate {
             token: None,
             cosigned: Grants::default(),
             handback: None,
+            bars: Bars::default(),
             pulse: Pulse::new(line.timing.cycle),
             unanswered: None,
             owes_news: false,
@@ -140,6 +144,11 @@ impl Gate {
             }
             (NodeId::Copy(_), Message::Probe(asked)) => {
                 self.out.send(from, Message::Echo(asked, self.report(now.local)));
+            }
+            (NodeId::Copy(_), Message::Witness(asked)) => {
+                let report = self.report(now.local);
+                self.bars.add(report.quote.stamp, report.quote.fence, self.out.timing.lease);
+                self.out.send(from, Message::Word(asked, report));
             }
             (NodeId::Copy(_), Message::LongProbe(asked, padding)) => {
                 self.out.send(from, Message::LongEcho(asked, padding));

@@ -1,6 +1,7 @@
-use baton_model::Restart;
+use baton_model::{Gateways, Restart};
 
 use super::*;
+use crate::message::PreVote;
 
 /// Copy A, with a disk that syncs only when it is told to.
 struct Copy {
@@ -40,7 +41,10 @@ impl Copy {
         while let Some(effect) = self.elector.poll_effect() {
             match effect {
                 Effect::Save(ceiling) => self.unsynced = self.unsynced.max(Some(ceiling)),
-                Effect::Send(_, Message::Recall { .. } | Message::Probe(_)) => {}
+                Effect::Send(
+                    _,
+                    Message::Recall { .. } | Message::Probe(_) | Message::Witness(_),
+                ) => {}
                 Effect::Send(to, message) if to == from => said = Some(message),
                 _ => {}
             }
@@ -75,6 +79,8 @@ impl Copy {
 fn a_starting_copy_promises_nothing_and_then_nothing_below_what_its_witnesses_have() {
     assert!(!Copy::starting(Some(Epoch::NONE)).promises(epoch(6, C)));
     let mut copy = Copy::voting(Some(Epoch::NONE));
+    assert_eq!(copy.hear(C, Message::Claim(epoch(4, C))), Some(Message::ClaimAbove(epoch(5, B))));
+    assert!(copy.promises(epoch(5, B)));
     assert_eq!(copy.hear(C, Message::Claim(epoch(4, C))), Some(Message::Outranked(epoch(5, B))));
     assert!(copy.promises(epoch(6, C)) && !copy.promises(epoch(5, B)));
 }
@@ -114,27 +120,50 @@ fn by_default_one_other_copy_is_not_enough_to_vote_on() {
 #[test]
 fn every_gateway_is_enough_once_each_has_obeyed_and_outlasted_what_we_signed() {
     let usable = line().timing.usable_lease().as_millis() as u64 + 1;
-    let votes_after = |millis: u64, has_obeyed: bool, gateways: &[GatewayId]| {
-        let mut copy = Copy::starting(Some(epoch(1_000, A)));
-        copy.now = at(2_000);
-        copy.hear(B, answer(Memory::Live(epoch(1, B))));
-        for (&gateway, round) in gateways.iter().zip(5..) {
-            let report = |millis| Report {
-                quote: Quote { gateway, ..quote(THEIRS, millis, epoch(round, B)) },
-                has_obeyed,
-                ..Gate::new(&line(), gateway, THEIRS, None, seal_of(gateway), at(0))
-                    .report(at(0).local)
-            };
-            copy.hear(gateway, Message::Echo(Stamp::new(OURS, at(0).local), report(0)));
-            copy.elector.handle_report(copy.now, gateway, report(millis));
-        }
-        assert!(!copy.promises(epoch(5, B)));
-        copy.promises(epoch(7, B))
+    assert!(votes_on_the_word_of(&[G1, G2], true, usable, SILENT));
+    assert!(!votes_on_the_word_of(&[G1, G2], true, usable - 2, SILENT));
+    assert!(!votes_on_the_word_of(&[G1, G2], false, usable, SILENT));
+    assert!(!votes_on_the_word_of(&[G1], true, usable, SILENT));
+}
+
+#[test]
+fn once_our_own_silence_is_over_their_first_word_is_enough() {
+    assert!(votes_on_the_word_of(&[G1, G2], true, 0, 1_500));
+    assert!(!votes_on_the_word_of(&[G1, G2], true, 0, 1_499));
+    assert!(!votes_on_the_word_of(&[G1, G2], false, 0, 2_000));
+    assert!(!votes_on_the_word_of(&[G1], true, 0, 2_000));
+}
+
+/// A time late in a starting copy's silence.
+const SILENT: u64 = 1_300;
+
+/// Whether a copy votes at `now`, when it has heard these gateways for so long on their clocks.
+fn votes_on_the_word_of(gateways: &[GatewayId], has_obeyed: bool, millis: u64, now: u64) -> bool {
+    let mut copy = Copy::starting(Some(epoch(1_000, A)));
+    copy.now = at(now);
+    for (&gateway, round) in gateways.iter().zip(5..) {
+        let report = |millis| Report {
+            quote: Quote { gateway, ..quote(THEIRS, millis, epoch(round, B)) },
+            has_obeyed,
+            ..Gate::new(&line(), gateway, THEIRS, None, seal_of(gateway), at(0)).report(at(0).local)
+        };
+        copy.hear(gateway, Message::Word(Stamp::new(OURS, at(0).local), report(0)));
+        copy.elector.handle_report(copy.now, gateway, report(millis));
+    }
+    let (attempt, suspect, none) =
+        (Stamp::new(THEIRS, at(0).local), epoch(6, B), Gateways::default());
+    let pre_vote = PreVote {
+        attempt,
+        suspect,
+        reach: none,
+        unserved: none,
+        overdue: false,
+        out_of_touch: false,
     };
-    assert!(votes_after(usable, true, &[G1, G2]));
-    assert!(!votes_after(usable - 2, true, &[G1, G2]));
-    assert!(!votes_after(usable, false, &[G1, G2]));
-    assert!(!votes_after(usable, true, &[G1]));
+    copy.hear(B, Message::PreVote(pre_vote));
+    let votes = copy.readiness() == Readiness::Voting;
+    assert!(!votes || !copy.promises(epoch(5, B)) && copy.promises(epoch(7, B)));
+    votes
 }
 
 #[test]

@@ -51,6 +51,20 @@ fn a_command_is_obeyed_once_and_in_order() {
 }
 
 #[test]
+fn its_word_to_a_starting_copy_bars_the_leases_of_later_epochs_that_are_on_their_way() {
+    let (gate, later) = (&mut at_work(), epoch(2, B));
+    assert!(admit(gate, LATER, &proof(epoch(1, A), 1, LATER)).is_ok());
+    gate.handle_message(at(LATER + 5), C.into(), Message::Witness(Stamp::new(THEIRS, at(0).local)));
+    assert!(admit(gate, LATER + 6, &proof(epoch(1, A), 2, LATER)).is_ok());
+    gate.handle_message(at(LATER + 7), B.into(), Message::Fence(signed(later, &[B, C])));
+    gate.handle_message(at(LATER + 8), C.into(), Message::Witness(Stamp::new(THEIRS, at(0).local)));
+    assert_eq!(admit(gate, LATER + 9, &proof(later, 1, LATER)), Err(Rejection::NotCovered));
+
+    let certificate = signed(lease(later, quote(OURS, LATER + 6, Epoch::NONE)), &[A, B]);
+    assert!(admit(gate, LATER + 9, &Proof { certificate, ..proof(later, 1, LATER) }).is_ok());
+}
+
+#[test]
 fn a_lease_ends_on_the_gateways_clock_a_drift_margin_before_its_grants() {
     let last = LATER + line().timing.usable_lease().as_millis() as u64;
     let command = proof(epoch(1, A), 1, last);

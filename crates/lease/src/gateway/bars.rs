@@ -1,0 +1,28 @@
+//! What a gateway's word to a starting copy commits it to.
+//!
+//! The copy may have signed a lease in its last life, for an epoch that we have not seen yet. It is about to
+//! take our fence for the newest, so we never obey that lease. Its holder need only ask for another.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_model::{Epoch, Stamp};
+
+#[derive(Debug, Default)]
+pub(super) struct Bars {
+    /// When we last gave our word for each fence.
+    given: BTreeMap<Epoch, Stamp>,
+}
+
+impl Bars {
+    /// We give our word for this fence. One that is a `lease` old bars nothing that has not expired.
+    pub fn add(&mut self, now: Stamp, fence: Epoch, lease: Duration) {
+        self.given.retain(|_, &mut given| now.since(given) < Some(lease));
+        self.given.insert(fence, now);
+    }
+
+    /// Whether a lease that quotes this stamp of ours is barred. No copy votes for a token's.
+    pub fn bar(&self, epoch: Epoch, quoted: Stamp) -> bool {
+        !epoch.is_token() && self.given.range(..epoch).any(|(_, given)| !given.precedes(quoted))
+    }
+}
