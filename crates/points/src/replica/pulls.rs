@@ -94,6 +94,13 @@ impl Pulls {
         self.peers.iter().any(|peer| peer.transfer.is_some() && now - peer.answered < TICK * 2)
     }
 
+    /// Whether a snapshot has just been asked for, or is arriving. A copy that lags one peer usually lags
+    /// them all by the same writes, and would get those from each.
+    fn awaits_a_snapshot(&self, now: LocalTime) -> bool {
+        let mut transfers = self.peers.iter().filter_map(|peer| peer.transfer.as_ref());
+        self.is_flowing(now) || transfers.any(|transfer| now - transfer.asked < PULL_RETRY * 2)
+    }
+
     /// For how long a peer has answered no pull.
     pub fn silence(&self, now: LocalTime, peer: CopyId) -> Duration {
         now - self.peers[peer.index()].answered
@@ -158,11 +165,13 @@ impl Pulls {
     pub fn converge(&mut self, cx: &mut Context, state: &State, from: CopyId, theirs: &Heartbeat) {
         let lag = LAG_BEFORE_PULL + cx.link.congestion().grace();
         let lag = if cx.is_receiving() { lag + LAG_WHILE_RECEIVING } else { lag };
+        let is_busy = self.awaits_a_snapshot(cx.now.local);
         let peer = &mut self.peers[from.index()];
         if theirs.digest == state.digest() {
             peer.cursor = peer.cursor.max(theirs.cursor);
         }
         if theirs.cursor <= peer.cursor {
+            self.replace_needless_snapshot(cx, state, from);
             cx.peers.note_level(cx.now.local, from);
             if let Some(date) = cx.peers.date_of(cx.now.local, theirs) {
                 cx.peers.note_shown(from, date, theirs.doubt);
@@ -170,8 +179,22 @@ impl Pulls {
         } else if cx.peers.has_lagged(cx.now.local, from, lag)
             && cx.standing == Standing::Serving
             && peer.transfer.is_none()
+            && !is_busy
         {
             self.pull(cx, state, from, Scope::Saved);
+        }
+    }
+
+    /// We have come level with a peer by another's snapshot, while the whole of its own is still on its way.
+    /// One that begins from here is a single datagram.
+    fn replace_needless_snapshot(&mut self, cx: &mut Context, state: &State, from: CopyId) {
+        let Progress { transfer, cursor, .. } = &self.peers[from.index()];
+        if let Some(Transfer { pull, .. }) = transfer
+            && pull.since == Cursor::default()
+            && pull.since < *cursor
+            && cx.link.is_receiving(cx.now.local, from)
+        {
+            self.pull(cx, state, from, pull.scope.min(Scope::Pending));
         }
     }
 

@@ -184,3 +184,22 @@ fn a_copy_that_pulls_a_recipe_before_its_first_piece_has_come_gets_it_only_once(
     assert!(extra < 2 * RECIPE * VALUE_BYTES, "{extra} bytes");
     story.end();
 }
+
+#[test]
+fn a_copy_that_lags_every_peer_pulls_a_recipe_from_only_one() {
+    let mut story = line(Conditions { latency: ms(30), ..QUIET }, 2);
+    story.plane = Some(Plane::Points);
+    story.wait(3_000);
+    let usual = story.world.take_traffic(Plane::Points).bytes;
+    let cut = story.cut(&[A, B, D, E], &[C]);
+    story.cut(&[B], &[C]);
+    let write = story.write_recipe_at(B, RECIPE);
+    story.wait(1_500);
+    story.heal(cut);
+    story.world.take_traffic(Plane::Points);
+    story.wait(3_000);
+    assert!(story.all_show(write));
+    let extra = story.world.take_traffic(Plane::Points).bytes.saturating_sub(usual);
+    assert!(extra < 2 * RECIPE * VALUE_BYTES, "{extra} bytes");
+    story.end();
+}
