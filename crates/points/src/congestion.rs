@@ -46,9 +46,12 @@ impl Congestion {
             Some(_) => self.to_drain.saturating_sub(1),
             None => 0,
         };
+        // If it has proved to be only distance, the ticks that showed this were part of the aftermath.
+        let is_distance = self.queue.is_some() && slow.is_some() && self.to_drain == 0;
+        let passed = if is_distance { TICKS_TO_DRAIN } else { 1 };
         self.queue = slow.filter(|_| self.to_drain > 0);
         self.after_queue =
-            self.queue.map_or(self.after_queue.saturating_sub(1), |_| 2 * AFTER_QUEUE);
+            self.queue.map_or(self.after_queue.saturating_sub(passed), |_| 2 * AFTER_QUEUE);
     }
 
     /// Whether a queue stands, or could come back.

@@ -38,7 +38,7 @@ fn every_copy_has_what_changed_behind_a_queue_within_four_seconds_of_its_end() {
     story.assert_final_values_within(4_000);
 }
 
-/// A long round trip cannot be told from what is left of the queue, which is given 3 s to drain.
+/// A long round trip cannot be told from what is left of the queue, which is given 2 s to drain.
 #[test]
 fn sensors_are_current_ten_seconds_after_a_queue_has_gone_or_thirteen_on_a_long_round_trip() {
     for (round_trip, limit) in [(0, 10_000), (200, 10_000), (260, 11_000), (340, 13_000)] {
