@@ -15,8 +15,6 @@ A report says when a repeat last came, which shows that the gateway hears, and a
 and `a_copy_that_pulls_a_recipe_before_its_first_piece_has_come_gets_it_only_once`. On the saturated network, a deaf gateway now moves the line 4 times in 2,000, where it did 21 times in 1,000,
 and 600 minutes had 5 lapses, where 400 had 10. No recipe of 600 went twice, where 4 did.
 
-**Cost.** One more field in a report, in protocol 7. A link that returns and fails again at once is noticed up to 700 ms later. These stories still count rare events. Of ten values of `STORY_DRAWS` that were tried last, four failed one story each:
-a takeover on the saturated network took 2.04 s ([a known issue](loss-after-a-waited-lease.md)), a recipe took 50 kB for each copy where 48 are allowed, sensors were current after 13.05 s where 13 are,
-and a restarted copy lacked its vote after 2 s at 10% loss. The last three were not traced.
+**Cost.** One more field in a report, in protocol 7. A link that returns and fails again at once is noticed up to 700 ms later. [Other stories failed with other draws](more-stories-pass-by-luck.md).
 
 **Tried.** Not answering a pull while a batch is on its way was thought of and not built: a stream of recipes would keep a copy from converging.

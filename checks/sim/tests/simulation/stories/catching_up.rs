@@ -163,6 +163,7 @@ fn a_bare_majority_is_provisional_after_a_lease_and_serving_when_the_rest_return
     let (mut story, first) = one_copy_short(Restart::Provisional);
     assert!(story.expect(A, Standing::Provisional) >= story.world.line().timing.lease);
     story.expect(B, Standing::Provisional);
+    story.let_heartbeats_cross();
     assert_eq!(story.shown(B), (first, Quality::Unconfirmed));
     let second = story.save(B);
     assert_eq!(story.status(A).waiting, Some(Waiting::Copies(ids(&[C]))));

@@ -174,6 +174,13 @@ impl Story {
         for node in self.copies() {
             self.expect(node, standing);
         }
+        self.let_heartbeats_cross();
+    }
+
+    /// A copy's values are stale until it has heard that a majority has caught up, and the last of them
+    /// may have done so in this very instant.
+    pub(super) fn let_heartbeats_cross(&mut self) {
+        self.wait(1);
     }
 
     /// Expects a copy to answer nothing for a long while, and says what it waits for.
