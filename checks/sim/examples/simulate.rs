@@ -25,6 +25,9 @@ struct Args {
     /// Watchdogs and LateWrites strike only if they are named.
     #[arg(long, num_args = 0.., value_parser = hazard)]
     hazards: Option<Vec<Hazard>>,
+    /// Pass over the seeds that lack this hazard, and do not count them.
+    #[arg(long, value_parser = hazard)]
+    with: Option<Hazard>,
     /// Run only this seed, and print its trace.
     #[arg(long)]
     replay: Option<u64>,
@@ -49,8 +52,8 @@ fn main() -> ExitCode {
     } else {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let (threads, began) = (args.threads.unwrap_or(cores), Instant::now());
-        let summary =
-            search(args.from..args.from + args.seeds, hazards, threads, args.most_failures);
+        let seeds = (args.from..).filter(move |&seed| args.with.is_none_or(|it| it.is_in(seed)));
+        let summary = search(seeds.take(args.seeds as usize), hazards, threads, args.most_failures);
         println!("{summary}, in {:.0?} on {threads} threads", began.elapsed());
         summary.failures.is_empty()
     };

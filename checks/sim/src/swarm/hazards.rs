@@ -66,6 +66,11 @@ impl Hazard {
     /// seed's story anew.
     pub const ON_REQUEST: &[Self] = &[Self::Watchdogs, Self::LateWrites];
 
+    /// Whether a seed has it, when it is switched on.
+    pub fn is_in(self, seed: u64) -> bool {
+        Hazards::draw(seed, &[self]).drawn.contains(&self)
+    }
+
     /// In one of how many seeds it appears.
     fn rarity(self) -> u32 {
         match self {
