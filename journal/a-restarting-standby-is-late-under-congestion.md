@@ -12,8 +12,8 @@ On a provisional line with a dead gateway, 13 of 120 were late.
 
 Two more changes followed. A spell at the standby's start put off a gateway's first echo, and the whole wait for its word. Now a gateway that answers bars the later epochs' leases that are on their way,
 so its first answer is enough once the standby's own silence is over. None of 1,000 runs is late. The `lease` model holds with that, G1 on any clocks included, and breaks without the bar.
-And on a provisional line the standby backs a claim early without every gateway's word too. It names its ceiling, so the election, the fence and both syncs are over by the end of its silence. The median fell from 1.84 to 1.59 s.
-[A long spell of loss after that silence](loss-after-a-waited-lease.md) can still make it late.
+And on a provisional line the standby backs a claim early without every gateway's word too. It names its ceiling, so the election, the fence and both syncs are over by the end of its silence. The median fell from 1.84 to 1.59 s, and 3 of 1,200 runs are late.
+[A long spell of loss after that silence](loss-after-a-waited-lease.md) made each of them so.
 
 **Test.** `output_is_back_in_time_beside_a_restarting_standby_on_a_congested_network`; `a_candidate_is_elected_while_the_restarting_standby_still_waits_for_the_gateways`;
 `a_long_spell_of_loss_as_a_standby_restarts_does_not_make_a_takeover_late`; `a_restarting_standby_backs_a_claim_early_beside_a_dead_gateway_too`.

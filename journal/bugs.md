@@ -15,6 +15,7 @@ Those that are still open are in the README's known issues.
 - [A takeover fills the queue that it must pass](a-takeover-fills-its-own-queue.md)
 - [A state is handed over one piece at a time](a-state-is-handed-over-one-piece-at-a-time.md)
 - [Stories of bad networks pass by luck](two-stories-pass-by-luck.md)
+- [More stories pass by luck](more-stories-pass-by-luck.md)
 - [A drill of the unreleased work failed on a congested network](a-congested-network-stopped-a-switch.md)
 
 ## Saved data is lost
@@ -140,6 +141,9 @@ Those that are still open are in the README's known issues.
 - [A recipe or a restart fills a deep queue](a-burst-fills-a-deep-queue.md)
 - [A spell of loss after a lease is waited out makes output late](loss-after-a-waited-lease.md)
 - [A standby with a half-working link makes a takeover late on a bad network](a-half-working-link-under-congestion.md)
+- [A spell of loss costs a successor more than its length](a-spell-of-loss-costs-a-successor-more-than-its-length.md)
+- [A starting copy's ceiling puts off one claimant after another](a-ceiling-puts-off-one-claimant-after-another.md)
+- [A lagging copy gets a recipe from every peer](a-lagging-copy-gets-a-recipe-from-every-peer.md)
 - [The line changes hands again and again while a token stands](the-line-changes-hands-while-a-token-stands.md)
 - [Congestion sets in, and the line moves needlessly](congestion-sets-in-and-the-line-moves.md)
 - [A lost page of sensors is sent again late](a-lost-page-is-sent-again-late.md)

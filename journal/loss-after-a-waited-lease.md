@@ -1,16 +1,20 @@
 # A spell of loss after a lease is waited out makes output late
 
-**Still open.**
+**Still open, for a spell that takes all that the wait leaves.**
 
-**Showed.** A holder is lost together with a gateway, so that its lease must be waited out. About 1 in 2,000 such takeovers passes 2 s [on the saturated network](a-state-is-handed-over-one-piece-at-a-time.md),
-and 1 in 1,000 on the congested one if the two [only go deaf](a-deaf-holder-with-a-gateway-is-replaced-late.md). The worst that was seen is 2.1 s.
+**Showed.** A holder is lost together with a gateway, so that its lease must be waited out. About 1 in 2,000 such takeovers passed 2 s [on the saturated network](a-state-is-handed-over-one-piece-at-a-time.md),
+and 1 in 1,000 on the congested one if the two [only went deaf](a-deaf-holder-with-a-gateway-is-replaced-late.md). A [restarting standby's silence](a-restarting-standby-is-late-under-congestion.md) is the same wait, for a lease that it may have signed.
 
-**Cause.** The wait takes about 1.4 s, and spells of loss have no longest length. One of 300 ms on the successor's link costs more than its length: the first steps grow too old,
-the later commands that rest on them are refused, and the successor begins again only when a scan proves that. That is one more round trip. Beside a deaf holder, the election itself waits until the deaf gateway's lease has lapsed.
+**Cause.** The wait takes up to 1.5 s, and spells of loss have no longest length.
 
-**Fix.** None yet. A holder could keep a second chain of steps from the committed state, which was not built. It would make the tail thinner, and no design removes it while a spell can outlast the 2 s.
+**Fix.** A spell [now costs only its own length](a-spell-of-loss-costs-a-successor-more-than-its-length.md), and a deaf holder's successor is elected before the wait ends. Of 9,000 runs of three hard cases on the saturated network none is late, and the worst takes 1.93 s.
+Of 3,000 with a deaf holder 2 are, by up to 0.12 s. There a spell had put off the holder's last renewal, so that the wait ended later.
 
-**Test.** `a_spell_of_loss_just_after_a_lease_is_waited_out_does_not_make_output_late`, which is expected to fail. It puts a spell of 350 ms where it hurts, and so makes one run in eight late.
-Other stories of the saturated network allow no late run, and about one value of `STORY_DRAWS` in twelve fails one of them for this reason.
+No design closes the rest. Take two runs. In one the holder and a gateway die. In the other they are only cut off from the rest, and it goes on driving that gateway until the lease ends.
+No other node can tell them apart, so in neither may another copy drive before that end. If nothing reaches a gateway from then until the 2 s are over, no command does.
+One cannot be sent ahead, to be obeyed later: only that gateway's clock could time it, and [a gateway's clock may be fast](a-fast-gateway-lets-two-copies-drive.md). Stopping is no way out, since output has stopped already.
+A shorter `lease_ms` leaves more time, and lets a shorter spell end a healthy holder's lease. A spell on only one link could be bypassed through another node, which was not built: it would take a signature on every command.
+
+**Test.** `a_spell_of_loss_just_after_a_lease_is_waited_out_does_not_make_output_late`, which is expected to fail.
 
 **Cost.** None.

@@ -44,6 +44,7 @@ mod replacing_a_survivor;
 mod restarting_standby;
 mod restarts;
 mod returning;
+mod round_trips;
 mod settings;
 mod standing_in;
 mod starting_gateways;

@@ -1,0 +1,87 @@
+//! Takeovers on a network that is slow and loses nothing, where each needless round trip shows in every run.
+
+use baton_lease::Event;
+
+use super::*;
+
+const G4_LIMIT: Duration = ms(2_000);
+const LATENCY: Duration = ms(50);
+
+/// A line that A drives, and that has had time to learn its network.
+fn slow_line(setup: Setup, phase: u64) -> Story {
+    let mut story = Story::steady(Setup { encodes: false, ..setup }, 0);
+    story.inject(Fault::Network(Conditions { latency: LATENCY, ..QUIET }));
+    story.wait(3_000 + phase);
+    assert_eq!(story.owner(), A);
+    story.forget();
+    story
+}
+
+#[test]
+fn a_spell_of_loss_on_a_successors_first_commands_costs_only_its_own_length() {
+    for spell in (100..=450).step_by(25) {
+        let mut story = slow_line(Setup { gateways: 4, ..Setup::default() }, spell);
+        story.inject_at(&[A, G4], Fault::PowerCut);
+        story.until(Path::Leased);
+        let cut = story.cut(&[B, C], &[G1]);
+        story.wait(spell);
+        story.heal(cut);
+        story.forget();
+        let took = story.within(1_000, |story| story.commands(G1).next().is_some());
+        // The next scan is answered within a cycle.
+        assert!(
+            took <= LATENCY + story.world.line().timing.cycle,
+            "{took:?} after a spell of {spell} ms"
+        );
+        story.end();
+    }
+}
+
+#[test]
+fn an_election_does_not_wait_for_the_lease_of_a_gateway_that_went_deaf_with_the_holder() {
+    for phase in (0..300).step_by(30) {
+        let mut story = slow_line(Setup::default(), phase);
+        story.cut(&[B, C, G1], &[A, G2]);
+        let is_elected = |event: &Event| matches!(event, Event::Elected(..));
+        let took = story.within(2_000, |story| !story.reports(is_elected).is_empty());
+        assert!(took < ms(1_230), "{took:?} in phase {phase}");
+        story.within(2_000 - took.as_millis() as u64, |story| story.holder_at(G1).is_some());
+        story.end();
+    }
+}
+
+#[test]
+fn a_restarting_standby_backs_a_claim_early_beside_a_dead_gateway_too() {
+    for phase in (0..100).step_by(20) {
+        let mut story = slow_line(provisional(Setup::default()), phase);
+        story.kill(&[G2]);
+        story.wait(3_000);
+        story.restart(&[B]);
+        story.inject(Fault::PowerCut(A));
+        let dark = story.darkest(&[G1]);
+        assert!(dark < ms(1_800), "{dark:?} in phase {phase}");
+    }
+}
+
+/// E hears too few voters to do without its ceiling, which it takes as promised at some point of B's
+/// takeover. B may have a majority without it, or not.
+#[test]
+fn a_claimant_is_not_put_off_by_a_starting_copy_that_takes_its_ceiling_as_promised() {
+    for (head_start, is_needed) in (0..1_200).step_by(60).flat_map(|it| [(it, false), (it, true)]) {
+        let setup = provisional(Setup { copies: 5, ..Setup::default() });
+        let mut story = on_the_lease_plane(slow_line(setup, 0));
+        story.part(&[E], &[A, D]);
+        story.restart(&[E]);
+        story.wait(head_start);
+        story.inject_at(&[A, G2], Fault::PowerCut);
+        story.forget();
+        if is_needed {
+            story.until(Path::FenceSent);
+            story.part(&[D], &[B, C]);
+        }
+        story.wait(4_000);
+        let dark = story.longest_wait_at(G1);
+        assert!(dark < G4_LIMIT, "{dark:?} after {head_start} ms, needed {is_needed}");
+        story.end();
+    }
+}
