@@ -15,5 +15,4 @@ It also found that a young write was made although its client had hung up, if ot
 
 **Cost.** A write that waits a second in an overloaded adapter is refused, where it used to be made late, and so is one for which a majority takes that long to answer. A client whose clock steps back can be refused for two seconds. One new HTTP header, `baton-patience-ms`.
 
-**Still open.** `a-hasty-opc-ua-client-is-overwritten`. A client that gives up and stays connected sends nothing, so its request is byte for byte that of one who still waits, and only `TimeoutHint` can tell them apart. Taking every client
-to wait less would refuse sound writes on a busy host, and still leave a quicker one exposed. A freeze of the adapter between its last look at the clock and its sending is not seen either, and has no test of its own.
+This left [a client that gives up sooner](a-hasty-opc-ua-client-is-overwritten.md), and an adapter that freezes just before it sends.

@@ -49,6 +49,7 @@ Those that are still open are in the README's known issues.
 - [Going back to an earlier release erases saved writes](going-back-a-release-erases-writes.md)
 - [A large write that waited at a frozen copy overwrote a newer one](large-write-outlasts-a-freeze.md)
 - [An OPC UA write that was given up overwrites one that was saved later](abandoned-opc-ua-write-lands-later.md)
+- [An OPC UA write that was given up at once overwrites one that was saved later](a-hasty-opc-ua-client-is-overwritten.md)
 - [A new plant never started on hosts that had run one of the same name](a-new-plant-never-started-on-used-hosts.md)
 - [Listing the copies in another order left the line dark](reordered-copies-left-the-line-dark.md)
 - [A node ran on a file that `baton check` refused, and the line had two holders](a-node-ran-on-a-refused-file.md)

@@ -5,6 +5,7 @@
 //! cure for whatever goes wrong in it.
 
 mod catalog;
+mod copy_clock;
 mod program;
 mod watchdog;
 
@@ -12,7 +13,7 @@ use std::fs;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use baton_api::client::{CopyClient, Endpoint, Error, Method};
@@ -24,6 +25,7 @@ use tokio::sync::watch;
 use tokio::time::{Interval, MissedTickBehavior};
 
 pub use self::catalog::Catalog;
+use self::copy_clock::CopyClock;
 pub use self::program::Program;
 
 /// A copy answers a report from memory, so one that takes this long is frozen.
@@ -50,6 +52,7 @@ struct Link {
     copy: CopyClient,
     report: Mutex<AdapterReport>,
     copy_state: Mutex<Option<CopyState>>,
+    copy_clock: Mutex<CopyClock>,
 }
 
 impl Adapter {
@@ -90,6 +93,11 @@ impl Adapter {
         *lock(&self.link.copy_state)
     }
 
+    /// What the copy's clock read at this moment, or a little less.
+    pub fn on_copys_clock(&self, moment: Instant) -> Option<Duration> {
+        lock(&self.link.copy_clock).at(moment)
+    }
+
     /// Asks the copy where it stands now.
     pub async fn fresh_copy_state(&self) -> Option<CopyState> {
         self.link.report().await.ok().map(|answer| answer.copy_state)
@@ -114,13 +122,24 @@ impl Link {
     fn new(kind: AdapterKind, life: u32, credentials: AdapterCredentials) -> Self {
         let copy = CopyClient::new(endpoint(&credentials), &credentials.token);
         let report = Mutex::new(AdapterReport { life, ready: false, trouble: None });
-        Self { kind, credentials, copy, report, copy_state: Mutex::default() }
+        Self {
+            kind,
+            credentials,
+            copy,
+            report,
+            copy_state: Mutex::default(),
+            copy_clock: Mutex::default(),
+        }
     }
 
     async fn report(&self) -> Result<AdapterAnswer, Error> {
         let (path, report) = (format!("/v1/adapters/{}", self.kind), lock(&self.report).clone());
         let copy = self.copy.clone().with_timeout(STALLED_AFTER);
+        let asked = Instant::now();
         let answer: Result<AdapterAnswer, _> = copy.call(Method::PUT, &path, &report).await;
+        if let Some(reading) = answer.as_ref().ok().and_then(|answer| answer.clock_us) {
+            lock(&self.copy_clock).hear(Duration::from_micros(reading), asked, Instant::now());
+        }
         // Reading the catalog or beginning a watch can use up our rate for a moment.
         if !answer.as_ref().is_err_and(Error::is_busy) {
             *lock(&self.copy_state) = answer.as_ref().ok().map(|answer| answer.copy_state);

@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 
 use opcua::types::DateTime;
 
+use crate::TICK;
+
 /// Less than any socket takes unread. A client that has sent more may have had to hold some back.
 const SMALLEST_WINDOW: usize = 32 << 10;
 /// For what a client has held back to begin to arrive, once there is room.
@@ -20,6 +22,8 @@ const JITTER: f64 = 0.2;
 const SETTLING: Duration = Duration::from_secs(2);
 /// A client's threads can send their timestamps out of order, but not by this many seconds.
 const REORDERING: f64 = 1.0;
+/// A clock that has stepped back makes its writes seem older by no more than this many seconds.
+const LONGEST_DOUBT: f64 = 1.0;
 
 /// When the bytes that a socket gives next came, at the earliest: after it was last seen to be empty.
 ///
@@ -39,11 +43,23 @@ pub struct Upload {
     longest_wait: Duration,
 }
 
+/// When a client began to wait for the answer to a request.
+#[derive(Clone, Copy)]
+pub struct Sent {
+    /// It is a tick too early as often as not, since a socket is looked at no more often.
+    pub earliest: Instant,
+    /// By the client's own clock, if that can tell.
+    pub likeliest: Instant,
+}
+
 /// Compares a client's clock with itself, so it need not be right.
 #[derive(Default)]
 pub struct ClientClock {
     /// A request that came as quickly as any.
     prompt: Option<Sighting>,
+    /// The same, if no delay had been taken for a clock's step, and the last request's delay by that.
+    quickest: Option<Sighting>,
+    possible_delay: Duration,
     /// The first of the requests that have since been equally late.
     late: Option<Sighting>,
     /// The latest request, and its delay.
@@ -85,23 +101,36 @@ impl Upload {
         Self { began, last_chunk: now, longest_wait: longest_wait.max(now - came.min(last_chunk)) }
     }
 
-    /// When the client began to wait for the answer to this request, which bears `stamp`.
-    pub fn sent(self, clock: &mut ClientClock, stamp: DateTime) -> Option<Instant> {
-        self.last_chunk.checked_sub(self.longest_wait.max(clock.delay(self.began, stamp)))
+    /// Dates this request, which bears `stamp`.
+    pub fn sent(self, clock: &mut ClientClock, stamp: DateTime) -> Option<Sent> {
+        let delay = clock.delay(self.began, stamp);
+        let earliest = self.last_chunk.checked_sub(self.longest_wait.max(delay))?;
+        let likeliest = match clock.can_date(stamp) {
+            true => self.began.checked_sub(delay.max(clock.possible_delay))?,
+            false => self.began.min(earliest + TICK),
+        };
+        Some(Sent { earliest, likeliest })
     }
 }
 
 impl ClientClock {
+    fn can_date(&self, stamp: DateTime) -> bool {
+        self.has_fractions && !stamp.is_null()
+    }
+
     /// A clock that stands still, or counts only whole seconds, shows no delay.
     fn delay(&mut self, at: Instant, stamp: DateTime) -> Duration {
         self.has_fractions |= stamp.as_chrono().timestamp_subsec_nanos() > 0;
         let this = Sighting { at, stamp };
         match self.last {
-            _ if !self.has_fractions || stamp.is_null() => return Duration::ZERO,
+            _ if !self.can_date(stamp) => return Duration::ZERO,
             Some((last, delay)) if last.stamp == stamp => return delay,
-            Some((last, _)) if this.stamped_after(last) < -REORDERING => self.prompt = None,
+            Some((last, _)) if this.stamped_after(last) < -REORDERING => {
+                (self.prompt, self.quickest) = (None, None);
+            }
             _ => {}
         }
+        self.compare_with_quickest(this);
         let delay = self.prompt.map_or(0.0, |prompt| this.later_than(prompt));
         let delay = if delay <= 0.0 || self.has_settled(this, delay) {
             (self.prompt, self.late) = (Some(this), None);
@@ -111,6 +140,16 @@ impl ClientClock {
         };
         self.last = Some((this, delay));
         delay
+    }
+
+    /// What passes for a step may be a row of equal delays. To think a write older than it is costs
+    /// little, so long as that is only used to look for a newer one.
+    fn compare_with_quickest(&mut self, this: Sighting) {
+        let delay = self.quickest.map_or(0.0, |quickest| this.later_than(quickest));
+        if delay <= 0.0 {
+            self.quickest = Some(this);
+        }
+        self.possible_delay = Duration::from_secs_f64(delay.clamp(0.0, LONGEST_DOUBT));
     }
 
     fn has_settled(&mut self, this: Sighting, delay: f64) -> bool {
@@ -170,7 +209,8 @@ mod tests {
                 Some(Upload::with_chunk(before, start + ms(came), start + ms(now)))
             };
             let upload = chunks.iter().fold(None, add).unwrap();
-            upload.last_chunk - upload.sent(&mut ClientClock::default(), DateTime::null()).unwrap()
+            let sent = upload.sent(&mut ClientClock::default(), DateTime::null()).unwrap();
+            upload.last_chunk - sent.earliest
         };
         assert_eq!(age(&[(0, 400), (400, 800), (800, 1200)]), ms(400), "a slow link");
         assert_eq!(age(&[(0, 1600), (1600, 1601)]), ms(1600), "we were frozen");
@@ -181,6 +221,18 @@ mod tests {
     fn requests_that_a_cut_held_up_are_late_by_their_clients_own_clock() {
         let cut = [(1, 1), (4000, 1001), (4000, 1001), (4001, 2501), (4100, 4100)];
         assert_eq!(delays(cut), [0, 30, 30, 15, 0]);
+    }
+
+    #[test]
+    fn a_row_of_equally_late_requests_may_all_be_late() {
+        let (mut clock, start) = (ClientClock::default(), Instant::now());
+        let ages = [1, 1301, 2301, 3301, 4301].map(|at| {
+            let stamp = DateTime::ymd(2020, 1, 1).as_chrono() + ms(at / 1000 * 1000 + 1);
+            let upload = Upload::with_chunk(None, start + ms(at), start + ms(at));
+            let sent = upload.sent(&mut clock, stamp.into()).unwrap();
+            ((start + ms(at) - sent.likeliest).as_millis() + 50) / 100
+        });
+        assert_eq!(ages, [0, 3, 3, 3, 3]);
     }
 
     #[test]

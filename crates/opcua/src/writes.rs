@@ -1,16 +1,18 @@
 //! The Write service. A write is begun only while its client can be taken to wait for it.
 //!
 //! One that has given up may have saved a newer value at another copy, which ours would overwrite.
+//! It may even have given up at once, so the copy is told when it was sent, and looks for such a value.
 
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
 use baton_adapter::Adapter;
-use baton_api::{CopyState, MAX_BATCH, State};
+use baton_api::{ClientTiming, CopyState, MAX_BATCH, State};
 use opcua::server::node_manager::ParsedWriteValue;
 use opcua::types::{ResponseHeader, StatusCode, WriteRequest, WriteResponse, WriteValue};
 use tokio::time::timeout_at;
 
+use crate::lateness::Sent;
 use crate::transport::Result;
 use crate::transport::messages::operations;
 use crate::tree::{Node, Tree};
@@ -27,7 +29,7 @@ pub struct Writer<'a> {
     pub user: &'a User,
     pub from: IpAddr,
     /// When it began to wait, unless that is longer ago than our clock can say.
-    pub since: Option<Instant>,
+    pub since: Option<Sent>,
 }
 
 /// Each node has its own result, as the standard has it. Those that are in order make one batch.
@@ -79,14 +81,16 @@ async fn save(
     patience: Duration,
     batch: &[(String, f64)],
 ) -> Option<StatusCode> {
-    let deadline = since? + patience;
+    let Sent { earliest, likeliest } = since?;
+    let deadline = earliest + patience;
     let turn = async {
         let turn = user.calls.acquire().await;
         is_open(adapter).await.then_some(turn)
     };
     let _turn = timeout_at(deadline.into(), turn).await.ok()??;
     let left = deadline.checked_duration_since(Instant::now())?;
-    let copy = adapter.relay(user.copy.clone(), from).with_patience(left);
+    let timing = ClientTiming { patience: Some(left), sent: adapter.on_copys_clock(likeliest) };
+    let copy = adapter.relay(user.copy.clone(), from).with_timing(timing);
     Some(values::status_of_write(&copy.write(batch).await))
 }
 

@@ -15,8 +15,8 @@ use super::Watch;
 use super::bearer::Bearer;
 use crate::binding::Audience;
 use crate::{
-    ActionAnswer, ActionRequest, Catalog, PATIENCE_HEADER, Problem, RELAYED_HEADER, Readings,
-    Status, WatchRequest, Written, tls,
+    ActionAnswer, ActionRequest, Catalog, ClientTiming, PATIENCE_HEADER, Problem, RELAYED_HEADER,
+    Readings, SENT_HEADER, Status, WatchRequest, Written, tls,
 };
 
 /// Longer than any copy takes to give up on a majority.
@@ -103,7 +103,7 @@ pub struct CopyClient {
     bearer: Arc<Bearer>,
     timeout: Duration,
     relayed: Option<String>,
-    patience: Option<Duration>,
+    timing: ClientTiming,
 }
 
 impl CopyClient {
@@ -120,7 +120,7 @@ impl CopyClient {
             .build()
             .expect("it loads nothing from the system");
         let (bearer, timeout) = (Bearer::new(token, audience).into(), DEFAULT_TIMEOUT);
-        Self { http, id, root, bearer, timeout, relayed: None, patience: None }
+        Self { http, id, root, bearer, timeout, relayed: None, timing: ClientTiming::default() }
     }
 
     /// The same client, giving up on each request after `timeout`.
@@ -135,10 +135,10 @@ impl CopyClient {
         Self { relayed: Some(format!("{adapter_token} {from}")), ..self }
     }
 
-    /// The same client, whose changes the copy does not begin once `patience` has passed.
+    /// The same client, whose changes the copy does not make if they may have been given up.
     #[must_use]
-    pub fn with_patience(self, patience: Duration) -> Self {
-        Self { patience: Some(patience), ..self }
+    pub fn with_timing(self, timing: ClientTiming) -> Self {
+        Self { timing, ..self }
     }
 
     /// The copy's name on its line.
@@ -232,8 +232,11 @@ impl CopyClient {
 
     fn untimed(&self, method: Method, path: &str) -> RequestBuilder {
         let mut request = self.http.request(method, format!("{}{path}", self.root));
-        if let Some(patience) = self.patience {
+        if let Some(patience) = self.timing.patience {
             request = request.header(PATIENCE_HEADER, patience.as_millis().to_string());
+        }
+        if let Some(sent) = self.timing.sent {
+            request = request.header(SENT_HEADER, sent.as_micros().to_string());
         }
         self.relayed.iter().fold(request, |request, value| request.header(RELAYED_HEADER, value))
     }

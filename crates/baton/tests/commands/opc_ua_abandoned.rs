@@ -38,7 +38,20 @@ fn a_write_given_up_sooner_than_its_request_says_is_not_made() {
     let plant = Plant::start("--opcua");
     plant.play("opc_ua_abandoned.py", "given_up_at_once");
     let readings = block_on(plant.client("a").read_confirmed(&[RECIPE])).unwrap();
-    still_fails("a-hasty-opc-ua-client-is-overwritten", "was overwritten", || {
+    assert_eq!(readings.points[RECIPE].value, Some(22.0), "the later write was overwritten");
+}
+
+#[test]
+fn a_write_given_up_at_once_at_a_frozen_adapter_or_copy_is_not_made() {
+    play("given_up_at_once_while_frozen");
+}
+
+#[test]
+fn a_write_that_bears_no_time_is_not_made_after_it_was_given_up() {
+    let plant = Plant::start("--opcua");
+    plant.play("opc_ua_abandoned.py", "undated");
+    let readings = block_on(plant.client("a").read_confirmed(&[RECIPE])).unwrap();
+    still_fails("an-undated-opc-ua-write-lands-late", "was overwritten", || {
         assert_eq!(readings.points[RECIPE].value, Some(22.0), "the later write was overwritten");
     });
 }

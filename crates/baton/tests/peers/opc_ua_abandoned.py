@@ -2,6 +2,8 @@
 
 import asyncio
 
+from asyncua import ua
+
 import plant
 from opc_ua import BROKEN, SERVICE_LEVEL, connected, outcome, point, shows
 from plant import order
@@ -96,6 +98,43 @@ async def given_up_at_once():
         old = asyncio.create_task(outcome(point(first).write_value(11.0)))
         await asyncio.sleep(0.1)
         await point(second).write_value(22.0)
+        heal()
+        if await old == "Good":
+            return
+
+
+async def given_up_at_once_while_frozen():
+    frozen, other = plant.others(plant.holder())
+    first, second = await connected(frozen), await connected(other)
+    for newer, process in [(22.0, f"{frozen}.opcua"), (33.0, frozen)]:
+        order("pause", process)
+        old = asyncio.create_task(outcome(point(first).write_value(11.0)))
+        await asyncio.sleep(0.2)
+        await point(second).write_value(newer)
+        order("resume", process)
+        await asyncio.gather(old, return_exceptions=True)
+        first = await connected(frozen)
+        await saves_another(first)
+        assert plant.value(frozen) == newer
+
+
+async def undated():
+    """The standard lets a client leave its requests' timestamps out."""
+    first, second = await connected("a"), await connected("b")
+    protocol = first.uaclient.protocol
+    fill_in = protocol._setup_request_header
+
+    def without_a_time(header, *more, **named):
+        fill_in(header, *more, **named)
+        header.Timestamp = ua.FILETIME_EPOCH_AS_UTC_DATETIME
+
+    protocol._setup_request_header = without_a_time
+    for _ in range(20):
+        heal = cut(first)
+        old = asyncio.create_task(outcome(point(first).write_value(11.0)))
+        await asyncio.sleep(0.1)
+        await point(second).write_value(22.0)
+        await asyncio.sleep(0.3)
         heal()
         if await old == "Good":
             return

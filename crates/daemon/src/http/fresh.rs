@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use axum::extract::{FromRequest, Request};
 use axum::http::StatusCode;
-use baton_api::{PATIENCE_HEADER, Problem};
+use baton_api::{ClientTiming, PATIENCE_HEADER, Problem, SENT_HEADER};
 use baton_node::copy::{Service, TurnedAway};
 use serde::de::DeserializeOwned;
 
@@ -26,9 +26,9 @@ pub const STALE_AFTER: Duration = Duration::from_secs(1);
 
 const TCP_ESTABLISHED: u8 = 1;
 
-/// A JSON body that arrived just now, from a client that is still there, and how much longer that
-/// client waits, if it has said.
-pub struct FreshBody<T>(pub T, pub Option<Duration>);
+/// A JSON body that arrived just now, from a client that is still there, and what that client has
+/// said of its waiting.
+pub struct FreshBody<T>(pub T, pub ClientTiming);
 
 impl<T: DeserializeOwned> FromRequest<Service> for FreshBody<T> {
     type Rejection = Problem;
@@ -36,7 +36,9 @@ impl<T: DeserializeOwned> FromRequest<Service> for FreshBody<T> {
     async fn from_request(request: Request, service: &Service) -> Result<Self, Problem> {
         let connection = request.extensions().get::<Arc<Connection>>().cloned();
         let connection = connection.expect("the listener tracks every connection");
-        let patience = patience_of(&request).map(|patience| patience.min(STALE_AFTER));
+        let patience = number_in(&request, PATIENCE_HEADER).map(Duration::from_millis);
+        let patience = patience.map(|patience| patience.min(STALE_AFTER));
+        let sent = number_in(&request, SENT_HEADER).map(Duration::from_micros);
         let limit = patience.unwrap_or(STALE_AFTER);
         let bytes = read_body(request, service).await?;
         let age = |waited: Duration| waited.max(connection.longest_wait());
@@ -52,7 +54,8 @@ impl<T: DeserializeOwned> FromRequest<Service> for FreshBody<T> {
             let detail = "more changes are coming than this copy can take; nothing has changed";
             return Err(Problem::new(StatusCode::TOO_MANY_REQUESTS, detail));
         }
-        Ok(Self(parse(&bytes)?, patience.map(|patience| patience - age(waited))))
+        let patience = patience.map(|patience| patience - age(waited));
+        Ok(Self(parse(&bytes)?, ClientTiming { patience, sent }))
     }
 }
 
@@ -71,8 +74,8 @@ pub fn count_unread(socket: RawFd) -> usize {
     unread as usize
 }
 
-fn patience_of(request: &Request) -> Option<Duration> {
-    request.headers().get(PATIENCE_HEADER)?.to_str().ok()?.parse().ok().map(Duration::from_millis)
+fn number_in(request: &Request, header: &str) -> Option<u64> {
+    request.headers().get(header)?.to_str().ok()?.parse().ok()
 }
 
 /// How long ago the client last sent anything, unless it has hung up.

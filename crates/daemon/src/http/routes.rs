@@ -117,9 +117,9 @@ async fn read(
 async fn write(
     State(service): State<Service>,
     Extension(caller): Extension<Caller>,
-    FreshBody(request, patience): FreshBody<WriteRequest>,
+    FreshBody(request, timing): FreshBody<WriteRequest>,
 ) -> Result<(StatusCode, Json<Written>), Problem> {
-    let written = service.write(&caller, request.points, patience).await?;
+    let written = service.write(&caller, request.points, timing).await?;
     Ok((if written.saved { StatusCode::OK } else { StatusCode::ACCEPTED }, Json(written)))
 }
 

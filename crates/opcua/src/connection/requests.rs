@@ -12,6 +12,7 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use super::{Caller, Connection};
 use crate::handshake::{self, Ask};
+use crate::lateness::Sent;
 use crate::library::Library;
 use crate::sessions::Session;
 use crate::socket::CLOSED;
@@ -34,7 +35,7 @@ pub struct Request<'a> {
     pub caller: Caller,
     pub body: &'a [u8],
     /// When its client began to wait.
-    pub sent: Option<Instant>,
+    pub sent: Option<Sent>,
 }
 
 impl Connection<'_> {

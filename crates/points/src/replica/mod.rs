@@ -15,6 +15,7 @@
 //! | [`actions`] | the ledger, and ballots for ids |
 //! | [`state`] | values, pending batches, withdrawals and actions, as one snapshot |
 //! | [`pulls`] | snapshots on their way, and what each peer's last one said |
+//! | [`dated`] | writes whose clients may have given them up unseen |
 //! | [`streams`] | measured and computed values |
 //! | [`reports`] | what the gateways were told, and which have answered |
 //! | [`survivor`], [`catch_up`], [`opening`], [`quorum_read`] | how far each has come |
@@ -23,6 +24,7 @@
 mod actions;
 mod catch_up;
 mod context;
+mod dated;
 mod effects;
 mod held;
 mod large;
@@ -61,6 +63,7 @@ use baton_model::{
 use self::actions::Command;
 use self::catch_up::CatchUp;
 use self::context::Context;
+use self::dated::DatedWrites;
 use self::opening::Opening;
 use self::pulls::Pulls;
 use self::queries::Queries;
@@ -90,6 +93,7 @@ pub struct Replica {
     cx: Context,
     state: State,
     queries: Queries,
+    dated: DatedWrites,
     pulls: Pulls,
     streams: Streams,
     reports: Reports,
@@ -121,6 +125,7 @@ impl Replica {
         label.remembered.resize(roster.copies.into(), 0);
         let mut replica = Self {
             cx: Context::new(line, me, boot, Log::new(label, values.registers().len()), now),
+            dated: DatedWrites::new(values.registers().len()),
             state: State::new(values, seed),
             queries: Queries::new(roster),
             pulls: Pulls::new(roster, now.local),
@@ -148,8 +153,36 @@ impl Replica {
         values: Vec<(PointId, f64)>,
         heard: &[Option<Stamp>],
     ) -> Result<Ticket, Error> {
+        self.handle_dated_write(now, None, values, heard)
+    }
+
+    /// The same for a client that may give up without hanging up, if it is known when that `sent` it.
+    /// The write is then refused rather than replace a newer value.
+    pub fn handle_dated_write(
+        &mut self,
+        now: Now,
+        sent: Option<LocalTime>,
+        values: Vec<(PointId, f64)>,
+        heard: &[Option<Stamp>],
+    ) -> Result<Ticket, Error> {
         self.cx.now = now;
         self.opening.check_answering(&self.cx)?;
+        let register = |&(point, _): &_| self.state.values.registers().of_point(point);
+        let named: Vec<_> = values.iter().filter_map(register).collect();
+        sent.map_or(Ok(()), |sent| self.dated.check(&self.state, &named, sent))?;
+        let ticket = self.begin_write(values, heard)?;
+        self.dated.note_taken(&named, sent.unwrap_or(now.local));
+        if let Some(sent) = sent.filter(|_| !self.cx.is_surviving()) {
+            self.dated.insert(ticket, named, sent);
+        }
+        Ok(ticket)
+    }
+
+    fn begin_write(
+        &mut self,
+        values: Vec<(PointId, f64)>,
+        heard: &[Option<Stamp>],
+    ) -> Result<Ticket, Error> {
         let Self { cx, state, .. } = self;
         let mut values = state.values.check(&cx.line, values)?;
         state.values.stamp_orders(&mut values, heard);
@@ -164,7 +197,7 @@ impl Replica {
     /// write has no version yet it never gets one. If it has, it goes on, and every later write outranks it.
     pub fn handle_hang_up(&mut self, now: Now, ticket: Ticket) {
         self.cx.now = now;
-        self.queries.abandon(&mut self.cx, ticket);
+        self.queries.abandon(&mut self.cx, ticket, Error::Abandoned);
     }
 
     /// Saves an action under its id, or finds the one that is saved. `heard` is from the
@@ -278,6 +311,9 @@ impl Replica {
 
     /// The next thing to do.
     pub fn poll_effect(&mut self) -> Option<Effect> {
+        if self.dated.has_verdicts(&self.cx, &self.state) {
+            self.propose_reserved();
+        }
         self.queries.flush(&mut self.cx);
         self.reports.set_landmarks(&mut self.cx, &self.state.values);
         self.quorum_read.note_settled(&self.state);

@@ -107,11 +107,11 @@ impl Queries {
     }
 
     /// Drops a write, if it is still here.
-    pub fn abandon(&mut self, cx: &mut Context, ticket: Ticket) {
+    pub fn abandon(&mut self, cx: &mut Context, ticket: Ticket, why: Error) {
         let place = self.waiting.iter().position(|write| write.ticket == ticket);
         if let Some(write) = place.and_then(|place| self.waiting.remove(place)) {
             self.weight -= write.batch.weight();
-            cx.answer_write(ticket, Err(Error::Abandoned));
+            cx.answer_write(ticket, Err(why));
         }
     }
 
@@ -164,10 +164,20 @@ impl Queries {
         }
     }
 
-    /// The writes whose versions a majority has reserved.
-    pub fn take_reserved(&mut self, cx: &mut Context) -> Vec<(Batch, Ticket)> {
+    /// The writes whose versions a majority has reserved, in order.
+    pub fn reserved(&self, cx: &Context) -> impl Iterator<Item = (Ticket, Version)> {
+        let reserved = self.waiting.iter().take_while(|write| self.is_reserved(cx, write));
+        reserved.map(|write| (write.ticket, write.batch.version))
+    }
+
+    /// Takes those, up to the first that may not go on yet.
+    pub fn take_reserved(
+        &mut self,
+        cx: &mut Context,
+        may_go: impl Fn(Ticket, Version) -> bool,
+    ) -> Vec<(Batch, Ticket)> {
         let mut reserved = Vec::new();
-        while self.waiting.front().is_some_and(|first| self.is_reserved(cx, first)) {
+        for _ in 0..self.reserved(cx).take_while(|&(ticket, it)| may_go(ticket, it)).count() {
             reserved.extend(self.pop_if(|_| true).map(|write| (write.batch, write.ticket)));
             self.retry = cx.begin_retry(cx.link.round_trip().hedge());
         }

@@ -47,6 +47,11 @@ impl QuorumRead {
         }
     }
 
+    /// Whether we hold all that it will show, though readers may still wait for our disk.
+    pub fn is_settled(self, state: &State) -> bool {
+        matches!(self.once_settled(state), Self::Syncing(_))
+    }
+
     pub fn is_done(self, cx: &Context, state: &State) -> bool {
         matches!(self.once_settled(state), Self::Syncing(save) if cx.log.has_synced(save))
     }

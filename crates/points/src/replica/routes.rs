@@ -243,9 +243,12 @@ impl Replica {
     }
 
     pub(super) fn propose_reserved(&mut self) {
-        let (cx, State { values, pending, .. }) = (&mut self.cx, &mut self.state);
-        let reserved = self.queries.take_reserved(cx);
-        let quorum = pending.quorum(cx, self.queries.silent(cx));
+        let Self { cx, state, queries, dated, pulls, .. } = self;
+        dated.judge(cx, state, queries);
+        dated.ask(cx, state, queries, pulls);
+        let (now, State { values, pending, .. }) = (cx.now.local, state);
+        let reserved = queries.take_reserved(cx, |ticket, it| dated.allows(now, ticket, it));
+        let quorum = pending.quorum(cx, queries.silent(cx));
         for (batch, ticket) in reserved {
             pending.propose_write(cx, values, batch, ticket, quorum);
         }
@@ -303,6 +306,7 @@ impl Replica {
             self.survivor.survey(),
             opening.survey(),
             self.quorum_read.survey(),
+            self.dated.quorum_read.survey(),
         ];
         let may_fetch = opening.admitted_points(cx) >= state.values.registers().points();
         for peer in cx.others() {
@@ -334,7 +338,9 @@ impl Replica {
         self.pulls.note_merged(&mut self.cx, from, scope, source);
         self.finish_refresh();
         self.survivor.finish_return(&mut self.cx, &mut self.state, &self.pulls);
-        self.quorum_read.advance(&self.cx, &self.state.pending, &self.pulls);
+        for read in [&mut self.quorum_read, &mut self.dated.quorum_read] {
+            read.advance(&self.cx, &self.state.pending, &self.pulls);
+        }
     }
 
     /// Takes the records of a disk or of a peer's snapshot, all at once, so that no reader sees a

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use baton_model::{CopyId, Epoch, Issued, Line, PointId, Stamp, Update};
+use baton_model::{CopyId, Epoch, Issued, Line, LocalTime, PointId, Stamp, Update};
 
 use super::context::Context;
 use super::unsaved::Unsaved;
@@ -27,12 +27,16 @@ pub(super) struct Values {
     saved_eras: Vec<usize>,
     /// Versions that control was told of before they were shown. It must never hear an older one.
     ahead: BTreeMap<Register, Version>,
+    /// For each register, when we last showed a value that was not written through us.
+    changed_elsewhere: Vec<LocalTime>,
 }
 
 impl Values {
     pub fn new(line: &Line, streams: usize) -> Self {
+        let registers = Registers::new(line, streams);
         Self {
-            registers: Registers::new(line, streams),
+            changed_elsewhere: vec![LocalTime::default(); registers.len()],
+            registers,
             unsaved: Unsaved::default(),
             unsynced: Unsynced::default(),
             counter: 0,
@@ -117,12 +121,19 @@ impl Values {
             self.ahead.remove(&at);
         }
         self.registers.raise(at, version, value);
+        if version.writer() != cx.me || !version.is_from(cx.boot) {
+            self.changed_elsewhere[at.0 as usize] = cx.now.local;
+        }
         if let Some(point) = self.registers.point_of(at)
             && let Some(conflict) = self.unsaved.settle(point, at, version, value)
         {
             cx.effects.report(conflict);
         }
         self.saved_eras.extend(self.registers.stream_of(at));
+    }
+
+    pub fn changed_elsewhere(&self, at: Register) -> LocalTime {
+        self.changed_elsewhere[at.0 as usize]
     }
 
     pub fn is_news(&self, at: Register, version: Version) -> bool {

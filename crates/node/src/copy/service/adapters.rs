@@ -4,6 +4,7 @@ use std::net::IpAddr;
 
 use baton_api::{AdapterAnswer, AdapterKind, AdapterReport, AdapterSettings};
 
+use super::points::uptime;
 use super::{Refusal, Service};
 use crate::access::Caller;
 
@@ -31,7 +32,8 @@ impl Service {
             opcua: copy.opcua,
             mqtt: line.mqtt.clone(),
         };
-        Ok(AdapterAnswer { copy_state: thread.copy_state(now), settings, catalog: self.0.life })
+        let (copy_state, clock_us) = (thread.copy_state(now), Some(uptime(now).as_micros() as u64));
+        Ok(AdapterAnswer { copy_state, settings, catalog: self.0.life, clock_us })
     }
 
     /// The address in a [`RELAYED_HEADER`](baton_api::RELAYED_HEADER), if our own adapter vouches for it.

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use baton_api::{
-    ActionAnswer, ActionRequest, ActionState, ReadRequest, Reading, Readings, State, Written,
+    ActionAnswer, ActionRequest, ActionState, ClientTiming, ReadRequest, Reading, Readings, State,
+    Written,
 };
-use baton_model::{ActionId, ActuatorId, Now, Outcome, PointId};
+use baton_model::{ActionId, ActuatorId, LocalTime, Now, Outcome, PointId};
 use baton_points::{self as points, Acted, Error, Heard, MAX_ACTION_ID, Ticket};
 use tokio::sync::oneshot;
 
@@ -61,7 +62,7 @@ impl Service {
         &self,
         caller: &Caller,
         values: BTreeMap<String, f64>,
-        patience: Option<Duration>,
+        timing: ClientTiming,
     ) -> Result<Written, Refusal> {
         let batch = values.iter().map(|(name, &value)| Ok((self.find(name)?, value)));
         let batch: Vec<_> = batch.collect::<Result<_, Refusal>>()?;
@@ -73,7 +74,7 @@ impl Service {
         };
         let change = Change::Write { points: &values };
         let points::Written { version, saved } =
-            self.on_behalf_of(caller, needs, change, self.save(batch, patience), outcome).await?;
+            self.on_behalf_of(caller, needs, change, self.save(batch, timing), outcome).await?;
         let version = version.to_string();
         let versions = values.into_keys().map(|name| (name, version.clone()));
         Ok(Written { saved, versions: versions.collect() })
@@ -82,7 +83,7 @@ impl Service {
     async fn save(
         &self,
         batch: Vec<(PointId, f64)>,
-        patience: Option<Duration>,
+        ClientTiming { patience, sent }: ClientTiming,
     ) -> Result<points::Written, Refusal> {
         let (began, line) = (Instant::now(), self.line());
         let deadline = line.timing.on_another_clock(line.timing.action_deadline);
@@ -100,7 +101,8 @@ impl Service {
             if !batch.is_empty() && heard.contains(&None) && batch.iter().all(is_late) {
                 return Err(Error::OrderTooLate);
             }
-            let ticket = thread.replica.handle_write(now, batch, &heard)?;
+            let sent = sent.map(|sent| now.local.min(LocalTime::default() + sent));
+            let ticket = thread.replica.handle_dated_write(now, sent, batch, &heard)?;
             thread.given_up_at.extend(patience.map(|patience| (now.local + patience, ticket)));
             Ok(enlist(ticket, &mut thread.writes))
         });
@@ -162,7 +164,7 @@ impl Service {
                 Refusal::Invalid(format!("{}: {words}, {} to {}", point.name, point.min, point.max))
             }
             Error::BatchSize | Error::BadAction => Refusal::Invalid(words),
-            Error::Conflict | Error::Untraceable => Refusal::Conflict(words),
+            Error::Conflict | Error::Untraceable | Error::Overtaken => Refusal::Conflict(words),
             Error::Busy => Refusal::Busy(words),
             Error::CatchingUp
             | Error::Swamped
@@ -178,6 +180,11 @@ impl Service {
 /// The copy's state, unless it is one in which clients get no answers.
 pub(super) fn open_state(thread: &PointThread, now: Now) -> Result<State, Error> {
     Some(thread.state(now)).filter(|&state| state != State::CatchingUp).ok_or(Error::CatchingUp)
+}
+
+/// The reading of our clock that adapters are told, and date their writes by.
+pub(super) fn uptime(now: Now) -> Duration {
+    now.local - LocalTime::default()
 }
 
 type Answer<T> = oneshot::Receiver<Result<T, Error>>;

@@ -2,6 +2,7 @@
 
 mod actions;
 mod catch_up;
+mod dated;
 mod largest_snapshot;
 mod link;
 mod opening;

@@ -36,7 +36,7 @@ impl Writer {
     }
 
     fn reserved(&mut self) -> Vec<u64> {
-        let reserved = self.queries.take_reserved(&mut self.cx);
+        let reserved = self.queries.take_reserved(&mut self.cx, |_, _| true);
         reserved.iter().map(|(batch, _)| batch.version.major / COUNTER_STEP).collect()
     }
 }
