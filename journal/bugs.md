@@ -213,6 +213,7 @@ Those that are still open are in the README's known issues.
 - [An anonymous client's monitored items end the OPC UA adapter](anonymous-opc-ua-items-stop-the-server.md)
 - [One browse path stops the OPC UA server](one-browse-path-stops-the-opc-ua-server.md)
 - [An OPC UA client can grow its adapter until it restarts](opc-ua-client-grows-its-adapter.md)
+- [Many tokens together overwhelm an OPC UA server](many-tokens-overwhelm-an-opc-ua-server.md)
 - [`baton up` dies of its output](up-dies-of-its-output.md)
 - [`baton up` hangs while nobody reads its output](up-hangs-on-its-output.md)
 - [A node or an adapter cannot end while nobody reads its diagnostics](sigterm-hangs-on-stalled-diagnostics.md)

@@ -15,14 +15,12 @@ use tokio::task::AbortHandle;
 use tokio::time::sleep;
 
 use crate::connection::{self, Services};
+use crate::quotas::UNFINISHED;
 use crate::shares::Share;
-use crate::transport::chunk::MAX_MESSAGE;
 use crate::users::User;
 
 const MOST_KNOWN: usize = 128;
 const MOST_STRANGERS: usize = 128;
-/// What one user's connections may hold together, in bytes, of requests that have yet to end.
-const MOST_UNFINISHED: usize = 2 * MAX_MESSAGE;
 /// While strangers are at their limit, one goes this often, so each has had over a second.
 const CROWDED_PAUSE: Duration = Duration::from_millis(10);
 /// Between any two chunks of strangers, during which the thread is free for known users.
@@ -171,8 +169,8 @@ impl Place {
         entry.unfinished = bytes;
         let user_of = |entry: &Entry| entry.known.as_ref().map(Arc::as_ptr);
         let user = user_of(entry);
-        let theirs = entries.values().filter(|entry| user_of(entry) == user);
-        bytes == 0 || theirs.map(|entry| entry.unfinished).sum::<usize>() <= MOST_UNFINISHED
+        let pieces = entries.values().map(|entry| (user_of(entry), entry.unfinished));
+        bytes == 0 || UNFINISHED.allows(user, pieces)
     }
 }
 

@@ -9,16 +9,15 @@ use std::time::{Duration, Instant};
 use opcua::crypto::random;
 use opcua::types::{ByteString, NodeId, StatusCode};
 
+use crate::quotas::REFERENCES;
 use crate::transport::{Application, Result, require};
-use crate::users::{self, User};
+use crate::users::User;
 
 /// A session outlives its connection by up to [`LONGEST_TIMEOUT`], and an idle one is small.
 pub const MOST_SESSIONS: usize = 1024;
 pub const LONGEST_TIMEOUT: Duration = Duration::from_secs(60);
 /// The least that the standard allows for a session.
 pub const NONCE_BYTES: usize = 32;
-/// What the library may keep for one user's unfinished browsing of the standard nodes: about 50 MB.
-const MOST_REFERENCES_KEPT: usize = 200_000;
 
 /// By their secret token.
 #[derive(Default)]
@@ -136,11 +135,10 @@ impl Sessions {
     /// Counts references that a Browse leaves for BrowseNext, for as long as its session lasts.
     pub fn keep_references(&mut self, token: &NodeId, count: usize, now: Instant) -> Result<()> {
         let Some(user) = self.entries.get(token).filter(|_| count > 0) else { return Ok(()) };
-        let theirs = self.entries.values().filter(|other| {
-            users::are_same(&other.session.user, &user.session.user) && !other.has_lapsed(now)
-        });
-        let kept: usize = theirs.map(|entry| entry.references_kept).sum();
-        require(kept + count <= MOST_REFERENCES_KEPT, StatusCode::BadNoContinuationPoints)?;
+        let live = self.entries.values().filter(|entry| !entry.has_lapsed(now));
+        let kept = live.map(|entry| (entry.owner(), entry.references_kept));
+        let has_room = REFERENCES.allows(user.owner(), kept.chain([(user.owner(), count)]));
+        require(has_room, StatusCode::BadNoContinuationPoints)?;
         self.entries.entry(token.clone()).and_modify(|entry| entry.references_kept += count);
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! One user's share of the adapter's memory and of its one thread. All strangers have one between them.
 
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 
 use baton_adapter::lock;
@@ -9,24 +9,33 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::sleep_until;
 
+use crate::quotas::IN_HAND;
 use crate::transport::messages::MOST_NODES;
 use crate::transport::{Result, require};
 
-/// What a token's requests may weigh until they are answered: two of the largest reads.
-const OF_A_USER: usize = 2 * MOST_NODES;
+/// What their requests may weigh until they are answered.
 const OF_STRANGERS: usize = MOST_NODES / 4;
 /// What the smallest request holds on to.
 const LEAST_WEIGHT: usize = 100;
 /// What the library takes to read a point, and to encode the answer.
 const TIME_OF_A_WEIGHT: Duration = Duration::from_micros(2);
-/// A token waits out this many times what it takes of the thread, so a few cannot fill it between them.
-pub const OWED_BY_A_USER: u32 = 4;
+/// A token waits out this many times what it takes of the thread.
+const OWED_BY_A_USER: u32 = 4;
+/// And this many more for each other that is busy, so that all together take half of it.
+const OWED_FOR_EACH: u32 = 2;
+/// Sampling the items of all tokens takes a third.
+const OWED_FOR_SAMPLING: u32 = 3;
 /// Every client is a stranger at first, so they get half.
 const OWED_BY_STRANGERS: u32 = 2;
 /// What one who has been quiet may owe without waiting: enough for a read of a whole line.
 const BURST: Duration = Duration::from_millis(600);
 
+/// The shares of all tokens.
+#[derive(Default)]
+pub struct Shares(Mutex<Vec<Weak<Share>>>);
+
 pub struct Share {
+    all: Arc<Shares>,
     size: usize,
     owed: u32,
     in_hand: Arc<Semaphore>,
@@ -35,18 +44,29 @@ pub struct Share {
     busy_until: Mutex<Instant>,
 }
 
+impl Shares {
+    pub fn add(self: &Arc<Self>) -> Arc<Share> {
+        let share = Arc::new(Share::new(self.clone(), IN_HAND.most, OWED_BY_A_USER));
+        let mut all = lock(&self.0);
+        all.retain(|share| share.strong_count() > 0);
+        all.push(Arc::downgrade(&share));
+        share
+    }
+
+    fn beside(&self, share: &Share) -> Vec<Arc<Share>> {
+        let others = |other: &Weak<Share>| other.upgrade().filter(|it| !std::ptr::eq(&**it, share));
+        lock(&self.0).iter().filter_map(others).collect()
+    }
+}
+
 impl Share {
-    pub fn of_a_user() -> Self {
-        Self::new(OF_A_USER, OWED_BY_A_USER)
-    }
-
     pub fn of_strangers() -> Self {
-        Self::new(OF_STRANGERS, OWED_BY_STRANGERS)
+        Self::new(Arc::default(), OF_STRANGERS, OWED_BY_STRANGERS)
     }
 
-    fn new(size: usize, owed: u32) -> Self {
+    fn new(all: Arc<Shares>, size: usize, owed: u32) -> Self {
         let (in_hand, queue) = (Arc::new(Semaphore::new(size)), Semaphore::new(1));
-        Self { size, owed, in_hand, queue, busy_until: Mutex::new(Instant::now()) }
+        Self { all, size, owed, in_hand, queue, busy_until: Mutex::new(Instant::now()) }
     }
 
     /// Returns once the time that the user has taken is paid for.
@@ -80,14 +100,31 @@ impl Share {
 
     fn take_room(&self, weight: usize) -> Result<OwnedSemaphorePermit> {
         require(weight <= self.size, StatusCode::BadTooManyOperations)?;
+        let limit = IN_HAND.limit(self.all.beside(self).iter().map(|other| other.weight_in_hand()));
+        require(self.weight_in_hand() + weight <= limit, StatusCode::BadServerTooBusy)?;
         let room = self.in_hand.clone().try_acquire_many_owned(weight as u32);
         room.or(Err(StatusCode::BadServerTooBusy))
     }
 
-    fn charge(&self, time: Duration) {
-        let (mut until, now) = (lock(&self.busy_until), Instant::now());
-        *until = now.checked_sub(BURST).unwrap_or(now).max(*until) + time * self.owed;
+    fn weight_in_hand(&self) -> usize {
+        self.size - self.in_hand.available_permits()
     }
+
+    fn charge(&self, time: Duration) {
+        let now = Instant::now();
+        let rested = now.checked_sub(BURST).unwrap_or(now);
+        let is_busy = |other: &&Arc<Self>| *lock(&other.busy_until) > rested;
+        let others = self.all.beside(self).iter().filter(is_busy).count() as u32;
+        let mut until = lock(&self.busy_until);
+        *until = rested.max(*until) + time * (self.owed + OWED_FOR_EACH * others);
+    }
+}
+
+/// How long a token waits after a sample that `took` so long, when those of all tokens take so long.
+/// No other counts for more than its own, so one with few items is not slowed by those with many.
+pub fn pause_after(took: Duration, all_took: &[Duration]) -> Duration {
+    let together: Duration = all_took.iter().map(|&other| other.min(took)).sum();
+    (took * OWED_BY_A_USER).max(together * OWED_FOR_SAMPLING)
 }
 
 /// By the processor's time and not the wall's, or a user would pay while the host ran something else.
@@ -104,10 +141,35 @@ mod tests {
 
     #[test]
     fn a_user_can_have_only_one_request_of_half_a_million_empty_values_and_still_small_ones() {
-        let (share, large) = (Share::of_a_user(), of_size(500_000, 500_000));
+        let (share, large) = (Arc::<Shares>::default().add(), of_size(500_000, 500_000));
         let _first = share.hold(large).unwrap();
         assert_eq!(share.hold(large).err(), Some(StatusCode::BadServerTooBusy));
         let _rest = Vec::from_iter(std::iter::from_fn(|| share.admit(1).ok()));
         assert!(share.hold(of_size(200, 20)).is_ok());
+    }
+
+    #[test]
+    fn many_users_large_requests_are_refused_and_leave_room_for_anothers_small_ones() {
+        let shares = Arc::<Shares>::default();
+        let users = Vec::from_iter((0..32).map(|_| shares.add()));
+        let held = Vec::from_iter(users.iter().flat_map(|user| user.admit(MOST_NODES)));
+        assert_eq!(held.len(), 4);
+        let _rest = Vec::from_iter(users.iter().flat_map(|user| user.admit(5000)));
+        assert!(shares.add().admit(1000).is_ok());
+    }
+
+    #[test]
+    fn any_number_of_busy_users_take_less_than_half_the_thread() {
+        const USERS: u32 = 32;
+        let (shares, work) = (Arc::<Shares>::default(), Duration::from_secs(60));
+        let users = Vec::from_iter((0..USERS).map(|_| shares.add()));
+        users.iter().for_each(|user| user.charge(work));
+        for user in &users {
+            let before = *lock(&user.busy_until);
+            user.charge(work);
+            assert!(*lock(&user.busy_until) - before > 2 * USERS * work);
+        }
+        assert!(pause_after(work, &[work; USERS as usize]) > 2 * USERS * work);
+        assert!(pause_after(Duration::from_micros(100), &[work; USERS as usize]) < crate::TICK);
     }
 }

@@ -22,7 +22,7 @@ use tokio::time::sleep;
 
 use crate::TICK;
 use crate::connections::Connections;
-use crate::shares::Share;
+use crate::shares::{Share, Shares};
 use crate::transport::{self, require};
 use crate::values::status_of_error;
 
@@ -40,6 +40,7 @@ pub struct Users {
     adapter: Arc<Adapter>,
     connections: Arc<Connections>,
     by_token: Mutex<HashMap<String, Arc<User>>>,
+    shares: Arc<Shares>,
 }
 
 /// Someone whose token the copy has accepted.
@@ -76,8 +77,8 @@ pub fn are_same(one: &Option<Arc<User>>, other: &Option<Arc<User>>) -> bool {
 }
 
 impl User {
-    pub fn new(role: Role, copy: CopyClient) -> Self {
-        let (calls, share) = (Semaphore::new(CALLS_AT_ONCE), Arc::new(Share::of_a_user()));
+    pub fn new(role: Role, copy: CopyClient, share: Arc<Share>) -> Self {
+        let calls = Semaphore::new(CALLS_AT_ONCE);
         Self { role, copy, calls, share, is_revoked: AtomicBool::new(false) }
     }
 
@@ -103,7 +104,7 @@ impl User {
 
 impl Users {
     pub fn new(adapter: Arc<Adapter>, connections: Arc<Connections>) -> Self {
-        Self { adapter, connections, by_token: Mutex::default() }
+        Self { adapter, connections, by_token: Mutex::default(), shares: Arc::default() }
     }
 
     /// Whoever the library knows by `token`, which must still hold. Nobody, if it is anonymous.
@@ -151,7 +152,7 @@ impl AuthManager for Users {
             let copy = self.adapter.copy_for(token);
             let identity = copy.get::<Identity>("/v1/me").await;
             let role = identity.map_err(|error| refusal(status_of_error(&error)))?.role;
-            let user = Arc::new(User::new(role, copy));
+            let user = Arc::new(User::new(role, copy, self.shares.add()));
             lock(&self.by_token).entry(token.into()).or_insert(user);
         }
         Ok(UserToken(token.into()))

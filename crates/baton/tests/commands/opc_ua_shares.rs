@@ -1,5 +1,9 @@
 //! No OPC UA client takes service from the others.
 
+use std::fs;
+
+use baton_admin::credentials::{Credentials, Role};
+
 use crate::harness::Plant;
 
 fn play(story: &str) {
@@ -14,6 +18,17 @@ fn a_viewers_flood_of_reads_refuses_no_operators_write() {
 #[test]
 fn a_viewer_who_takes_every_item_that_it_can_leaves_an_operator_its_own() {
     play("items");
+}
+
+#[test]
+fn forty_viewers_who_take_every_item_that_they_can_leave_an_operator_its_own() {
+    let plant = Plant::start("--opcua");
+    let mut credentials = Credentials::open(&plant.site.path("plant"), None).unwrap();
+    let mut add = |name: &str| credentials.add_token(&["line-01"], name, Role::Viewer, None, None);
+    let tokens = Vec::from_iter((0..40).map(|number| add(&format!("viewer{number}")).unwrap()));
+    drop(credentials);
+    fs::write(plant.site.path("tokens"), tokens.join("\n")).unwrap();
+    plant.play("opc_ua_shares.py", "items_of_many");
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 import asyncio
 import struct
+from pathlib import Path
 
 from asyncua import ua
 from asyncua.ua.ua_binary import struct_from_binary, struct_to_binary
@@ -15,8 +16,10 @@ NAMESPACES, BINARY_SCHEMA, PROPERTY_TYPE = 2255, 7617, 68
 
 
 async def sign_in(role):
-    token = plant.baton(f"token add {role} --role {role}")
+    return await signed_in_with(plant.baton(f"token add {role} --role {role}"))
 
+
+async def signed_in_with(token):
     async def is_taken():
         return await outcome(connected("a", token)) == "Good"
 
@@ -73,6 +76,18 @@ async def items():
     viewer, operator = Bare(await sign_in("viewer")), await sign_in("operator")
     await takes_items_until_refused(viewer, RECIPE, at_once=50_000, rounds=10)
     await is_served(operator)
+
+
+async def items_of_many():
+    """Without a limit on their sum, these come to more than the server's memory."""
+    item = ua.MonitoredItemCreateRequest(value_of(RECIPE), REPORTING, Display.wishes(0))
+    for token in Path("tokens").read_text().split():
+        viewer = Bare(await signed_in_with(token))
+        request = request_of(ua.CreateMonitoredItemsRequest, SubscriptionId=await viewer.subscribe(), ItemsToCreate=[item])
+        answer = await send(viewer, repeating(viewer, request, item, 65_000))
+    results = struct_from_binary(ua.CreateMonitoredItemsResponse, answer).Results
+    assert [results[at].StatusCode.name for at in (0, -1)] == ["Good", "BadTooManyMonitoredItems"]
+    await is_served(await sign_in("operator"))
 
 
 async def anonymous_items():

@@ -210,7 +210,11 @@ impl Audience {
             self.kept_changes += changes;
             self.kept.push_back(Kept { subscription, message: message.clone(), changes });
         }
-        while self.kept.len() > MOST_KEPT || self.kept_changes > MOST_KEPT_CHANGES {
+        self.keep_at_most(MOST_KEPT_CHANGES);
+    }
+
+    pub fn keep_at_most(&mut self, changes: usize) {
+        while self.kept.len() > MOST_KEPT || self.kept_changes > changes {
             self.kept_changes -= self.kept.pop_front().map_or(0, |oldest| oldest.changes);
         }
     }

@@ -27,8 +27,9 @@ pub use self::item_services::NewItems;
 use self::usage::Usage;
 use crate::TICK;
 use crate::feeds::{Feed, Latest};
+use crate::quotas::KEPT_CHANGES;
 use crate::sessions::Session;
-use crate::shares::{OWED_BY_A_USER, timed};
+use crate::shares::{pause_after, timed};
 use crate::transport::messages;
 use crate::users::{self, User};
 
@@ -52,6 +53,8 @@ struct Subscriber {
     feed: Option<Feed>,
     /// One with very many items is sampled less often, so that it keeps to its share of the thread.
     due: Instant,
+    /// What its last sample took.
+    took: Duration,
 }
 
 impl Subscriptions {
@@ -64,9 +67,14 @@ impl Subscriptions {
         self.subscribers.retain(|it| {
             !it.audience.is_empty() && it.user.as_ref().is_none_or(|user| !user.is_revoked())
         });
-        for subscriber in self.subscribers.iter_mut().filter(|it| has_come(it.due, now)) {
-            let ((), took) = timed(|| subscriber.sample(&self.adapter, service_level, now));
-            subscriber.due = now + took * OWED_BY_A_USER;
+        let mut all_took: Vec<_> = self.subscribers.iter().map(|it| it.took).collect();
+        for (at, subscriber) in self.subscribers.iter_mut().enumerate() {
+            subscriber.audience.keep_at_most(KEPT_CHANGES / all_took.len());
+            if has_come(subscriber.due, now) {
+                let ((), took) = timed(|| subscriber.sample(&self.adapter, service_level, now));
+                (subscriber.took, all_took[at]) = (took, took);
+                subscriber.due = now + pause_after(took, &all_took);
+            }
         }
     }
 
@@ -109,6 +117,7 @@ impl Subscriptions {
                 audience: Audience::default(),
                 feed: None,
                 due: Instant::now(),
+                took: Duration::ZERO,
             });
             self.subscribers.len() - 1
         });

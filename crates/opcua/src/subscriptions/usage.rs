@@ -1,15 +1,11 @@
 //! How much memory one user's monitored items may take.
-//!
-//! Each token has room of its own for a whole line. Beyond that it borrows from a pool, first come first served.
 
 use std::iter::Sum;
 use std::ops::{AddAssign, SubAssign};
 
 use super::item::Item;
-use crate::transport::messages::MOST_NODES;
+use crate::quotas::{ITEMS, PLACES};
 
-/// An item takes about 400 bytes, and a further place in its queue about 80.
-const COMMON: Usage = Usage { items: 200_000, places: 1_000_000 };
 /// For all anonymous sessions together, which have only the server's own state to watch.
 pub const ANONYMOUS: Usage = Usage { items: 4096, places: 4096 };
 /// A triggering link is small, but may be followed at every sample.
@@ -46,10 +42,9 @@ impl Usage {
 
     /// All that a token may have, on a line of so many points and while the others have what they have.
     pub fn limit(points: usize, others: impl Iterator<Item = Self>) -> Self {
-        let mut own = Self { items: points.max(MOST_NODES), places: MOST_NODES };
-        let borrowed = others.map(|other| other.beyond(own)).sum();
-        own += COMMON.beyond(borrowed);
-        own
+        let (items, places): (Vec<_>, Vec<_>) = others.map(|it| (it.items, it.places)).unzip();
+        let items = ITEMS.with_room_for(points).limit(items.into_iter());
+        Self { items, places: PLACES.limit(places.into_iter()) }
     }
 
     pub fn beyond(self, other: Self) -> Self {
@@ -84,8 +79,6 @@ impl Sum for Usage {
 
 #[cfg(test)]
 mod tests {
-    use baton_known::still_fails;
-
     use super::*;
 
     #[test]
@@ -96,8 +89,6 @@ mod tests {
             taken.push(Usage::limit(50_000, taken.iter().copied()));
         }
         let mib = (taken.into_iter().sum::<Usage>().items * BYTES_OF_AN_ITEM) >> 20;
-        still_fails("many-tokens-overwhelm-an-opc-ua-server", "may take", || {
-            assert!(mib as u64 <= crate::MEMORY_MIB, "their items may take {mib} MiB");
-        });
+        assert!(mib as u64 <= crate::MEMORY_MIB, "their items may take {mib} MiB");
     }
 }
