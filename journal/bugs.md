@@ -196,6 +196,8 @@ Those that are still open are in the README's known issues.
 - [A stolen key lifts counters and log positions for good](a-stolen-key-lifts-counters-and-positions-for-good.md)
 - [A used link to the console worked again on a replaced host](used-link-after-replacement.md)
 - [One line's host learned a token that opened every line](one-host-opens-every-line.md)
+- [A token that a stolen host has seen still works after a rotation](a-whole-token-outlasts-a-rotation.md)
+- [Browsers and other programs trust a stolen certificate after a rotation](an-old-certificate-outlasts-a-rotation.md)
 - [An old disk's adapter token read recipes after a rotation](rotation-leaves-the-adapters-token.md)
 - [Rotating a plant's only line replaced the arbiter's key unasked](rotating-one-line-replaces-the-arbiter.md)
 - [A rotation reported new keys, and left the old ones](rotation-keeps-a-stolen-key.md)

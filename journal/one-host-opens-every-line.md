@@ -19,5 +19,4 @@ The page now keeps the list that its own copy gave it, and asks no other.
 shown whole until they are replaced. A rotation ends the streams of commands and consoles, which then open them again. The console needs a browser with Ed25519. `baton monitor` writes a job and a token for each line,
 so run it again after revoking its old token.
 
-**Still open.** A token must go on working whole, for clients that can do nothing else, and a host that has seen it so can use it: `whole-token-outlasts-a-rotation`. And a copy's old TLS key stays good for other clients than our commands, because ending it
-would take a new authority or a revocation list in each of them: `old-certificate-outlasts-a-rotation`. Neither was attempted.
+This left [tokens that are shown whole](a-whole-token-outlasts-a-rotation.md), and [old certificates at other clients](an-old-certificate-outlasts-a-rotation.md).

@@ -65,9 +65,10 @@ impl ServerCertVerifier for Recent {
         ocsp: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        let verified = self.usual.verify_server_cert(certificate, chain, name, ocsp, now)?;
-        let is_recent = start(certificate) >= Some(self.since);
-        if is_recent { Ok(verified) } else { Err(CertificateError::Revoked.into()) }
+        if start(certificate) < Some(self.since) {
+            return Err(CertificateError::Revoked.into());
+        }
+        self.usual.verify_server_cert(certificate, chain, name, ocsp, now)
     }
 
     fn verify_tls12_signature(

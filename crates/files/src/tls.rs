@@ -26,8 +26,17 @@ const BACKDATED_DAYS: u64 = 7;
 /// The one domain that the authority may vouch for, which by RFC 2606 has no hosts.
 const NO_DOMAIN: &str = "invalid";
 
+/// How many of its predecessors vouch for an authority. Each adds a certificate to every handshake,
+/// and some clients follow no chain of more than six.
+pub const PREDECESSORS: usize = 4;
+const CERTIFICATE_BEGINS: &str = "-----BEGIN CERTIFICATE-----";
+
 /// Signs the certificates of one plant's copies. No node holds it.
-pub struct Authority(Issuer<'static, KeyPair>);
+pub struct Authority {
+    issuer: Issuer<'static, KeyPair>,
+    /// The PEM of the certificate that its predecessor gave it, then of that one's, and so on.
+    lineage: Vec<String>,
+}
 
 impl Authority {
     /// The PEM of a new secret key.
@@ -35,10 +44,23 @@ impl Authority {
         Ok(new_key()?.serialize_pem())
     }
 
-    /// Reads the PEM of its secret key.
+    /// Reads the PEM of its secret key, and of its lineage after that.
     pub fn from_text(text: &str) -> Result<Self, rcgen::Error> {
         let key = KeyPair::from_pem(text)?;
-        Ok(Self(Issuer::new(authority_params(&key), key)))
+        let lineage = text.split(CERTIFICATE_BEGINS).skip(1);
+        let lineage = lineage.map(|rest| format!("{CERTIFICATE_BEGINS}{rest}")).collect();
+        Ok(Self { issuer: Issuer::new(authority_params(&key), key), lineage })
+    }
+
+    /// The text of a new authority, for which this one vouches. So a client that trusts this one
+    /// accepts what either has signed, and one that trusts the new one nothing that this has signed.
+    pub fn successor(&self) -> Result<String> {
+        let key = new_key()?;
+        let mut params = authority_params(&key);
+        params.use_authority_key_identifier_extension = true;
+        let mut lineage = vec![params.signed_by(&key, &self.issuer)?.pem()];
+        lineage.extend(self.lineage.iter().take(PREDECESSORS - 1).cloned());
+        Ok(key.serialize_pem() + &lineage.concat())
     }
 
     /// The PEM of its own certificate. Whoever trusts that trusts it for servers at these addresses, and
@@ -48,10 +70,10 @@ impl Authority {
         let subnets = subnets(addresses).into_iter().map(subnet).map(GeneralSubtree::IpAddress);
         let permitted_subtrees =
             subnets.chain([GeneralSubtree::DnsName(NO_DOMAIN.into())]).collect();
-        let mut params = authority_params(self.0.key());
+        let mut params = authority_params(self.issuer.key());
         params.name_constraints =
             Some(NameConstraints { permitted_subtrees, excluded_subtrees: Vec::new() });
-        Ok(params.self_signed(self.0.key())?.pem())
+        Ok(params.self_signed(self.issuer.key())?.pem())
     }
 
     /// The PEM of a new secret key and its certificate, for the copy of that name and address. It ends
@@ -64,7 +86,9 @@ impl Authority {
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
         params.use_authority_key_identifier_extension = true;
         let key = new_key()?;
-        Ok(key.serialize_pem() + &params.signed_by(&key, &self.0)?.pem())
+        Ok(key.serialize_pem()
+            + &params.signed_by(&key, &self.issuer)?.pem()
+            + &self.lineage.concat())
     }
 }
 
@@ -106,11 +130,12 @@ fn new_key() -> Result<KeyPair, rcgen::Error> {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
-/// Its name comes from its key, so that a browser can trust two plants at once.
+/// Its name comes from its key, so that a browser can trust two plants at once. Its successors
+/// lengthen the chain, so that has no limit: its name constraints bind them all.
 fn authority_params(key: &KeyPair) -> CertificateParams {
     let name = format!("Baton plant {}", hex::encode(&key.public_key_raw()[1..5]));
     let mut params = params(&name);
-    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
     params

@@ -48,6 +48,12 @@ impl Grant {
         }
     }
 
+    /// The same rights, for another token.
+    #[must_use]
+    pub fn passed_to(&self, token: &str) -> Self {
+        Self { expires: self.expires, ..Self::new(token, self.role, self.rate) }
+    }
+
     /// How many requests a second it may make at each copy, if that is limited.
     pub fn rate(&self) -> Option<NonZeroU32> {
         self.rate.or((self.role != Role::Engineer).then_some(USUAL_RATE))

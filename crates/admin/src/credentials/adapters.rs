@@ -79,7 +79,7 @@ impl Credentials {
     }
 
     /// A copy with each of its adapters, and the name of that one's token.
-    fn adapters_beside<'a>(
+    pub(super) fn adapters_beside<'a>(
         &'a self,
         copy: &'a Process,
     ) -> impl Iterator<Item = (&'a Process, &'a Process, String)> {

@@ -24,8 +24,25 @@ impl Credentials {
         self.distribute()
     }
 
-    /// Has our own commands refuse every certificate that these lines' copies had before their present one.
+    /// Gives the copies of these lines new certificates, from a new authority if that is all of them.
+    pub(super) fn replace_certificates(&mut self, lines: &[&str]) -> Result<()> {
+        if self.is_whole_plant(lines) {
+            let plant = PlantDir::new(&self.dir);
+            let successor = provision::authority(&plant)?.successor()?;
+            files::write_private(&plant.authority_key(), successor.as_bytes())?;
+        }
+        self.certify_copies_of(lines)
+    }
+
+    /// Has our own commands refuse every certificate that these lines' copies had before their present
+    /// one. If that is all of them, `authority.pem` then makes any client do so.
     pub(super) fn retire_certificates(&mut self, lines: &[&str]) -> Result<()> {
+        if self.is_whole_plant(lines) {
+            let pem = certify_authority(&self.dir, &self.manifest.processes)?;
+            let trusted = self.manifest.processes.iter_mut().flat_map(|it| &mut it.authority);
+            trusted.for_each(|authority| authority.clone_from(&pem));
+            self.renew_credentials()?;
+        }
         let is_due = |copy: &&mut Process| copy.authority.is_some() && lines.contains(&&*copy.line);
         for copy in self.manifest.processes.iter_mut().filter(is_due) {
             let present = fs::read_to_string(copy.node_dir(&self.dir).certificate())?;
@@ -35,7 +52,11 @@ impl Credentials {
         self.manifest.save(&self.dir)
     }
 
-    pub(super) fn certify_copies_of(&mut self, lines: &[&str]) -> Result<()> {
+    fn is_whole_plant(&self, lines: &[&str]) -> bool {
+        self.manifest.lines().iter().all(|line| lines.contains(line))
+    }
+
+    fn certify_copies_of(&mut self, lines: &[&str]) -> Result<()> {
         let is_due = |copy: &Process| copy.authority.is_some() && lines.contains(&&*copy.line);
         certify(&self.dir, &mut self.manifest.processes, is_due)
     }
@@ -66,9 +87,10 @@ pub(crate) fn certify(
     Ok(())
 }
 
-/// Writes the authority's own certificate, for the addresses that the plant has now.
-fn certify_authority(dir: &Path, processes: &[Process]) -> Result<()> {
+/// Writes the authority's own certificate, for the addresses that the plant has now, and returns it.
+fn certify_authority(dir: &Path, processes: &[Process]) -> Result<String> {
     let (plant, addresses) = (PlantDir::new(dir), processes.iter().map(|process| process.address));
     let pem = provision::authority(&plant)?.certificate(addresses)?;
-    files::write_public(&plant.authority(), pem.as_bytes())
+    files::write_public(&plant.authority(), pem.as_bytes())?;
+    Ok(pem)
 }

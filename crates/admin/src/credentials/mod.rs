@@ -5,6 +5,7 @@
 
 mod adapters;
 mod certificates;
+mod reissue;
 mod revocation;
 mod rotation;
 mod tokens;
@@ -18,9 +19,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use baton_files::layout::{LineDir, PlantDir};
 
-pub use baton_files::tls::CERTIFICATE_LIFE;
+pub use baton_files::tls::{CERTIFICATE_LIFE, PREDECESSORS};
 pub use baton_files::tokens::{Grant, Role};
 pub(crate) use certificates::certify;
+pub use reissue::Reissued;
 pub use rotation::Step;
 
 use crate::files;

@@ -54,7 +54,7 @@ impl Credentials {
     }
 
     /// Fails, and names the copies, unless all of these lines accept just the tokens that are here.
-    pub(super) async fn distribute_and_confirm_tokens(&self, lines: &[&str]) -> Result<()> {
+    pub async fn distribute_and_confirm_tokens(&self, lines: &[&str]) -> Result<()> {
         // Even if that fails, the operator needs to know where.
         let distributed = self.distribute();
         let deadline = Instant::now() + PATIENCE;
@@ -92,7 +92,7 @@ impl Credentials {
         }
     }
 
-    fn replace_own_token(&mut self, name: &str) -> Result<()> {
+    pub(super) fn replace_own_token(&mut self, name: &str) -> Result<()> {
         // A plant that an earlier release made needs them from now on.
         self.note_realms()?;
         let token = provision::new_api_token();

@@ -143,7 +143,7 @@ impl Credentials {
     fn switch(&mut self, lines: &[&str]) -> Result<()> {
         self.switch_arbiter()?;
         if self.is_authority() {
-            self.certify_copies_of(lines)?;
+            self.replace_certificates(lines)?;
         }
         // The console's link was sealed with a key that is about to go.
         self.manifest.renew_console_link(&self.dir)?;

@@ -3,8 +3,8 @@
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::Result;
-use baton_admin::credentials::Step;
+use anyhow::{Result, ensure};
+use baton_admin::credentials::{Credentials, PREDECESSORS, Reissued, Step};
 use serde_json::{Map, json};
 
 use crate::block_on;
@@ -16,14 +16,21 @@ pub struct Args {
     /// How long to wait for every node to take each step
     #[arg(long, value_name = "TIME", default_value = "1m", value_parser = humantime::parse_duration)]
     patience: Duration,
+    /// Also replace every token, since a stolen host may have seen any, and print the new ones this once
+    #[arg(long)]
+    after_theft: bool,
     #[command(flatten)]
     target: CredentialsTarget,
     #[command(flatten)]
     format: Format,
 }
 
-pub fn run(Args { patience, target, format }: Args) -> Result<ExitCode> {
+pub fn run(Args { patience, after_theft, target, format }: Args) -> Result<ExitCode> {
     let with_arbiter = target.is_whole_plant();
+    ensure!(
+        with_arbiter || !after_theft,
+        "tokens and the authority belong to the whole plant: leave out --line"
+    );
     let (mut credentials, lines) = target.open()?;
     let lines: Vec<_> = lines.iter().map(String::as_str).collect();
     if credentials.needs_distributing() {
@@ -33,8 +40,16 @@ pub fn run(Args { patience, target, format }: Args) -> Result<ExitCode> {
         print::warning("an earlier rotation was interrupted; it is finished first");
     }
     let old_arbiter = credentials.public_keys(lines[0])?.arbiter;
+    let old_authority = authority(&credentials);
     block_on(credentials.rotate(&lines, with_arbiter, patience, tell))?;
     let is_arbiter_new = credentials.public_keys(lines[0])?.arbiter != old_arbiter;
+    let is_authority_new = authority(&credentials) != old_authority;
+    let reissued = after_theft.then(|| credentials.reissue_tokens()).transpose()?;
+    // New tokens are shown even if some host is out of reach, since there is no second chance.
+    let confirmed = match after_theft {
+        true => block_on(credentials.distribute_and_confirm_tokens(&lines)),
+        false => Ok(()),
+    };
 
     let edition =
         |&line: &&str| Ok((line.to_owned(), credentials.public_keys(line)?.edition.into()));
@@ -44,9 +59,49 @@ pub fn run(Args { patience, target, format }: Args) -> Result<ExitCode> {
         false => "The arbiter's is as it was.",
     };
     let lines = count(lines.len(), "line", "lines");
-    let text = format!("Every node of {lines} has a new key. {arbiter}");
-    format.report(&json!({ "editions": editions, "arbiter_replaced": is_arbiter_new }), text)?;
-    Ok(ExitCode::SUCCESS)
+    let authority = old_authority.map(|_| of_authority(is_authority_new)).unwrap_or_default();
+    let tokens = of_tokens(reissued.as_deref());
+    let text = format!("Every node of {lines} has a new key. {arbiter}\n{authority}{tokens}");
+    let report = json!({
+        "editions": editions,
+        "arbiter_replaced": is_arbiter_new,
+        "authority_replaced": is_authority_new,
+        "new_tokens": reissued,
+    });
+    format.report(&report, text)?;
+    confirmed.map(|()| ExitCode::SUCCESS)
+}
+
+fn authority(credentials: &Credentials) -> Option<String> {
+    credentials.manifest().processes.iter().find_map(|process| process.authority.clone())
+}
+
+fn of_authority(is_new: bool) -> String {
+    match is_new {
+        true => format!(
+            "Give browsers and other clients the new authority.pem. With the old one they still \
+             accept old certificates, and can connect for {} more rotations at most.\n",
+            PREDECESSORS - 1
+        ),
+        false => {
+            "The authority is as it was, so other clients still accept old certificates.\n".into()
+        }
+    }
+}
+
+fn of_tokens(reissued: Option<&[Reissued]>) -> String {
+    let Some(reissued) = reissued else {
+        return "Clients' tokens are as they were. If a host was stolen, run this with \
+                --after-theft."
+            .into();
+    };
+    let row = |Reissued { name, lines, token }: &Reissued| {
+        format!("{name}\t{token}\t{}", lines.join(", "))
+    };
+    let table = print::table("NAME\tNEW TOKEN\tLINES", reissued.iter().map(row));
+    format!(
+        "Every token is replaced. processes.json has its new one; hand out any others:\n{table}"
+    )
 }
 
 fn tell(step: Step) {

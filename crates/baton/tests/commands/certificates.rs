@@ -72,3 +72,26 @@ fn after_a_renewal_clients_with_the_old_certificate_or_the_new_are_served() {
     assert_eq!(expiry.duration_since(SystemTime::now()).unwrap().as_secs() / 86_400, 817);
     site.wait_for_health("healthy");
 }
+
+#[test]
+fn after_rotations_an_old_authority_still_serves_and_the_new_one_refuses_a_stolen_key() {
+    let plant = Plant::start("--tls");
+    let (site, path) = (&plant.site, |name: &str| plant.site.path("plant").join(name));
+    let is_served = |authority: &str| {
+        let ask = format!("-sSf --noproxy * --cacert {authority} https://{}/", plant.socket("c"));
+        run(site, "curl", &ask).0
+    };
+    let mut stolen = Vec::new();
+    for kept in ["first.pem", "second.pem"] {
+        fs::copy(path("authority.pem"), path(kept)).unwrap();
+        stolen = fs::read(path("lines/line-01/c/tls.pem")).unwrap();
+        site.ok("rotate");
+    }
+    assert_eq!(["first.pem", "second.pem", "authority.pem"].map(is_served), [true; 3]);
+
+    plant.kill(&["c"]);
+    fs::write(path("lines/line-01/c/tls.pem"), stolen).unwrap();
+    plant.restart(&["c"]);
+    eventually(|| is_served("second.pem").then_some(()).ok_or("the thief".into()));
+    assert!(!is_served("authority.pem"), "the stolen key is still trusted");
+}

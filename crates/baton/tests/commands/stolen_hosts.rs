@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use baton_admin::client::{CopyClient, Endpoint, Error, WatchRequest};
 use baton_admin::manifest::ProcessId;
-use baton_known::still_fails;
 
 use crate::harness::{Plant, RECIPE, block_on, eventually, id, peer};
 
@@ -96,15 +95,33 @@ fn nothing_else_that_a_host_has_had_outlasts_a_rotation() {
     let whole = || showing(&plant, "line-01", "c", token.trim());
     eventually(|| is_accepted(&whole()).then_some(()).ok_or("the new token".into()));
     fs::copy(site.path("plant/lines/line-01/c/tls.pem"), site.path("stolen.pem")).unwrap();
-    site.ok("rotate");
+    site.ok("rotate --after-theft");
 
-    still_fails("whole-token-outlasts-a-rotation", "still works", || {
-        assert!(!is_accepted(&whole()), "a token that the host has seen still works");
-    });
-    still_fails("old-certificate-outlasts-a-rotation", "still vouches", || {
-        let mut verify = peer("openssl");
-        verify.args(["verify", "-CAfile", "plant/authority.pem", "stolen.pem"]);
-        let verdict = verify.current_dir(site.path("")).output().unwrap().status;
-        assert!(!verdict.success(), "the authority still vouches for the old certificate");
-    });
+    assert!(!is_accepted(&whole()), "a token that the host has seen still works");
+    let mut verify = peer("openssl");
+    verify.args(["verify", "-CAfile", "plant/authority.pem", "stolen.pem"]);
+    let verdict = verify.current_dir(site.path("")).output().unwrap().status;
+    assert!(!verdict.success(), "the authority still vouches for the old certificate");
+}
+
+#[test]
+fn after_a_theft_each_token_is_replaced_by_one_with_the_same_rights() {
+    let plant = Plant::start("--lines 2");
+    let site = &plant.site;
+    let ann = site.ok("token add ann --role operator --line 1 --rate 70 --expires-in 1h");
+    let bob = site.ok("token add bob --role viewer");
+    let (engineer, rights) = (site.manifest().token, site.json("token list"));
+    site.fails("rotate --after-theft --line 1", "leave out --line");
+    let report = site.json("rotate --after-theft");
+
+    let opens = |token: &str| {
+        ["line-01", "line-02"].map(|line| is_accepted(&showing(&plant, line, "b", token.trim())))
+    };
+    assert_eq!([ann, bob, engineer].map(|old| opens(&old)), [[false; 2]; 3]);
+    let [ann, bob] = [0, 1].map(|at| report["new_tokens"][at]["token"].as_str().unwrap());
+    assert_eq!(
+        [ann, bob, &site.manifest().token].map(opens),
+        [[true, false], [true; 2], [true; 2]]
+    );
+    assert_eq!(site.json("token list"), rights);
 }
