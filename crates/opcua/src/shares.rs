@@ -149,6 +149,24 @@ mod tests {
     }
 
     #[test]
+    fn a_lone_user_reads_a_whole_line_without_waiting_and_then_gets_a_quarter_of_the_thread() {
+        let (share, work) = (Arc::<Shares>::default().add(), Duration::from_secs(60));
+        *lock(&share.busy_until) -= work;
+        drop(share.admit(50_000).unwrap());
+        assert!(*lock(&share.busy_until) <= Instant::now());
+        let began = Instant::now();
+        share.charge(work);
+        assert!(*lock(&share.busy_until) + BURST >= began + 4 * work);
+        assert_eq!(pause_after(work, &[work]), 4 * work);
+    }
+
+    #[test]
+    fn a_user_does_not_pay_for_time_in_which_the_host_ran_something_else() {
+        let away = Duration::from_millis(200);
+        assert!(timed(|| std::thread::sleep(away)).1 < away / 2);
+    }
+
+    #[test]
     fn many_users_large_requests_are_refused_and_leave_room_for_anothers_small_ones() {
         let shares = Arc::<Shares>::default();
         let users = Vec::from_iter((0..32).map(|_| shares.add()));

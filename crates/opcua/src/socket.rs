@@ -72,3 +72,20 @@ impl Socket {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_peer_that_takes_nothing_of_its_answers_is_given_up() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let _peer = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let mut socket = Socket::new(listener.accept().await.unwrap().0);
+        let more_than_any_buffer = vec![0; 128 << 20];
+        let sent = timeout(6 * STALLED_AFTER, socket.send(&more_than_any_buffer)).await;
+        assert_eq!(sent, Ok(Err(CLOSED)));
+    }
+}

@@ -5,7 +5,8 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 
-use baton_admin::client::{ActionRequest, CopyClient, Error, WatchRequest};
+use baton_admin::client::{ActionRequest, CopyClient, Error, Method, WatchRequest};
+use baton_admin::files::read_json;
 use baton_admin::manifest::Process;
 use serde_json::{Value, json};
 
@@ -257,5 +258,33 @@ fn every_call_without_a_good_token_gets_401() {
             let (_, answer) = exchange(plant.socket("a"), &request);
             assert!(answer.starts_with("HTTP/1.1 401"), "{request}{answer}");
         }
+    }
+}
+
+#[test]
+fn a_viewer_gets_403_from_the_calls_that_change_anything() {
+    let plant = Plant::start("");
+    let viewer = plant.client_as("c", "eve --role viewer --rate 100000");
+    let document: Value = block_on(viewer.get("/openapi.json")).unwrap();
+    plant.kill(&["a", "b"]);
+    plant.site.wait_for_health("no_output");
+    plant.site.ok("arbiter request plant --line 1 --survivor c");
+    plant.site.ok("arbiter sign plant request.json --yes");
+    for (path, calls) in document["paths"].as_object().unwrap() {
+        let body = match path.as_str() {
+            "/v1/read" | "/v1/watch" => continue,
+            "/v1/write" => json!({ "points": { RECIPE: 1.0 } }),
+            "/v1/actions/{id}" => json!(dose(100)),
+            "/v1/handover" => json!({ "to": "b" }),
+            "/v1/adapters/{kind}" => json!({ "life": 1, "ready": true }),
+            "/v1/arbiter/token" => read_json(&plant.site.path("token.json"), "a token").unwrap(),
+            // Only a gateway that waits for one can be given a pass.
+            "/v1/arbiter/pass" => continue,
+            _ if calls.as_object().unwrap().keys().eq(["get"]) => continue,
+            _ => panic!("this test does not know {path}"),
+        };
+        let method = if calls.get("put").is_some() { Method::PUT } else { Method::POST };
+        let path = path.replace("{id}", "dose").replace("{kind}", "opcua");
+        assert_eq!(status_of(viewer.call::<Value>(method, &path, &body)), 403, "{path}");
     }
 }

@@ -8,6 +8,7 @@ mod backups;
 mod bad_input;
 mod bare_majority;
 mod certificates;
+mod change_records;
 mod console;
 mod control;
 mod costly_connections;

@@ -2,9 +2,10 @@
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
-use std::time::{Duration, Instant};
+use std::thread::{sleep, spawn};
+use std::time::{Duration, Instant, SystemTime};
 
-use baton_admin::client::CopyClient;
+use baton_admin::client::{CopyClient, Error};
 
 use crate::harness::{Plant, RECIPE, Remote, block_on, eventually};
 
@@ -43,6 +44,25 @@ fn a_watch_ends_with_its_own_token_whoever_used_its_connection_before() {
     assert!(!shows(anns, 73.25), "ann saw what was written after her token was revoked");
     assert!(revoked.elapsed() < STREAMS_END_WITHIN, "{:?}", revoked.elapsed());
     assert!(shows(bobs, 74.25));
+}
+
+#[test]
+fn a_token_is_refused_everywhere_within_a_second_of_its_expiry_and_its_watch_ends_within_five_more()
+{
+    let plant = Plant::start("");
+    let added = plant.site.json("token add ann --role viewer --expires-in 8s");
+    let [token, expires] = ["token", "expires"].map(|field| added[field].as_str().unwrap());
+    // The report leaves the fraction of a second out.
+    let expires = humantime::parse_rfc3339(expires).unwrap() + Duration::from_secs(1);
+    let watch = watch_after(&plant, token, token);
+    let watch = spawn(|| watch.count());
+    sleep(expires.duration_since(SystemTime::now()).unwrap_or_default());
+    for copy in ["a", "b", "c"] {
+        let answer = block_on(CopyClient::new(plant.process(copy), token).status());
+        assert!(matches!(answer, Err(Error::Refused { status: 401, .. })), "{answer:?}");
+    }
+    sleep(STREAMS_END_WITHIN - Duration::from_secs(1));
+    assert!(watch.is_finished(), "the watch goes on");
 }
 
 #[test]
