@@ -208,6 +208,7 @@ Those that are still open are in the README's known issues.
 - [A revoked token's watch went on](revoked-watch-goes-on.md)
 - [Hosts that were off kept a copy from the living](dead-hosts-fill-send-buffer.md)
 - [One recorded greeting, repeated, passed the flood filter](replayed-greeting-flood.md)
+- [A made-up answer to a write's query ends a copy](a-made-up-answer-ends-a-copy.md)
 - [An altered request ends all of a line's tokens](an-altered-request-ends-all-tokens.md)
 - [Connections with no token stopped a line](tls-strangers-stop-the-line.md)
 - [A viewer's OPC UA reads get an operator's writes refused](opc-ua-viewer-crowds-out-writes.md)

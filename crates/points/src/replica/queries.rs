@@ -130,7 +130,7 @@ impl Queries {
         }
     }
 
-    /// Takes an answer.
+    /// Takes an answer. One to a query that we have yet to make would pass for an answer to all before it.
     pub fn take_counter(
         &mut self,
         cx: &mut Context,
@@ -139,6 +139,9 @@ impl Queries {
         query: u64,
         counter: u64,
     ) {
+        if query > self.query {
+            return;
+        }
         values.raise_counter(counter);
         cx.link.sample_round_trip(cx.uptime().saturating_sub(Duration::from_micros(query)));
         // Only a copy's first answer can outbid a write, and only until a majority has answered.

@@ -120,3 +120,11 @@ fn only_a_copy_that_has_caught_up_gives_its_counter() {
         assert_eq!(sent(&mut cx).len(), answers);
     }
 }
+
+#[test]
+fn an_answer_to_a_query_that_was_never_made_counts_for_nothing() {
+    let mut writer = Writer::new();
+    let query = writer.begin();
+    assert_eq!(writer.hear(u64::MAX, 0), []);
+    assert_eq!(writer.hear(query, 0), [1]);
+}
