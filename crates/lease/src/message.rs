@@ -71,8 +71,8 @@ pub enum Message {
 
     /// A candidate asks a gateway whether their link carries datagrams as long as a command or a state needs.
     LongProbe(Stamp, Padding),
-    /// It does, both ways.
-    LongEcho(Stamp, Padding),
+    /// It does, both ways, in this life of the gateway.
+    LongEcho(Stamp, BootId, Padding),
 
     /// A starting copy asks a gateway for its word on the newest epoch, at this time on the copy's clock.
     Witness(Stamp),
@@ -86,8 +86,8 @@ pub enum Message {
 pub struct Padding;
 
 impl Padding {
-    /// What the longest stamp leaves of a datagram.
-    const BYTES: usize = 1_148;
+    /// What the longest stamp and boot id leave of a datagram.
+    const BYTES: usize = 1_138;
 }
 
 impl From<Padding> for Vec<u8> {

@@ -7,7 +7,8 @@
 use std::time::Duration;
 
 use baton_model::{
-    CopyId, Epoch, GatewayId, Gateways, Line, LocalTime, Now, PatientTime, Stamp, Takeover, Timing,
+    BootId, CopyId, Epoch, GatewayId, Gateways, Line, LocalTime, Now, PatientTime, Stamp, Takeover,
+    Timing,
 };
 
 use super::Cause;
@@ -145,9 +146,11 @@ impl Detector {
         true
     }
 
-    /// The gateway has answered a probe.
-    pub fn hear_echo(&mut self, now: LocalTime, from: GatewayId) {
-        if let Some(heard) = &mut self.gateways[from.index()] {
+    /// This life of the gateway has answered a probe. Another, whose reports are still coming, has not.
+    pub fn hear_echo(&mut self, now: LocalTime, from: GatewayId, life: BootId) {
+        if let Some(heard) = &mut self.gateways[from.index()]
+            && heard.report.quote.stamp.boot() == life
+        {
             heard.heard_us_at = Some(now);
         }
     }

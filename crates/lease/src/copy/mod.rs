@@ -152,7 +152,7 @@ impl Elector {
             return;
         }
         self.out.wake_at(now.local);
-        if let Message::Vote { asked, .. } | Message::Echo(asked, _) | Message::LongEcho(asked, _) =
+        if let Message::Vote { asked, .. } | Message::Echo(asked, _) | Message::LongEcho(asked, ..) =
             message
             && let Some(took) = asked.age(self.out.boot, now.local)
             && from != self.me.into()
@@ -181,7 +181,7 @@ impl Elector {
             (NodeId::Gateway(gateway), Message::Echo(asked, report)) => {
                 self.handle_report(now, gateway, report);
                 if self.is_prompt(now.local, asked) {
-                    self.detector.hear_echo(now.local, gateway);
+                    self.detector.hear_echo(now.local, gateway, report.quote.stamp.boot());
                 }
                 if let Some(campaign) = self.campaign.as_mut().filter(|it| it.epoch().is_none()) {
                     campaign.links.hear_short_echo(now.local, gateway, asked, &mut self.out);
@@ -193,10 +193,10 @@ impl Elector {
                 self.handle_report(now, gateway, report);
                 self.witnesses.hear_word(now.local, asked, &report);
             }
-            (NodeId::Gateway(gateway), Message::LongEcho(asked, _))
+            (NodeId::Gateway(gateway), Message::LongEcho(asked, life, _))
                 if self.is_prompt(now.local, asked) =>
             {
-                self.detector.hear_echo(now.local, gateway);
+                self.detector.hear_echo(now.local, gateway, life);
                 self.campaign.iter_mut().for_each(|it| it.links.proven.insert(gateway));
             }
             (NodeId::Gateway(gateway), Message::Memory { asker, memory: Memory::Live(fence) })

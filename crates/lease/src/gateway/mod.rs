@@ -151,7 +151,7 @@ impl Gate {
                 self.out.send(from, Message::Word(asked, report));
             }
             (NodeId::Copy(_), Message::LongProbe(asked, padding)) => {
-                self.out.send(from, Message::LongEcho(asked, padding));
+                self.out.send(from, Message::LongEcho(asked, self.out.boot, padding));
             }
             (NodeId::Copy(_), Message::Fence(claim)) => self.handle_fence(&claim),
             (NodeId::Copy(copy), Message::Offer(token)) => {

@@ -186,3 +186,23 @@ fn a_gateway_that_hears_its_holder_keeps_its_lease_through_half_a_second_of_not_
         story.end();
     }
 }
+
+/// Its reports are still in a queue, and come for seconds after its next life has begun to answer probes.
+/// That one waits for C, and so is never ready.
+#[test]
+fn a_gateways_last_life_does_not_pass_for_one_that_hears() {
+    for phase in (0..300).step_by(60) {
+        let mut story = line(3, 3, phase);
+        story.kill(&[C]);
+        let to_copies = Links { from: vec![G2], to: vec![A, B], only: None };
+        let queue = story.inject(Fault::Delay(to_copies, ms(4_000)));
+        story.wait(4_000);
+        story.restart_with(G2, Damage::Empty);
+        story.heal(queue);
+        story.forget();
+        story.wait(6_000);
+        let (elections, gap) = (story.elections(), story.gap_at(G1));
+        assert!(elections == 0 && gap < ms(200), "{elections} elections, {gap:?}");
+        story.end();
+    }
+}
