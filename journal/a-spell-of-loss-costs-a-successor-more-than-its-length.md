@@ -10,3 +10,5 @@
 **Test.** `a_spell_of_loss_on_a_successors_first_commands_costs_only_its_own_length`.
 
 **Cost.** On a network whose round trip is over a cycle, the outputs are held for that round trip after a successor's first command.
+A gateway that restarts within that time makes an approximate start, since nobody knows which step it committed. At first it was given the last, which a story of dense faults caught:
+see `a_gateway_that_restarts_on_a_successors_first_command_is_not_given_a_state_that_forgets_it`.

@@ -61,11 +61,14 @@ impl Lineage {
     }
 
     /// For a gateway that holds no state. An unbroken holder goes on from the last that it sent,
-    /// unless that too began from the blank one and may never have reached the devices.
+    /// unless that too began from the blank one and may never have reached the devices, or another of its
+    /// first steps may have been committed in that one's place.
     pub fn after_restart(last: Option<Self>, epoch: Epoch, life: BootId, blank: Named) -> Self {
         let is_first = last.is_none();
         let is_unbroken = |last: &Self| last.epoch == epoch || last.heir == Some(life);
-        let last = last.filter(is_unbroken).filter(|last| !last.is_approximate);
+        let is_in_doubt =
+            |last: &Self| last.is_approximate || last.is_inherited() && last.in_flight.len() > 1;
+        let last = last.filter(|last| is_unbroken(last) && !is_in_doubt(last));
         let (anchor, is_approximate) = match last {
             Some(last) => (last.tip().clone(), false),
             None => (blank, true),

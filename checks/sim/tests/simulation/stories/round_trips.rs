@@ -37,6 +37,23 @@ fn a_spell_of_loss_on_a_successors_first_commands_costs_only_its_own_length() {
     }
 }
 
+/// The successor has sent several first steps, and never learns which of them was committed.
+#[test]
+fn a_gateway_that_restarts_on_a_successors_first_command_is_not_given_a_state_that_forgets_it() {
+    let mut story = slow_line(Setup::default(), 0);
+    story.inject(Fault::Network(Conditions { latency: LATENCY * 3, ..QUIET }));
+    story.wait(3_000);
+    let epoch = story.epoch();
+    story.kill(&[story.owner()]);
+    story.within(3_000, |story| {
+        story.epoch_at(G1) > Some(epoch) && story.commands(G1).any(|it| it.1 > epoch)
+    });
+    story.restart(&[G1]);
+    story.wait(4_000);
+    assert!(story.holder_at(G1).is_some());
+    story.end();
+}
+
 #[test]
 fn an_election_does_not_wait_for_the_lease_of_a_gateway_that_went_deaf_with_the_holder() {
     for phase in (0..300).step_by(30) {
