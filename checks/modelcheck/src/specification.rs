@@ -46,6 +46,8 @@ pub enum Guarantee {
     NothingAfterLease,
     /// G3: a token drives nothing once a majority has been obeyed since it was granted.
     OneOutagePerToken,
+    /// G4: a majority that reaches a gateway can drive it.
+    OutputReturns,
     /// G5: a copy that has caught up shows every write saved before it started, or a later one.
     SavedIsNeverLost,
     /// A write that a reseed gave up does not come back.

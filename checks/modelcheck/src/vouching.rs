@@ -1,4 +1,5 @@
-//! A holder's word that a gateway which has just restarted can have taken no token.
+//! A holder's word that a gateway which has just restarted can have taken no token, so that the
+//! holder's last state is still the gateway's. Its epoch does not rest on this, but on [`eras`](crate::eras).
 //!
 //! This model has real time. The gateway always comes back from an image, and the survivor is away.
 //! Each clock keeps one rate, since a slower gateway only waits longer and a faster copy only
@@ -68,7 +69,7 @@ pub enum Step {
     HolderVouches,
     /// So does the voter.
     VoterVouches,
-    /// It ends its start, and will obey the old majority.
+    /// It ends its start, and will be given the holder's state.
     Start,
 }
 
@@ -204,7 +205,7 @@ impl Specification for Vouching {
             }
             Step::Start => {
                 require(state.vouched.take()? == (true, true))?;
-                seen.check(Guarantee::EpochsNeverFall, !state.has_taken_token);
+                seen.check(Guarantee::TakeoverChangesNothing, !state.has_taken_token);
                 seen.reach(STARTED, true);
             }
         }

@@ -19,6 +19,13 @@ const BOTH_FORGET: Tokens =
 const LONE: Tokens = Tokens { gateways: 1, survivors_disk: Disks::Old, ..FORGETFUL };
 const LONE_AND_OLD: Tokens = Tokens { gateways: 1, disks: Disks::Old, ..ONE_TOKEN };
 const FOUR: Tokens = Tokens { gateways: 4, left_out: 1, restarts: AtMost(1), ..OLD_DISK };
+/// Every disk may be an image that nobody notices.
+const IN_AN_ERA: Tokens = Tokens {
+    opens_generations: false,
+    notices_images: false,
+    survivors_disk: Disks::Old,
+    ..ONE_OLD_DISK
+};
 
 #[test]
 fn survivors_and_a_majority_keep_apart() {
@@ -91,6 +98,17 @@ fn a_gateway_with_no_sibling_may_come_back_with_an_old_disk() {
 }
 
 #[test]
+fn a_token_in_an_era_is_kept_apart_though_a_gateway_and_the_survivor_come_back_from_images() {
+    common::holds(IN_AN_ERA);
+    common::holds(Tokens { gateways: 1, tokens: 2, requests: 2, ..IN_AN_ERA });
+}
+
+#[test]
+fn limit_an_image_that_nobody_notices_can_hide_a_token_that_opened_a_generation() {
+    common::breaks(Guarantee::EpochsNeverFall, Tokens { notices_images: false, ..LONE_AND_OLD });
+}
+
+#[test]
 fn limit_an_old_disk_can_be_confirmed_by_gateways_that_the_token_left_out() {
     common::breaks(Guarantee::EpochsNeverFall, Tokens { left_out: 1, ..OLD_DISK });
 }
@@ -120,6 +138,7 @@ common::each_rule_is_needed! {
     without_waiting_for_every_copy: BlankDiskWaitsForCopies keeps EpochsNeverFall in LEFT_OUT;
     without_waiting_for_every_sibling: BlankDiskWaitsForSiblings keeps EpochsNeverFall
         in BOTH_FORGET;
+    without_a_new_era: NewEra keeps EpochsNeverFall in IN_AN_ERA;
     without_most_gateways: MostGateways keeps EpochsNeverFall in FOUR;
     without_a_lone_gateways_wait: NotOnItsOwnDisk keeps EpochsNeverFall in LONE_AND_OLD;
     without_a_copy_owning_to_its_loss: ForgetfulCopySaysSo keeps EpochsNeverFall

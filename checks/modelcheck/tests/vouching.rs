@@ -1,4 +1,4 @@
-//! A gateway that starts on its holder's word has forgotten no token, and each rule is needed.
+//! A gateway for which its holder vouches has forgotten no token, and each rule is needed.
 
 mod common;
 
@@ -27,19 +27,19 @@ fn nor_if_the_voters_does() {
 
 #[test]
 fn limit_a_token_can_be_forgotten_if_both_stand_still() {
-    common::breaks(Guarantee::EpochsNeverFall, Vouching { voter_rate: 0, ..FROZEN });
+    common::breaks(Guarantee::TakeoverChangesNothing, Vouching { voter_rate: 0, ..FROZEN });
 }
 
 #[test]
 fn limit_or_if_the_gateways_is_fast_and_it_is_restored_at_once() {
-    common::breaks(Guarantee::EpochsNeverFall, Vouching { gateway_rate: 130, ..LINE });
+    common::breaks(Guarantee::TakeoverChangesNothing, Vouching { gateway_rate: 130, ..LINE });
 }
 
 common::each_rule_is_needed! {
-    without_holding_off_after_a_lease: HoldOffAfterLease keeps EpochsNeverFall in LINE;
-    without_holding_off_after_a_start: HoldOffAfterStart keeps EpochsNeverFall in LINE;
-    without_counting_from_the_asking: CountFromAsking keeps EpochsNeverFall in LINE;
-    without_a_margin: Margin keeps EpochsNeverFall in LINE;
-    without_the_holders_word: HoldersWord keeps EpochsNeverFall in LINE;
-    without_the_voters_word: VotersWord keeps EpochsNeverFall in FROZEN;
+    without_holding_off_after_a_lease: HoldOffAfterLease keeps TakeoverChangesNothing in LINE;
+    without_holding_off_after_a_start: HoldOffAfterStart keeps TakeoverChangesNothing in LINE;
+    without_counting_from_the_asking: CountFromAsking keeps TakeoverChangesNothing in LINE;
+    without_a_margin: Margin keeps TakeoverChangesNothing in LINE;
+    without_the_holders_word: HoldersWord keeps TakeoverChangesNothing in LINE;
+    without_the_voters_word: VotersWord keeps TakeoverChangesNothing in FROZEN;
 }

@@ -12,7 +12,7 @@ impl Gateway {
 
     pub(super) fn sync(&mut self) -> Option<()> {
         require(!self.is_starting)?;
-        (self.saved_fence, self.has_bad_disk) = (Some(self.fence), false);
+        (self.saved_fence, self.has_bad_disk, self.is_restored) = (Some(self.fence), false, false);
         Some(())
     }
 }

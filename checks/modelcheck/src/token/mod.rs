@@ -4,8 +4,8 @@
 //! gateway at any time, in an epoch no older than the last in which it was obeyed. It need never
 //! hear of a token. Time is an order, as it is there.
 //!
-//! Majorities have the odd epochs and tokens the even ones, so a token opens a generation that
-//! a majority can then enter.
+//! Majorities have the odd epochs and tokens the even ones. A new era is what the [`eras`](crate::eras)
+//! model shows it to be: above every token, unless one has opened a generation that no majority has entered.
 //!
 //! One copy stands for the survivors of all tokens, so a lost disk takes all that they knew.
 
@@ -36,6 +36,10 @@ pub struct Tokens {
     pub disks: Disks,
     /// How many gateways' disks may be bad at once.
     pub bad_disks: usize,
+    /// Whether every token opens a generation, as one for a gateway that has just started does. If not, none does.
+    pub opens_generations: bool,
+    /// Whether a gateway can tell that its disk was restored, though not what it has forgotten.
+    pub notices_images: bool,
     /// What may befall the survivor's disk, any number of times.
     pub survivors_disk: Disks,
     /// How wrong clocks may be.
@@ -67,7 +71,9 @@ pub enum Rule {
     BlankDiskWaitsForCopies,
     /// It waits for every sibling too.
     BlankDiskWaitsForSiblings,
-    /// With a disk that looks sound it waits for most gateways, or for every copy.
+    /// With a disk that looks sound it waits for most gateways, or obeys only a new era.
+    NewEra,
+    /// With one that was restored it waits for most gateways, or for every copy.
     MostGateways,
     /// A line's only gateway is not "most": its own disk alone proves nothing.
     NotOnItsOwnDisk,
@@ -141,6 +147,8 @@ struct Gateway {
     saved_fence: Option<u8>,
     /// Whether the disk was lost or rolled back since it was last synced.
     has_bad_disk: bool,
+    /// Whether it knows that its disk was restored.
+    is_restored: bool,
     /// Whether the survivor knows that it has lost its disk since this gateway last reminded it.
     owes_reminder: bool,
     /// Whether the survivor has restarted since then.
@@ -175,6 +183,8 @@ impl Tokens {
         restarts: Budget::Unlimited,
         disks: Disks::Lost,
         bad_disks: 1,
+        opens_generations: true,
+        notices_images: true,
         survivors_disk: Disks::Kept,
         clocks: Clocks::Bounded,
         without: None,

@@ -20,6 +20,11 @@ impl Tokens {
             is_starting: true,
             saved_fence,
             has_bad_disk: last.has_bad_disk || disk != Disks::Kept,
+            is_restored: match disk {
+                Disks::Kept => last.is_restored,
+                Disks::Lost => false,
+                Disks::Old => self.notices_images,
+            },
             owes_reminder: last.owes_reminder,
             is_unheard: last.is_unheard,
             honours: granted.filter(|_| !self.keeps(Rule::TokenNamesBoots)).collect(),
@@ -50,12 +55,11 @@ impl Tokens {
         let of_siblings = siblings.iter().filter_map(answer_of).max();
         let copies_vouch = every_copy && !gateway.owes_reminder;
         let heard = siblings.len() + 1;
+        let of_most = gateway.saved_fence.is_some()
+            && (2 * fences > self.gateways && (fences > 1 || !self.keeps(Rule::NotOnItsOwnDisk))
+                || heard > 1 && !self.keeps(Rule::MostGateways));
         require(match gateway.saved_fence {
-            Some(_) => {
-                let of_most = 2 * fences > self.gateways
-                    && (fences > 1 || !self.keeps(Rule::NotOnItsOwnDisk));
-                copies_vouch || of_most || heard > 1 && !self.keeps(Rule::MostGateways)
-            }
+            Some(_) => copies_vouch || of_most || !gateway.is_restored,
             None => {
                 (every_copy || !self.keeps(Rule::BlankDiskWaitsForCopies))
                     && (heard == self.gateways || !self.keeps(Rule::BlankDiskWaitsForSiblings))
@@ -63,7 +67,10 @@ impl Tokens {
             }
         })?;
         let of_copies = every_copy.then_some(state.newest_majority.max(state.survivor_knows));
-        let answer = of_siblings.max(of_copies).unwrap_or(0);
+        let is_sure = of_most && !gateway.is_restored || copies_vouch && !gateway.is_unheard;
+        let has_era = !is_sure && !self.opens_generations && self.keeps(Rule::NewEra);
+        let of_era = has_era.then(|| state.newest_token_before(index));
+        let answer = of_siblings.max(of_copies).max(of_era).unwrap_or(0);
         self.end_start(&mut state.gateways[index], answer)?;
         seen.reach(BLANK, gateway.saved_fence.is_none() && answer == 2);
         Some(())
@@ -71,11 +78,10 @@ impl Tokens {
 
     /// The pass is as old as it can be: signed just after this boot began.
     pub(super) fn admit(&self, state: &mut State, index: usize, seen: &mut Observer) -> Option<()> {
-        let gateway = &mut state.gateways[index];
-        let tokens = (2..=state.newest_token).step_by(2);
-        let counted = tokens.filter(|&token| !gateway.honours.contains(token)).max();
-        self.end_start(gateway, counted.filter(|_| self.keeps(Rule::PassNamesBoot)).unwrap_or(0))?;
-        seen.reach(ADMITTED, counted.is_some());
+        let counted = state.newest_token_before(index);
+        let told = if self.keeps(Rule::PassNamesBoot) { counted } else { 0 };
+        self.end_start(&mut state.gateways[index], told)?;
+        seen.reach(ADMITTED, counted > 0);
         Some(())
     }
 
@@ -97,6 +103,12 @@ impl Tokens {
 }
 
 impl State {
+    /// The newest that was granted before this boot of the gateway.
+    fn newest_token_before(&self, index: usize) -> u8 {
+        let tokens = (2..=self.newest_token).step_by(2);
+        tokens.filter(|&token| !self.gateways[index].honours.contains(token)).max().unwrap_or(0)
+    }
+
     pub(super) fn remind(&mut self, index: usize, seen: &mut Observer) -> Option<()> {
         let gateway = &mut self.gateways[index];
         require((gateway.owes_reminder || gateway.is_unheard) && !gateway.is_starting)?;
