@@ -79,6 +79,8 @@ Two checks of the older rules used a lone blank gateway, which the new rule now 
 
 ## What remains
 
+This was before [eras](an-image-can-hide-a-generation.md), which closed the first two for most tokens.
+
 The first three need a gateway whose data *and* log are both old, so that it has no sign of having forgotten, and a token that no majority has followed yet.
 In each, the gateway sees exactly what it sees after a harmless restart, so a design can close it only by waiting in that restart too.
 

@@ -4,9 +4,8 @@
 
 **Cause.** It cannot tell its disk from an image from before a token, of which only the dead nodes would know.
 
-**Fix.** In part. [The holder vouches for a gateway that restarts within about a second](an-epoch-falls-after-a-token.md). One that was off for longer still waits, says for whom, and needs `baton arbiter admit`. That is in the README's known issues.
-To end the wait, a majority would have to draw an epoch above any token without having heard of it, which needs a new layout of epochs. That has not been built.
+**Fix.** At first only in part: [the holder vouched for a gateway that restarted within about a second](an-epoch-falls-after-a-token.md). Now a majority opens [a new era](a-lone-gateway-stays-dark-when-its-holder-dies-too.md), which is above such a token, however long the gateway was off.
 
-**Test.** `a_gateway_that_restarts_at_once_beside_dead_nodes_is_driven_before_its_safe_state`. `a_majority_drives_a_gateway_that_returns_beside_a_dead_machine` is expected to fail.
+**Test.** `a_gateway_that_restarts_at_once_beside_dead_nodes_is_driven_before_its_safe_state`; `a_majority_drives_a_gateway_that_returns_beside_a_dead_machine`.
 
-**Cost.** None.
+**Cost.** Those of eras.

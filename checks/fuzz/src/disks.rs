@@ -88,7 +88,7 @@ fn start_from(disk: &mut MemoryDisk, life: BootId) {
     let Ok((mut store, recovered)) = Store::open(disk, &LINE, ME) else { return };
     let mut now = Now::default();
     let mut replica = Replica::new(LINE.clone(), ME, life, 0, recovered, now);
-    replica.handle_request(now, Request::Survive { epoch: Epoch::of_token(1, ME), reseed: true });
+    replica.handle_request(now, Request::Survive { number: 1, reseed: true });
     match replica.handle_write(now, vec![(PointId(0), 1.0)], &[]) {
         // The disk holds a version at the very end of a gap.
         Err(Error::SurvivorIsFull) => return,

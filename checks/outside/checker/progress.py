@@ -107,7 +107,7 @@ class Conditions:
         return [gateway for gateway in self.record.gateways if any(talk(gateway, copy) for copy in electable)]
 
     def _is_alone(self, gateway, last_obeyed, t):
-        """After a start a gateway needs most gateways or every copy, and every node if it has lost its data, or the arbiter."""
+        """A gateway whose data was restored needs most gateways or every copy, and every node if it has lost it, or the arbiter."""
         record, started = self.record, self.record.world.started(gateway, t)
         if started <= last_obeyed or any(a.gateway == gateway and started < a.begun and a.ended < t for a in record.all("admit")):
             return False
@@ -122,8 +122,9 @@ class Conditions:
             has_source = copies_recall or not all(self._has_forgotten(other, t) for other in gateways)
             return not (has_copies and gateways == record.gateways and has_source)
         sound = [g for g in gateways if not self._has_forgotten(g, t)]
-        is_lone_and_strict = len(record.gateways) == 1 and record.restart == "strict"
-        return not copies_vouch and (is_lone_and_strict or 2 * len(sound) <= len(record.gateways))
+        disk = record.last_spoiling(gateway, t)
+        is_restored = bool(disk) and disk.t > last_obeyed
+        return is_restored and not copies_vouch and (len(sound) == 1 or 2 * len(sound) <= len(record.gateways))
 
     def _has_forgotten(self, node, t):
         """A gateway's spoiled disk counts until it obeys, unless it is only old. A copy's counts until the line is whole."""

@@ -91,9 +91,11 @@ class Checker(unittest.TestCase):
             tally = tallies(third_gateway, start, add("faults", *more), drop("gateway-g1", 21_000, 25_000))["T1"]
             return [any("g1:" in text for text in failures) for failures in (tally.breaches, tally.conceded)]
 
-        self.assertEqual(verdict("g2", "g3", "a"), [False, True])
-        self.assertEqual(verdict("g2", "g3"), [True, False])
-        self.assertEqual(verdict("g3", "a"), [True, False])
+        self.assertEqual(verdict("g2", "g3", "a"), [True, False])
+        restored = [emptied(20_950, "g1") | {"how": "old"}]
+        self.assertEqual(verdict("g2", "g3", "a", more=restored), [False, True])
+        self.assertEqual(verdict("g2", "g3", more=restored), [True, False])
+        self.assertEqual(verdict("g3", "a", more=restored), [True, False])
         lost, admitted = emptied(19_900, "g1"), {"kind": "admit", "begun": 20_100 * MS, "ended": 20_200 * MS, "gateway": "g1", "code": 0}
         self.assertEqual(verdict("a", more=[lost]), [False, True])
         self.assertEqual(verdict(more=[lost]), [True, False])

@@ -29,6 +29,8 @@ pub(crate) struct DataDir {
     pub positions: KnownPositions,
     pub positions_in_flight: Option<KnownPositions>,
     pub was_damaged: bool,
+    /// Whether the fence's file shows that it came from a backup, as it does until it is next written.
+    pub looks_restored: bool,
     backups: Vec<(Option<Epoch>, MemoryDisk, KnownPositions)>,
     store: Option<Store<Handle>>,
     /// Whether the point log waits for the epoch's file to be removed.
@@ -52,6 +54,7 @@ impl DataDir {
             positions: KnownPositions::default(),
             positions_in_flight: None,
             was_damaged: false,
+            looks_restored: false,
             backups: Vec::new(),
             store: None,
             epoch_is_condemned: false,
@@ -78,6 +81,7 @@ impl DataDir {
 
     pub fn finish_epoch(&mut self) -> Option<Epoch> {
         self.epoch = self.epoch.max(self.epoch_in_flight);
+        self.looks_restored &= self.epoch_in_flight.is_none();
         self.epoch_in_flight.take()
     }
 

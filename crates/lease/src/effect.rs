@@ -28,6 +28,8 @@ pub enum Event {
     Surviving {
         /// The token's epoch.
         epoch: Epoch,
+        /// Its place among the line's tokens.
+        number: u32,
         /// Whether the token allows reseeding.
         reseed: bool,
     },

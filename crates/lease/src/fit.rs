@@ -16,8 +16,10 @@ impl Message {
             | Self::Witness(_)
             | Self::LongProbe(..)
             | Self::LongEcho(..) => true,
-            Self::Memory { memory, .. } => memory.epoch().is_none_or(|e| roster.could_draw(e)),
-            Self::Admit(pass) => pass.terms.generation <= Epoch::LAST_GENERATION,
+            Self::Memory { memory, token, .. } => {
+                memory.epoch().iter().chain([token]).all(|&e| roster.could_draw(e))
+            }
+            Self::Admit(pass) => roster.could_draw(pass.terms.fence),
             Self::PreVote(pre_vote) => {
                 roster.could_draw(pre_vote.suspect)
                     && has_all(&pre_vote.reach)
@@ -38,6 +40,7 @@ impl Message {
             }
             Self::Cosign { lease, token } => lease.fits(roster) && token.terms.fits(roster),
             Self::Offer(token) => token.terms.fits(roster),
+            Self::Promise { epoch, rival, .. } => roster.could_draw(*epoch) && rival <= epoch,
             Self::Vote { epoch, remainders, .. } => {
                 roster.could_draw(*epoch) && remainders.iter().all(|one| has(roster, one.gateway))
             }
@@ -45,7 +48,6 @@ impl Message {
             | Self::Withdraw(epoch)
             | Self::Doubt(epoch)
             | Self::WouldCosign(epoch)
-            | Self::Promise { epoch, .. }
             | Self::Outranked(epoch)
             | Self::ClaimAbove(epoch)
             | Self::TokenRefused { epoch, .. }
@@ -63,11 +65,11 @@ impl Message {
             | Self::Witness(_)
             | Self::LongProbe(..)
             | Self::LongEcho(..) => Epoch::NONE,
-            Self::Memory { memory, .. } => memory.epoch().unwrap_or_default(),
-            Self::Admit(pass) => pass.terms.fence(),
+            Self::Memory { memory, token, .. } => memory.epoch().unwrap_or_default().max(*token),
+            Self::Admit(pass) => pass.terms.fence,
             Self::Offer(token) => token.terms.epoch,
             Self::PreVote(pre_vote) => pre_vote.suspect,
-            Self::Echo(_, report) | Self::Word(_, report) => report.quote.fence,
+            Self::Echo(_, report) | Self::Word(_, report) => report.highest_epoch(),
             Self::Fence(certificate) => certificate.body,
             Self::Renew { lease, .. } | Self::Cosign { lease, .. } => {
                 lease.quotes.iter().map(|quote| quote.fence).fold(lease.epoch, Epoch::max)
@@ -93,13 +95,22 @@ impl Report {
             copies.iter().all(|copy| copy.0 < roster.copies)
                 && gateways.iter().all(|gateway| has(roster, gateway))
         };
-        self.quote.gateway == from && self.quote.fits(roster) && self.awaited.is_none_or(exist)
+        self.quote.gateway == from
+            && self.quote.fits(roster)
+            && roster.could_draw(self.floor())
+            && self.awaited.is_none_or(exist)
+    }
+
+    pub(crate) fn highest_epoch(&self) -> Epoch {
+        self.quote.fence.max(self.floor())
     }
 }
 
 impl Terms {
     pub(crate) fn fits(&self, roster: Roster) -> bool {
-        roster.could_draw(self.epoch) && self.stamps.iter().all(|&(id, _)| has(roster, id))
+        self.number <= Epoch::LAST_GENERATION
+            && roster.could_draw(self.epoch)
+            && self.stamps.iter().all(|&(id, _)| has(roster, id))
     }
 }
 

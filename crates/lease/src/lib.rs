@@ -39,6 +39,6 @@ pub use certificate::{Certificate, Lease, Notary, Quote, Signature, Signer};
 pub use copy::{Cause, Elector, GatewayView, HandoverError, Readiness, Status};
 pub use effect::{Closure, Effect, Event};
 pub use gateway::{Admission, Audience, Gate, Proof, Rejection};
-pub use message::{Awaited, Complaint, Message, Padding, Report};
+pub use message::{Awaited, Complaint, Message, Padding, Report, Start};
 pub use pass::{Pass, PassError, PassTerms};
-pub use token::{Petition, Terms, Token, TokenError};
+pub use token::{Petition, Tally, Terms, Token, TokenError};

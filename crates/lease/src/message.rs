@@ -15,8 +15,8 @@ use crate::{Certificate, Lease, Pass, Quote, Signature, Token, TokenError};
 pub enum Message {
     /// A starting node, in its life `asker`, asks what the newest epoch is.
     Recall { asker: BootId },
-    /// The answer to `Recall`.
-    Memory { asker: BootId, memory: Memory },
+    /// The answer to `Recall`, with the newest `token` of which the sender knows, for a gateway's handback.
+    Memory { asker: BootId, memory: Memory, token: Epoch },
     /// A copy brings a starting gateway the arbiter's pass.
     Admit(Box<Pass>),
 
@@ -31,8 +31,8 @@ pub enum Message {
 
     /// A candidate asks for a promise to sign no older epoch.
     Claim(Epoch),
-    /// The promise.
-    Promise { epoch: Epoch, signature: Signature },
+    /// The promise. The voter has promised no other copy anything after `rival`.
+    Promise { epoch: Epoch, signature: Signature, rival: Epoch },
     /// A majority has promised: the gateway is to accept nothing older.
     Fence(Certificate<Epoch>),
     /// The owner of this epoch was elected, and has given up. No copy need wait for it any longer.
@@ -164,8 +164,8 @@ pub struct Report {
     pub quote: Quote,
     /// Whether it has learned the newest epoch since it started. Until then only the arbiter helps.
     pub ready: bool,
-    /// Whether it has obeyed a command since it started. If so, no earlier life obeyed a later epoch.
-    pub has_obeyed: bool,
+    /// Whether it has obeyed a command since it started, or what it asks of the first.
+    pub start: Start,
     /// Whether it is sure to know of every action that it has decided, for as long as an id is kept.
     pub knows_its_actions: bool,
     /// What it waits for, until it is ready.
@@ -183,7 +183,38 @@ pub struct Report {
     pub response_timeout: Duration,
 }
 
+/// How far a gateway has come since it started.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Start {
+    /// It has obeyed nobody.
+    Undriven,
+    /// Nor will it in the present era, at whose top it may have forgotten a token.
+    NeedsEra {
+        /// The lowest epoch of the next.
+        floor: Epoch,
+        /// Whether it has some word that it has not. That is enough for its last holder's state to be exact.
+        is_witnessed: bool,
+    },
+    /// It has obeyed a command, so no earlier life obeyed a later epoch.
+    Driven,
+}
+
+impl Start {
+    pub(crate) fn floor(self) -> Epoch {
+        if let Self::NeedsEra { floor, .. } = self { floor } else { Epoch::NONE }
+    }
+}
+
 impl Report {
+    pub(crate) fn has_obeyed(&self) -> bool {
+        self.start == Start::Driven
+    }
+
+    /// It obeys no lower epoch, whatever its fence.
+    pub(crate) fn floor(&self) -> Epoch {
+        self.start.floor()
+    }
+
     /// Whether its network loses and delays next to nothing.
     pub fn is_quiet(&self, cycle: Duration) -> bool {
         figures::is_quiet(self.response_timeout, cycle)
@@ -200,6 +231,8 @@ impl Report {
 pub struct Awaited {
     /// Whether it found no fence on its disk, and so needs them all.
     pub has_forgotten: bool,
+    /// Whether its files were put back from a backup, so that it needs most gateways or every copy.
+    pub is_restored: bool,
     /// The copies that have not answered.
     pub copies: Copies,
     /// The gateways that have not or, if it has a fence, that have none to confirm it with.

@@ -4,7 +4,7 @@ use baton_model::{CopyId, Epoch, GatewayId, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::certificate::Statement;
-use crate::{Notary, Petition, Signature, Signer};
+use crate::{Notary, Petition, Signature, Signer, Tally};
 
 /// What the arbiter signs to admit a gateway.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,21 +15,21 @@ pub struct PassTerms {
     pub gateway: GatewayId,
     /// Names its life. Whatever its earlier lives obeyed was counted before this stamp was issued.
     pub stamp: Stamp,
-    /// The last generation that the arbiter has opened.
-    pub generation: u32,
+    /// The lowest epoch of the last token's round. It shuts out every majority that missed a token,
+    /// and does not end a token that is in use.
+    pub fence: Epoch,
 }
 
 impl Statement for PassTerms {
-    const PURPOSE: &str = "baton pass 1";
+    const PURPOSE: &str = "baton pass 2";
 }
 
 impl Petition {
-    /// The terms of a pass, for an arbiter whose last token for the line opened generation
-    /// `counted`. `None` if the copy does not hear that gateway.
-    pub fn pass_terms(&self, gateway: GatewayId, counted: u32) -> Option<PassTerms> {
+    /// The terms of a pass. `None` if the copy does not hear that gateway.
+    pub fn pass_terms(&self, gateway: GatewayId, tally: Tally) -> Option<PassTerms> {
         let &(_, stamp) = self.stamps.iter().find(|(heard, _)| *heard == gateway)?;
-        let generation = counted.max(self.newest.generation());
-        Some(PassTerms { line: self.line.clone(), gateway, stamp, generation })
+        let fence = tally.epoch.max(Epoch::of_generation(self.generation())).owned_by(CopyId(0));
+        Some(PassTerms { line: self.line.clone(), gateway, stamp, fence })
     }
 }
 
@@ -37,12 +37,6 @@ impl PassTerms {
     /// Makes the pass, given a function that signs with the arbiter's key.
     pub fn sign(self, sign: impl FnOnce(&[u8]) -> Signature) -> Pass {
         Pass { signature: sign(&self.text()), terms: self }
-    }
-
-    /// The lowest epoch of the generation. It shuts out every majority that missed a token, and
-    /// does not end a token that is in use.
-    pub(crate) fn fence(&self) -> Epoch {
-        Epoch::of_token(self.generation, CopyId(0))
     }
 }
 

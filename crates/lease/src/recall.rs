@@ -17,11 +17,18 @@ pub(crate) struct Recall {
     silent_until: PatientTime,
     next_ask: LocalTime,
     answers: BTreeMap<NodeId, (Memory, LocalTime)>,
+    /// The newest token that any answer has named, for a gateway.
+    pub newest_token: Epoch,
 }
 
 impl Recall {
     pub fn new(now: Now, silence: Duration) -> Self {
-        Self { silent_until: now.patient + silence, next_ask: now.local, answers: BTreeMap::new() }
+        Self {
+            silent_until: now.patient + silence,
+            next_ask: now.local,
+            answers: BTreeMap::new(),
+            newest_token: Epoch::NONE,
+        }
     }
 
     /// How much of the silence is left.

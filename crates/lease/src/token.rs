@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_model::{CopyId, Epoch, GatewayId, Stamp, Timing};
+use baton_model::{CopyId, Epoch, GatewayId, Gateways, Stamp, Timing};
 use serde::{Deserialize, Serialize};
 
 use crate::certificate::{Statement, Voters};
@@ -13,6 +13,15 @@ use crate::{Notary, Signature, Signer};
 /// longer, and a prompt token would have to wait.
 pub(crate) fn hold_off(timing: &Timing) -> Duration {
     timing.lease * 4 / 3
+}
+
+/// What an arbiter remembers of a line's tokens.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Tally {
+    /// The number of the last.
+    pub number: u32,
+    /// An epoch that is not below any of them.
+    pub epoch: Epoch,
 }
 
 /// What a copy hands the arbiter when it asks for a token.
@@ -28,24 +37,36 @@ pub struct Petition {
     pub newest: Epoch,
     /// A stamp from each gateway that it hears.
     pub stamps: Vec<(GatewayId, Stamp)>,
+    /// Those of them that have obeyed since they started, and so know what era they have reached.
+    pub driven: Gateways,
+    /// The highest fence among those.
+    pub fence: Epoch,
 }
 
 impl Petition {
-    /// The terms of a token that answers this petition, for an arbiter whose last token for the
-    /// line opened generation `counted`. `None` if the generations are used up.
+    /// The terms of a token that answers this petition. `None` if the numbers are used up.
     ///
     /// The token leaves out every gateway that has no stamp here, which the arbiter must know to be
     /// physically isolated.
-    pub fn terms(&self, counted: u32, duration: Duration, reseed: bool) -> Option<Terms> {
-        let generation = counted.max(self.newest.generation()).checked_add(1)?;
-        (generation <= Epoch::LAST_GENERATION).then(|| Terms {
+    pub fn terms(&self, tally: Tally, duration: Duration, reseed: bool) -> Option<Terms> {
+        let number = tally.number.max(self.generation()).checked_add(1)?;
+        // A gateway that has just started may have forgotten an era, and so may copies with lost disks.
+        let knows_era = !reseed && self.stamps.iter().all(|&(id, _)| self.driven.contains(id));
+        let in_era = self.fence.max(tally.epoch).next_token_for(self.survivor);
+        (number <= Epoch::LAST_GENERATION).then(|| Terms {
             line: self.line.clone(),
-            epoch: Epoch::of_token(generation, self.survivor),
+            number,
+            epoch: in_era.filter(|_| knows_era).unwrap_or(Epoch::of_token(number, self.survivor)),
             asked: self.asked,
             stamps: self.stamps.clone(),
             duration,
             reseed,
         })
+    }
+
+    /// The newest generation that it names.
+    pub fn generation(&self) -> u32 {
+        self.newest.max(self.fence).generation()
     }
 }
 
@@ -54,6 +75,8 @@ impl Petition {
 pub struct Terms {
     /// The line's name.
     pub line: String,
+    /// Its place among the line's tokens, from 1.
+    pub number: u32,
     /// The epoch that the token opens, which names the survivor.
     pub epoch: Epoch,
     /// The survivor's stamp, which names its life.
@@ -67,10 +90,15 @@ pub struct Terms {
 }
 
 impl Statement for Terms {
-    const PURPOSE: &str = "baton token 1";
+    const PURPOSE: &str = "baton token 2";
 }
 
 impl Terms {
+    /// What the arbiter is to remember once it has signed them.
+    pub fn tally(&self) -> Tally {
+        Tally { number: self.number, epoch: self.epoch }
+    }
+
     /// Makes the token, given a function that signs with the arbiter's key.
     pub fn sign(self, sign: impl FnOnce(&[u8]) -> Signature) -> Token {
         Token { signature: sign(&self.text()), terms: self }

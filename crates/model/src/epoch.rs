@@ -9,10 +9,17 @@ use crate::{CopyId, Roster};
 const COPY_BITS: u32 = 3;
 const GENERATION_SHIFT: u32 = 36;
 
+/// An era is far shorter than a ceiling's headroom, so that to open one waits for no disk.
+const ERA_ROUNDS: u64 = 1 << 10;
+/// The last rounds of each era. They let a token be replaced every hour for ten days.
+const TOKEN_ROUNDS: u64 = 1 << 8;
+
 /// From high bits to low: the arbiter's *generation*, a *round* and the copy that owns the epoch.
 ///
-/// No two copies can draw the same epoch, whatever they forget. Round 0 of a generation belongs to
-/// the arbiter's token, and a majority uses the rounds after it.
+/// No two copies can draw the same epoch, whatever they forget. The rounds are grouped in *eras*. The
+/// last rounds of each belong to the arbiter's tokens, so a majority that opens the next era is above
+/// them without having heard of any. Round 0 of a generation is a token's too, and is above every era
+/// before it.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -35,10 +42,39 @@ impl Epoch {
         Self(Self::of_generation(generation).0 | u64::from(survivor.0))
     }
 
-    /// The epoch of `copy` in the round after this one, or in the one after that if it is a token's.
+    /// The epoch of `copy` in the first of a majority's rounds after this one.
     pub fn next_for(self, copy: CopyId) -> Self {
-        let next = Self(self.rounds_later(1).0 | u64::from(copy.0));
-        if next.is_token() { next.next_for(copy) } else { next }
+        self.rounds_later(1).past_tokens().owned_by(copy)
+    }
+
+    /// The epoch of the first token above this one, unless its era has no room for another.
+    pub fn next_token_for(self, survivor: CopyId) -> Option<Self> {
+        let first = self.era_start().rounds_later(ERA_ROUNDS - TOKEN_ROUNDS);
+        let next = self.rounds_later(1).max(first);
+        (next < self.next_era()).then(|| next.owned_by(survivor))
+    }
+
+    /// This epoch if a majority can draw it, and otherwise the lowest above it that one can.
+    pub fn past_tokens(self) -> Self {
+        match self {
+            _ if self.opens_generation() => self.rounds_later(1),
+            _ if self.is_token() => self.next_era().past_tokens(),
+            _ => self,
+        }
+    }
+
+    /// The lowest epoch of the era after this one.
+    pub fn next_era(self) -> Self {
+        self.era_start().rounds_later(ERA_ROUNDS)
+    }
+
+    fn era_start(self) -> Self {
+        Self(self.0 - self.0 % (ERA_ROUNDS << COPY_BITS))
+    }
+
+    /// The epoch of `copy` in this round.
+    pub fn owned_by(self, copy: CopyId) -> Self {
+        Self(self.rounds_later(0).0 | u64::from(copy.0))
     }
 
     /// The lowest epoch that is `rounds` after this one.
@@ -51,13 +87,18 @@ impl Epoch {
         CopyId((self.0 % (1 << COPY_BITS)) as u8)
     }
 
-    /// How many tokens the arbiter had counted when this epoch was drawn.
+    /// The number of the last token that opened a generation before this epoch was drawn.
     pub fn generation(self) -> u32 {
         (self.0 >> GENERATION_SHIFT) as u32
     }
 
     /// Whether a token, and not a majority, stands behind this epoch.
     pub fn is_token(self) -> bool {
+        self.opens_generation() || self >= self.era_start().rounds_later(ERA_ROUNDS - TOKEN_ROUNDS)
+    }
+
+    /// Whether it is that of a token which outranks all earlier epochs, whatever they were.
+    pub fn opens_generation(self) -> bool {
         self.generation() > 0 && self == Self::of_token(self.generation(), self.owner())
     }
 }
@@ -91,6 +132,18 @@ mod tests {
     fn a_majority_that_is_told_of_a_generations_last_round_draws_no_tokens_epoch() {
         let last = Epoch(Epoch::of_generation(64).0 - 1);
         assert!(last < last.next_for(CopyId(0)) && !last.next_for(CopyId(0)).is_token());
+    }
+
+    #[test]
+    fn the_next_era_outranks_every_token_of_this_one() {
+        let held = Epoch(8_201);
+        let next = |epoch: &Epoch| epoch.next_token_for(CopyId(2));
+        let tokens: Vec<_> = std::iter::successors(next(&held), next).collect();
+        assert_eq!(tokens.len() as u64, TOKEN_ROUNDS);
+        for token in tokens {
+            assert!(token.is_token() && held < token && token < held.next_era());
+            assert_eq!(token.next_for(CopyId(0)), held.next_era());
+        }
     }
 
     #[test]

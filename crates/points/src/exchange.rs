@@ -63,8 +63,8 @@ pub enum Request {
     Outcome(ActionId, Outcome),
     /// A token has made this copy the survivor.
     Survive {
-        /// The token's epoch.
-        epoch: Epoch,
+        /// Its place among the line's tokens. One that reseeds opens the generation of that number.
+        number: u32,
         /// Whether the token lets copies with lost disks start from this copy's points.
         reseed: bool,
     },

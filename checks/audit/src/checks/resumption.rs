@@ -14,8 +14,6 @@ use crate::{Fault, FaultKind, GatewayLog, LogRecord, Name, Promise, Records, Run
 const LIMIT: Duration = Duration::from_secs(2);
 /// The default of 30 s, on a clock that is 10% fast.
 const SETTINGS_LAPSE_AFTER_S: u64 = 27;
-/// A holder vouches for a gateway that it drove this shortly before that one's start, on any sound clocks.
-const QUICK_RESTART: Duration = Duration::from_millis(200);
 
 pub(super) fn check(
     records: &Records,
@@ -151,13 +149,16 @@ impl<'a> Chance<'a> {
         (LIMIT.as_secs()..SETTINGS_LAPSE_AFTER_S).all(is_troubled)
     }
 
-    /// For G1's sake, a starting gateway must hear from most gateways or from every copy. A strict
-    /// line's only gateway is not "most". One that has lost its disk must hear from every node. A node that has lost its own may be no help.
+    /// A starting gateway with a sound disk needs only the majority that is to drive it. For G1's sake,
+    /// one that has lost its disk must hear from every node. A node that has lost its own may be no help.
     fn can_learn_the_epoch(&self, gateway: &Name) -> bool {
+        if !self.may_be_blank(gateway) {
+            return true;
+        }
         let Run { copies, gateways, .. } = self.run;
         let before = self.from - on_slowest_clock(self.run.lease());
         let siblings = || gateways.iter().filter(|&sibling| sibling != gateway);
-        let sibling_answers = |sibling: &&Name| {
+        let sibling_answers = |sibling: &Name| {
             self.are_linked(gateway, sibling)
                 && self.is_fit(sibling)
                 && !self.conditions.was_down(sibling, before, self.until)
@@ -166,41 +167,13 @@ impl<'a> Chance<'a> {
             self.are_linked(gateway, copy)
                 && self.conditions.was_caught_up(copy, self.from, self.until)
         };
-        let heard = 1 + siblings().filter(sibling_answers).count();
-        let copies_answer = copies.iter().all(copy_answers);
-        let copies_vouch = copies_answer && !copies.iter().any(|c| self.may_be_blank(c));
-        let is_enough = if self.may_be_blank(gateway) {
-            let copies_recall = copies_vouch && !copies.iter().any(|c| self.may_be_unreminded(c));
-            let has_source = copies_recall || !siblings().all(|sibling| self.may_be_blank(sibling));
-            heard == gateways.len() && copies_answer && has_source
-        } else {
-            let sound = siblings().filter(sibling_answers).filter(|g| !self.may_be_blank(g));
-            let is_lone_and_strict = gateways.len() == 1 && self.run.is_strict;
-            copies_vouch
-                || 2 * (1 + sound.count()) > gateways.len() && !is_lone_and_strict
-                || self.was_driven_up_to_its_start(gateway)
-        };
-        self.is_calm_for(gateway) && is_enough
-    }
-
-    /// Whether it restarted at once, under a holder that nothing kept from telling it so.
-    fn was_driven_up_to_its_start(&self, gateway: &Name) -> bool {
-        let Some(start) = self.conditions.last_start(gateway, self.from) else { return false };
-        let records = self.records.logs.get(gateway).into_iter().flat_map(|log| &log.records);
-        let cycles = records.filter(|record| record.is_cycle()).filter_map(LogRecord::command);
-        let span = start - QUICK_RESTART..start;
-        let Some(last) = cycles.rev().find(|cycle| span.contains(&cycle.t)) else {
-            return false;
-        };
-        let is_harmless = |fault: &Fault| match &fault.what {
-            FaultKind::Down(node) if node == gateway => {
-                fault.from >= last.t && fault.until <= start
-            }
-            FaultKind::Down(node) => node != last.holder && fault.from < last.t - LIMIT,
-            _ => false,
-        };
-        let mut faults = self.conditions.faults.iter();
-        faults.all(|fault| !fault.overlaps(last.t - LIMIT, self.until) || is_harmless(fault))
+        let may_have_forgotten = |copy| self.may_be_blank(copy) || self.may_be_unreminded(copy);
+        let has_source = !copies.iter().any(may_have_forgotten)
+            || !siblings().all(|sibling| self.may_be_blank(sibling));
+        self.is_calm_for(gateway)
+            && siblings().all(sibling_answers)
+            && copies.iter().all(copy_answers)
+            && has_source
     }
 
     /// A gateway that has just started has no state. Unless its holder has kept it, control must not

@@ -297,7 +297,7 @@ fn no_takeover_is_owed_that_would_leave_dark_a_gateway_that_is_being_driven() {
 }
 
 #[test]
-fn a_starting_gateway_of_three_is_owed_output_once_it_reaches_a_sibling_or_every_copy() {
+fn a_starting_gateway_is_owed_output_by_any_majority_that_reaches_it() {
     let never_driven = |absent: &[&str], cut_off: &[&str]| {
         let mut story = Story::watched(9000);
         story.0.run.as_mut().unwrap().gateways.push("g3".into());
@@ -307,7 +307,8 @@ fn a_starting_gateway_of_three_is_owed_output_once_it_reaches_a_sibling_or_every
         }
         story
     };
-    never_driven(&["c"], &["g1", "g2"]).keeps(G1);
+    never_driven(&["c"], &["g1", "g2"]).breaks(&[G4]);
+    never_driven(&["c"], &["g1", "g2", "b"]).keeps(G1);
     never_driven(&["c"], &["g1"]).breaks(&[G4]);
     never_driven(&[], &["g1", "g2"]).breaks(&[G4]);
 }

@@ -48,7 +48,7 @@ impl Engine for Log {
         }
         let mut replica = Replica::new(workload.line.clone(), me, BootId(0), 0, recovered, now);
         replica
-            .handle_request(now, Request::Survive { epoch: Epoch::of_token(1, me), reseed: false });
+            .handle_request(now, Request::Survive { number: 1, reseed: false });
         let readings = replica.read(now, &(0..POINTS).map(PointId).collect::<Vec<_>>()).unwrap();
         readings.iter().map(|reading| reading.value).collect()
     }

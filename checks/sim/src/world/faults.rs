@@ -109,6 +109,13 @@ impl World {
         }
     }
 
+    /// Puts a backup of a gateway's files back. Unlike an image of the whole disk, that can be seen.
+    pub fn restore_files(&mut self, gateway: GatewayId) {
+        self.damage(gateway.into(), Damage::Old);
+        let at = self.position(gateway);
+        self.hosts[at].disk.looks_restored = true;
+    }
+
     /// Makes a node's clocks jump forward, or back if `millis` is negative.
     pub fn step_clock(&mut self, node: NodeId, millis: i64) {
         trace!(self, Story, Some(node), "CLOCK steps {millis} ms");

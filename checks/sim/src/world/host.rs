@@ -105,6 +105,9 @@ impl Host {
                 let outputs = &field.devices.outputs;
                 let mut gateway = Gateway::new(line.clone(), me, boot, epoch, outputs, notary, now);
                 self.logged.into_iter().for_each(|epoch| gateway.handle_logged(epoch));
+                if self.disk.looks_restored {
+                    gateway.handle_restored();
+                }
                 let actions = self.action_log.begin_life(t, boot, epoch == Some(Epoch::NONE));
                 gateway.handle_logged_actions(now, actions);
                 let safe_at = *self

@@ -47,8 +47,8 @@ pub struct World {
     clogged: Vec<(Link, Datagram)>,
     forger: Option<Forger>,
     faults: BTreeMap<FaultId, Fault>,
-    /// The arbiter's count of its tokens.
-    generation: u32,
+    /// The arbiter's record of its tokens.
+    tokens: baton_lease::Tally,
     history: History,
     tally: Tally,
     /// By plane.
@@ -102,7 +102,7 @@ impl World {
             clogged: Vec::new(),
             forger: None,
             faults: BTreeMap::new(),
-            generation: 0,
+            tokens: Default::default(),
             history: History::default(),
             tally: Tally::default(),
             wake_ups: [0; 2],

@@ -165,12 +165,12 @@ impl World {
     /// The terms that the arbiter would sign for a copy now, if the copy answers.
     pub fn petition(&mut self, copy: CopyId, duration: Duration, reseed: bool) -> Option<Terms> {
         let (elector, now) = self.hosts[copy.index()].elector(self.now)?;
-        elector.petition(now).terms(self.generation, duration, reseed)
+        elector.petition(now).terms(self.tokens, duration, reseed)
     }
 
     /// Has the arbiter sign terms that were petitioned for just now.
     pub fn grant(&mut self, terms: Terms) -> Token {
-        self.generation = terms.epoch.generation();
+        self.tokens = terms.tally();
         trace!(self, Story, None, "TOKEN {terms:?}");
         if self.judge.token_granted(self.now, &terms) {
             self.reach(Path::BeyondAssumptions, terms.epoch.owner().into());
@@ -187,7 +187,7 @@ impl World {
     /// Has the arbiter sign a pass for a gateway, if this copy answers and hears it.
     pub fn sign_pass(&mut self, copy: CopyId, gateway: GatewayId) -> Option<Pass> {
         let (elector, now) = self.hosts[copy.index()].elector(self.now)?;
-        let terms = elector.petition(now).pass_terms(gateway, self.generation)?;
+        let terms = elector.petition(now).pass_terms(gateway, self.tokens)?;
         trace!(self, Story, None, "PASS {terms:?}");
         Some(terms.sign(|text| HashNotary(Signer::Arbiter).sign(text)))
     }

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, bail, ensure};
 use baton_files::layout::PlantDir;
 use baton_files::provision;
-use baton_lease::{Pass, Petition, Token};
+use baton_lease::{Pass, Petition, Tally, Token};
 use baton_model::{Epoch, GatewayId, Line, NodeId};
 use baton_wire::ArbiterKey;
 use serde_json::json;
@@ -85,29 +85,29 @@ impl Arbiter {
         Ok(Proposal { petition, survivor, left_out: names(left_out).collect() })
     }
 
-    /// Signs a token in a generation that no earlier token of this line has had.
+    /// Signs a token in an epoch above that of every earlier token of this line.
     pub fn sign(&self, proposal: &Proposal, duration: Duration, reseed: bool) -> Result<Token> {
         let _turn = self.take_turn()?;
         let grants = self.grants(proposal.line());
-        let terms = proposal.petition.terms(self.count_for(&proposal.petition)?, duration, reseed);
+        let terms = proposal.petition.terms(self.tally_for(&proposal.petition)?, duration, reseed);
         let terms =
             terms.context("the line has used its last generation: make it anew with init")?;
-        // Counted before it is signed: a crash can skip a generation, but never repeat one.
+        // Counted before it is signed: a crash can skip a number, but never repeat one.
         let record = json!({
             "time": humantime::format_rfc3339_seconds(SystemTime::now()).to_string(),
             "survivor": proposal.survivor,
             "left_out": proposal.left_out,
             "terms": terms,
         });
-        files::write_json(&grants.join(format!("{:06}.json", terms.epoch.generation())), &record)?;
+        files::write_json(&record_of(&grants, terms.number), &record)?;
         Ok(terms.sign(|text| self.key.sign(text).into()))
     }
 
-    /// Signs a pass, which tells the gateway of that name how many tokens there have been.
+    /// Signs a pass, which tells the gateway of that name what the last token was.
     pub fn admit(&self, petition: &Petition, name: &str) -> Result<Pass> {
         let gateway = gateway(&self.line_of(petition)?, name)?;
         let _turn = self.take_turn()?;
-        let terms = petition.pass_terms(gateway, self.count_for(petition)?);
+        let terms = petition.pass_terms(gateway, self.tally_for(petition)?);
         let terms = terms.with_context(|| {
             format!(
                 "the request is from a copy that does not hear {name}: ask with --gateway {name}"
@@ -116,19 +116,19 @@ impl Arbiter {
         Ok(terms.sign(|text| self.key.sign(text).into()))
     }
 
-    /// The last generation that we opened, unless the request is too far ahead of it to be believed.
-    fn count_for(&self, petition: &Petition) -> Result<u32> {
-        let counted = last_generation(&self.grants(&petition.line))?;
+    /// Our last token, unless the request is too far ahead of it to be believed.
+    fn tally_for(&self, petition: &Petition) -> Result<Tally> {
+        let tally @ Tally { number: counted, .. } = tally(&self.grants(&petition.line))?;
         let believed = counted.max(self.confirmed.generation()) + MOST_UNCOUNTED_GENERATIONS;
         ensure!(
-            petition.newest.generation() <= believed,
+            petition.generation() <= believed,
             "the request says that {} has had {} tokens, but this arbiter has counted {counted}, so \
              it may have been altered: make a new one. If arbiter/grants was lost, read the line's \
              epoch from `baton status` at the plant, and give it with --line-epoch",
             petition.line,
-            petition.newest.generation(),
+            petition.generation(),
         );
-        Ok(counted)
+        Ok(tally)
     }
 
     fn line_of(&self, petition: &Petition) -> Result<Line> {
@@ -163,14 +163,22 @@ fn gateway(line: &Line, name: &str) -> Result<GatewayId> {
     Ok(gateway)
 }
 
-fn last_generation(grants: &Path) -> Result<u32> {
+fn record_of(grants: &Path, number: u32) -> PathBuf {
+    grants.join(format!("{number:06}.json"))
+}
+
+fn tally(grants: &Path) -> Result<Tally> {
     files::create_dir(grants)?;
-    let mut last = 0;
+    let mut number = 0;
     for entry in fs::read_dir(grants)? {
-        let generation = entry?.path().file_stem().and_then(|stem| stem.to_str()?.parse().ok());
-        last = last.max(generation.unwrap_or(0));
+        let found = entry?.path().file_stem().and_then(|stem| stem.to_str()?.parse().ok());
+        number = number.max(found.unwrap_or(0));
     }
-    Ok(last)
+    let record = fs::read(record_of(grants, number)).unwrap_or_default();
+    let record: serde_json::Value = serde_json::from_slice(&record).unwrap_or_default();
+    // If the record is damaged, no token of that number can have been higher than its generation.
+    let epoch = record["terms"]["epoch"].as_u64().map_or(Epoch::of_generation(number), Epoch);
+    Ok(Tally { number, epoch })
 }
 
 #[cfg(test)]
@@ -193,12 +201,35 @@ mod tests {
     fn petition(heard: &[u8], newest: Epoch) -> Petition {
         let asked = Stamp::new(BootId(1), LocalTime::default());
         let stamps = heard.iter().map(|&gateway| (GatewayId(gateway), asked)).collect();
-        Petition { line: "line-01".into(), survivor: CopyId(1), asked, newest, stamps }
+        let (driven, fence) = Default::default();
+        Petition {
+            line: "line-01".into(),
+            survivor: CopyId(1),
+            asked,
+            newest,
+            stamps,
+            driven,
+            fence,
+        }
     }
 
     fn grant(dir: &TempDir, petition: Petition, isolated: &[String]) -> Result<Token> {
         let arbiter = Arbiter::open(dir.path())?;
         arbiter.sign(&arbiter.consider(petition, isolated)?, Duration::from_secs(60), false)
+    }
+
+    #[test]
+    fn tokens_stay_in_their_era_until_one_covers_a_gateway_that_has_just_started() {
+        let (dir, fence) = (plant(), Epoch(8_201));
+        let for_driven = |driven: u8| {
+            let driven = (0..driven).map(GatewayId).collect();
+            let petition = Petition { driven, fence, ..petition(&[0, 1, 2, 3], fence) };
+            grant(&dir, petition, &[]).unwrap().terms.epoch
+        };
+        let [first, second, third, fourth] = [4, 4, 3, 4].map(for_driven);
+        assert!(fence < first && first < second && second < fence.next_era());
+        assert_eq!(third, Epoch::of_token(3, CopyId(1)));
+        assert!(third < fourth && fourth < third.next_era() && fourth.is_token());
     }
 
     #[test]
@@ -253,9 +284,9 @@ mod tests {
     fn a_pass_carries_the_last_generation_and_uses_none() {
         let (dir, heard) = (plant(), || petition(&[0, 1, 2, 3], Epoch::NONE));
         let admit = || Arbiter::open(dir.path()).unwrap().admit(&heard(), "g2").unwrap().terms;
-        assert_eq!(admit().generation, 0);
+        assert_eq!(admit().fence, Epoch::NONE);
         assert_eq!(grant(&dir, heard(), &[]).unwrap().terms.epoch.generation(), 1);
-        assert_eq!((admit().generation, admit().gateway), (1, GatewayId(1)));
+        assert_eq!((admit().fence, admit().gateway), (Epoch::of_generation(1), GatewayId(1)));
     }
 
     #[test]

@@ -67,8 +67,8 @@ fn a_survivor_drives_until_the_majority_returns_and_its_writes_are_then_saved() 
     assert_eq!([&status["state"], &status["holder"]], ["survivor", "c"]);
     let epoch = Epoch(plant.wait_for_command("g1", "c"));
     assert!(
-        epoch.is_token() && epoch.generation() == 1,
-        "an unanswered question used a generation"
+        Some(epoch) == Epoch::NONE.next_token_for(epoch.owner()),
+        "an unanswered question used a token's round"
     );
     assert_eq!(plant.wait_for_command("g2", "c"), epoch.0);
     assert_eq!(plant.site.json(&format!("set {RECIPE}=33"))["saved"], false);
@@ -103,7 +103,7 @@ fn carried_files_work_once_and_never_cover_a_second_outage() {
     plant.kill(&["a", "b"]);
     site.wait_for_health("no_output");
     site.fails("arbiter deliver plant token.json", "later epoch");
-    // Nor does the old request help, though its new token has a higher generation.
+    // Nor does the old request help, though its new token has a higher epoch.
     site.ok("arbiter sign safe request.json --yes");
     site.fails("arbiter deliver plant token.json", "a majority has driven");
     assert_dark(&plant);
@@ -368,6 +368,34 @@ fn a_gateway_that_has_forgotten_a_token_waits_for_all_who_could_remember() {
     let token = forget_a_token(&plant);
     plant.restart(&["g2"]);
     assert!(first_epoch_at_g1(&plant) > token);
+}
+
+#[test]
+fn beside_a_dead_machine_only_a_gateway_whose_files_were_put_back_needs_the_arbiter() {
+    let plant = Plant::start("");
+    let last_epoch = || plant.commands("g1").last().map_or(Epoch::NONE, |&(epoch, _)| Epoch(epoch));
+    let wait_for = |least: Epoch| {
+        eventually(|| (last_epoch() >= least).then_some(()).ok_or(format!("epoch {least}")));
+    };
+    wait_for(Epoch(1));
+    plant.kill(&["c", "g1", "g2"]);
+    let floor = last_epoch().next_era();
+    plant.restart(&["g1"]);
+    wait_for(floor);
+
+    plant.kill(&["g1"]);
+    let (before, fence) = (plant.commands("g1").len(), plant.process("g1").data.join("fence"));
+    let fence = fs::File::options().write(true).open(fence).unwrap();
+    fence.set_modified(std::time::SystemTime::UNIX_EPOCH).unwrap();
+    plant.restart(&["g1"]);
+    eventually(|| {
+        let status = text(plant.site.output("status").stdout);
+        let says = "gateway g1 was restored from a backup, and needs most gateways or every copy, but lacks c";
+        status.contains(says).then_some(()).ok_or(status)
+    });
+    assert_eq!(plant.commands("g1").len(), before);
+    plant.site.ok("arbiter admit plant --line line-01 --gateway g1");
+    eventually(|| (plant.commands("g1").len() > before).then_some(()).ok_or("a command".into()));
 }
 
 #[test]

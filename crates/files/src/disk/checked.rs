@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
 use super::sync_entry;
@@ -19,11 +20,20 @@ pub fn read(path: &Path) -> Option<String> {
 /// Whenever the power fails, the file holds the old text or the new. On `Ok` it holds the new.
 pub fn replace(path: &Path, text: &str) -> io::Result<()> {
     let draft = path.with_extension("new");
-    let mut file = File::create(&draft)?;
-    file.write_all(with_checksum(text).as_bytes())?;
+    let (mut file, contents) = (File::create(&draft)?, with_checksum(text));
+    file.write_all(contents.as_bytes())?;
     file.sync_all()?;
     fs::rename(draft, path)?;
+    // This changes no byte. It makes a write the last thing that was done to the file.
+    file.write_all_at(&contents.as_bytes()[..1], 0)?;
     sync_entry(path)
+}
+
+/// Whether something other than a write was done to the file last. A backup tool gives a file its old
+/// time of modification back, but cannot set its time of change.
+pub fn was_put_back(path: &Path) -> bool {
+    fs::metadata(path)
+        .is_ok_and(|it| (it.ctime(), it.ctime_nsec()) != (it.mtime(), it.mtime_nsec()))
 }
 
 /// Like [`replace`] for a file that is safely on the disk already, at a fraction of the work.
@@ -55,9 +65,23 @@ fn with_checksum(text: &str) -> String {
 
 #[cfg(test)]
 mod tests {
-    use std::os::unix::fs::MetadataExt;
+    use std::time::Duration;
 
     use super::*;
+
+    #[test]
+    fn a_file_that_was_given_its_old_time_back_is_told_from_one_that_we_wrote() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("fence");
+        for write in [replace, overwrite] {
+            write(&path, "g1 08").unwrap();
+            assert!(!was_put_back(&path));
+            let file = File::options().write(true).open(&path).unwrap();
+            let written = file.metadata().unwrap().modified().unwrap();
+            file.set_modified(written - Duration::from_secs(1)).unwrap();
+            assert!(was_put_back(&path));
+        }
+    }
 
     #[test]
     fn only_a_text_of_the_same_length_is_written_in_place() {

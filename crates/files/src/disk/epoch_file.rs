@@ -37,6 +37,11 @@ impl EpochFile {
         read(&self.path).filter(|(writer, _)| self.accept(writer).is_ok()).map(|(_, epoch)| epoch)
     }
 
+    /// Whether the file may have come from a backup. An image of a whole disk leaves no such sign.
+    pub fn looks_restored(&self) -> bool {
+        checked::was_put_back(&self.path)
+    }
+
     /// Replaces the epoch, and syncs it.
     pub fn save(&self, epoch: Epoch) -> io::Result<()> {
         checked::replace(&self.path, &self.text(epoch))

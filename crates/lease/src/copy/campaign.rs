@@ -272,7 +272,8 @@ impl Campaign {
                 let is_heard = !reach.is_empty()
                     && (unanswered.is_empty() || is_enough)
                     && unproven.without(unanswered).is_empty();
-                let epoch = detector.newest_fence().max(*newest).next_for(self.me);
+                let next = detector.newest_fence().max(*newest).next_for(self.me);
+                let epoch = next.max(detector.floor(now).past_tokens().owned_by(self.me));
                 (self.suspicion.is_proven && is_heard && backers.len() >= out.roster.majority())
                     .then(|| Phase::Claiming(Certificate::unsigned(epoch)))
             }

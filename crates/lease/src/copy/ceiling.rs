@@ -5,8 +5,8 @@ use baton_model::Epoch;
 
 use crate::outbox::Outbox;
 
-/// How many takeovers ahead the ceiling is set. It is raised when half of them are used, so a disk may
-/// hang through at least 32,768. Each blackout uses them all, and a generation has room for 131,072 of those.
+/// How many rounds ahead the ceiling is set. It is raised when half of them are used, so a disk may
+/// hang through at least 24,576 takeovers, or 32 new eras. Each blackout uses them all, and a generation has room for 131,072 of those.
 const HEADROOM_ROUNDS: u64 = 65_536;
 
 /// A ceiling is the first epoch of a round, so the bits that name an owner are free. On disk, this
@@ -70,7 +70,7 @@ impl Ceiling {
     /// so this one goes a round further.
     pub fn unmark(&mut self, newest: Epoch, out: &mut Outbox) {
         self.is_marked = false;
-        self.wanted = self.wanted.max(newest).rounds_later(1);
+        self.wanted = self.wanted.max(newest).rounds_later(1).past_tokens();
         out.save(self.wanted);
     }
 
@@ -78,7 +78,7 @@ impl Ceiling {
     pub fn covers(&mut self, epoch: Epoch, out: &mut Outbox) -> bool {
         let is_near = epoch.rounds_later(HEADROOM_ROUNDS / 2) > self.wanted;
         if std::mem::take(&mut self.is_forgotten) || is_near {
-            self.wanted = self.wanted.max(epoch.rounds_later(HEADROOM_ROUNDS));
+            self.wanted = self.wanted.max(epoch.rounds_later(HEADROOM_ROUNDS).past_tokens());
             out.save(Epoch(self.wanted.0 | if self.is_marked { MARK } else { 0 }));
         }
         self.needed = self.needed.max(epoch);

@@ -203,6 +203,11 @@ impl Detector {
         self.those(now, |_| true)
     }
 
+    /// The lowest epoch that every gateway in reach would obey, whatever its fence.
+    pub fn floor(&self, now: LocalTime) -> Epoch {
+        self.ready(now).map(|heard| heard.report.floor()).max().unwrap_or_default()
+    }
+
     /// Whether the line is vacant only because every gateway in reach has restarted.
     pub fn have_all_restarted(&self, now: LocalTime) -> bool {
         self.ready(now).all(|heard| heard.is_just_restarted)

@@ -85,6 +85,7 @@ pub struct Elector {
     outranked_by: Epoch,
     /// The newest in which we were elected, and then won a lease or gave up.
     elected_in: Epoch,
+    newest_rival: Epoch,
 
     handover: Option<Handover>,
     /// The epoch that we were last asked to replace, and when.
@@ -133,6 +134,7 @@ impl Elector {
             proven_since: None,
             outranked_by: Epoch::NONE,
             elected_in: Epoch::NONE,
+            newest_rival: Epoch::NONE,
             handover: None,
             invitation: None,
             is_leaving: false,
@@ -164,7 +166,8 @@ impl Elector {
             (_, Message::Pong) => self.spare_links.hear_pong(now.local, from),
             (_, Message::Recall { asker }) => {
                 if let Some(memory) = self.memory_for(now, from, asker) {
-                    self.out.send(from, Message::Memory { asker, memory });
+                    let token = self.reminders.newest_token();
+                    self.out.send(from, Message::Memory { asker, memory, token });
                 }
                 if let (NodeId::Copy(copy), Some(campaign)) = (from, &mut self.campaign) {
                     campaign.handle_recall(now.local, copy, &self.out);
@@ -199,9 +202,10 @@ impl Elector {
                 self.detector.hear_echo(now.local, gateway, life);
                 self.campaign.iter_mut().for_each(|it| it.links.proven.insert(gateway));
             }
-            (NodeId::Gateway(gateway), Message::Memory { asker, memory: Memory::Live(fence) })
-                if asker == self.out.boot =>
-            {
+            (
+                NodeId::Gateway(gateway),
+                Message::Memory { asker, memory: Memory::Live(fence), .. },
+            ) if asker == self.out.boot => {
                 self.reminders.hear(gateway, fence);
             }
             (NodeId::Gateway(gateway), Message::WouldCosign(epoch)) => {
@@ -219,11 +223,15 @@ impl Elector {
     pub fn handle_report(&mut self, now: Now, from: GatewayId, report: Report) {
         self.out.wake_at(now.local);
         if report.fits(self.out.roster, from)
-            && self.sanity_limit.admits(now.local, report.quote.fence)
+            && self.sanity_limit.admits(now.local, report.highest_epoch())
             && self.detector.hear(now, report)
         {
             self.witnesses.hear_report(&report, &self.out);
             self.reminders.hear_report(now.local, &report);
+            let fence = report.quote.fence;
+            if fence.owner() != self.me || fence.is_token() {
+                self.newest_rival = self.newest_rival.max(fence);
+            }
             let survival = self.survival.as_mut().map(|survival| &mut survival.term);
             for term in self.term.iter_mut().chain(survival) {
                 term.handle_report(now.local, &report, &self.detector);
@@ -298,11 +306,16 @@ impl Elector {
         self.terms().filter(|term| term.is_leased(now, &self.out)).map(|term| term.epoch).max()
     }
 
+    /// Between this epoch and any in which we were elected, no other copy was, and we know of no token.
+    pub fn newest_rival(&self) -> Epoch {
+        self.newest_rival
+    }
+
     /// Every command needs this. We can stall after getting it, so the gateway checks too.
     pub fn permit(&self, now: LocalTime, gateway: GatewayId) -> Option<&Certificate<Lease>> {
-        let quote = &self.detector.last_heard(gateway)?.report.quote;
+        let report = &self.detector.last_heard(gateway)?.report;
         let epoch = self.leased_epoch(now)?;
-        self.terms().find(|term| term.epoch == epoch)?.permit(now, quote, &self.out)
+        self.terms().find(|term| term.epoch == epoch)?.permit(now, report, &self.out)
     }
 
     /// A term, a campaign and a token may all overlap: a holder that is outranked stands again, and a
@@ -347,7 +360,7 @@ impl Elector {
         self.is_vote_wanted |= matches!(message, Message::PreVote(_) | Message::Renew { .. });
         let (ceiling, out) = (&mut self.ceiling, &mut self.out);
         match (self.role.voter_mut().filter(|_| may_vote), &mut self.campaign, message) {
-            (_, _, Message::Memory { asker, memory }) if asker == out.boot => {
+            (_, _, Message::Memory { asker, memory, .. }) if asker == out.boot => {
                 if let Some(recall) = self.role.recall_mut() {
                     recall.hear(now, from.into(), memory);
                 }
@@ -373,7 +386,8 @@ impl Elector {
             (None, _, Message::Claim(epoch)) if epoch.owner() == from && is_about_to_vote => {
                 // If it has to rise, it is synced by the time of our vote.
                 ceiling.covers(epoch, out);
-                out.send(from, Message::Promise { epoch, signature: out.sign(&epoch) });
+                let signature = out.sign(&epoch);
+                out.send(from, Message::Promise { epoch, signature, rival: epoch });
             }
             (None, _, request @ Message::Renew { .. }) if is_about_to_vote => {
                 self.early_request = Some((from, request));
@@ -394,7 +408,8 @@ impl Elector {
             (_, Some(campaign), Message::PreVoteReply { attempt, promised, bound }) => {
                 campaign.handle_pre_vote_reply(from, attempt, promised, bound);
             }
-            (_, Some(campaign), Message::Promise { epoch, signature }) => {
+            (_, Some(campaign), Message::Promise { epoch, signature, rival }) => {
+                self.newest_rival = self.newest_rival.max(rival);
                 campaign.handle_promise(from.into(), epoch, signature);
             }
             (_, _, Message::Outranked(epoch)) => self.outranked_by = self.outranked_by.max(epoch),

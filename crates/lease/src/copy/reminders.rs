@@ -19,13 +19,14 @@ use crate::{Message, Pass, PassError, Quote, Report, token};
 #[derive(Debug, Default)]
 pub(super) struct Reminders {
     from: Gateways,
-    /// Those that have reported a fence while at work, asked or not.
+    /// Those that have reported a fence while at work, asked or not. One that needs an era is not at work yet.
     at_work: Gateways,
     /// For each, when we asked for the last lease of a majority's that it is known to have obeyed.
     leased_at: BTreeMap<GatewayId, LocalTime>,
     /// For each, when it last obeyed a majority, if its reports came at once.
     obeyed_at: BTreeMap<GatewayId, LocalTime>,
     newest: Epoch,
+    newest_token: Epoch,
     next_ask: LocalTime,
 }
 
@@ -37,12 +38,20 @@ impl Reminders {
 
     pub fn hear_report(&mut self, now: LocalTime, report: &Report) {
         let Quote { gateway, fence, .. } = report.quote;
-        if report.ready {
+        if fence.is_token() {
+            self.newest_token = self.newest_token.max(fence);
+        }
+        if report.ready && report.floor() == Epoch::NONE {
             self.hear_at_work(gateway, fence);
         }
         if let Some(idle) = report.idle.filter(|_| !fence.is_token()) {
             self.obeyed_at.insert(gateway, now - idle);
         }
+    }
+
+    /// The newest that has been a gateway's fence in our hearing.
+    pub fn newest_token(&self) -> Epoch {
+        self.newest_token
     }
 
     fn hear_at_work(&mut self, from: GatewayId, fence: Epoch) {

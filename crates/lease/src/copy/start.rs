@@ -65,7 +65,7 @@ impl Elector {
         let ours = reseed.unwrap_or(self.disk_memory());
         let Some((promised, is_certain)) = self.learned(now, ours) else { return };
         let voter = self.role.advance(now.local, is_certain);
-        voter.take_as_promised(now.local, promised);
+        voter.recall(now.local, promised);
         self.ceiling.covers(voter.promised(), &mut self.out);
         self.begin_standing_in(now.local);
         self.out.tell(Event::Recalled(promised));

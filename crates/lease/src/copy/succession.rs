@@ -26,7 +26,7 @@ pub enum Cause {
     Handover,
     /// A survivor was driving under a token.
     MajorityReturned,
-    /// It held the line already, and met a later epoch with no rival behind it.
+    /// It held the line already, and met a later epoch with no rival behind it, or a gateway that needs one.
     Outranked,
 }
 
@@ -122,7 +122,8 @@ impl Elector {
     fn suspicion(&self, now: LocalTime, newest: Epoch) -> Option<Suspicion> {
         let for_all = |suspect, cause| Suspicion::proven(suspect, self.detector.reach(now), cause);
         if let Some(term) = &self.term {
-            return (newest > term.epoch).then(|| for_all(term.epoch, Cause::Outranked));
+            let is_outranked = newest.max(self.detector.floor(now)) > term.epoch;
+            return is_outranked.then(|| for_all(term.epoch, Cause::Outranked));
         }
         let is_open = |&(epoch, at): &(Epoch, LocalTime)| {
             epoch >= self.detector.newest_obeyed()

@@ -7,7 +7,7 @@ use baton_model::{BootId, CopyId, Epoch, GatewayId, Gateways, LocalTime, Now};
 use super::Elector;
 use super::term::Term;
 use crate::message::Memory;
-use crate::{Closure, Event, Message, Petition, Terms, Token, TokenError};
+use crate::{Closure, Event, Message, Petition, Report, Terms, Token, TokenError};
 
 /// A token in use. Unlike a majority's term, it outlasts a lapse of its lease.
 #[derive(Debug)]
@@ -29,13 +29,16 @@ pub(super) struct Offer {
 impl Elector {
     /// What the arbiter needs in order to name this copy the survivor.
     pub fn petition(&self, now: Now) -> Petition {
-        let quotes = self.detector.audible(now.local).map(|heard| heard.report.quote);
+        let reports = self.detector.audible(now.local).map(|heard| heard.report);
+        let driven = reports.clone().filter(Report::has_obeyed).map(|report| report.quote);
         Petition {
             line: self.out.line_name.clone(),
             survivor: self.me,
             asked: self.out.stamp(now.local),
             newest: self.newest_epoch().max(self.ceiling.saved().unwrap_or_default()),
-            stamps: quotes.map(|quote| (quote.gateway, quote.stamp)).collect(),
+            stamps: reports.map(|report| (report.quote.gateway, report.quote.stamp)).collect(),
+            driven: driven.clone().map(|quote| quote.gateway).collect(),
+            fence: driven.map(|quote| quote.fence).max().unwrap_or_default(),
         }
     }
 
@@ -49,6 +52,11 @@ impl Elector {
         }
         if terms.epoch.owner() != self.me {
             return Err(TokenError::WrongSurvivor);
+        }
+        // A majority that came after the request may have left the token's era without hearing of it.
+        let obeyed = self.detector.newest_obeyed();
+        if obeyed > terms.epoch && !obeyed.is_token() && self.token_used < Some(terms.epoch) {
+            return Err(TokenError::MajorityDrives);
         }
         self.check_token(now.local, &terms)?;
         if !self.detector.served(now.local, |epoch| !epoch.is_token()).is_empty() {
@@ -143,7 +151,8 @@ impl Elector {
         }
         if self.token_used != Some(token.epoch) && term.is_leased(now.local, &self.out) {
             self.token_used = Some(token.epoch);
-            self.out.tell(Event::Surviving { epoch: token.epoch, reseed: token.reseed });
+            let Terms { epoch, number, reseed, .. } = *token;
+            self.out.tell(Event::Surviving { epoch, number, reseed });
         }
     }
 

@@ -92,16 +92,16 @@ impl Term {
         self.leased_until(out).is_some_and(|until| now < until)
     }
 
-    /// The certificate to send to a gateway that last said `quote`, if we may command it.
+    /// The certificate to send to a gateway that last sent `report`, if we may command it.
     pub fn permit(
         &self,
         now: LocalTime,
-        quote: &Quote,
+        report: &Report,
         out: &Outbox,
     ) -> Option<&Certificate<Lease>> {
         let certificate = &self.granted.as_ref()?.certificate;
-        let may = self.is_leased(now, out) && quote.fence <= self.epoch;
-        (may && certificate.body.quote_of_life(quote).is_some()).then_some(certificate)
+        let may = self.is_leased(now, out) && report.highest_epoch() <= self.epoch;
+        (may && certificate.body.quote_of_life(&report.quote).is_some()).then_some(certificate)
     }
 
     /// The copies that have voted lately.

@@ -17,6 +17,8 @@ pub(super) struct Voter {
     /// Nothing older is signed.
     promised: Epoch,
     promised_at: LocalTime,
+    /// Nothing later was promised to any copy but the owner of that.
+    rival: Epoch,
     /// When the owner of that epoch last asked for anything in it.
     claimant_heard_at: Option<LocalTime>,
     /// When a vote of ours first counts for it without a fence. It is set once that time is near.
@@ -43,6 +45,7 @@ impl Voter {
         Self {
             promised: Epoch::NONE,
             promised_at: now,
+            rival: Epoch::NONE,
             claimant_heard_at: None,
             first_vote_counts_at: None,
             last_renewal: None,
@@ -55,8 +58,17 @@ impl Voter {
         self.promised
     }
 
-    pub fn take_as_promised(&mut self, now: LocalTime, epoch: Epoch) {
+    /// An earlier life may have promised this, or anything below it, to anybody.
+    pub fn recall(&mut self, now: LocalTime, epoch: Epoch) {
+        self.take_as_promised(now, epoch);
+        self.rival = self.rival.max(epoch);
+    }
+
+    fn take_as_promised(&mut self, now: LocalTime, epoch: Epoch) {
         if epoch > self.promised {
+            if epoch.owner() != self.promised.owner() {
+                self.rival = self.promised;
+            }
             (self.promised, self.promised_at) = (epoch, now);
             (self.claimant_heard_at, self.first_vote_counts_at) = (None, None);
         }
@@ -140,7 +152,8 @@ impl Voter {
         out: &mut Outbox,
     ) {
         if self.promise(now.local, epoch, ceiling, out) {
-            out.send(epoch.owner(), Message::Promise { epoch, signature: out.sign(&epoch) });
+            let (signature, rival) = (out.sign(&epoch), self.rival);
+            out.send(epoch.owner(), Message::Promise { epoch, signature, rival });
         }
     }
 

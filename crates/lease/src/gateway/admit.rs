@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Gate, LastCommand, Window};
 use crate::certificate::Voters;
-use crate::{Certificate, Lease};
+use crate::{Certificate, Lease, Start};
 
 /// What a command carries to show that it may be obeyed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,7 +42,7 @@ pub enum Admission {
 )]
 #[strum(serialize_all = "snake_case")]
 pub enum Rejection {
-    /// The gateway has not yet learned the newest epoch.
+    /// The gateway has not yet learned the newest epoch, or waits for a new era.
     Starting,
     /// Its epoch is older than the fence.
     StaleEpoch,
@@ -117,7 +117,7 @@ impl Gate {
         certificate: &Certificate<Lease>,
     ) -> Result<LocalTime, Rejection> {
         let lease = &certificate.body;
-        if self.recall.is_some() {
+        if self.recall.is_some() || lease.epoch < self.start.floor() {
             return Err(Rejection::Starting);
         }
         if lease.epoch < self.fence {
@@ -171,6 +171,7 @@ impl Gate {
     fn obeyed(&mut self, now: LocalTime, proof: &Proof) {
         let Lease { epoch, asked, .. } = proof.certificate.body;
         assert_eq!(epoch, self.fence, "obeyed an epoch other than the fence's");
+        self.start = Start::Driven;
         self.last_command = Some(LastCommand {
             epoch,
             boot: asked.boot(),

@@ -6,7 +6,7 @@ use baton_model::{BootId, CopyId, LocalTime, Now};
 use super::Gate;
 use super::handback::Handback;
 use crate::grants::Release;
-use crate::{Lease, Message, Token, TokenError, token};
+use crate::{Lease, Message, Start, Token, TokenError, token};
 
 /// A token that this gateway has accepted.
 #[derive(Debug)]
@@ -41,7 +41,7 @@ impl Gate {
         let named = token.terms.stamps.iter().map(|&(gateway, _)| gateway).collect();
         self.handback = Some(Handback::new(epoch, named, self.out.stamp(now.local)));
         self.token = Some(HeldToken { token, until });
-        // A new token outranks every epoch before it, so there is nothing left to recall.
+        // If we are starting, the token outranks every epoch before it, so there is nothing left to recall.
         self.recall = None;
         self.raise_fence(epoch);
         // A majority may never hear of this epoch, so only gateways' disks will remember it.
@@ -76,7 +76,9 @@ impl Gate {
         }
         let terms = &token.terms;
         let age = terms.stamp_of(self.me).and_then(|stamp| stamp.age(self.out.boot, now));
-        let age = age.filter(|_| survivor == terms.asked.boot());
+        // Until we have obeyed, we cannot tell whether a token in an era is above all that we once did.
+        let is_above_our_past = self.start == Start::Driven || terms.epoch.opens_generation();
+        let age = age.filter(|_| survivor == terms.asked.boot() && is_above_our_past);
         let age = age.ok_or(TokenError::Restarted)?;
         if age >= terms.duration {
             return Err(TokenError::Expired);

@@ -29,7 +29,7 @@ impl Handback {
 
     /// Whether a majority's lease shows that the survivor has stopped everywhere.
     pub fn is_over(&mut self, lease: &Lease, span: Duration) -> bool {
-        // After a start we may know the token's generation, and not its survivor.
+        // After a start we may know the token's round, and not its survivor.
         let is_fenced = |quote: &Quote| quote.fence >= self.token.rounds_later(1);
         if self.named.iter().all(|gateway| lease.quote_of(gateway).is_some_and(is_fenced)) {
             return true;

@@ -8,7 +8,7 @@ mod pulse;
 mod start;
 
 use baton_model::{
-    BootId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, Restart, SanityLimit, Stamp, Takeover,
+    BootId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, SanityLimit, Stamp, Takeover,
 };
 
 pub use self::admit::{Admission, Proof, Rejection};
@@ -21,16 +21,18 @@ use crate::figures;
 use crate::grants::Grants;
 use crate::outbox::Outbox;
 use crate::recall::Recall;
-use crate::{Certificate, Closure, Effect, Event, Lease, Message, Notary, Quote, Report};
+use crate::{Certificate, Closure, Effect, Event, Lease, Message, Notary, Quote, Report, Start};
 
 /// Decides, on the gateway's own clock, whose commands may move the actuators.
 pub struct Gate {
     me: GatewayId,
-    restart: Restart,
     out: Outbox,
     sanity_limit: SanityLimit,
     /// Present until the newest epoch is known. Nothing is obeyed meanwhile.
     recall: Option<Recall>,
+    /// Whether our files are known to have been put back from a backup.
+    is_restored: bool,
+    start: Start,
     /// The newest epoch seen. Nothing older is obeyed.
     fence: Epoch,
     saved_fence: Option<Epoch>,
@@ -91,10 +93,11 @@ impl Gate {
     ) -> Self {
         Self {
             me,
-            restart: line.restart,
             sanity_limit: SanityLimit::new(saved_fence.unwrap_or_default(), now.local),
             out: Outbox::new(line, me.into(), boot, notary),
             recall: Some(Recall::new(now, line.timing.lease)),
+            is_restored: false,
+            start: Start::Undriven,
             fence: saved_fence.unwrap_or_default(),
             saved_fence,
             unsettled: None,
@@ -129,12 +132,14 @@ impl Gate {
         self.expire(now.local);
         match (from, message) {
             (_, Message::Recall { asker }) => {
-                self.out.send(from, Message::Memory { asker, memory: self.memory() });
+                let token = self.handback.as_ref().map_or(Epoch::NONE, |handback| handback.token);
+                self.out.send(from, Message::Memory { asker, memory: self.memory(), token });
             }
             (NodeId::Copy(_), Message::Admit(pass)) => self.handle_pass(&pass),
-            (_, Message::Memory { asker, memory }) if asker == self.out.boot => {
+            (_, Message::Memory { asker, memory, token }) if asker == self.out.boot => {
                 if let Some(recall) = &mut self.recall {
                     recall.hear(now, from, memory);
+                    recall.newest_token = recall.newest_token.max(token);
                 }
             }
             (NodeId::Gateway(_), Message::Doubt(epoch))
@@ -171,6 +176,11 @@ impl Gate {
     pub fn handle_logged(&mut self, epoch: Epoch) {
         assert!(self.recall.is_some(), "the log was read after the start");
         self.fence = self.fence.max(epoch);
+    }
+
+    /// The fence on the disk was put back from a backup. Call this before any other input.
+    pub fn handle_restored(&mut self) {
+        self.is_restored = true;
     }
 
     /// The fence of a [`Effect::Save`] is on disk.
@@ -263,7 +273,7 @@ impl Gate {
                 fence: self.shown_fence(),
             },
             ready: self.recall.is_none(),
-            has_obeyed: self.last_command.is_some(),
+            start: self.start,
             // The gate keeps no actions. Whoever does may know better.
             knows_its_actions: false,
             awaited: self.recall.as_ref().map(|recall| self.awaited(recall)),

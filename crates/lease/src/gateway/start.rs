@@ -1,18 +1,21 @@
 //! When a starting gateway knows enough to obey.
 //!
 //! A majority's epochs need no recalling, since a fresh certificate proves its own. A token's do.
-//! It was saved by its survivor, by each gateway that it named, and by the arbiter, but a gateway
-//! that has forgotten it cannot tell which nodes those were.
+//! Most tokens sit at the top of an era in which a majority has elected. So a gateway that neither most
+//! gateways nor every copy can remind hears a majority of voters, and obeys only an era after all that they name.
+//!
+//! That does not pass a token which has opened a generation. It was saved by its survivor, by each
+//! gateway that it named, and by the arbiter, and a gateway that knows its disk to be bad waits for them.
 
-use baton_model::{Epoch, LocalTime, Now, Restart, Roster};
+use baton_model::{Epoch, LocalTime, Now, Roster};
 
 use super::Gate;
 use super::handback::Handback;
 use crate::message::Memory;
 use crate::recall::Recall;
-use crate::{Awaited, Event, Pass};
+use crate::{Awaited, Event, Pass, Start};
 
-/// How many times the absent are asked before most gateways' word is taken for enough.
+/// How many times the absent are asked before the word of most is taken for enough.
 const ASKS_BEFORE_MOST_WILL_DO: u32 = 4;
 
 impl Gate {
@@ -20,7 +23,8 @@ impl Gate {
         let Some(recall) = &mut self.recall else { return };
         let others = self.out.roster.node_ids().filter(|&node| node != self.me.into());
         recall.ask(now, others, &mut self.out);
-        if self.recall.as_ref().is_some_and(|recall| self.has_heard_enough(now, recall)) {
+        if let Some(start) = self.recall.as_ref().and_then(|recall| self.start_on(now, recall)) {
+            self.start = start;
             self.end_recall(Epoch::NONE);
         }
     }
@@ -28,7 +32,7 @@ impl Gate {
     pub(super) fn handle_pass(&mut self, pass: &Pass) {
         let is_ours = pass.terms.gateway == self.me && pass.terms.stamp.boot() == self.out.boot;
         if is_ours && pass.is_genuine(&self.out.line_name, &*self.out.notary) {
-            self.end_recall(pass.terms.fence());
+            self.end_recall(pass.terms.fence);
         }
     }
 
@@ -36,10 +40,8 @@ impl Gate {
     pub(super) fn memory(&self) -> Memory {
         // Our log may know more than our disk, though it cannot stand in for a lost one.
         let saved = self.saved_fence.map(|saved| saved.max(self.fence));
-        match self.recall {
-            Some(_) => Memory::Disk { saved, caught_up: false },
-            None => Memory::Live(self.fence),
-        }
+        let is_sure = self.recall.is_none() && self.start.floor() == Epoch::NONE;
+        if is_sure { Memory::Live(self.fence) } else { Memory::Disk { saved, caught_up: false } }
     }
 
     pub(super) fn awaited(&self, recall: &Recall) -> Awaited {
@@ -54,52 +56,74 @@ impl Gate {
         };
         Awaited {
             has_forgotten,
+            is_restored: self.is_restored && !has_forgotten,
             copies: copies.filter(|&copy| recall.answer_of(copy).is_none()).collect(),
             gateways: siblings.filter(is_awaited).collect(),
         }
     }
 
-    fn has_heard_enough(&self, now: Now, recall: &Recall) -> bool {
-        let (roster, timing) = (self.out.roster, self.out.timing);
-        let absent = self.awaited(recall);
-        let all_have_answered = absent.copies.is_empty()
-            && absent.gateways.iter().all(|gateway| recall.answer_of(gateway).is_some());
-        let vouches = |copy| match recall.answer_of(copy) {
-            Some(Memory::Restarted(_)) => !absent.has_forgotten,
-            _ => recall.is_live(copy),
+    /// How we start, if these answers are enough.
+    fn start_on(&self, now: Now, recall: &Recall) -> Option<Start> {
+        let (roster, absent) = (self.out.roster, self.awaited(recall));
+        let has_asked = |times| recall.asked_for(now) >= self.out.timing.retry * times;
+        let has_heard_all = self.has_heard_all(recall, absent);
+        let has_waited = has_heard_all || has_asked(ASKS_BEFORE_MOST_WILL_DO);
+        let most_confirm =
+            roster.gateways > 1 && 2 * absent.gateways.len() < roster.gateways.into();
+        let has_sources = match absent {
+            Awaited { has_forgotten: true, .. } => has_heard_all,
+            Awaited { is_restored: true, .. } => most_confirm || self.do_copies_vouch(recall),
+            _ if most_confirm => {
+                let all_confirm = absent.gateways.is_empty() && has_asked(1);
+                return (has_waited || all_confirm).then_some(Start::Undriven);
+            }
+            _ => true,
         };
-        let copies_vouch = roster.copy_ids().all(vouches);
+        let has_majority = usize::from(roster.copies) - absent.copies.len() >= roster.majority();
+        (has_sources && has_majority && has_waited).then(|| self.start_on_voters_word(recall))
+    }
+
+    /// Whether every node has answered, and some of them would remember any token.
+    fn has_heard_all(&self, recall: &Recall, absent: Awaited) -> bool {
+        absent.copies.is_empty()
+            && absent.gateways.iter().all(|gateway| recall.answer_of(gateway).is_some())
+            && (self.do_copies_vouch(recall) || self.has_heard_a_fence(recall))
+    }
+
+    fn has_heard_a_fence(&self, recall: &Recall) -> bool {
         let has_fence = |gateway| recall.answer_of(gateway).and_then(Memory::epoch).is_some();
-        if all_have_answered && (copies_vouch || roster.gateway_ids().any(has_fence)) {
-            return true;
+        self.out.roster.gateway_ids().any(has_fence)
+    }
+
+    fn do_copies_vouch(&self, recall: &Recall) -> bool {
+        self.out.roster.copy_ids().all(|copy| match recall.answer_of(copy) {
+            Some(Memory::Restarted(_)) => self.saved_fence.is_some(),
+            _ => recall.is_live(copy),
+        })
+    }
+
+    /// One of a majority has promised each era in which we can have taken a token. We need no new one
+    /// if they have promised nothing, or if every copy has heard us at work and would name the token.
+    fn start_on_voters_word(&self, recall: &Recall) -> Start {
+        let roster = self.out.roster;
+        let promised = roster.copy_ids().filter_map(|copy| recall.answer_of(copy)?.epoch());
+        let promised = promised.max().unwrap_or_default();
+        if promised == Epoch::NONE || roster.copy_ids().all(|copy| recall.is_live(copy)) {
+            return Start::Undriven;
         }
-        if absent.has_forgotten {
-            return false;
-        }
-        // Our disk may be old, but one dead node must not keep a sound one dark.
-        let is_lone = roster.gateways == 1;
-        let most_have_answered = 2 * absent.gateways.len() < roster.gateways.into();
-        let waited = recall.asked_for(now);
-        if most_have_answered && !is_lone || was_just_driven(recall, roster) {
-            let have_all_confirmed = !is_lone && absent.gateways.is_empty();
-            let asks = if have_all_confirmed { 1 } else { ASKS_BEFORE_MOST_WILL_DO };
-            return waited >= timing.retry * asks;
-        }
-        // These are the weakest grounds, so we wait longer for better, but not into the safe state.
-        let patience = timing.lease.min(timing.hold.saturating_sub(timing.lease)) / 2;
-        let may_guess = is_lone && self.restart == Restart::Provisional;
-        waited >= patience && (copies_vouch || may_guess)
+        let is_witnessed = self.has_heard_a_fence(recall) || was_just_driven(recall, roster);
+        Start::NeedsEra { floor: promised.next_era(), is_witnessed }
     }
 
     fn end_recall(&mut self, least: Epoch) {
         let Some(recall) = self.recall.take() else { return };
         self.fence = recall.newest().max(self.fence).max(least);
         // Our last life may have co-signed for a token, and our silence was timed on our own clock.
-        // Our disk would then hold its epoch, or have forgotten its whole generation.
+        // Our disk would then hold its epoch, or be from before it.
         let saved = self.saved_fence.unwrap_or_default();
-        let generation = self.fence.generation();
-        let may_have_signed = saved.is_token() || saved.generation() < generation;
-        let token = may_have_signed.then(|| Epoch::of_generation(generation).max(saved));
+        let generation = Epoch::of_generation(self.fence.generation());
+        let known = [saved, self.fence, least, generation, recall.newest_token].into_iter();
+        let token = known.filter(|epoch| epoch.is_token() && *epoch >= saved).max();
         let (all, began) =
             (self.out.roster.gateway_ids().collect(), self.out.stamp(LocalTime::default()));
         self.handback = token.map(|token| Handback::new(token, all, began));

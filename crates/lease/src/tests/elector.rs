@@ -144,7 +144,7 @@ fn votes_on_the_word_of(gateways: &[GatewayId], has_obeyed: bool, millis: u64, n
     for (&gateway, round) in gateways.iter().zip(5..) {
         let report = |millis| Report {
             quote: Quote { gateway, ..quote(THEIRS, millis, epoch(round, B)) },
-            has_obeyed,
+            start: if has_obeyed { crate::Start::Driven } else { crate::Start::Undriven },
             ..Gate::new(&line(), gateway, THEIRS, None, seal_of(gateway), at(0)).report(at(0).local)
         };
         copy.hear(gateway, Message::Word(Stamp::new(OURS, at(0).local), report(0)));
@@ -193,8 +193,15 @@ fn a_copy_that_lost_its_ceiling_vouches_for_nothing_until_it_is_reminded_even_af
 fn a_token_beyond_the_sanity_limit_never_reaches_the_ceiling() {
     let (mut copy, asked) = (Copy::voting(Some(Epoch::NONE)), Stamp::new(OURS, at(0).local));
     let (epoch, stamps) = (Epoch::of_token(100_000, A), vec![(G1, asked)]);
-    let terms =
-        Terms { line: line().name, epoch, asked, stamps, duration: ms(60_000), reseed: false };
+    let terms = Terms {
+        line: line().name,
+        number: 1,
+        epoch,
+        asked,
+        stamps,
+        duration: ms(60_000),
+        reseed: false,
+    };
     let token = terms.sign(|text| Seal(Signer::Arbiter).sign(text));
     assert_eq!(copy.elector.handle_token(copy.now, token), Err(TokenError::Malformed));
 }

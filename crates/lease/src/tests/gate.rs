@@ -113,8 +113,9 @@ fn a_blank_gateway_needs_every_node_and_takes_the_highest_answer() {
 }
 
 #[test]
-fn copies_stand_in_for_a_sibling_only_if_none_may_have_forgotten() {
+fn copies_confirm_a_restored_disk_only_if_none_may_have_forgotten() {
     let gate = &mut starting(Some(Epoch::NONE));
+    gate.handle_restored();
     assert!(!is_ready_after(gate, 9_000, &all_copies(Memory::Incomplete(Epoch::NONE))));
     assert!(is_ready_after(gate, 9_000, &all_copies(Memory::Live(Epoch::NONE))));
 }
@@ -122,13 +123,14 @@ fn copies_stand_in_for_a_sibling_only_if_none_may_have_forgotten() {
 #[test]
 fn a_pass_counts_only_from_the_arbiter_for_this_life_of_this_gateway() {
     let stamp = |boot| Stamp::new(boot, at(LATER).local);
-    let good = PassTerms { line: line().name, gateway: G1, stamp: stamp(OURS), generation: 3 };
+    let fence = Epoch::of_token(3, A);
+    let good = PassTerms { line: line().name, gateway: G1, stamp: stamp(OURS), fence };
     let fence_after = |terms: PassTerms, signer| {
         let (mut gate, pass) = (starting(None), terms.sign(|text| Seal(signer).sign(text)));
         gate.handle_message(at(LATER), A.into(), Message::Admit(pass.into()));
         Some(gate.report(at(LATER).local)).filter(|report| report.ready).map(|r| r.quote.fence)
     };
-    assert_eq!(fence_after(good.clone(), Signer::Arbiter), Some(Epoch::of_token(3, A)));
+    assert_eq!(fence_after(good.clone(), Signer::Arbiter), Some(fence));
     assert_eq!(fence_after(good.clone(), Signer::Node(A.into())), None);
     for terms in [
         PassTerms { gateway: G2, ..good.clone() },

@@ -11,10 +11,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_control::State;
-use baton_lease::Report;
+use baton_lease::{Quote, Report, Start};
 use baton_model::{BootId, Epoch, LocalTime, Stamp};
 
-use super::claims::Claims;
 use crate::StateId;
 
 /// A state with its name. The blank one has none.
@@ -28,12 +27,9 @@ pub(super) struct Named {
 
 #[derive(Debug)]
 pub(super) struct Lineage {
-    /// It is good under this fence alone: under any other, another copy may have driven.
+    /// It is good under this fence, and under a later one only if no other copy can have driven between.
     pub epoch: Epoch,
     pub life: BootId,
-    /// But a later life of the gateway that has started under that fence knows of nobody who drove in
-    /// between. For as long as that life holds no state, nobody has since.
-    heir: Option<BootId>,
     /// What the steps in flight start from, and whether the gateway has said that it holds that.
     anchor: Named,
     is_held: bool,
@@ -51,7 +47,6 @@ impl Lineage {
         Self {
             epoch,
             life,
-            heir: None,
             anchor,
             is_held: true,
             in_flight: Vec::new(),
@@ -65,10 +60,9 @@ impl Lineage {
     /// first steps may have been committed in that one's place.
     pub fn after_restart(last: Option<Self>, epoch: Epoch, life: BootId, blank: Named) -> Self {
         let is_first = last.is_none();
-        let is_unbroken = |last: &Self| last.epoch == epoch || last.heir == Some(life);
         let is_in_doubt =
             |last: &Self| last.is_approximate || last.is_inherited() && last.in_flight.len() > 1;
-        let last = last.filter(|last| is_unbroken(last) && !is_in_doubt(last));
+        let last = last.filter(|last| !is_in_doubt(last));
         let (anchor, is_approximate) = match last {
             Some(last) => (last.tip().clone(), false),
             None => (blank, true),
@@ -76,7 +70,6 @@ impl Lineage {
         Self {
             epoch,
             life,
-            heir: None,
             anchor,
             is_held: false,
             in_flight: Vec::new(),
@@ -85,19 +78,18 @@ impl Lineage {
         }
     }
 
-    /// Takes any report of the gateway's. Returns whether this may still be of use.
-    pub fn outlasts(&mut self, report: &Report) -> bool {
-        let (fence, life) = (report.quote.fence, report.quote.stamp.boot());
-        if report.ready && fence == self.epoch && life != self.life {
-            self.heir = Some(life);
-        }
-        fence <= self.epoch || self.heir == Some(life)
+    /// Whether it may still be of use, after this report of the gateway's.
+    pub fn outlasts(&self, report: &Report, rival: Epoch) -> bool {
+        let Quote { fence, stamp, .. } = report.quote;
+        let is_unwitnessed = matches!(report.start, Start::NeedsEra { is_witnessed: false, .. });
+        (fence <= self.epoch || self.reaches(fence, rival))
+            && (stamp.boot() == self.life || !is_unwitnessed)
     }
 
     /// Whether it may be of use in this epoch. A gateway with an old disk can have forgotten a
-    /// successor of ours, so the voters must know of none either.
-    pub fn reaches(&self, epoch: Epoch, claims: Option<Claims>) -> bool {
-        self.epoch == epoch || claims.is_some_and(|claims| claims.are_unbroken_since(self.epoch))
+    /// successor of ours, so it is the voters that must know of no `rival` since.
+    pub fn reaches(&self, epoch: Epoch, rival: Epoch) -> bool {
+        self.epoch == epoch || rival <= self.epoch
     }
 
     /// Whether the gateway still holds the state that we inherited, as far as we know. It commits at most

@@ -1,6 +1,6 @@
 //! The side of a copy that drives: it votes, and while it holds the line it runs the loops.
 
-mod claims;
+mod claim;
 mod lineage;
 mod pending_actions;
 mod reporter;
@@ -16,7 +16,7 @@ use baton_lease::{self as lease, Cause, Certificate, Elector, Event, Notary, Rep
 use baton_model::{BootId, CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, Reply, Stamp};
 use baton_points::{Notice, Request, Standing};
 
-use self::claims::Claims;
+use self::claim::Claim;
 use self::lineage::Named;
 use self::pending_actions::PendingActions;
 use self::task::{Context, Followed, Task};
@@ -84,7 +84,7 @@ pub struct Driver {
     journal_repeats_at: LocalTime,
     time_of_day: Option<Duration>,
     is_traced: bool,
-    claims: Claims,
+    claim: Claim,
     /// When we last did what was due. Whatever has yet to be sent leaves after that.
     now: LocalTime,
     /// The newest epoch for which the point plane has delivered every saved setting, and when it did.
@@ -122,7 +122,7 @@ impl Driver {
             journal_repeats_at: now.local,
             time_of_day: None,
             is_traced: false,
-            claims: Claims::default(),
+            claim: Claim::default(),
             now: now.local,
             refreshed: (Epoch::NONE, now.local),
             in_touch_at: None,
@@ -278,12 +278,13 @@ impl Driver {
 
     fn handle_report(&mut self, now: Now, gateway: GatewayId, report: Report) {
         self.elector.handle_report(now, gateway, report);
-        self.tasks[gateway.index()].handle_report(&report);
+        self.tasks[gateway.index()].handle_report(&report, self.elector.newest_rival());
     }
 
     fn follow(&mut self, now: LocalTime, epoch: Epoch, gateway: GatewayId) {
-        let claims = Some(self.claims).filter(|claims| claims.newest == epoch);
-        match self.tasks[gateway.index()].follow(epoch, claims, &self.line.timing) {
+        let claimed_at = (self.claim.epoch == epoch).then_some(self.claim.announced_at);
+        let rival = self.elector.newest_rival();
+        match self.tasks[gateway.index()].follow(epoch, claimed_at, rival, &self.line.timing) {
             Some(Followed::Committed(states)) => {
                 if let Some(made_at) = states.last().and_then(|state| state.made_at) {
                     self.elector.handle_obeyed(gateway, epoch, made_at);
@@ -399,7 +400,7 @@ impl Driver {
                     if let lease::Message::Claim(epoch)
                     | lease::Message::Fence(Certificate { body: epoch, .. }) = message
                     {
-                        self.claims.announce(epoch, self.now);
+                        self.claim.announce(epoch, self.now);
                     }
                     DriverEffect::Send(to, Message::Lease(message))
                 }
@@ -419,8 +420,8 @@ impl Driver {
                 self.cause = Some(cause);
                 self.refresh(epoch);
             }
-            Event::Surviving { epoch, reseed } => {
-                self.request(Request::Survive { epoch, reseed });
+            Event::Surviving { epoch, number, reseed } => {
+                self.request(Request::Survive { number, reseed });
                 self.refresh(epoch);
             }
             Event::Lost(epoch, _) if epoch.is_token() => self.request(Request::StopSurviving),

@@ -7,7 +7,6 @@ use baton_control::{Aged, Section, Settings, Step, Stepped};
 use baton_lease::{Cause, Certificate, Lease, Proof, Report};
 use baton_model::{BootId, Epoch, GatewayId, Line, LocalTime, PointId, Stamp, Timing, Update};
 
-use super::claims::Claims;
 use super::lineage::{Lineage, Named};
 use super::reporter::Reporter;
 use super::staging::Staging;
@@ -154,16 +153,17 @@ impl Task {
         (self.fetched, self.is_followed) = (Some(snapshot), false);
     }
 
-    /// Frees the states that a later fence has made useless.
-    pub fn handle_report(&mut self, report: &Report) {
-        self.lineage.take_if(|lineage| !lineage.outlasts(report));
+    /// Frees the states that a later fence has made useless, or that a survivor may have replaced.
+    pub fn handle_report(&mut self, report: &Report, rival: Epoch) {
+        self.lineage.take_if(|lineage| !lineage.outlasts(report, rival));
     }
 
-    /// Brings our states into line with the newest scan. `claims` end in this epoch, if we claimed it.
+    /// Brings our states into line with the newest scan. `claimed_at` is when we made this epoch known.
     pub fn follow(
         &mut self,
         epoch: Epoch,
-        claims: Option<Claims>,
+        claimed_at: Option<LocalTime>,
+        rival: Epoch,
         timing: &Timing,
     ) -> Option<Followed> {
         // A scan from before our fence may name a state that the old holder has since replaced.
@@ -172,8 +172,8 @@ impl Task {
             return None;
         }
         let (report, named, stamp) = (scan.report, scan.state, scan.report.quote.stamp);
-        claims.into_iter().for_each(|it| self.clock_bound.learn(stamp, it.announced_at, timing));
-        self.lineage.take_if(|lineage| !lineage.reaches(epoch, claims));
+        claimed_at.into_iter().for_each(|at| self.clock_bound.learn(stamp, at, timing));
+        self.lineage.take_if(|lineage| !lineage.reaches(epoch, rival));
         let is_ours =
             |lineage: &&mut Lineage| (lineage.epoch, lineage.life) == (epoch, stamp.boot());
         let Some(lineage) = self.lineage.as_mut().filter(is_ours) else {

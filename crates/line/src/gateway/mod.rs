@@ -132,6 +132,11 @@ impl Gateway {
         self.is_blank = false;
     }
 
+    /// The fence on the disk was put back from a backup. Call this before any other input.
+    pub fn handle_restored(&mut self) {
+        self.gate.handle_restored();
+    }
+
     /// The log is sure that these were the trips of the last command that was obeyed.
     pub fn handle_logged_trips(&mut self, trips: Trips) {
         self.actuators.trips = Some(trips);

@@ -51,7 +51,7 @@ pub enum Change<'a> {
     },
     ArbiterPass {
         gateway: &'a str,
-        generation: u32,
+        epoch: u64,
     },
     /// Its details are left out, or a viewer could push the history off the disk.
     Forbidden {

@@ -80,6 +80,9 @@ impl DriveThread {
         tracing::info!(fence = fence.map(|fence| fence.0), "gateway {} starts", self.node.name());
         let (notary, now) = (self.node.notary(), self.clock.now());
         let mut gateway = Gateway::new(line, self.me, boot, fence, self.io.outputs(), notary, now);
+        if self.data.epoch_file.looks_restored() {
+            gateway.handle_restored();
+        }
         if let Some(epoch) = log::last_epoch_obeyed(&self.log_dir, &self.node.line) {
             gateway.handle_logged(epoch);
         }

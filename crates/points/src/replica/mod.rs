@@ -245,7 +245,7 @@ impl Replica {
             Request::Save(replies) => replies.into_iter().for_each(|reply| self.save_reply(reply)),
             Request::InUse(settings) => self.note_in_use(settings),
             Request::Outcome(id, outcome) => state.actions.take_outcome(cx, id, outcome),
-            Request::Survive { epoch, reseed } => self.survive(epoch, reseed),
+            Request::Survive { number, reseed } => self.survive(number, reseed),
             Request::StopSurviving => survivor.stop(cx),
         }
         self.advance_catch_up();

@@ -36,7 +36,7 @@ pub(super) fn announce(cx: &mut Context, landmarks: Landmarks) {
     // A stolen key may have told the line of a later one than the arbiter has reached. If our disk has
     // lost that, the gateways remember.
     let latest = landmarks.reseed.max(*heard);
-    *heard = token.generation.max(latest + 1).min(Epoch::LAST_GENERATION);
+    *heard = token.number.max(latest + 1).min(Epoch::LAST_GENERATION);
     cx.log.touch();
 }
 

@@ -58,7 +58,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn survive(&mut self, token: Epoch, reseed: bool) {
+    pub(super) fn survive(&mut self, token: u32, reseed: bool) {
         self.survivor.begin(&mut self.cx, &mut self.state, token, reseed);
         self.count_on_from_last_survivor();
     }

@@ -10,7 +10,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use baton_model::{Epoch, PointId, Setting};
+use baton_model::{PointId, Setting};
 
 use super::context::Context;
 use super::pulls::{Pulls, Survey};
@@ -23,7 +23,7 @@ use crate::registers::{Batch, Register};
 use crate::version::COUNTER_STEP;
 use crate::{Error, Event, MAX_BATCH, Standing, Ticket, Written};
 
-/// Each generation of tokens begins so much further into a gap, up to its middle. A second survivor's
+/// Each token begins so much further into a gap, up to its middle. A second survivor's
 /// writes then outrank a thousand of the first's that it never saw.
 const ROOM_FOR_A_TOKEN: u64 = 1 << 10;
 
@@ -44,7 +44,7 @@ pub(super) struct Survivor {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Token {
     pub reseed: Reseed,
-    pub generation: u32,
+    pub number: u32,
 }
 
 /// How far a token's reseed has come.
@@ -56,15 +56,15 @@ pub(super) enum Reseed {
     Announced,
 }
 
-/// How far into a gap the writes under a token of this generation begin.
-fn first_place(generation: u32) -> u64 {
-    (u64::from(generation) * ROOM_FOR_A_TOKEN).min(COUNTER_STEP / 2)
+/// How far into a gap the writes under the token of this number begin.
+fn first_place(token: u32) -> u64 {
+    (u64::from(token) * ROOM_FOR_A_TOKEN).min(COUNTER_STEP / 2)
 }
 
 impl Survivor {
-    pub fn begin(&self, cx: &mut Context, state: &mut State, epoch: Epoch, reseed: bool) {
+    pub fn begin(&self, cx: &mut Context, state: &mut State, number: u32, reseed: bool) {
         let reseed = if reseed { Reseed::Allowed } else { Reseed::NotAllowed };
-        cx.token = Some(Token { reseed, generation: epoch.generation() });
+        cx.token = Some(Token { reseed, number });
         // Nobody can tell us whether these were saved, so they are the best that we have.
         state.take_up_set_aside(cx);
         let pending: Vec<_> = state.pending.batches().cloned().collect();
@@ -119,7 +119,7 @@ impl Survivor {
         if self.batches(values).map(Batch::weight).sum::<usize>() > MAX_WEIGHT {
             return Err(Error::Busy);
         }
-        let least = first_place(cx.token.map_or(0, |token| token.generation));
+        let least = first_place(cx.token.map_or(0, |token| token.number));
         let version = values.next_version_in_gap(cx, least).ok_or(Error::SurvivorIsFull)?;
         let ticket = cx.tickets.issue(cx.now.local, Asker::Writer)?;
         let batch = Batch { version, values: written };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_model::{
-    Action, ActionId, ActuatorId, BootId, Cut, Epoch, Identity, LocalTime, Now, Outcome, Stamp,
+    Action, ActionId, ActuatorId, BootId, Cut, Identity, LocalTime, Now, Outcome, Stamp,
 };
 
 use super::names::Names;
@@ -56,7 +56,7 @@ fn a_file_of_format_3_opens_with_every_value_and_the_next_write_outranks_them() 
     assert_eq!(recovered.loss(), None);
     let points = POINTS.map(|name| line.catalog.find(&format!("T-{name}")).unwrap());
     let mut replica = Replica::new(line, A, BootId(1), 0, recovered, now);
-    replica.handle_request(now, Request::Survive { epoch: Epoch::of_token(3, A), reseed: false });
+    replica.handle_request(now, Request::Survive { number: 3, reseed: false });
     let latest = |replica: &Replica| -> Vec<_> {
         replica.read(now, &points).unwrap().iter().map(|it| it.latest().unwrap()).collect()
     };

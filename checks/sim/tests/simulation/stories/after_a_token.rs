@@ -307,7 +307,7 @@ impl Story {
     /// nodes lose their disks, and after which C stays down.
     fn lose_disks_after_a_thiefs_reseed(&mut self, emptied: &[NodeId]) {
         self.inject(Fault::PowerCut(C));
-        let made_up = Request::Survive { epoch: Epoch::of_token(1_000, copy(A)), reseed: true };
+        let made_up = Request::Survive { number: 1_000, reseed: true };
         self.world.slip_in_request(copy(A), made_up);
         self.restart(&[B]);
         self.expect(B, Standing::Serving);

@@ -129,14 +129,15 @@ fn a_gateway_with_an_older_write_in_flight_does_not_cosign() {
     let mut story = Story::without_a_majority();
     story.grant(C);
     story.wait(1_000);
-    let stuck = story.inject(Fault::DeviceStall(G1));
+    let (first, stuck) = (story.epoch(), story.inject(Fault::DeviceStall(G1)));
+    assert!(first.is_token() && first.owner() == copy(C));
     story.grant(B);
     story.wait(2_000);
-    assert_eq!(story.epoch(), Epoch::of_token(1, copy(C)));
+    assert_eq!(story.epoch(), first);
     assert_eq!(story.lease_status(B).lease_left, None);
     story.heal(stuck);
     story.wait(300);
-    assert_eq!(story.epoch(), Epoch::of_token(2, copy(B)));
+    assert_eq!(Some(story.epoch()), first.next_token_for(copy(B)));
     story.end();
 }
 

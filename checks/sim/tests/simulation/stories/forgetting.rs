@@ -1,4 +1,7 @@
 //! A gateway may have forgotten a token of which the majority never heard.
+//!
+//! These tokens open generations, so that no new era outranks them, and an old disk at G1 is one that
+//! it can tell was restored. `starting_gateways.rs` has the other tokens, and the images that nobody notices.
 
 use baton_lease::Awaited;
 
@@ -29,7 +32,7 @@ impl Blackout {
         story.wait(2_000);
         // Nobody else can know that this image is old.
         story.back_up(C);
-        let token = story.token_for(C, ms(60_000));
+        let token = story.token_that_opens_a_generation(C, ms(60_000));
         story.world.present(copy(C), token);
         story.wait(500);
         let token = story.epoch_at(G1).expect("the survivor drives");
@@ -39,7 +42,10 @@ impl Blackout {
     }
 
     fn damage(mut self, node: NodeId, damage: Damage) -> Self {
-        self.story.world.damage(node, damage);
+        match (node, damage) {
+            (G1, Damage::Old) => self.story.world.restore_files(gateway(G1)),
+            _ => self.story.world.damage(node, damage),
+        }
         self
     }
 
@@ -135,6 +141,8 @@ fn a_survivor_that_lost_its_disk_learns_of_its_token_again_and_keeps_it() {
     line.start(&[A, B, C]);
     line.story.part(&[A, B], &[C]);
     line.start(&[G1]);
+    line.story.world.admit(copy(C), gateway(G1));
+    line.story.wait(2_000);
     let down = line.story.inject_at(&[C, G1], Fault::PowerCut);
     line.story.world.damage(G1, Damage::Old);
     line.story.reconnect();
@@ -225,14 +233,14 @@ fn a_pass_does_not_admit_a_later_life_of_its_gateway() {
 }
 
 #[test]
-fn a_pass_whose_generation_was_altered_does_nothing() {
+fn a_pass_whose_epoch_was_altered_does_nothing() {
     let mut line = Blackout::provisional_after_a_token(2, &[]).damage(G1, Damage::Empty);
     // G2 vouches for the copies' disks, and is dead to the lease plane.
     line.story.plane = Some(Plane::Lease);
     line.story.part(&[G2], &[A, B, G1]);
     line.start(&[A, B, G1, G2]);
     let mut pass = line.story.world.sign_pass(copy(A), gateway(G1)).unwrap();
-    pass.terms.generation = 0;
+    pass.terms.fence = Epoch::NONE;
     line.story.world.deliver_pass(copy(A), pass);
     line.story.wait(2_000);
     line.assert_g1_waits_for(&[C, G2]);

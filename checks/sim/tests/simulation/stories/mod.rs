@@ -223,6 +223,20 @@ impl Story {
         self.world.grant(terms)
     }
 
+    /// As if a gateway had just started: no era is above it, and no ceiling.
+    fn token_that_opens_a_generation(&mut self, survivor: NodeId, duration: Duration) -> Token {
+        let mut terms = self.world.petition(copy(survivor), duration, false).unwrap();
+        terms.epoch = Epoch::of_token(terms.number, copy(survivor));
+        self.world.grant(terms)
+    }
+
+    /// Restarts a gateway from a backup of its files, which it can tell from its own.
+    fn restart_from_files(&mut self, node: NodeId) {
+        let down = self.inject(Fault::PowerCut(node));
+        self.world.restore_files(gateway(node));
+        self.heal(down);
+    }
+
     /// The epoch that the gateway has obeyed within the last two cycles.
     fn epoch_at(&self, gateway: NodeId) -> Option<Epoch> {
         let last = self.world.last_accepted(self::gateway(gateway))?;

@@ -29,12 +29,16 @@ impl Story {
     }
 }
 
+fn first_token_for(survivor: NodeId) -> Epoch {
+    Epoch::NONE.next_token_for(copy(survivor)).unwrap()
+}
+
 #[test]
 fn a_survivor_drives_until_the_majority_returns_by_itself() {
     let mut story = Story::without_a_majority();
     story.grant(C);
     story.wait(3_000);
-    assert_eq!((story.holder(), story.epoch()), (Some(C), Epoch::of_token(1, copy(C))));
+    assert_eq!((story.holder(), story.epoch()), (Some(C), first_token_for(C)));
     assert!(story.world.status(copy(C)).unwrap().surviving);
 
     story.forget();
@@ -115,7 +119,7 @@ fn after_a_token_that_the_majority_missed(restart: impl FnOnce(&mut Story)) {
     story.part(&[A, B], &[G1, G2]);
     story.grant(C);
     story.wait(500);
-    let token = Epoch::of_token(1, copy(C));
+    let token = first_token_for(C);
     assert_eq!(story.epoch(), token);
     story.kill(&[C]);
     restart(&mut story);

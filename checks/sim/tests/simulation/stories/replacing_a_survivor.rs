@@ -21,7 +21,8 @@ fn a_stale_token_does_nothing(meanwhile: impl FnOnce(&mut Story, Vec<FaultId>)) 
     story.make_survivor(C);
     story.wait(500);
     let working = story.epoch();
-    stale.epoch = Epoch::of_token(working.generation() + 1, copy(C));
+    stale.number = story.world.petition(copy(C), MINUTE, false).unwrap().number;
+    stale.epoch = Epoch::of_token(stale.number, copy(C));
     let stale = story.world.grant(stale);
     story.forget();
     story.world.present(copy(C), stale);

@@ -10,8 +10,14 @@ fn with_gateways(gateways: u8) -> Story {
 
 /// C has driven under a token of which A and B never hear. Images of C and G1 are from before it.
 fn after_a_token(gateways: u8) -> (Story, Epoch) {
+    after_a_token_for_restarted(&[], gateways)
+}
+
+/// The same, with a token that opens a generation if any gateway has `restarted` before it.
+fn after_a_token_for_restarted(restarted: &[NodeId], gateways: u8) -> (Story, Epoch) {
     let mut story = with_gateways(gateways);
     story.part(&[A, B], &story.nodes()[2..]);
+    story.restart(restarted);
     story.wait(2_000);
     story.back_up(C);
     story.back_up(G1);
@@ -29,12 +35,41 @@ fn waits_and_then_goes_on_above(mut story: Story, token: Epoch, absent: Vec<Faul
     story.end();
 }
 
+/// The state of the last majority is not the gateway's last, so the judge also holds it to saying so.
+fn goes_on_above_unaided(mut story: Story, token: Epoch) {
+    story.reconnect();
+    story.within(4_000, |story| story.epoch_at(G1) > Some(token));
+    story.wait(2_000);
+    story.end();
+}
+
 #[test]
-fn a_lone_gateway_with_an_old_disk_waits_for_the_survivor() {
+fn a_lone_gateway_with_an_old_disk_is_driven_above_its_token_without_the_survivor() {
     let (mut story, token) = after_a_token(1);
-    let absent = story.kill(&[C]);
+    story.kill(&[C]);
     story.restart_with(G1, Damage::Old);
+    goes_on_above_unaided(story, token);
+}
+
+#[test]
+fn a_lone_gateway_whose_files_were_restored_waits_for_the_survivor() {
+    let (mut story, token) = after_a_token_for_restarted(&[G1], 1);
+    let absent = story.kill(&[C]);
+    story.restart_from_files(G1);
     waits_and_then_goes_on_above(story, token, absent);
+}
+
+/// A and B see exactly what they see when G1 only restarts beside a dead C, and then owe it output.
+#[test]
+fn an_image_of_a_whole_disk_hides_no_token_for_a_gateway_that_had_just_started() {
+    let (mut story, token) = after_a_token_for_restarted(&[G1], 1);
+    story.kill(&[C]);
+    story.restart_with(G1, Damage::Old);
+    story.reconnect();
+    story.wait(5_000);
+    baton_known::still_fails("an-image-hides-a-generation", "the epoch fell", || {
+        assert!(story.epoch_at(G1).is_none_or(|epoch| epoch > token), "the epoch fell");
+    });
 }
 
 #[test]
@@ -50,18 +85,19 @@ fn a_holder_does_not_vouch_for_a_gateway_that_had_time_for_the_quickest_token() 
         let token = story.token_for(C, ms(60_000));
         story.world.present(copy(C), token);
         story.within(3_000, |story| story.epoch().is_token());
-        let (token, absent) = (story.epoch(), story.kill(&[C]));
+        let token = story.epoch();
+        story.kill(&[C]);
         story.restart_with(G1, Damage::Old);
-        waits_and_then_goes_on_above(story, token, absent);
+        goes_on_above_unaided(story, token);
     }
 }
 
 #[test]
 fn a_blank_sibling_does_not_confirm_an_old_disk() {
-    let (mut story, token) = after_a_token(3);
+    let (mut story, token) = after_a_token_for_restarted(&[G1], 3);
     let absent = story.kill(&[C, G3]);
     let down = story.inject_at(&[G1, G2], Fault::PowerCut);
-    story.world.damage(G1, Damage::Old);
+    story.world.restore_files(gateway(G1));
     story.world.damage(G2, Damage::Empty);
     story.heal(down);
     waits_and_then_goes_on_above(story, token, absent);
@@ -106,7 +142,11 @@ fn after_a_slow_restart(gateways: u8, dead: &[NodeId]) -> Story {
 #[test]
 fn the_arbiter_admits_a_gateway_that_nobody_can_vouch_for() {
     for (gateways, dead) in [(1, &[C][..]), (2, &[C, G2])] {
-        let mut story = after_a_slow_restart(gateways, dead);
+        let mut story = with_gateways(gateways);
+        story.kill(dead);
+        story.restart_from_files(G1);
+        story.wait(10_000);
+        assert_eq!(story.epoch_at(G1), None);
         story.world.admit(copy(A), gateway(G1));
         story.within(2_000, |story| story.epoch_at(G1).is_some());
         story.end();
@@ -116,16 +156,9 @@ fn the_arbiter_admits_a_gateway_that_nobody_can_vouch_for() {
 #[test]
 fn a_majority_drives_a_gateway_that_returns_beside_a_dead_machine() {
     for (gateways, dead) in [(1, &[C][..]), (2, &[C, G2]), (4, &[C, G3, G4])] {
-        baton_known::still_fails(
-            "a-gateway-stays-dark-beside-a-dead-copy",
-            "it stays dark",
-            || {
-                assert!(
-                    after_a_slow_restart(gateways, dead).epoch_at(G1).is_some(),
-                    "it stays dark"
-                );
-            },
-        );
+        let story = after_a_slow_restart(gateways, dead);
+        assert!(story.epoch_at(G1).is_some(), "it stays dark");
+        story.end();
     }
 }
 
@@ -135,9 +168,7 @@ fn a_majority_drives_a_lone_gateway_that_restarts_at_once_as_its_holder_dies() {
     let absent = story.kill(&[story.owner()]);
     story.restart(&[G1]);
     story.wait(5_000);
-    baton_known::still_fails("a-gateway-stays-dark-beside-a-dead-copy", "it stays dark", || {
-        assert!(story.epoch_at(G1).is_some(), "it stays dark");
-    });
+    assert!(story.epoch_at(G1).is_some(), "it stays dark");
     story.heal(absent);
     story.within(4_000, |story| story.epoch_at(G1).is_some());
     story.end();
@@ -145,14 +176,12 @@ fn a_majority_drives_a_lone_gateway_that_restarts_at_once_as_its_holder_dies() {
 
 #[test]
 fn an_epoch_does_not_fall_though_the_gateway_and_the_survivor_both_come_back_from_images() {
-    baton_known::still_fails("a-token-is-forgotten-by-all", "went back to an older epoch", || {
-        let (mut story, _) = after_a_token(1);
-        story.restart_with(C, Damage::Old);
-        story.restart_with(G1, Damage::Old);
-        story.reconnect();
-        story.wait(10_000);
-        story.end();
-    });
+    let (mut story, _) = after_a_token(1);
+    story.restart_with(C, Damage::Old);
+    story.restart_with(G1, Damage::Old);
+    story.reconnect();
+    story.wait(10_000);
+    story.end();
 }
 
 #[test]
@@ -169,9 +198,7 @@ fn nor_at_a_lone_gateway_when_the_survivors_image_is_found_out() {
     story.restart_with(G1, Damage::Old);
     story.reconnect();
     story.wait(10_000);
-    baton_known::still_fails("a-token-is-forgotten-by-all", "went back to an older epoch", || {
-        story.end()
-    });
+    story.end();
 }
 
 #[test]
@@ -207,7 +234,7 @@ fn a_line_with_one_gateway_comes_back_unaided_from_a_blackout_in_which_a_copy_wa
 
 /// C drives under a token while A and B are cut off, and the `frozen` ones stand still with their
 /// clocks. Then C dies and G1 is restored. They wake as it ends its silence.
-fn after_a_token_that_took_no_time_for(frozen: &[NodeId]) -> (Story, Epoch, Vec<FaultId>) {
+fn after_a_token_that_took_no_time_for(frozen: &[NodeId]) -> (Story, Epoch) {
     let mut story = with_gateways(1);
     story.back_up(G1);
     story.part(&[A, B], &[C, G1]);
@@ -215,26 +242,33 @@ fn after_a_token_that_took_no_time_for(frozen: &[NodeId]) -> (Story, Epoch, Vec<
     let clocks = story.inject_at(frozen, |node| Fault::ClockRate(node, -100));
     story.wait(3_000);
     story.make_survivor(C);
-    let (token, absent) = (story.epoch(), story.kill(&[C]));
+    let token = story.epoch();
+    story.kill(&[C]);
     story.restart_with(G1, Damage::Old);
     story.wait(1_500);
     story.heal([clocks, stalls].concat());
-    (story, token, absent)
+    (story, token)
 }
 
 #[test]
 fn a_holder_whose_clock_stood_still_through_a_token_cannot_vouch_for_a_gateway() {
-    let (story, token, absent) = after_a_token_that_took_no_time_for(&[A]);
-    waits_and_then_goes_on_above(story, token, absent);
+    let (story, token) = after_a_token_that_took_no_time_for(&[A]);
+    goes_on_above_unaided(story, token);
 }
 
 #[test]
-fn nor_can_a_whole_majority_whose_clocks_stood_still() {
-    let (mut story, token, _) = after_a_token_that_took_no_time_for(&[A, B]);
+fn an_epoch_does_not_fall_though_a_whole_majoritys_clocks_stood_still() {
+    let (mut story, token) = after_a_token_that_took_no_time_for(&[A, B]);
     story.reconnect();
     story.wait(5_000);
-    baton_known::still_fails("a-frozen-majority-misses-a-token", "the epoch fell", || {
-        assert!(story.epoch_at(G1).is_none_or(|epoch| epoch > token), "the epoch fell");
+    assert!(story.epoch_at(G1) > Some(token), "the epoch fell");
+}
+
+#[test]
+fn nor_does_control_go_on_unannounced_from_before_the_token() {
+    let (story, token) = after_a_token_that_took_no_time_for(&[A, B]);
+    baton_known::still_fails("a-frozen-majority-keeps-an-old-state", "and forgets", || {
+        goes_on_above_unaided(story, token)
     });
 }
 
@@ -261,4 +295,49 @@ fn any_one_node_comes_back_unaided_on_any_disk_while_the_others_run() {
             story.end();
         }
     }
+}
+
+#[test]
+fn a_lone_gateway_that_starts_together_with_an_emptied_copy_needs_no_arbiter() {
+    let mut story = with_gateways(1);
+    let down = story.inject_at(&[C, G1], Fault::PowerCut);
+    story.world.damage(C, Damage::Empty);
+    story.wait(4_000);
+    story.heal(down);
+    story.within(2_200, |story| story.epoch_at(G1).is_some());
+    story.wait(4_000);
+    story.expect_all(baton_points::Standing::Serving);
+    story.end();
+}
+
+#[test]
+fn a_new_era_costs_a_sibling_no_cycle_and_no_gateway_its_state_though_every_disk_hangs() {
+    for phase in (0..100).step_by(10) {
+        let mut story =
+            Story::steady(Setup { gateways: 4, has_logic: true, ..Setup::default() }, 0);
+        let (before, away) = (story.epoch(), story.kill(&[G3, G4]));
+        story.kill(&[C]);
+        let down = story.kill(&[G1]);
+        story.wait(4_000 + phase);
+        let hung = story.inject_at(&[A, B, G1, G2], Fault::DiskStall);
+        story.forget();
+        story.heal(down);
+        story.wait(2_200);
+        assert!(story.epoch_at(G1) >= Some(before.next_era()) && !story.is_approximate(G1));
+        assert!(story.gap_at(G2) < ms(200), "{:?}", story.gap_at(G2));
+        story.heal([hung, away].concat());
+        story.wait(2_200);
+        assert!(story.epoch_at(G3).is_some() && !story.is_approximate(G3));
+        story.end();
+    }
+}
+
+#[test]
+fn a_lone_gateway_that_restarts_at_once_beside_a_dead_standby_gets_its_state_back() {
+    let mut story = Story::steady(Setup { gateways: 1, has_logic: true, ..Setup::default() }, 0);
+    story.kill(&[C]);
+    story.restart(&[G1]);
+    story.wait(2_200);
+    assert!(story.epoch_at(G1).is_some() && !story.is_approximate(G1));
+    story.end();
 }

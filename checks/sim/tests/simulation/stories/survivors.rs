@@ -253,7 +253,7 @@ fn a_survivor_whose_next_token_is_held_up_by_a_full_disk_stops_when_a_majority_d
     let parted = [parted, story.part(&[B], &[C, G1, G2])].concat();
     story.make_survivor(C);
     story.wait(4_000);
-    let token = story.token_for(C, ms(60_000));
+    let token = story.token_that_opens_a_generation(C, ms(60_000));
     story.inject_at(&[C], Fault::DiskFull);
     story.world.present(copy(C), token);
     story.wait(500);
@@ -277,7 +277,7 @@ fn tokens_that_never_take_effect_do_not_keep_a_copy_a_survivor() {
     assert!(story.world.status(copy(C)).unwrap().surviving);
     story.inject_at(&[C], Fault::DiskFull);
     for _ in 0..40 {
-        let token = story.token_for(C, ms(60_000));
+        let token = story.token_that_opens_a_generation(C, ms(60_000));
         story.world.present(copy(C), token);
         story.wait(250);
     }

@@ -81,7 +81,7 @@ fn a_gateway_with_an_old_disk_obeys_nobody_until_it_hears_one_of_two_siblings() 
     let mut story = Story::driven(Setup { gateways: 3, ..Setup::default() });
     let away = story.part(&[A, B], &[C, G1, G2, G3]);
     story.wait(2_000);
-    let token = story.token_for(C, MINUTE);
+    let token = story.token_that_opens_a_generation(C, MINUTE);
     story.world.present(copy(C), token);
     story.wait(500);
     let token_epoch = story.epoch_at(G1).expect("the survivor drives");
@@ -89,7 +89,7 @@ fn a_gateway_with_an_old_disk_obeys_nobody_until_it_hears_one_of_two_siblings() 
     // All who know of the token are gone, and the majority that returns never heard of it.
     story.inject_at(&[C, G3], Fault::Kill);
     let down = story.inject(Fault::Kill(G2));
-    story.restart_with(G1, Damage::Old);
+    story.restart_from_files(G1);
     story.heal(away);
     story.wait(6_000);
     assert_eq!(story.epoch_at(G1), None);

@@ -16,7 +16,7 @@ pub fn report_lease(event: lease::Event, metrics: &Metrics) {
             info!(%epoch, cause = <&str>::from(cause), "elected");
         }
         Leased(epoch) => info!(%epoch, "holds the line"),
-        Surviving { epoch, reseed } => warn!(%epoch, reseed, "drives alone, under a token"),
+        Surviving { epoch, reseed, .. } => warn!(%epoch, reseed, "drives alone, under a token"),
         TokenRefused(why) => warn!("a gateway refused the token: {why}"),
         Lost(epoch, why) | WindowClosed(epoch, why) => {
             metrics.leases_lost.inc();

@@ -83,13 +83,17 @@ impl Service {
             let lease = &thread.view.lease;
             lease.token_refusal.filter(|_| lease.token_used != Some(epoch))
         };
-        let drives = |status: &Status| has_worked(epoch, status) && all_heard_are_driven(status);
-        self.until(timer, |thread, now| refused(thread).is_some() || drives(&thread.status(now)))
-            .await;
-        match self.look(|thread, now| (refused(thread), thread.status(now))) {
-            (_, status) if has_worked(epoch, &status) => Ok(status),
-            (Some(why), _) => Err(refusal(why)),
-            (None, _) => Err(Refusal::Unavailable(
+        let worked = |thread: &PointThread, now| {
+            let was_used = thread.view.lease.token_used == Some(epoch);
+            Some(thread.status(now)).filter(|status| has_worked(epoch, was_used, status))
+        };
+        let drives =
+            |thread: &_, now| worked(thread, now).is_some_and(|it| all_heard_are_driven(&it));
+        self.until(timer, |thread, now| refused(thread).is_some() || drives(thread, now)).await;
+        match self.look(|thread, now| (refused(thread), worked(thread, now))) {
+            (_, Some(status)) => Ok(status),
+            (Some(why), None) => Err(refusal(why)),
+            (None, None) => Err(Refusal::Unavailable(
                 "not every gateway has co-signed the token yet; it may still take effect".into(),
             )),
         }
@@ -99,8 +103,7 @@ impl Service {
     pub async fn deliver_pass(&self, caller: &Caller, pass: Pass) -> Result<Status, Refusal> {
         let gateway = self.line().gateways.get(pass.terms.gateway.index());
         let gateway = gateway.ok_or_else(|| Refusal::Conflict(PassError::Forged.to_string()))?;
-        let change =
-            Change::ArbiterPass { gateway: &gateway.name, generation: pass.terms.generation };
+        let change = Change::ArbiterPass { gateway: &gateway.name, epoch: pass.terms.fence.0 };
         self.on_behalf_of(caller, Role::Engineer, change, self.admit(pass), |_| Outcome::Done).await
     }
 
@@ -168,10 +171,10 @@ fn new_timer() -> Result<Timer, Refusal> {
 }
 
 /// A token that reseeds can bring the majority back, and give way to it, between two looks.
-fn has_worked(token: Epoch, status: &Status) -> bool {
+fn has_worked(token: Epoch, was_used: bool, status: &Status) -> bool {
     let epoch = Epoch(status.epoch);
     let survives = status.state == State::Survivor && epoch == token;
-    let has_made_way = epoch > token && epoch.generation() == token.generation();
+    let has_made_way = epoch > token && !epoch.is_token() && was_used;
     survives || (has_made_way && status.holder.is_some())
 }
 

@@ -1,4 +1,4 @@
-use baton_model::{Epoch, PointId};
+use baton_model::PointId;
 
 use super::*;
 use crate::replica::reads::Reader;
@@ -11,7 +11,7 @@ use crate::{Error, Quality, Reading, Written};
 fn survive(standing: Standing) -> (Context, State, Survivor) {
     let ((mut cx, mut state), mut survivor) = (starting_as(standing), Survivor::default());
     wait(&mut cx, 5_000);
-    survivor.begin(&mut cx, &mut state, Epoch::of_token(1, A), false);
+    survivor.begin(&mut cx, &mut state, 1, false);
     survivor.write(&mut cx, &mut state.values, vec![(POINT, 7.0)]).unwrap();
     (cx, state, survivor)
 }

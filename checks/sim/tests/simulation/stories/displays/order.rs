@@ -159,7 +159,7 @@ fn a_restarted_gateways_readings_come_later_in_the_order_even_after_a_blackout()
 fn what_a_survivor_took_from_a_restarted_gateway_is_unsaved_during_and_after_the_token() {
     let mut story = Story::serving(small(3));
     story.part(&[A, G1], &[B, C]);
-    let survive = Request::Survive { epoch: Epoch::of_token(1, copy(A)), reseed: false };
+    let survive = Request::Survive { number: 1, reseed: false };
     story.world.slip_in_request(copy(A), survive);
     story.restart(&[G1]);
     story.wait(1_500);
