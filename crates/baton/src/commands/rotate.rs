@@ -80,8 +80,8 @@ fn of_authority(is_new: bool) -> String {
     match is_new {
         true => format!(
             "Give browsers and other clients the new authority.pem. With the old one they still \
-             accept old certificates, and can connect for {} more rotations at most.\n",
-            PREDECESSORS - 1
+             accept old certificates. They can connect with it through {PREDECESSORS} rotations, or \
+             no more if an earlier release made it.\n"
         ),
         false => {
             "The authority is as it was, so other clients still accept old certificates.\n".into()
@@ -95,13 +95,15 @@ fn of_tokens(reissued: Option<&[Reissued]>) -> String {
                 --after-theft."
             .into();
     };
+    let done = "Every token is replaced, and processes.json has its new one.";
+    if reissued.is_empty() {
+        return done.into();
+    }
     let row = |Reissued { name, lines, token }: &Reissued| {
         format!("{name}\t{token}\t{}", lines.join(", "))
     };
     let table = print::table("NAME\tNEW TOKEN\tLINES", reissued.iter().map(row));
-    format!(
-        "Every token is replaced. processes.json has its new one; hand out any others:\n{table}"
-    )
+    format!("{done} Hand out the others:\n{table}")
 }
 
 fn tell(step: Step) {
