@@ -51,7 +51,7 @@ Control's replies have no writer to withdraw them. They are only ever written ba
 
 Beside the case above, there are those that only a seal would close. They all take a second fault, while a majority runs without the write:
 
-- A copy that holds it restarts while another is away, and so has too few witnesses. That copy was a helper, or its own withdrawal had not reached its disk.
+- A copy that holds it restarts while another is away, and so has too few witnesses. That copy was a helper, or its own withdrawal had not reached its disk. This is now closed [if any disk has the withdrawal](a-failed-write-lands-after-a-blackout.md).
 - A helper is cut off with it, and its writer dies before it has [told anybody](a-withdrawal-dies-with-its-writer.md).
 - A new holder is waiting for its refresh when the partition heals. It can then fetch the batch from a helper before the writer's next tick has withdrawn it there, and control's use makes it irrevocable.
   With five copies in three parts and the old holder killed, that happened in 4 of 10 phases of the tick.

@@ -187,7 +187,7 @@ pub(crate) struct Snapshot {
     pub saved: Vec<Version>,
     /// Those that the asker has set aside, and that are pending at the source.
     pub pending: Vec<Version>,
-    /// Pending batches, and the ledger.
+    /// Pending batches and the ledger. For a starting asker, also which writes are withdrawn or bound.
     pub records: Vec<Record>,
     /// Those of the pending batches that the source would let go, if their writers withdrew them.
     pub revocable: Vec<Revocable>,

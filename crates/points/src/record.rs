@@ -24,6 +24,8 @@ pub(crate) enum Record {
     Action(ActionId, Box<Entry>, Duration),
     /// The write of this version has failed, and some copy may not know that yet.
     Withdrawn(Version),
+    /// A write-back may have counted on the pending batch of this version, so no withdrawal can undo it.
+    Bound(Version),
 }
 
 impl Record {
@@ -38,7 +40,7 @@ impl Record {
     /// Roughly its size, in values.
     pub fn weight(&self) -> usize {
         match self {
-            Self::Shown(..) | Self::Saved(_) | Self::Withdrawn(_) => 2,
+            Self::Shown(..) | Self::Saved(_) | Self::Withdrawn(_) | Self::Bound(_) => 2,
             Self::Pending(batch) | Self::Unsaved(batch) => batch.weight(),
             Self::Action(..) => 8,
         }

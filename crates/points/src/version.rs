@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use baton_model::{BootId, CopyId, Epoch, Rank, Serial, Setting};
+use baton_model::{BootId, CopyId, Epoch, Rank, Roster, Serial, Setting};
 use serde::{Deserialize, Serialize};
 
 /// A majority's writes take counters that are this far apart, which leaves room for 2^40 of them below
@@ -49,6 +49,11 @@ impl Version {
     /// The copy that took a write. An era's version names none that exists.
     pub(crate) fn writer(self) -> CopyId {
         CopyId(self.author)
+    }
+
+    /// Whether a copy took it from a client, and so it is neither control's reply nor an era.
+    pub(crate) fn is_a_clients(self, roster: Roster) -> bool {
+        self.author < roster.copies
     }
 
     /// Whether this life of its writer took the write.

@@ -1,7 +1,7 @@
 //! From a restart to Provisional or Serving.
 
 use super::state::{Replica, Standing, State, Version};
-use super::{COLD_START, PROVISIONAL, Points, RECOVERED, Rule, WITNESSES};
+use super::{COLD_START, DROPPED, PROVISIONAL, Points, RECOVERED, Rule, WITNESSES};
 use crate::set::Set;
 use crate::specification::require;
 use crate::{Disks, Guarantee, Observer, Restart};
@@ -33,10 +33,13 @@ impl Points {
             round.restarted.insert(copy);
             round.have_news.insert(copy);
         }
+        let is_bound_on_disk = last.is_bound_on_disk && fate == Disks::Kept;
         state.copies[copy] = Replica {
             standing: Standing::CatchingUp,
             set_aside: disk,
             disk,
+            is_bound_on_disk,
+            is_set_aside_bound: is_bound_on_disk,
             is_marked,
             has_bad_disk: last.has_bad_disk || fate != Disks::Kept,
             read: last.read,
@@ -58,6 +61,7 @@ impl Points {
             let (source, copy) = (state.copies[from], &mut state.copies[copy]);
             (copy.held, copy.shown) = (copy.held.max(source.held), copy.shown.max(source.shown));
             copy.set_aside = copy.set_aside.max(source.set_aside);
+            copy.is_set_aside_bound |= source.is_set_aside_bound;
             let is_witness =
                 source.standing == Standing::Serving || !self.keeps(Rule::WitnessesAreServing);
             copy.round.merged.insert(from);
@@ -117,7 +121,17 @@ impl Points {
         (copy.standing, copy.is_marked, copy.owed) = (standing, false, Version::default());
         copy.set_aside = Version::default();
         copy.is_bound = self.withdraws && copy.held > Version::default();
+        (copy.is_bound_on_disk, copy.is_set_aside_bound) = (copy.is_bound, false);
         copy.has_bad_disk &= standing < Standing::Serving;
         Some(())
     }
+}
+
+/// It has heard of the withdrawal, and no disk that it has merged counted toward a write-back.
+pub(super) fn drop_set_aside(state: &mut State, copy: usize, seen: &mut Observer) -> Option<()> {
+    let (copy, none) = (&mut state.copies[copy], Version::default());
+    require(state.is_withdrawn && copy.set_aside > none && !copy.is_set_aside_bound)?;
+    seen.reach(DROPPED, true);
+    (copy.set_aside, copy.disk) = (none, copy.disk.min(copy.held));
+    Some(())
 }

@@ -10,6 +10,7 @@ mod catch_up;
 mod state;
 mod writes;
 
+use self::catch_up::drop_set_aside;
 use crate::set::{Set, pairs};
 use crate::{Budget, Disks, Observer, Restart, Specification};
 
@@ -75,6 +76,8 @@ pub enum Rule {
     WriterLetsGoFirst,
     /// A copy that has acknowledged a write-back never lets go of the write.
     WriteBackBinds,
+    /// A disk that counts toward a write-back says so, and nobody who merges it lets go of the write.
+    BindingIsSynced,
 }
 
 /// What can happen. Copies and writes are numbered from 0.
@@ -89,6 +92,8 @@ pub enum Step {
     Abandon { copy: usize },
     /// A copy lets go of a write that has failed.
     LetGo { copy: usize },
+    /// A starting copy lets go of such a write, which it had set aside, as it concludes.
+    DropSetAside { copy: usize },
     /// A copy restarts.
     Restart { copy: usize, disk: Disks },
     /// All copies restart.
@@ -104,6 +109,7 @@ pub enum Step {
 const ALL_SAVED: &str = "every write is saved";
 const DISCARDED: &str = "a round's end discards an acknowledgement";
 const LET_GO: &str = "a helper lets go of a write that it had synced";
+const DROPPED: &str = "a starting copy lets go of a write that it had set aside";
 const WITNESSES: &str = "a copy catches up from witnesses";
 const COLD_START: &str = "a copy catches up by a cold start";
 const PROVISIONAL: &str = "a copy becomes provisional";
@@ -157,6 +163,7 @@ impl Specification for Points {
         for copy in 0..self.copies {
             steps.extend(self.disks.cases().map(|disk| Step::Restart { copy, disk }));
             steps.extend(self.withdraws.then_some(Step::LetGo { copy }));
+            steps.extend(self.withdraws.then_some(Step::DropSetAside { copy }));
             steps.extend([Step::Abandon { copy }, Step::Conclude { copy }, Step::Serve { copy }]);
         }
         steps
@@ -170,6 +177,10 @@ impl Specification for Points {
             }
             Step::Abandon { copy } => state.copies[copy].round.drop_proposal(),
             Step::LetGo { copy } => self.let_go(state, copy, seen)?,
+            Step::DropSetAside { copy } => {
+                drop_set_aside(state, copy, seen)?;
+                self.conclude(&mut state.copies[copy], seen)?;
+            }
             Step::Restart { copy, disk } => self.restart(state, copy, disk)?,
             Step::Blackout => self.blackout(state)?,
             Step::Merge { copy, from } => self.merge(state, copy, from, seen)?,
@@ -189,6 +200,7 @@ impl Specification for Points {
         milestones.extend(can_settle.then_some(PROVISIONAL));
         milestones.extend((self.disks >= Disks::Lost).then_some(RECOVERED));
         milestones.extend(self.withdraws.then_some(LET_GO));
+        milestones.extend(self.withdraws.then_some(DROPPED));
         milestones
     }
 

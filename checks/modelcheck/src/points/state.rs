@@ -50,6 +50,9 @@ pub(super) struct Replica {
     pub is_writer: bool,
     /// Whether anyone but the writer may rely on its holding the write.
     pub is_bound: bool,
+    /// Whether its disk says so, and whether that of what it has set aside did.
+    pub is_bound_on_disk: bool,
+    pub is_set_aside_bound: bool,
     /// Whether the disk says that it has lost data.
     pub is_marked: bool,
     /// Whether it has.

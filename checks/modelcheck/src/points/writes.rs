@@ -42,6 +42,9 @@ impl Points {
         let is_write_back = copy != proposer && !state.copies[proposer].is_writer;
         state.copies[copy].is_bound |=
             self.withdraws && is_write_back && self.keeps(Rule::WriteBackBinds);
+        state.copies[copy].is_bound_on_disk |= self.withdraws
+            && !state.copies[proposer].is_writer
+            && self.keeps(Rule::BindingIsSynced);
         let counts = self.exchange(state, proposer, copy, seen);
         for holder in [proposer, copy] {
             state.copies[holder].held = state.copies[holder].held.max(version);
@@ -73,6 +76,7 @@ impl Points {
         seen.reach(LET_GO, !copy.is_writer && copy.disk > none);
         state.is_withdrawn |= copy.is_writer;
         (copy.held, copy.disk, copy.is_writer) = (none, none, false);
+        copy.is_bound_on_disk = false;
         copy.round.drop_proposal();
         Some(())
     }

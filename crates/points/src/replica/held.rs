@@ -10,6 +10,7 @@ use super::context::Context;
 use super::link::Subject;
 use crate::log::SaveNumber;
 use crate::message::{Part, Revocable};
+use crate::record::Record;
 use crate::registers::Batch;
 use crate::retry::{Retry, RoundTrip};
 use crate::{Event, Ticket, Version};
@@ -42,6 +43,8 @@ pub(super) struct Held {
     /// Until when it is left to its writer. `None` once anybody else may rely on our having it: another
     /// proposer, one of our own earlier lives, or control.
     revocable: Option<LocalTime>,
+    /// Whether our log says that a write-back may count on it.
+    is_bound: bool,
     overdue_at: LocalTime,
     /// When a new holder stops waiting for its writer, once it has begun to.
     awaited_until: Option<LocalTime>,
@@ -71,6 +74,7 @@ impl Held {
             first_try: None,
             retry: write_back_timer(cx),
             revocable: is_new_to_us.then(|| cx.now.local + LEFT_TO_WRITER),
+            is_bound: false,
             overdue_at: cx.now.local + OVERDUE_AFTER,
             awaited_until: None,
         }
@@ -258,6 +262,18 @@ impl Held {
 
     pub fn is_revocable(&self) -> bool {
         self.revocable.is_some()
+    }
+
+    /// A write-back is about to count our disk, so our next life must not let go of it either.
+    pub fn bind(&mut self, cx: &mut Context) {
+        if !self.is_bound && self.batch.version.is_a_clients(cx.roster()) {
+            cx.log.record(Record::Bound(self.batch.version));
+            (self.is_bound, self.save) = (true, cx.log.barrier());
+        }
+    }
+
+    pub fn is_bound(&self) -> bool {
+        self.is_bound
     }
 
     pub fn make_irrevocable(&mut self) {

@@ -126,8 +126,9 @@ impl Pending {
         version: Version,
         write_back: bool,
     ) {
-        if write_back {
-            self.make_irrevocable(version);
+        if let Some(held) = self.held.get_mut(&version).filter(|_| write_back) {
+            held.make_irrevocable();
+            held.bind(cx);
         }
         if write_back || cx.is_caught_up() {
             cx.link.send_once_synced(&cx.log, from, Part::Synced { round, version });
@@ -154,8 +155,10 @@ impl Pending {
         if let Some(began) = held.take_synced(from) {
             self.syncs.sample(cx.now.local - began);
         }
-        if held.ticket().is_some() {
-            self.quorums.note_help(cx.now.local, from);
+        match held.ticket() {
+            Some(_) => self.quorums.note_help(cx.now.local, from),
+            // Not sooner, or a copy that is cut off would bind itself by trying.
+            None => held.bind(cx),
         }
         true
     }
@@ -320,6 +323,10 @@ impl Pending {
 
     pub fn batches(&self) -> impl ExactSizeIterator<Item = &Batch> {
         self.held.values().map(Held::batch)
+    }
+
+    pub fn bound(&self) -> impl Iterator<Item = Version> {
+        self.held.iter().filter_map(|(&version, held)| held.is_bound().then_some(version))
     }
 
     /// For how long some batch may have been saved without our showing it. A copy that has not caught up

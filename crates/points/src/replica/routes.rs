@@ -380,6 +380,7 @@ impl Replica {
         catch_up.tell_if_held_up(cx, pulls, &self.reports);
         if let Some(basis) = catch_up.poll_basis(cx, pulls, &self.reports) {
             if basis != Basis::Witnesses {
+                state.withdrawals.drop_withdrawn(cx);
                 state.take_up_set_aside(cx);
             }
             state.actions.discard_recovered(cx);

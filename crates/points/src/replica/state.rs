@@ -52,7 +52,8 @@ impl State {
             }
             Record::Pending(batch) => self.pending.hold(cx, &mut self.values, batch),
             Record::Saved(version) => self.pending.show_pending(cx, &mut self.values, version),
-            Record::Withdrawn(version) => self.withdrawals.remember(cx, version),
+            Record::Withdrawn(version) => self.withdrawals.learn(cx, &mut self.pending, version),
+            Record::Bound(version) => self.withdrawals.note_bound(cx, version),
             Record::Unsaved(batch) => self.show_unsaved(cx, batch, false),
             Record::Action(id, entry, age) => {
                 self.actions.take_record(cx, &id, &entry, age, Origin::Running)
@@ -150,6 +151,7 @@ impl State {
         let is_starting = matches!(pull.scope, Scope::All { .. });
         let is_news = |batch: &&Batch| is_starting && !pull.has_set_aside.contains(&batch.version);
         let set_aside = self.withdrawals.batches().filter(is_news).cloned().collect();
+        records.extend(self.withdrawals.records().filter(|_| is_starting));
         let revocable = self.pending.revocable(cx.now.local);
         let revocable = revocable.filter(|_| pull.scope >= Scope::Pending).collect();
         Snapshot { source, shown, saved, pending, records, revocable, set_aside }
@@ -180,7 +182,9 @@ impl State {
     /// All that our disk must hold, but for a survivor's batches.
     pub fn image(&self, cx: &Context) -> impl Iterator<Item = Record> {
         let all = self.records(cx, Cursor::default(), Scope::All { open_since: 0 });
-        all.chain(self.withdrawals.records())
+        let set_aside = self.withdrawals.batches().cloned().map(Record::Pending);
+        let bound = self.pending.bound().map(Record::Bound);
+        all.chain(set_aside).chain(self.withdrawals.records()).chain(bound)
     }
 
     /// What we know to be saved after a cursor, and all that may be saved within a scope.

@@ -56,7 +56,8 @@ impl Validator {
             Record::Shown(register, version, _) => self.believes(cx, values, *register, *version),
             Record::Pending(batch) => self.batch_fits(cx, values, batch),
             Record::Action(_, entry, _) => entry_fits(cx, entry),
-            Record::Saved(_) | Record::Unsaved(_) | Record::Withdrawn(_) => false,
+            Record::Saved(_) | Record::Unsaved(_) => false,
+            Record::Withdrawn(_) | Record::Bound(_) => true,
         }
     }
 

@@ -9,6 +9,7 @@
 //!   that on, and keeps it on disk until all have heard, since the writer may not live to tell them.
 //! - **Enough witnesses lack it.** A starting copy that catches up from them needs nothing from its own
 //!   disk, so it sets aside what is pending there, and takes that up only if it finds too few.
+//!   Even then it drops what was withdrawn, unless some disk says that a write-back has counted on it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -38,6 +39,8 @@ pub(super) struct Withdrawals {
     known: BTreeSet<Version>,
     /// What was pending on the disk of a copy that is starting, ours or a peer's.
     set_aside: BTreeMap<Version, Batch>,
+    /// The writes that any of those disks had as bound.
+    bound: BTreeSet<Version>,
 }
 
 impl Withdrawals {
@@ -46,10 +49,12 @@ impl Withdrawals {
         self.set_aside.values()
     }
 
-    /// What our disk must hold.
+    /// What our next life, or a starting peer, must know to judge what it sets aside.
     pub fn records(&self) -> impl Iterator<Item = Record> {
-        let untold = self.untold.keys().copied().map(Record::Withdrawn);
-        self.batches().cloned().map(Record::Pending).chain(untold)
+        let matters =
+            |it: &&Version| self.untold.contains_key(it) || self.set_aside.contains_key(it);
+        let withdrawn = self.known.iter().filter(matters).copied().map(Record::Withdrawn);
+        withdrawn.chain(self.bound.iter().copied().map(Record::Bound))
     }
 
     pub fn batch(&self, version: Version) -> Option<&Batch> {
@@ -96,19 +101,21 @@ impl Withdrawals {
         from: CopyId,
         versions: Vec<Version>,
     ) {
-        for &version in &versions {
-            self.remember(cx, version);
-            if pending.is_revocable(version) {
-                let_go(cx, pending, version);
-            }
-        }
+        versions.iter().for_each(|&version| self.learn(cx, pending, version));
         self.take_withdrawn(from, &versions);
         cx.link.send(from, Part::Withdrawn(versions));
     }
 
+    pub fn learn(&mut self, cx: &mut Context, pending: &mut Pending, version: Version) {
+        self.remember(cx, version);
+        if pending.is_revocable(version) {
+            let_go(cx, pending, version);
+        }
+    }
+
     /// If it is news, the others must hear it too. One that is too old to be kept is not passed on, or it
     /// would go round for ever.
-    pub fn remember(&mut self, cx: &mut Context, version: Version) {
+    fn remember(&mut self, cx: &mut Context, version: Version) {
         if self.known.insert(version) {
             cx.log.record(Record::Withdrawn(version));
             self.untold.insert(version, cx.others().collect());
@@ -142,12 +149,28 @@ impl Withdrawals {
 
     /// Sets aside the clients' writes that our own disk had as pending.
     pub fn set_aside_recovered(&mut self, cx: &Context, pending: &mut Pending) {
-        let is_written =
-            |batch: &&Batch| cx.roster().copy_ids().any(|id| id == batch.version.writer());
+        let is_written = |batch: &&Batch| batch.version.is_a_clients(cx.roster());
         let recovered: Vec<_> = pending.batches().filter(is_written).cloned().collect();
         for batch in recovered {
             pending.remove(batch.version);
             self.set_aside(cx, batch);
+        }
+        self.bound.retain(|version| self.set_aside.contains_key(version));
+    }
+
+    pub fn note_bound(&mut self, cx: &Context, version: Version) {
+        if cx.standing < Standing::Serving {
+            self.bound.insert(version);
+        }
+    }
+
+    /// We have merged a majority's disks, so one would be bound to any write that a write-back has saved.
+    pub fn drop_withdrawn(&mut self, cx: &mut Context) {
+        let before = self.set_aside.len();
+        self.set_aside.retain(|it, _| !self.known.contains(it) || self.bound.contains(it));
+        if self.set_aside.len() < before {
+            cx.log.rewrite();
+            cx.effects.report(Event::Withdrew);
         }
     }
 
@@ -159,6 +182,7 @@ impl Withdrawals {
 
     /// We are Serving, and so have all that was saved.
     pub fn discard_set_aside(&mut self, cx: &mut Context, values: &Values) {
+        self.bound.clear();
         if self.take_set_aside().any(|batch| !values.registers().cover(&batch)) {
             cx.log.rewrite();
         }

@@ -24,7 +24,7 @@ const FORMAT_3: &[u8] = include_bytes!("formats/format-3.bin");
 /// The [`saves`] below.
 const FORMAT_4: &[u8] = include_bytes!("formats/format-4.bin");
 
-/// The same, and then a withdrawal.
+/// The same, and then the two kinds of record that it added.
 const FORMAT_5: &[u8] = include_bytes!("formats/format-5.bin");
 
 const POINTS: [&str; 4] = ["BEFORE", "ALONE", "AFTER", "UNSAVED"];
@@ -124,7 +124,8 @@ fn format_4_is_read_as_it_always_was() {
 #[test]
 fn format_5_is_written_and_read_as_it_always_was() {
     let mut saves = saves();
-    saves[1].records.push(Record::Withdrawn(Version::written(19, CopyId(1), BootId(2))));
+    let version = Version::written(19, CopyId(1), BootId(2));
+    saves[1].records.extend([Record::Withdrawn(version), Record::Bound(version)]);
     let (mut store, _) = Store::open(MemoryDisk::default(), &owned_line(), A).unwrap();
     saves.iter().for_each(|save| store.save(save).unwrap());
     assert_eq!(store.disk.read().unwrap(), FORMAT_5);
@@ -143,6 +144,6 @@ fn variants<T: DeserializeOwned>(prefix: &[u8]) -> usize {
 fn format_5_has_these_variants_and_no_more() {
     let one_register = [1];
     assert_eq!(variants::<Names>(&one_register), 4);
-    assert_eq!([variants::<Record>(&[]), variants::<Entry>(&[]), variants::<Loss>(&[])], [6, 2, 4]);
+    assert_eq!([variants::<Record>(&[]), variants::<Entry>(&[]), variants::<Loss>(&[])], [7, 2, 4]);
     assert_eq!([variants::<Outcome>(&[]), variants::<Cut>(&[])], [7, 5]);
 }

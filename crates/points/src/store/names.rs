@@ -76,7 +76,7 @@ impl<'a> Renumbering<'a> {
             }
             Record::Pending(batch) => Record::Pending(self.batch(batch)),
             Record::Unsaved(batch) => Record::Unsaved(self.batch(batch)),
-            Record::Saved(_) | Record::Withdrawn(_) => record,
+            Record::Saved(_) | Record::Withdrawn(_) | Record::Bound(_) => record,
             Record::Action(id, mut entry, age) => {
                 if let Some(action) = entry.action_mut() {
                     let position = self.actuators.of(action.actuator.index())?;

@@ -24,9 +24,11 @@ pub(super) fn split(
             Record::Action(_, entry, _) => {
                 entry.action().is_some_and(|it| it.actuator.index() >= configured.actuators)
             }
-            Record::Pending(_) | Record::Unsaved(_) | Record::Saved(_) | Record::Withdrawn(_) => {
-                false
-            }
+            Record::Pending(_)
+            | Record::Unsaved(_)
+            | Record::Saved(_)
+            | Record::Withdrawn(_)
+            | Record::Bound(_) => false,
         };
         if record.batch().is_some_and(|batch| batch.values.iter().any(|&(at, _)| is_retired(at))) {
             retired.push(only(record.clone(), is_retired));

@@ -56,3 +56,43 @@ fn so_it_does_if_all_who_knew_have_restarted() {
     story.start_all();
     story.end_with_station_at(0.0);
 }
+
+#[test]
+fn a_failed_write_stays_failed_when_a_blackout_ends_the_cut() {
+    for (copies, twice) in [3, 4, 5].into_iter().flat_map(|n| [(n, false), (n, true)]) {
+        let mut story = with_a_failed_write_at_c(copies);
+        story.wait(10_000);
+        story.blackout();
+        story.reconnect();
+        if twice {
+            story.start(&[B, C]);
+            story.wait(2_000);
+            story.blackout();
+        }
+        story.start_all();
+        story.end_with_station_at(0.0);
+    }
+}
+
+/// C's disk and A's have saved it behind B's back. Only one of the two need say so.
+#[test]
+fn a_withdrawn_write_that_a_write_back_has_saved_outlasts_a_blackout_and_a_lost_disk() {
+    for lost in [A, C] {
+        let mut story = line_of(3);
+        let write = story.stamp_write_at_b();
+        story.part(&[A], &[B]);
+        story.cut(&[C], &[B]);
+        story.wait(20);
+        story.cut(&[B], &[C]);
+        story.the_moment(2_000, |story| story.status(A).pending == 1);
+        story.cut(&[C], &[A]);
+        story.await_failure(write);
+        assert_eq!(story.shown_at(C), Some(write.value()));
+        story.wait(100);
+        story.blackout();
+        story.world.damage(lost, Damage::Empty);
+        story.reconnect();
+        story.start_all();
+        story.end_with_station_at(write.value());
+    }
+}

@@ -1,0 +1,14 @@
+# A failed write lands after a blackout
+
+**Showed.** B's write reaches C and fails, while C is cut off. A and B run on without it, and both know that it failed. Then all restart, as when somebody cycles the power to end the cut, and the valve moves to the failed value.
+
+**Cause.** A cold start took up whatever was pending on any disk. A disk did not say whether a write-back had counted on it, so [a withdrawal](a-withdrawal-dies-with-its-writer.md) proved nothing.
+
+**Fix.** A disk now says that it is *bound* before it counts toward a write-back. Starting copies tell each other what is withdrawn and what is bound, and drop a write that is the first and nowhere the second.
+The `points` model holds with this, and loses a saved write in 9 steps if the disks do not say so.
+
+**Tried.** At first a withdrawal that came in a snapshot was only noted. A provisional helper then passed it back, which counted as having heard it, and kept the write. `so_it_does_on_a_provisional_line` caught that.
+
+**Test.** `a_failed_write_stays_failed_when_a_blackout_ends_the_cut`. `a_withdrawn_write_that_a_write_back_has_saved_outlasts_a_blackout_and_a_lost_disk` holds the other side.
+
+**Cost.** Another kind of record in format 5. To write back a client's write takes one more sync, and up to two. A write that goes straight through costs what it did.
