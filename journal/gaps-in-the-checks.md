@@ -16,4 +16,7 @@ None of 10,000 seeds failed of these stricter rules.
 With a detector that was made to spare a new holder for 3 s, it failed, while `kill` and `stalled-holder` passed.
 For the audit, `a_stalled_or_full_disk_excuses_a_gap_only_in_a_majority_that_needs_a_restarting_copy` and `after_a_reseed_only_an_answer_from_before_it_may_have_been_given_up`.
 
+Taking out the rule `forgetful-mark-is-saved` also went unnoticed, since the copy in its story had saved no ceiling before it restarted.
+`a_survivor_that_lost_its_disk_does_not_confirm_an_old_one_though_it_has_saved_a_ceiling_since` notices.
+
 **Cost.** None.

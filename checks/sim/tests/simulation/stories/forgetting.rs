@@ -181,6 +181,21 @@ fn a_survivor_that_lost_its_disk_does_not_confirm_an_old_one_after_a_restart_eit
 }
 
 #[test]
+fn a_survivor_that_lost_its_disk_does_not_confirm_an_old_one_though_it_has_saved_a_ceiling_since() {
+    let line = Blackout::after_a_token(2, &[G2]);
+    let mut line = line.damage(C, Damage::Empty).damage(G1, Damage::Old);
+    line.start(&[A, B, C, G2]);
+    assert!(line.story.world.epoch_on_disk(C).is_some(), "it has not voted");
+    line.story.restart(&[C]);
+    line.story.wait(4_000);
+    line.story.kill(&[G2]);
+    line.start(&[G1]);
+    line.assert_g1_waits_for(&[G2]);
+    line.admit_g1();
+    line.ends_above_the_token();
+}
+
+#[test]
 fn gateways_that_all_lose_their_disks_under_running_copies_need_no_arbiter() {
     for gateways in [&[G1][..], &[G1, G2]] {
         let mut story = Story::driven(Setup { gateways: gateways.len() as u8, ..Setup::default() });
