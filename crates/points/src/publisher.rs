@@ -20,7 +20,8 @@ const LIFE_BITS: u32 = 32;
 /// Earlier releases put a token's generation in the highest bits, and disks may still hold those.
 pub(crate) const GENERATION_SHIFT: u32 = Epoch::LAST_GENERATION.leading_zeros() + u32::BITS;
 
-/// A copy sends a report every second, and usually five receipts.
+/// A copy sends a report every second, and usually five receipts. Behind a queue it sends fewer, and
+/// then it is its pings that outlast a loss.
 const UNHEARD_AFTER: Duration = Duration::from_millis(1_500);
 
 /// Spreads one gateway's readings to every copy, and remembers the copies' log positions so that
@@ -100,6 +101,13 @@ impl Publisher {
         }
     }
 
+    /// A node has been heard in some other way than by a message.
+    pub fn handle_sign_of_life(&mut self, now: Now, from: NodeId) {
+        if let NodeId::Copy(copy) = from {
+            self.heard[copy.index()] = now.local;
+        }
+    }
+
     /// Takes a message from a copy.
     pub fn handle_message(&mut self, now: Now, from: NodeId, message: Message) {
         let Some(copy) = self.roster.copy_ids().find(|&copy| from == copy.into()) else { return };
@@ -149,4 +157,22 @@ impl Publisher {
 
 fn incarnation_above(era: u64, boot: BootId) -> u64 {
     ((era >> LIFE_BITS) + 1) << LIFE_BITS | mix([boot.0]) >> LIFE_BITS
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_whose_pings_arrive_is_not_told_that_it_is_unheard() {
+        let mut publisher = Publisher::new(baton_model::example(3).into(), GatewayId(0), BootId(1));
+        let [pinging, silent] = [CopyId(0), CopyId(1)].map(NodeId::from);
+        [pinging, silent].into_iter().for_each(|copy| _ = publisher.outbox.meet(copy, BootId(2)));
+        let now = Now { local: LocalTime::default() + UNHEARD_AFTER, ..Now::default() };
+        publisher.handle_sign_of_life(now, pinging);
+        publisher.handle_scan(now, &[]);
+        let sent = std::iter::from_fn(|| publisher.poll_effect());
+        let told = sent.filter(|(_, message)| message.parts.contains(&Part::Unheard));
+        assert_eq!(Vec::from_iter(told.map(|(to, _)| to)), [silent]);
+    }
 }

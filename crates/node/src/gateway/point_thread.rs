@@ -38,7 +38,8 @@ impl PointThread {
                 match payload {
                     Payload::Points(it) => self.publisher.handle_message(clock.now(), from, it),
                     Payload::Ping(port) => {
-                        self.transport.send_to(clock.now().local, from, port, &Payload::Pong(port))
+                        self.publisher.handle_sign_of_life(clock.now(), from);
+                        self.transport.send_to(clock.now().local, from, port, &Payload::Pong(port));
                     }
                     Payload::Telemetry(_) | Payload::Pong(_) => {}
                 }
