@@ -34,7 +34,11 @@ impl Held {
 
 impl Drop for Held {
     fn drop(&mut self) {
-        _ = ptrace::detach(self.0, None);
+        // Only a stopped thread can be let go, and one that is kept would hold up its process's end.
+        if ptrace::detach(self.0, None).is_err() && ptrace::interrupt(self.0).is_ok() {
+            _ = waitpid(self.0, Some(WaitPidFlag::__WALL));
+            _ = ptrace::detach(self.0, None);
+        }
     }
 }
 
