@@ -1,6 +1,7 @@
 //! A copy finds out that its disk or a link has failed before the line needs them.
 
-use baton_model::Gateways;
+use baton_model::{Gateways, PointId, PointKind};
+use baton_points::Quality;
 
 use super::clients::*;
 use super::*;
@@ -92,4 +93,20 @@ fn no_link_is_called_blocked_for_loss_or_congestion() {
             }
         });
     }
+}
+
+#[test]
+fn a_copy_that_gets_only_short_datagrams_from_a_gateway_finds_something_amiss() {
+    let busy = Setup { displayed_sensors: 2_300, changes_per_scan: 125, ..with_points(10) };
+    let mut story = Story::serving(busy);
+    let links = Links { from: vec![G1], to: story.copies(), only: Some(Plane::Points) };
+    story.inject(Fault::Narrow(links, 300));
+    story.wait(5_000);
+    let mut sensors = story.world.line().catalog.range_of(PointKind::Measured(gateway(G1)));
+    assert!(sensors.any(|id| story.read(C, PointId(id)).unwrap().quality == Quality::Stale));
+    let status = story.status(C);
+    let is_amiss = status.is_stale || status.waiting.is_some() || !status.unheard_by.is_empty();
+    baton_known::still_fails("healthy-without-long-datagrams", "nothing amiss", || {
+        assert!(is_amiss, "it finds nothing amiss");
+    });
 }
