@@ -18,5 +18,6 @@ For the audit, `a_stalled_or_full_disk_excuses_a_gap_only_in_a_majority_that_nee
 
 Taking out the rule `forgetful-mark-is-saved` also went unnoticed, since the copy in its story had saved no ceiling before it restarted.
 `a_survivor_that_lost_its_disk_does_not_confirm_an_old_one_though_it_has_saved_a_ceiling_since` notices.
+No story notices the removal of `void-in-the-same-boot` any more, whenever in 420 ms its claimant's clock stops. Why was not traced. A unit test does, and `scripts/remove-rules` now falls back on those.
 
 **Cost.** None.
