@@ -14,6 +14,9 @@ To wait is no way out. Each side sees exactly what it sees when there was no ima
 So one order must fall, and we chose the rarer. With *m* above *t*, it would be a gateway restored in a disaster and then given a token. With *t* above *m* it takes a token, the loss of its survivor, and the restore, all before any majority returns.
 **That run used to wait,** on a line whose every slow restart beside a dead copy waited with it. It now waits only if the restore can be seen, which an image of a whole disk cannot.
 
+A line's only gateway that was restored still takes the word of a copy whose own image was found old. Eras make that safe for every token but one that opened a generation.
+To refuse it would keep a line dark, with every node up, whenever one machine with a copy and the gateway is restored from its backup. See `so_it_does_if_the_gateways_files_were_restored_with_the_copy`.
+
 A majority whose clocks all stood still no longer lets an epoch fall. It does still take the restart for a quick one, and goes on from its own last state with no alarm. To doubt it always would make every quick restart beside a dead copy approximate.
 
 **Test.** `an_epoch_does_not_fall_though_the_gateway_and_the_survivor_both_come_back_from_images`; `an_epoch_does_not_fall_though_a_whole_majoritys_clocks_stood_still`; `a_lone_gateway_whose_files_were_restored_waits_for_the_survivor`.

@@ -38,6 +38,7 @@ pub struct Petition {
     /// A stamp from each gateway that it hears.
     pub stamps: Vec<(GatewayId, Stamp)>,
     /// Those of them that have obeyed since they started, and so know what era they have reached.
+    /// None is named if the copy knows of a later one.
     pub driven: Gateways,
     /// The highest fence among those.
     pub fence: Epoch,

@@ -82,6 +82,11 @@ impl Epoch {
         Self(((self.0 >> COPY_BITS) + rounds) << COPY_BITS)
     }
 
+    /// The lowest epoch of the round before this one.
+    pub fn round_before(self) -> Self {
+        Self(self.rounds_later(0).0.saturating_sub(1 << COPY_BITS))
+    }
+
     /// The only copy that can hold this epoch.
     pub fn owner(self) -> CopyId {
         CopyId((self.0 % (1 << COPY_BITS)) as u8)

@@ -108,7 +108,12 @@ impl Gate {
         let roster = self.out.roster;
         let promised = roster.copy_ids().filter_map(|copy| recall.answer_of(copy)?.epoch());
         let promised = promised.max().unwrap_or_default();
-        if promised == Epoch::NONE || roster.copy_ids().all(|copy| recall.is_live(copy)) {
+        // Only a line's first holder knows that a gateway is new, so its last gateways must not end that epoch.
+        let is_new_line = promised < Epoch::NONE.rounds_later(2)
+            && self.awaited(recall).copies.is_empty()
+            && roster.gateway_ids().any(|sibling| recall.is_live(sibling));
+        let all_recall = roster.copy_ids().all(|copy| recall.is_live(copy));
+        if promised == Epoch::NONE || all_recall || is_new_line {
             return Start::Undriven;
         }
         let is_witnessed = self.has_heard_a_fence(recall) || was_just_driven(recall, roster);
@@ -123,12 +128,20 @@ impl Gate {
         let saved = self.saved_fence.unwrap_or_default();
         let generation = Epoch::of_generation(self.fence.generation());
         let known = [saved, self.fence, least, generation, recall.newest_token].into_iter();
+        let known = known.chain(self.token_out_of_hearing(&recall));
         let token = known.filter(|epoch| epoch.is_token() && *epoch >= saved).max();
         let (all, began) =
             (self.out.roster.gateway_ids().collect(), self.out.stamp(LocalTime::default()));
         self.handback = token.map(|token| Handback::new(token, all, began));
         self.save_fence();
         self.out.tell(Event::Recalled(self.fence));
+    }
+
+    /// The last that we can have forgotten, if an absent copy may be driving an absent sibling under it.
+    fn token_out_of_hearing(&self, recall: &Recall) -> Option<Epoch> {
+        let Start::NeedsEra { floor, is_witnessed: false } = self.start else { return None };
+        let Awaited { copies, gateways, .. } = self.awaited(recall);
+        (!copies.is_empty() && !gateways.is_empty()).then(|| floor.round_before())
     }
 }
 

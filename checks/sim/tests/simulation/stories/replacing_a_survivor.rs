@@ -74,6 +74,24 @@ fn a_fast_gateway_does_not_let_a_majority_drive_beside_a_survivor() {
 }
 
 #[test]
+fn nor_does_one_that_is_restored_and_hears_nobody_who_knows_of_the_token() {
+    for phase in (0..300).step_by(60) {
+        let (mut story, away) = outage();
+        story.back_up(G1);
+        story.wait(3_000);
+        story.make_survivor(C);
+        story.wait(1_000 + phase);
+        story.part(&[C, G2], &[A, B, G1]);
+        story.inject(Fault::ClockRate(G1, 400));
+        story.restart_with(G1, Damage::Old);
+        story.heal(away);
+        story.within(5_000, |story| story.epoch_at(G1).is_some_and(|it| !it.is_token()));
+        story.wait(2_000);
+        story.end();
+    }
+}
+
+#[test]
 fn nor_does_one_that_is_restored_from_an_image_while_it_waits() {
     for phase in (0..300).step_by(60) {
         let (mut story, away) = outage();

@@ -232,6 +232,22 @@ fn a_line_with_one_gateway_comes_back_unaided_from_a_blackout_in_which_a_copy_wa
     story.end();
 }
 
+#[test]
+fn so_it_does_if_the_gateways_files_were_restored_with_the_copy() {
+    let mut story = with_gateways(1);
+    story.back_up(B);
+    story.back_up(G1);
+    story.save(B);
+    story.wait(1_000);
+    let down = story.inject_at(&story.nodes(), Fault::PowerCut);
+    story.world.damage(B, Damage::Old);
+    story.world.restore_files(gateway(G1));
+    story.heal(down);
+    story.wait(5_000);
+    assert!(story.epoch_at(G1).is_some());
+    story.end();
+}
+
 /// C drives under a token while A and B are cut off, and the `frozen` ones stand still with their
 /// clocks. Then C dies and G1 is restored. They wake as it ends its silence.
 fn after_a_token_that_took_no_time_for(frozen: &[NodeId]) -> (Story, Epoch) {
@@ -339,5 +355,34 @@ fn a_lone_gateway_that_restarts_at_once_beside_a_dead_standby_gets_its_state_bac
     story.restart(&[G1]);
     story.wait(2_200);
     assert!(story.epoch_at(G1).is_some() && !story.is_approximate(G1));
+    story.end();
+}
+
+#[test]
+fn a_new_lines_gateways_may_start_one_by_one_without_an_approximate_start() {
+    let mut story = Story::cold(Setup { gateways: 4, has_logic: true, ..Setup::default() });
+    for down in [G2, G3, G4].map(|late| story.kill(&[late])) {
+        story.wait(2_500);
+        story.heal(down);
+    }
+    story.wait(2_500);
+    for gateway in story.gateways() {
+        assert!(story.epoch_at(gateway).is_some() && !story.is_approximate(gateway), "{gateway:?}");
+    }
+    story.end();
+}
+
+#[test]
+fn a_token_works_though_only_a_gateway_that_it_leaves_out_has_reached_a_new_era() {
+    let mut story = with_gateways(2);
+    story.kill(&[B]);
+    let away = story.part(&[G1], &[A, C, G2]);
+    story.restart(&[G2]);
+    story.within(5_000, |story| story.epoch_at(G2) >= Some(Epoch::NONE.next_era()));
+    story.wait(200);
+    story.kill(&[A, G2]);
+    story.heal(away);
+    story.wait(2_000);
+    story.make_survivor(C);
     story.end();
 }
