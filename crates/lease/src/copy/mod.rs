@@ -8,6 +8,7 @@ mod links;
 mod quoting;
 mod reminders;
 mod request;
+mod rivals;
 mod role;
 mod spare_links;
 mod stand_in;
@@ -32,6 +33,7 @@ use self::detector::Detector;
 use self::handover::Handover;
 pub use self::handover::HandoverError;
 use self::reminders::Reminders;
+use self::rivals::Rivals;
 use self::role::Role;
 use self::spare_links::SpareLinks;
 use self::stand_in::StandIn;
@@ -71,6 +73,7 @@ pub struct Elector {
     is_vote_wanted: bool,
     /// The last request for a lease that came just before we could vote.
     early_request: Option<(CopyId, Message)>,
+    rivals: Rivals,
     ceiling: Ceiling,
     reminders: Reminders,
     detector: Detector,
@@ -124,6 +127,7 @@ impl Elector {
             stand_in: StandIn::No,
             is_vote_wanted: false,
             early_request: None,
+            rivals: Rivals::default(),
             ceiling,
             reminders: Reminders::default(),
             detector: Detector::new(line, me),
@@ -349,15 +353,31 @@ impl Elector {
         now - self.points_in_touch_at >= self.out.timing.cycle * OUT_OF_TOUCH_CYCLES
     }
 
-    fn handle_peer(&mut self, now: Now, from: CopyId, message: Message) {
-        let is_in_touch =
-            now.local - self.points_in_touch_at < self.out.timing.cycle * IN_TOUCH_CYCLES;
+    fn is_in_touch(&self, now: LocalTime) -> bool {
+        now - self.points_in_touch_at < self.out.timing.cycle * IN_TOUCH_CYCLES
+    }
+
+    /// Whether we have a reason of our own, as opposed to a voter's, not to back this candidate.
+    fn passes_over(&self, now: LocalTime, from: CopyId, pre_vote: PreVote) -> bool {
         // A candidate without setpoints can only hold the outputs, so the rest of us try first.
-        let has_tried = |since| now.local - since >= self.out.timing.cycle * 4;
-        let may_do_better =
-            self.is_caught_up && is_in_touch && !self.suspecting_since.is_some_and(has_tried);
+        let has_tried = |since| now - since >= self.out.timing.cycle * 4;
+        let may_do_better = self.is_caught_up
+            && self.is_in_touch(now)
+            && !self.suspecting_since.is_some_and(has_tried);
+        self.rivals.outdo(now, from, &self.out.timing)
+            || pre_vote.out_of_touch && may_do_better
+            || pre_vote.suspect.is_token() && !self.is_caught_up
+    }
+
+    fn handle_peer(&mut self, now: Now, from: CopyId, message: Message) {
+        let is_in_touch = self.is_in_touch(now.local);
         let (may_vote, is_about_to_vote) = (self.may_vote(now.local), self.is_about_to_vote(now));
         self.is_vote_wanted |= matches!(message, Message::PreVote(_) | Message::Renew { .. });
+        let may_back = is_about_to_vote || may_vote && self.role.voter().is_some();
+        self.rivals.hear(now.local, from, &message, may_back);
+        if matches!(message, Message::PreVote(it) if self.passes_over(now.local, from, it)) {
+            return;
+        }
         let (ceiling, out) = (&mut self.ceiling, &mut self.out);
         match (self.role.voter_mut().filter(|_| may_vote), &mut self.campaign, message) {
             (_, _, Message::Memory { asker, memory, .. }) if asker == out.boot => {
@@ -365,9 +385,6 @@ impl Elector {
                     recall.hear(now, from.into(), memory);
                 }
             }
-            (_, _, Message::PreVote(pre_vote)) if pre_vote.out_of_touch && may_do_better => {}
-            (_, _, Message::PreVote(pre_vote))
-                if pre_vote.suspect.is_token() && !self.is_caught_up => {}
             (None, _, Message::PreVote(PreVote { attempt, .. })) if is_about_to_vote => {
                 if let Some(promised) = self.expected_promise(now.local) {
                     let bound = Gateways::default();

@@ -10,7 +10,7 @@ use super::stand_in::StandIn;
 use super::witnesses::Witnesses;
 use crate::message::Memory;
 use crate::recall::Recall;
-use crate::{Closure, Event, figures};
+use crate::{Closure, Event, Message, figures};
 
 impl Elector {
     /// Whether the copy's points have caught up, so that it may vote. If they no longer have, it
@@ -49,6 +49,11 @@ impl Elector {
     }
 
     pub(super) fn step_start(&mut self, now: Now) {
+        if self.is_about_to_vote(now) {
+            for (from, pre_vote) in self.rivals.take_waiting() {
+                self.handle_peer(now, from, Message::PreVote(pre_vote));
+            }
+        }
         let asks_gateways = self.asks_gateways();
         let Some(recall) = self.role.recall_mut() else { return };
         let others = self.out.roster.copy_ids().filter(|&copy| copy != self.me);

@@ -1,6 +1,5 @@
 //! Links that carry a copy's votes and probes, and not its commands: too slow, or only for short datagrams.
 
-use baton_lease::Event;
 use baton_line::Record;
 
 use super::*;
@@ -114,13 +113,7 @@ fn standbys_that_could_not_drive_every_gateway_are_not_even_elected_on_a_bad_net
         story.kill(&[holder]);
         let dark = story.darkest_of(&story.gateways());
         assert!(dark < G4_LIMIT, "seed {seed}: {dark:?}");
-        let events = story.world.history().lease_events.iter();
-        let is_wrong = |(t, at, event): &&(Time, CopyId, Event)| {
-            *t >= story.since
-                && useless.contains(&(*at).into())
-                && matches!(event, Event::Elected(..))
-        };
-        events.filter(is_wrong).count()
+        useless.into_iter().filter(|&node| story.was_elected(node)).count()
     });
     assert!(wrongly_elected.iter().sum::<usize>() <= 1, "{wrongly_elected:?}");
 }

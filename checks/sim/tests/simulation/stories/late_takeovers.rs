@@ -126,6 +126,26 @@ fn output_is_back_in_time_beside_a_restarting_standby_on_a_congested_network() {
     assert!(late.len() <= 1, "{late:?}");
 }
 
+/// Neither candidate hears the other, and both have long been waiting for that vote.
+#[test]
+fn a_copy_that_returns_backs_only_the_candidate_that_reaches_more_gateways() {
+    let mut worse_elected = 0;
+    for seed in 0..30 {
+        let setup = Setup { gateways: 3, ..Setup::default() };
+        let mut story = line(Conditions::congested(HEALTHY_RATE), setup, seed);
+        let worse = story.owner();
+        let better = story.next_after(worse);
+        let off = story.inject(Fault::PowerCut(story.next_after(better)));
+        story.part(&[worse], &[better, G1, G2]);
+        story.wait(2_000 + seed * 27);
+        story.heal(off);
+        story.darkest_of(&[G1, G2, G3]);
+        worse_elected += usize::from(story.was_elected(worse));
+        story.assert_that_epochs_never_overlapped();
+    }
+    assert!(worse_elected <= 2, "it was elected in {worse_elected} runs");
+}
+
 #[test]
 fn a_candidate_is_elected_while_the_restarting_standby_still_waits_for_the_gateways() {
     let mut story = Story::steady(Setup::default(), 0);

@@ -63,6 +63,12 @@ impl Story {
         events.filter(|(t, _, event)| *t >= self.since && matches(event)).map(|e| e.0).collect()
     }
 
+    pub(super) fn was_elected(&self, node: NodeId) -> bool {
+        self.world.history().lease_events.iter().any(|(t, at, event)| {
+            *t >= self.since && *at == copy(node) && matches!(event, Event::Elected(..))
+        })
+    }
+
     pub(super) fn outputs(&mut self, at: NodeId) -> Vec<f32> {
         self.world.outputs(gateway(at)).to_vec()
     }

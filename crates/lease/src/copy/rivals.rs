@@ -1,0 +1,48 @@
+//! The candidates that a starting copy finds waiting for it.
+//!
+//! They are all overdue, only because its vote was missing. If it backed each, they would fence each other,
+//! and the last to claim would win however few gateways it reached.
+
+use std::collections::BTreeMap;
+
+use baton_model::{CopyId, LocalTime, Timing};
+
+use crate::message::PreVote;
+use crate::{Message, figures};
+
+#[derive(Debug, Default)]
+pub(super) struct Rivals {
+    /// How many gateways each said that it reaches, and when it last asked for anything.
+    heard: BTreeMap<CopyId, (usize, LocalTime)>,
+    /// The last pre-votes that came before we could back any. Overdue ones are seldom repeated.
+    waiting: BTreeMap<CopyId, PreVote>,
+    backing_since: Option<LocalTime>,
+}
+
+impl Rivals {
+    pub fn hear(&mut self, now: LocalTime, from: CopyId, message: &Message, may_back: bool) {
+        self.backing_since = self.backing_since.or(may_back.then_some(now));
+        match message {
+            &Message::PreVote(pre_vote) => {
+                self.heard.insert(from, (pre_vote.reach.len(), now));
+                self.waiting.extend(self.backing_since.is_none().then_some((from, pre_vote)));
+            }
+            Message::Claim(_) | Message::Renew { .. } => {
+                self.heard.entry(from).and_modify(|(_, at)| *at = now);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn take_waiting(&mut self) -> BTreeMap<CopyId, PreVote> {
+        std::mem::take(&mut self.waiting)
+    }
+
+    /// Whether another reaches more gateways than this one, and has yet to have its chance.
+    pub fn outdo(&self, now: LocalTime, candidate: CopyId, timing: &Timing) -> bool {
+        let span = figures::detection_cycle(timing.cycle) * figures::BETTER_COPY_CYCLES;
+        let reach = self.heard.get(&candidate).map(|&(reach, _)| reach);
+        self.backing_since.is_none_or(|since| now - since < span)
+            && self.heard.values().any(|&(other, at)| Some(other) > reach && now - at < span)
+    }
+}
