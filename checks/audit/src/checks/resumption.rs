@@ -149,12 +149,10 @@ impl<'a> Chance<'a> {
         (LIMIT.as_secs()..SETTINGS_LAPSE_AFTER_S).all(is_troubled)
     }
 
-    /// A starting gateway with a sound disk needs only the majority that is to drive it. For G1's sake,
-    /// one that has lost its disk must hear from every node. A node that has lost its own may be no help.
+    /// A starting gateway with a sound disk needs only the majority that is to drive it. If it hears none
+    /// of its siblings it may have a lease to wait out, so that majority must have come through its own start.
+    /// For G1's sake, one that has lost its disk must hear from every node. A node that has lost its own may be no help.
     fn can_learn_the_epoch(&self, gateway: &Name) -> bool {
-        if !self.may_be_blank(gateway) {
-            return true;
-        }
         let Run { copies, gateways, .. } = self.run;
         let before = self.from - on_slowest_clock(self.run.lease());
         let siblings = || gateways.iter().filter(|&sibling| sibling != gateway);
@@ -167,6 +165,11 @@ impl<'a> Chance<'a> {
             self.are_linked(gateway, copy)
                 && self.conditions.was_caught_up(copy, self.from, self.until)
         };
+        if !self.may_be_blank(gateway) {
+            return gateways.len() == 1
+                || siblings().any(sibling_answers)
+                || copies.iter().filter(|copy| copy_answers(copy)).count() >= self.run.majority();
+        }
         let may_have_forgotten = |copy| self.may_be_blank(copy) || self.may_be_unreminded(copy);
         let has_source = !copies.iter().any(may_have_forgotten)
             || !siblings().all(|sibling| self.may_be_blank(sibling));
