@@ -56,7 +56,7 @@ fn a_state_of_real_size_is_handed_over_in_time_when_the_holder_dies_with_a_gatew
     assert!(late.len() <= 3, "{late:?}");
 }
 
-/// The spell is over within the 2 s, but too late for a command. It began before any could be sent.
+/// The spell begins before any command may be sent, and lasts until the 2 s are over, wherever the last one fell.
 #[test]
 fn a_spell_of_loss_just_after_a_lease_is_waited_out_does_not_make_output_late() {
     let mut story = line(Conditions::SATURATED, Setup { gateways: 4, ..Setup::default() }, 0);
@@ -64,7 +64,7 @@ fn a_spell_of_loss_just_after_a_lease_is_waited_out_does_not_make_output_late() 
     story.forget();
     story.wait(1_000);
     let spell = story.cut(&story.nodes(), &[G1]);
-    story.wait(950);
+    story.wait(1_300);
     story.heal(spell);
     story.wait(1_000);
     baton_known::still_fails("loss-after-a-waited-lease", "it is late", || {
