@@ -146,6 +146,7 @@ Those that are still open are in the README's known issues.
 - [A standby with a half-working link makes a takeover late on a bad network](a-half-working-link-under-congestion.md)
 - [A spell of loss costs a successor more than its length](a-spell-of-loss-costs-a-successor-more-than-its-length.md)
 - [A starting copy's ceiling puts off one claimant after another](a-ceiling-puts-off-one-claimant-after-another.md)
+- [A dead survivor gets a second turn](a-dead-survivor-gets-a-second-turn.md)
 - [A returning copy backs both rivals](a-returning-copy-backs-both-rivals.md)
 - [A gateway's last life passes for one that hears](a-gateways-last-life-passes-for-one-that-hears.md)
 - [A lagging copy gets a recipe from every peer](a-lagging-copy-gets-a-recipe-from-every-peer.md)

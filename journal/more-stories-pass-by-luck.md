@@ -10,6 +10,6 @@ One took it that a power cut loses every unsynced write, and a disk may keep it.
 
 **Fix.** That second now counts toward the aftermath. The two stories wait a millisecond. In the third, the disk now takes nothing as the power fails.
 
-**Test.** Those stories, with other draws.
+**Test.** Those stories, with other draws. One of sixteen still failed the recipe's, with 52 kB: a spell of loss held its pieces up for over a second, and the copy then pulled it whole.
 
 **Cost.** A queue that takes over a second to drain from 400 to 250 ms is given one second less afterwards.

@@ -159,7 +159,7 @@ impl Elector {
             return Duration::ZERO;
         }
         let head_start = self.out.timing.cycle * figures::HEAD_START_CYCLES;
-        // A survivor goes first, because only it knows what was written to it.
+        // A survivor goes first, because only it knows what was written to it. Its turn is long, until it has claimed.
         let newest = self.newest_epoch();
         let last = if suspect.is_token() || newest.is_token() { suspect } else { newest };
         let holder_is_next = last == Epoch::NONE || last.is_token();
@@ -167,7 +167,8 @@ impl Elector {
         let ahead = (self.ring_from(last.owner()).skip(usize::from(!holder_is_next)))
             .take_while(|&copy| copy != self.me)
             .filter(|&copy| present.len() < self.out.roster.majority() || present.contains(copy));
-        let turn = if suspect.is_token() {
+        let has_claimed = newest > suspect && newest.owner() == suspect.owner();
+        let turn = if suspect.is_token() && !has_claimed {
             self.out.timing.renew
         } else {
             self.detector.response_timeout(now) * figures::TURN_TIMEOUTS

@@ -58,6 +58,40 @@ fn a_gateway_that_waits_out_its_co_signature_does_not_have_the_holder_replaced()
     story.end();
 }
 
+/// G2 is dead and shows no fence, so G1 will wait out its co-signature.
+fn survivor_dies_as_the_majority_elects_it() -> Story {
+    let mut story = Story::driven(Setup::default());
+    let away = story.part(&[A, B], &[C, G1, G2]);
+    story.wait(2_000);
+    let token = story.token_for(C, MINUTE);
+    story.world.present(copy(C), token);
+    story.wait(500);
+    story.kill(&[G2]);
+    story.heal(away);
+    assert_eq!(story.until(Path::ElectedAfterToken), C);
+    story.kill(&[C]);
+    story.wait(1);
+    story.forget();
+    story
+}
+
+#[test]
+fn a_survivor_that_dies_as_the_majority_elects_it_is_not_given_a_second_turn() {
+    let mut story = survivor_dies_as_the_majority_elects_it();
+    story.within(590, |story| story.elections() > 0);
+    story.end();
+}
+
+#[test]
+fn nor_is_output_late_then_on_a_slow_network() {
+    let mut story = survivor_dies_as_the_majority_elects_it();
+    story.inject(Fault::Network(Conditions { latency: ms(60), ..QUIET }));
+    let dark = story.darkest_of(&[G1]);
+    baton_known::still_fails("late-when-a-returning-majoritys-choice-dies", "it is late", || {
+        assert!(dark < ms(2_000), "it is late");
+    });
+}
+
 #[test]
 fn a_gateway_that_restarts_still_waits_out_its_co_signature() {
     let (mut story, away) = survival(MINUTE);
