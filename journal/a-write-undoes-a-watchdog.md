@@ -13,9 +13,13 @@ And a loop's output seldom stands still, so it would have closed little.
 **Test.** `a_pump_that_its_watchdog_stopped_just_ahead_of_a_write_stays_off`, whose trip now comes ahead of any write of outputs, since none names the pump any more;
 `an_output_that_is_on_is_written_again_only_if_it_is_found_elsewhere`.
 
-**Cost.** A running motor splits a write in two, and each block with one is read for each command. A watchdog that only writes of outputs feed may no longer be fed.
+**Cost.** A running motor splits a write in two, and each block with one is read for each command.
 
-**Still open,** as `a-write-can-undo-a-watchdog`, for modulating outputs. Take two runs in which a valve goes from 40% to 50%. In one the watchdog trips just ahead of the write.
+**Two bugs that this brought,** found by reading. A device with no heartbeat and all its outputs on got no write at all, so a watchdog that only writes feed would have stopped sound motors. It now has one output written, a motor before a dose
+(`a_device_with_no_heartbeat_is_written_to_though_all_its_outputs_are_on`). And an output that came on though its write was answered with an exception counted as out of reach for as long as it ran, since no later write
+cleared that. It is now written until one is taken (`an_output_that_came_on_though_its_write_was_refused_is_written_until_that_is_taken`).
+
+**Still open,** as `a-write-can-undo-a-watchdog`, for modulating outputs and that one. Take two runs in which a valve goes from 40% to 50%. In one the watchdog trips just ahead of the write.
 Every answer that the gateway gets, before and after, is the same in both, and Modbus has no write that depends on what it replaces. To look again only moves the instant, and to refuse is never to move a valve.
 Only the device can close this, by latching its trip.
 

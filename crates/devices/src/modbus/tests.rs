@@ -274,6 +274,43 @@ fn an_output_that_is_on_is_written_again_only_if_it_is_found_elsewhere() {
 }
 
 #[test]
+fn a_device_with_no_heartbeat_is_written_to_though_all_its_outputs_are_on() {
+    let (mut io, listener) = gateway(AMPLE);
+    let mut device = accept(&mut io, &listener, 100);
+    device.set_read_timeout(Some(AMPLE / 2)).unwrap();
+    io.permit(Some(deadline_in(AMPLE * 2)));
+    io.write(&[100.0, 80.0]);
+    show_valve(&mut device, 100);
+    written(&mut device).1(&mut device);
+    io.write(&[100.0, 80.0]);
+    show_valve(&mut device, 100);
+    let look = request(&mut device);
+    answer(&mut device, &look, &[READ_HOLDING, 2, 0, 80]);
+    assert_eq!(written(&mut device).0, (0, 100), "the dose is the last to be repeated");
+}
+
+#[test]
+fn an_output_that_came_on_though_its_write_was_refused_is_written_until_that_is_taken() {
+    let (mut io, mut device) = connected(AMPLE);
+    io.permit(Some(deadline_in(AMPLE * 2)));
+    io.write(&[100.0, 0.0]);
+    show_valve(&mut device, 37);
+    let start = request(&mut device);
+    answer(&mut device, &start, &REFUSAL);
+    io.scan(&mut Vec::new());
+    show_outputs(&mut io, &mut device, 100);
+    io.write(&[100.0, 0.0]);
+    show_valve(&mut device, 100);
+    device.set_read_timeout(Some(AMPLE / 2)).unwrap();
+    let writes = [(); 2].map(|()| {
+        let (write, acknowledge) = written(&mut device);
+        acknowledge(&mut device);
+        write
+    });
+    assert!(writes.contains(&(0, 100)), "it would count as out of reach for as long as it ran");
+}
+
+#[test]
 fn a_device_out_of_reach_is_lost_at_every_scan_so_that_a_new_life_doses_nothing_into_it() {
     let (mut io, _never_answers) = gateway(AMPLE);
     for _ in 0..2 {

@@ -24,8 +24,7 @@ impl Link {
                 return Ok(());
             }
         }
-        let mut outputs = device.outputs.clone();
-        outputs.retain(|&(at, _)| !self.stays_on(at, values[at]) || self.knowledge.is_astray(at));
+        let outputs = self.due_for_a_write(&values);
         for block in self.soundest_first(&outputs) {
             let Some(values) = self.prepare_request(connection).await? else { return Ok(()) };
             let result = self.write_outputs(connection, &block, |at| values[at], false).await;
@@ -72,6 +71,22 @@ impl Link {
         let needed =
             running.enumerate().filter(|(n, it)| *n == 0 || it.channels.iter().any(runs_on));
         needed.map(|(_, block)| block).collect()
+    }
+
+    /// One that stays on is left out, unless only a write can put it right or show that it is in reach.
+    /// With no heartbeat the watchdog may be one that only writes feed, so some output is always written.
+    fn due_for_a_write(&self, values: &[f32]) -> Vec<(usize, Channel)> {
+        let outputs = self.device.outputs.iter().copied();
+        let is_due = |&(at, channel): &(usize, Channel)| {
+            !self.stays_on(at, values[at])
+                || self.knowledge.is_astray(at)
+                || self.refusals.is_refused(&channel)
+        };
+        let mut due: Vec<_> = outputs.clone().filter(is_due).collect();
+        if due.is_empty() && self.device.heartbeat.is_none() {
+            due.extend(outputs.min_by_key(|(at, _)| self.dosed.contains(at)));
+        }
+        due
     }
 
     /// A watchdog may trip after the last look, and a write may land long after it was given up. Either
