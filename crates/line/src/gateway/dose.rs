@@ -27,6 +27,8 @@ pub(super) struct Dose {
     /// Whether its device has been out of reach, or was found elsewhere.
     pub is_lost: bool,
     pub timekeepers: Timekeepers,
+    /// Whether the log calls it done, by our clock alone. It then waits for nothing but a copy's word.
+    pub is_logged: bool,
 }
 
 /// The gateway has ordered the actuator back.
@@ -42,6 +44,8 @@ pub(super) struct Ended {
     pub action: Action,
     pub ran: Duration,
     pub cut: Option<Cut>,
+    /// Whether the log already says so.
+    pub is_logged: bool,
 }
 
 impl Dose {
@@ -57,6 +61,7 @@ impl Dose {
             closed,
             is_lost: false,
             timekeepers,
+            is_logged: false,
         }
     }
 
@@ -73,7 +78,7 @@ impl Dose {
     /// When to order the actuator back, unless that has been done.
     pub fn until(&self) -> Option<LocalTime> {
         let given_up_at = self.accepted_at + self.action.duration.min(OPEN_WITHIN);
-        let left = self.action.duration.saturating_sub(self.timekeepers.lost);
+        let left = self.action.duration.saturating_sub(self.timekeepers.lost_by_most());
         let until = self.opened.map_or(given_up_at, |it| it.earliest + left);
         self.is_held().then_some(until)
     }
@@ -106,8 +111,19 @@ impl Dose {
         self.ending = Some(Ending { at: now, cut });
     }
 
-    /// The last word, once the device has closed or there is no hope of seeing that.
+    /// The last word. It is `done` only once a copy's clock has agreed.
     pub fn verdict(&self, now: LocalTime) -> Option<Ended> {
+        self.outcome(now).filter(|ended| ended.cut.is_some() || self.timekeepers.have_spoken())
+    }
+
+    /// What to log while no copy answers, so that a restart does not take the dose for one that it has cut.
+    pub fn take_interim_verdict(&mut self, now: LocalTime) -> Option<Ended> {
+        let is_due = !self.is_logged && self.timekeepers.are_overdue(now);
+        self.outcome(now).filter(|_| is_due).inspect(|_| self.is_logged = true)
+    }
+
+    /// How it seems to have ended, once the device has closed or there is no hope of seeing that.
+    fn outcome(&self, now: LocalTime) -> Option<Ended> {
         let ending = self.ending?;
         let (ran, cut) = match (self.opened, self.closed) {
             (None, _) => (Duration::ZERO, ending.cut.or(Some(Cut::DeviceLost))),
@@ -115,8 +131,8 @@ impl Dose {
             (Some(opened), None) if self.is_lost => (now - opened.earliest, Some(Cut::DeviceLost)),
             (Some(_), None) => return None,
         };
-        let is_final = cut.is_some() || self.timekeepers.have_spoken(now);
-        is_final.then(|| Ended { action: self.action.clone(), ran, cut })
+        let is_logged = self.is_logged && cut.is_none();
+        Some(Ended { action: self.action.clone(), ran, cut, is_logged })
     }
 
     fn judge(
@@ -125,7 +141,7 @@ impl Dose {
         closed: Move<LocalTime>,
         ending: Ending,
     ) -> (Duration, Option<Cut>) {
-        let lost = self.timekeepers.lost;
+        let lost = self.timekeepers.lost_by_any();
         let least = closed.earliest - opened.latest + lost;
         let most = closed.latest.max(ending.at) - opened.earliest + lost;
         match ending.cut {

@@ -433,15 +433,23 @@ impl Gateway {
 
     /// Logs and tells the verdicts that have been reached, and asks for what the rest need.
     fn report_ended_actions(&mut self, now: LocalTime) {
-        for Ended { action, ran, cut } in self.actuators.take_ended(now) {
-            let (id, outcome) = (action.id.clone(), ending(ran, cut));
-            self.effects.push_back(GatewayEffect::Log(Record::ActionEnded { id, ran, cut }));
-            self.verdicts.end(now, &action, outcome);
-            self.tell_outcome(&action.id, outcome);
+        for ended in self.actuators.take_ended(now) {
+            let outcome = ending(ended.ran, ended.cut);
+            self.log_end(&ended);
+            self.verdicts.end(now, &ended.action, outcome);
+            self.tell_outcome(&ended.action.id, outcome);
         }
+        self.actuators.take_unconfirmed(now).iter().for_each(|ended| self.log_end(ended));
         let stamp = self.gate.report(now).quote.stamp;
         if self.actuators.ask_the_time(now, stamp) {
             self.line.roster().copy_ids().for_each(|it| self.send(it, Message::WantTime(stamp)));
+        }
+    }
+
+    fn log_end(&mut self, &Ended { ref action, ran, cut, is_logged }: &Ended) {
+        if !is_logged {
+            let id = action.id.clone();
+            self.effects.push_back(GatewayEffect::Log(Record::ActionEnded { id, ran, cut }));
         }
     }
 

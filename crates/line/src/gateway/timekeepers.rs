@@ -12,7 +12,8 @@ use crate::clock_bound::ClockBound;
 
 /// What drift could explain grows with the time since the last answer, and this keeps it near 100 ms.
 const ASK_EVERY: Duration = Duration::from_millis(500);
-/// After the closing, the verdict waits this long for an answer. With none, our own clock must do.
+/// After the closing, the log waits this long for an answer. Clients wait until one comes, which costs
+/// them nothing: they hear of a dose only through a copy.
 const PATIENCE: Duration = Duration::from_millis(400);
 /// That leaves room for a few lost questions.
 const REPEAT_AFTER: Duration = Duration::from_millis(100);
@@ -25,21 +26,25 @@ pub(super) struct Testimony {
     pub ours: Stamp,
 }
 
+#[derive(Debug, Default)]
+struct Witness {
+    bound: ClockBound,
+    /// The least for which our clock has stood still, if this copy's is right.
+    lost: Duration,
+}
+
 #[derive(Debug)]
 pub(super) struct Timekeepers {
-    bounds: BTreeMap<CopyId, ClockBound>,
+    witnesses: BTreeMap<CopyId, Witness>,
     pub ask_at: LocalTime,
     /// The first question after the closing, and when it was asked.
     last_question: Option<(Stamp, LocalTime)>,
     is_answered: bool,
-    /// The least for which our clock is known to have stood still.
-    pub lost: Duration,
 }
 
 impl Timekeepers {
     pub fn new(now: LocalTime) -> Self {
-        let (bounds, last_question, is_answered, lost) = Default::default();
-        Self { bounds, ask_at: now, last_question, is_answered, lost }
+        Self { witnesses: BTreeMap::new(), ask_at: now, last_question: None, is_answered: false }
     }
 
     /// Whether to ask the copies now, under this stamp.
@@ -56,17 +61,33 @@ impl Timekeepers {
 
     pub fn hear(&mut self, now: LocalTime, boot: BootId, said: Testimony, timing: &Timing) {
         let Some(age) = said.ours.age(boot, now) else { return };
-        let bound = self.bounds.entry(said.copy).or_default();
-        if let Some(lost) = bound.lost(now, said.theirs, timing) {
-            self.lost = self.lost.max(lost);
+        let witness = self.witnesses.entry(said.copy).or_default();
+        if let Some(lost) = witness.bound.lost(now, said.theirs, timing) {
+            witness.lost = witness.lost.max(lost);
             self.is_answered |= self.last_question.is_some_and(|(it, _)| !said.ours.precedes(it));
         }
-        bound.learn(said.theirs, now - age, timing);
+        witness.bound.learn(said.theirs, now - age, timing);
+    }
+
+    /// For how long any of them shows our clock to have stood still. One is enough to cast doubt.
+    pub fn lost_by_any(&self) -> Duration {
+        self.witnesses.values().map(|witness| witness.lost).max().unwrap_or_default()
+    }
+
+    /// And most of those that have been heard. One wrong clock must not move an actuator.
+    pub fn lost_by_most(&self) -> Duration {
+        let mut lost: Vec<_> = self.witnesses.values().map(|witness| witness.lost).collect();
+        lost.sort();
+        lost.get(lost.len().saturating_sub(1) / 2).copied().unwrap_or_default()
     }
 
     /// Whether a dose that has closed has nothing more to learn from them.
-    pub fn have_spoken(&self, now: LocalTime) -> bool {
-        let is_too_late = self.last_question.is_some_and(|(_, at)| now - at >= PATIENCE);
-        self.is_answered || is_too_late || self.bounds.is_empty()
+    pub fn have_spoken(&self) -> bool {
+        self.is_answered || self.witnesses.is_empty()
+    }
+
+    /// Whether they have kept it waiting for so long that they may be out of reach.
+    pub fn are_overdue(&self, now: LocalTime) -> bool {
+        self.last_question.is_some_and(|(_, at)| now - at >= PATIENCE)
     }
 }

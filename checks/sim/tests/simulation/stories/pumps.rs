@@ -271,6 +271,74 @@ fn one_copys_clock_shows_the_freeze_even_at_the_very_end_of_the_dose() {
     }
 }
 
+/// G1 is cut off during a dose of a second, frozen with its clock for so long, and back 2 s later.
+fn outcome_of_a_dose_that_ends_out_of_reach(frozen_for: u64) -> Option<Outcome> {
+    let mut story = Story::of(3, Fence);
+    story.begin_dose();
+    story.wait(500);
+    story.part(&[G1], &[A, B, C, G2]);
+    let frozen = [Fault::Stall(G1, None), Fault::ClockRate(G1, -100)];
+    let frozen = frozen.map(|fault| story.inject(fault)).concat();
+    story.wait(frozen_for);
+    story.heal(frozen);
+    story.wait(2_000);
+    story.reconnect();
+    story.wait(1_000);
+    story.doses_and_outcome(1).1
+}
+
+#[test]
+fn a_dose_that_ends_out_of_every_copys_reach_is_done_only_once_a_copys_clock_agrees() {
+    assert_eq!(outcome_of_a_dose_that_ends_out_of_reach(0), Some(Outcome::Done));
+    let outcome = outcome_of_a_dose_that_ends_out_of_reach(2_000);
+    assert!(matches!(outcome, Some(Outcome::Cut { why: Cut::Late, .. })), "{outcome:?}");
+}
+
+#[test]
+fn such_a_dose_is_done_though_its_gateway_restarts_before_any_copy_is_back() {
+    let mut story = Story::of(3, Fence);
+    story.begin_dose();
+    story.part(&[G1], &[A, B, C, G2]);
+    story.wait(2_000);
+    story.restart(&[G1]);
+    story.reconnect();
+    story.wait(5_000);
+    assert_eq!(story.doses_and_outcome(1), (1, Some(Outcome::Done)));
+    story.end();
+}
+
+#[test]
+fn clocks_as_far_apart_as_they_may_be_cut_no_dose() {
+    for rate in [-10, 10] {
+        let mut story = Story::of(3, Fence);
+        story.inject(Fault::ClockRate(G1, rate));
+        [A, B, C].into_iter().for_each(|node| _ = story.inject(Fault::ClockRate(node, -rate)));
+        story.begin_dose();
+        story.wait(2_000);
+        assert_eq!(story.doses_and_outcome(1), (1, Some(Outcome::Done)));
+    }
+}
+
+#[test]
+fn one_copy_whose_clock_jumps_does_not_shorten_a_dose() {
+    let mut story = Story::of(3, Fence);
+    story.begin_dose();
+    story.wait(100);
+    story.world.step_clock(C, 5_000);
+    story.wait(880);
+    assert_eq!(story.pump(), 100.0);
+}
+
+#[test]
+fn a_dose_is_shortened_by_as_much_as_most_copies_show_its_gateway_to_have_lost() {
+    let mut story = Story::of(3, Fence);
+    story.begin_dose();
+    story.wait(100);
+    [A, B].into_iter().for_each(|node| story.world.step_clock(node, 5_000));
+    story.wait(500);
+    assert_eq!(story.pump(), 0.0);
+}
+
 #[test]
 fn a_dose_that_runs_on_while_every_clock_of_its_line_stands_still_is_not_done() {
     let outcome = outcome_of_a_frozen_dose(&[A, B, C], 500);
