@@ -13,9 +13,13 @@ state goes back to that. Its first value claims nothing, so an upgrade keeps eve
 `so_is_an_acknowledgement_or_another_length_for_a_shelf_but_none_that_it_carried_out`, `an_earlier_release_keeps_its_acknowledgements_and_shelves`.
 `no_successor_raises_it_again_or_forgets_it` required the bug, since it lost the state before control had seen its acknowledgement. Control now has one cycle.
 
-**Cost.** A fifth written point for each alarm, so a flood is worked off at 280 alarms a second, not 350. An acknowledgement or a shelf that is carried
-out just as the state is lost may be taken back.
+**Cost.** A fifth written point for each alarm, so a flood is worked off at 280 alarms a second, not 350. An acknowledgement or a shelf that was carried
+out just as the state was lost could be taken back.
+
+**Fix of that.** A gateway logs each `.TAKEN` that is not 0 with the command that changes it, [as it does trips](an-idle-pumps-trip-is-lost.md), and an approximate start prefers the log's word to the saved one. It costs a field in the log, and up to 900 bytes in a starting gateway's scan
+(`an_acknowledgement_or_a_shelf_that_was_carried_out_stands_though_control_could_not_save_that`, `but_not_for_an_alarm_that_has_been_raised_again_since`, `its_alarms_are_found_though_they_last_changed_in_an_earlier_cycle_or_file`).
 
 **Still open,** as `an-acknowledgement-can-be-taken-back`. Take two runs in which an acknowledgement is saved and every node then loses its memory. In one, control had carried it out. In the other the alarm
 had cleared and been raised again, so control had refused it. If neither reply was saved, and the gateway's log has lost its end, every disk is the same. To keep it in both hides an alarm that nobody has seen, so both ask again.
-Control cannot wait for its reply to be saved, since it never waits for a disk. To log each alarm's state at the gateway, [as is done for trips](an-idle-pumps-trip-is-lost.md), would close the cases without a power cut. That was not built.
+Control cannot wait for its reply to be saved, since it never waits for a disk.
+The log is of no help either while over 128 of a gateway's alarms are shelved or unacknowledged. That is a limit, not a proof: the largest scan that a file allows has room for no more.

@@ -132,23 +132,38 @@ impl AlarmBlock {
     }
 
     /// In a blank state, an order that came too late looks like one that was carried out last week.
-    /// Only what control has saved tells them apart.
+    /// Only what the gateway has logged tells them apart, or else what control has saved.
     fn take_back_unseen_orders(&self, scan: &mut Scan<'_>) {
         let is_old = |slot| scan.order(slot, 0) != Order::Timely;
         let (is_old_acknowledgement, is_old_shelf) =
             (is_old(self.acknowledged), is_old(self.shelve));
-        let taken = scan.setting(self.taken);
-        if is_old_acknowledgement && taken == Alarm::AWAITS_ACKNOWLEDGEMENT {
+        let (logged, saved) = (self.logged(scan), scan.setting(self.taken));
+        if is_old_acknowledgement && logged.unwrap_or(saved) == Alarm::AWAITS_ACKNOWLEDGEMENT {
             scan.reply(self.acknowledged, 0.0);
         }
         if is_old_shelf && scan.setting(self.shelve) > 0.0 {
+            // A log that has no shelf ends none: the alarm may have moved here from another gateway.
+            let logged = logged.filter(|&length_h| length_h > 0.0);
+            let taken = logged.unwrap_or(saved);
             // Control pays for a shelf as it begins. Earlier releases saved nothing else of it.
-            if scan.setting(self.shelved) == 0.0 {
+            if logged.is_none() && scan.setting(self.shelved) == 0.0 {
                 scan.reply(self.shelve, 0.0);
-            } else if taken > 0.0 {
+            } else if taken > 0.0 && taken as f32 != scan.setting(self.shelve) as f32 {
                 scan.reply(self.shelve, taken);
             }
         }
+    }
+
+    /// The last value of `.TAKEN` in the state that was lost, if the gateway's log is sure of it.
+    fn logged(&self, scan: &Scan<'_>) -> Option<f64> {
+        let alarms = scan.step.sample.readback.as_ref()?.latches.as_ref()?.alarms.as_ref()?;
+        let found = alarms.iter().find(|&&(number, _)| number == self.number);
+        Some(found.map_or(0.0, |&(_, taken)| taken.into()))
+    }
+
+    pub fn latch_to_log(&self, state: &State) -> Option<(u16, f32)> {
+        let taken = self.taken.value(state);
+        (taken != 0.0).then_some((self.number, taken as f32))
     }
 
     /// Whether an operator has just acknowledged, shelved or unshelved it.

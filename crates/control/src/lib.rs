@@ -32,4 +32,4 @@ pub use pid::{Pid, Stuck, Tuning};
 pub use section::{Section, Shown};
 pub use settings::{Offer, Settings};
 pub use state::{Patch, State};
-pub use step::{Aged, Readback, Sample, Step, Stepped, Trips};
+pub use step::{Aged, Latches, Readback, Sample, Step, Stepped};

@@ -10,7 +10,7 @@ use crate::order::Halt;
 use crate::scan::{Millis, Room, Scan};
 use crate::state::Cell;
 use crate::watch::{GRACE_S, Guards, Timer, Verdict, Watch};
-use crate::{Shown, State};
+use crate::{Latches, Shown, State};
 
 /// What a motor is doing: the value of its `.STATE`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema, VariantArray)]
@@ -237,7 +237,8 @@ impl MotorBlock {
         if !(scan.is_start && scan.is_approximate) || scan.setting(self.trip.mark) != 0.0 {
             return None;
         }
-        let Some(trips) = &scan.step.sample.readback.as_ref()?.trips else {
+        let Some(Latches { trips, .. }) = scan.step.sample.readback.as_ref()?.latches.as_deref()
+        else {
             let is_idle = scan.setting(self.on?) == 0.0 && scan.output(self.actuator) < 50.0;
             let is_in_doubt =
                 is_idle && self.command(scan) == Command::Auto && !self.is_ordered(scan);

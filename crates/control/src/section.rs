@@ -16,7 +16,7 @@ use crate::pid_loop::LoopBlock;
 use crate::scan::{Millis, ROOM_WORDS, Scan, URGENT_ROOM_WORDS, Upset};
 use crate::state::Cell;
 use crate::station::Station;
-use crate::{AlarmState, Offer, State, Step, Stepped, Trips};
+use crate::{AlarmState, Latches, Offer, State, Step, Stepped};
 
 /// After a longer silence than this many cycles, the error seen now says little of the time between.
 const LONGEST_STEP_CYCLES: u32 = 5;
@@ -178,10 +178,14 @@ impl Section {
         dates.filter(|&(_, at)| at != 0).map(age)
     }
 
-    /// The motors with automatic control that are tripped in `state`. Nothing at the device shows that an
-    /// idle one is, and the trip may never be saved, so the gateway logs it.
-    pub fn trips(&self, state: &State) -> Trips {
-        self.motors.iter().filter_map(|block| block.trip_to_log(state)).collect()
+    /// What its gateway is to log of `state`, for an approximate start.
+    pub fn latches(&self, state: &State) -> Latches {
+        let alarms = self.alarm_blocks().filter_map(|block| block.latch_to_log(state));
+        let alarms: Vec<_> = alarms.take(Latches::MOST_ALARMS + 1).collect();
+        Latches {
+            trips: self.motors.iter().filter_map(|block| block.trip_to_log(state)).collect(),
+            alarms: Some(alarms).filter(|alarms| alarms.len() <= Latches::MOST_ALARMS),
+        }
     }
 
     /// The written points that it uses.

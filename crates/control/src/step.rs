@@ -33,12 +33,24 @@ pub struct Readback {
     pub outputs: Vec<f32>,
     /// Those that have been in the safe state.
     pub safe: Vec<u16>,
-    /// The [trips](crate::Section::trips) of the last command of an earlier life, if its log is sure of them.
-    pub trips: Option<Trips>,
+    /// Those of the last command of an earlier life, if its log is sure of them.
+    pub latches: Option<Box<Latches>>,
 }
 
-/// Motors by position, each with the value of its `.TRIP`.
-pub type Trips = Vec<(u16, u8)>;
+/// What control has decided that no device shows. It may never be saved, so the gateway logs it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Latches {
+    /// The motors with automatic control that are tripped, by position, each with its `.TRIP`.
+    pub trips: Vec<(u16, u8)>,
+    /// The alarms that are shelved or await an acknowledgement, by their position among the line's,
+    /// each with its `.TAKEN`. `None` if they are too many, or not known.
+    pub alarms: Option<Vec<(u16, f32)>>,
+}
+
+impl Latches {
+    /// A starting gateway sends them with its scan, and the largest scan has room for no more.
+    pub const MOST_ALARMS: usize = 128;
+}
 
 /// A value from behind another gateway.
 #[derive(Clone, Copy, Debug, PartialEq)]

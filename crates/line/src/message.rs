@@ -139,7 +139,7 @@ pub struct Computed {
 
 #[cfg(test)]
 mod tests {
-    use baton_control::Readback;
+    use baton_control::{Latches, Readback};
     use baton_model::LocalTime;
 
     use super::*;
@@ -162,7 +162,10 @@ mod tests {
                 readback: Some(Readback {
                     outputs: vec![0.0; actuators.into()],
                     safe: all(),
-                    trips: Some(all().into_iter().map(|at| (at, u8::MAX)).collect()),
+                    latches: Some(Box::new(Latches {
+                        trips: all().into_iter().map(|at| (at, u8::MAX)).collect(),
+                        alarms: Some(vec![(u16::MAX, 1.0); Latches::MOST_ALARMS]),
+                    })),
                 }),
                 is_new: false,
             };

@@ -237,12 +237,16 @@ fn so_is_an_acknowledgement_or_another_length_for_a_shelf_but_none_that_it_carri
         (1.0, "R01-PAH204.SHELVE", 1.0, 0.5),
     ];
     for (shelf_h, point, old, new) in orders {
-        for (seen_for_s, kept) in [(0.0, old), (0.1, new)] {
+        let cases = [false, true].map(|is_lost| [(0.0, old, is_lost), (0.1, new, is_lost)]);
+        for (seen_for_s, kept, is_log_lost) in cases.concat() {
             let mut rig = Rig::new();
             rig.set("R01-PAH204.SHELVE", shelf_h);
             after(&mut rig, 2.0, 510.0);
             rig.set(point, new);
             rig.run(seen_for_s);
+            if is_log_lost {
+                rig.lose_logs();
+            }
             rig.restart();
             after(&mut rig, 1.0, 510.0);
             assert_eq!(rig.get(point), kept, "{point} = {new}, seen for {seen_for_s} s");
@@ -250,18 +254,45 @@ fn so_is_an_acknowledgement_or_another_length_for_a_shelf_but_none_that_it_carri
     }
 }
 
-#[test]
-fn an_acknowledgement_that_was_carried_out_stands_though_control_could_not_save_that() {
+/// Control carries out an order to an alarm that is raised, and cannot save that it has.
+fn after_an_unsaved_reply(point: &str, value: f64) -> Rig {
     let mut rig = Rig::new();
     after(&mut rig, 2.0, 510.0);
     rig.loses_saves = true;
-    rig.set("R01-PAH204.ACKED", 1.0);
+    rig.set(point, value);
     rig.run(0.1);
+    rig
+}
+
+fn after_a_restart(mut rig: Rig, point: &str) -> f64 {
     rig.loses_saves = false;
     rig.restart();
     after(&mut rig, 1.0, 510.0);
+    rig.get(point)
+}
+
+#[test]
+fn an_acknowledgement_or_a_shelf_that_was_carried_out_stands_though_control_could_not_save_that() {
+    for (point, value) in [("R01-PAH204.ACKED", 1.0), ("R01-PAH204.SHELVE", 0.1)] {
+        assert_eq!(after_a_restart(after_an_unsaved_reply(point, value), point), value);
+    }
+}
+
+#[test]
+fn but_not_for_an_alarm_that_has_been_raised_again_since() {
+    let mut rig = after_an_unsaved_reply("R01-PAH204.ACKED", 1.0);
+    after(&mut rig, 10.0, 300.0);
+    after(&mut rig, 2.0, 510.0);
+    assert_eq!(after_a_restart(rig, "R01-PAH204.ACKED"), 0.0);
+}
+
+#[test]
+fn an_acknowledgement_stands_though_its_gateways_log_has_lost_its_end_too() {
+    let mut rig = after_an_unsaved_reply("R01-PAH204.ACKED", 1.0);
+    rig.lose_logs();
+    let acknowledged = after_a_restart(rig, "R01-PAH204.ACKED");
     baton_known::still_fails("an-acknowledgement-can-be-taken-back", "it was taken back", || {
-        assert!(rig.get("R01-PAH204.ACKED") == 1.0, "it was taken back");
+        assert!(acknowledged == 1.0, "it was taken back");
     });
 }
 

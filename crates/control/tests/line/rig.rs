@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use baton_control::panel::Panel;
 use baton_control::{
-    Aged, Journal, Readback, Sample, Section, Settings, State, Step, Stepped, Trips,
+    Aged, Journal, Latches, Readback, Sample, Section, Settings, State, Step, Stepped,
 };
 use baton_model::{
     BootId, CopyId, Epoch, GatewayId, Io, Issued, Line, LocalTime, Mode, PointId, PointKind, Rank,
@@ -53,7 +53,7 @@ struct Gateway {
     is_upset: bool,
     is_safe: bool,
     /// What its log shows.
-    trips: Option<Trips>,
+    latches: Option<Latches>,
 }
 
 impl Rig {
@@ -106,7 +106,7 @@ impl Rig {
                 upsets: 0,
                 is_upset: true,
                 is_safe: false,
-                trips: Some(Vec::new()),
+                latches: Some(Latches::default()),
             }
         };
         let mut rig = Self {
@@ -311,7 +311,7 @@ impl Rig {
     }
 
     pub fn lose_logs(&mut self) {
-        self.gateways.iter_mut().for_each(|gateway| gateway.trips = None);
+        self.gateways.iter_mut().for_each(|gateway| gateway.latches = None);
     }
 
     pub fn state(&mut self, gateway: usize) -> &mut State {
@@ -346,8 +346,8 @@ impl Rig {
         let section = &self.sections[at];
         let next = section.step(&self.last[at].state, &step);
         self.patch_bytes[at] = next.state.since(&self.last[at].state).bytes();
-        let Gateway { process, is_upset, is_safe, trips, .. } = &mut self.gateways[at];
-        *trips = Some(section.trips(&next.state));
+        let Gateway { process, is_upset, is_safe, latches, .. } = &mut self.gateways[at];
+        *latches = Some(section.latches(&next.state));
         process.write(&next.state.outputs(section.actuators()));
         (*is_upset, *is_safe) = (false, false);
         let shown = section.shown(&next.state).into_iter();
@@ -376,7 +376,7 @@ impl Rig {
         let readback = Readback {
             outputs: gateway.process.outputs().to_vec(),
             safe: positions().filter(|_| gateway.is_safe).map(|(_, at)| at).collect(),
-            trips: gateway.trips.clone(),
+            latches: gateway.latches.clone().map(Box::new),
         };
         let remote =
             |(point, _)| Some(Aged { value: Some(self.value(point) as f32), age: self.remote_age });

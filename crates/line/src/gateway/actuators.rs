@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use baton_control::{Readback, State, Trips};
+use baton_control::{Latches, Readback, State};
 use baton_model::{
     Action, BootId, Cut, Found, GatewayId, Line, LocalTime, Move, ROUNDING, Stamp, Timing,
     stands_safe,
@@ -34,7 +34,7 @@ pub(super) struct Actuators {
     /// How often something other than control has placed an actuator, the start included.
     upsets: u32,
     /// What the log shows of earlier lives, until this one has been commanded.
-    pub trips: Option<Trips>,
+    pub latches: Option<Latches>,
 }
 
 #[derive(Debug)]
@@ -90,7 +90,7 @@ impl Actuators {
             hold_until: Some(now + line.timing.hold),
             wait_noted_at: None,
             upsets: 1,
-            trips: None,
+            latches: None,
         }
     }
 
@@ -133,7 +133,7 @@ impl Actuators {
         self.each.iter().any(|it| it.is_upset || it.was_safe).then(|| Readback {
             outputs: self.each.iter().map(output).collect(),
             safe: self.positions(|actuator| actuator.was_safe),
-            trips: self.trips.clone(),
+            latches: self.latches.clone().map(Box::new),
         })
     }
 
@@ -157,7 +157,7 @@ impl Actuators {
         let is_forced = |dose: &Dose| forced.contains(&(dose.position as u16));
         let moves = self.end(now, Some(Cut::Interlock), is_forced);
         (self.interlocked, self.forced) = (interlocked, forced.into());
-        (self.controlled_from, self.trips) = (Some(read_at), None);
+        (self.controlled_from, self.latches) = (Some(read_at), None);
         (self.hold_until, self.wait_noted_at) = (Some(now + self.timing.hold), Some(now));
         moves
     }

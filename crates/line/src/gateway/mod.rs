@@ -16,7 +16,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_control::{Sample, Section, Trips};
+use baton_control::{Latches, Sample, Section};
 use baton_lease::{self as lease, Admission, Audience, Gate, Notary, Quote, Rejection, Report};
 use baton_model::{
     Action, ActionId, BootId, CopyId, Cut, Epoch, Finding, GatewayId, Line, LocalTime, Move,
@@ -137,9 +137,9 @@ impl Gateway {
         self.gate.handle_restored();
     }
 
-    /// The log is sure that these were the trips of the last command that was obeyed.
-    pub fn handle_logged_trips(&mut self, trips: Trips) {
-        self.actuators.trips = Some(trips);
+    /// The log is sure that these were the latches of the last command that was obeyed.
+    pub fn handle_logged_latches(&mut self, latches: Latches) {
+        self.actuators.latches = Some(latches);
     }
 
     /// The log of earlier lives shows these actions.
@@ -357,10 +357,11 @@ impl Gateway {
         for (position, age) in self.section.order_ages(&state) {
             self.actuators.date_order(position, now - input_age - age);
         }
-        let trips = self.section.trips(&state);
+        let latches = self.section.latches(&state);
         self.states.commit(id, state, computed.base);
         let values = self.actuators.outputs();
-        self.log_and_move(Record::Cycle { epoch, cycle, input_age, values, trips, is_approximate });
+        let record = Record::Cycle { epoch, cycle, input_age, values, latches, is_approximate };
+        self.log_and_move(record);
         self.retreat(now, moves);
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_control::Trips;
+use baton_control::Latches;
 use baton_lease::{Closure, Rejection};
 use baton_model::{Action, ActionId, CopyId, Cut, Epoch, LocalTime};
 
@@ -18,7 +18,7 @@ pub enum Record {
         cycle: u64,
         input_age: Duration,
         values: Vec<f32>,
-        trips: Trips,
+        latches: Latches,
         is_approximate: bool,
     },
     /// An accepted command that only kept the outputs where they were. It ends no gap.

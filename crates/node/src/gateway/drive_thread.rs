@@ -13,10 +13,10 @@ use baton_os::random;
 use baton_os::threads::Waker;
 
 use super::log::{self, Log};
-use super::logged_actions;
 use super::meter::Meter;
 use super::point_thread::Changed;
 use super::uncommanded::uncommanded_for;
+use super::{logged_actions, logged_latches};
 use crate::node::Node;
 use crate::queue;
 use crate::transport::{Telemetry, Transport};
@@ -86,8 +86,8 @@ impl DriveThread {
         if let Some(epoch) = log::last_epoch_obeyed(&self.log_dir, &self.node.line) {
             gateway.handle_logged(epoch);
         }
-        if let Some(trips) = log::last_trips(&self.log_dir, &self.node.line, self.me) {
-            gateway.handle_logged_trips(trips);
+        if let Some(latches) = logged_latches::read(&self.log_dir, &self.node.line, self.me) {
+            gateway.handle_logged_latches(latches);
         }
         gateway.handle_logged_actions(now, actions);
         gateway.handle_uncommanded(uncommanded);

@@ -1,6 +1,5 @@
 //! A gateway's log: one JSON object a line, handed to the kernel before the actuators move.
 
-use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -9,7 +8,6 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Context;
-use baton_control::Trips;
 use baton_line::{LoggedActions, RecentActions, Record};
 use baton_model::{BootId, Cut, Epoch, GatewayId, Identity, Line, Owner};
 use baton_os::clock::{self, host_time};
@@ -18,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::log_files;
 use super::logged_actions::Summary;
+use super::logged_latches::{Fields, Writer};
 
 /// How much time one file covers.
 const ROTATE_AFTER: Duration = Duration::from_secs(300);
@@ -62,7 +61,8 @@ impl Log {
             self.file = LogFile::begin(&self.dir, t, start)?;
         }
         self.recent.note_record(t, record);
-        self.file.append(t, Entry::of(record, &self.line, self.me))?;
+        let entry = Entry::of(record, &self.line, self.me, &mut self.file.latches);
+        self.file.append(t, entry)?;
         // After a blackout and a reseed, only these records keep an action from running again.
         if matches!(
             record,
@@ -106,28 +106,12 @@ pub fn last_epoch_obeyed(dir: &Path, line: &Line) -> Option<Epoch> {
     log_files::read_backward(dir).find_map(|file| file.rsplit(|&b| b == b'\n').find_map(obeyed))
 }
 
-/// The trips of the last cycle that was obeyed, unless the log may have lost that.
-pub fn last_trips(dir: &Path, line: &Line, me: GatewayId) -> Option<Trips> {
-    #[derive(Deserialize)]
-    struct Logged {
-        kind: String,
-        #[serde(default)]
-        tripped: BTreeMap<String, u8>,
-    }
-    let cycle = |text: &[u8]| {
-        serde_json::from_slice::<Logged>(text).ok().filter(|logged| logged.kind == "cycle")
-    };
-    let mut files = log_files::read_marked(dir).take_while(|(_, is_whole)| *is_whole);
-    let last = files.find_map(|(file, _)| file.rsplit(|&b| b == b'\n').find_map(cycle))?;
-    let actuators = (0..).zip(line.actuators_of(me));
-    Some(actuators.filter_map(|(at, it)| Some((at, *last.tripped.get(&it.name)?))).collect())
-}
-
 struct LogFile {
     file: File,
     begun: Duration,
     length: u64,
     syncs: SyncSender<()>,
+    latches: Writer,
 }
 
 impl LogFile {
@@ -139,7 +123,7 @@ impl LogFile {
         let file = log_files::create_next(dir)?;
         let start = start(&file);
         let syncs = sync_in_background(dir.into(), file.try_clone()?);
-        let mut file = Self { file, begun: t, length: 0, syncs };
+        let mut file = Self { file, begun: t, length: 0, syncs, latches: Writer::new() };
         file.append(t, start)?;
         tidy_in_background(dir.into());
         Ok(file)
@@ -220,8 +204,8 @@ enum Entry<'a> {
         approximate: bool,
         input_age_ms: f64,
         values: &'a [f32],
-        #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-        tripped: BTreeMap<&'a str, u8>,
+        #[serde(flatten)]
+        latches: Fields,
     },
     Hold {
         epoch: Epoch,
@@ -282,8 +266,7 @@ impl<'a> Entry<'a> {
         }
     }
 
-    fn of(record: &'a Record, line: &'a Line, me: GatewayId) -> Self {
-        let name_at = |at: u16| &*line.actuators_of(me)[usize::from(at)].name;
+    fn of(record: &'a Record, line: &'a Line, me: GatewayId, writer: &mut Writer) -> Self {
         let owner = |epoch: Epoch| line.name_of(epoch.owner());
         let ms = |age: Duration| age.as_micros() as f64 / 1e3;
         match *record {
@@ -292,7 +275,7 @@ impl<'a> Entry<'a> {
                 cycle,
                 input_age,
                 ref values,
-                ref trips,
+                ref latches,
                 is_approximate: approximate,
             } => {
                 let (holder, input_age_ms) = (owner(epoch), ms(input_age));
@@ -304,7 +287,7 @@ impl<'a> Entry<'a> {
                     approximate,
                     input_age_ms,
                     values,
-                    tripped: trips.iter().map(|&(at, trip)| (name_at(at), trip)).collect(),
+                    latches: writer.fields(latches, line, me),
                 }
             }
             Record::Hold { epoch, cycle, input_age, ref values } => Self::Hold {
@@ -347,6 +330,7 @@ impl<'a> Entry<'a> {
 
 #[cfg(test)]
 mod tests {
+    use baton_control::Latches;
     use baton_model::{Action, ActionId, ActuatorId, LocalTime, Stamp};
     use serde_json::{Value, json};
 
@@ -380,7 +364,7 @@ mod tests {
                 cycle: 1,
                 input_age: Duration::ZERO,
                 values: vec![],
-                trips: vec![],
+                latches: Latches { trips: vec![], alarms: Some(vec![]) },
                 is_approximate: false,
             };
             log.write(host_time(), &cycle).unwrap();
@@ -391,38 +375,6 @@ mod tests {
         log.file.file.write_all(br#"{"kind":"cycle","epoch":3"#).unwrap();
         start(2).unwrap();
         assert_eq!(last_epoch_obeyed(dir.path(), &line), Some(Epoch(17)));
-    }
-
-    #[test]
-    fn the_last_cycles_trips_are_found_behind_an_idle_life_but_not_in_a_copy_of_its_file() {
-        let (dir, line) = (tempfile::tempdir().unwrap(), Arc::new(baton_model::example(3)));
-        let start = || {
-            Log::start(
-                dir.path().into(),
-                line.clone(),
-                GatewayId(0),
-                BootId(1),
-                &Default::default(),
-            )
-        };
-        let (mut log, input_age) = (start().unwrap(), Duration::ZERO);
-        let file = dir.path().read_dir().unwrap().next().unwrap().unwrap().path();
-        for trips in [vec![(0, 2)], vec![(1, 6)]] {
-            let cycle = Record::Cycle {
-                epoch: Epoch(9),
-                cycle: 1,
-                input_age,
-                values: vec![],
-                trips,
-                is_approximate: false,
-            };
-            log.write(host_time(), &cycle).unwrap();
-        }
-        start().unwrap();
-        assert_eq!(last_trips(dir.path(), &line, GatewayId(0)), Some(vec![(1, 6)]));
-        std::fs::copy(&file, dir.path().join("image")).unwrap();
-        std::fs::rename(dir.path().join("image"), &file).unwrap();
-        assert_eq!(last_trips(dir.path(), &line, GatewayId(0)), None);
     }
 
     #[test]
@@ -459,7 +411,7 @@ mod tests {
             cycle: 1,
             input_age,
             values: vec![],
-            trips: vec![],
+            latches: Latches { trips: vec![], alarms: Some(vec![]) },
             is_approximate: false,
         };
         let (actuator, stamp) = (ActuatorId(1), Stamp::new(BootId(1), LocalTime::default()));
@@ -490,7 +442,7 @@ mod tests {
             cycle: 4,
             input_age,
             values,
-            trips: vec![],
+            latches: Latches { trips: vec![], alarms: Some(vec![]) },
             is_approximate: false,
         };
         let mut log = start(1).unwrap();

@@ -81,21 +81,32 @@ pub fn mark_of(file: &File) -> Option<String> {
     Some(format!("{}-{}-{}", host.trim(), metadata.ino(), born.unwrap_or_default().as_nanos()))
 }
 
-/// What each file holds that is not empty, newest first, and whether it still has the [mark](mark_of)
-/// that its first record gives it.
-pub fn read_marked(dir: &Path) -> impl Iterator<Item = (Vec<u8>, bool)> + use<> {
+/// What a file's [mark](mark_of) says of its end.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Mark {
+    /// It still has the one that its first record gives it, so nothing is missing.
+    Whole,
+    /// Its last records may be missing.
+    Doubtful,
+    /// A release without marks wrote it.
+    Absent,
+}
+
+/// What each file holds that is not empty, newest first.
+pub fn read_marked(dir: &Path) -> impl Iterator<Item = (Vec<u8>, Mark)> + use<> {
     #[derive(Deserialize)]
     struct Start {
-        file: String,
+        file: Option<String>,
     }
-    let is_whole = |path: &Path, text: &[u8]| {
+    let mark = |path: &Path, text: &[u8]| {
         let start: Start = serde_json::from_slice(text.split(|&b| b == b'\n').next()?).ok()?;
-        Some(start.file == mark_of(&File::open(path).ok()?)?)
+        let Some(given) = start.file else { return Some(Mark::Absent) };
+        (given == mark_of(&File::open(path).ok()?)?).then_some(Mark::Whole)
     };
     list(dir).unwrap_or_default().into_iter().rev().filter_map(move |(_, path)| {
         let text = read(&path);
-        let is_whole = is_whole(&path, &text) == Some(true);
-        (!text.is_empty()).then_some((text, is_whole))
+        let mark = mark(&path, &text).unwrap_or(Mark::Doubtful);
+        (!text.is_empty()).then_some((text, mark))
     })
 }
 

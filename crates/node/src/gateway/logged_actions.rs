@@ -24,9 +24,8 @@ pub struct Summary {
     /// For how much longer those lists may lack an action.
     #[serde(skip_serializing_if = "Option::is_none")]
     gap_ms: Option<u64>,
-    /// The [mark](log_files::mark_of) of the file that this was written to.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    file: Option<String>,
+    /// The [mark](log_files::mark_of) of the file that this was written to. Empty if it has none.
+    file: String,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -49,7 +48,8 @@ struct Ended {
 impl Summary {
     pub fn of(actions: LoggedActions, file: &File) -> Self {
         let gap_ms = Some(actions.gap.as_millis() as u64).filter(|&gap| gap > 0);
-        let mut summary = Self { gap_ms, file: log_files::mark_of(file), ..Self::default() };
+        let file = log_files::mark_of(file).unwrap_or_default();
+        let mut summary = Self { gap_ms, file, ..Self::default() };
         for LoggedAction { boot, id, outcome, age } in actions.each {
             let (boot, millis) = (format!("{:016x}", boot.0), age.as_millis() as u64);
             if outcome.is_final() {
@@ -77,8 +77,8 @@ impl Summary {
 /// The actions of the last file that was begun.
 pub fn read(dir: &Path) -> Option<LoggedActions> {
     let mut has_gap = false;
-    let actions = log_files::read_marked(dir).find_map(|(file, is_whole)| {
-        has_gap |= !is_whole;
+    let actions = log_files::read_marked(dir).find_map(|(file, mark)| {
+        has_gap |= mark != log_files::Mark::Whole;
         of_file(&file)
     })?;
     Some(if has_gap { actions.with_gap() } else { actions })

@@ -4,6 +4,7 @@ mod drive_thread;
 mod log;
 mod log_files;
 mod logged_actions;
+mod logged_latches;
 mod meter;
 mod point_thread;
 mod simulated;
