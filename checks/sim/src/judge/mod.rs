@@ -241,6 +241,10 @@ impl Judge {
         !is_allowed && self.leave_assumptions(t)
     }
 
+    pub fn has_seen_a_reseed(&self) -> bool {
+        self.reseeds_until > Time(0)
+    }
+
     pub fn disk_mended(&mut self, node: NodeId) {
         self.damaged.remove(&node);
         self.known_old.remove(&node);

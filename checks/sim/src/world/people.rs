@@ -82,9 +82,10 @@ impl World {
         self.dose_named(copy, gateway, &format!("dose-{}-{number}", gateway.0 + 1), duration)
     }
 
-    /// What an operator does when told that an id cannot be traced, if this gateway's log has given cause for that.
+    /// What an operator does when told that an id cannot be traced, if a reseed and this gateway's log have both given cause for that.
     pub(crate) fn dose_afresh(&mut self, copy: CopyId, gateway: GatewayId, number: u32) -> CallId {
-        let is_fresh = self.hosts[self.position(gateway)].action_log.has_had_a_gap;
+        let has_had_a_gap = self.hosts[self.position(gateway)].action_log.has_had_a_gap;
+        let is_fresh = has_had_a_gap && self.judge.has_seen_a_reseed();
         self.ask_for_dose(
             copy,
             gateway,
