@@ -215,6 +215,41 @@ fn a_gateway_that_loses_its_log_after_a_reseed_starts_no_id_that_the_copies_lack
 }
 
 #[test]
+fn nor_at_a_copy_that_was_away_for_the_reseed_or_has_lost_its_disk_since() {
+    let mut story = Story::of(5, Fence);
+    story.part(&[C, E], &[A, B, D, G1, G2]);
+    story.begin_dose();
+    story.wait(2_000);
+    story.kill(&[A, B, D]);
+    [A, B, D].into_iter().for_each(|node| story.world.damage(node, Damage::Empty));
+    story.reconnect();
+    story.part(&[E], &[A, B, C, D, G1, G2]);
+    story.start_all();
+    story.wait(2_000);
+    story.survive(C, true);
+    story.wait(10_000);
+    story.reconnect();
+    story.wait(5_000);
+    story.kill(&[A]);
+    story.world.damage(A, Damage::Empty);
+    story.start_all();
+    story.world.lose_log(gateway(G1));
+    story.restart(&[G1]);
+    story.wait(10_000);
+    for node in [A, E] {
+        let call = story.dose_at(node, 1);
+        story.wait(500);
+        assert_eq!(story.world.answer(call), Some(Answer::Failed(Error::Untraceable)), "{node:?}");
+    }
+}
+
+#[test]
+fn a_reseed_alone_stops_no_dose_though_its_gateway_has_restarted() {
+    let mut story = after_a_reseed_that_gave_up_doses();
+    assert_eq!(story.doses_and_outcome(3), (2, Some(Outcome::Running)));
+}
+
+#[test]
 fn a_lost_log_alone_stops_no_dose() {
     let mut story = Story::of(3, Fence);
     story.world.lose_log(gateway(G1));
