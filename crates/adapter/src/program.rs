@@ -68,9 +68,17 @@ impl Program {
     pub fn run(self, serve: impl AsyncFn(Arc<Adapter>) -> Result<()>) -> ExitCode {
         let command = Options::command().name(self.kind.program()).about(self.about);
         let usual = |arg: clap::Arg| arg.required(false).default_value(self.memory_mib.to_string());
-        let options = Options::from_arg_matches(&command.mut_arg("memory", usual).get_matches());
-        let options = options.unwrap_or_else(|error| error.exit());
-        match self.keep_open(&options, serve) {
+        let matches = command.mut_arg("memory", usual).try_get_matches();
+        let outcome = match matches.and_then(|matches| Options::from_arg_matches(&matches)) {
+            Ok(options) => self.keep_open(&options, serve),
+            Err(misuse) if misuse.use_stderr() => misuse.exit(),
+            // The parser would exit with 0 whether or not it could print this.
+            Err(help) => match help.print() {
+                Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
+                _ => Ok(()),
+            },
+        };
+        match outcome {
             Ok(()) => ExitCode::SUCCESS,
             Err(error) => {
                 last_words(io::stderr, &format!("error: {error:#}"));

@@ -24,10 +24,22 @@ fn main() -> ExitCode {
     if baton_admin::supervisor::die_with_supervisor().is_err() {
         return ExitCode::FAILURE;
     }
-    Cli::parse().command.run().unwrap_or_else(|error| {
+    run().unwrap_or_else(|error| {
         print::last_error(format_args!("{error:#}"));
         ExitCode::FAILURE
     })
+}
+
+fn run() -> anyhow::Result<ExitCode> {
+    match Cli::try_parse() {
+        Ok(cli) => cli.command.run(),
+        Err(misuse) if misuse.use_stderr() => misuse.exit(),
+        // The parser would exit with 0 whether or not it could print this.
+        Err(help) => {
+            print::line(help.render().ansi().to_string().trim_end())?;
+            Ok(ExitCode::SUCCESS)
+        }
+    }
 }
 
 /// Runs a command that talks to a plant.

@@ -109,6 +109,17 @@ fn a_command_that_cannot_say_why_it_fails_still_exits_with_1() {
 }
 
 #[test]
+fn help_that_cannot_be_written_is_a_failure() {
+    let site = Site::new();
+    for arguments in ["--help", "--version", "help set"] {
+        let code = |output: fn() -> Stdio| {
+            Process::start(&mut site.command(arguments), output).end().code()
+        };
+        assert_eq!([code(full), code(closed)], [Some(1), Some(0)], "{arguments}");
+    }
+}
+
+#[test]
 fn up_carries_on_when_its_output_is_on_a_full_disk() {
     let site = new_plant();
     let mut up = Process::start(&mut site.command("up --respawn"), full);
