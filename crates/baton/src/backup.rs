@@ -3,15 +3,17 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::Result;
-use baton_admin::client::{CatalogPoint, CopyClient, Kind};
+use anyhow::{Result, bail};
+use baton_admin::client::{CatalogPoint, CopyClient, Kind, Reading, Readings};
 use serde::{Deserialize, Serialize};
 
 use crate::points;
 
-/// A batch that is written between two reads is caught in part, so any usual line is read in one. This
-/// many of the longest names fit in a request.
-const POINTS_AT_ONCE: usize = 25_000;
+/// This many of the longest names fit in a request, and one request is answered at one moment.
+const POINTS_AT_ONCE: usize = 75_000;
+
+/// How often a larger line is read again, before we give up hope of finding it at rest.
+const REREADS: usize = 5;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -44,11 +46,51 @@ pub fn purpose(point: &CatalogPoint) -> Option<Purpose> {
 /// The settings that control uses, leaving out any that are only last known. `copy` is the line's
 /// [current one](baton_admin::client::LineClient::current_copy).
 pub async fn read(copy: &CopyClient, names: &[&str]) -> Result<BTreeMap<String, f64>> {
-    let readings = points::read_in_parts(copy, names, POINTS_AT_ONCE).await?;
+    let read = async || Ok(points::read_in_parts(copy, names, POINTS_AT_ONCE).await?);
+    let readings = if names.len() > POINTS_AT_ONCE { at_rest(read).await? } else { read().await? };
     points::warn_unless_serving(readings.state);
     Ok(readings
         .points
         .into_iter()
         .filter_map(|(name, it)| Some((name, it.unsaved.or(it.value)?)))
         .collect())
+}
+
+/// A batch that is written between two parts of a reading is caught in part. Versions never go back, so
+/// two readings that agree show the line as it was in between.
+async fn at_rest(mut read: impl AsyncFnMut() -> Result<Readings>) -> Result<Readings> {
+    let is_same = |(a, b): (&Reading, &Reading)| (&a.version, a.unsaved) == (&b.version, b.unsaved);
+    let mut last = read().await?;
+    for _ in 0..REREADS {
+        let next = read().await?;
+        if last.points.values().zip(next.points.values()).all(is_same) {
+            return Ok(next);
+        }
+        last = next;
+    }
+    bail!("the line is too large to read at one moment, and its settings keep changing: try again")
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    /// What is taken from a line at which each reading finds the next of these versions.
+    fn taken_from(versions: impl IntoIterator<Item = u8>) -> Result<Option<f64>> {
+        let mut readings = versions.into_iter().map(|version| {
+            let point =
+                json!({"value": version, "version": version.to_string(), "quality": "good"});
+            serde_json::from_value(json!({"state": "serving", "points": {"A": point}})).unwrap()
+        });
+        let taken = crate::block_on(at_rest(async || Ok(readings.next().unwrap())))?;
+        Ok(taken.points["A"].value)
+    }
+
+    #[test]
+    fn a_line_that_takes_several_requests_is_read_until_two_readings_agree() {
+        assert_eq!(taken_from([1, 2, 3, 3, 4]).unwrap(), Some(3.0));
+        assert!(taken_from(1..).is_err());
+    }
 }
