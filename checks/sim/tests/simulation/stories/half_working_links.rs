@@ -199,3 +199,15 @@ fn a_gateways_last_life_does_not_pass_for_one_that_hears() {
         story.end();
     }
 }
+
+#[test]
+fn a_holder_whose_link_to_one_gateway_narrows_gives_way_in_time() {
+    for (from, to) in [(A, G2), (G2, A)] {
+        for (bytes, seed) in [150, 300].into_iter().cycle().zip(0..4) {
+            let mut story = line(3, 2, seed);
+            story.narrow(&[from], &[to], bytes);
+            let dark = story.darkest(&[G1, G2]);
+            assert!(dark < G4_LIMIT, "from {from:?}, {bytes} bytes, seed {seed}: {dark:?}");
+        }
+    }
+}
