@@ -20,6 +20,7 @@ Those that are still open are in the README's known issues.
 
 ## Saved data is lost
 
+- [The previous release's gateway ran on a disk that this one had written](an-earlier-gateway-ran-on-a-later-disk.md)
 - [A plant that is older than identities took the disk of another such plant](an-old-plant-took-another-old-plants-disk.md)
 - [A backup held half of a batch](a-backup-held-half-a-batch.md)
 - [Three ways in which a value can still surprise, and why no design can close them](what-no-design-can-save.md)

@@ -65,7 +65,9 @@ pub enum Foreign {
 }
 
 /// The number of the word's form. An earlier release refuses it, and shows it in saying why.
-const FORMAT: &str = "format-2";
+const FORMAT: &str = "format-3";
+/// That of the release before eras and landmarks, which must not run on what has been written since.
+const EARLIER_FORMAT: &str = "format-2";
 /// Stands in a file for the identity of a line that has none.
 const NO_IDENTITY: &str = "-";
 
@@ -89,7 +91,7 @@ impl Owner {
     pub fn parse(word: &str) -> Result<Self, Foreign> {
         match word.split('/').collect::<Vec<_>>()[..] {
             [line, node] => Ok(Self::named(line, node, None)),
-            [line, node, FORMAT, identity, copies, gateways] => {
+            [line, node, FORMAT | EARLIER_FORMAT, identity, copies, gateways] => {
                 let identity = (identity != NO_IDENTITY).then(|| identity.to_owned().try_into());
                 let identity = identity.transpose().map_err(|_| Foreign::Format)?;
                 let members = Some(Members { copies: copies.into(), gateways: gateways.into() });

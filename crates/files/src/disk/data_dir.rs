@@ -146,10 +146,10 @@ mod tests {
             super::super::checked::replace(&path.join("ceiling"), &text).unwrap();
             DataDir::open(path.clone(), &line, A).map(|data| data.epoch_file.load())
         };
-        for readable in ["", "/format-2/-/a,b,c/g1,g2"] {
+        for readable in ["", "/format-2/-/a,b,c/g1,g2", "/format-3/-/a,b,c/g1,g2"] {
             assert_eq!(open_with(readable).unwrap(), Some(Epoch(8)));
         }
-        let error = format!("{:#}", open_with("/format-3/-/a,b,c/g1,g2").unwrap_err());
+        let error = format!("{:#}", open_with("/format-4/-/a,b,c/g1,g2").unwrap_err());
         assert!(error.contains("another release"), "{error}");
     }
 
