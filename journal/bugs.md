@@ -158,6 +158,7 @@ Those that are still open are in the README's known issues.
 ## An answer is wrong
 
 - [`--help` exited with 0 though it could not be written](help-that-was-not-written-succeeded.md)
+- [A line was `healthy` though two gateways could not reach each other](healthy-with-gateways-cut-apart.md)
 - [A line was `healthy` though long datagrams were lost, and its sensors were stale](healthy-without-long-datagrams.md)
 - [A backup to a device replaced the device, and succeeded](a-backup-replaced-a-device.md)
 - [The audit passed a plant without one gateway's log, or without a part of one](the-audit-passed-without-a-log.md)

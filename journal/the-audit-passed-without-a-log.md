@@ -5,8 +5,15 @@
 **Cause.** It judged whatever it found, and had no idea of what there should be.
 
 **Fix.** Each gateway in a `processes.json` that the search meets must have a log. In a log's directory, every number from the oldest file's to the newest's must be read.
-A gateway now gives an empty file's number to its next file, so that it leaves no gap itself. Nothing shows that a log's newest or oldest files have been deleted, except the gap in output that `--max-gap-ms` finds at its end.
+A gateway now gives an empty file's number to its next file, so that it leaves no gap itself.
+It keeps the newest number in an extended attribute of the directory, and uses no number twice, so a newest file that has been deleted is missed too. The oldest are the gateway's own to delete.
 
-**Test.** `a_plant_fails_if_a_gateway_that_it_lists_has_no_log`, `a_log_fails_if_it_lacks_a_file_after_its_oldest`, `an_empty_file_leaves_no_gap_in_the_numbers`.
+**Test.** `a_plant_fails_if_a_gateway_that_it_lists_has_no_log`, `a_log_fails_if_it_lacks_a_file_after_its_oldest`, `an_empty_file_leaves_no_gap_in_the_numbers`,
+`the_audit_fails_a_log_whose_newest_file_is_gone_also_after_the_next_start`, `the_number_of_a_deleted_file_is_not_used_again_but_that_of_an_emptied_one_is`.
 
 **Cost.** A log that an earlier release wrote through a full disk has such a gap, and passes only if its files are named one by one.
+
+**Tried.** The newest number was first kept in the name of an empty file, which any copy of the directory would carry. Two tests that take each file there for a part of the log then failed, as a plant's own tools would.
+
+**Open.** A log whose last records are gone still passes, and so does one without its newest file where the attribute is lost too (`a-log-cut-short-passes-the-audit`; `the_audit_fails_a_bare_copy_of_a_log_whose_newest_file_is_gone` is expected to fail).
+No design can tell from the files: a log that has been cut back to some moment is, byte for byte, that of a gateway which was killed then. To fail both would fail every audit of a running plant, and of a drill that kills a gateway. `--max-gap-ms` does just that for whoever asks.

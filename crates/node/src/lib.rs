@@ -11,6 +11,7 @@
 //! | `point-log` | syncs the point log | |
 //! | `positions` | | syncs how far each copy's log has come, and so tries the disk |
 //! | `log-sync` | | syncs the log after an action |
+//! | `log-probe` | | tries the log's disk, if that is another |
 //! | `log-tidy` | | compresses and removes old logs |
 //! | `changes` | syncs the record of who changed what | |
 //! | `housekeeping` | takes up changed keys, tokens and certificates | takes up changed keys |

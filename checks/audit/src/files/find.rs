@@ -146,10 +146,11 @@ impl Search {
     }
 
     fn enter(&mut self, directory: &Path) -> Result<(), FileError> {
+        let reached = whole::reached(directory);
         let entries =
             fs::read_dir(directory).and_then(|it| it.map(|entry| Ok(entry?.path())).collect());
         let paths: BTreeSet<PathBuf> = entries.map_err(FileError::at(directory))?;
-        if let Some(number) = whole::missing_file(&paths) {
+        if let Some(number) = whole::missing_file(&paths, reached) {
             self.flaws.push(format!(
                 "{}: this log has no .jsonl or .jsonl.gz file with the number {number}",
                 directory.display()

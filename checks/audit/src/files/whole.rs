@@ -16,6 +16,9 @@ pub(super) const PROCESSES: &str = "processes.json";
 /// Of the number that begins the name of each file of a gateway's log.
 const DIGITS: usize = 10;
 
+/// The extended attribute of a log's directory in which its gateway keeps the newest file's number.
+const NEWEST: &str = "user.baton.newest";
+
 /// A flaw for each gateway in a plant's list of which nothing was found.
 pub(super) fn missing_logs(
     list: &Path,
@@ -47,10 +50,18 @@ pub(super) fn missing_logs(
     Ok(processes.into_iter().filter(is_missing).map(flaw).collect())
 }
 
+/// The number that a log is known to have reached. Ask before listing it, since it may be growing.
+pub(super) fn reached(directory: &Path) -> Option<u64> {
+    let mut digits = [0; DIGITS];
+    rustix::fs::getxattr(directory, NEWEST, &mut digits).ok()?;
+    str::from_utf8(&digits).ok()?.parse().ok()
+}
+
 /// The number of the first file that a log's directory lacks, or has only in a form that we cannot
 /// read. A gateway deletes its oldest files, so the numbers may begin anywhere.
-pub(super) fn missing_file(entries: &BTreeSet<PathBuf>) -> Option<u64> {
-    let all: BTreeSet<_> = entries.iter().filter_map(|path| number_of(path)).collect();
+pub(super) fn missing_file(entries: &BTreeSet<PathBuf>, reached: Option<u64>) -> Option<u64> {
+    let all: BTreeSet<_> =
+        entries.iter().filter_map(|path| number_of(path)).chain(reached).collect();
     let readable = entries.iter().filter(|path| is_readable(path));
     let read: BTreeSet<_> = readable.filter_map(|path| number_of(path)).collect();
     (*all.first()?..=*all.last()?).find(|number| !read.contains(number))

@@ -1,7 +1,7 @@
 //! `healthy` and `good` are said only when they are true.
 
 use std::fs;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
@@ -11,6 +11,7 @@ use nix::sys::ptrace;
 use nix::sys::wait::{WaitPidFlag, waitpid};
 use nix::unistd::Pid;
 use rustix::process;
+use socket2::{SockFilter, SockRef};
 
 use crate::harness::{Plant, RECIPE, block_on, eventually, id};
 
@@ -47,11 +48,7 @@ fn a_line_whose_disks_hang_is_degraded_and_says_why() {
     let plant = Plant::start("");
     let held = ["a", "b", "c"].map(|copy| Held::new(&plant, copy, "point-log"));
     block_on(plant.client("a").write(&[(RECIPE, 5.0)])).unwrap_err();
-    eventually(|| {
-        let status = plant.site.status().to_string();
-        let is_told = status.contains("degraded") && status.contains("not finished a sync");
-        is_told.then_some(()).ok_or(status)
-    });
+    wait_for_reason(&plant, "not finished a sync");
     drop(held);
     plant.site.wait_for_health("healthy");
 }
@@ -82,11 +79,57 @@ fn an_idle_line_names_a_points_port_that_takes_nothing() {
     let socket = socket_of(&plant, "c", line.copies[2].points);
     // A socket that is connected to itself takes nothing from anyone else.
     socket.connect(line.copies[2].points).unwrap();
+    wait_for_reason(&plant, "quiet port of c");
+}
+
+#[test]
+fn a_line_is_degraded_while_a_gateway_gets_only_short_datagrams() {
+    let plant = Plant::start("");
+    let line = Line::load(plant.site.path("plant/lines/line-01/line.toml")).unwrap();
+    let g1 = &line.gateways[0];
+    let sockets = [g1.points, g1.quiet].map(|address| socket_of(&plant, "g1", address));
+    sockets.iter().for_each(|socket| drop_if(socket, (LOAD_LENGTH, 0), (IS_ABOVE, 1_100)));
+    wait_for_reason(&plant, "long datagrams are lost between it and g1");
+    sockets.iter().for_each(|socket| SockRef::from(socket).detach_filter().unwrap());
+    plant.site.wait_for_health("healthy");
+}
+
+#[test]
+fn a_line_is_degraded_while_one_gateway_does_not_reach_another() {
+    let plant = Plant::start("");
+    let line = Line::load(plant.site.path("plant/lines/line-01/line.toml")).unwrap();
+    for (from, to) in [(0, 1), (1, 0)] {
+        let (from, to) = (&line.gateways[from], &line.gateways[to]);
+        let IpAddr::V4(source) = from.lease.ip() else { panic!("plants are made with IPv4") };
+        let socket = socket_of(&plant, &to.name, to.lease);
+        drop_if(&socket, (LOAD_WORD, SOURCE_ADDRESS), (IS_EQUAL, source.into()));
+        wait_for_reason(&plant, "gateway g1 gets no answer from the lease port of g2");
+        SockRef::from(&socket).detach_filter().unwrap();
+        plant.site.wait_for_health("healthy");
+    }
+}
+
+fn wait_for_reason(plant: &Plant, reason: &str) {
     eventually(|| {
         let status = plant.site.status().to_string();
-        let is_told = status.contains("degraded") && status.contains("quiet port of c");
-        is_told.then_some(()).ok_or(status)
+        (status.contains("degraded") && status.contains(reason)).then_some(()).ok_or(status)
     });
+}
+
+// Instructions of classic BPF.
+const LOAD_LENGTH: u16 = 0x80;
+const LOAD_WORD: u16 = 0x20;
+const IS_ABOVE: u16 = 0x25;
+const IS_EQUAL: u16 = 0x15;
+const KEEP_BYTES: u16 = 0x06;
+/// Where a filter finds it in the IP header.
+const SOURCE_ADDRESS: u32 = (12 - 0x10_0000_i32).cast_unsigned();
+
+/// Has the kernel drop each datagram of which what is loaded passes the test.
+fn drop_if(socket: &UdpSocket, (load, at): (u16, u32), (test, operand): (u16, u32)) {
+    let filter = [(load, 0, at), (test, 1, operand), (KEEP_BYTES, 0, 0), (KEEP_BYTES, 0, u32::MAX)];
+    let filter = filter.map(|(code, skip_if_not, k)| SockFilter::new(code, 0, skip_if_not, k));
+    SockRef::from(socket).attach_filter(&filter).unwrap();
 }
 
 /// Our own handle on the UDP socket that a node has at this address.

@@ -47,3 +47,4 @@ mod stopping;
 mod stories;
 mod syncs;
 mod up;
+mod whole_logs;

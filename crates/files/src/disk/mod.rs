@@ -4,6 +4,7 @@ mod checked;
 mod data_dir;
 mod epoch_file;
 mod epoch_saver;
+mod kept_file;
 mod origins_file;
 mod positions_file;
 
@@ -17,6 +18,7 @@ use anyhow::{Context, Result};
 pub use data_dir::DataDir;
 pub use epoch_file::EpochFile;
 pub use epoch_saver::{EpochSaver, Forgotten};
+pub use kept_file::KeptFile;
 pub use origins_file::OriginsFile;
 pub use positions_file::PositionsFile;
 

@@ -3,24 +3,13 @@
 use std::io;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
-use std::sync::{Arc, Mutex, MutexGuard};
-use std::thread::{self, Thread};
-use std::time::{Duration, Instant};
 
 use baton_model::{CopyId, Foreign, GatewayId, Line, NodeId, Owner};
-use baton_os::threads;
 use baton_points::{KnownPositions, Landmarks};
 
-use super::checked;
+use super::{KeptFile, checked};
 
 const NAME: &str = "positions";
-
-const RETRY: Duration = Duration::from_millis(250);
-
-/// The file is saved at least this often, to find a failed disk before a fence needs it. With
-/// [`STALLED_AFTER`] and a scan to tell the copies, that takes under 2 s.
-const PROBE_EVERY: Duration = Duration::from_millis(600);
-const STALLED_AFTER: Duration = Duration::from_secs(1);
 
 /// What stands between a copy's name and its position.
 const WITNESSED: char = '=';
@@ -35,28 +24,17 @@ pub struct PositionsFile {
     path: PathBuf,
     owner: Owner,
     copies: Vec<String>,
-    progress: Arc<Mutex<Progress>>,
-    saver: Thread,
-}
-
-#[derive(Default)]
-struct Progress {
-    /// What the file is to hold.
-    text: Option<String>,
-    /// When the save in flight began.
-    began: Option<Instant>,
-    has_failed: bool,
+    file: KeptFile,
 }
 
 impl PositionsFile {
     /// The file in a gateway's data directory.
     pub fn start(data: &Path, line: &Line, us: GatewayId) -> io::Result<Self> {
-        let (path, progress) = (data.join(NAME), Arc::<Mutex<Progress>>::default());
-        let theirs = (path.clone(), progress.clone());
-        let saver = threads::spawn("positions", move || keep_saving(&theirs.0, &theirs.1))?;
+        let path = data.join(NAME);
+        let file = KeptFile::start(NAME, path.clone())?;
         let copies = line.copies.iter().map(|copy| copy.name.clone()).collect();
         let owner = Owner::of(line, us);
-        Ok(Self { path, owner, copies, progress, saver: saver.thread().clone() })
+        Ok(Self { path, owner, copies, file })
     }
 
     /// Each copy's position, which is zero if the file is missing or damaged, or does not name it.
@@ -88,14 +66,12 @@ impl PositionsFile {
         if *landmarks != Landmarks::default() {
             text += &format!(" {RESEED}{} {COUNTER}{}", landmarks.reseed, landmarks.counter);
         }
-        lock(&self.progress).text = Some(text);
-        self.saver.unpark();
+        self.file.save(text);
     }
 
     /// Whether the last save has failed, or the present one seems to hang.
     pub fn is_failing(&self) -> bool {
-        let Progress { began, has_failed, .. } = *lock(&self.progress);
-        has_failed || began.is_some_and(|began| began.elapsed() > STALLED_AFTER)
+        self.file.is_failing()
     }
 
     fn copies(&self) -> impl Iterator<Item = (CopyId, &String)> {
@@ -118,45 +94,19 @@ pub(super) fn check_owner(data: &Path, line: &Line, us: NodeId) -> Result<(), Fo
     Owner::of(line, us).accept(&writer)
 }
 
-fn keep_saving(path: &Path, progress: &Mutex<Progress>) {
-    let mut is_in_place = false;
-    loop {
-        thread::park_timeout(PROBE_EVERY);
-        let Some(text) = lock(progress).begin() else { continue };
-        let save = if is_in_place { checked::overwrite } else { checked::replace };
-        let saved = save(path, &text);
-        is_in_place = saved.is_ok();
-        let was_failing = lock(progress).finish(saved.is_err());
-        if let Err(error) = saved {
-            if !was_failing {
-                tracing::error!("cannot save {}: {error}", path.display());
-            }
-            thread::sleep(RETRY);
-            thread::current().unpark();
-        }
-    }
-}
-
-impl Progress {
-    fn begin(&mut self) -> Option<String> {
-        self.began = self.text.is_some().then(Instant::now);
-        self.text.clone()
-    }
-
-    /// Returns whether the save before had failed.
-    fn finish(&mut self, has_failed: bool) -> bool {
-        self.began = None;
-        std::mem::replace(&mut self.has_failed, has_failed)
-    }
-}
-
-fn lock(progress: &Mutex<Progress>) -> MutexGuard<'_, Progress> {
-    progress.lock().expect("nobody panics")
-}
-
 #[cfg(test)]
 mod tests {
+    use std::thread;
+
+    use super::super::kept_file::RETRY;
     use super::*;
+
+    #[test]
+    fn the_file_has_a_form_that_the_release_before_landmarks_refuses() {
+        let (data, line) = (tempfile::tempdir().unwrap(), baton_model::example(3));
+        let file = PositionsFile::start(data.path(), &line, GatewayId(0)).unwrap();
+        assert!(file.owner.to_string().contains("/format-3/"));
+    }
 
     #[test]
     fn a_disk_that_fails_while_no_position_moves_is_noticed() {

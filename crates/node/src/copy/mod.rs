@@ -3,6 +3,7 @@
 mod change_log;
 mod drive_thread;
 mod last_look;
+mod long_pings;
 mod plant_directory;
 mod point_log;
 mod point_thread;
@@ -22,6 +23,7 @@ use baton_wire::Plane;
 
 use self::change_log::ChangeLog;
 use self::drive_thread::{DriveThread, View};
+use self::long_pings::LongPings;
 use self::plant_directory::DirectoryFile;
 use self::point_log::PointLog;
 use self::point_thread::PointThread;
@@ -81,11 +83,14 @@ fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
         drive_thread.run();
     })?;
     let ports = transport.links().flat_map(|(it, ..)| [(it, Port::Points), (it, Port::Quiet)]);
+    let ports = Vec::from_iter(ports);
+    let long_pings = |(nth, &port)| (port, LongPings::new(now.local, nth, ports.len()));
     Ok(PointThread {
         line: node.line.clone(),
         me,
         replica: Replica::new(node.line.clone(), me, boot, random::number(), recovered, now),
-        pings: ports.map(|port| (port, Pings::new(now.local))).collect(),
+        pings: ports.iter().map(|&port| (port, Pings::new(now.local))).collect(),
+        long_pings: ports.iter().enumerate().map(long_pings).collect(),
         transport,
         adoption,
         read_at: now.local,

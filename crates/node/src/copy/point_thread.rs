@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_lease::Status;
+use baton_lease::{Padding, Status};
 use baton_model::{CopyId, Line, LocalTime, NodeId, Now, Pings};
 use baton_os::clock::SystemClock;
 use baton_os::threads::Waker;
@@ -13,6 +13,7 @@ use tokio::sync::oneshot;
 
 use super::drive_thread::{FromDrive, ToDrive, View};
 use super::last_look::LastLook;
+use super::long_pings::LongPings;
 use super::point_log::PointLog;
 use super::report::{Adapters, History, Metrics, events};
 use super::start::Start;
@@ -33,6 +34,7 @@ pub struct PointThread {
     pub adoption: Adoption,
     /// For each port of each other node.
     pub pings: BTreeMap<(NodeId, Port), Pings>,
+    pub long_pings: BTreeMap<(NodeId, Port), LongPings>,
     /// When the sockets were last read.
     pub read_at: LocalTime,
     pub clock: SystemClock,
@@ -64,12 +66,10 @@ impl PointThread {
             match payload {
                 Payload::Points(message) => self.replica.handle_message(now, from, message),
                 Payload::Telemetry(telemetry) => self.metrics.gateways.hear(from, *telemetry),
-                Payload::Ping(port) => {
-                    self.transport.send_to(now.local, from, port, &Payload::Pong(port))
+                Payload::Ping(port, padding) => {
+                    self.transport.send_to(now.local, from, port, &Payload::Pong(port, padding))
                 }
-                Payload::Pong(port) => {
-                    self.pings.entry((from, port)).and_modify(|pings| pings.hear_pong(now.local));
-                }
+                Payload::Pong(port, padding) => self.hear_pong(now.local, from, port, padding),
             }
         }
         self.send_pings(now.local);
@@ -94,8 +94,18 @@ impl PointThread {
     fn send_pings(&mut self, now: LocalTime) {
         for (&(node, port), pings) in &mut self.pings {
             if pings.poll(now) {
-                self.transport.send_to(now, node, port, &Payload::Ping(port));
+                self.transport.send_to(now, node, port, &Payload::Ping(port, None));
             }
+        }
+    }
+
+    fn hear_pong(&mut self, now: LocalTime, from: NodeId, port: Port, padding: Option<Padding>) {
+        self.pings.entry((from, port)).and_modify(|pings| pings.hear_pong(now));
+        let Some(long_pings) = self.long_pings.get_mut(&(from, port)) else { return };
+        if padding.is_some() {
+            long_pings.hear_long_pong(now);
+        } else if long_pings.hear_short_pong(now) {
+            self.transport.send_to(now, from, port, &Payload::Ping(port, Some(Padding)));
         }
     }
 

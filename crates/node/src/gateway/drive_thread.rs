@@ -15,6 +15,7 @@ use baton_os::threads::Waker;
 use super::log::{self, Log};
 use super::meter::Meter;
 use super::point_thread::Changed;
+use super::siblings::Siblings;
 use super::uncommanded::uncommanded_for;
 use super::{logged_actions, logged_latches};
 use crate::node::Node;
@@ -32,6 +33,7 @@ pub struct DriveThread {
     pub fence_saver: EpochSaver,
     pub log_dir: PathBuf,
     pub scans: queue::Sender<Changed>,
+    pub siblings: Siblings,
     pub meter: Meter,
     pub telemetry: queue::Sender<Box<Telemetry>>,
 }
@@ -100,6 +102,7 @@ impl DriveThread {
                 life.gateway.handle_fence_saved(fence);
             }
             for (from, message) in self.transport.drain(self.clock.now().local) {
+                self.siblings.hear(self.clock.now().local, from, &message);
                 self.decide(life, |gateway, now| gateway.handle_message(now, from, message))?;
             }
             if life.gateway.scan_is_due(self.clock.now()) {
@@ -109,6 +112,7 @@ impl DriveThread {
                     findings.into_iter().for_each(|finding| gateway.handle_finding(now, finding));
                     gateway.handle_scan(now, wall, inputs);
                 })?;
+                self.siblings.ping(self.clock.now().local, &mut self.transport);
                 self.publish(changed);
             }
             // The I/O may have settled, if only because a closing window withdrew its writes.
@@ -162,9 +166,8 @@ impl DriveThread {
     /// Ends a scan.
     fn publish(&mut self, changed: Changed) {
         self.node.heartbeat.beat();
-        if let Some(telemetry) =
-            self.meter.report(self.clock.now().local, self.transport.editions())
-        {
+        let (now, keys) = (self.clock.now().local, self.transport.editions());
+        if let Some(telemetry) = self.meter.report(now, keys, self.siblings.blocked()) {
             let is_simulated = self.node.line.gateways[self.me.index()].devices.is_empty();
             self.telemetry.post(Box::new(Telemetry {
                 is_simulated,

@@ -125,6 +125,7 @@ impl LogFile {
         let syncs = sync_in_background(dir.into(), file.try_clone()?);
         let mut file = Self { file, begun: t, length: 0, syncs, latches: Writer::new() };
         file.append(t, start)?;
+        log_files::mark_newest(dir);
         tidy_in_background(dir.into());
         Ok(file)
     }

@@ -6,17 +6,22 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
-use baton_files::disk::sync_entry;
+use baton_files::disk::{KeptFile, sync_entry};
 use baton_os::clock;
 use flate2::Compression;
 use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
+use rustix::fs::{XattrFlags, getxattr, setxattr};
 use serde::Deserialize;
 
 const PLAIN: &str = "jsonl";
 const COMPRESSED: &str = "gz";
 /// Of the number that begins a file's name.
 const DIGITS: usize = 10;
+
+const PROBE: &str = ".probe";
+/// The extended attribute of the log's directory in which the audit finds the newest file's number.
+const NEWEST: &str = "user.baton.newest";
 
 /// A file that has not been written for this long is compressed.
 const COMPRESS_AFTER: Duration = Duration::from_secs(600);
@@ -36,11 +41,35 @@ pub fn create_next(dir: &Path) -> io::Result<File> {
             fs::remove_file(path)?;
             number
         }
-        newest => newest.map_or(0, |(number, _)| number) + 1,
+        // The gap that a deleted file leaves must stay, though.
+        newest => newest.map(|(number, _)| number).max(marked_newest(dir)).unwrap_or(0) + 1,
     };
     let time = humantime::format_rfc3339_seconds(clock::wall()).to_string();
     let name = format!("{number:0DIGITS$}-{}.{PLAIN}", time.replace(['-', ':'], ""));
     File::options().append(true).create_new(true).open(dir.join(name))
+}
+
+/// Notes that the log has come as far as its newest file, if the file system can.
+pub fn mark_newest(dir: &Path) {
+    let Some((number, _)) = list(dir).unwrap_or_default().pop() else { return };
+    _ = setxattr(dir, NEWEST, format!("{number:0DIGITS$}").as_bytes(), XattrFlags::empty());
+}
+
+fn marked_newest(dir: &Path) -> Option<u64> {
+    let mut digits = [0; DIGITS];
+    getxattr(dir, NEWEST, &mut digits).ok()?;
+    str::from_utf8(&digits).ok()?.parse().ok()
+}
+
+/// Tries the log's disk, unless that is the disk of `data`, which is tried anyway. To sync the log itself
+/// could hold up the write that a command waits for.
+pub fn probe_if_apart(dir: &Path, data: &Path) -> io::Result<Option<KeptFile>> {
+    if fs::metadata(dir)?.dev() == fs::metadata(data)?.dev() {
+        return Ok(None);
+    }
+    let probe = KeptFile::start("log-probe", dir.join(PROBE))?;
+    probe.save("This file is written to try the disk.".into());
+    Ok(Some(probe))
 }
 
 /// Compresses old files, and deletes the oldest ones beyond `keep_bytes`. The newest is left alone.
@@ -196,6 +225,33 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         ["a", "", "", "b"].into_iter().for_each(|text| add(dir.path(), text, 0));
         assert_eq!(Vec::from_iter(list(dir.path()).unwrap().iter().map(|file| file.0)), [1, 2]);
+    }
+
+    #[test]
+    fn the_number_of_a_deleted_file_is_not_used_again_but_that_of_an_emptied_one_is() {
+        let dir = tempfile::tempdir().unwrap();
+        let begin = || {
+            add(dir.path(), "start", 0);
+            mark_newest(dir.path());
+            list(dir.path()).unwrap().pop().unwrap()
+        };
+        fs::write(begin().1, "").unwrap();
+        assert_eq!(begin().0, 1);
+        fs::remove_file(begin().1).unwrap();
+        let has_attributes = setxattr(dir.path(), "user.any", b"", XattrFlags::empty()).is_ok();
+        assert_eq!(begin().0, if has_attributes { 3 } else { 2 });
+    }
+
+    #[test]
+    fn a_log_is_tried_only_if_it_has_a_disk_of_its_own() {
+        let dir = tempfile::tempdir().unwrap();
+        assert!(probe_if_apart(dir.path(), dir.path()).unwrap().is_none());
+        // To open a pipe that nobody reads hangs, as a disk may.
+        let pipe = dir.path().join(PROBE).with_extension("new");
+        assert!(std::process::Command::new("mkfifo").arg(pipe).status().unwrap().success());
+        let probe = probe_if_apart(dir.path(), Path::new("/proc")).unwrap().unwrap();
+        let pause = |_: &_| std::thread::sleep(Duration::from_millis(25));
+        assert!((0..1_000).inspect(pause).any(|_| probe.is_failing()));
     }
 
     #[test]

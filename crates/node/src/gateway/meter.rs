@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_line::Record;
-use baton_model::LocalTime;
+use baton_model::{Gateways, LocalTime};
 use baton_wire::{Editions, Plane};
 
 use crate::queue::Merge;
@@ -51,9 +51,15 @@ impl Meter {
         }
     }
 
-    /// The telemetry, if it is time to send it.
-    pub fn report(&mut self, now: LocalTime, keys: Editions) -> Option<Telemetry> {
-        (now >= self.report_due).then(|| {
+    /// The telemetry, if it is time to send it. News of a `blocked` sibling does not wait.
+    pub fn report(
+        &mut self,
+        now: LocalTime,
+        keys: Editions,
+        blocked: Gateways,
+    ) -> Option<Telemetry> {
+        let is_news = std::mem::replace(&mut self.telemetry.blocked, blocked) != blocked;
+        (is_news || now >= self.report_due).then(|| {
             self.report_due = now + REPORT_EVERY;
             let [lease, points] = self.planes.each_ref().map(Traffic::dropped);
             let dropped = std::array::from_fn(|why| lease[why] + points[why]);

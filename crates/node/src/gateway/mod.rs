@@ -7,6 +7,7 @@ mod logged_actions;
 mod logged_latches;
 mod meter;
 mod point_thread;
+mod siblings;
 mod simulated;
 mod uncommanded;
 
@@ -26,6 +27,7 @@ pub use self::log::{check_log_owner, last_epoch_obeyed};
 pub use self::logged_actions::read as logged_actions;
 use self::meter::Meter;
 use self::point_thread::PointThread;
+use self::siblings::Siblings;
 use self::simulated::Simulated;
 use crate::node::{Node, NodeOptions};
 use crate::queue;
@@ -57,16 +59,19 @@ pub fn start(node: Node, options: &NodeOptions) -> Result<PointThread> {
         told: None,
         publisher,
         positions,
+        log_probe: log_files::probe_if_apart(&log_dir, &data.path)?,
         transport: Transport::bind(&node, Plane::Points, &origins, &traffic)?,
         adoption,
         scans,
         waker,
     };
+    let mut clock = SystemClock::start();
     let drive_thread = DriveThread {
         me,
         io: open_io(&node, me, &drive_waker)?,
         transport: Transport::bind(&node, Plane::Lease, &origins, &traffic)?,
-        clock: SystemClock::start(),
+        siblings: Siblings::new(node.line.roster(), me, clock.now().local),
+        clock,
         fence_saver: EpochSaver::start(data.epoch_file.clone(), drive_waker.clone())?,
         waker: drive_waker,
         scans: scans_in,

@@ -4,7 +4,7 @@ use std::os::fd::AsFd;
 use std::time::Duration;
 
 use anyhow::Result;
-use baton_files::disk::PositionsFile;
+use baton_files::disk::{KeptFile, PositionsFile};
 use baton_model::{LocalTime, PointId, Roster};
 use baton_os::clock::SystemClock;
 use baton_os::threads::{AsyncWaiter, Waker};
@@ -19,6 +19,7 @@ pub type Changed = Vec<(PointId, f32)>;
 pub struct PointThread {
     pub publisher: Publisher,
     pub positions: PositionsFile,
+    pub log_probe: Option<KeptFile>,
     pub transport: Transport,
     pub adoption: Adoption,
     pub scans: queue::Receiver<Changed>,
@@ -37,11 +38,12 @@ impl PointThread {
             for (from, payload) in self.transport.drain(clock.now().local) {
                 match payload {
                     Payload::Points(it) => self.publisher.handle_message(clock.now(), from, it),
-                    Payload::Ping(port) => {
+                    Payload::Ping(port, padding) => {
                         self.publisher.handle_sign_of_life(clock.now(), from);
-                        self.transport.send_to(clock.now().local, from, port, &Payload::Pong(port));
+                        let pong = Payload::Pong(port, padding);
+                        self.transport.send_to(clock.now().local, from, port, &pong);
                     }
-                    Payload::Telemetry(_) | Payload::Pong(_) => {}
+                    Payload::Telemetry(_) | Payload::Pong(..) => {}
                 }
             }
             self.adoption.follow(&self.transport)?;
@@ -62,7 +64,8 @@ impl PointThread {
 
     /// News of the disk does not wait for the drive thread's next telemetry.
     fn send_telemetry(&mut self, now: LocalTime) {
-        let is_disk_failing = self.positions.is_failing();
+        let is_disk_failing = self.positions.is_failing()
+            || self.log_probe.as_ref().is_some_and(KeptFile::is_failing);
         let outdated = self.told.take_if(|told| told.is_disk_failing != is_disk_failing);
         let Some(mut telemetry) = self.telemetry.drain().last().or(outdated) else { return };
         telemetry.is_disk_failing = is_disk_failing;

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use baton_lease::Rejection;
-use baton_model::DeviceFault;
+use baton_lease::{Padding, Rejection};
+use baton_model::{DeviceFault, Gateways};
 use baton_wire::{Dropped, Editions};
 use serde::{Deserialize, Serialize};
 use strum::EnumCount;
@@ -13,9 +13,9 @@ pub enum Payload {
     Points(baton_points::Message),
     Telemetry(Box<Telemetry>),
     /// From a copy, to this port. What arrives at the one hides that the other is blocked.
-    Ping(Port),
-    /// The answer, to the same port of that copy.
-    Pong(Port),
+    Ping(Port, Option<Padding>),
+    /// The answer, of the same length, to the same port of that copy.
+    Pong(Port, Option<Padding>),
 }
 
 /// One of a node's two ports on this plane.
@@ -43,8 +43,10 @@ pub struct Telemetry {
     /// Its own file decides these two, and a copy's may say otherwise.
     pub is_simulated: bool,
     pub faulty_devices: Vec<(String, DeviceFault)>,
-    /// Whether the disk of its data directory hangs, or takes no writes.
+    /// Whether the disk of its data directory or of its log hangs, or takes no writes.
     pub is_disk_failing: bool,
+    /// The other gateways whose lease ports do not answer it.
+    pub blocked: Gateways,
 }
 
 /// A histogram.

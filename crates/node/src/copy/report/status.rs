@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use baton_api::{CopyState, Link, Neighbour, State, Status};
+use baton_api::{CopyState, Link, Neighbour, State, Status, Wait};
 use baton_lease::{GatewayView, Readiness};
 use baton_model::{GatewayId, NodeId, Now};
 use baton_points::{self as points, Standing};
@@ -73,10 +73,26 @@ impl PointThread {
         let is_uncounted = self.viewed_at - self.counted_at > line.timing.renewal_interval() * 2;
         let drive = DriveTroubles { is_stuck, is_uncounted };
         status.waiting = waits::all(line, &status, &points, &self.view.lease, drive);
+        status.waiting.extend(self.unanswered_pings(&status));
+        status
+    }
+
+    /// What this copy's pings of the points ports have found, and the gateways' of each other.
+    fn unanswered_pings(&self, status: &Status) -> Vec<Wait> {
+        let line = &self.line;
         let blocked = self.pings.iter().filter(|(_, pings)| pings.is_blocked());
         let blocked = BTreeSet::from_iter(blocked.map(|(&(node, _), _)| node));
-        status.waiting.extend(waits::for_points_ports(line, &status, blocked.into_iter()));
-        status
+        let narrow = self.long_pings.iter().filter(|(_, pings)| pings.are_lost());
+        let narrow = BTreeSet::from_iter(narrow.map(|(&(node, _), _)| node));
+        let own = [
+            waits::for_points_ports(line, status, blocked.into_iter()),
+            waits::for_long_datagrams(line, status, narrow.into_iter()),
+        ];
+        let gateways = line.roster().gateway_ids().filter_map(|gateway| {
+            let blocked = self.metrics.gateways.telemetry_of(gateway.into())?.blocked;
+            waits::for_siblings(line, status, gateway, blocked)
+        });
+        own.into_iter().flatten().chain(gateways).collect()
     }
 
     pub fn lease_left(&self, now: Now) -> Duration {

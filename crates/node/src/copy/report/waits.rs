@@ -2,7 +2,7 @@
 
 use baton_api::{Link, State, Status, Wait};
 use baton_lease::{self as lease, Awaited, GatewayView, Readiness};
-use baton_model::{Line, NodeId};
+use baton_model::{GatewayId, Gateways, Line, NodeId};
 use baton_points::{self as points, Standing, Waiting};
 
 use super::adapters;
@@ -122,6 +122,36 @@ pub fn for_points_ports(
         wait(
             format!("it gets no answer from a points port or quiet port of {nodes}"),
             "check that datagrams pass between their points ports and their quiet ports, both ways",
+        )
+    })
+}
+
+/// What is amiss if these nodes answer short pings, and no long ones.
+pub fn for_long_datagrams(
+    line: &Line,
+    status: &Status,
+    narrow: impl Iterator<Item = NodeId>,
+) -> Option<Wait> {
+    heard_among(line, status, narrow).map(|nodes| {
+        wait(
+            format!("long datagrams are lost between it and {nodes}"),
+            "check the MTU between their hosts, both ways: `ping -M do -s 1200` must be answered",
+        )
+    })
+}
+
+/// What is amiss if these gateways do not answer the pings of that one.
+pub fn for_siblings(
+    line: &Line,
+    status: &Status,
+    gateway: GatewayId,
+    blocked: Gateways,
+) -> Option<Wait> {
+    let name = heard_among(line, status, std::iter::once(gateway.into()))?;
+    heard_among(line, status, blocked.iter().map(NodeId::from)).map(|siblings| {
+        wait(
+            format!("gateway {name} gets no answer from the lease port of {siblings}"),
+            "check that datagrams pass between their lease ports, both ways, or a gateway that restarts may have to wait",
         )
     })
 }
@@ -267,7 +297,7 @@ fn for_neighbours(line: &Line, status: &Status, lease: &lease::Status) -> Vec<Wa
         }
     });
     let disks = status.gateways.iter().filter(|gateway| gateway.disk_fails).map(|gateway| {
-        wait(format!("the disk of gateway {} hangs, or takes no writes", gateway.name), CHECK_DISK)
+        wait(format!("a disk of gateway {} hangs, or takes no writes", gateway.name), CHECK_DISK)
     });
     different.chain(gateways).chain(disks).collect()
 }
