@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_control::{Patch, Sample};
-use baton_lease::{Cause, Proof, Report};
+use baton_lease::{Cause, Padding, Proof, Report};
 use baton_model::{Action, ActionId, BootId, Epoch, Loops, Outcome, Stamp};
 use baton_wire::Packet;
 use serde::{Deserialize, Serialize};
@@ -55,6 +55,10 @@ pub enum Message {
         /// The copy's.
         at: Stamp,
     },
+    /// From any node to another, to try their link at full length. Their threads see to these.
+    LongPing(Padding),
+    /// The answer.
+    LongPong(Padding),
 }
 
 /// One reading of a gateway's inputs. It is sent again until its command comes.

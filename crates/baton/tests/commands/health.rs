@@ -95,6 +95,18 @@ fn a_line_is_degraded_while_a_gateway_gets_only_short_datagrams() {
 }
 
 #[test]
+fn a_line_is_degraded_while_a_gateways_lease_port_gets_only_short_datagrams() {
+    let plant = Plant::start("");
+    let line = Line::load(plant.site.path("plant/lines/line-01/line.toml")).unwrap();
+    let socket = socket_of(&plant, "g2", line.gateways[1].lease);
+    drop_if(&socket, (LOAD_LENGTH, 0), (IS_ABOVE, 1_100));
+    wait_for_reason(&plant, "long datagrams are lost between it and g2");
+    wait_for_reason(&plant, "gateway g1 gets no answer from the lease port of g2");
+    SockRef::from(&socket).detach_filter().unwrap();
+    plant.site.wait_for_health("healthy");
+}
+
+#[test]
 fn a_line_is_degraded_while_one_gateway_does_not_reach_another() {
     let plant = Plant::start("");
     let line = Line::load(plant.site.path("plant/lines/line-01/line.toml")).unwrap();

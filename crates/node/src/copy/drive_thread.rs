@@ -5,14 +5,14 @@ use std::os::fd::AsFd;
 use baton_files::disk::EpochSaver;
 use baton_lease::{self as lease, Elector};
 use baton_line::{Driver, DriverEffect, HolderHistory};
-use baton_model::{GatewayId, Now, Update};
+use baton_model::{GatewayId, NodeId, Now, Update};
 use baton_os::clock::{SystemClock, time_of_day};
 use baton_os::systemd::Heartbeat;
 use baton_os::threads::Waker;
 use baton_points::{Notice, Request};
 
 use crate::queue::{self, Merge};
-use crate::transport::Transport;
+use crate::transport::{LongPings, Transport};
 
 /// An operator's order, to be run on the drive thread.
 pub type Order = Box<dyn FnOnce(&mut Elector, Now) -> Reply + Send>;
@@ -37,11 +37,14 @@ pub enum FromDrive {
 pub struct View {
     pub lease: lease::Status,
     pub may_stop: bool,
+    /// The nodes whose lease ports answer no long pings.
+    pub narrow: Vec<NodeId>,
 }
 
 impl View {
-    pub fn of(driver: &Driver, now: Now) -> Self {
-        Self { lease: driver.elector().status(now), may_stop: driver.elector().may_stop(now) }
+    pub fn of(driver: &Driver, long_pings: &LongPings<NodeId>, now: Now) -> Self {
+        let (elector, narrow) = (driver.elector(), long_pings.narrow().collect());
+        Self { lease: elector.status(now), may_stop: elector.may_stop(now), narrow }
     }
 }
 
@@ -85,6 +88,7 @@ impl Merge for FromDrive {
 pub struct DriveThread {
     pub driver: Driver,
     pub transport: Transport,
+    pub long_pings: LongPings<NodeId>,
     pub clock: SystemClock,
     pub ceiling_saver: EpochSaver,
     pub waker: Waker,
@@ -105,7 +109,7 @@ impl DriveThread {
             self.perform_effects(now);
 
             // Whoever gets a reply finds a view that already shows the order's effect.
-            self.outbox.post(FromDrive::View(View::of(&self.driver, now)));
+            self.outbox.post(FromDrive::View(View::of(&self.driver, &self.long_pings, now)));
             replies.into_iter().for_each(|reply| self.outbox.send(FromDrive::Reply(reply)));
             self.outbox.flush();
             self.heartbeat.beat();
@@ -121,7 +125,11 @@ impl DriveThread {
             self.driver.handle_ceiling_saved(self.clock.now(), ceiling);
         }
         for (from, message) in self.transport.drain(self.clock.now().local) {
-            self.driver.handle_message(self.clock.now(), from, message);
+            let now = self.clock.now();
+            if let Some(reply) = self.long_pings.reply_to(now.local, from, &message) {
+                self.transport.send(now.local, from, &reply);
+            }
+            self.driver.handle_message(now, from, message);
         }
         let mut replies = Vec::new();
         for input in self.inbox.drain() {

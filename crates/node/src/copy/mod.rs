@@ -3,7 +3,6 @@
 mod change_log;
 mod drive_thread;
 mod last_look;
-mod long_pings;
 mod plant_directory;
 mod point_log;
 mod point_thread;
@@ -23,7 +22,6 @@ use baton_wire::Plane;
 
 use self::change_log::ChangeLog;
 use self::drive_thread::{DriveThread, View};
-use self::long_pings::LongPings;
 use self::plant_directory::DirectoryFile;
 use self::point_log::PointLog;
 use self::point_thread::PointThread;
@@ -33,7 +31,7 @@ pub use self::service::{Refusal, Service};
 use crate::access::Access;
 use crate::node::{Node, NodeOptions};
 use crate::queue;
-use crate::transport::{Adoption, Port, TrafficMetrics, Transport};
+use crate::transport::{Adoption, LongPings, Port, TrafficMetrics, Transport};
 
 /// Starts a copy's other threads, and gives what the calling thread is to run.
 pub fn start(
@@ -65,10 +63,12 @@ fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
     let (boot, mut clock) = (BootId(random::number()), SystemClock::start());
     let now = clock.now();
     let driver = Driver::new(node.line.clone(), me, boot, ceiling, node.notary(), now);
-    let view = View::of(&driver, now);
+    let long_pings = LongPings::new(now.local, lease_transport.links().map(|(node, ..)| node));
+    let view = View::of(&driver, &long_pings, now);
     let drive_thread = DriveThread {
         driver,
         transport: lease_transport,
+        long_pings,
         clock: clock.clone(),
         ceiling_saver: EpochSaver::start(data.epoch_file.clone(), drive_waker.clone())?,
         waker: drive_waker,
@@ -84,13 +84,12 @@ fn start_planes(node: &Node, me: CopyId, data: DataDir) -> Result<PointThread> {
     })?;
     let ports = transport.links().flat_map(|(it, ..)| [(it, Port::Points), (it, Port::Quiet)]);
     let ports = Vec::from_iter(ports);
-    let long_pings = |(nth, &port)| (port, LongPings::new(now.local, nth, ports.len()));
     Ok(PointThread {
         line: node.line.clone(),
         me,
         replica: Replica::new(node.line.clone(), me, boot, random::number(), recovered, now),
         pings: ports.iter().map(|&port| (port, Pings::new(now.local))).collect(),
-        long_pings: ports.iter().enumerate().map(long_pings).collect(),
+        long_pings: LongPings::new(now.local, ports.into_iter()),
         transport,
         adoption,
         read_at: now.local,

@@ -13,12 +13,11 @@ use tokio::sync::oneshot;
 
 use super::drive_thread::{FromDrive, ToDrive, View};
 use super::last_look::LastLook;
-use super::long_pings::LongPings;
 use super::point_log::PointLog;
 use super::report::{Adapters, History, Metrics, events};
 use super::start::Start;
 use crate::queue;
-use crate::transport::{Adoption, Payload, Port, Transport};
+use crate::transport::{Adoption, LongPings, Payload, Port, Transport};
 
 /// A turn comes at least once a tick. After four without one, the thread has been stalled.
 const LONGEST_IN_SOCKET: Duration = Duration::from_millis(400);
@@ -34,7 +33,7 @@ pub struct PointThread {
     pub adoption: Adoption,
     /// For each port of each other node.
     pub pings: BTreeMap<(NodeId, Port), Pings>,
-    pub long_pings: BTreeMap<(NodeId, Port), LongPings>,
+    pub long_pings: LongPings<(NodeId, Port)>,
     /// When the sockets were last read.
     pub read_at: LocalTime,
     pub clock: SystemClock,
@@ -101,10 +100,9 @@ impl PointThread {
 
     fn hear_pong(&mut self, now: LocalTime, from: NodeId, port: Port, padding: Option<Padding>) {
         self.pings.entry((from, port)).and_modify(|pings| pings.hear_pong(now));
-        let Some(long_pings) = self.long_pings.get_mut(&(from, port)) else { return };
         if padding.is_some() {
-            long_pings.hear_long_pong(now);
-        } else if long_pings.hear_short_pong(now) {
+            self.long_pings.hear_long_pong(now, (from, port));
+        } else if self.long_pings.hear_short(now, (from, port)) {
             self.transport.send_to(now, from, port, &Payload::Ping(port, Some(Padding)));
         }
     }

@@ -102,7 +102,10 @@ impl DriveThread {
                 life.gateway.handle_fence_saved(fence);
             }
             for (from, message) in self.transport.drain(self.clock.now().local) {
-                self.siblings.hear(self.clock.now().local, from, &message);
+                let heard_at = self.clock.now().local;
+                if let Some(reply) = self.siblings.reply_to(heard_at, from, &message) {
+                    self.transport.send(heard_at, from, &reply);
+                }
                 self.decide(life, |gateway, now| gateway.handle_message(now, from, message))?;
             }
             if life.gateway.scan_is_due(self.clock.now()) {

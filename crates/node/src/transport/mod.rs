@@ -3,6 +3,7 @@
 mod adoption;
 mod counters;
 mod flood_filter;
+mod long_pings;
 mod payload;
 mod precedence;
 mod senders;
@@ -27,6 +28,7 @@ use serde::de::DeserializeOwned;
 pub use self::adoption::Adoption;
 pub use self::counters::{Traffic, TrafficMetrics};
 use self::flood_filter::FloodFilter;
+pub use self::long_pings::LongPings;
 pub use self::payload::{Buckets, Payload, Port, Telemetry};
 use self::senders::Senders;
 use crate::node::{Live, Node};

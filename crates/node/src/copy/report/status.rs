@@ -82,8 +82,8 @@ impl PointThread {
         let line = &self.line;
         let blocked = self.pings.iter().filter(|(_, pings)| pings.is_blocked());
         let blocked = BTreeSet::from_iter(blocked.map(|(&(node, _), _)| node));
-        let narrow = self.long_pings.iter().filter(|(_, pings)| pings.are_lost());
-        let narrow = BTreeSet::from_iter(narrow.map(|(&(node, _), _)| node));
+        let narrow = self.long_pings.narrow().map(|(node, _)| node);
+        let narrow = BTreeSet::from_iter(narrow.chain(self.view.narrow.iter().copied()));
         let own = [
             waits::for_points_ports(line, status, blocked.into_iter()),
             waits::for_long_datagrams(line, status, narrow.into_iter()),

@@ -151,7 +151,7 @@ pub fn for_siblings(
     heard_among(line, status, blocked.iter().map(NodeId::from)).map(|siblings| {
         wait(
             format!("gateway {name} gets no answer from the lease port of {siblings}"),
-            "check that datagrams pass between their lease ports, both ways, or a gateway that restarts may have to wait",
+            "check that datagrams of full size pass between their lease ports, both ways, or a gateway that restarts may have to wait",
         )
     })
 }
