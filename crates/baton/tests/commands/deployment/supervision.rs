@@ -109,6 +109,11 @@ fn a_node_at_work_does_nothing_that_its_unit_forbids() {
         let mut command = peer("strace");
         // With -D the node is our own child, and ends with us.
         command.args(["-Df", "-o"]).arg(&trace).args(command_line(&root, unit));
+        let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap();
+        for assignment in setting(&root, unit, "Environment") {
+            let (name, value) = assignment.split_once('=').unwrap();
+            command.env(name, value.replace("%b", boot.trim()));
+        }
         let mut service = Service::start(&hosts.site, &mut command);
         hosts.site.ok("status --wait 1m");
         hosts.site.ok("set T1-RCP1=1");
