@@ -269,7 +269,7 @@ fn for_majority(status: &Status, points: &points::Status, lease: &lease::Status)
             Some(wait(
                 format!("it hears no majority, and nobody that it hears drives the line{token}"),
                 why_no_token(status, lease).unwrap_or_else(|| {
-                    format!("start or reconnect the other copies, or run `{}`", grant(status))
+                    format!("start or reconnect the other copies, or run {}", grant_to_this(status))
                 }),
             ))
         }
@@ -367,12 +367,20 @@ fn end_the_wait_for_copies(
     }
     // A copy that has not restarted makes the better survivor, since its values are not in doubt.
     let serving = points.peers.iter().find(|(_, standing)| *standing == Standing::Serving);
-    let survivor = serving.map_or(status.copy.as_str(), |&(copy, _)| line.name_of(copy));
-    format!("{remedy}. To drive the line meanwhile, run `{}`", grant_for(status, survivor))
+    let grant = match serving {
+        Some(&(copy, _)) => format!("`{}`", grant_for(status, line.name_of(copy))),
+        None => grant_to_this(status),
+    };
+    format!("{remedy}. To drive the line meanwhile, run {grant}")
 }
 
-fn grant(status: &Status) -> String {
-    grant_for(status, &status.copy)
+/// The arbiter refuses a copy whose disk has lost data, unless it is told to accept that.
+fn grant_to_this(status: &Status) -> String {
+    let grant = grant_for(status, &status.copy);
+    match status.lost_disk {
+        true => format!("`{grant} --accept-lost-disk`, if no copy that runs has a sound disk"),
+        false => format!("`{grant}`"),
+    }
 }
 
 fn grant_for(status: &Status, survivor: &str) -> String {
@@ -381,7 +389,8 @@ fn grant_for(status: &Status, survivor: &str) -> String {
 
 /// Only a survivor's token can be replaced by one that reseeds. A majority's disks are good enough.
 fn reseed(status: &Status, lease: &lease::Status) -> String {
-    let grant = || format!("run `{} --reseed`, if this copy has the best disk", grant(status));
+    let grant = grant_for(status, &status.copy);
+    let grant = || format!("run `{grant} --reseed`, if this copy has the best disk");
     match &status.holder {
         None => why_no_token(status, lease).unwrap_or_else(grant),
         Some(holder) if !lease.epoch.is_token() => format!("nothing yet, while {holder} drives"),
@@ -425,7 +434,7 @@ mod tests {
         mishap: impl FnOnce(&mut points::Status, &mut lease::Status, &mut DriveTroubles),
     ) -> Vec<Wait> {
         let line = baton_model::example(3);
-        let status = Status {
+        let mut status = Status {
             line: line.name.clone(),
             copy: "a".into(),
             state,
@@ -471,6 +480,7 @@ mod tests {
         };
         let mut drive = DriveTroubles::default();
         mishap(&mut points, &mut lease, &mut drive);
+        status.lost_disk = points.loss.is_some();
         all(&line, &status, &points, &lease, drive)
     }
 
@@ -510,6 +520,21 @@ mod tests {
         assert!(wait.remedy.contains("points ports, both ways"), "{wait:?}");
         assert_eq!(waits(State::Provisional, Readiness::Voting), std::slice::from_ref(wait));
         assert_eq!(waits(State::Serving, Readiness::Voting), []);
+    }
+
+    #[test]
+    fn a_copy_whose_disk_is_lost_advises_no_grant_that_would_be_refused() {
+        for loss in [None, Some(points::Loss::Empty)] {
+            let waits = waits_after(State::CatchingUp, Readiness::CatchingUp, |it, _| {
+                (it.loss, it.cut_off) = (loss, true);
+                it.waiting = Some(Waiting::Copies(vec![CopyId(1), CopyId(2)]));
+            });
+            assert_eq!(waits.len(), 2);
+            for Wait { remedy, .. } in waits {
+                assert!(remedy.contains("arbiter grant"), "{remedy}");
+                assert_eq!(remedy.contains("--accept-lost-disk"), loss.is_some(), "{remedy}");
+            }
+        }
     }
 
     #[test]
