@@ -379,8 +379,11 @@ impl Replica {
         }
         catch_up.tell_if_held_up(cx, pulls, &self.reports);
         if let Some(basis) = catch_up.poll_basis(cx, pulls, &self.reports) {
-            if basis != Basis::Witnesses {
+            // A reseed may have lost every disk that was bound.
+            if matches!(basis, Basis::ColdStart | Basis::BareMajority) {
                 state.withdrawals.drop_withdrawn(cx);
+            }
+            if basis != Basis::Witnesses {
                 state.take_up_set_aside(cx);
             }
             state.actions.discard_recovered(cx);

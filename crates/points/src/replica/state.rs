@@ -151,7 +151,7 @@ impl State {
         let is_starting = matches!(pull.scope, Scope::All { .. });
         let is_news = |batch: &&Batch| is_starting && !pull.has_set_aside.contains(&batch.version);
         let set_aside = self.withdrawals.batches().filter(is_news).cloned().collect();
-        records.extend(self.withdrawals.records().filter(|_| is_starting));
+        records.extend(self.withdrawals.records(&self.pending).filter(|_| is_starting));
         let revocable = self.pending.revocable(cx.now.local);
         let revocable = revocable.filter(|_| pull.scope >= Scope::Pending).collect();
         Snapshot { source, shown, saved, pending, records, revocable, set_aside }
@@ -183,8 +183,7 @@ impl State {
     pub fn image(&self, cx: &Context) -> impl Iterator<Item = Record> {
         let all = self.records(cx, Cursor::default(), Scope::All { open_since: 0 });
         let set_aside = self.withdrawals.batches().cloned().map(Record::Pending);
-        let bound = self.pending.bound().map(Record::Bound);
-        all.chain(set_aside).chain(self.withdrawals.records()).chain(bound)
+        all.chain(set_aside).chain(self.withdrawals.records(&self.pending))
     }
 
     /// What we know to be saved after a cursor, and all that may be saved within a scope.

@@ -9,7 +9,8 @@
 //!   that on, and keeps it on disk until all have heard, since the writer may not live to tell them.
 //! - **Enough witnesses lack it.** A starting copy that catches up from them needs nothing from its own
 //!   disk, so it sets aside what is pending there, and takes that up only if it finds too few.
-//!   Even then it drops what was withdrawn, unless some disk says that a write-back has counted on it.
+//!   Even then it drops what was withdrawn, unless some disk says that a write-back has counted on it,
+//!   or such disks may have been lost.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -39,7 +40,7 @@ pub(super) struct Withdrawals {
     known: BTreeSet<Version>,
     /// What was pending on the disk of a copy that is starting, ours or a peer's.
     set_aside: BTreeMap<Version, Batch>,
-    /// The writes that any of those disks had as bound.
+    /// The writes to which our disk, or that of any copy that we have merged while starting, is bound.
     bound: BTreeSet<Version>,
 }
 
@@ -49,12 +50,13 @@ impl Withdrawals {
         self.set_aside.values()
     }
 
-    /// What our next life, or a starting peer, must know to judge what it sets aside.
-    pub fn records(&self) -> impl Iterator<Item = Record> {
+    /// What our next life, or a starting peer, must know to judge a batch. What is bound comes first,
+    /// since a withdrawal takes effect as soon as it is read.
+    pub fn records(&self, pending: &Pending) -> impl Iterator<Item = Record> {
+        let bound = self.bound.iter().copied().chain(pending.bound()).map(Record::Bound);
         let matters =
             |it: &&Version| self.untold.contains_key(it) || self.set_aside.contains_key(it);
-        let withdrawn = self.known.iter().filter(matters).copied().map(Record::Withdrawn);
-        withdrawn.chain(self.bound.iter().copied().map(Record::Bound))
+        bound.chain(self.known.iter().filter(matters).copied().map(Record::Withdrawn))
     }
 
     pub fn batch(&self, version: Version) -> Option<&Batch> {
@@ -108,7 +110,7 @@ impl Withdrawals {
 
     pub fn learn(&mut self, cx: &mut Context, pending: &mut Pending, version: Version) {
         self.remember(cx, version);
-        if pending.is_revocable(version) {
+        if pending.is_revocable(version) && !self.bound.contains(&version) {
             let_go(cx, pending, version);
         }
     }
@@ -164,7 +166,7 @@ impl Withdrawals {
         }
     }
 
-    /// We have merged a majority's disks, so one would be bound to any write that a write-back has saved.
+    /// We have merged a majority of sound disks, so one would be bound to any write that a write-back has saved.
     pub fn drop_withdrawn(&mut self, cx: &mut Context) {
         let before = self.set_aside.len();
         self.set_aside.retain(|it, _| !self.known.contains(it) || self.bound.contains(it));

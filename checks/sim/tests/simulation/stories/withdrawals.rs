@@ -96,3 +96,31 @@ fn a_withdrawn_write_that_a_write_back_has_saved_outlasts_a_blackout_and_a_lost_
         story.end_with_station_at(write.value());
     }
 }
+
+/// A only heard that the others had saved it, so its disk is not bound, and theirs are gone.
+#[test]
+fn a_reseed_keeps_a_withdrawn_write_that_a_copy_with_a_sound_disk_has_shown() {
+    let mut story = line_of(5);
+    let write = story.stamp_write_at_b();
+    let c_from_the_rest = story.part(&[C], &[D, E]);
+    let c_from_a = story.cut(&[C], &[A]);
+    story.part(&[A, B], &[D, E]);
+    story.cut(&[A], &[B, C]);
+    story.cut(&[C], &[B]);
+    story.within(500, |story| [A, C].iter().all(|&it| story.status(it).pending == 1));
+    story.cut(&[B], &[A, C]);
+    story.await_failure(write);
+
+    story.heal(c_from_the_rest);
+    story.the_moment(5_000, |story| story.status(D).pending == 1);
+    story.heal(c_from_a);
+    story.the_moment(5_000, |story| story.shown_at(A) == Some(write.value()));
+    story.blackout();
+    [C, D, E].into_iter().for_each(|node| story.world.damage(node, Damage::Empty));
+    story.reconnect();
+    story.start(&[B, G1, G2]);
+    story.wait(3_000);
+    story.survive(B, true);
+    story.start_all();
+    story.end_with_station_at(write.value());
+}

@@ -64,3 +64,21 @@ fn a_withdrawn_batch_is_left_out_of_a_snapshot_only_if_its_source_would_let_it_g
     withdrawals.leave_out_withdrawn(&mut records, &revocable);
     assert_eq!(records, [bound, live].map(Record::Pending));
 }
+
+/// The disks that are bound may have saved it, and the copy must show that before it serves.
+#[test]
+fn a_provisional_copy_keeps_a_withdrawn_batch_to_which_a_peer_is_bound() {
+    let batch = write(1, B, 7.0);
+    let (mut their_cx, mut theirs) = serving();
+    let State { values, pending, withdrawals, .. } = &mut theirs;
+    pending.take_proposal(&mut their_cx, values, B, 0, batch.clone(), true);
+    withdrawals.take(&mut their_cx, pending, B, vec![batch.version]);
+
+    let (mut cx, mut state) = starting_as(Standing::Provisional);
+    Pulls::new(cx.roster(), cx.now.local).pull(&mut cx, &state, C, Scope::Pending);
+    let Some((_, Part::Pull(pull))) = sent(&mut cx).pop() else { panic!("it does not pull") };
+    let (_, records) = state.unpack(&cx, theirs.snapshot(&their_cx, &pull));
+    records.for_each(|record| state.apply(&mut cx, record));
+    state.withdrawals.take(&mut cx, &mut state.pending, B, vec![batch.version]);
+    assert!(state.pending.batches().eq([&batch]));
+}
